@@ -1,0 +1,80 @@
+//! The requests that wakedisk sends to an object store.
+
+use std::ops::Range;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+
+/// The most keys in one listing page or one bulk delete.
+pub const MAX_KEYS_PER_REQUEST: usize = 1000;
+
+/// Identifies the content of an object. Equal bodies can have equal ETags.
+#[derive(Debug, Clone, PartialEq, Eq, Hash)]
+pub struct ETag(pub String);
+
+#[derive(Debug, Clone)]
+pub struct Object {
+    pub bytes: Bytes,
+    pub etag: ETag,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum PutCondition {
+    None,
+    /// `If-None-Match: *`
+    Absent,
+    /// `If-Match`
+    Matches(ETag),
+}
+
+#[derive(Debug, Clone)]
+pub struct ListedObject {
+    pub key: String,
+    pub size: u64,
+    /// Equal to the ETag that a GET or PUT of the same version returns.
+    pub etag: ETag,
+}
+
+#[derive(Debug, Clone, Default)]
+pub struct ListPage {
+    /// In ascending order of key.
+    pub objects: Vec<ListedObject>,
+    pub is_truncated: bool,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum StoreError {
+    #[error("object does not exist")]
+    NotFound,
+    /// 412 or 409. The object can be a rival's, the caller's own from an earlier attempt, or absent.
+    #[error("precondition failed or the write conflicted")]
+    PreconditionFailed,
+    /// 416: the range starts beyond the end of the object.
+    #[error("range starts beyond the end of the object")]
+    InvalidRange,
+    /// 503 SlowDown or 429.
+    #[error("object store is throttling requests")]
+    Throttled,
+    /// A timeout, connection error or 5xx. A write may have been applied, or may be applied later.
+    #[error("object store is unavailable: {0}")]
+    Unavailable(String),
+    /// The store refuses the request as configured: bad credentials, no permission or no such bucket.
+    #[error("object store rejected the request: {0}")]
+    Rejected(String),
+}
+
+/// One call is one request: an implementation never retries. Keys are relative to the store's prefix.
+#[async_trait]
+pub trait Backend: Send + Sync + 'static {
+    /// A `range` that ends beyond the object returns the bytes that exist.
+    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Object, StoreError>;
+
+    /// Stores the concatenation of `body`.
+    async fn put(&self, key: &str, body: Vec<Bytes>, condition: PutCondition) -> Result<ETag, StoreError>;
+
+    /// Lists up to `limit` keys that start with `prefix` and sort after `start_after`.
+    async fn list(&self, prefix: &str, start_after: Option<&str>, limit: usize) -> Result<ListPage, StoreError>;
+
+    /// Deletes up to [`MAX_KEYS_PER_REQUEST`] keys. An absent key is no error; on error, any subset was deleted.
+    async fn delete(&self, keys: &[String]) -> Result<(), StoreError>;
+}
