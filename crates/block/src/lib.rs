@@ -1,7 +1,13 @@
 //! The block device interface between the engine and the guest protocols.
 
+mod faulty;
+mod memory;
+
 use async_trait::async_trait;
 use bytes::Bytes;
+
+pub use faulty::FaultyDevice;
+pub use memory::MemoryDevice;
 
 /// The unit in which data is tracked. Smaller or unaligned writes work, but read the rest of their block first.
 pub const BLOCK_SIZE: usize = 4096;

@@ -1,0 +1,218 @@
+//! The transmission phase. One task receives, executes and answers all requests of a connection.
+//!
+//! Requests that need no waiting complete inline, between one batched receive and one batched send. A device call is
+//! never cancelled, so when `serve_requests` returns nothing of this connection can still reach the device.
+
+use std::future::poll_fn;
+use std::io;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use tokio_util::sync::CancellationToken;
+use wakedisk_block::{BlockDevice, MAX_PAYLOAD_SIZE};
+use wakedisk_export::MemoryBudget;
+
+use super::handshake::Options;
+use super::reply::{Failure, Reply, put_reply, try_put_read};
+use super::request::{execute_request, get_request_bytes, validate_request};
+use crate::buffers::{BUFFER_SIZE, InputBuffer, MAX_COPIED_PAYLOAD_SIZE, OutputQueue};
+use crate::protocol::*;
+use crate::socket::Socket;
+
+const MAX_IN_FLIGHT_COUNT: usize = 4096;
+/// Larger requests run as tasks of their own, so that one connection can use several cores.
+const MAX_INLINE_SIZE: usize = 128 << 10;
+/// After this many requests the task yields to the other connections of its thread.
+const MAX_REQUESTS_PER_POLL: usize = 128;
+/// How long a closing connection waits for the client to read the last replies.
+const FINAL_SEND_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Serves requests until the client disconnects or `shutdown` is cancelled, then completes those in flight.
+pub async fn serve_requests(
+    socket: &Socket,
+    device: &Arc<dyn BlockDevice>,
+    options: Options,
+    shutdown: &CancellationToken,
+) -> io::Result<()> {
+    let mut connection = Connection {
+        socket,
+        device,
+        options,
+        input: InputBuffer::default(),
+        output: OutputQueue::default(),
+        partial_write: None,
+        in_flight: FuturesUnordered::new(),
+        request_bytes: 0,
+        budget: MemoryBudget::default(),
+    };
+    let result = shutdown.run_until_cancelled(poll_fn(|context| connection.poll_serve(context))).await;
+    poll_fn(|context| connection.poll_drain(context)).await;
+    let final_send = poll_fn(|context| connection.output.poll_send(context, socket));
+    let send_result = tokio::time::timeout(FINAL_SEND_TIMEOUT, final_send).await;
+    result.unwrap_or(Ok(())).and(send_result?)
+}
+
+struct Connection<'a> {
+    socket: &'a Socket,
+    device: &'a Arc<dyn BlockDevice>,
+    options: Options,
+    input: InputBuffer,
+    output: OutputQueue,
+    /// An admitted large write whose payload is still arriving.
+    partial_write: Option<(Request, Vec<u8>)>,
+    in_flight: FuturesUnordered<BoxFuture<'static, (Request, Reply)>>,
+    /// The memory of `in_flight`.
+    request_bytes: usize,
+    budget: MemoryBudget,
+}
+
+/// The outcome of one attempt to take a request from the socket.
+enum Progress {
+    Advanced,
+    /// The next request must wait until a request completes or the client reads replies.
+    Throttled,
+    Disconnected,
+}
+
+impl Connection<'_> {
+    fn poll_serve(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
+        for _ in 0..MAX_REQUESTS_PER_POLL {
+            let is_throttled = match self.poll_request(context)? {
+                Poll::Ready(Progress::Advanced) => {
+                    if self.output.len() >= BUFFER_SIZE / 2 {
+                        let _ = self.output.poll_send(context, self.socket)?;
+                    }
+                    continue;
+                }
+                Poll::Ready(Progress::Disconnected) => return Poll::Ready(Ok(())),
+                Poll::Ready(Progress::Throttled) => true,
+                Poll::Pending => false,
+            };
+            let has_released = self.send_replies(context)?;
+            if !(is_throttled && has_released) {
+                return Poll::Pending;
+            }
+        }
+        self.send_replies(context)?;
+        context.waker().wake_by_ref();
+        Poll::Pending
+    }
+
+    fn poll_drain(&mut self, context: &mut Context) -> Poll<()> {
+        if self.send_replies(context).is_err() {
+            self.output = OutputQueue::default();
+        }
+        if self.in_flight.is_empty() { Poll::Ready(()) } else { Poll::Pending }
+    }
+
+    /// Answers the completed requests. Returns whether a request completed or bytes were sent.
+    fn send_replies(&mut self, context: &mut Context) -> io::Result<bool> {
+        let in_flight_count = self.in_flight.len();
+        while let Poll::Ready(Some((request, reply))) = self.in_flight.poll_next_unpin(context) {
+            self.request_bytes -= get_request_bytes(&request);
+            put_reply(&mut self.output, self.options, &request, reply);
+        }
+        let output_length = self.output.len();
+        let _ = self.output.poll_send(context, self.socket)?;
+        self.budget.set_usage(self.get_used_bytes());
+        Ok(self.in_flight.len() < in_flight_count || self.output.len() < output_length)
+    }
+
+    fn get_used_bytes(&self) -> usize {
+        let partial_bytes = self.partial_write.as_ref().map_or(0, |(request, _)| request.length as usize);
+        self.request_bytes + partial_bytes + self.output.len()
+    }
+
+    fn poll_request(&mut self, context: &mut Context) -> Poll<io::Result<Progress>> {
+        if let Some((request, payload)) = &mut self.partial_write {
+            ready!(self.input.poll_payload(context, self.socket, payload, request.length as usize))?;
+            let (request, payload) = (*request, std::mem::take(payload));
+            self.partial_write = None;
+            if self.check_request(&request) {
+                self.start_request(request, payload.into());
+            }
+            return Poll::Ready(Ok(Progress::Advanced));
+        }
+
+        let request = loop {
+            match self.input.unread().first_chunk() {
+                Some(header) => {
+                    break Request::decode(header).ok_or_else(|| io::Error::other("invalid request magic"))?;
+                }
+                None => ready!(self.input.poll_fill(context, self.socket))?,
+            }
+        };
+        if request.command == CMD_DISC {
+            return Poll::Ready(Ok(Progress::Disconnected));
+        }
+        let payload_length = if request.command == CMD_WRITE { request.length as usize } else { 0 };
+        if payload_length > MAX_PAYLOAD_SIZE {
+            self.check_request(&request);
+            return Poll::Ready(Err(io::Error::other(format!("write payload of {payload_length} bytes is too large"))));
+        }
+        let request_bytes = get_request_bytes(&request).min(MAX_PAYLOAD_SIZE);
+        if self.in_flight.len() >= MAX_IN_FLIGHT_COUNT || !self.budget.try_admit(self.get_used_bytes(), request_bytes) {
+            return Poll::Ready(Ok(Progress::Throttled));
+        }
+
+        if payload_length > MAX_COPIED_PAYLOAD_SIZE {
+            self.input.consume(Request::SIZE);
+            self.partial_write = Some((request, Vec::new()));
+            return Poll::Ready(Ok(Progress::Advanced));
+        }
+        let frame_length = Request::SIZE + payload_length;
+        while self.input.unread().len() < frame_length {
+            ready!(self.input.poll_fill(context, self.socket))?;
+        }
+        if self.check_request(&request) {
+            let payload = &self.input.unread()[Request::SIZE..frame_length];
+            if !try_complete(&**self.device, &mut self.output, self.options, &request, payload) {
+                self.start_request(request, Bytes::copy_from_slice(payload));
+            }
+        }
+        self.input.consume(frame_length);
+        Poll::Ready(Ok(Progress::Advanced))
+    }
+
+    /// Returns whether `request` is valid, and answers it if it is not.
+    fn check_request(&mut self, request: &Request) -> bool {
+        validate_request(request, self.options, self.device.size())
+            .map_err(|failure| put_reply(&mut self.output, self.options, request, Reply::Failed(failure)))
+            .is_ok()
+    }
+
+    fn start_request(&mut self, request: Request, payload: Bytes) {
+        let request_bytes = get_request_bytes(&request);
+        self.request_bytes += request_bytes;
+        let execution = execute_request(self.device.clone(), request, payload);
+        self.in_flight.push(if request_bytes <= MAX_INLINE_SIZE {
+            execution.map(move |reply| (request, reply)).boxed()
+        } else {
+            let convert_panic = |error| Reply::Failed(Failure { code: EIO, message: format!("{error}") });
+            tokio::spawn(execution).map(move |result| (request, result.unwrap_or_else(convert_panic))).boxed()
+        });
+    }
+}
+
+/// Completes and answers a valid request if that needs no waiting.
+fn try_complete(
+    device: &dyn BlockDevice,
+    output: &mut OutputQueue,
+    options: Options,
+    request: &Request,
+    payload: &[u8],
+) -> bool {
+    match request.command {
+        CMD_READ => request.length as usize <= MAX_INLINE_SIZE && try_put_read(output, options, request, device),
+        CMD_WRITE if request.flags & CMD_FLAG_FUA == 0 && device.try_write(request.offset, payload) => {
+            put_reply(output, options, request, Reply::Done);
+            true
+        }
+        _ => false,
+    }
+}

@@ -1,0 +1,94 @@
+//! A shareable non-blocking stream socket, Unix or TCP.
+
+use std::io::{self, IoSlice};
+use std::os::fd::OwnedFd;
+use std::task::{Context, Poll, ready};
+
+use rustix::event::{PollFd, PollFlags, Timespec};
+use rustix::io::Errno;
+use rustix::net::{RecvFlags, SendAncillaryBuffer, SendFlags};
+use tokio::io::unix::AsyncFd;
+
+/// The requested `SO_SNDBUF`. The kernel caps it at `net.core.wmem_max`.
+const SEND_BUFFER_SIZE: usize = 2 << 20;
+
+pub struct Socket {
+    descriptor: AsyncFd<OwnedFd>,
+}
+
+impl Socket {
+    /// `descriptor` must be non-blocking.
+    pub fn new(descriptor: impl Into<OwnedFd>) -> io::Result<Self> {
+        // SAFETY: an `OwnedFd` stays open and unchanged until it is dropped.
+        Ok(Self { descriptor: unsafe { AsyncFd::register(descriptor.into()) }? })
+    }
+
+    /// Lets a Unix socket carry large payloads with fewer context switches. TCP tunes its buffer by itself.
+    pub fn enlarge_send_buffer(&self) -> io::Result<()> {
+        Ok(rustix::net::sockopt::set_socket_send_buffer_size(&self.descriptor, SEND_BUFFER_SIZE)?)
+    }
+
+    /// Appends at least one byte to `buffer`, growing it to at most `capacity`. It allocates only when the socket is
+    /// readable. The end of the stream is an error.
+    pub fn poll_receive(&self, context: &mut Context, buffer: &mut Vec<u8>, capacity: usize) -> Poll<io::Result<()>> {
+        loop {
+            let mut guard = ready!(self.descriptor.poll_read_ready(context))?;
+            let length = buffer.len();
+            buffer.reserve_exact(capacity - length);
+            let spare = &mut buffer.spare_capacity_mut()[..capacity - length];
+            match rustix::net::recv(&self.descriptor, spare, RecvFlags::empty()) {
+                Ok((_, 0)) => {
+                    return Poll::Ready(Err(io::Error::new(io::ErrorKind::UnexpectedEof, "peer disconnected")));
+                }
+                Ok(((received, unused), _)) => {
+                    // A short read emptied the socket, which saves the system call that would return EAGAIN.
+                    if !unused.is_empty() {
+                        guard.clear_ready();
+                    }
+                    let new_length = length + received.len();
+                    // SAFETY: `recv` initialized `received`, which is the start of the spare capacity.
+                    unsafe { buffer.set_len(new_length) };
+                    return Poll::Ready(Ok(()));
+                }
+                Err(Errno::AGAIN) => guard.clear_ready(),
+                Err(error) => return Poll::Ready(Err(error.into())),
+            }
+        }
+    }
+
+    pub fn poll_send(&self, context: &mut Context, slices: &[IoSlice]) -> Poll<io::Result<usize>> {
+        loop {
+            let mut guard = ready!(self.descriptor.poll_write_ready(context))?;
+            match rustix::net::sendmsg(
+                &self.descriptor,
+                slices,
+                &mut SendAncillaryBuffer::default(),
+                SendFlags::NOSIGNAL,
+            ) {
+                Err(Errno::AGAIN) => guard.clear_ready(),
+                result => return Poll::Ready(Ok(result?)),
+            }
+        }
+    }
+
+    pub async fn receive_exact(&self, length: usize) -> io::Result<Vec<u8>> {
+        let mut buffer = Vec::new();
+        while buffer.len() < length {
+            std::future::poll_fn(|context| self.poll_receive(context, &mut buffer, length)).await?;
+        }
+        Ok(buffer)
+    }
+
+    pub async fn send_all(&self, mut data: &[u8]) -> io::Result<()> {
+        while !data.is_empty() {
+            data = &data[std::future::poll_fn(|context| self.poll_send(context, &[IoSlice::new(data)])).await?..];
+        }
+        Ok(())
+    }
+
+    /// Returns whether the peer has closed both directions, even if some of its data is unread.
+    pub fn is_peer_closed(&self) -> bool {
+        let mut descriptors = [PollFd::new(&self.descriptor, PollFlags::empty())];
+        rustix::event::poll(&mut descriptors, Some(&Timespec::default())).is_ok_and(|ready_count| ready_count > 0)
+    }
+}
