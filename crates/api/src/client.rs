@@ -1,0 +1,281 @@
+//! The HTTP client. A new call is one method built on `build_request` and `send_request`.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
+use reqwest::header::{AUTHORIZATION, HeaderMap, HeaderValue};
+use reqwest::{Certificate, Method, RequestBuilder, Response, Url};
+use serde::de::DeserializeOwned;
+
+use crate::{
+    ApiError, Attachment, CreateRequest, Disk, DiskPage, DiskStatus, DrainReport, ErrorKind, Host, HostList, Limits,
+    ListQuery, WakeRequest,
+};
+
+/// Marks a request that one host sends to another, which must not forward it again.
+pub const FORWARDED_HEADER: &str = "wakedisk-forwarded";
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+
+#[derive(Debug, Clone)]
+pub struct ClientOptions {
+    /// A PEM file of certificates to trust instead of the system's.
+    pub tls_ca: Option<PathBuf>,
+    /// The time limit of one call. The default exceeds a host's own limit, whose error names the cause.
+    pub timeout: Duration,
+    /// Sends [`FORWARDED_HEADER`].
+    pub is_forwarding: bool,
+}
+
+impl Default for ClientOptions {
+    fn default() -> Self {
+        Self { tls_ca: None, timeout: Duration::from_secs(90), is_forwarding: false }
+    }
+}
+
+/// A client of one host. Clones share their connections.
+#[derive(Debug, Clone)]
+pub struct Client {
+    http: reqwest::Client,
+    api_url: String,
+    timeout: Duration,
+}
+
+/// Normalizes an API URL to have a scheme and no trailing slash. `HOST:PORT` means `http://HOST:PORT`.
+pub fn parse_api_url(text: &str) -> Result<String, ApiError> {
+    let text = text.trim();
+    let describe_error = |cause: &str| {
+        ApiError::invalid_argument(format!("invalid API URL {text:?}: {cause}; expected http[s]://HOST:PORT"))
+    };
+    if text.contains('@') {
+        return Err(ApiError::invalid_argument("the API URL must not contain credentials: set WAKEDISK_TOKEN"));
+    }
+    let url = if text.contains("://") { Url::parse(text) } else { Url::parse(&format!("http://{text}")) };
+    let url = url.map_err(|error| describe_error(&error.to_string()))?;
+    if !matches!(url.scheme(), "http" | "https") {
+        return Err(describe_error("unsupported scheme"));
+    }
+    if url.query().is_some() || url.fragment().is_some() {
+        return Err(describe_error("it has a query or fragment"));
+    }
+    Ok(url.as_str().trim_end_matches('/').to_owned())
+}
+
+/// Checks that `token` can be sent in an `Authorization` header. The error does not contain the token.
+pub fn validate_token(token: &str) -> Result<(), ApiError> {
+    if (1..=1024).contains(&token.len()) && token.bytes().all(|byte| byte.is_ascii_graphic()) {
+        return Ok(());
+    }
+    Err(ApiError::invalid_argument("the API token must be 1 to 1024 printable ASCII characters without spaces"))
+}
+
+impl Client {
+    pub fn new(api_url: &str, token: &str) -> Result<Self, ApiError> {
+        Self::with_options(api_url, token, &ClientOptions::default())
+    }
+
+    pub fn with_options(api_url: &str, token: &str, options: &ClientOptions) -> Result<Self, ApiError> {
+        let api_url = parse_api_url(api_url)?;
+        validate_token(token)?;
+        let mut authorization = HeaderValue::try_from(format!("Bearer {token}")).expect("the token is printable ASCII");
+        authorization.set_sensitive(true);
+        let mut headers = HeaderMap::from_iter([(AUTHORIZATION, authorization)]);
+        if options.is_forwarding {
+            headers.insert(FORWARDED_HEADER, HeaderValue::from_static("1"));
+        }
+
+        let mut builder = reqwest::Client::builder()
+            .default_headers(headers)
+            .no_proxy()
+            .redirect(reqwest::redirect::Policy::none())
+            .connect_timeout(CONNECT_TIMEOUT);
+        if let Some(path) = &options.tls_ca {
+            builder = builder.tls_certs_only(load_certificates(path)?);
+        } else if api_url.starts_with("http:") {
+            // Loading the system's certificates is slow, and fails where there are none.
+            builder = builder.tls_certs_only([]);
+        }
+        let http = builder.build().map_err(|error| {
+            ApiError::invalid_argument(format!("cannot create a client for {api_url}: {}", get_root_cause(&error)))
+        })?;
+        Ok(Self { http, api_url, timeout: options.timeout })
+    }
+
+    /// Returns a client with the same connections whose calls fail after `timeout`.
+    pub fn with_timeout(&self, timeout: Duration) -> Self {
+        Self { timeout, ..self.clone() }
+    }
+
+    pub fn api_url(&self) -> &str {
+        &self.api_url
+    }
+
+    pub async fn check_health(&self) -> Result<(), ApiError> {
+        self.get_response(self.build_request(Method::GET, "/healthz")).await.map(drop)
+    }
+
+    /// Succeeds too if the disk exists with the same size.
+    pub async fn create_disk(&self, name: &str, size: u64) -> Result<Disk, ApiError> {
+        self.send_request(self.build_disk_request(Method::PUT, name, "")?.json(&CreateRequest { size })).await
+    }
+
+    /// Returns the existing attachment if the disk is already awake on the selected host.
+    pub async fn wake_disk(&self, name: &str, request: &WakeRequest) -> Result<Attachment, ApiError> {
+        self.send_request(self.build_disk_request(Method::POST, name, "/wake")?.json(request)).await
+    }
+
+    /// Works on any host, and succeeds too if the disk is asleep.
+    pub async fn sleep_disk(&self, name: &str) -> Result<Disk, ApiError> {
+        self.send_request(self.build_disk_request(Method::POST, name, "/sleep")?).await
+    }
+
+    pub async fn get_disk_status(&self, name: &str) -> Result<DiskStatus, ApiError> {
+        self.send_request(self.build_disk_request(Method::GET, name, "")?).await
+    }
+
+    /// Replaces the limits of an awake disk until it sleeps.
+    pub async fn set_limits(&self, name: &str, limits: Limits) -> Result<Limits, ApiError> {
+        self.send_request(self.build_disk_request(Method::PUT, name, "/limits")?.json(&limits)).await
+    }
+
+    pub async fn list_disks(&self, query: &ListQuery) -> Result<DiskPage, ApiError> {
+        self.send_request(self.build_request(Method::GET, "/v1/disks").query(query)).await
+    }
+
+    /// Reads every page of [`Self::list_disks`].
+    pub async fn list_all_disks(&self) -> Result<Vec<Disk>, ApiError> {
+        let mut disks = Vec::new();
+        let mut query = ListQuery::default();
+        loop {
+            let page = self.list_disks(&query).await?;
+            disks.extend(page.disks);
+            if page.next_after.is_none() {
+                return Ok(disks);
+            }
+            query.after = page.next_after;
+        }
+    }
+
+    pub async fn list_hosts(&self) -> Result<Vec<Host>, ApiError> {
+        Ok(self.send_request::<HostList>(self.build_request(Method::GET, "/v1/hosts")).await?.hosts)
+    }
+
+    /// Describes the host that this client addresses, without a request to the object store.
+    pub async fn get_host(&self) -> Result<Host, ApiError> {
+        self.send_request(self.build_request(Method::GET, "/v1/host")).await
+    }
+
+    /// Makes the host refuse wakes, and puts all its disks to sleep.
+    pub async fn drain_host(&self) -> Result<DrainReport, ApiError> {
+        self.send_request(self.build_request(Method::POST, "/v1/host/drain")).await
+    }
+
+    /// Makes a drained host accept wakes again.
+    pub async fn cancel_drain(&self) -> Result<Host, ApiError> {
+        self.send_request(self.build_request(Method::DELETE, "/v1/host/drain")).await
+    }
+
+    /// Returns the host's metrics in the OpenMetrics text format.
+    pub async fn get_metrics(&self) -> Result<String, ApiError> {
+        let response = self.get_response(self.build_request(Method::GET, "/metrics")).await?;
+        response.text().await.map_err(|error| self.convert_transport_error(&error))
+    }
+
+    pub async fn get_openapi_document(&self) -> Result<serde_json::Value, ApiError> {
+        self.send_request(self.build_request(Method::GET, "/v1/openapi.json")).await
+    }
+
+    pub(crate) fn build_request(&self, method: Method, path: &str) -> RequestBuilder {
+        self.http.request(method, format!("{}{path}", self.api_url)).timeout(self.timeout)
+    }
+
+    /// Builds a request for `/v1/disks/{name}{suffix}`.
+    pub(crate) fn build_disk_request(
+        &self,
+        method: Method,
+        name: &str,
+        suffix: &str,
+    ) -> Result<RequestBuilder, ApiError> {
+        Ok(self.build_request(method, &format!("/v1/disks/{}{suffix}", encode_name(name)?)))
+    }
+
+    pub(crate) async fn send_request<T: DeserializeOwned>(&self, request: RequestBuilder) -> Result<T, ApiError> {
+        let body = self.get_response(request).await?.bytes().await;
+        serde_json::from_slice(&body.map_err(|error| self.convert_transport_error(&error))?).map_err(|error| {
+            ApiError::new(ErrorKind::Internal, format!("the response of {} is not valid: {error}", self.api_url))
+        })
+    }
+
+    /// Returns the response if its status is a success, and otherwise the error in its body.
+    pub(crate) async fn get_response(&self, request: RequestBuilder) -> Result<Response, ApiError> {
+        let response = request.send().await.map_err(|error| self.convert_transport_error(&error))?;
+        let status = response.status();
+        if status.is_success() {
+            return Ok(response);
+        }
+        Err(response.json().await.unwrap_or_else(|_| {
+            let message =
+                format!("{} answered {status} without a wakedisk error; is it a wakedisk host?", self.api_url);
+            ApiError::new(ErrorKind::Internal, message)
+        }))
+    }
+
+    pub(crate) fn convert_transport_error(&self, error: &reqwest::Error) -> ApiError {
+        let message = if error.is_timeout() && !error.is_connect() {
+            format!("the host at {} did not answer within {}", self.api_url, humantime::format_duration(self.timeout))
+        } else {
+            format!("cannot reach the host at {}: {}", self.api_url, get_root_cause(error))
+        };
+        ApiError::new(ErrorKind::HostUnreachable, message)
+    }
+}
+
+/// Encodes `name` as one path segment. The host validates it.
+pub(crate) fn encode_name(name: &str) -> Result<String, ApiError> {
+    // URL normalization removes these segments, even when they are percent-encoded.
+    if matches!(name, "" | "." | "..") {
+        return Err(ApiError::invalid_argument(format!("invalid name {name:?}: it must start with a letter or digit")));
+    }
+    Ok(utf8_percent_encode(name, NON_ALPHANUMERIC).to_string())
+}
+
+fn load_certificates(path: &Path) -> Result<Vec<Certificate>, ApiError> {
+    let describe_error = |cause: String| {
+        ApiError::invalid_argument(format!("cannot load certificates from {}: {cause}", path.display()))
+    };
+    let pem = std::fs::read(path).map_err(|error| describe_error(error.to_string()))?;
+    let certificates = Certificate::from_pem_bundle(&pem).map_err(|error| describe_error(get_root_cause(&error)))?;
+    if certificates.is_empty() { Err(describe_error("it has no PEM certificate".into())) } else { Ok(certificates) }
+}
+
+fn get_root_cause(error: &dyn std::error::Error) -> String {
+    error.source().map_or_else(|| error.to_string(), get_root_cause)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn normalizes_api_urls() {
+        for text in ["http://host.invalid:7070", "host.invalid:7070", " HTTP://Host.invalid:7070/\n"] {
+            assert_eq!(parse_api_url(text).as_deref(), Ok("http://host.invalid:7070"), "{text:?}");
+        }
+    }
+
+    #[test]
+    fn rejects_invalid_api_urls_without_showing_credentials() {
+        for text in ["", "ftp://host.invalid", "host.invalid:99999", "host.invalid?a", "http://a:secret@host.invalid"] {
+            let error = parse_api_url(text).unwrap_err();
+            assert_eq!(error.kind, ErrorKind::InvalidArgument, "{text:?}");
+            assert!(!error.message.contains("secret"), "{error}");
+        }
+    }
+
+    #[test]
+    fn name_remains_one_path_segment() {
+        assert_eq!(encode_name("a/../b?c#\n").as_deref(), Ok("a%2F%2E%2E%2Fb%3Fc%23%0A"));
+        assert!(encode_name("..").is_err());
+    }
+}

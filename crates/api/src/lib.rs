@@ -1,0 +1,15 @@
+//! The wakedisk HTTP API: its JSON types, its errors and an asynchronous client.
+
+mod client;
+mod client_args;
+mod dev_file;
+mod error;
+mod size;
+mod types;
+
+pub use client::{Client, ClientOptions, FORWARDED_HEADER, parse_api_url, validate_token};
+pub use client_args::{ClientArgs, TOKEN_VARIABLE, read_token_variable};
+pub use dev_file::DevFile;
+pub use error::{ApiError, ErrorKind};
+pub use size::{format_size, parse_bandwidth, parse_size};
+pub use types::*;

@@ -1,0 +1,204 @@
+//! Request and response bodies. Sizes are in bytes.
+
+use std::fmt;
+use std::num::NonZeroU64;
+use std::path::PathBuf;
+
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+/// The most disks in one page of a list.
+pub const MAX_PAGE_SIZE: usize = 1000;
+
+/// The value of [`WakeRequest::on`] that selects a healthy, lightly loaded host.
+pub const AUTO_HOST: &str = "auto";
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum DiskState {
+    Awake,
+    Asleep,
+}
+
+impl fmt::Display for DiskState {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(match self {
+            Self::Awake => "awake",
+            Self::Asleep => "asleep",
+        })
+    }
+}
+
+/// A disk as the object store records it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Disk {
+    pub name: String,
+    /// Never reused, unlike the name.
+    pub id: String,
+    pub size: u64,
+    pub state: DiskState,
+    /// The name of the host that holds the disk.
+    pub host: Option<String>,
+    /// The API URL of that host.
+    pub api_url: Option<String>,
+    /// Increases with every wake.
+    pub epoch: u64,
+    /// The number of a published state of the disk. In a list, that of the last checkpoint.
+    pub generation: u64,
+    /// In seconds since the Unix epoch.
+    pub created_at: u64,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct DiskPage {
+    /// In a stable order. A page can be short or empty without being the last.
+    pub disks: Vec<Disk>,
+    /// The `after` parameter of the next page, or null on the last page.
+    pub next_after: Option<String>,
+}
+
+#[derive(Debug, Clone, Default, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct ListQuery {
+    /// The `next_after` of the previous page.
+    pub after: Option<String>,
+    /// From 1 to 1000, which is the default.
+    pub limit: Option<usize>,
+}
+
+/// A disk with the live state that its holder reports.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct DiskStatus {
+    #[serde(flatten)]
+    pub disk: Disk,
+    /// Null if the disk is asleep or its holder does not answer.
+    pub export: Option<ExportStatus>,
+    /// Why requests to the disk are waiting.
+    pub stall_reason: Option<String>,
+    /// Why requests to the disk fail.
+    pub failure: Option<String>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ExportStatus {
+    pub protocol: Protocol,
+    pub uri: String,
+    pub limits: Limits,
+    /// The newest generation that survives the loss of the host.
+    pub durable_generation: u64,
+    pub checkpoint_generation: u64,
+    /// Written data in the host's memory.
+    pub dirty_bytes: u64,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct CreateRequest {
+    pub size: u64,
+}
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema, clap::ValueEnum)]
+#[serde(rename_all = "kebab-case")]
+pub enum Protocol {
+    #[default]
+    Nbd,
+    VhostUserBlk,
+}
+
+impl fmt::Display for Protocol {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(match self {
+            Self::Nbd => "nbd",
+            Self::VhostUserBlk => "vhost-user-blk",
+        })
+    }
+}
+
+/// Rate limits of one export. Null means unlimited.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct Limits {
+    /// Requests per second.
+    #[schema(value_type = Option<u64>, minimum = 1)]
+    pub iops: Option<NonZeroU64>,
+    /// Bytes read and written per second.
+    #[schema(value_type = Option<u64>, minimum = 1)]
+    pub bandwidth: Option<NonZeroU64>,
+}
+
+#[derive(Debug, Clone, Default, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct WakeRequest {
+    /// Takes the disk from the host that holds it.
+    pub force: bool,
+    /// A host name, or `auto`. By default, the host that receives the request.
+    pub on: Option<String>,
+    pub protocol: Protocol,
+    /// Replaces the host's default limits. If the disk is already awake, a limit given here replaces the current one.
+    pub limits: Limits,
+}
+
+/// An awake disk and the socket that serves it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Attachment {
+    /// The name of the disk.
+    pub disk: String,
+    /// The name of the host.
+    pub host: String,
+    pub api_url: String,
+    pub size: u64,
+    pub epoch: u64,
+    pub generation: u64,
+    pub protocol: Protocol,
+    /// `nbd+unix:///NAME?socket=PATH` or `vhost-user-blk+unix:///NAME?socket=PATH`.
+    pub uri: String,
+    /// The Unix socket on `host`.
+    #[schema(value_type = String)]
+    pub socket_path: PathBuf,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum HostState {
+    Healthy,
+    /// The host refuses wakes.
+    Draining,
+    /// The host answers, but its requests to the object store fail.
+    Stalled,
+    /// The host is registered in the object store but does not answer.
+    Unreachable,
+}
+
+impl fmt::Display for HostState {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(match self {
+            Self::Healthy => "healthy",
+            Self::Draining => "draining",
+            Self::Stalled => "stalled",
+            Self::Unreachable => "unreachable",
+        })
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Host {
+    pub name: String,
+    pub api_url: String,
+    pub state: HostState,
+    pub awake_disk_count: u64,
+    /// Why the host is stalled or unreachable.
+    pub error: Option<String>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct HostList {
+    pub hosts: Vec<Host>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct DrainReport {
+    pub host: String,
+    /// The names of the disks that this request put to sleep.
+    pub slept_disks: Vec<String>,
+}

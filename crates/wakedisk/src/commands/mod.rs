@@ -1,0 +1,47 @@
+//! Commands that call the HTTP API. A new one implements [`Action`] and is registered in `main.rs`.
+
+pub mod disks;
+pub mod hosts;
+
+use serde::Serialize;
+use wakedisk_api::{ApiError, Client, ClientArgs, ErrorKind};
+
+use crate::output::print_text;
+
+/// The arguments of one client command, the calls that it makes, and its output for people.
+pub trait Action: clap::Args {
+    /// What `--json` prints.
+    type Output: Serialize;
+
+    async fn execute(&self, client: &Client) -> anyhow::Result<Self::Output>;
+
+    fn format_output(&self, output: &Self::Output) -> String;
+}
+
+/// Adds the flags that all client commands share to the arguments `A`.
+#[derive(clap::Args)]
+pub struct ClientCommand<A: Action> {
+    #[command(flatten)]
+    action: A,
+    /// Print the result, or the error, as JSON
+    #[arg(long, global = true)]
+    json: bool,
+    #[command(flatten)]
+    client: ClientArgs,
+}
+
+impl<A: Action> ClientCommand<A> {
+    pub async fn run(self) -> anyhow::Result<()> {
+        match async { self.action.execute(&self.client.create_client()?).await }.await {
+            Ok(output) if self.json => print_text(&serde_json::to_string_pretty(&output)?),
+            Ok(output) => print_text(&self.action.format_output(&output)),
+            Err(error) if self.json => {
+                let kind = error.downcast_ref::<ApiError>().map_or(ErrorKind::Internal, |error| error.kind);
+                let body = serde_json::json!({ "error": ApiError::new(kind, format!("{error:#}")) });
+                print_text(&serde_json::to_string_pretty(&body)?)?;
+                Err(error)
+            }
+            Err(error) => Err(error),
+        }
+    }
+}

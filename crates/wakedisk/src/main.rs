@@ -1,0 +1,102 @@
+//! The `wakedisk` binary: parses the command line and dispatches to the crate that implements the command.
+
+mod commands;
+mod logging;
+mod output;
+
+use std::process::ExitCode;
+
+use clap::{CommandFactory, Parser, Subcommand};
+
+use crate::commands::{ClientCommand, disks, hosts};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Durable block disks for microVMs that sleep in object storage and wake on any host
+#[derive(Parser)]
+#[command(name = "wakedisk", version)]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten)]
+    logging: logging::LoggingArgs,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Create an empty thin disk
+    Create(ClientCommand<disks::CreateArgs>),
+    /// Open a disk on a host and print the URI that serves it
+    Wake(ClientCommand<disks::WakeArgs>),
+    /// Close a disk's export, make its writes durable and release it
+    Sleep(ClientCommand<disks::SleepArgs>),
+    /// List the disks
+    List(ClientCommand<disks::ListArgs>),
+    /// Show the state of a disk, and why it is stalled
+    Status(ClientCommand<disks::StatusArgs>),
+    /// Replace the IOPS and bandwidth limits of an awake disk
+    Limit(ClientCommand<disks::LimitArgs>),
+    /// List the hosts and their health
+    Hosts(ClientCommand<hosts::HostsArgs>),
+    /// Put all of a host's disks to sleep and make it refuse wakes
+    Drain(ClientCommand<hosts::DrainArgs>),
+    /// Print a host's Prometheus metrics
+    Metrics(ClientCommand<hosts::MetricsArgs>),
+    /// Print a shell completion script
+    Completions { shell: clap_complete::Shell },
+}
+
+async fn run_command(command: Command) -> anyhow::Result<()> {
+    match command {
+        Command::Create(command) => command.run().await,
+        Command::Wake(command) => command.run().await,
+        Command::Sleep(command) => command.run().await,
+        Command::List(command) => command.run().await,
+        Command::Status(command) => command.run().await,
+        Command::Limit(command) => command.run().await,
+        Command::Hosts(command) => command.run().await,
+        Command::Drain(command) => command.run().await,
+        Command::Metrics(command) => command.run().await,
+        Command::Completions { shell } => print_completions(shell),
+    }
+}
+
+fn print_completions(shell: clap_complete::Shell) -> anyhow::Result<()> {
+    let mut script = Vec::new();
+    clap_complete::generate(shell, &mut Cli::command(), "wakedisk", &mut script);
+    output::print_text(&String::from_utf8(script)?)
+}
+
+/// Every awake disk and every store request in flight needs a descriptor, and the usual soft limit is 1,024.
+fn raise_open_file_limit() {
+    use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+        tracing::warn!(%error, "cannot raise the open-file limit");
+    }
+}
+
+fn main() -> ExitCode {
+    let cli = Cli::parse();
+    logging::initialize_logging(&cli.logging);
+    raise_open_file_limit();
+    let result = tokio::runtime::Runtime::new().map_err(anyhow::Error::from).and_then(|runtime| {
+        let result = runtime.block_on(run_command(cli.command));
+        // Dropping the runtime would wait for blocking tasks, such as a read of standard input.
+        runtime.shutdown_background();
+        result
+    });
+    match result {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}
+
+#[test]
+fn command_line_definition_is_consistent() {
+    Cli::command().debug_assert();
+}
