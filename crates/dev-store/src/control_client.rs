@@ -1,0 +1,76 @@
+//! The client of the control endpoint.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use http_body_util::{BodyExt, Full};
+use hyper::{Method, Request};
+use hyper_util::client::legacy::Client;
+use hyper_util::client::legacy::connect::HttpConnector;
+use hyper_util::rt::TokioExecutor;
+
+use crate::{Counters, Fault, FaultId, Settings};
+
+/// No bucket name starts with an underscore.
+pub(crate) const CONTROL_PREFIX: &str = "/_control/";
+const CONTROL_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Controls one store, or every shard behind a router. Faults and latency do not apply to its requests.
+#[derive(Debug, Clone)]
+pub struct ControlClient {
+    endpoint: String,
+    client: Client<HttpConnector, Full<Bytes>>,
+}
+
+impl ControlClient {
+    /// `endpoint` is the S3 endpoint, such as `http://127.0.0.1:9000`.
+    pub fn new(endpoint: &str) -> Self {
+        let client = Client::builder(TokioExecutor::new()).pool_max_idle_per_host(0).build_http();
+        Self { endpoint: endpoint.trim_end_matches('/').to_owned(), client }
+    }
+
+    pub async fn get_settings(&self) -> Result<Settings> {
+        Ok(serde_json::from_slice(&self.send_request(Method::GET, "settings", Bytes::new()).await?)?)
+    }
+
+    pub async fn set_settings(&self, settings: &Settings) -> Result<()> {
+        self.send_request(Method::PUT, "settings", serde_json::to_vec(settings)?.into()).await.map(drop)
+    }
+
+    /// Injects `fault` until it is removed. If several faults match a request, the oldest applies.
+    pub async fn add_fault(&self, fault: &Fault) -> Result<FaultId> {
+        let id = FaultId(rand::random());
+        self.send_request(Method::PUT, &format!("faults/{}", id.0), serde_json::to_vec(fault)?.into()).await?;
+        Ok(id)
+    }
+
+    pub async fn remove_fault(&self, id: FaultId) -> Result<()> {
+        self.send_request(Method::DELETE, &format!("faults/{}", id.0), Bytes::new()).await.map(drop)
+    }
+
+    pub async fn clear_faults(&self) -> Result<()> {
+        self.send_request(Method::DELETE, "faults", Bytes::new()).await.map(drop)
+    }
+
+    pub async fn get_counters(&self) -> Result<Counters> {
+        Ok(serde_json::from_slice(&self.send_request(Method::GET, "counters", Bytes::new()).await?)?)
+    }
+
+    pub async fn reset_counters(&self) -> Result<()> {
+        self.send_request(Method::DELETE, "counters", Bytes::new()).await.map(drop)
+    }
+
+    pub(crate) async fn send_request(&self, method: Method, path: &str, body: Bytes) -> Result<Bytes> {
+        let url = format!("{}{CONTROL_PREFIX}{path}", self.endpoint);
+        let exchange = async {
+            let request = Request::builder().method(&method).uri(&url).body(Full::new(body))?;
+            let (parts, body) = self.client.request(request).await?.into_parts();
+            let body = body.collect().await?.to_bytes();
+            ensure!(parts.status.is_success(), "{}: {}", parts.status, String::from_utf8_lossy(&body).trim());
+            Ok(body)
+        };
+        let result = tokio::time::timeout(CONTROL_TIMEOUT, exchange).await.unwrap_or_else(|error| Err(error.into()));
+        result.with_context(|| format!("{method} {url} failed"))
+    }
+}

@@ -1,0 +1,99 @@
+//! Counts of requests and bytes.
+
+use std::collections::BTreeMap;
+use std::ops::AddAssign;
+
+use serde::{Deserialize, Serialize};
+
+/// The status that is counted for a request that a fault left without a response.
+pub const STATUS_NO_RESPONSE: u16 = 0;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RequestKind {
+    Get,
+    Head,
+    /// PutObject and each step of a multipart upload.
+    Put,
+    List,
+    /// DeleteObject and DeleteObjects.
+    Delete,
+    /// Bucket operations and malformed requests.
+    Other,
+}
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Totals {
+    pub request_count: u64,
+    /// Equal to `request_count`, except that a bulk delete counts each of its keys.
+    pub key_count: u64,
+    /// Bytes of request bodies.
+    pub received_bytes: u64,
+    /// Bytes of response bodies.
+    pub sent_bytes: u64,
+}
+
+impl AddAssign for Totals {
+    fn add_assign(&mut self, other: Self) {
+        self.request_count += other.request_count;
+        self.key_count += other.key_count;
+        self.received_bytes += other.received_bytes;
+        self.sent_bytes += other.sent_bytes;
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CounterRow {
+    /// The access key id; empty if the request failed authentication.
+    pub client: String,
+    pub kind: RequestKind,
+    /// The HTTP status, or [`STATUS_NO_RESPONSE`].
+    pub status: u16,
+    #[serde(flatten)]
+    pub totals: Totals,
+}
+
+/// Counts since the store started or since the last reset.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Counters {
+    pub rows: Vec<CounterRow>,
+    /// Responses that started more than 5 ms after their modelled time: the store or its network is overloaded.
+    pub late_response_count: u64,
+    /// The current number of objects, which a reset does not change.
+    pub object_count: u64,
+    /// The current size of all objects, which a reset does not change.
+    pub stored_bytes: u64,
+}
+
+impl Counters {
+    /// Sums the rows for which `predicate` is true.
+    pub fn sum_rows(&self, predicate: impl Fn(&CounterRow) -> bool) -> Totals {
+        let mut sum = Totals::default();
+        self.rows.iter().filter(|row| predicate(row)).for_each(|row| sum += row.totals);
+        sum
+    }
+
+    /// Sums the requests of `kind` over all clients and statuses.
+    pub fn sum_kind(&self, kind: RequestKind) -> Totals {
+        self.sum_rows(|row| row.kind == kind)
+    }
+
+    /// Sums the counters of several shards.
+    pub(crate) fn merge(shards: Vec<Self>) -> Self {
+        let mut merged = Self::default();
+        let mut rows = BTreeMap::<_, Totals>::new();
+        for shard in shards {
+            merged.late_response_count += shard.late_response_count;
+            merged.object_count += shard.object_count;
+            merged.stored_bytes += shard.stored_bytes;
+            for row in shard.rows {
+                *rows.entry((row.client, row.kind, row.status)).or_default() += row.totals;
+            }
+        }
+        merged.rows = rows
+            .into_iter()
+            .map(|((client, kind, status), totals)| CounterRow { client, kind, status, totals })
+            .collect();
+        merged
+    }
+}

@@ -1,0 +1,88 @@
+//! Faults that are injected at run time.
+
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use serde::{Deserialize, Serialize};
+
+use crate::counters::RequestKind;
+use crate::settings::{MAX_DELAY, validate_fraction};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum FaultKind {
+    /// Not applied; 500 InternalError.
+    InternalError,
+    /// Not applied; 503 SlowDown.
+    SlowDown,
+    /// Not applied; 409 ConditionalRequestConflict. Affects conditional writes only.
+    Conflict,
+    /// Applied; 500 InternalError.
+    ErrorAfterApply,
+    /// Applied; the connection closes without a response.
+    LostResponse,
+    /// The connection closes without a response, and the write is applied `delay_ms` later, if its precondition holds
+    /// then. Affects writes only.
+    DelayedApply { delay_ms: u64 },
+    /// Not applied; the connection closes without a response. An outage that fails fast.
+    Disconnect,
+    /// Not applied, and no response; the connection closes when the fault is removed. A two-way network partition.
+    DropRequest,
+    /// Applied, and no response; the connection closes when the fault is removed. A one-way network partition.
+    DropResponse,
+}
+
+/// A fault and the requests that it affects. It is evaluated at the moment at which a request would take effect.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Fault {
+    pub kind: FaultKind,
+    /// The fraction of matching requests to affect; all if `None`.
+    pub probability: Option<f64>,
+    /// The access key id to match; every client if `None`.
+    pub client: Option<String>,
+    /// The kind of request to match; every kind if `None`.
+    pub request_kind: Option<RequestKind>,
+    /// A substring of the key, of a listing's prefix or of any key in a bulk delete.
+    pub key_contains: Option<String>,
+    /// The most requests to affect, per shard.
+    pub limit: Option<u64>,
+}
+
+impl Fault {
+    /// A fault that affects every request.
+    pub fn new(kind: FaultKind) -> Self {
+        Self { kind, probability: None, client: None, request_kind: None, key_contains: None, limit: None }
+    }
+
+    pub fn with_probability(self, probability: f64) -> Self {
+        Self { probability: Some(probability), ..self }
+    }
+
+    pub fn with_client(self, access_key_id: impl Into<String>) -> Self {
+        Self { client: Some(access_key_id.into()), ..self }
+    }
+
+    pub fn with_request_kind(self, request_kind: RequestKind) -> Self {
+        Self { request_kind: Some(request_kind), ..self }
+    }
+
+    pub fn with_key_containing(self, substring: impl Into<String>) -> Self {
+        Self { key_contains: Some(substring.into()), ..self }
+    }
+
+    pub fn with_limit(self, limit: u64) -> Self {
+        Self { limit: Some(limit), ..self }
+    }
+
+    pub(crate) fn validate(&self) -> anyhow::Result<()> {
+        if let FaultKind::DelayedApply { delay_ms } = self.kind {
+            ensure!(Duration::from_millis(delay_ms) <= MAX_DELAY, "delay_ms {delay_ms} exceeds one hour");
+        }
+        self.probability.map_or(Ok(()), validate_fraction).context("invalid probability")
+    }
+}
+
+/// Identifies an injected fault.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct FaultId(pub(crate) u64);
