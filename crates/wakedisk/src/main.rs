@@ -1,6 +1,7 @@
 //! The `wakedisk` binary: parses the command line and dispatches to the crate that implements the command.
 
 mod commands;
+mod dev;
 mod logging;
 mod output;
 
@@ -43,6 +44,10 @@ enum Command {
     Drain(ClientCommand<hosts::DrainArgs>),
     /// Print a host's Prometheus metrics
     Metrics(ClientCommand<hosts::MetricsArgs>),
+    /// Run a local cluster: a development store and hosts, each its own process
+    Dev(dev::DevArgs),
+    /// Measure latency, throughput and cost
+    Bench(wakedisk_bench::BenchArgs),
     /// Print a shell completion script
     Completions { shell: clap_complete::Shell },
 }
@@ -58,6 +63,8 @@ async fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Hosts(command) => command.run().await,
         Command::Drain(command) => command.run().await,
         Command::Metrics(command) => command.run().await,
+        Command::Dev(args) => dev::run(args).await,
+        Command::Bench(args) => dev::run_until_interrupted(wakedisk_bench::run(args)).await?,
         Command::Completions { shell } => print_completions(shell),
     }
 }

@@ -1,0 +1,38 @@
+//! Benchmarks. Each prepares a [`Setup`], applies a load, verifies the data and returns a [`Report`].
+
+pub mod histogram;
+mod merge;
+pub mod report;
+pub mod setup;
+pub mod usage;
+
+use std::io::Write;
+
+use anyhow::Result;
+
+pub use crate::histogram::LatencyHistogram;
+pub use crate::report::Report;
+pub use crate::setup::{AwakeDisk, Setup, SetupArgs};
+
+#[derive(Debug, clap::Args)]
+pub struct BenchArgs {
+    #[command(subcommand)]
+    benchmark: Benchmark,
+    /// Print JSON, which `bench merge` can combine, instead of a table
+    #[arg(long, global = true)]
+    json: bool,
+}
+
+#[derive(Debug, clap::Subcommand)]
+enum Benchmark {
+    /// Combine the JSON reports of several load generators
+    Merge(merge::MergeArgs),
+}
+
+pub async fn run(args: BenchArgs) -> Result<()> {
+    let report = match args.benchmark {
+        Benchmark::Merge(args) => merge::run(args)?,
+    };
+    let text = if args.json { format!("{:#}", report.to_json()) } else { report.to_string() };
+    Ok(writeln!(std::io::stdout(), "{text}")?)
+}

@@ -1,0 +1,238 @@
+//! The system under test: a new local cluster, running hosts, or the NBD exports of any product.
+
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Instant;
+
+use anyhow::{Context, Result, ensure};
+use futures::{StreamExt, TryStreamExt, stream};
+use wakedisk_api::{Client, ClientArgs, WakeRequest};
+use wakedisk_dev_cluster::{Cluster, ClusterConfig, ResourceUsage, StoreConfig};
+use wakedisk_dev_store::{ControlClient, Settings};
+
+use crate::usage::UsageSample;
+
+/// The most API requests that a benchmark has in flight while it prepares or releases disks.
+const API_CONCURRENCY: usize = 256;
+
+#[derive(Debug, Clone, clap::Args)]
+pub struct SetupArgs {
+    #[command(flatten, next_help_heading = "New local cluster (the default)")]
+    pub cluster: NewClusterArgs,
+    #[command(flatten)]
+    pub store: Settings,
+    #[command(flatten, next_help_heading = "Running system")]
+    pub running: RunningSystemArgs,
+}
+
+#[derive(Debug, Clone, clap::Args)]
+pub struct NewClusterArgs {
+    /// Number of hosts that share the disks
+    #[arg(long, value_name = "COUNT", default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=1000))]
+    pub hosts: u16,
+    /// Run the hosts from another build of wakedisk
+    #[arg(long, value_name = "FILE")]
+    pub host_binary: Option<PathBuf>,
+    /// Extra argument for every host, such as --host-arg=--cache-size=1G; repeatable
+    #[arg(long = "host-arg", value_name = "ARG", allow_hyphen_values = true)]
+    pub host_args: Vec<String>,
+    /// Keep the logs and caches here [default: a temporary directory]
+    #[arg(long)]
+    pub dir: Option<PathBuf>,
+}
+
+#[derive(Debug, Clone, clap::Args)]
+#[group(conflicts_with_all = ["NewClusterArgs", "Settings"])]
+pub struct RunningSystemArgs {
+    /// API URL of a host on this machine, with its token in WAKEDISK_TOKEN; repeatable
+    #[arg(long = "api", value_name = "URL", value_delimiter = ',')]
+    pub api_urls: Vec<String>,
+    /// NBD URI of a disk of any product, whose content is OVERWRITTEN; repeat it for each disk
+    #[arg(long = "uri", value_name = "URI", conflicts_with = "api_urls")]
+    pub uris: Vec<String>,
+    /// Endpoint of the system's dev-store, to count its requests
+    #[arg(long, value_name = "URL")]
+    pub store_endpoint: Option<String>,
+    /// Process whose CPU time and memory count as a host's; repeatable
+    #[arg(long = "host-pid", value_name = "PID", value_delimiter = ',')]
+    pub host_pids: Vec<u32>,
+}
+
+/// A disk that is ready for I/O.
+#[derive(Debug, Clone)]
+pub struct AwakeDisk {
+    /// The URI itself for `--uri`.
+    pub name: String,
+    pub host_index: usize,
+    pub uri: String,
+}
+
+pub struct Setup {
+    args: SetupArgs,
+    cluster: Option<Cluster>,
+    api_clients: Vec<Client>,
+    store_control: Option<ControlClient>,
+    run_id: u32,
+    next_disk_number: AtomicUsize,
+}
+
+/// Awaits `futures` with bounded concurrency, and returns their outputs in order or the first error.
+pub async fn collect_concurrently<T>(futures: impl IntoIterator<Item: Future<Output = Result<T>>>) -> Result<Vec<T>> {
+    stream::iter(futures).buffered(API_CONCURRENCY).try_collect().await
+}
+
+impl Setup {
+    pub async fn start(args: &SetupArgs) -> Result<Self> {
+        let running = &args.running;
+        let cluster = if running.api_urls.is_empty() && running.uris.is_empty() {
+            ensure!(
+                running.store_endpoint.is_none() && running.host_pids.is_empty(),
+                "--store-endpoint and --host-pid require --api or --uri"
+            );
+            let defaults = ClusterConfig::new(std::env::current_exe()?);
+            let config = ClusterConfig {
+                host_binary: args.cluster.host_binary.clone().unwrap_or(defaults.host_binary),
+                host_count: args.cluster.hosts.into(),
+                host_args: args.cluster.host_args.clone(),
+                store: StoreConfig::InMemory(args.store),
+                directory: args.cluster.dir.clone(),
+                ..defaults
+            };
+            Some(Cluster::start(config).await?)
+        } else {
+            None
+        };
+        let create_client = |url: &String| ClientArgs { api: Some(url.clone()), ..Default::default() }.create_client();
+        let cluster_control = cluster.as_ref().and_then(Cluster::get_store_control);
+        Ok(Self {
+            args: args.clone(),
+            api_clients: running.api_urls.iter().map(create_client).collect::<Result<_, _>>()?,
+            store_control: cluster_control.or(running.store_endpoint.as_deref().map(ControlClient::new)),
+            cluster,
+            run_id: rand::random(),
+            next_disk_number: AtomicUsize::new(0),
+        })
+    }
+
+    /// Describes the system, for a report's title.
+    pub fn describe(&self) -> String {
+        match &self.cluster {
+            Some(_) => format!("hosts {}, store latency {}", self.get_host_count(), self.args.store.latency),
+            None if self.api_clients.is_empty() => "NBD URIs".to_owned(),
+            None => "running hosts".to_owned(),
+        }
+    }
+
+    /// Fails unless the benchmark started its own cluster.
+    pub fn get_cluster(&self) -> Result<&Cluster> {
+        self.cluster.as_ref().context("this benchmark controls its hosts' processes, so it cannot use --api or --uri")
+    }
+
+    pub fn get_store_control(&self) -> Result<&ControlClient> {
+        self.store_control.as_ref().context("this benchmark requires --store-endpoint")
+    }
+
+    /// The number of hosts at the start; zero for `--uri`.
+    pub fn get_host_count(&self) -> usize {
+        if self.cluster.is_some() { self.args.cluster.hosts.into() } else { self.api_clients.len() }
+    }
+
+    /// `host_index` may be that of a host that was added to the cluster later.
+    pub fn get_client(&self, host_index: usize) -> Result<Client> {
+        match &self.cluster {
+            Some(cluster) => Ok(cluster.get_host(host_index).client().clone()),
+            None => {
+                self.api_clients.get(host_index).cloned().context("this benchmark needs hosts, so it cannot use --uri")
+            }
+        }
+    }
+
+    /// Creates `count` sleeping disks with unique names.
+    pub async fn create_disks(&self, count: usize, size: u64) -> Result<Vec<String>> {
+        let first_number = self.next_disk_number.fetch_add(count, Ordering::Relaxed);
+        collect_concurrently((first_number..first_number + count).map(async |number| {
+            let name = format!("bench-{:08x}-{number}", self.run_id);
+            self.get_client(number % self.get_host_count().max(1))?.create_disk(&name, size).await?;
+            Ok(name)
+        }))
+        .await
+    }
+
+    pub async fn wake_disk(&self, name: &str, host_index: usize, force: bool) -> Result<AwakeDisk> {
+        let attachment =
+            self.get_client(host_index)?.wake_disk(name, &WakeRequest { force, ..Default::default() }).await;
+        let uri = attachment.with_context(|| format!("cannot wake {name} on host {host_index}"))?.uri;
+        Ok(AwakeDisk { name: name.to_owned(), host_index, uri })
+    }
+
+    /// Creates `count` disks and wakes them evenly over the hosts. For `--uri`, returns the next `count` URIs.
+    pub async fn open_disks(&self, count: usize, size: u64) -> Result<Vec<AwakeDisk>> {
+        let uris = &self.args.running.uris;
+        if !uris.is_empty() {
+            let end = self.next_disk_number.fetch_add(count, Ordering::Relaxed) + count;
+            ensure!(end <= uris.len(), "the benchmark needs {end} disks, but has {} --uri values", uris.len());
+            let describe_uri = |uri: &String| AwakeDisk { name: uri.clone(), host_index: 0, uri: uri.clone() };
+            return Ok(uris[end - count..end].iter().map(describe_uri).collect());
+        }
+        let names = self.create_disks(count, size).await?;
+        let host_count = self.get_host_count();
+        collect_concurrently(
+            names.iter().enumerate().map(|(index, name)| self.wake_disk(name, index % host_count, false)),
+        )
+        .await
+    }
+
+    /// Reopens `disks`, whose clients must have disconnected, as far from their hosts as the system allows.
+    ///
+    /// In a new cluster, their hosts are destroyed and new ones take over by force. With `--api`, each disk sleeps
+    /// and wakes on the next host. With `--uri`, the disks stay where they are.
+    pub async fn move_disks(&self, disks: &[AwakeDisk]) -> Result<Vec<AwakeDisk>> {
+        let host_count = self.get_host_count();
+        if let Some(cluster) = &self.cluster {
+            let first_index = cluster.get_hosts().len();
+            disks.iter().try_for_each(|disk| cluster.get_host(disk.host_index).destroy())?;
+            cluster.add_hosts(host_count).await?;
+            let wake_disk = async |disk: &AwakeDisk| {
+                self.wake_disk(&disk.name, first_index + disk.host_index % host_count, true).await
+            };
+            return collect_concurrently(disks.iter().map(wake_disk)).await;
+        }
+        if host_count == 0 {
+            return Ok(disks.to_vec());
+        }
+        self.sleep_disks(disks).await?;
+        collect_concurrently(
+            disks.iter().map(|disk| self.wake_disk(&disk.name, (disk.host_index + 1) % host_count, false)),
+        )
+        .await
+    }
+
+    pub async fn sleep_disks(&self, disks: &[AwakeDisk]) -> Result<()> {
+        let sleep_disk = async |disk: &AwakeDisk| Ok(self.get_client(disk.host_index)?.sleep_disk(&disk.name).await?);
+        collect_concurrently(disks.iter().map(sleep_disk)).await.map(drop)
+    }
+
+    /// Puts `disks` to sleep if their hosts outlive the benchmark.
+    pub async fn release_disks(&self, disks: &[AwakeDisk]) -> Result<()> {
+        if self.api_clients.is_empty() { Ok(()) } else { self.sleep_disks(disks).await }
+    }
+
+    /// Reads the store's counters and the usage of every running host.
+    pub async fn take_sample(&self) -> Result<UsageSample> {
+        let mut hosts = Vec::new();
+        for host in self.cluster.iter().flat_map(Cluster::get_hosts) {
+            let process = host.get_process();
+            hosts.extend(process.get_usage().map(|usage| (process.pid(), usage)));
+        }
+        for &pid in &self.args.running.host_pids {
+            hosts.push((pid, ResourceUsage::read(pid).with_context(|| format!("cannot read --host-pid {pid}"))?));
+        }
+        let generator = ResourceUsage::read(std::process::id())?;
+        let time = Instant::now();
+        let counters = match &self.store_control {
+            Some(control) => Some(control.get_counters().await?),
+            None => None,
+        };
+        Ok(UsageSample { time, counters, hosts: hosts.into_iter().collect(), generator })
+    }
+}

@@ -1,0 +1,83 @@
+//! What a load costs: store requests, bytes, CPU time and memory.
+
+use std::collections::BTreeMap;
+use std::time::Instant;
+
+use wakedisk_dev_cluster::ResourceUsage;
+use wakedisk_dev_store::{CounterRow, Counters, RequestKind, STATUS_NO_RESPONSE};
+
+use crate::report::Report;
+
+/// S3 Standard list prices in us-east-1. LIST costs as much as PUT, HEAD as much as GET, and DELETE is free.
+const DOLLARS_PER_PUT: f64 = 0.005 / 1000.0;
+const DOLLARS_PER_GET: f64 = 0.0004 / 1000.0;
+const SECONDS_PER_MONTH: f64 = 730.0 * 3600.0;
+pub(crate) const BYTES_PER_MIB: f64 = 1024.0 * 1024.0;
+
+/// Cumulative counters at one moment.
+#[derive(Debug, Clone)]
+pub struct UsageSample {
+    pub time: Instant,
+    /// `None` unless the store is a `dev-store` with a known endpoint.
+    pub counters: Option<Counters>,
+    /// By pid.
+    pub hosts: BTreeMap<u32, ResourceUsage>,
+    pub generator: ResourceUsage,
+}
+
+impl Report {
+    /// Adds the usage between two samples. `operation` is a noun such as `flush`: if the report has a value named
+    /// `flush_count`, this also adds `puts_per_flush` and the like.
+    pub fn add_usage(&mut self, start: &UsageSample, end: &UsageSample, operation: &str) {
+        let seconds = (end.time - start.time).as_secs_f64();
+        if let (Some(start), Some(end)) = (&start.counters, &end.counters) {
+            self.add_store_usage(start, end, seconds, operation);
+        }
+        let count_cores =
+            |start: &ResourceUsage, end: &ResourceUsage| (end.cpu_time - start.cpu_time).as_secs_f64() / seconds;
+        if !end.hosts.is_empty() {
+            let get_start_usage = |pid| start.hosts.get(pid).copied().unwrap_or_default();
+            let cores = end.hosts.iter().map(|(pid, usage)| count_cores(&get_start_usage(pid), usage));
+            self.add_value("host_cores", cores.sum());
+            let peak_bytes = end.hosts.values().map(|usage| usage.peak_resident_bytes).max().unwrap_or(0);
+            self.add_maximum("host_peak_rss_mib", peak_bytes as f64 / BYTES_PER_MIB);
+        }
+        self.add_value("generator_cores", count_cores(&start.generator, &end.generator));
+    }
+
+    fn add_store_usage(&mut self, start: &Counters, end: &Counters, seconds: f64, operation: &str) {
+        let count_increase =
+            |read_counter: &dyn Fn(&Counters) -> u64| read_counter(end).saturating_sub(read_counter(start)) as f64;
+        let count_requests = |kind| count_increase(&|counters| counters.sum_kind(kind).request_count);
+        let put_count = count_requests(RequestKind::Put);
+        let list_count = count_requests(RequestKind::List);
+        let get_count = count_requests(RequestKind::Get) + count_requests(RequestKind::Head);
+        let uploaded_bytes = count_increase(&|counters| counters.sum_rows(|_| true).received_bytes);
+        let downloaded_bytes = count_increase(&|counters| counters.sum_rows(|_| true).sent_bytes);
+        let is_failure = |row: &CounterRow| row.status >= 500 || row.status == STATUS_NO_RESPONSE;
+        let dollars = (put_count + list_count) * DOLLARS_PER_PUT + get_count * DOLLARS_PER_GET;
+        for (name, value) in [
+            ("put_count", put_count),
+            ("get_count", get_count),
+            ("list_count", list_count),
+            ("deleted_key_count", count_increase(&|counters| counters.sum_kind(RequestKind::Delete).key_count)),
+            ("store_error_count", count_increase(&|counters| counters.sum_rows(is_failure).request_count)),
+            ("store_late_response_count", count_increase(&|counters| counters.late_response_count)),
+            ("uploaded_kib", uploaded_bytes / 1024.0),
+            ("downloaded_kib", downloaded_bytes / 1024.0),
+            ("puts_per_second", put_count / seconds),
+            ("gets_per_second", get_count / seconds),
+            ("request_cost_dollars_per_month", dollars / seconds * SECONDS_PER_MONTH),
+        ] {
+            self.add_maximum(name, value);
+        }
+        for (prefix, numerator) in [
+            ("puts", "put_count"),
+            ("gets", "get_count"),
+            ("uploaded_kib", "uploaded_kib"),
+            ("downloaded_kib", "downloaded_kib"),
+        ] {
+            self.add_ratio(&format!("{prefix}_per_{operation}"), numerator, &format!("{operation}_count"));
+        }
+    }
+}

@@ -1,0 +1,135 @@
+//! One host of the cluster.
+
+use std::ffi::OsString;
+use std::path::PathBuf;
+use std::process::{Command, ExitStatus};
+use std::sync::Arc;
+use std::time::Duration;
+use std::{fs, io};
+
+use anyhow::{Context, Result};
+use parking_lot::Mutex;
+use wakedisk_api::{Client, TOKEN_VARIABLE};
+
+use crate::{Cluster, Process, ReservedPort, StoreAccess};
+
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// Everything that starts a host's process, the same on each restart.
+struct HostCommand {
+    name: String,
+    binary: PathBuf,
+    args: Vec<OsString>,
+    token: String,
+    store: StoreAccess,
+    directory: PathBuf,
+}
+
+impl HostCommand {
+    fn spawn(&self) -> Result<Arc<Process>> {
+        let mut command = Command::new(&self.binary);
+        command.args(&self.args).env(TOKEN_VARIABLE, &self.token);
+        self.store.configure_command(&mut command);
+        Ok(Arc::new(Process::spawn(&self.name, command, &self.directory.join("host.log"))?))
+    }
+}
+
+/// A host whose name, port and directories stay the same across restarts.
+pub struct Host {
+    command: HostCommand,
+    client: Client,
+    process: Mutex<Arc<Process>>,
+    _port: ReservedPort,
+}
+
+impl Host {
+    pub(crate) fn spawn(cluster: &Cluster, index: usize, extra_args: &[&str]) -> Result<Self> {
+        let name = format!("host-{index}");
+        let directory = cluster.directory.join(&name);
+        fs::create_dir_all(&directory).with_context(|| format!("cannot create {}", directory.display()))?;
+        let port = ReservedPort::reserve()?;
+        let store = cluster.store.get_client_access(&name);
+        let address = port.address().to_string();
+        let mut args =
+            Vec::from(["host", "--name", &name, "--store", &store.url, "--listen", &address].map(OsString::from));
+        args.extend(["--cache-dir".into(), directory.join("cache").into()]);
+        args.extend(["--socket-dir".into(), directory.join("sockets").into()]);
+        args.extend(cluster.config.host_args.iter().map(OsString::from).chain(extra_args.iter().map(OsString::from)));
+        let binary = cluster.config.host_binary.clone();
+        let command = HostCommand { name, binary, args, token: cluster.token.clone(), store, directory };
+        let client = Client::new(&port.get_url(), &cluster.token)?;
+        Ok(Self { process: Mutex::new(command.spawn()?), command, client, _port: port })
+    }
+
+    pub(crate) async fn wait_until_ready(&self) -> Result<()> {
+        self.get_process().wait_until_ready(|| async { self.client.check_health().await.is_ok() }).await
+    }
+
+    pub fn name(&self) -> &str {
+        &self.command.name
+    }
+
+    /// Identifies the host in the faults and counters of `dev-store`.
+    pub fn access_key_id(&self) -> &str {
+        &self.command.store.access_key_id
+    }
+
+    pub fn client(&self) -> &Client {
+        &self.client
+    }
+
+    pub fn get_cache_directory(&self) -> PathBuf {
+        self.command.directory.join("cache")
+    }
+
+    /// Returns the current process, for its pid, usage, exit status and log.
+    pub fn get_process(&self) -> Arc<Process> {
+        self.process.lock().clone()
+    }
+
+    /// Sends SIGKILL and waits for the exit.
+    pub fn kill(&self) {
+        self.get_process().kill();
+    }
+
+    /// Kills the host and deletes its cache, as the loss of its machine would.
+    pub fn destroy(&self) -> Result<()> {
+        self.kill();
+        self.wipe_cache()
+    }
+
+    /// Sends SIGSTOP.
+    pub fn pause(&self) -> Result<()> {
+        self.get_process().pause()
+    }
+
+    /// Sends SIGCONT.
+    pub fn resume(&self) -> Result<()> {
+        self.get_process().resume()
+    }
+
+    /// Sends SIGTERM and waits for the exit.
+    pub async fn terminate(&self) -> Result<ExitStatus> {
+        self.get_process().terminate(SHUTDOWN_TIMEOUT).await
+    }
+
+    /// Kills the process if it still runs, starts a new one and waits until it is ready.
+    pub async fn restart(&self) -> Result<()> {
+        self.kill();
+        *self.process.lock() = self.command.spawn()?;
+        self.wait_until_ready().await
+    }
+
+    /// Deletes the cache directory, whether or not the host runs.
+    pub fn wipe_cache(&self) -> Result<()> {
+        let directory = self.get_cache_directory();
+        loop {
+            match fs::remove_dir_all(&directory) {
+                // A running host created a file during the deletion.
+                Err(error) if error.kind() == io::ErrorKind::DirectoryNotEmpty => {}
+                Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+                result => return result.with_context(|| format!("cannot delete {}", directory.display())),
+            }
+        }
+    }
+}

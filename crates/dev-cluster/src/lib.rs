@@ -1,0 +1,162 @@
+//! A local cluster for development, tests and benchmarks: an object store and hosts, each its own process.
+
+mod host;
+mod port;
+mod process;
+mod store;
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use futures::future::{join_all, try_join_all};
+use parking_lot::Mutex;
+use tempfile::TempDir;
+use wakedisk_dev_store::{ControlClient, Settings};
+
+pub use crate::host::Host;
+pub use crate::port::ReservedPort;
+pub use crate::process::{Process, ResourceUsage};
+use crate::store::Store;
+pub use crate::store::{StoreAccess, StoreConfig};
+
+#[derive(Debug, Clone)]
+pub struct ClusterConfig {
+    /// The `wakedisk` binary that runs `dev-store`.
+    pub store_binary: PathBuf,
+    /// The `wakedisk` binary that runs the hosts.
+    pub host_binary: PathBuf,
+    pub host_count: usize,
+    /// Appended to every host's command line.
+    pub host_args: Vec<String>,
+    pub store: StoreConfig,
+    /// Holds logs, caches and sockets, and is kept. By default, a temporary directory that is deleted.
+    pub directory: Option<PathBuf>,
+}
+
+impl ClusterConfig {
+    /// One host on the standard store, in memory.
+    pub fn new(binary: impl Into<PathBuf>) -> Self {
+        let binary = binary.into();
+        Self {
+            store_binary: binary.clone(),
+            host_binary: binary,
+            host_count: 1,
+            host_args: Vec::new(),
+            store: StoreConfig::InMemory(Settings::default()),
+            directory: None,
+        }
+    }
+}
+
+/// Dropping a cluster kills its processes.
+pub struct Cluster {
+    config: ClusterConfig,
+    directory: PathBuf,
+    token: String,
+    hosts: Mutex<Vec<Arc<Host>>>,
+    store: Store,
+    /// Declared last, so that it is deleted after the processes have exited.
+    _temporary_directory: Option<TempDir>,
+}
+
+impl Cluster {
+    /// Returns once the store and all hosts accept requests.
+    pub async fn start(config: ClusterConfig) -> Result<Self> {
+        let (directory, temporary_directory) = match &config.directory {
+            Some(directory) => {
+                fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))?;
+                (std::path::absolute(directory)?, None)
+            }
+            None => {
+                let directory = tempfile::Builder::new().prefix("wakedisk-").tempdir()?;
+                (directory.path().to_owned(), Some(directory))
+            }
+        };
+        let cluster = Self {
+            store: Store::start(&config.store, &config.store_binary, &directory).await?,
+            config,
+            directory,
+            token: format!("{:032x}", rand::random::<u128>()),
+            hosts: Mutex::default(),
+            _temporary_directory: temporary_directory,
+        };
+        cluster.add_hosts(cluster.config.host_count).await?;
+        Ok(cluster)
+    }
+
+    /// Starts `count` more hosts, with the next indexes.
+    pub async fn add_hosts(&self, count: usize) -> Result<Vec<Arc<Host>>> {
+        try_join_all((0..count).map(|_| self.add_host(&[]))).await
+    }
+
+    /// Starts one more host, with `extra_args` after the cluster's `host_args`.
+    pub async fn add_host(&self, extra_args: &[&str]) -> Result<Arc<Host>> {
+        let host = {
+            let mut hosts = self.hosts.lock();
+            let host = Arc::new(Host::spawn(self, hosts.len(), extra_args)?);
+            hosts.push(host.clone());
+            host
+        };
+        host.wait_until_ready().await?;
+        Ok(host)
+    }
+
+    /// Panics if no host has `index`.
+    pub fn get_host(&self, index: usize) -> Arc<Host> {
+        self.hosts.lock()[index].clone()
+    }
+
+    /// Returns all hosts, including those that have exited.
+    pub fn get_hosts(&self) -> Vec<Arc<Host>> {
+        self.hosts.lock().clone()
+    }
+
+    pub fn directory(&self) -> &Path {
+        &self.directory
+    }
+
+    /// The bearer token of every host's API.
+    pub fn token(&self) -> &str {
+        &self.token
+    }
+
+    /// The store's address, with credentials that no host uses.
+    pub fn store_access(&self) -> &StoreAccess {
+        &self.store.access
+    }
+
+    /// Controls faults and reads counters. `None` for an external store.
+    pub fn get_store_control(&self) -> Option<ControlClient> {
+        self.store_process().map(|_| ControlClient::new(&self.store.access.endpoint))
+    }
+
+    /// `None` for an external store.
+    pub fn store_process(&self) -> Option<&Process> {
+        self.store.server.as_ref().map(|(process, _)| process)
+    }
+
+    /// Sends SIGTERM to every running host and waits for it, then kills the store.
+    pub async fn shut_down(self) -> Result<()> {
+        let hosts = self.get_hosts();
+        let running_hosts = hosts.iter().filter(|host| host.get_process().get_exit_status().is_none());
+        let results = join_all(running_hosts.map(async |host| {
+            let status = host.terminate().await?;
+            ensure!(status.success(), "{} failed ({status}):\n{}", host.name(), host.get_process().read_log_tail());
+            Ok(())
+        }));
+        results.await.into_iter().collect()
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        for host in self.hosts.get_mut() {
+            host.kill();
+            if std::thread::panicking() {
+                eprintln!("--- end of the log of {} ---\n{}", host.name(), host.get_process().read_log_tail());
+            }
+        }
+    }
+}

@@ -1,0 +1,90 @@
+//! The cluster's object store.
+
+use std::path::Path;
+use std::process::Command;
+
+use anyhow::Result;
+use wakedisk_dev_store::{DEFAULT_BUCKET, SECRET_ACCESS_KEY, Settings};
+
+use crate::{Process, ReservedPort};
+
+#[derive(Debug, Clone)]
+pub enum StoreConfig {
+    /// A `dev-store` that keeps objects in memory.
+    InMemory(Settings),
+    /// A `dev-store` that keeps objects in the cluster's directory.
+    OnDisk(Settings),
+    /// An S3 server that is already running. All hosts share its credentials.
+    External(StoreAccess),
+}
+
+/// What an S3 client needs to reach the store.
+#[derive(Debug, Clone)]
+pub struct StoreAccess {
+    pub endpoint: String,
+    /// `s3://BUCKET/PREFIX`.
+    pub url: String,
+    pub access_key_id: String,
+    pub secret_access_key: String,
+}
+
+impl StoreAccess {
+    /// Replaces every `AWS_*` variable that `command` would inherit, so that it can reach only this store.
+    pub fn configure_command(&self, command: &mut Command) {
+        for (name, _) in std::env::vars_os().filter(|(name, _)| name.as_encoded_bytes().starts_with(b"AWS_")) {
+            command.env_remove(name);
+        }
+        command.envs([
+            ("AWS_ENDPOINT_URL", self.endpoint.as_str()),
+            ("AWS_ACCESS_KEY_ID", &self.access_key_id),
+            ("AWS_SECRET_ACCESS_KEY", &self.secret_access_key),
+            ("AWS_REGION", "us-east-1"),
+            ("AWS_ALLOW_HTTP", "true"),
+            ("NO_PROXY", "127.0.0.1"),
+        ]);
+    }
+}
+
+pub(crate) struct Store {
+    pub access: StoreAccess,
+    pub server: Option<(Process, ReservedPort)>,
+}
+
+impl Store {
+    pub async fn start(config: &StoreConfig, binary: &Path, directory: &Path) -> Result<Self> {
+        let settings = match config {
+            StoreConfig::InMemory(settings) | StoreConfig::OnDisk(settings) => settings,
+            StoreConfig::External(access) => return Ok(Self { access: access.clone(), server: None }),
+        };
+        let port = ReservedPort::reserve()?;
+        let mut command = Command::new(binary);
+        command.arg("dev-store").args([
+            format!("--listen={}", port.address()),
+            format!("--latency={}", settings.latency),
+            format!("--error-rate={}", settings.error_rate),
+            format!("--partitions={}", settings.partition_count),
+            format!("--write-rate={}", settings.write_rate),
+            format!("--read-rate={}", settings.read_rate),
+        ]);
+        if matches!(config, StoreConfig::OnDisk(_)) {
+            command.arg("--dir").arg(directory.join("store"));
+        }
+        let process = Process::spawn("dev-store", command, &directory.join("dev-store.log"))?;
+        process.wait_until_ready(|| port.is_listening()).await?;
+        let access = StoreAccess {
+            endpoint: port.get_url(),
+            url: format!("s3://{DEFAULT_BUCKET}/dev"),
+            access_key_id: "dev".to_owned(),
+            secret_access_key: SECRET_ACCESS_KEY.to_owned(),
+        };
+        Ok(Self { access, server: Some((process, port)) })
+    }
+
+    /// A `dev-store` gives each client its own access key id, by which faults and counters identify it.
+    pub fn get_client_access(&self, client_name: &str) -> StoreAccess {
+        match self.server {
+            Some(_) => StoreAccess { access_key_id: client_name.to_owned(), ..self.access.clone() },
+            None => self.access.clone(),
+        }
+    }
+}

@@ -1,0 +1,76 @@
+//! `wakedisk dev`: a local cluster that runs until it is interrupted.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail};
+use tokio::signal::unix::{SignalKind, signal};
+use wakedisk_api::DevFile;
+use wakedisk_dev_cluster::{Cluster, ClusterConfig, StoreConfig};
+use wakedisk_dev_store::Settings;
+
+use crate::output::print_text;
+
+#[derive(clap::Args)]
+pub struct DevArgs {
+    /// Number of hosts
+    #[arg(long, value_name = "COUNT", default_value_t = 3, value_parser = clap::value_parser!(u16).range(1..=1000))]
+    hosts: u16,
+    /// Keep the disks, logs and caches here, across runs [default: disks in memory, the rest in a temporary directory]
+    #[arg(long)]
+    dir: Option<PathBuf>,
+    /// Extra argument for every host, such as --host-arg=--cache-size=1G; repeatable
+    #[arg(long = "host-arg", value_name = "ARG", allow_hyphen_values = true)]
+    host_args: Vec<String>,
+    #[command(flatten, next_help_heading = "Object store")]
+    store: Settings,
+}
+
+/// Runs `future` until it completes, or fails on SIGINT or SIGTERM. Dropping it cleans up its cluster.
+pub async fn run_until_interrupted<T>(future: impl Future<Output = T>) -> Result<T> {
+    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    tokio::select! {
+        output = future => Ok(output),
+        _ = interrupt.recv() => bail!("interrupted by SIGINT"),
+        _ = terminate.recv() => bail!("interrupted by SIGTERM"),
+    }
+}
+
+pub async fn run(args: DevArgs) -> Result<()> {
+    let config = ClusterConfig {
+        host_count: args.hosts.into(),
+        host_args: args.host_args,
+        store: if args.dir.is_some() { StoreConfig::OnDisk(args.store) } else { StoreConfig::InMemory(args.store) },
+        directory: args.dir,
+        ..ClusterConfig::new(std::env::current_exe()?)
+    };
+    let cluster = run_until_interrupted(Cluster::start(config)).await??;
+    let api_urls = cluster.get_hosts().iter().map(|host| host.client().api_url().to_owned()).collect();
+    let dev_file = DevFile { api_urls, token: cluster.token().to_owned() };
+    let path = DevFile::get_default_path()?;
+    let serve = async {
+        dev_file.save(&path).with_context(|| format!("cannot write {}", path.display()))?;
+        print_text(&describe_cluster(&cluster, &path))?;
+        std::future::pending::<Result<()>>().await
+    };
+    let result = run_until_interrupted(serve).await;
+    dev_file.remove(&path)?;
+    // An interruption is the normal way to stop.
+    result.unwrap_or(Ok(()))?;
+    eprintln!("Stopping the hosts. Interrupt again to kill them.");
+    run_until_interrupted(cluster.shut_down()).await?
+}
+
+fn describe_cluster(cluster: &Cluster, dev_file_path: &Path) -> String {
+    let store_pid = cluster.store_process().map(|process| process.pid()).unwrap_or_default();
+    let mut text = format!("{:<10} {}  pid {store_pid}\n", "dev-store", cluster.store_access().endpoint);
+    for host in cluster.get_hosts() {
+        text += &format!("{:<10} {}  pid {}\n", host.name(), host.client().api_url(), host.get_process().pid());
+    }
+    text + &format!(
+        "\nLogs, caches and sockets: {}\nAPI URLs and token:       {}\n\n\
+         The cluster is ready. Ctrl-C stops it. In another terminal:\n  \
+         wakedisk create my-disk --size 100G\n  wakedisk wake my-disk\n",
+        cluster.directory().display(),
+        dev_file_path.display()
+    )
+}
