@@ -1,0 +1,14 @@
+//! A stand-in for guests: verifiable payloads, recorded traces, client histories and their checker.
+//!
+//! A [`Recorder`] opens a [`Session`] each time a disk is opened. Sessions write self-identifying blocks and record
+//! every request with its outcome. [`check_history`] then holds the record against the promises.
+
+mod checker;
+mod history;
+mod payload;
+mod session;
+
+pub use checker::{CheckReport, Violation, ViolationKind, check_history};
+pub use history::{Event, EventKind, History, Outcome, SessionHistory};
+pub use payload::{BlockContent, Compressibility, Payload};
+pub use session::{ReadRun, Recorder, Session};
