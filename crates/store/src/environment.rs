@@ -3,6 +3,8 @@
 use std::pin::Pin;
 use std::time::Duration;
 
+use tokio::sync::oneshot;
+
 /// Clock, randomness and task execution. Timers are `tokio::time`, which the simulator pauses.
 pub trait Environment: Send + Sync + 'static {
     /// Monotonic time that keeps running while the process or machine is suspended. Leases use this clock.
@@ -17,4 +19,85 @@ pub trait Environment: Send + Sync + 'static {
 
     /// Runs CPU-bound work or file I/O without blocking other tasks.
     fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>);
+}
+
+impl dyn Environment {
+    pub fn generate_id<T: From<u128>>(&self) -> T {
+        (u128::from(self.generate_random()) << 64 | u128::from(self.generate_random())).into()
+    }
+
+    /// Returns a uniformly random duration between half of `duration` and all of it.
+    pub fn add_jitter(&self, duration: Duration) -> Duration {
+        duration.mul_f64(0.5 + (self.generate_random() % 1024) as f64 / 2048.0)
+    }
+
+    pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.spawn_task(Box::pin(task));
+    }
+
+    /// Starts `task` now. It runs to completion even if the returned future is dropped.
+    pub fn run_detached<T, F>(&self, task: F) -> impl Future<Output = T> + Send + use<T, F>
+    where
+        T: Send + 'static,
+        F: Future<Output = T> + Send + 'static,
+    {
+        let (sender, receiver) = oneshot::channel();
+        self.spawn(async move { drop(sender.send(task.await)) });
+        receive_result(receiver)
+    }
+
+    /// Starts `job` now, on a thread that may block.
+    pub fn run_blocking<T, F>(&self, job: F) -> impl Future<Output = T> + Send + use<T, F>
+    where
+        T: Send + 'static,
+        F: FnOnce() -> T + Send + 'static,
+    {
+        let (sender, receiver) = oneshot::channel();
+        self.spawn_blocking(Box::new(move || drop(sender.send(job()))));
+        receive_result(receiver)
+    }
+}
+
+/// A task is dropped unfinished only when its whole process ends, so its result then never arrives.
+async fn receive_result<T>(receiver: oneshot::Receiver<T>) -> T {
+    match receiver.await {
+        Ok(result) => result,
+        Err(_) => std::future::pending().await,
+    }
+}
+
+/// The production environment: the system's clocks and the current tokio runtime.
+pub struct SystemEnvironment {
+    runtime: tokio::runtime::Handle,
+}
+
+impl SystemEnvironment {
+    /// Must be called within a tokio runtime.
+    #[expect(clippy::new_without_default, reason = "it depends on the ambient runtime")]
+    pub fn new() -> Self {
+        Self { runtime: tokio::runtime::Handle::current() }
+    }
+}
+
+impl Environment for SystemEnvironment {
+    fn get_boot_time(&self) -> Duration {
+        let time = rustix::time::clock_gettime(rustix::time::ClockId::Boottime);
+        Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+    }
+
+    fn get_unix_time(&self) -> Duration {
+        std::time::UNIX_EPOCH.elapsed().unwrap_or_default()
+    }
+
+    fn generate_random(&self) -> u64 {
+        rand::random()
+    }
+
+    fn spawn_task(&self, task: Pin<Box<dyn Future<Output = ()> + Send>>) {
+        self.runtime.spawn(task);
+    }
+
+    fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>) {
+        self.runtime.spawn_blocking(job);
+    }
 }

@@ -1,7 +1,13 @@
 //! Object store access: conditional operations and request scheduling.
 
 mod backend;
+mod client;
 mod environment;
+mod probe;
+mod scheduler;
 
 pub use backend::{Backend, ETag, ListPage, ListedObject, MAX_KEYS_PER_REQUEST, Object, PutCondition, StoreError};
-pub use environment::Environment;
+pub use client::{Method, RequestCounters, Store, WriteOutcome};
+pub use environment::{Environment, SystemEnvironment};
+pub use probe::{ProbeError, probe_store};
+pub use scheduler::{Class, Direction, Permit, Requester};

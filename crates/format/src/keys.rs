@@ -1,0 +1,61 @@
+//! Object keys. Numbers have a fixed width, so that listings are in numeric order.
+
+use crate::{DiskId, DiskKey, DiskName, LogId, PackId, PackPosition};
+
+pub const HEADS_PREFIX: &str = "heads/";
+/// Holds one empty object for each log that has not been recovered and cleaned up.
+pub const LOG_MARKERS_PREFIX: &str = "hosts/";
+
+pub fn format_incarnations_prefix(name: &DiskName) -> String {
+    format!("{HEADS_PREFIX}{name}/")
+}
+
+pub fn format_head_key(key: &DiskKey) -> String {
+    format!("{}{:08x}", format_incarnations_prefix(&key.name), key.incarnation)
+}
+
+pub fn parse_head_key(key: &str) -> Option<DiskKey> {
+    let (name, incarnation) = key.strip_prefix(HEADS_PREFIX)?.split_once('/')?;
+    Some(DiskKey { name: name.parse().ok()?, incarnation: u32::from_str_radix(incarnation, 16).ok()? })
+}
+
+pub fn format_packs_prefix(disk_id: DiskId) -> String {
+    format!("packs/{disk_id}/")
+}
+
+pub fn format_pack_key(pack: PackId) -> String {
+    format!("{}{:016x}-{:016x}", format_packs_prefix(pack.disk_id), pack.position.epoch, pack.position.sequence)
+}
+
+pub fn parse_pack_key(key: &str) -> Option<PackId> {
+    let (disk_id, position) = key.strip_prefix("packs/")?.split_once('/')?;
+    let (epoch, sequence) = position.split_once('-')?;
+    let position =
+        PackPosition { epoch: u64::from_str_radix(epoch, 16).ok()?, sequence: u64::from_str_radix(sequence, 16).ok()? };
+    Some(PackId { disk_id: disk_id.parse().ok()?, position })
+}
+
+pub fn format_log_marker_key(log_id: LogId) -> String {
+    format!("{LOG_MARKERS_PREFIX}{log_id}")
+}
+
+pub fn parse_log_marker_key(key: &str) -> Option<LogId> {
+    key.strip_prefix(LOG_MARKERS_PREFIX)?.parse().ok()
+}
+
+pub fn format_descriptor_key(log_id: LogId) -> String {
+    format!("logs/{log_id}/descriptor")
+}
+
+pub fn format_lane_prefix(log_id: LogId, lane: usize) -> String {
+    format!("logs/{log_id}/{lane:02x}/")
+}
+
+pub fn format_slot_key(log_id: LogId, lane: usize, slot: u64) -> String {
+    format!("{}{slot:016x}", format_lane_prefix(log_id, lane))
+}
+
+/// Returns the slot number.
+pub fn parse_slot_key(key: &str) -> Option<u64> {
+    u64::from_str_radix(key.rsplit_once('/')?.1, 16).ok()
+}

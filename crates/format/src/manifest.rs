@@ -1,0 +1,155 @@
+//! Manifests: the map from a disk's blocks to frames in packs.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Location, PackId};
+
+/// One bit for each block of a chunk.
+pub type BlockMask = u16;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Masks {
+    /// The blocks that the frame contains, in ascending order.
+    pub stored: BlockMask,
+    /// The subset of `stored` that has not been overwritten.
+    pub live: BlockMask,
+}
+
+/// Some blocks of one chunk, in one frame. A chunk has one fragment per frame that still holds any of its blocks,
+/// so overwriting part of a chunk never needs its old data.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Fragment {
+    pub location: Location,
+    pub masks: Masks,
+}
+
+impl Fragment {
+    /// Returns the position within the frame of the chunk's block `block_offset`.
+    pub fn get_frame_position(&self, block_offset: u32) -> usize {
+        (u32::from(self.masks.stored) & ((1 << block_offset) - 1)).count_ones() as usize
+    }
+
+    /// Returns the share of the frame's stored bytes that is live. It is positive while any block is live.
+    pub fn get_live_bytes(&self) -> u64 {
+        (u64::from(self.location.length) * u64::from(self.masks.live.count_ones()))
+            .div_ceil(u64::from(self.masks.stored.count_ones().max(1)))
+    }
+}
+
+/// Everything needed to read one generation of a disk.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ManifestRef {
+    /// A [`Root`] page; `None` if the tree is empty.
+    pub root: Option<Location>,
+    /// A [`PackUsage`] page; present whenever `root` is.
+    pub usage: Option<Location>,
+    /// [`ChangeSet`] pages that apply on top of the tree, oldest first.
+    pub deltas: Vec<Location>,
+    /// A page that lists the chunks read after earlier wakes. It is only a hint.
+    pub history: Option<Location>,
+}
+
+/// The live bytes of each pack that holds a leaf page or a live frame of the tree.
+pub type PackUsage = BTreeMap<PackId, u64>;
+
+/// Maps leaf indices to leaf pages.
+pub type Root = LocationTable<()>;
+
+/// Maps chunk indices to fragments.
+pub type Leaf = LocationTable<Masks>;
+
+/// Changes that hold no data of their own. `fragments` take precedence over `zeroed`.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChangeSet {
+    /// Ranges of block indices.
+    pub zeroed: Vec<Range<u64>>,
+    pub fragments: LocationTable<Masks>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+struct TableEntry<T> {
+    index: u32,
+    pack_index: u32,
+    offset: u32,
+    length: u32,
+    detail: T,
+}
+
+/// A compact multimap from an index to locations, sorted by index.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "(Vec<PackId>, Vec<TableEntry<T>>)")]
+pub struct LocationTable<T> {
+    packs: Vec<PackId>,
+    entries: Vec<TableEntry<T>>,
+}
+
+impl<T> Default for LocationTable<T> {
+    fn default() -> Self {
+        Self { packs: Vec::new(), entries: Vec::new() }
+    }
+}
+
+impl<T> TryFrom<(Vec<PackId>, Vec<TableEntry<T>>)> for LocationTable<T> {
+    type Error = &'static str;
+
+    fn try_from((packs, entries): (Vec<PackId>, Vec<TableEntry<T>>)) -> Result<Self, Self::Error> {
+        let is_valid = entries.is_sorted_by_key(|entry| entry.index)
+            && entries.iter().all(|entry| (entry.pack_index as usize) < packs.len());
+        if is_valid { Ok(Self { packs, entries }) } else { Err("entries are unsorted or name an unknown pack") }
+    }
+}
+
+impl<T> FromIterator<(u32, Location, T)> for LocationTable<T> {
+    /// `items` must be sorted by index.
+    fn from_iter<I: IntoIterator<Item = (u32, Location, T)>>(items: I) -> Self {
+        let mut table = Self::default();
+        let mut pack_indices = BTreeMap::new();
+        for (index, Location { pack, offset, length }, detail) in items {
+            assert!(table.entries.last().is_none_or(|last| last.index <= index), "index {index} is out of order");
+            let pack_index = *pack_indices.entry(pack).or_insert_with(|| {
+                table.packs.push(pack);
+                table.packs.len() as u32 - 1
+            });
+            table.entries.push(TableEntry { index, pack_index, offset, length, detail });
+        }
+        table.entries.shrink_to_fit();
+        table
+    }
+}
+
+impl<T: Copy> LocationTable<T> {
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
+    pub fn packs(&self) -> &[PackId] {
+        &self.packs
+    }
+
+    pub fn get_memory_size(&self) -> usize {
+        size_of_val(self.packs.as_slice()) + size_of_val(self.entries.as_slice())
+    }
+
+    /// Iterates over the entries whose index lies in `indices`.
+    pub fn iter_range(&self, indices: Range<u32>) -> impl Iterator<Item = (u32, Location, T)> {
+        let start = self.entries.partition_point(|entry| entry.index < indices.start);
+        self.entries[start..].iter().take_while(move |entry| entry.index < indices.end).map(|entry| {
+            let pack = self.packs[entry.pack_index as usize];
+            (entry.index, Location { pack, offset: entry.offset, length: entry.length }, entry.detail)
+        })
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (u32, Location, T)> {
+        self.iter_range(0..u32::MAX)
+    }
+}
+
+impl LocationTable<Masks> {
+    /// Iterates over the fragments of `chunks`, each with its chunk index.
+    pub fn iter_fragments(&self, chunks: Range<u32>) -> impl Iterator<Item = (u32, Fragment)> {
+        self.iter_range(chunks).map(|(chunk, location, masks)| (chunk, Fragment { location, masks }))
+    }
+}

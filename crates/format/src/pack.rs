@@ -1,0 +1,65 @@
+//! Packs: immutable sequences of sections, each a frame of blocks or a page of metadata.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::section::{append_section, decode_section, serialize_value};
+use crate::{Codec, FormatError, PackId};
+
+/// The byte range of one entry of a pack.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Location {
+    pub pack: PackId,
+    pub offset: u32,
+    pub length: u32,
+}
+
+impl Location {
+    pub fn get_end(&self) -> u64 {
+        u64::from(self.offset) + u64::from(self.length)
+    }
+}
+
+fn encode_context(pack: PackId, offset: u32) -> [u8; 36] {
+    let mut context = [0; 36];
+    context[..16].copy_from_slice(&u128::from(pack.disk_id).to_be_bytes());
+    context[16..24].copy_from_slice(&pack.position.epoch.to_le_bytes());
+    context[24..32].copy_from_slice(&pack.position.sequence.to_le_bytes());
+    context[32..].copy_from_slice(&offset.to_le_bytes());
+    context
+}
+
+pub struct PackBuilder {
+    id: PackId,
+    codec: Codec,
+    bytes: Vec<u8>,
+}
+
+impl PackBuilder {
+    pub fn new(id: PackId, codec: Codec, capacity: usize) -> Self {
+        Self { id, codec, bytes: Vec::with_capacity(capacity) }
+    }
+
+    pub fn id(&self) -> PackId {
+        self.id
+    }
+
+    pub fn append_frame(&mut self, raw: &[u8]) -> Location {
+        let offset = u32::try_from(self.bytes.len()).expect("a pack is smaller than 4 GiB");
+        append_section(&mut self.bytes, &encode_context(self.id, offset), self.codec, raw);
+        Location { pack: self.id, offset, length: (self.bytes.len() - offset as usize) as u32 }
+    }
+
+    pub fn append_page(&mut self, page: &impl Serialize) -> Location {
+        self.append_frame(&serialize_value(page))
+    }
+
+    pub fn into_bytes(self) -> Bytes {
+        self.bytes.into()
+    }
+}
+
+/// Verifies and decompresses the entry at `location`, which starts at `bytes[0]`.
+pub fn decode_pack_entry(location: Location, bytes: &[u8]) -> Result<Bytes, FormatError> {
+    Ok(decode_section(&encode_context(location.pack, location.offset), bytes)?.0.into())
+}

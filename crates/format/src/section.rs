@@ -1,0 +1,153 @@
+//! The one envelope around everything stored: version, codec, lengths, payload and checksum.
+//!
+//! The checksum also covers a *context* that is not stored: the object's key, or the entry's location in a pack.
+//! Intact bytes that are read from the wrong place therefore fail verification too.
+
+use std::cell::RefCell;
+
+use bytes::Bytes;
+use crc_fast::{CrcAlgorithm, Digest};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+pub const FORMAT_VERSION: u8 = 1;
+
+const HEADER_SIZE: usize = 10;
+const CHECKSUM_SIZE: usize = 8;
+const MAX_RAW_SIZE: usize = 1 << 30;
+const MIN_COMPRESSED_SIZE: usize = 256;
+const ZSTD_LEVEL: i32 = 1;
+
+thread_local! {
+    static COMPRESSOR: RefCell<zstd::bulk::Compressor<'static>> =
+        RefCell::new(zstd::bulk::Compressor::new(ZSTD_LEVEL).expect("ZSTD_LEVEL is valid"));
+    static DECOMPRESSOR: RefCell<zstd::bulk::Decompressor<'static>> = RefCell::default();
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum FormatError {
+    #[error("truncated: expected {expected} bytes, found {found}")]
+    Truncated { expected: usize, found: usize },
+    #[error("format version {0} is not supported; this release reads version {FORMAT_VERSION}")]
+    UnsupportedVersion(u8),
+    #[error("checksum mismatch")]
+    ChecksumMismatch,
+    #[error("malformed: {0}")]
+    Malformed(String),
+}
+
+impl FormatError {
+    pub(crate) fn from_cause(cause: impl ToString) -> Self {
+        Self::Malformed(cause.to_string())
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Codec {
+    None = 0,
+    Lz4 = 1,
+    Zstd = 2,
+}
+
+fn compute_checksum(context: &[u8], bytes: &[u8]) -> [u8; CHECKSUM_SIZE] {
+    let mut digest = Digest::new(CrcAlgorithm::Crc64Nvme);
+    digest.update(context);
+    digest.update(bytes);
+    digest.finalize().to_le_bytes()
+}
+
+fn compress_payload(codec: Codec, raw: &[u8]) -> Option<Vec<u8>> {
+    let compressed = match codec {
+        _ if raw.len() < MIN_COMPRESSED_SIZE => return None,
+        Codec::None => return None,
+        Codec::Lz4 => lz4_flex::block::compress(raw),
+        Codec::Zstd => COMPRESSOR.with_borrow_mut(|compressor| compressor.compress(raw)).ok()?,
+    };
+    (compressed.len() < raw.len()).then_some(compressed)
+}
+
+/// Appends a section to `output`. The payload is stored uncompressed if `codec` does not shrink it.
+pub(crate) fn append_section(output: &mut Vec<u8>, context: &[u8], codec: Codec, raw: &[u8]) {
+    assert!(raw.len() <= MAX_RAW_SIZE, "section of {} bytes exceeds MAX_RAW_SIZE", raw.len());
+    let compressed = compress_payload(codec, raw);
+    let (codec, payload) = compressed.as_deref().map_or((Codec::None, raw), |payload| (codec, payload));
+    let start = output.len();
+    output.reserve(HEADER_SIZE + payload.len() + CHECKSUM_SIZE);
+    output.extend([FORMAT_VERSION, codec as u8]);
+    output.extend((raw.len() as u32).to_le_bytes());
+    output.extend((payload.len() as u32).to_le_bytes());
+    output.extend_from_slice(payload);
+    output.extend(compute_checksum(context, &output[start..]));
+}
+
+/// Verifies the section at the start of `bytes`. Returns its uncompressed payload and its encoded length.
+pub(crate) fn decode_section(context: &[u8], bytes: &[u8]) -> Result<(Vec<u8>, usize), FormatError> {
+    let take = |expected| bytes.get(..expected).ok_or(FormatError::Truncated { expected, found: bytes.len() });
+    let header = take(HEADER_SIZE)?;
+    if header[0] != FORMAT_VERSION {
+        return Err(FormatError::UnsupportedVersion(header[0]));
+    }
+    let get_length = |at: usize| u32::from_le_bytes([header[at], header[at + 1], header[at + 2], header[at + 3]]);
+    let (raw_length, payload_length) = (get_length(2) as usize, get_length(6) as usize);
+    let section = take(HEADER_SIZE + payload_length + CHECKSUM_SIZE)?;
+    let (covered, checksum) = section.split_at(HEADER_SIZE + payload_length);
+    if checksum != compute_checksum(context, covered) {
+        return Err(FormatError::ChecksumMismatch);
+    }
+    let payload = &covered[HEADER_SIZE..];
+    let raw = match header[1] {
+        _ if raw_length > MAX_RAW_SIZE => return Err(FormatError::from_cause(format!("raw length {raw_length}"))),
+        0 => payload.to_vec(),
+        1 => lz4_flex::block::decompress(payload, raw_length).map_err(FormatError::from_cause)?,
+        2 => DECOMPRESSOR
+            .with_borrow_mut(|decompressor| decompressor.decompress(payload, raw_length))
+            .map_err(FormatError::from_cause)?,
+        codec => return Err(FormatError::from_cause(format!("unknown codec {codec}"))),
+    };
+    if raw.len() != raw_length {
+        return Err(FormatError::from_cause(format!("payload has {} bytes, expected {raw_length}", raw.len())));
+    }
+    Ok((raw, section.len()))
+}
+
+pub(crate) fn serialize_value(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("stored types always serialize")
+}
+
+/// Parses the verified payload of a section.
+pub fn deserialize_value<T: DeserializeOwned>(raw: &[u8]) -> Result<T, FormatError> {
+    postcard::from_bytes(raw).map_err(FormatError::from_cause)
+}
+
+/// Encodes an object that consists of one section.
+pub fn encode_object(key: &str, value: &impl Serialize) -> Bytes {
+    let mut output = Vec::new();
+    append_section(&mut output, key.as_bytes(), Codec::Lz4, &serialize_value(value));
+    output.into()
+}
+
+pub fn decode_object<T: DeserializeOwned>(key: &str, bytes: &[u8]) -> Result<T, FormatError> {
+    deserialize_value(&decode_section(key.as_bytes(), bytes)?.0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn detects_every_flipped_byte_truncation_and_wrong_context() {
+        let raw: Vec<u8> = (0..1000).map(|index| (index % 7) as u8).collect();
+        for codec in [Codec::None, Codec::Lz4, Codec::Zstd] {
+            let mut encoded = Vec::new();
+            append_section(&mut encoded, b"key", codec, &raw);
+            assert_eq!(decode_section(b"key", &encoded), Ok((raw.clone(), encoded.len())));
+            assert_eq!(decode_section(b"other", &encoded), Err(FormatError::ChecksumMismatch));
+            for index in 0..encoded.len() {
+                assert!(decode_section(b"key", &encoded[..index]).is_err());
+                let mut damaged = encoded.clone();
+                damaged[index] ^= 1;
+                assert!(decode_section(b"key", &damaged).is_err(), "codec={codec:?} index={index}");
+            }
+        }
+    }
+}

@@ -1,0 +1,288 @@
+//! The store as the engine uses it: every operation is retried until its outcome is decided.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+
+use crate::scheduler::Scheduler;
+use crate::{
+    Backend, Class, Direction, ETag, Environment, ListPage, ListedObject, MAX_KEYS_PER_REQUEST, Object, Permit,
+    PutCondition, Requester, StoreError,
+};
+
+const BASE_TIMEOUT: Duration = Duration::from_secs(4);
+/// A request is given one second for each of these bytes, on top of `BASE_TIMEOUT`.
+const MIN_BYTES_PER_SECOND: u64 = 1 << 20;
+const FIRST_BACKOFF: Duration = Duration::from_millis(20);
+const MAX_BACKOFF: Duration = Duration::from_secs(2);
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Method {
+    Get,
+    Put,
+    List,
+    Delete,
+}
+
+impl Method {
+    pub const ALL: [Self; 4] = [Self::Get, Self::Put, Self::List, Self::Delete];
+
+    pub fn as_str(self) -> &'static str {
+        ["get", "put", "list", "delete"][self as usize]
+    }
+
+    fn get_direction(self) -> Direction {
+        if matches!(self, Self::Get | Self::List) { Direction::Read } else { Direction::Write }
+    }
+}
+
+#[derive(Default)]
+pub struct RequestCounters {
+    pub request_count: AtomicU64,
+    /// Bytes sent or asked for.
+    pub byte_count: AtomicU64,
+    pub throttled_count: AtomicU64,
+    pub error_count: AtomicU64,
+}
+
+/// The decided outcome of a conditional write.
+#[derive(Debug)]
+pub enum WriteOutcome {
+    Written(ETag),
+    /// The key holds this other object. After a swap, ours may have been written and then replaced.
+    Conflict(Object),
+    /// The key to swap does not exist.
+    Missing,
+}
+
+pub struct Store {
+    backend: Arc<dyn Backend>,
+    environment: Arc<dyn Environment>,
+    scheduler: Scheduler,
+    counters: [[RequestCounters; Method::ALL.len()]; Class::ALL.len()],
+    last_error: Mutex<Option<StoreError>>,
+}
+
+impl Store {
+    pub fn new(backend: Arc<dyn Backend>, environment: Arc<dyn Environment>) -> Self {
+        let (counters, last_error) = Default::default();
+        Self { backend, environment, scheduler: Scheduler::new(), counters, last_error }
+    }
+
+    pub fn get_counters(&self, class: Class, method: Method) -> &RequestCounters {
+        &self.counters[class as usize][method as usize]
+    }
+
+    /// Returns the failure of the most recently finished request, if it failed.
+    pub fn get_last_error(&self) -> Option<StoreError> {
+        self.last_error.lock().clone()
+    }
+
+    /// Returns the factor, at least 1, by which the store's throttling asks this host to slow down.
+    pub fn get_throttle_factor(&self, direction: Direction) -> f64 {
+        self.scheduler.get_throttle_factor(direction)
+    }
+
+    pub async fn acquire_permit(&self, requester: Requester, direction: Direction) -> Permit {
+        self.scheduler.acquire_permit(requester, direction).await
+    }
+
+    /// Sends one request. Later attempts get longer timeouts, so a store that is merely slow still makes progress.
+    async fn send_request<T>(
+        &self,
+        permit: &Permit,
+        method: Method,
+        byte_count: u64,
+        attempt: u32,
+        request: impl Future<Output = Result<T, StoreError>>,
+    ) -> Result<T, StoreError> {
+        let counters = self.get_counters(permit.class, method);
+        counters.request_count.fetch_add(1, Relaxed);
+        counters.byte_count.fetch_add(byte_count, Relaxed);
+        let timeout = (BASE_TIMEOUT + Duration::from_secs(byte_count / MIN_BYTES_PER_SECOND)) * (1 + attempt.min(3));
+        let result = tokio::time::timeout(timeout, request)
+            .await
+            .unwrap_or_else(|_| Err(StoreError::Unavailable(format!("no response within {timeout:?}"))));
+        let error = result.as_ref().err().filter(|error| is_transient(error));
+        match error {
+            Some(StoreError::Throttled) => {
+                counters.throttled_count.fetch_add(1, Relaxed);
+                self.scheduler.record_response(method.get_direction(), true);
+            }
+            Some(error) => {
+                // Logging at powers of two keeps an outage from flooding the log.
+                if (counters.error_count.fetch_add(1, Relaxed) + 1).is_power_of_two() {
+                    tracing::warn!(class = permit.class.as_str(), method = method.as_str(), %error, "request failed");
+                }
+            }
+            None => self.scheduler.record_response(method.get_direction(), false),
+        }
+        *self.last_error.lock() = error.cloned();
+        result
+    }
+
+    async fn back_off(&self, attempt: u32) {
+        let backoff = (FIRST_BACKOFF * (1 << attempt.min(10))).min(MAX_BACKOFF);
+        tokio::time::sleep(self.environment.add_jitter(backoff)).await;
+    }
+
+    /// Repeats a request until the store answers it.
+    async fn retry_request<T, F: Future<Output = Result<T, StoreError>>>(
+        &self,
+        requester: Requester,
+        method: Method,
+        byte_count: u64,
+        create_request: impl Fn() -> F,
+    ) -> Result<T, StoreError> {
+        let mut attempt = 0;
+        loop {
+            let permit = self.acquire_permit(requester, method.get_direction()).await;
+            match self.send_request(&permit, method, byte_count, attempt, create_request()).await {
+                Err(error) if is_transient(&error) => drop(permit),
+                result => return result,
+            }
+            self.back_off(attempt).await;
+            attempt = attempt.saturating_add(1);
+        }
+    }
+
+    /// Repeats a request that has no definite failure until it succeeds.
+    async fn retry_until_success<T, F: Future<Output = Result<T, StoreError>>>(
+        &self,
+        requester: Requester,
+        method: Method,
+        byte_count: u64,
+        create_request: impl Fn() -> F,
+    ) -> T {
+        loop {
+            match self.retry_request(requester, method, byte_count, &create_request).await {
+                Ok(result) => return result,
+                Err(_) => self.back_off(3).await,
+            }
+        }
+    }
+
+    /// Makes a single attempt to read `range`, for callers that can do without the data.
+    pub async fn try_get_range(&self, permit: Permit, key: &str, range: Range<u64>) -> Result<Bytes, StoreError> {
+        let byte_count = range.end - range.start;
+        Ok(self.send_request(&permit, Method::Get, byte_count, 0, self.backend.get(key, Some(range))).await?.bytes)
+    }
+
+    /// Returns `None` if the object does not exist or ends before `range` starts.
+    pub async fn get(&self, requester: Requester, key: &str, range: Option<Range<u64>>) -> Option<Object> {
+        let byte_count = range.as_ref().map_or(0, |range| range.end - range.start);
+        self.retry_request(requester, Method::Get, byte_count, || self.backend.get(key, range.clone())).await.ok()
+    }
+
+    /// Like [`Self::get`], but sends `copy_count` identical requests and takes the first response.
+    pub async fn get_hedged(
+        self: &Arc<Self>,
+        requester: Requester,
+        key: &str,
+        range: Option<Range<u64>>,
+        copy_count: usize,
+    ) -> Option<Object> {
+        if copy_count <= 1 {
+            return self.get(requester, key, range).await;
+        }
+        // The slower requests run to completion, because cancelling one would close its connection.
+        let (sender, mut receiver) = tokio::sync::mpsc::channel(1);
+        for _ in 0..copy_count {
+            let (store, key, range, sender) = (self.clone(), key.to_owned(), range.clone(), sender.clone());
+            self.environment.spawn(async move {
+                let byte_count = range.as_ref().map_or(0, |range| range.end - range.start);
+                let permit = store.acquire_permit(requester, Direction::Read).await;
+                if sender.is_closed() {
+                    return;
+                }
+                let request = store.backend.get(&key, range);
+                let result = store.send_request(&permit, Method::Get, byte_count, 0, request).await;
+                if !result.as_ref().is_err_and(is_transient) {
+                    drop(sender.try_send(result.ok()));
+                }
+            });
+        }
+        drop(sender);
+        match receiver.recv().await {
+            Some(object) => object,
+            None => self.get(requester, key, range).await,
+        }
+    }
+
+    /// Writes an object whose key is never given any other content.
+    pub async fn put_immutable(&self, requester: Requester, key: &str, body: Bytes) {
+        let create_request = || self.backend.put(key, vec![body.clone()], PutCondition::None);
+        self.retry_until_success(requester, Method::Put, body.len() as u64, create_request).await;
+    }
+
+    /// Creates `key` if it is absent. Finding `body` there counts as having written it.
+    pub async fn create(&self, requester: Requester, key: &str, body: Vec<Bytes>) -> WriteOutcome {
+        self.put_conditionally(requester, key, body, PutCondition::Absent).await
+    }
+
+    /// Replaces the version `etag` of `key`. `body` must differ from every other body that the key ever has.
+    pub async fn swap(&self, requester: Requester, key: &str, etag: &ETag, body: Bytes) -> WriteOutcome {
+        self.put_conditionally(requester, key, vec![body], PutCondition::Matches(etag.clone())).await
+    }
+
+    /// No error tells whether a write landed, or will land later. The same bytes are resent until the store accepts
+    /// them, or until reading the key shows that the condition no longer holds.
+    async fn put_conditionally(
+        &self,
+        requester: Requester,
+        key: &str,
+        body: Vec<Bytes>,
+        condition: PutCondition,
+    ) -> WriteOutcome {
+        let byte_count = body.iter().map(|part| part.len() as u64).sum();
+        let mut attempt = 0;
+        loop {
+            let create_request = || self.backend.put(key, body.clone(), condition.clone());
+            if let Ok(etag) = self.retry_request(requester, Method::Put, byte_count, create_request).await {
+                return WriteOutcome::Written(etag);
+            }
+            match (self.get(requester, key, None).await, &condition) {
+                (Some(object), _) if object.bytes == body.concat() => return WriteOutcome::Written(object.etag),
+                (Some(object), PutCondition::Matches(etag)) if object.etag == *etag => {}
+                (Some(object), _) => return WriteOutcome::Conflict(object),
+                (None, PutCondition::Matches(_)) => return WriteOutcome::Missing,
+                (None, _) => {}
+            }
+            self.back_off(attempt).await;
+            attempt = attempt.saturating_add(1);
+        }
+    }
+
+    pub async fn list_page(&self, requester: Requester, prefix: &str, after: Option<&str>, limit: usize) -> ListPage {
+        let limit = limit.min(MAX_KEYS_PER_REQUEST);
+        self.retry_until_success(requester, Method::List, 0, || self.backend.list(prefix, after, limit)).await
+    }
+
+    /// Lists every key under `prefix` that sorts after `after`. The result is not a snapshot.
+    pub async fn list_all(&self, requester: Requester, prefix: &str, after: Option<&str>) -> Vec<ListedObject> {
+        let mut objects: Vec<ListedObject> = Vec::new();
+        loop {
+            let after = objects.last().map(|object| object.key.as_str()).or(after);
+            let page = self.list_page(requester, prefix, after, MAX_KEYS_PER_REQUEST).await;
+            objects.extend(page.objects);
+            if !page.is_truncated {
+                return objects;
+            }
+        }
+    }
+
+    pub async fn delete(&self, requester: Requester, keys: &[String]) {
+        for batch in keys.chunks(MAX_KEYS_PER_REQUEST) {
+            self.retry_until_success(requester, Method::Delete, 0, || self.backend.delete(batch)).await;
+        }
+    }
+}
+
+/// Rejections count as transient: guests should stall, not fail, while an operator repairs credentials.
+fn is_transient(error: &StoreError) -> bool {
+    matches!(error, StoreError::Throttled | StoreError::Unavailable(_) | StoreError::Rejected(_))
+}

@@ -1,0 +1,217 @@
+//! Admission of store requests: by class, fairly between owners, and with backoff when the store throttles.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::sync::oneshot;
+use tokio::time::Instant;
+
+/// What a request is for. Each class has its own concurrency limit, so no class queues behind another.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Class {
+    Heartbeat,
+    Commit,
+    /// Wake, sleep, takeover and other operations that a user waits for.
+    Control,
+    DemandRead,
+    /// Bulk writes on their way to packs.
+    Stream,
+    Checkpoint,
+    Prefetch,
+    Gc,
+}
+
+impl Class {
+    pub const ALL: [Self; 8] = [
+        Self::Heartbeat,
+        Self::Commit,
+        Self::Control,
+        Self::DemandRead,
+        Self::Stream,
+        Self::Checkpoint,
+        Self::Prefetch,
+        Self::Gc,
+    ];
+
+    pub fn as_str(self) -> &'static str {
+        ["heartbeat", "commit", "control", "demand_read", "stream", "checkpoint", "prefetch", "gc"][self as usize]
+    }
+
+    fn get_concurrency_limit(self) -> usize {
+        match self {
+            Self::Heartbeat | Self::Stream => 64,
+            Self::Commit | Self::Checkpoint | Self::Gc => 256,
+            Self::Control | Self::DemandRead => 1024,
+            Self::Prefetch => 192,
+        }
+    }
+
+    /// The delay before each request, per unit of throttle factor above one.
+    fn get_throttle_delay(self) -> Duration {
+        Duration::from_millis(match self {
+            Self::Heartbeat | Self::Commit | Self::Control | Self::DemandRead => 0,
+            Self::Stream => 50,
+            Self::Checkpoint | Self::Prefetch => 300,
+            Self::Gc => 5000,
+        })
+    }
+}
+
+/// Who a request is for.
+#[derive(Debug, Clone, Copy)]
+pub struct Requester {
+    pub class: Class,
+    /// Requests of one class are admitted round-robin between owners. A disk's owner value is its id.
+    pub owner: u128,
+}
+
+impl From<Class> for Requester {
+    fn from(class: Class) -> Self {
+        Self { class, owner: 0 }
+    }
+}
+
+#[derive(Default)]
+struct ClassQueue {
+    running_count: usize,
+    owners: VecDeque<u128>,
+    waiters: FxHashMap<u128, VecDeque<oneshot::Sender<Permit>>>,
+}
+
+/// The right to have one request in flight.
+pub struct Permit {
+    queue: Option<Arc<Mutex<ClassQueue>>>,
+    pub(crate) class: Class,
+}
+
+impl Drop for Permit {
+    fn drop(&mut self) {
+        let Some(shared_queue) = self.queue.take() else { return };
+        let mut queue = shared_queue.lock();
+        while let Some(owner) = queue.owners.pop_front() {
+            let waiters = queue.waiters.get_mut(&owner).expect("a queued owner has waiters");
+            let waiter = waiters.pop_front().expect("a queued owner has waiters");
+            if waiters.is_empty() {
+                queue.waiters.remove(&owner);
+            } else {
+                queue.owners.push_back(owner);
+            }
+            match waiter.send(Permit { queue: Some(shared_queue.clone()), class: self.class }) {
+                Ok(()) => return,
+                Err(mut unwanted) => unwanted.queue = None,
+            }
+        }
+        queue.running_count -= 1;
+    }
+}
+
+/// Stores limit reads and writes separately.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Direction {
+    Read,
+    Write,
+}
+
+/// Estimates by what factor this host should slow down. It settles where about one request in six is throttled,
+/// so sporadic 503s slow nothing.
+struct Throttle {
+    factor: f64,
+    updated_at: Instant,
+}
+
+impl Throttle {
+    const INCREASE: f64 = 1.05;
+    const DECREASE: f64 = 0.99;
+    const MAX_FACTOR: f64 = 16.0;
+    const HALF_LIFE_SECONDS: f64 = 10.0;
+
+    fn scale_factor(&mut self, multiplier: f64) -> f64 {
+        let now = Instant::now();
+        let decay = 0.5_f64.powf((now - self.updated_at).as_secs_f64() / Self::HALF_LIFE_SECONDS);
+        self.factor = (self.factor * decay * multiplier).clamp(1.0, Self::MAX_FACTOR);
+        self.updated_at = now;
+        self.factor
+    }
+}
+
+pub(crate) struct Scheduler {
+    queues: [Arc<Mutex<ClassQueue>>; Class::ALL.len()],
+    throttles: [Mutex<Throttle>; 2],
+}
+
+impl Scheduler {
+    pub fn new() -> Self {
+        let throttles = std::array::from_fn(|_| Mutex::new(Throttle { factor: 1.0, updated_at: Instant::now() }));
+        Self { queues: Default::default(), throttles }
+    }
+
+    pub fn get_throttle_factor(&self, direction: Direction) -> f64 {
+        self.throttles[direction as usize].lock().scale_factor(1.0)
+    }
+
+    pub fn record_response(&self, direction: Direction, is_throttled: bool) {
+        let multiplier = if is_throttled { Throttle::INCREASE } else { Throttle::DECREASE };
+        self.throttles[direction as usize].lock().scale_factor(multiplier);
+    }
+
+    pub async fn acquire_permit(&self, Requester { class, owner }: Requester, direction: Direction) -> Permit {
+        let shared_queue = &self.queues[class as usize];
+        let (sender, receiver) = oneshot::channel();
+        {
+            let mut queue = shared_queue.lock();
+            if queue.running_count < class.get_concurrency_limit() {
+                queue.running_count += 1;
+                drop(sender.send(Permit { queue: Some(shared_queue.clone()), class }));
+            } else {
+                let waiters = queue.waiters.entry(owner).or_default();
+                waiters.push_back(sender);
+                if waiters.len() == 1 {
+                    queue.owners.push_back(owner);
+                }
+            }
+        }
+        let permit = receiver.await.expect("the queue outlives its waiters");
+        // Holding the permit during the delay lowers the class's request rate, not only its latency.
+        let delay = class.get_throttle_delay().mul_f64(self.get_throttle_factor(direction) - 1.0);
+        if !delay.is_zero() {
+            tokio::time::sleep(delay).await;
+        }
+        permit
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn admits_owners_round_robin_and_skips_cancelled_waiters() {
+        let scheduler = Scheduler::new();
+        let acquire =
+            |owner| Box::pin(scheduler.acquire_permit(Requester { class: Class::Stream, owner }, Direction::Write));
+        let mut running = futures::future::join_all((0..64).map(|_| acquire(1))).await;
+        let mut waiting = [acquire(3), acquire(1), acquire(1), acquire(2)];
+        assert!(waiting.iter_mut().all(|waiter| waiter.now_or_never().is_none()));
+        let [cancelled, mut first, mut second, mut other_owner] = waiting;
+        drop(cancelled);
+        running.truncate(62);
+        assert!((&mut second).now_or_never().is_none());
+        running.extend([(&mut first).now_or_never().unwrap(), (&mut other_owner).now_or_never().unwrap()]);
+        assert!(second.now_or_never().is_none());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn slows_down_for_sustained_throttling_only() {
+        let scheduler = Scheduler::new();
+        (1..=1000).for_each(|index| scheduler.record_response(Direction::Write, index % 20 == 1));
+        assert_eq!(scheduler.get_throttle_factor(Direction::Write), 1.0);
+        (0..100).for_each(|index| scheduler.record_response(Direction::Write, index % 2 == 0));
+        assert!(scheduler.get_throttle_factor(Direction::Write) > 2.0);
+        assert_eq!(scheduler.get_throttle_factor(Direction::Read), 1.0);
+    }
+}
