@@ -11,7 +11,9 @@ pub enum LogState {
     Active,
     Sealing,
     /// Every disk with records has been released. `seals` has each lane's seal slot; all other slots are garbage.
-    Recovered { seals: Vec<u64> },
+    Recovered {
+        seals: Vec<u64>,
+    },
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
