@@ -33,6 +33,8 @@ pub struct Head {
     pub epoch: u64,
     pub holder: Option<Holder>,
     pub attachment_id: AttachmentId,
+    /// Set by a clean sleep, which loses no completed write, and cleared by every wake.
+    pub is_resumable: bool,
     /// Drawn by each wake and kept by re-attachment. While it is unchanged, nobody else has opened the disk.
     pub wake_nonce: u64,
     /// The generation that `manifest` describes.

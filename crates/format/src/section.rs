@@ -111,7 +111,7 @@ pub(crate) fn decode_section(context: &[u8], bytes: &[u8]) -> Result<(Vec<u8>, u
 }
 
 pub(crate) fn serialize_value(value: &impl Serialize) -> Vec<u8> {
-    postcard::to_stdvec(value).expect("stored types always serialize")
+    postcard::to_vec(value).expect("stored types always serialize")
 }
 
 /// Parses the verified payload of a section.
