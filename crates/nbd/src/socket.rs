@@ -1,10 +1,9 @@
 //! A shareable non-blocking stream socket, Unix or TCP.
 
 use std::io::{self, IoSlice};
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::task::{Context, Poll, ready};
 
-use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::io::Errno;
 use rustix::net::{RecvFlags, SendAncillaryBuffer, SendFlags};
 use tokio::io::unix::AsyncFd;
@@ -85,10 +84,10 @@ impl Socket {
         }
         Ok(())
     }
+}
 
-    /// Returns whether the peer has closed both directions, even if some of its data is unread.
-    pub fn is_peer_closed(&self) -> bool {
-        let mut descriptors = [PollFd::new(&self.descriptor, PollFlags::empty())];
-        rustix::event::poll(&mut descriptors, Some(&Timespec::default())).is_ok_and(|ready_count| ready_count > 0)
+impl AsFd for Socket {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.descriptor.as_fd()
     }
 }

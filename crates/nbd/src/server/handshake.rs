@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Buf, BufMut, TryGetError};
-use tokio::sync::MutexGuard;
 use tokio::time::timeout;
 use wakedisk_block::{BLOCK_SIZE, MAX_PAYLOAD_SIZE};
+use wakedisk_export::TransmissionGuard;
 
 use super::Export;
 use crate::protocol::*;
@@ -49,7 +49,7 @@ struct Handshake<'a> {
     socket: &'a Arc<Socket>,
     options: Options,
     needs_padding: bool,
-    transmission_guard: Option<MutexGuard<'a, ()>>,
+    transmission_guard: Option<TransmissionGuard<'a>>,
     output: Vec<u8>,
 }
 
@@ -57,7 +57,7 @@ struct Handshake<'a> {
 pub(super) async fn negotiate<'a>(
     export: &'a Export,
     socket: &'a Arc<Socket>,
-) -> io::Result<Option<(Options, MutexGuard<'a, ()>)>> {
+) -> io::Result<Option<(Options, TransmissionGuard<'a>)>> {
     let mut handshake = Handshake {
         export,
         socket,
@@ -201,7 +201,7 @@ impl Handshake<'_> {
     }
 
     async fn acquire_transmission(&mut self) -> Result<(), Refusal> {
-        let guard = self.export.acquire_transmission(self.socket).await.ok_or_else(|| {
+        let guard = self.export.transmission_lock.acquire(self.socket).await.ok_or_else(|| {
             Refusal::new(REP_ERR_POLICY, "the export is in use by another client, and allows one connection at a time")
         })?;
         self.transmission_guard = Some(guard);

@@ -15,7 +15,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tokio_util::sync::CancellationToken;
 use wakedisk_block::{BlockDevice, MAX_PAYLOAD_SIZE};
-use wakedisk_export::MemoryBudget;
+use wakedisk_export::{MAX_INLINE_SIZE, MemoryBudget};
 
 use super::handshake::Options;
 use super::reply::{Failure, Reply, put_reply, try_put_read};
@@ -25,8 +25,6 @@ use crate::protocol::*;
 use crate::socket::Socket;
 
 const MAX_IN_FLIGHT_COUNT: usize = 4096;
-/// Larger requests run as tasks of their own, so that one connection can use several cores.
-const MAX_INLINE_SIZE: usize = 128 << 10;
 /// After this many requests the task yields to the other connections of its thread.
 const MAX_REQUESTS_PER_POLL: usize = 128;
 /// How long a closing connection waits for the client to read the last replies.

@@ -1,0 +1,298 @@
+//! The vhost-user control messages of one connection.
+//!
+//! A running queue owns a copy of its configuration. A message that changes it drains the queue and starts it again.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io;
+use std::sync::Arc;
+
+use tokio::runtime::Handle;
+use tokio::task::JoinHandle;
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
+use vhost::VhostUserMemoryRegionBase;
+use vhost::vhost_user::message::*;
+use vhost::vhost_user::{Error, GpuBackend, Result, VhostUserBackendReqHandlerMut};
+use virtio_bindings::virtio_blk::VIRTIO_BLK_F_FLUSH;
+use virtio_bindings::virtio_ring::VIRTIO_RING_F_EVENT_IDX;
+use virtio_queue::{Queue, QueueState};
+
+use crate::config::{FEATURES, MAX_QUEUE_COUNT, MAX_QUEUE_SIZE, encode_config};
+use crate::memory::{MAX_REGION_COUNT, MemoryTable};
+use crate::queue::{QueueSetup, SharedBudget, serve_queue};
+use crate::request::Disk;
+
+const UNSUPPORTED: Error = Error::InvalidOperation("the message is not supported");
+
+pub struct Controller {
+    disk: Arc<Disk>,
+    runtime: Handle,
+    stop: CancellationToken,
+    queue_tasks: TaskTracker,
+    budget: Arc<SharedBudget>,
+    features: u64,
+    memory: MemoryTable,
+    rings: BTreeMap<u32, Ring>,
+}
+
+#[derive(Default)]
+struct Ring {
+    size: u16,
+    /// The VMM's addresses of the descriptor table, the available ring and the used ring.
+    addresses: Option<[u64; 3]>,
+    next_available_index: u16,
+    kick: Option<Arc<File>>,
+    call: Option<Arc<File>>,
+    is_enabled: bool,
+    task: Option<(CancellationToken, JoinHandle<u16>)>,
+}
+
+impl Controller {
+    /// Queues run in `queue_tasks` on the current runtime, until `stop` is cancelled.
+    pub fn new(disk: Arc<Disk>, stop: CancellationToken, queue_tasks: TaskTracker) -> Self {
+        Self {
+            disk,
+            runtime: Handle::current(),
+            stop,
+            queue_tasks,
+            budget: Arc::default(),
+            features: 0,
+            memory: MemoryTable::default(),
+            rings: BTreeMap::new(),
+        }
+    }
+
+    fn update_ring<T>(&mut self, index: u32, update: impl FnOnce(&mut Ring) -> T) -> Result<T> {
+        if index >= MAX_QUEUE_COUNT.into() {
+            return Err(Error::InvalidParam);
+        }
+        let result = update(self.stop_ring(index)?);
+        self.start_ring(index)?;
+        Ok(result)
+    }
+
+    fn update_device(&mut self, update: impl FnOnce(&mut Self) -> io::Result<()>) -> Result<()> {
+        for index in self.rings.keys().copied().collect::<Vec<_>>() {
+            self.stop_ring(index)?;
+        }
+        update(self).map_err(Error::ReqHandlerError)?;
+        self.rings.keys().copied().collect::<Vec<_>>().into_iter().try_for_each(|index| self.start_ring(index))
+    }
+
+    fn stop_ring(&mut self, index: u32) -> Result<&mut Ring> {
+        let ring = self.rings.entry(index).or_default();
+        if let Some((stop, task)) = ring.task.take() {
+            stop.cancel();
+            ring.next_available_index =
+                self.runtime.block_on(task).map_err(|error| Error::ReqHandlerError(error.into()))?;
+        }
+        Ok(ring)
+    }
+
+    /// Starts the ring if its configuration is complete.
+    fn start_ring(&mut self, index: u32) -> Result<()> {
+        let ring = self.rings.entry(index).or_default();
+        let needs_enabling = self.features & VhostUserVirtioFeatures::PROTOCOL_FEATURES.bits() != 0;
+        let addresses = ring.addresses.map(|addresses| addresses.map(|address| self.memory.translate_address(address)));
+        let (Some(kick), Some([Some(descriptors), Some(available), Some(used)]), true) =
+            (ring.kick.clone(), addresses, ring.is_enabled || !needs_enabling)
+        else {
+            return Ok(());
+        };
+        let queue = Queue::try_from(QueueState {
+            max_size: MAX_QUEUE_SIZE,
+            next_avail: ring.next_available_index,
+            next_used: ring.next_available_index,
+            event_idx_enabled: self.features & 1 << VIRTIO_RING_F_EVENT_IDX != 0,
+            size: ring.size,
+            ready: true,
+            desc_table: descriptors.0,
+            avail_ring: available.0,
+            used_ring: used.0,
+        });
+        let setup = QueueSetup {
+            queue: queue.map_err(|error| Error::ReqHandlerError(io::Error::other(error)))?,
+            memory: self.memory.memory().clone(),
+            disk: self.disk.clone(),
+            budget: self.budget.clone(),
+            is_write_through: self.features & 1 << VIRTIO_BLK_F_FLUSH == 0,
+            kick,
+            call: ring.call.clone(),
+        };
+        let stop = self.stop.child_token();
+        ring.task = Some((stop.clone(), self.queue_tasks.spawn_on(serve_queue(setup, stop), &self.runtime)));
+        Ok(())
+    }
+}
+
+impl VhostUserBackendReqHandlerMut for Controller {
+    fn set_owner(&mut self) -> Result<()> {
+        Ok(())
+    }
+
+    fn reset_owner(&mut self) -> Result<()> {
+        self.reset_device()
+    }
+
+    fn reset_device(&mut self) -> Result<()> {
+        self.update_device(|controller| {
+            controller.rings.clear();
+            controller.features = 0;
+            Ok(())
+        })
+    }
+
+    fn get_features(&mut self) -> Result<u64> {
+        Ok(FEATURES)
+    }
+
+    fn set_features(&mut self, features: u64) -> Result<()> {
+        self.update_device(|controller| {
+            if features & !FEATURES != 0 {
+                return Err(io::Error::other(format!("the features {:#x} were not offered", features & !FEATURES)));
+            }
+            controller.features = features;
+            Ok(())
+        })
+    }
+
+    fn get_protocol_features(&mut self) -> Result<VhostUserProtocolFeatures> {
+        Ok(VhostUserProtocolFeatures::MQ
+            | VhostUserProtocolFeatures::CONFIG
+            | VhostUserProtocolFeatures::CONFIGURE_MEM_SLOTS)
+    }
+
+    fn set_protocol_features(&mut self, _features: u64) -> Result<()> {
+        Ok(())
+    }
+
+    fn get_queue_num(&mut self) -> Result<u64> {
+        Ok(MAX_QUEUE_COUNT.into())
+    }
+
+    fn get_config(&mut self, offset: u32, size: u32, _flags: VhostUserConfigFlags) -> Result<Vec<u8>> {
+        let config = encode_config(self.disk.device.size());
+        Ok(config.into_iter().skip(offset as usize).chain(std::iter::repeat(0)).take(size as usize).collect())
+    }
+
+    fn set_config(&mut self, _offset: u32, _data: &[u8], _flags: VhostUserConfigFlags) -> Result<()> {
+        // No field is writable. An error would let a guest end the connection.
+        Ok(())
+    }
+
+    fn set_mem_table(
+        &mut self,
+        regions: &[VhostUserMemoryRegion],
+        files: Vec<File>,
+        _postcopy_listening: Option<bool>,
+    ) -> Result<Option<Vec<VhostUserMemoryRegionBase>>> {
+        self.update_device(|controller| {
+            controller.memory = MemoryTable::default();
+            regions.iter().zip(files).try_for_each(|(region, file)| controller.memory.add_region(region, file))
+        })?;
+        Ok(None)
+    }
+
+    fn get_max_mem_slots(&mut self) -> Result<u64> {
+        Ok(MAX_REGION_COUNT as u64)
+    }
+
+    fn add_mem_region(
+        &mut self,
+        region: &VhostUserSingleMemoryRegion,
+        file: File,
+        _postcopy_listening: Option<bool>,
+    ) -> Result<Option<VhostUserMemoryRegionBase>> {
+        self.update_device(|controller| controller.memory.add_region(region, file)).map(|()| None)
+    }
+
+    fn remove_mem_region(&mut self, region: &VhostUserSingleMemoryRegion) -> Result<()> {
+        self.update_device(|controller| controller.memory.remove_region(region))
+    }
+
+    fn set_vring_num(&mut self, index: u32, size: u32) -> Result<()> {
+        if !size.is_power_of_two() || size > MAX_QUEUE_SIZE.into() {
+            let message = format!("the queue size {size} is not a power of two up to {MAX_QUEUE_SIZE}");
+            return Err(Error::ReqHandlerError(io::Error::other(message)));
+        }
+        self.update_ring(index, |ring| ring.size = size as u16)
+    }
+
+    fn set_vring_addr(
+        &mut self,
+        index: u32,
+        _flags: VhostUserVringAddrFlags,
+        descriptors: u64,
+        used: u64,
+        available: u64,
+        _log: u64,
+    ) -> Result<()> {
+        self.update_ring(index, |ring| ring.addresses = Some([descriptors, available, used]))
+    }
+
+    fn set_vring_base(&mut self, index: u32, base: u32) -> Result<()> {
+        self.update_ring(index, |ring| ring.next_available_index = base as u16)
+    }
+
+    fn get_vring_base(&mut self, index: u32) -> Result<VhostUserVringState> {
+        self.update_ring(index, |ring| {
+            ring.kick = None;
+            VhostUserVringState::new(index, ring.next_available_index.into())
+        })
+    }
+
+    fn set_vring_kick(&mut self, index: u8, file: Option<File>) -> Result<()> {
+        let file = file.ok_or(Error::InvalidOperation("a queue needs a kick descriptor"))?;
+        self.update_ring(index.into(), |ring| ring.kick = Some(Arc::new(file)))
+    }
+
+    fn set_vring_call(&mut self, index: u8, file: Option<File>) -> Result<()> {
+        self.update_ring(index.into(), |ring| ring.call = file.map(Arc::new))
+    }
+
+    fn set_vring_err(&mut self, _index: u8, _file: Option<File>) -> Result<()> {
+        Ok(())
+    }
+
+    fn set_vring_enable(&mut self, index: u32, is_enabled: bool) -> Result<()> {
+        self.update_ring(index, |ring| ring.is_enabled = is_enabled)
+    }
+
+    fn set_gpu_socket(&mut self, _backend: GpuBackend) -> Result<()> {
+        Err(UNSUPPORTED)
+    }
+
+    fn get_shared_object(&mut self, _uuid: VhostUserSharedMsg) -> Result<File> {
+        Err(UNSUPPORTED)
+    }
+
+    fn get_inflight_fd(&mut self, _inflight: &VhostUserInflight) -> Result<(VhostUserInflight, File)> {
+        Err(UNSUPPORTED)
+    }
+
+    fn set_inflight_fd(&mut self, _inflight: &VhostUserInflight, _file: File) -> Result<()> {
+        Err(UNSUPPORTED)
+    }
+
+    fn set_device_state_fd(
+        &mut self,
+        _direction: VhostTransferStateDirection,
+        _phase: VhostTransferStatePhase,
+        _file: File,
+    ) -> Result<Option<File>> {
+        Err(UNSUPPORTED)
+    }
+
+    fn check_device_state(&mut self) -> Result<()> {
+        Err(UNSUPPORTED)
+    }
+
+    fn get_shmem_config(&mut self) -> Result<VhostUserShMemConfig> {
+        Err(UNSUPPORTED)
+    }
+
+    fn set_log_base(&mut self, _log: &VhostUserLog, _file: File) -> Result<()> {
+        Err(UNSUPPORTED)
+    }
+}

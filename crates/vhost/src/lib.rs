@@ -1,0 +1,15 @@
+//! A vhost-user-blk server for any [`BlockDevice`](wakedisk_block::BlockDevice), and a client that is one.
+//!
+//! The guest is untrusted. The VMM is trusted as far as the protocol requires: it supplies the memory files and event
+//! descriptors, and can crash the server by truncating a memory file.
+
+mod client;
+mod config;
+mod control;
+mod memory;
+mod queue;
+mod request;
+mod server;
+
+pub use client::Client;
+pub use server::Server;

@@ -1,0 +1,57 @@
+//! The guest memory that a VMM shares.
+
+use std::fs::File;
+use std::io;
+use std::sync::Arc;
+
+use vhost::vhost_user::message::VhostUserMemoryRegion;
+use vm_memory::{GuestAddress, GuestMemoryMmap, GuestRegionMmap};
+
+pub const MAX_REGION_COUNT: usize = 509;
+
+#[derive(Default)]
+pub struct MemoryTable {
+    memory: GuestMemoryMmap,
+    regions: Vec<VhostUserMemoryRegion>,
+}
+
+impl MemoryTable {
+    pub fn memory(&self) -> &GuestMemoryMmap {
+        &self.memory
+    }
+
+    pub fn add_region(&mut self, region: &VhostUserMemoryRegion, file: File) -> io::Result<()> {
+        if self.regions.len() >= MAX_REGION_COUNT {
+            return Err(io::Error::other(format!("guest memory has more than {MAX_REGION_COUNT} regions")));
+        }
+        // An access beyond the end of the file would raise SIGBUS.
+        let (metadata, end) = (file.metadata()?, region.mmap_offset.saturating_add(region.memory_size));
+        if metadata.is_file() && end > metadata.len() {
+            return Err(io::Error::other(format!(
+                "a memory region ends at {end} in a file of {} bytes",
+                metadata.len()
+            )));
+        }
+        let mapping = region.mmap_region(file).map_err(io::Error::other)?;
+        let mapping = GuestRegionMmap::new(mapping, GuestAddress(region.guest_phys_addr))
+            .ok_or_else(|| io::Error::other("a memory region exceeds the guest address space"))?;
+        self.memory = self.memory.insert_region(Arc::new(mapping)).map_err(io::Error::other)?;
+        self.regions.push(*region);
+        Ok(())
+    }
+
+    pub fn remove_region(&mut self, region: &VhostUserMemoryRegion) -> io::Result<()> {
+        let address = region.guest_phys_addr;
+        self.memory = self.memory.remove_region(GuestAddress(address), region.memory_size).map_err(io::Error::other)?.0;
+        self.regions.retain(|region| region.guest_phys_addr != address);
+        Ok(())
+    }
+
+    /// Translates an address in the VMM's process, in which it states the location of rings.
+    pub fn translate_address(&self, vmm_address: u64) -> Option<GuestAddress> {
+        self.regions.iter().find_map(|region| {
+            let offset = vmm_address.checked_sub(region.user_addr).filter(|&offset| offset < region.memory_size)?;
+            Some(GuestAddress(region.guest_phys_addr + offset))
+        })
+    }
+}

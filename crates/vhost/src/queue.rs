@@ -1,0 +1,285 @@
+//! The task that serves one virtqueue.
+//!
+//! A queue always drains before it stops, and a guest is never reconnected after a crash. Every request taken from the
+//! available ring is therefore in the used ring, whose index alone says where to resume.
+
+use std::fs::File;
+use std::future::poll_fn;
+use std::io::{self, Write};
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::task::{Context, Poll, ready};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt, TryFutureExt};
+use parking_lot::Mutex;
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
+use tokio_util::sync::CancellationToken;
+use virtio_queue::{Queue, QueueOwnedT, QueueT};
+use vm_memory::GuestMemoryMmap;
+use wakedisk_export::{MAX_INLINE_SIZE, MemoryBudget};
+
+use crate::request::{Disk, Failure, Operation, Request, execute_operation};
+
+/// How long an empty queue is polled, if its last request arrived within this time. See journal/vhost.md.
+const POLLING_PERIOD: Duration = Duration::from_micros(50);
+/// After this time a busy queue yields to the other tasks of its thread.
+const TIME_SLICE: Duration = Duration::from_micros(200);
+/// The guest is notified at least once per this many requests, so that it can refill the queue meanwhile.
+const BATCH_SIZE: usize = 8;
+
+/// The memory budget of all queues of a connection, with the bytes that they hold.
+pub type SharedBudget = Mutex<(MemoryBudget, usize)>;
+
+pub struct QueueSetup {
+    pub queue: Queue,
+    pub memory: GuestMemoryMmap,
+    pub disk: Arc<Disk>,
+    pub budget: Arc<SharedBudget>,
+    pub is_write_through: bool,
+    pub kick: Arc<File>,
+    pub call: Option<Arc<File>>,
+}
+
+struct Completion {
+    head_index: u16,
+    request: Request,
+    reserved_bytes: usize,
+    result: Result<Bytes, Failure>,
+}
+
+struct Worker {
+    setup: QueueSetup,
+    in_flight: FuturesUnordered<BoxFuture<'static, Completion>>,
+    /// Holds the data of inline requests while the queue is busy.
+    buffer: Vec<u8>,
+    has_unsignaled_completions: bool,
+    /// When the queue last ran out of requests, unless one has arrived since.
+    idle_since: Option<Instant>,
+    is_polling_useful: bool,
+}
+
+#[derive(PartialEq)]
+enum Progress {
+    Advanced,
+    Empty,
+    /// The next request must wait until one in flight completes.
+    Throttled,
+}
+
+/// Serves the queue until `stop` is cancelled, then drains it. Returns the index of the next available request.
+pub async fn serve_queue(setup: QueueSetup, stop: CancellationToken) -> u16 {
+    let mut worker = Worker {
+        setup,
+        in_flight: FuturesUnordered::new(),
+        buffer: Vec::new(),
+        has_unsignaled_completions: false,
+        idle_since: None,
+        is_polling_useful: false,
+    };
+    if let Some(Err(error)) = stop.run_until_cancelled(worker.serve_requests()).await {
+        tracing::warn!(%error, "stopped a virtqueue until the guest resets the device");
+    }
+    while let Some(completion) = worker.in_flight.next().await {
+        // The drain must continue even if the rings are corrupt.
+        let _ = worker.finish_request(completion).and_then(|()| worker.signal_guest());
+    }
+    worker.setup.queue.next_avail()
+}
+
+impl Worker {
+    async fn serve_requests(&mut self) -> io::Result<()> {
+        let QueueSetup { queue, memory, kick, .. } = &mut self.setup;
+        if !queue.is_valid(memory) {
+            return Err(io::Error::other("the rings are outside guest memory"));
+        }
+        // SAFETY: the `Arc` keeps the file open, and a `File` never changes its descriptor.
+        let kick = unsafe { AsyncFd::register_with_interest(kick.clone(), Interest::READABLE) }?;
+        let used_index = queue.used_idx(memory, Ordering::Acquire).map_err(io::Error::other)?.0;
+        queue.set_next_avail(used_index);
+        queue.set_next_used(used_index);
+        // The previous notification may have gone to a descriptor that the VMM has since replaced.
+        self.write_call()?;
+        loop {
+            poll_fn(|context| self.poll_time_slice(context, &kick)).await?;
+            tokio::task::yield_now().await;
+        }
+    }
+
+    /// Serves requests, and is ready when the time slice has ended.
+    fn poll_time_slice(&mut self, context: &mut Context, kick: &AsyncFd<Arc<File>>) -> Poll<io::Result<()>> {
+        let start = Instant::now();
+        let mut now = start;
+        self.setup.queue.disable_notification(&self.setup.memory).map_err(io::Error::other)?;
+        while now - start < TIME_SLICE {
+            let (progress, started_count) = self.start_batch()?;
+            let in_flight_count = self.in_flight.len();
+            while !self.in_flight.is_empty()
+                && let Poll::Ready(Some(completion)) = self.in_flight.poll_next_unpin(context)
+            {
+                self.finish_request(completion)?;
+            }
+            self.signal_guest()?;
+
+            if started_count > 0
+                && let Some(idle_since) = self.idle_since.take()
+            {
+                self.is_polling_useful = now - idle_since < POLLING_PERIOD;
+            }
+            now = Instant::now();
+            match progress {
+                Progress::Throttled if self.in_flight.len() == in_flight_count => return Poll::Pending,
+                Progress::Advanced | Progress::Throttled => {}
+                Progress::Empty => {
+                    let idle_time = now - *self.idle_since.get_or_insert(now);
+                    if !self.is_polling_useful || idle_time >= POLLING_PERIOD {
+                        ready!(self.poll_kick(context, kick))?;
+                    }
+                }
+            }
+        }
+        Poll::Ready(Ok(()))
+    }
+
+    /// Is ready if the queue may have a new request.
+    fn poll_kick(&mut self, context: &mut Context, kick: &AsyncFd<Arc<File>>) -> Poll<io::Result<()>> {
+        // Every write to an eventfd is a new edge, so its counter is never read.
+        while let Poll::Ready(guard) = kick.poll_read_ready(context) {
+            let mut guard = guard?;
+            if guard.ready().is_read_closed() {
+                return Poll::Ready(Err(io::Error::other("the kick descriptor was closed")));
+            }
+            guard.clear_ready();
+        }
+        if self.setup.queue.enable_notification(&self.setup.memory).map_err(io::Error::other)? {
+            return Poll::Ready(Ok(()));
+        }
+        self.buffer = Vec::new();
+        Poll::Pending
+    }
+
+    /// Returns the outcome of the last attempt, and the number of requests started.
+    fn start_batch(&mut self) -> io::Result<(Progress, usize)> {
+        for started_count in 0..BATCH_SIZE {
+            let progress = self.start_request()?;
+            if progress != Progress::Advanced {
+                return Ok((progress, started_count));
+            }
+        }
+        Ok((Progress::Advanced, BATCH_SIZE))
+    }
+
+    fn start_request(&mut self) -> io::Result<Progress> {
+        let QueueSetup { queue, memory, disk, is_write_through, .. } = &mut self.setup;
+        let memory = &*memory;
+        // Only a guest that submits a descriptor twice has more requests than this.
+        if self.in_flight.len() >= queue.size().into() {
+            return Ok(Progress::Throttled);
+        }
+        let Some(chain) = queue.iter(memory).map_err(io::Error::other)?.next() else { return Ok(Progress::Empty) };
+        let head_index = chain.head_index();
+        // Without a status byte, the guest could take a request that was never executed for a success.
+        let mut request = Request::from_descriptors(chain, memory)
+            .ok_or_else(|| io::Error::other(format!("descriptor chain {head_index} is malformed")))?;
+
+        let result = match request.decode_operation(memory, disk.device.size()) {
+            Err(failure) => Err(failure),
+            Ok(operation @ Operation::Read { offset, length: length @ ..=MAX_INLINE_SIZE }) => {
+                self.buffer.resize(length, 0);
+                if !disk.device.try_read(offset, &mut self.buffer) {
+                    return self.start_operation(head_index, request, operation, None);
+                }
+                Ok(&self.buffer[..])
+            }
+            Ok(operation @ Operation::Write { offset, length: length @ ..=MAX_INLINE_SIZE }) if !*is_write_through => {
+                self.buffer.resize(length, 0);
+                let result = request.input.read_exact(memory, &mut self.buffer);
+                if result.is_ok() && !disk.device.try_write(offset, &self.buffer) {
+                    let payload = Bytes::copy_from_slice(&self.buffer);
+                    return self.start_operation(head_index, request, operation, Some(payload));
+                }
+                result.map(|()| &[][..])
+            }
+            Ok(operation) => return self.start_operation(head_index, request, operation, None),
+        };
+        let written_length = request.complete(memory, result);
+        self.add_used(head_index, written_length).map(|()| Progress::Advanced)
+    }
+
+    /// Starts a request that may wait, or returns it to the queue. `payload` is the data of a write, if already copied.
+    fn start_operation(
+        &mut self,
+        head_index: u16,
+        mut request: Request,
+        operation: Operation,
+        payload: Option<Bytes>,
+    ) -> io::Result<Progress> {
+        let reserved_bytes = operation.get_payload_length() + request.get_overhead_bytes();
+        if !self.try_reserve(reserved_bytes) {
+            self.setup.queue.go_to_previous_position();
+            return Ok(Progress::Throttled);
+        }
+        let payload = match (payload, operation) {
+            (None, Operation::Write { length, .. }) => {
+                let mut data = vec![0; length];
+                request.input.read_exact(&self.setup.memory, &mut data).map(|()| data.into())
+            }
+            (payload, _) => Ok(payload.unwrap_or_default()),
+        };
+        let (disk, is_write_through) = (self.setup.disk.clone(), self.setup.is_write_through);
+        let execution = async move {
+            execute_operation(disk, operation, payload?, is_write_through).map_err(|_| Failure::Io).await
+        };
+        let create_completion = move |result| Completion { head_index, request, reserved_bytes, result };
+        self.in_flight.push(if operation.get_payload_length() <= MAX_INLINE_SIZE {
+            execution.map(create_completion).boxed()
+        } else {
+            tokio::spawn(execution).map(|result| create_completion(result.unwrap_or(Err(Failure::Io)))).boxed()
+        });
+        Ok(Progress::Advanced)
+    }
+
+    /// A queue with nothing in flight is always admitted, since no completion would wake it.
+    fn try_reserve(&self, request_bytes: usize) -> bool {
+        let (budget, used_bytes) = &mut *self.setup.budget.lock();
+        let is_admitted = budget.try_admit(*used_bytes, request_bytes) || self.in_flight.is_empty();
+        if is_admitted {
+            *used_bytes += request_bytes;
+            budget.set_usage(*used_bytes);
+        }
+        is_admitted
+    }
+
+    fn finish_request(&mut self, completion: Completion) -> io::Result<()> {
+        let Completion { head_index, request, reserved_bytes, result } = completion;
+        {
+            let (budget, used_bytes) = &mut *self.setup.budget.lock();
+            *used_bytes -= reserved_bytes;
+            budget.set_usage(*used_bytes);
+        }
+        let written_length = request.complete(&self.setup.memory, result.as_deref().map_err(|&failure| failure));
+        self.add_used(head_index, written_length)
+    }
+
+    fn add_used(&mut self, head_index: u16, written_length: u32) -> io::Result<()> {
+        self.has_unsignaled_completions = true;
+        self.setup.queue.add_used(&self.setup.memory, head_index, written_length).map_err(io::Error::other)
+    }
+
+    fn signal_guest(&mut self) -> io::Result<()> {
+        if std::mem::take(&mut self.has_unsignaled_completions)
+            && self.setup.queue.needs_notification(&self.setup.memory).map_err(io::Error::other)?
+        {
+            self.write_call()?;
+        }
+        Ok(())
+    }
+
+    fn write_call(&self) -> io::Result<()> {
+        self.setup.call.as_deref().map_or(Ok(()), |mut call| call.write_all(&1u64.to_ne_bytes()))
+    }
+}

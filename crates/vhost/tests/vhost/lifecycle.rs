@@ -1,0 +1,119 @@
+//! Draining, reconnection, exclusive access and limits.
+
+use std::thread::sleep;
+
+use tokio::time::timeout;
+use vhost::{VhostBackend, VhostUserMemoryRegionInfo};
+use virtio_bindings::virtio_blk::*;
+use vm_memory::Bytes;
+use wakedisk_block::{FaultyDevice, MemoryDevice};
+
+use crate::driver::*;
+
+const SIZE: u64 = 1 << 30;
+
+#[test]
+fn executes_each_request_once_across_a_graceful_restart() {
+    let mut fixture = Fixture::new(FaultyDevice::new(SIZE));
+    let mut guest = Guest::new(1);
+    let _frontend = guest.connect(&fixture.socket_path, 0).unwrap();
+    fixture.device.set_stalled(true);
+    let mut status_addresses = Vec::new();
+    let mut submit_writes = |queue: &mut GuestQueue| {
+        status_addresses
+            .extend((0..5).map(|sector| queue.add_request(VIRTIO_BLK_T_OUT, sector, &[(DATA_ADDRESS, 512, false)])));
+        queue.kick();
+    };
+    submit_writes(&mut guest.queues[0]);
+    wait_until(|| fixture.device.started_count() == 5);
+    assert!(fixture.runtime.block_on(async { timeout(OBSERVATION_PERIOD, fixture.server.close()).await }).is_err());
+    fixture.device.set_stalled(false);
+    fixture.restart_server();
+    assert_eq!(guest.queues[0].get_used_index(), 5);
+
+    submit_writes(&mut guest.queues[0]);
+    guest.queues[0].call.read().unwrap();
+    let _frontend = guest.connect(&fixture.socket_path, 0).unwrap();
+    guest.queues[0].wait_until_idle();
+    wait_until(|| guest.queues[0].call.read().is_ok());
+    assert_eq!(fixture.device.started_count(), 10);
+    assert!(status_addresses.iter().all(|&address| guest.memory.read_obj::<u8>(address).unwrap() == 0));
+}
+
+#[test]
+fn stopping_a_queue_waits_for_its_requests() {
+    let fixture = Fixture::new(FaultyDevice::new(SIZE));
+    let mut guest = Guest::new(1);
+    let frontend = guest.connect(&fixture.socket_path, 0).unwrap();
+    fixture.device.set_stalled(true);
+    guest.queues[0].add_request(VIRTIO_BLK_T_FLUSH, 0, &[]);
+    guest.queues[0].kick();
+    wait_until(|| fixture.device.started_count() == 1);
+    let stop = std::thread::spawn(move || frontend.get_vring_base(0).unwrap());
+    sleep(OBSERVATION_PERIOD);
+    assert!(!stop.is_finished());
+    fixture.device.set_stalled(false);
+    assert_eq!(stop.join().unwrap(), 1);
+    assert_eq!(guest.queues[0].get_used_index(), 1);
+}
+
+#[test]
+fn serves_one_vmm_and_drains_it_before_the_next() {
+    let fixture = Fixture::new(FaultyDevice::new(SIZE));
+    let (mut first, second) = (Guest::new(1), Guest::new(1));
+    let frontend = first.connect(&fixture.socket_path, 0).unwrap();
+    assert!(second.connect(&fixture.socket_path, 0).is_err());
+    fixture.device.set_stalled(true);
+    first.queues[0].add_request(VIRTIO_BLK_T_FLUSH, 0, &[]);
+    first.queues[0].kick();
+    wait_until(|| fixture.device.started_count() == 1);
+    drop(frontend);
+    let socket_path = fixture.socket_path.clone();
+    let replacement = std::thread::spawn(move || second.connect(&socket_path, 0).is_ok());
+    sleep(OBSERVATION_PERIOD);
+    assert!(!replacement.is_finished());
+    fixture.device.set_stalled(false);
+    assert!(replacement.join().unwrap());
+}
+
+#[test]
+fn bounds_the_bytes_in_flight_of_all_queues() {
+    let fixture = Fixture::new(FaultyDevice::new(SIZE));
+    let mut guest = Guest::new(2);
+    let _frontend = guest.connect(&fixture.socket_path, 0).unwrap();
+    fixture.device.set_stalled(true);
+    // Eight reads of 30 MiB fit the limit. The second queue may still start one.
+    for (queue, expected_started_count) in guest.queues.iter_mut().zip([8, 9]) {
+        for _ in 0..12 {
+            queue.add_request(VIRTIO_BLK_T_IN, 0, &[(DATA_ADDRESS, 30 << 20, true)]);
+        }
+        queue.kick();
+        wait_until(|| fixture.device.started_count() >= expected_started_count);
+        sleep(OBSERVATION_PERIOD);
+        assert_eq!(fixture.device.started_count(), expected_started_count);
+    }
+    fixture.device.set_stalled(false);
+    guest.queues.iter().for_each(GuestQueue::wait_until_idle);
+    assert_eq!(fixture.device.started_count(), 24);
+}
+
+#[test]
+fn malformed_chain_stops_only_its_queue() {
+    let fixture = Fixture::new(MemoryDevice::new(SIZE));
+    let mut guest = Guest::new(2);
+    let _frontend = guest.connect(&fixture.socket_path, 0).unwrap();
+    guest.queues[0].add_chain(&[(DATA_ADDRESS, 16, false)]);
+    guest.queues[0].kick();
+    sleep(OBSERVATION_PERIOD);
+    assert_eq!(guest.queues[0].get_used_index(), 0);
+    assert_eq!(guest.queues[1].execute_request(VIRTIO_BLK_T_FLUSH, 0, &[]), VIRTIO_BLK_S_OK);
+}
+
+#[test]
+fn refuses_memory_beyond_the_end_of_its_file() {
+    let fixture = Fixture::new(MemoryDevice::new(SIZE));
+    let guest = Guest::new(1);
+    let frontend = guest.connect(&fixture.socket_path, 0).unwrap();
+    assert!(frontend.set_mem_table(&[VhostUserMemoryRegionInfo { mmap_offset: 4096, ..guest.get_region() }]).is_err());
+    guest.connect(&fixture.socket_path, 0).unwrap();
+}
