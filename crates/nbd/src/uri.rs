@@ -1,14 +1,12 @@
 //! NBD URIs, as specified in <https://github.com/NetworkBlockDevice/nbd/blob/master/doc/uri.md>.
 
-use std::ffi::OsString;
-use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::path::{Path, PathBuf};
 
-use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, percent_encode};
+use percent_encoding::percent_decode_str;
 use url::{Host, Url};
+use wakedisk_export::{format_socket_uri, parse_socket_path};
 
 const DEFAULT_PORT: u16 = 10809;
-const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'/').remove(b'.').remove(b'-').remove(b'_').remove(b'~');
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Address {
@@ -28,12 +26,7 @@ pub fn parse_uri(uri: &str) -> Result<Uri, String> {
         ("nbd", Some(Host::Ipv6(address))) => Address::Tcp(address.to_string(), url.port().unwrap_or(DEFAULT_PORT)),
         ("nbd", Some(host)) => Address::Tcp(host.to_string(), url.port().unwrap_or(DEFAULT_PORT)),
         ("nbd", None) => return Err("the host is missing".into()),
-        ("nbd+unix", None) => {
-            // `query_pairs` would decode a `+` in the path as a space.
-            let path = url.query().unwrap_or("").split('&').find_map(|pair| pair.strip_prefix("socket="));
-            let path = path.ok_or("the parameter `socket` is missing")?;
-            Address::Unix(OsString::from_vec(percent_decode_str(path).collect()).into())
-        }
+        ("nbd+unix", None) => Address::Unix(parse_socket_path(uri).ok_or("the parameter `socket` is missing")?),
         ("nbd+unix", Some(_)) => return Err("nbd+unix takes no host, so three slashes precede the export name".into()),
         (scheme, _) => return Err(format!("the scheme {scheme:?} is not supported")),
     };
@@ -42,8 +35,7 @@ pub fn parse_uri(uri: &str) -> Result<Uri, String> {
 }
 
 pub fn format_unix_uri(export_name: &str, socket_path: &Path) -> String {
-    let export_name = percent_encode(export_name.as_bytes(), ESCAPED);
-    format!("nbd+unix:///{export_name}?socket={}", percent_encode(socket_path.as_os_str().as_bytes(), ESCAPED))
+    format_socket_uri("nbd+unix", export_name, socket_path)
 }
 
 #[cfg(test)]

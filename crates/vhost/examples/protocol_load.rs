@@ -1,7 +1,7 @@
 //! Measures the guest protocols without the engine. The figures are in journal/nbd.md and journal/vhost.md.
 //!
 //! `serve DIRECTORY` exports memory as `DIRECTORY/nbd-N` (export name `disk`) and `DIRECTORY/vhost-N`.
-//! `load TARGET...` runs random requests against NBD URIs or vhost-user-blk socket paths, and checks every read.
+//! `load TARGET...` runs random requests against NBD or vhost-user-blk URIs, and checks every read.
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -81,9 +81,9 @@ fn main() -> anyhow::Result<()> {
 async fn run_load(args: LoadArgs) -> anyhow::Result<()> {
     let mut devices: Vec<Arc<dyn BlockDevice>> = Vec::new();
     for target in &args.targets {
-        devices.push(match target.contains("://") {
+        devices.push(match target.starts_with("nbd") {
             true => Arc::new(wakedisk_nbd::Client::connect(target).await?),
-            false => Arc::new(wakedisk_vhost::Client::connect(target.as_ref()).await?),
+            false => Arc::new(wakedisk_vhost::Client::connect(target).await?),
         });
     }
     let (args, start) = (Arc::new(args), Instant::now());

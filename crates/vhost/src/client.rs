@@ -4,7 +4,6 @@ use std::future::poll_fn;
 use std::io;
 use std::mem::MaybeUninit;
 use std::os::fd::{BorrowedFd, OwnedFd};
-use std::path::Path;
 use std::task::{Context, Poll};
 
 use async_trait::async_trait;
@@ -15,7 +14,9 @@ use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tokio::sync::{mpsc, oneshot};
 use wakedisk_block::{BlockDevice, BlockError, Extent, check_range};
+use wakedisk_export::parse_socket_path;
 
+use crate::URI_SCHEME;
 use crate::config::{MAX_SEGMENT_SIZE, MAX_ZEROED_SECTOR_COUNT, SECTOR_SIZE};
 
 /// The number of requests in flight, each with a buffer in the shared memory.
@@ -43,11 +44,15 @@ enum Command {
 }
 
 impl Client {
-    pub async fn connect(socket_path: &Path) -> io::Result<Self> {
-        let path = socket_path.to_string_lossy().into_owned();
+    /// Connects to `vhost-user-blk+unix:///?socket=PATH`.
+    pub async fn connect(uri: &str) -> io::Result<Self> {
+        let path = parse_socket_path(uri)
+            .filter(|_| uri.starts_with(URI_SCHEME))
+            .ok_or_else(|| io::Error::other(format!("invalid URI {uri:?}; expected {URI_SCHEME}:///?socket=PATH")))?;
+        let path = path.to_string_lossy().into_owned();
         let (driver, size) = tokio::task::spawn_blocking(move || Driver::connect(&path))
             .await?
-            .map_err(|error| io::Error::other(format!("cannot connect to {}: {error}", socket_path.display())))?;
+            .map_err(|error| io::Error::other(format!("cannot connect to {uri}: {error}")))?;
         let completion_event = driver.register_completion_event()?;
         let (messages, receiver) = mpsc::unbounded_channel();
         tokio::spawn(driver.run(completion_event, receiver));

@@ -13,3 +13,5 @@ mod server;
 
 pub use client::Client;
 pub use server::Server;
+
+pub const URI_SCHEME: &str = "vhost-user-blk+unix";

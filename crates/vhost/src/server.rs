@@ -11,8 +11,9 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 use vhost::vhost_user::{BackendReqHandler, Error};
 use wakedisk_block::BlockDevice;
-use wakedisk_export::{Listener, TransmissionLock};
+use wakedisk_export::{Listener, TransmissionLock, format_socket_uri};
 
+use crate::URI_SCHEME;
 use crate::control::Controller;
 use crate::request::Disk;
 
@@ -20,6 +21,7 @@ use crate::request::Disk;
 ///
 /// vhost-user has no export names, so the socket path alone tells a reconnecting VMM that it has the same disk.
 pub struct Server {
+    uri: String,
     listener: Listener,
 }
 
@@ -37,12 +39,12 @@ impl Server {
         let export = Arc::new(Export { disk, transmission_lock: TransmissionLock::default() });
         let listener =
             Listener::bind(socket_path, move |stream, shutdown| serve_connection(export.clone(), stream, shutdown))?;
-        Ok(Self { listener })
+        Ok(Self { uri: format_socket_uri(URI_SCHEME, serial, listener.path()), listener })
     }
 
-    /// The absolute path of the socket.
-    pub fn socket_path(&self) -> &Path {
-        self.listener.path()
+    /// The URI of the export: `vhost-user-blk+unix:///SERIAL?socket=PATH`.
+    pub fn uri(&self) -> &str {
+        &self.uri
     }
 
     /// Removes the socket, completes the requests in flight and disconnects. Afterwards the device gets no more calls.

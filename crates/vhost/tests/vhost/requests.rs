@@ -16,7 +16,7 @@ const SIZE: u64 = 1 << 30;
 fn check_random_requests(fixture: Fixture<impl BlockDevice>) {
     const SECTOR_COUNT: usize = 4096;
     fixture.runtime.block_on(async {
-        let client = Client::connect(&fixture.socket_path).await.unwrap();
+        let client = Client::connect(fixture.server.uri()).await.unwrap();
         assert_eq!(client.size(), SIZE);
         let tasks = (0..32).map(|seed| {
             let (client, device) = (client.clone(), fixture.device.clone());
