@@ -1,6 +1,9 @@
 //! Benchmarks. Each prepares a [`Setup`], applies a load, verifies the data and returns a [`Report`].
 
+pub mod flush;
+pub mod guest;
 pub mod histogram;
+pub mod load;
 mod merge;
 pub mod report;
 pub mod setup;
@@ -10,6 +13,7 @@ use std::io::Write;
 
 use anyhow::Result;
 
+pub use crate::guest::Guest;
 pub use crate::histogram::LatencyHistogram;
 pub use crate::report::Report;
 pub use crate::setup::{AwakeDisk, Setup, SetupArgs};
@@ -25,12 +29,15 @@ pub struct BenchArgs {
 
 #[derive(Debug, clap::Subcommand)]
 enum Benchmark {
+    /// Latency and cost of writes that are each followed by a flush
+    Flush(Box<flush::FlushArgs>),
     /// Combine the JSON reports of several load generators
     Merge(merge::MergeArgs),
 }
 
 pub async fn run(args: BenchArgs) -> Result<()> {
     let report = match args.benchmark {
+        Benchmark::Flush(args) => flush::run(*args).await?,
         Benchmark::Merge(args) => merge::run(args)?,
     };
     let text = if args.json { format!("{:#}", report.to_json()) } else { report.to_string() };

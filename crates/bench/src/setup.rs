@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
-use wakedisk_api::{Client, ClientArgs, WakeRequest};
+use wakedisk_api::{Attachment, Client, ClientArgs, WakeRequest};
 use wakedisk_dev_cluster::{Cluster, ClusterConfig, ResourceUsage, StoreConfig};
 use wakedisk_dev_store::{ControlClient, Settings};
 
@@ -64,6 +64,8 @@ pub struct AwakeDisk {
     /// The URI itself for `--uri`.
     pub name: String,
     pub host_index: usize,
+    /// Zero for `--uri`.
+    pub epoch: u64,
     pub uri: String,
 }
 
@@ -161,8 +163,9 @@ impl Setup {
     pub async fn wake_disk(&self, name: &str, host_index: usize, force: bool) -> Result<AwakeDisk> {
         let attachment =
             self.get_client(host_index)?.wake_disk(name, &WakeRequest { force, ..Default::default() }).await;
-        let uri = attachment.with_context(|| format!("cannot wake {name} on host {host_index}"))?.uri;
-        Ok(AwakeDisk { name: name.to_owned(), host_index, uri })
+        let Attachment { epoch, uri, .. } =
+            attachment.with_context(|| format!("cannot wake {name} on host {host_index}"))?;
+        Ok(AwakeDisk { name: name.to_owned(), host_index, epoch, uri })
     }
 
     /// Creates `count` disks and wakes them evenly over the hosts. For `--uri`, returns the next `count` URIs.
@@ -171,7 +174,8 @@ impl Setup {
         if !uris.is_empty() {
             let end = self.next_disk_number.fetch_add(count, Ordering::Relaxed) + count;
             ensure!(end <= uris.len(), "the benchmark needs {end} disks, but has {} --uri values", uris.len());
-            let describe_uri = |uri: &String| AwakeDisk { name: uri.clone(), host_index: 0, uri: uri.clone() };
+            let describe_uri =
+                |uri: &String| AwakeDisk { name: uri.clone(), host_index: 0, epoch: 0, uri: uri.clone() };
             return Ok(uris[end - count..end].iter().map(describe_uri).collect());
         }
         let names = self.create_disks(count, size).await?;

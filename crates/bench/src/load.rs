@@ -1,0 +1,253 @@
+//! The load generator: writes that are each followed by a flush, serially or as an open loop.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use parking_lot::Mutex;
+use rand::distr::weighted::WeightedIndex;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use rand_distr::{Exp, Zipf};
+use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
+use tokio_util::sync::{CancellationToken, DropGuard};
+use tokio_util::task::TaskTracker;
+use wakedisk_api::{format_size, parse_size};
+use wakedisk_block::{BLOCK_SIZE, BlockError, MAX_PAYLOAD_SIZE};
+use wakedisk_workload::{Compressibility, Session};
+
+use crate::guest::Guest;
+
+/// A guest's queue depth. Later requests wait in the generator, and that time counts as latency.
+const QUEUE_DEPTH: usize = 256;
+/// The longest time that the open-loop scheduler takes to notice a stop.
+const MAX_SLEEP: Duration = Duration::from_millis(50);
+/// A prime above any number of offsets, so that multiplying by it permutes them.
+const SCATTER_MULTIPLIER: u128 = 18_446_744_073_709_551_557;
+
+fn parse_number(text: &str, minimum: f64, maximum: f64) -> Result<f64, String> {
+    let number = text.parse().ok().filter(|number| (minimum..=maximum).contains(number));
+    number.ok_or_else(|| format!("expected a number from {minimum} to {maximum}"))
+}
+
+/// Parses a size that is a positive multiple of the block size.
+pub fn parse_aligned_size(text: &str) -> Result<u64, String> {
+    let size = Some(parse_size(text)?).filter(|size| *size > 0 && size.is_multiple_of(BLOCK_SIZE as u64));
+    size.ok_or_else(|| format!("expected a positive multiple of {BLOCK_SIZE} bytes"))
+}
+
+#[derive(Debug, Clone, clap::Args)]
+pub struct LoadArgs {
+    /// Open loop: mean flushes per second and disk, as Poisson arrivals [default: serial, one in flight per disk]
+    #[arg(long, value_parser = |text: &str| parse_number(text, 0.001, 1e6))]
+    pub rate: Option<f64>,
+    /// Bytes written before each flush
+    #[arg(long, value_name = "SIZE", default_value = "16K", value_parser = parse_aligned_size)]
+    pub write_size: u64,
+    /// Compression ratio of the data; 1 is incompressible
+    #[arg(long, value_name = "RATIO", default_value = "2")]
+    pub compressibility: Compressibility,
+    /// Fraction of flushes that follow no write
+    #[arg(long, value_name = "FRACTION", default_value_t = 0.0, value_parser = |text: &str| parse_number(text, 0.0, 1.0))]
+    pub empty_fraction: f64,
+    /// Zipf exponent of the disks' shares of the open loop; 0 is even
+    #[arg(long, value_name = "EXPONENT", default_value_t = 0.0, value_parser = |text: &str| parse_number(text, 0.0, 10.0))]
+    pub disk_skew: f64,
+    /// Zipf exponent of the offsets' popularity; 0 is uniform
+    #[arg(long, value_name = "EXPONENT", default_value_t = 0.9, value_parser = |text: &str| parse_number(text, 0.0, 10.0))]
+    pub block_skew: f64,
+    /// Length of the range, at the start of each disk, that receives the writes
+    #[arg(long, value_name = "SIZE", default_value = "1G", value_parser = parse_aligned_size)]
+    pub working_set: u64,
+}
+
+impl Default for LoadArgs {
+    fn default() -> Self {
+        #[derive(clap::Parser)]
+        struct Defaults {
+            #[command(flatten)]
+            load: LoadArgs,
+        }
+        <Defaults as clap::Parser>::parse_from([""]).load
+    }
+}
+
+impl LoadArgs {
+    pub fn validate(&self) -> Result<()> {
+        ensure!(self.rate.is_some() || self.disk_skew == 0.0, "--disk-skew requires --rate");
+        let maximum = self.working_set.min(MAX_PAYLOAD_SIZE as u64);
+        ensure!(self.write_size <= maximum, "--write-size {} exceeds the maximum of {maximum} bytes", self.write_size);
+        Ok(())
+    }
+
+    pub fn describe(&self) -> String {
+        let mode = self.rate.map_or("serial".to_owned(), |rate| format!("open loop at {rate}/s per disk"));
+        let skew = format!("disk skew {}, block skew {}", self.disk_skew, self.block_skew);
+        let (size, ratio) = (format_size(self.write_size), self.compressibility.get_ratio());
+        format!("{mode}, {size} at {ratio:.1}:1, empty fraction {}, {skew}", self.empty_fraction)
+    }
+}
+
+/// One acknowledged flush.
+#[derive(Debug, Clone, Copy)]
+pub struct FlushSample {
+    pub scheduled_time: Instant,
+    /// When the flush was acknowledged.
+    pub end_time: Instant,
+    /// How long after `scheduled_time` the generator began the operation.
+    pub generator_delay: Duration,
+    pub is_empty: bool,
+}
+
+impl FlushSample {
+    /// Includes the write.
+    pub fn get_latency(&self) -> Duration {
+        self.end_time - self.scheduled_time
+    }
+}
+
+/// What the load did to one disk.
+#[derive(Debug, Default)]
+pub struct DiskResult {
+    pub samples: Vec<FlushSample>,
+    /// The first error, after which the disk received no more requests.
+    pub error: Option<BlockError>,
+}
+
+struct LoadedDisk {
+    session: Session,
+    offset_count: u64,
+    popularity: Zipf<f64>,
+    queue: Semaphore,
+    result: Mutex<DiskResult>,
+}
+
+struct Generator {
+    args: LoadArgs,
+    disks: Vec<LoadedDisk>,
+    stop: CancellationToken,
+    tasks: TaskTracker,
+}
+
+impl Generator {
+    /// Returns the first block to write, or `None` for an empty flush.
+    fn choose_write(&self, disk_index: usize, random: &mut SmallRng) -> Option<u64> {
+        let disk = &self.disks[disk_index];
+        let offset_index =
+            (random.sample(disk.popularity) as u128 * SCATTER_MULTIPLIER) % u128::from(disk.offset_count);
+        (!random.random_bool(self.args.empty_fraction)).then(|| offset_index as u64 * self.get_write_block_count())
+    }
+
+    fn get_write_block_count(&self) -> u64 {
+        self.args.write_size / BLOCK_SIZE as u64
+    }
+
+    async fn write_and_flush(&self, disk_index: usize, first_block: Option<u64>, scheduled_time: Instant) {
+        let disk = &self.disks[disk_index];
+        let generator_delay = scheduled_time.elapsed();
+        let Ok(_permit) = disk.queue.acquire().await else { return };
+        let operation = async {
+            if let Some(first_block) = first_block {
+                disk.session.write(first_block, self.get_write_block_count(), self.args.compressibility).await?;
+            }
+            disk.session.flush().await
+        };
+        match operation.await {
+            Ok(()) => {
+                let (end_time, is_empty) = (Instant::now(), first_block.is_none());
+                disk.result.lock().samples.push(FlushSample { scheduled_time, end_time, generator_delay, is_empty });
+            }
+            Err(error) => {
+                disk.queue.close();
+                disk.result.lock().error.get_or_insert(error);
+            }
+        }
+    }
+
+    async fn run_serially(self: Arc<Self>, disk_index: usize) {
+        let mut random = SmallRng::from_os_rng();
+        while !self.stop.is_cancelled() && !self.disks[disk_index].queue.is_closed() {
+            self.write_and_flush(disk_index, self.choose_write(disk_index, &mut random), Instant::now()).await;
+        }
+    }
+
+    /// Blocks its own thread, because the runtime's timers would add up to 1 ms to every latency.
+    fn schedule_arrivals(self: Arc<Self>, intervals: Exp<f64>, disk_shares: WeightedIndex<f64>, runtime: Handle) {
+        let mut random = SmallRng::from_os_rng();
+        let mut next_time = Instant::now() + Duration::from_secs_f64(random.sample(intervals));
+        while !self.stop.is_cancelled() {
+            let now = Instant::now();
+            while next_time <= now {
+                let disk_index = random.sample(&disk_shares);
+                let (generator, first_block) = (self.clone(), self.choose_write(disk_index, &mut random));
+                let operation = async move { generator.write_and_flush(disk_index, first_block, next_time).await };
+                self.tasks.spawn_on(operation, &runtime);
+                next_time += Duration::from_secs_f64(random.sample(intervals));
+            }
+            std::thread::sleep(next_time.saturating_duration_since(Instant::now()).min(MAX_SLEEP));
+        }
+    }
+}
+
+/// A running load. Dropping it starts no more operations.
+pub struct Load {
+    generator: Arc<Generator>,
+    stop_guard: DropGuard,
+}
+
+impl Load {
+    pub fn start(args: &LoadArgs, guests: &[Guest]) -> Result<Self> {
+        args.validate()?;
+        let prepare_disk = |guest: &Guest| {
+            let offset_count = args.working_set.min(guest.session.device().size()) / args.write_size;
+            ensure!(offset_count > 0, "{} is smaller than --write-size {}", guest.disk.name, args.write_size);
+            let popularity = Zipf::new(offset_count as f64, args.block_skew)?;
+            let queue = Semaphore::new(QUEUE_DEPTH);
+            Ok(LoadedDisk { session: guest.session.clone(), offset_count, popularity, queue, result: Mutex::default() })
+        };
+        let disks = guests.iter().map(prepare_disk).collect::<Result<_>>()?;
+        let generator = Arc::new(Generator {
+            args: args.clone(),
+            disks,
+            stop: CancellationToken::new(),
+            tasks: TaskTracker::new(),
+        });
+        if let Some(rate) = args.rate {
+            let intervals = Exp::new(rate * guests.len() as f64)?;
+            let disk_shares = WeightedIndex::new((1..=guests.len()).map(|rank| (rank as f64).powf(-args.disk_skew)))?;
+            let (scheduler, runtime) = (generator.clone(), Handle::current());
+            generator.tasks.spawn_blocking(move || scheduler.schedule_arrivals(intervals, disk_shares, runtime));
+        } else {
+            for disk_index in 0..guests.len() {
+                generator.tasks.spawn(generator.clone().run_serially(disk_index));
+            }
+        }
+        Ok(Self { stop_guard: generator.stop.clone().drop_guard(), generator })
+    }
+
+    /// Returns each disk's number of acknowledged flushes so far.
+    pub fn get_flush_counts(&self) -> Vec<usize> {
+        self.generator.disks.iter().map(|disk| disk.result.lock().samples.len()).collect()
+    }
+
+    /// Waits for every operation that was scheduled, and returns the results in the order of the guests.
+    pub async fn stop(self) -> Vec<DiskResult> {
+        drop(self.stop_guard);
+        self.generator.tasks.close();
+        self.generator.tasks.wait().await;
+        self.generator.disks.iter().map(|disk| std::mem::take(&mut *disk.result.lock())).collect()
+    }
+}
+
+/// Returns the samples of all disks, or the first disk's error.
+pub fn collect_samples(guests: &[Guest], results: Vec<DiskResult>) -> Result<Vec<FlushSample>> {
+    let mut samples = Vec::new();
+    for (guest, result) in guests.iter().zip(results) {
+        if let Some(error) = result.error {
+            return Err(anyhow::Error::new(error).context(format!("a request to {} failed", guest.disk.name)));
+        }
+        samples.extend(result.samples);
+    }
+    Ok(samples)
+}
