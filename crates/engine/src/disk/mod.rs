@@ -1,0 +1,252 @@
+//! A disk that is awake on this host.
+
+mod checkpoint;
+mod flush;
+mod layers;
+mod progress;
+mod read;
+mod write;
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use parking_lot::{Mutex, MutexGuard};
+use tokio::sync::{Mutex as AsyncMutex, Notify};
+use wakedisk_block::{BlockDevice, BlockError, Extent, MAX_PAYLOAD_SIZE, check_range};
+use wakedisk_format::{AttachmentId, DiskId, DiskKey, DiskName, PackId, PackPosition};
+use wakedisk_store::{Class, Requester};
+
+use self::layers::Layers;
+pub(crate) use self::progress::Progress;
+use self::write::PartialWrite;
+use crate::context::Context;
+use crate::error::{EngineError, Result};
+use crate::heads::StoredHead;
+use crate::manifest::Manifest;
+use crate::memory::MemoryAccount;
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct DiskStatus {
+    pub epoch: u64,
+    /// The newest generation that a flush has asked for.
+    pub generation: u64,
+    pub durable_generation: u64,
+    pub checkpoint_generation: u64,
+    /// Written data in memory.
+    pub dirty_bytes: u64,
+    pub stall_reason: Option<String>,
+    /// Why every request fails.
+    pub failure: Option<String>,
+}
+
+struct State {
+    layers: Layers,
+    manifest: Arc<Manifest>,
+    checkpoint_generation: u64,
+    /// Its epoch is the disk's current epoch.
+    next_pack: PackPosition,
+    partial_write: Option<PartialWrite>,
+    /// Once set, new requests are refused.
+    close_reason: Option<String>,
+}
+
+impl State {
+    fn allocate_pack(&mut self) -> PackPosition {
+        let pack = self.next_pack;
+        self.next_pack.sequence += 1;
+        pack
+    }
+}
+
+pub struct Disk {
+    this: Weak<Disk>,
+    context: Arc<Context>,
+    key: DiskKey,
+    id: DiskId,
+    attachment_id: AttachmentId,
+    size: AtomicU64,
+    state: Mutex<State>,
+    /// The last version that this host wrote. Locked for the whole of a checkpoint.
+    head: AsyncMutex<StoredHead>,
+    /// Serializes the writes that have to read part of a block first.
+    partial_write_lock: AsyncMutex<()>,
+    memory: Arc<MemoryAccount>,
+    progress: Arc<Progress>,
+    checkpoint_requested: Notify,
+    generation_committed: Notify,
+}
+
+impl Disk {
+    /// `stored` is the head that names this host as the holder, and `manifest` is its manifest.
+    pub(crate) fn open(context: Arc<Context>, stored: StoredHead, manifest: Arc<Manifest>) -> Arc<Self> {
+        let head = &stored.head;
+        let disk = Arc::new_cyclic(|this| Self {
+            this: this.clone(),
+            key: stored.key.clone(),
+            id: head.id,
+            attachment_id: head.attachment_id,
+            size: AtomicU64::new(head.size),
+            state: Mutex::new(State {
+                layers: Layers::new(head.generation),
+                manifest,
+                checkpoint_generation: head.generation,
+                next_pack: PackPosition { epoch: head.epoch, sequence: 0 },
+                partial_write: None,
+                close_reason: None,
+            }),
+            head: AsyncMutex::new(stored.clone()),
+            partial_write_lock: AsyncMutex::new(()),
+            memory: MemoryAccount::new(context.memory.clone()),
+            progress: Arc::new(Progress::new(head.generation)),
+            checkpoint_requested: Notify::new(),
+            generation_committed: Notify::new(),
+            context,
+        });
+        disk.context.spawn_background(disk.clone().run_background_work());
+        disk
+    }
+
+    pub fn name(&self) -> &DiskName {
+        &self.key.name
+    }
+
+    pub fn attachment_id(&self) -> AttachmentId {
+        self.attachment_id
+    }
+
+    pub fn get_status(&self) -> DiskStatus {
+        let state = self.state.lock();
+        let durable_generation = self.progress.get_durable_generation();
+        let store_error = self.context.store.get_last_error();
+        let stall_reason = match store_error {
+            _ if state.close_reason.is_some() => None,
+            Some(error) if !self.memory.has_room() => Some(format!("writes wait for memory: {error}")),
+            None if !self.memory.has_room() => Some("writes wait for uploads to free memory".to_owned()),
+            Some(error) if durable_generation < state.layers.generation => Some(format!("flushes wait: {error}")),
+            _ => None,
+        };
+        DiskStatus {
+            epoch: state.next_pack.epoch,
+            generation: state.layers.generation,
+            durable_generation,
+            checkpoint_generation: state.checkpoint_generation,
+            dirty_bytes: self.memory.get_used_bytes(),
+            stall_reason,
+            failure: state.close_reason.clone(),
+        }
+    }
+
+    /// Waits until the disk is asleep or lost to another host, and returns the reason.
+    pub async fn wait_until_closed(&self) -> String {
+        self.progress.wait_until_closed().await
+    }
+
+    pub(crate) fn is_closed(&self) -> bool {
+        self.progress.get_close_reason().is_some()
+    }
+
+    fn to_arc(&self) -> Arc<Self> {
+        self.this.upgrade().expect("a Disk is only ever inside its Arc")
+    }
+
+    fn get_requester(&self, class: Class) -> Requester {
+        Requester { class, owner: self.id.into() }
+    }
+
+    fn get_pack_id(&self, position: PackPosition) -> PackId {
+        PackId { disk_id: self.id, position }
+    }
+
+    fn lock_open_state(&self) -> Result<MutexGuard<'_, State>> {
+        let state = self.state.lock();
+        match &state.close_reason {
+            Some(reason) => Err(EngineError::Fenced(reason.clone())),
+            None => Ok(state),
+        }
+    }
+
+    /// Fails every waiting and future request, and discards whatever is not durable.
+    fn close(&self, reason: String) -> EngineError {
+        let discarded = {
+            let mut state = self.state.lock();
+            state.close_reason = Some(reason.clone());
+            self.progress.close(reason.clone());
+            let empty_layers = Layers::new(state.layers.generation);
+            std::mem::replace(&mut state.layers, empty_layers)
+        };
+        drop(discarded);
+        self.context.fetcher.cache().release_owner(self.id.into());
+        EngineError::Fenced(reason)
+    }
+
+    /// Closes the disk because another host has it.
+    fn close_as_fenced(&self) -> EngineError {
+        self.context.counters.fenced_disk_count.fetch_add(1, Relaxed);
+        tracing::warn!(disk = %self.name(), "disk was taken over");
+        self.close(format!("disk {} was opened or changed by another host", self.name()))
+    }
+
+    async fn run_background_work(self: Arc<Self>) {
+        while !self.is_closed() {
+            tokio::select! {
+                biased;
+                _ = self.wait_until_closed() => {}
+                () = self.checkpoint_requested.notified() => self.run_requested_checkpoint().await,
+            }
+        }
+    }
+
+    async fn apply_deadline<T>(&self, request: impl Future<Output = Result<T, BlockError>>) -> Result<T, BlockError> {
+        let Some(deadline) = self.context.config.request_deadline else { return request.await };
+        let result = tokio::time::timeout(deadline, request).await;
+        result.unwrap_or_else(|_| Err(BlockError::Io(format!("request exceeded the deadline of {deadline:?}"))))
+    }
+
+    fn check_payload(&self, offset: u64, length: usize) -> Result<(), BlockError> {
+        if length > MAX_PAYLOAD_SIZE {
+            return Err(BlockError::LimitExceeded(format!("payload of {length} bytes exceeds {MAX_PAYLOAD_SIZE}")));
+        }
+        check_range(offset, length as u64, self.size())
+    }
+}
+
+#[async_trait]
+impl BlockDevice for Disk {
+    fn size(&self) -> u64 {
+        self.size.load(Relaxed)
+    }
+
+    fn try_read(&self, offset: u64, buffer: &mut [u8]) -> bool {
+        self.check_payload(offset, buffer.len()).is_ok() && self.try_read_blocks(offset, buffer).is_some()
+    }
+
+    fn try_write(&self, offset: u64, data: &[u8]) -> bool {
+        self.check_payload(offset, data.len()).is_ok() && self.try_write_blocks(offset, data)
+    }
+
+    async fn read(&self, offset: u64, length: usize) -> Result<Bytes, BlockError> {
+        self.check_payload(offset, length)?;
+        self.apply_deadline(async { Ok(self.read_bytes(offset, length).await?) }).await
+    }
+
+    async fn write(&self, offset: u64, data: Bytes) -> Result<(), BlockError> {
+        self.check_payload(offset, data.len())?;
+        self.apply_deadline(self.write_range(offset..offset + data.len() as u64, Some(&data))).await
+    }
+
+    async fn write_zeroes(&self, offset: u64, length: u64) -> Result<(), BlockError> {
+        check_range(offset, length, self.size())?;
+        self.apply_deadline(self.write_range(offset..offset + length, None)).await
+    }
+
+    async fn flush(&self) -> Result<(), BlockError> {
+        self.apply_deadline(async { Ok(self.flush_writes().await?) }).await
+    }
+
+    async fn get_extents(&self, offset: u64, length: u64) -> Result<Vec<Extent>, BlockError> {
+        check_range(offset, length, self.size())?;
+        self.apply_deadline(async { Ok(self.list_extents(offset, length).await?) }).await
+    }
+}

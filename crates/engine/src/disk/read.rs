@@ -1,0 +1,103 @@
+//! Guest reads and block status.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use wakedisk_block::Extent;
+use wakedisk_format::{BLOCK_SIZE, CHUNK_SIZE};
+use wakedisk_store::Class;
+
+use super::Disk;
+use crate::error::{EngineError, Result};
+use crate::layer::{ChunkView, get_block_bit, get_block_mask, get_chunk_blocks, get_chunk_range};
+use crate::manifest::Manifest;
+use crate::reader::{read_views, try_read_view};
+
+const BLOCK_BYTES: u64 = BLOCK_SIZE as u64;
+/// Bounds the work of one block status request.
+const MAX_EXTENT_BYTES: u64 = 8192 * CHUNK_SIZE;
+
+/// Returns the blocks that `bytes` touches.
+pub(super) fn get_block_range(bytes: &Range<u64>) -> Range<u64> {
+    bytes.start / BLOCK_BYTES..bytes.end.div_ceil(BLOCK_BYTES)
+}
+
+fn clamp_to_chunk(blocks: &Range<u64>, chunk: u32) -> Range<u64> {
+    let chunk_blocks = get_chunk_blocks(chunk);
+    blocks.start.max(chunk_blocks.start)..blocks.end.min(chunk_blocks.end)
+}
+
+impl Disk {
+    pub(super) fn try_read_blocks(&self, offset: u64, buffer: &mut [u8]) -> Option<()> {
+        if buffer.is_empty() || !offset.is_multiple_of(BLOCK_BYTES) || !buffer.len().is_multiple_of(BLOCK_SIZE) {
+            return None;
+        }
+        let blocks = get_block_range(&(offset..offset + buffer.len() as u64));
+        let mut remaining = buffer;
+        for chunk in get_chunk_range(&blocks) {
+            let mut view = ChunkView::new(chunk, get_block_mask(chunk, &blocks));
+            {
+                let state = self.lock_open_state().ok()?;
+                state.layers.resolve_view(&mut view);
+                state.manifest.try_resolve_view(&self.context.pages, &mut view)?;
+            }
+            let view_blocks = clamp_to_chunk(&blocks, chunk);
+            let output = remaining.split_off_mut(..(view_blocks.end - view_blocks.start) as usize * BLOCK_SIZE)?;
+            try_read_view(self.context.fetcher.cache(), &view, view_blocks.start, output).then_some(())?;
+        }
+        Some(())
+    }
+
+    /// Resolves `blocks` in the layers, and returns them with the manifest beneath those layers.
+    fn capture_views(&self, blocks: &Range<u64>) -> Result<(Vec<ChunkView>, Arc<Manifest>)> {
+        let mut views: Vec<ChunkView> =
+            get_chunk_range(blocks).map(|chunk| ChunkView::new(chunk, get_block_mask(chunk, blocks))).collect();
+        let state = self.lock_open_state()?;
+        views.iter_mut().for_each(|view| state.layers.resolve_view(view));
+        Ok((views, state.manifest.clone()))
+    }
+
+    /// Resolves `blocks`, and reads their data if `is_data_needed`.
+    async fn load_blocks(&self, blocks: Range<u64>, is_data_needed: bool) -> Result<(Vec<ChunkView>, Vec<u8>)> {
+        let requester = self.get_requester(Class::DemandRead);
+        loop {
+            let (mut views, manifest) = self.capture_views(&blocks)?;
+            let mut result =
+                manifest.resolve_views(&self.context.pages, requester, &mut views).await.map(|()| Vec::new());
+            if result.is_ok() && is_data_needed {
+                let layout: Vec<_> = views.iter().map(|view| (view, clamp_to_chunk(&blocks, view.chunk))).collect();
+                result = read_views(&self.context, requester, &layout).await;
+            }
+            match result {
+                // GC may have deleted a pack that a newer manifest of this holder no longer needs.
+                Err(EngineError::Damaged(_)) if self.is_manifest_superseded(&manifest).await? => {}
+                result => return Ok((views, result?)),
+            }
+        }
+    }
+
+    pub(super) async fn read_bytes(&self, offset: u64, length: usize) -> Result<Bytes> {
+        let (_, data) = self.load_blocks(get_block_range(&(offset..offset + length as u64)), true).await?;
+        let start = (offset % BLOCK_BYTES) as usize;
+        Ok(Bytes::from(data).slice(start..start + length))
+    }
+
+    pub(super) async fn list_extents(&self, offset: u64, length: u64) -> Result<Vec<Extent>> {
+        let bytes = offset..offset + length.min(MAX_EXTENT_BYTES);
+        let blocks = get_block_range(&bytes);
+        let mut extents: Vec<Extent> = Vec::new();
+        for view in self.load_blocks(blocks.clone(), false).await?.0 {
+            let allocated = view.get_allocated_mask();
+            for block in clamp_to_chunk(&blocks, view.chunk) {
+                let length = bytes.end.min((block + 1) * BLOCK_BYTES) - bytes.start.max(block * BLOCK_BYTES);
+                let is_allocated = allocated & get_block_bit(block) != 0;
+                match extents.last_mut() {
+                    Some(last) if last.is_allocated == is_allocated => last.length += length,
+                    _ => extents.push(Extent { length, is_allocated }),
+                }
+            }
+        }
+        Ok(extents)
+    }
+}

@@ -1,0 +1,191 @@
+//! Guest writes: buffering with backpressure, and early upload of bulk data.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use smallvec::SmallVec;
+use wakedisk_block::BlockError;
+use wakedisk_format::{BLOCK_SIZE, CHUNK_SIZE, PackPosition};
+use wakedisk_store::Class;
+
+use super::read::get_block_range;
+use super::{Disk, State};
+use crate::error::EngineError;
+use crate::layer::Layer;
+use crate::pack_writer::PackWriter;
+
+const BLOCK_BYTES: u64 = BLOCK_SIZE as u64;
+
+/// Unflushed data is uploaded early, but its index stays in memory until a flush. This allows 256 GiB of
+/// sequential writes, or 16 GiB of scattered 4 KiB writes, between two flushes.
+const MAX_UNFLUSHED_METADATA_COUNT: usize = 4 << 20;
+
+enum Change {
+    Block(u64, Bytes),
+    Zeroes(Range<u64>),
+}
+
+type Changes = SmallVec<[Change; 4]>;
+
+/// The blocks that a partial write has read and is about to replace.
+pub(super) struct PartialWrite {
+    blocks: SmallVec<[u64; 2]>,
+    is_overwritten: bool,
+}
+
+impl Disk {
+    /// Copies whole blocks into charged buffers. Blocks of zeros become holes.
+    fn append_blocks(&self, changes: &mut Changes, first_block: u64, data: &[u8]) {
+        let mut block = first_block;
+        // Small buffers keep one surviving block from holding on to a whole large write.
+        for part in data.chunks(CHUNK_SIZE as usize) {
+            let mut buffer = None;
+            for (index, block_data) in part.chunks(BLOCK_SIZE).enumerate() {
+                match changes.last_mut() {
+                    _ if block_data != [0; BLOCK_SIZE] => {
+                        let buffer = buffer.get_or_insert_with(|| self.memory.charge_buffer(part.to_vec()));
+                        changes.push(Change::Block(block, buffer.slice(index * BLOCK_SIZE..(index + 1) * BLOCK_SIZE)));
+                    }
+                    Some(Change::Zeroes(blocks)) if blocks.end == block => blocks.end += 1,
+                    _ => changes.push(Change::Zeroes(block..block + 1)),
+                }
+                block += 1;
+            }
+        }
+    }
+
+    /// Applies one request at a single point in the write order, so that no generation has only part of it.
+    fn apply_changes(&self, state: &mut State, blocks: Range<u64>, changes: Changes) -> Result<(), BlockError> {
+        if state.layers.get_unflushed_metadata_count() >= MAX_UNFLUSHED_METADATA_COUNT {
+            let message = format!("more than {MAX_UNFLUSHED_METADATA_COUNT} extents were written without a flush");
+            return Err(BlockError::LimitExceeded(message));
+        }
+        if let Some(partial_write) = &mut state.partial_write {
+            partial_write.is_overwritten |= partial_write.blocks.iter().any(|block| blocks.contains(block));
+        }
+        for change in changes {
+            match change {
+                Change::Block(block, data) => state.layers.open.write_block(block, data),
+                Change::Zeroes(blocks) => state.layers.open.write_zeroes(blocks),
+            }
+        }
+        if state.layers.open.get_memory_bytes() >= self.context.config.pack_size {
+            self.start_upload(state);
+        }
+        Ok(())
+    }
+
+    pub(super) fn try_write_blocks(&self, offset: u64, data: &[u8]) -> bool {
+        if !offset.is_multiple_of(BLOCK_BYTES) || !data.len().is_multiple_of(BLOCK_SIZE) || !self.memory.has_room() {
+            return false;
+        }
+        let blocks = get_block_range(&(offset..offset + data.len() as u64));
+        let mut changes = Changes::new();
+        self.append_blocks(&mut changes, blocks.start, data);
+        self.lock_open_state().is_ok_and(|mut state| self.apply_changes(&mut state, blocks, changes).is_ok())
+    }
+
+    async fn wait_for_memory(&self) -> Result<(), EngineError> {
+        if self.memory.has_room() {
+            return Ok(());
+        }
+        tokio::select! {
+            biased;
+            reason = self.wait_until_closed() => Err(EngineError::Fenced(reason)),
+            () = self.memory.wait_for_room() => Ok(()),
+        }
+    }
+
+    /// Writes `data`, or zeros for `None`, to `bytes`.
+    pub(super) async fn write_range(&self, bytes: Range<u64>, data: Option<&[u8]>) -> Result<(), BlockError> {
+        if bytes.is_empty() {
+            return Ok(self.lock_open_state().map(drop)?);
+        }
+        let blocks = get_block_range(&bytes);
+        // The bytes of the last block that lie beyond the disk's size are always zeros.
+        let is_end_whole = data.is_none() && bytes.end == wakedisk_block::BlockDevice::size(self);
+        let whole_blocks =
+            bytes.start.div_ceil(BLOCK_BYTES)..if is_end_whole { blocks.end } else { bytes.end / BLOCK_BYTES };
+        let mut partial_blocks: SmallVec<[u64; 2]> = [blocks.start, blocks.end - 1].into();
+        partial_blocks.dedup();
+        partial_blocks.retain(|block| !whole_blocks.contains(block));
+        let get_data = |range: Range<u64>| {
+            data.map(|data| &data[(range.start - bytes.start) as usize..(range.end - bytes.start) as usize])
+        };
+
+        let _guard = if partial_blocks.is_empty() { None } else { Some(self.partial_write_lock.lock().await) };
+        loop {
+            let old_blocks = self.read_partial_blocks(&partial_blocks).await?;
+            self.wait_for_memory().await?;
+            let mut changes = Changes::new();
+            for (block, old_data) in partial_blocks.iter().zip(old_blocks) {
+                let block_start = block * BLOCK_BYTES;
+                let overlap = bytes.start.max(block_start)..bytes.end.min(block_start + BLOCK_BYTES);
+                let mut merged = old_data.to_vec();
+                let target = &mut merged[(overlap.start - block_start) as usize..(overlap.end - block_start) as usize];
+                match get_data(overlap) {
+                    Some(data) => target.copy_from_slice(data),
+                    None => target.fill(0),
+                }
+                self.append_blocks(&mut changes, *block, &merged);
+            }
+            if !whole_blocks.is_empty() {
+                match get_data(whole_blocks.start * BLOCK_BYTES..whole_blocks.end * BLOCK_BYTES) {
+                    Some(data) => self.append_blocks(&mut changes, whole_blocks.start, data),
+                    None => changes.push(Change::Zeroes(whole_blocks.clone())),
+                }
+            }
+            let mut state = self.lock_open_state()?;
+            if partial_blocks.is_empty() || state.partial_write.take().is_some_and(|write| !write.is_overwritten) {
+                return self.apply_changes(&mut state, blocks, changes);
+            }
+        }
+    }
+
+    /// Reads `blocks`, and from now on notes whether another request overwrites them.
+    async fn read_partial_blocks(&self, blocks: &[u64]) -> Result<Vec<Bytes>, EngineError> {
+        if blocks.is_empty() {
+            return Ok(Vec::new());
+        }
+        self.lock_open_state()?.partial_write = Some(PartialWrite { blocks: blocks.into(), is_overwritten: false });
+        futures::future::try_join_all(blocks.iter().map(|block| self.read_bytes(block * BLOCK_BYTES, BLOCK_SIZE))).await
+    }
+
+    /// Starts uploading the open layer as a pack. Nothing references the pack until a flush.
+    pub(super) fn start_upload(&self, state: &mut State) {
+        let pack = state.allocate_pack();
+        let layer = state.layers.begin_upload(pack);
+        self.context.spawn_background(self.to_arc().upload_layer(pack, layer));
+    }
+
+    async fn upload_layer(self: Arc<Self>, pack: PackPosition, layer: Arc<Layer>) {
+        let requester = self.get_requester(Class::Stream);
+        let writer = PackWriter { context: &self.context, requester, is_cached: true };
+        let fragments = writer.upload_blocks(self.get_pack_id(pack), layer.iter_blocks().collect()).await;
+        let stored = layer.with_stored_blocks(fragments);
+        let mut state = self.state.lock();
+        state.layers.finish_upload(pack, stored);
+        self.publish_generations(state);
+    }
+
+    /// Returns the bytes that running uploads will free, and the bytes that [`Self::release_memory`] would.
+    pub(crate) fn get_releasable_bytes(&self) -> (u64, u64) {
+        let layers = &self.state.lock().layers;
+        (layers.get_uploading_bytes(), layers.open.get_memory_bytes() + layers.get_committed_bytes())
+    }
+
+    pub(crate) fn is_near_memory_limit(&self) -> bool {
+        self.memory.is_near_limit()
+    }
+
+    /// Starts uploading the larger of the unflushed and the committed data in memory.
+    pub(crate) fn release_memory(&self) {
+        let mut state = self.state.lock();
+        if state.layers.open.get_memory_bytes() > state.layers.get_committed_bytes() {
+            self.start_upload(&mut state);
+        } else {
+            self.request_checkpoint();
+        }
+    }
+}

@@ -1,0 +1,102 @@
+//! One host's engine: its start, its open disks and its shutdown.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
+
+use parking_lot::Mutex;
+use wakedisk_format::{DiskName, LogId, keys};
+use wakedisk_store::{Class, probe_store};
+
+use crate::config::{Dependencies, EngineConfig};
+use crate::context::Context;
+use crate::error::{EngineError, Result};
+use crate::name_locks::NameLocks;
+use crate::{Disk, catalog, log, maintenance};
+
+/// Every operation is cancel-safe, and retries store failures without end.
+pub struct Engine {
+    this: Weak<Engine>,
+    pub(crate) context: Arc<Context>,
+    pub(crate) log_id: LogId,
+    pub(crate) head_cache: catalog::HeadCache,
+    disks: Mutex<BTreeMap<DiskName, Arc<Disk>>>,
+    name_locks: NameLocks,
+    is_draining: AtomicBool,
+}
+
+impl Engine {
+    /// Checks that the store honours conditional writes, and registers this host in it.
+    pub async fn start(config: EngineConfig, dependencies: Dependencies) -> Result<Arc<Self>> {
+        probe_store(&*dependencies.backend, &*dependencies.environment)
+            .await
+            .map_err(|error| EngineError::Store(error.to_string()))?;
+        let context = Context::new(config, dependencies);
+        let descriptor = log::register_host(&context).await;
+        let engine = Arc::new_cyclic(|this| Self {
+            this: this.clone(),
+            context,
+            log_id: descriptor.log_id,
+            head_cache: catalog::HeadCache::default(),
+            disks: Mutex::default(),
+            name_locks: NameLocks::default(),
+            is_draining: AtomicBool::new(false),
+        });
+        engine.context.spawn_background(log::run_heartbeats(engine.clone(), descriptor));
+        engine.context.spawn_background(maintenance::run_maintenance(engine.clone()));
+        Ok(engine)
+    }
+
+    /// Puts the remaining disks to sleep and unregisters this host.
+    pub async fn shut_down(&self) -> Result<()> {
+        let disks = self.get_open_disks();
+        let results = futures::future::join_all(disks.iter().map(|disk| self.sleep_disk(disk.name()))).await;
+        self.context.store.delete(Class::Control.into(), &[keys::format_log_marker_key(self.log_id)]).await;
+        self.context.shutdown.cancel();
+        results.into_iter().try_for_each(|result| result.map(drop))
+    }
+
+    /// Tells other hosts, with the next heartbeat, whether to place disks here.
+    pub fn set_draining(&self, is_draining: bool) {
+        self.is_draining.store(is_draining, Relaxed);
+    }
+
+    pub fn is_draining(&self) -> bool {
+        self.is_draining.load(Relaxed)
+    }
+
+    /// Returns the failure of the most recent store request, if it failed.
+    pub fn get_store_error(&self) -> Option<String> {
+        self.context.store.get_last_error().map(|error| error.to_string())
+    }
+
+    pub fn get_open_disks(&self) -> Vec<Arc<Disk>> {
+        let mut disks = self.disks.lock();
+        disks.retain(|_, disk| !disk.is_closed());
+        disks.values().cloned().collect()
+    }
+
+    pub fn get_open_disk(&self, name: &DiskName) -> Option<Arc<Disk>> {
+        self.disks.lock().get(name).filter(|disk| !disk.is_closed()).cloned()
+    }
+
+    pub(crate) fn register_disk(&self, disk: Arc<Disk>) {
+        self.disks.lock().insert(disk.name().clone(), disk);
+    }
+
+    /// Runs `operation` after this host's earlier operations on `name`. Once it has started, it runs to completion
+    /// even if the caller stops waiting.
+    pub(crate) async fn run_exclusively<T, F>(
+        &self,
+        name: &DiskName,
+        operation: impl FnOnce(Arc<Self>, DiskName) -> F,
+    ) -> T
+    where
+        T: Send + 'static,
+        F: Future<Output = T> + Send + 'static,
+    {
+        let guard = self.name_locks.lock_name(name).await;
+        let operation = operation(self.this.upgrade().expect("an Engine is only ever inside its Arc"), name.clone());
+        self.context.environment.run_detached(async move { (operation.await, guard).0 }).await
+    }
+}

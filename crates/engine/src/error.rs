@@ -1,0 +1,51 @@
+//! The engine's errors. Store failures are absent, because they are retried.
+
+use std::fmt::Display;
+
+use wakedisk_block::BlockError;
+use wakedisk_format::DiskName;
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum EngineError {
+    #[error("{0}")]
+    InvalidArgument(String),
+    #[error("{0}")]
+    NotFound(String),
+    #[error("{0}")]
+    AlreadyExists(String),
+    #[error("disk {name} is awake on host {host_name} ({api_url})")]
+    HeldElsewhere { name: DiskName, host_name: String, api_url: String },
+    /// The operation is not possible in the disk's current state.
+    #[error("{0}")]
+    Conflict(String),
+    /// This host no longer holds the disk.
+    #[error("{0}")]
+    Fenced(String),
+    /// An object is missing or fails verification.
+    #[error("{0}")]
+    Damaged(String),
+    /// The store is unusable at start.
+    #[error("{0}")]
+    Store(String),
+}
+
+impl EngineError {
+    pub(crate) fn from_damaged_object(key: &str, cause: impl Display) -> Self {
+        Self::Damaged(format!("object {key} is damaged: {cause}"))
+    }
+
+    pub(crate) fn from_missing_object(key: &str) -> Self {
+        Self::Damaged(format!("object {key} is missing or truncated"))
+    }
+}
+
+impl From<EngineError> for BlockError {
+    fn from(error: EngineError) -> Self {
+        match error {
+            EngineError::Fenced(reason) => Self::Closed(reason),
+            error => Self::Io(error.to_string()),
+        }
+    }
+}
+
+pub(crate) type Result<T, E = EngineError> = std::result::Result<T, E>;

@@ -1,0 +1,87 @@
+//! Reads and swaps heads.
+
+use wakedisk_format::{DiskKey, DiskName, DiskState, Head, decode_object, encode_object, keys};
+use wakedisk_store::{ETag, Object, Requester, WriteOutcome};
+
+use crate::context::Context;
+use crate::error::{EngineError, Result};
+
+/// One version of a head.
+#[derive(Debug, Clone)]
+pub(crate) struct StoredHead {
+    pub key: DiskKey,
+    pub head: Head,
+    pub etag: ETag,
+}
+
+pub(crate) enum HeadWrite {
+    Written(StoredHead),
+    /// The current version. The attempted one may have been written before it.
+    Conflict(StoredHead),
+}
+
+impl StoredHead {
+    fn decode(key: &DiskKey, object: Object) -> Result<Self> {
+        let object_key = keys::format_head_key(key);
+        let head = decode_object(&object_key, &object.bytes)
+            .map_err(|error| EngineError::from_damaged_object(&object_key, error))?;
+        Ok(Self { key: key.clone(), head, etag: object.etag })
+    }
+}
+
+impl Context {
+    pub async fn read_head(&self, requester: Requester, key: &DiskKey) -> Result<Option<StoredHead>> {
+        let copy_count = self.fetcher.choose_copy_count(requester.class, 0);
+        let object = self.store.get_hedged(requester, &keys::format_head_key(key), None, copy_count).await;
+        object.map(|object| StoredHead::decode(key, object)).transpose()
+    }
+
+    /// Reads a head that is known to have been created. Heads are never deleted.
+    pub async fn read_existing_head(&self, requester: Requester, key: &DiskKey) -> Result<StoredHead> {
+        let stored = self.read_head(requester, key).await?;
+        stored.ok_or_else(|| EngineError::from_missing_object(&keys::format_head_key(key)))
+    }
+
+    /// Reads the newest incarnation of `name`, which may be a tombstone. All older ones are tombstones.
+    pub async fn read_newest_head(&self, requester: Requester, name: &DiskName) -> Result<Option<StoredHead>> {
+        let first = self.read_head(requester, &DiskKey { name: name.clone(), incarnation: 0 }).await?;
+        if first.as_ref().is_none_or(|stored| stored.head.state != DiskState::Deleted) {
+            return Ok(first);
+        }
+        let objects = self.store.list_all(requester, &keys::format_incarnations_prefix(name), None).await;
+        match objects.last().and_then(|object| keys::parse_head_key(&object.key)) {
+            Some(key) if key.incarnation > 0 => self.read_head(requester, &key).await,
+            _ => Ok(first),
+        }
+    }
+
+    pub async fn read_live_head(&self, requester: Requester, name: &DiskName) -> Result<StoredHead> {
+        let stored = self.read_newest_head(requester, name).await?;
+        stored
+            .filter(|stored| stored.head.state == DiskState::Live)
+            .ok_or_else(|| EngineError::NotFound(format!("disk {name} does not exist")))
+    }
+
+    pub async fn create_head(&self, requester: Requester, key: DiskKey, head: Head) -> Result<HeadWrite> {
+        let object_key = keys::format_head_key(&key);
+        let outcome = self.store.create(requester, &object_key, vec![encode_object(&object_key, &head)]).await;
+        interpret_outcome(key, head, outcome)
+    }
+
+    /// Replaces the version `current` by `head`.
+    pub async fn swap_head(&self, requester: Requester, current: &StoredHead, mut head: Head) -> Result<HeadWrite> {
+        head.swap_count = current.head.swap_count + 1;
+        head.nonce = self.environment.generate_random();
+        let object_key = keys::format_head_key(&current.key);
+        let outcome = self.store.swap(requester, &object_key, &current.etag, encode_object(&object_key, &head)).await;
+        interpret_outcome(current.key.clone(), head, outcome)
+    }
+}
+
+fn interpret_outcome(key: DiskKey, head: Head, outcome: WriteOutcome) -> Result<HeadWrite> {
+    match outcome {
+        WriteOutcome::Written(etag) => Ok(HeadWrite::Written(StoredHead { key, head, etag })),
+        WriteOutcome::Conflict(object) => Ok(HeadWrite::Conflict(StoredHead::decode(&key, object)?)),
+        WriteOutcome::Missing => Err(EngineError::from_missing_object(&keys::format_head_key(&key))),
+    }
+}

@@ -1,0 +1,208 @@
+//! Layers: sets of changes that stack on a manifest.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use bytes::Bytes;
+use smallvec::SmallVec;
+use wakedisk_format::{BLOCK_SIZE, BLOCKS_PER_CHUNK, BlockMask, ChangeSet, Fragment, Masks, PackPosition};
+
+use crate::range_set::RangeSet;
+
+pub(crate) fn get_chunk_index(block: u64) -> u32 {
+    (block / BLOCKS_PER_CHUNK) as u32
+}
+
+pub(crate) fn get_chunk_blocks(chunk: u32) -> Range<u64> {
+    u64::from(chunk) * BLOCKS_PER_CHUNK..(u64::from(chunk) + 1) * BLOCKS_PER_CHUNK
+}
+
+/// Returns the chunks that `blocks` touches.
+pub(crate) fn get_chunk_range(blocks: &Range<u64>) -> Range<u32> {
+    get_chunk_index(blocks.start)..blocks.end.div_ceil(BLOCKS_PER_CHUNK) as u32
+}
+
+pub(crate) fn get_block_bit(block: u64) -> BlockMask {
+    1 << (block % BLOCKS_PER_CHUNK)
+}
+
+/// Returns the mask of those of `blocks` that lie in `chunk`.
+pub(crate) fn get_block_mask(chunk: u32, blocks: &Range<u64>) -> BlockMask {
+    let first_block = get_chunk_blocks(chunk).start;
+    let get_bits_below = |block: u64| (1_u32 << block.saturating_sub(first_block).min(BLOCKS_PER_CHUNK)) - 1;
+    (get_bits_below(blocks.end) & !get_bits_below(blocks.start)) as BlockMask
+}
+
+/// Where some blocks of one chunk are found. It is filled in from the newest layer down to the manifest; blocks
+/// that end up neither in `memory` nor in `fragments` are zeros.
+pub(crate) struct ChunkView {
+    pub chunk: u32,
+    pub unresolved: BlockMask,
+    /// Block indices with their data.
+    pub memory: SmallVec<[(u64, Bytes); 1]>,
+    /// Each live mask is narrowed to the blocks that this view takes from the fragment.
+    pub fragments: SmallVec<[Fragment; 1]>,
+}
+
+impl ChunkView {
+    pub fn new(chunk: u32, blocks: BlockMask) -> Self {
+        Self { chunk, unresolved: blocks, memory: SmallVec::new(), fragments: SmallVec::new() }
+    }
+
+    pub fn add_fragment(&mut self, fragment: Fragment) {
+        let live = fragment.masks.live & self.unresolved;
+        if live != 0 {
+            self.unresolved &= !live;
+            self.fragments.push(Fragment { masks: Masks { live, ..fragment.masks }, ..fragment });
+        }
+    }
+
+    /// Returns the blocks that have data.
+    pub fn get_allocated_mask(&self) -> BlockMask {
+        let in_memory = self.memory.iter().map(|(block, _)| get_block_bit(*block));
+        in_memory.chain(self.fragments.iter().map(|fragment| fragment.masks.live)).fold(0, |mask, bits| mask | bits)
+    }
+}
+
+/// `blocks` and `fragments` never overlap, and both take precedence over `zeroed`.
+#[derive(Clone, Default)]
+pub(crate) struct Layer {
+    blocks: BTreeMap<u64, Bytes>,
+    fragments: BTreeMap<u32, SmallVec<[Fragment; 1]>>,
+    fragment_count: usize,
+    zeroed: RangeSet,
+    /// The lowest pack that the layer has ever named, even if those blocks were overwritten since: a log record
+    /// may still name it.
+    lowest_pack: Option<PackPosition>,
+}
+
+impl Layer {
+    pub fn is_empty(&self) -> bool {
+        self.blocks.is_empty() && self.get_metadata_count() == 0
+    }
+
+    pub fn get_memory_bytes(&self) -> u64 {
+        (self.blocks.len() * BLOCK_SIZE) as u64
+    }
+
+    /// Returns the number of fragments and zeroed ranges.
+    pub fn get_metadata_count(&self) -> usize {
+        self.fragment_count + self.zeroed.get_range_count()
+    }
+
+    pub fn lowest_pack(&self) -> Option<PackPosition> {
+        self.lowest_pack
+    }
+
+    pub fn zeroed(&self) -> &RangeSet {
+        &self.zeroed
+    }
+
+    pub fn iter_blocks(&self) -> impl Iterator<Item = (u64, Bytes)> {
+        self.blocks.iter().map(|(block, data)| (*block, data.clone()))
+    }
+
+    pub fn iter_fragments(&self, chunks: Range<u32>) -> impl Iterator<Item = (u32, Fragment)> {
+        self.fragments.range(chunks).flat_map(|(chunk, fragments)| fragments.iter().map(|fragment| (*chunk, *fragment)))
+    }
+
+    fn remove_from_fragments(&mut self, chunk: u32, blocks: BlockMask) {
+        let Some(fragments) = self.fragments.get_mut(&chunk) else { return };
+        self.fragment_count -= fragments.len();
+        fragments.retain(|fragment| {
+            fragment.masks.live &= !blocks;
+            fragment.masks.live != 0
+        });
+        self.fragment_count += fragments.len();
+        if fragments.is_empty() {
+            self.fragments.remove(&chunk);
+        }
+    }
+
+    fn include_pack(&mut self, pack: Option<PackPosition>) {
+        self.lowest_pack = self.lowest_pack.into_iter().chain(pack).min();
+    }
+
+    pub fn write_block(&mut self, block: u64, data: Bytes) {
+        self.remove_from_fragments(get_chunk_index(block), get_block_bit(block));
+        self.blocks.insert(block, data);
+    }
+
+    pub fn write_fragment(&mut self, chunk: u32, fragment: Fragment) {
+        let live = fragment.masks.live;
+        self.blocks.extract_if(get_chunk_blocks(chunk), |block, _| live & get_block_bit(*block) != 0).for_each(drop);
+        self.remove_from_fragments(chunk, live);
+        self.fragments.entry(chunk).or_default().push(fragment);
+        self.fragment_count += 1;
+        self.include_pack(Some(fragment.location.pack.position));
+    }
+
+    pub fn write_zeroes(&mut self, blocks: Range<u64>) {
+        if blocks.is_empty() {
+            return;
+        }
+        self.blocks.extract_if(blocks.clone(), |_, _| true).for_each(drop);
+        let chunks: Vec<u32> = self.fragments.range(get_chunk_range(&blocks)).map(|(chunk, _)| *chunk).collect();
+        for chunk in chunks {
+            self.remove_from_fragments(chunk, get_block_mask(chunk, &blocks));
+        }
+        self.zeroed.insert(blocks);
+    }
+
+    /// Applies `newer` on top of this layer.
+    pub fn apply_layer(&mut self, newer: Layer) {
+        if self.is_empty() && self.lowest_pack.is_none() {
+            *self = newer;
+            return;
+        }
+        self.include_pack(newer.lowest_pack);
+        newer.zeroed.iter().for_each(|blocks| self.write_zeroes(blocks));
+        newer.iter_fragments(0..u32::MAX).for_each(|(chunk, fragment)| self.write_fragment(chunk, fragment));
+        newer.blocks.into_iter().for_each(|(block, data)| self.write_block(block, data));
+    }
+
+    pub fn apply_change_set(&mut self, changes: &ChangeSet) {
+        changes.zeroed.iter().for_each(|blocks| self.write_zeroes(blocks.clone()));
+        changes
+            .fragments
+            .iter_fragments(0..u32::MAX)
+            .for_each(|(chunk, fragment)| self.write_fragment(chunk, fragment));
+    }
+
+    /// Returns everything but the blocks in memory.
+    pub fn to_change_set(&self) -> ChangeSet {
+        let fragments = self.iter_fragments(0..u32::MAX);
+        ChangeSet {
+            zeroed: self.zeroed.iter().collect(),
+            fragments: fragments.map(|(chunk, fragment)| (chunk, fragment.location, fragment.masks)).collect(),
+        }
+    }
+
+    /// Returns this layer with its blocks in memory replaced by `fragments`, which hold the same data.
+    pub fn with_stored_blocks(&self, fragments: impl IntoIterator<Item = (u32, Fragment)>) -> Layer {
+        let mut stored =
+            Layer { blocks: BTreeMap::new(), fragments: self.fragments.clone(), zeroed: self.zeroed.clone(), ..*self };
+        fragments.into_iter().for_each(|(chunk, fragment)| stored.write_fragment(chunk, fragment));
+        stored
+    }
+
+    /// Resolves those of the view's unresolved blocks that this layer changes.
+    pub fn resolve_view(&self, view: &mut ChunkView) {
+        if view.unresolved == 0 {
+            return;
+        }
+        let first_block = get_chunk_blocks(view.chunk).start;
+        let blocks = first_block + u64::from(view.unresolved.trailing_zeros())
+            ..first_block + BLOCKS_PER_CHUNK - u64::from(view.unresolved.leading_zeros());
+        for (block, data) in self.blocks.range(blocks.clone()) {
+            if view.unresolved & get_block_bit(*block) != 0 {
+                view.unresolved &= !get_block_bit(*block);
+                view.memory.push((*block, data.clone()));
+            }
+        }
+        self.fragments.get(&view.chunk).into_iter().flatten().for_each(|fragment| view.add_fragment(*fragment));
+        for zeroed in self.zeroed.iter_intersection(blocks) {
+            view.unresolved &= !get_block_mask(view.chunk, &zeroed);
+        }
+    }
+}

@@ -1,0 +1,35 @@
+//! Disks on object storage. `docs/architecture.md` describes the protocol.
+//!
+//! The engine takes its store, clock, randomness and task execution from [`Dependencies`], and iterates only over
+//! deterministically ordered collections, so that the simulator can run this code reproducibly.
+
+mod catalog;
+mod config;
+mod context;
+mod disk;
+mod engine;
+mod error;
+mod fetcher;
+mod heads;
+mod layer;
+mod log;
+mod maintenance;
+mod manifest;
+mod manifest_update;
+mod memory;
+mod metrics;
+mod name_locks;
+mod pack_writer;
+mod range_set;
+mod reader;
+mod token_bucket;
+mod wake;
+
+pub use catalog::{DiskInfo, DiskPage, HolderInfo, HostInfo};
+pub use config::{Dependencies, EngineConfig, Peers};
+pub use disk::{Disk, DiskStatus};
+pub use engine::Engine;
+pub use error::EngineError;
+pub use metrics::{Metric, MetricKind};
+pub use wake::WakeMode;
+pub use wakedisk_format::{AttachmentId, Codec, DiskName, MAX_DISK_SIZE};

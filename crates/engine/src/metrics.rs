@@ -1,0 +1,98 @@
+//! The engine's counters and gauges.
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use wakedisk_store::{Class, Direction, Method};
+
+use crate::Engine;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum MetricKind {
+    Counter,
+    Gauge,
+}
+
+/// One sample. Samples of the same name are adjacent, and names have no prefix or `_total` suffix.
+#[derive(Debug, Clone, PartialEq)]
+pub struct Metric {
+    pub name: &'static str,
+    pub help: &'static str,
+    pub kind: MetricKind,
+    pub labels: Vec<(&'static str, &'static str)>,
+    pub value: f64,
+}
+
+impl Metric {
+    pub(crate) fn from_count(name: &'static str, help: &'static str, value: u64) -> Self {
+        Self { name, help, kind: MetricKind::Counter, labels: Vec::new(), value: value as f64 }
+    }
+
+    pub(crate) fn from_gauge(name: &'static str, help: &'static str, value: f64) -> Self {
+        Self { name, help, kind: MetricKind::Gauge, labels: Vec::new(), value }
+    }
+}
+
+/// Defines each counter once, with its metric name and help text.
+macro_rules! define_counters {
+    ($($field:ident => $name:literal, $help:literal;)*) => {
+        #[derive(Default)]
+        pub(crate) struct Counters {
+            $(pub $field: AtomicU64,)*
+        }
+
+        impl Counters {
+            fn get_metrics(&self) -> Vec<Metric> {
+                vec![$(Metric::from_count($name, $help, self.$field.load(Relaxed)),)*]
+            }
+        }
+    };
+}
+
+define_counters! {
+    checkpoint_count => "checkpoints", "Checkpoints published";
+    fenced_disk_count => "fenced_disks", "Awake disks lost to another host";
+}
+
+impl Engine {
+    pub fn get_metrics(&self) -> Vec<Metric> {
+        let context = &self.context;
+        let cache = context.fetcher.cache().get_statistics();
+        let mut metrics = context.counters.get_metrics();
+        metrics.extend([
+            Metric::from_gauge("awake_disks", "Disks awake on this host", self.get_open_disks().len() as f64),
+            Metric::from_gauge("dirty_bytes", "Written data in memory", context.memory.get_used_bytes() as f64),
+            Metric::from_count("cache_hits", "Reads served by the local cache", cache.hit_count),
+            Metric::from_count("cache_misses", "Reads that the local cache did not have", cache.miss_count),
+            Metric::from_count("cache_corruptions", "Cached blocks that failed verification", cache.corruption_count),
+            Metric::from_count("cache_write_errors", "Failed writes to the local cache", cache.write_error_count),
+            Metric::from_gauge("cache_bytes", "Data in the local cache", cache.used_bytes as f64),
+        ]);
+        for (direction, label) in [(Direction::Read, "read"), (Direction::Write, "write")] {
+            let factor = context.store.get_throttle_factor(direction);
+            let metric = Metric::from_gauge("store_throttle_factor", "Slowdown in response to throttling", factor);
+            metrics.push(Metric { labels: vec![("direction", label)], ..metric });
+        }
+        let families = [
+            ("store_requests", "Requests sent to the object store"),
+            ("store_request_bytes", "Bytes sent to the object store or asked of it by range"),
+            ("store_throttled_requests", "Requests that the object store throttled"),
+            ("store_failed_requests", "Requests that failed or timed out"),
+        ];
+        for (index, (name, help)) in families.into_iter().enumerate() {
+            for (class, method) in Class::ALL.into_iter().flat_map(|class| Method::ALL.map(|method| (class, method))) {
+                let counters = context.store.get_counters(class, method);
+                if counters.request_count.load(Relaxed) > 0 {
+                    let values = [
+                        &counters.request_count,
+                        &counters.byte_count,
+                        &counters.throttled_count,
+                        &counters.error_count,
+                    ];
+                    let labels = vec![("class", class.as_str()), ("method", method.as_str())];
+                    metrics.push(Metric { labels, ..Metric::from_count(name, help, values[index].load(Relaxed)) });
+                }
+            }
+        }
+        metrics
+    }
+}

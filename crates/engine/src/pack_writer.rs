@@ -1,0 +1,84 @@
+//! Compresses blocks into packs and uploads them.
+
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use wakedisk_format::{BLOCK_SIZE, CHUNK_SIZE, Fragment, Masks, PackBuilder, PackId, keys};
+use wakedisk_store::Requester;
+
+use crate::context::Context;
+use crate::fetcher::{Frames, get_frame_key};
+use crate::layer::{Layer, get_block_bit, get_chunk_index};
+
+const MAX_CONCURRENT_PACKS: usize = 8;
+
+#[derive(Clone, Copy)]
+pub(crate) struct PackWriter<'a> {
+    pub context: &'a Context,
+    pub requester: Requester,
+    /// Whether the frames also go to the local cache.
+    pub is_cached: bool,
+}
+
+impl PackWriter<'_> {
+    /// Encodes `blocks`, which are in ascending order, as one frame per chunk.
+    pub async fn encode_blocks(self, id: PackId, blocks: Vec<(u64, Bytes)>) -> (PackBuilder, Vec<(u32, Fragment)>) {
+        let codec = self.context.config.pack_codec;
+        let encode = move || {
+            let mut builder = PackBuilder::new(id, codec, blocks.len() * (BLOCK_SIZE + 32));
+            let (mut fragments, mut frames) = (Vec::new(), Frames::new());
+            let mut raw = Vec::with_capacity(CHUNK_SIZE as usize);
+            for group in blocks.chunk_by(|left, right| get_chunk_index(left.0) == get_chunk_index(right.0)) {
+                raw.clear();
+                group.iter().for_each(|(_, data)| raw.extend_from_slice(data));
+                let stored = group.iter().fold(0, |mask, (block, _)| mask | get_block_bit(*block));
+                let fragment = Fragment { location: builder.append_frame(&raw), masks: Masks { stored, live: stored } };
+                fragments.push((get_chunk_index(group[0].0), fragment));
+                frames.push((get_frame_key(fragment.location), group.iter().map(|(_, data)| data.clone()).collect()));
+            }
+            (builder, fragments, frames)
+        };
+        let (builder, fragments, frames) = self.context.environment.run_blocking(encode).await;
+        if self.is_cached {
+            let (fetcher, owner) = (self.context.fetcher.clone(), self.requester.owner);
+            self.context.environment.spawn(async move { fetcher.insert_frames(owner, frames).await });
+        }
+        (builder, fragments)
+    }
+
+    pub async fn upload_pack(self, builder: PackBuilder) {
+        let key = keys::format_pack_key(builder.id());
+        self.context.store.put_immutable(self.requester, &key, builder.into_bytes()).await;
+    }
+
+    /// Uploads `blocks` as one pack, and returns their fragments.
+    pub async fn upload_blocks(self, id: PackId, blocks: Vec<(u64, Bytes)>) -> Vec<(u32, Fragment)> {
+        let (builder, fragments) = self.encode_blocks(id, blocks).await;
+        self.upload_pack(builder).await;
+        fragments
+    }
+
+    /// Moves the layer's blocks from memory to packs. The last pack is returned unfinished, so that metadata can
+    /// share its PUT: the returned layer must not be published before that pack is uploaded.
+    pub async fn store_layer(self, layer: &Layer, allocate_pack: impl Fn() -> PackId) -> (Layer, PackBuilder) {
+        let blocks_per_pack = (self.context.config.pack_size as usize / BLOCK_SIZE).max(1);
+        let mut groups: Vec<Vec<(u64, Bytes)>> = Vec::new();
+        for (block, data) in layer.iter_blocks() {
+            match groups.last_mut() {
+                Some(group)
+                    if group.len() < blocks_per_pack
+                        || get_chunk_index(group[group.len() - 1].0) == get_chunk_index(block) =>
+                {
+                    group.push((block, data));
+                }
+                _ => groups.push(vec![(block, data)]),
+            }
+        }
+        let last_group = groups.pop().unwrap_or_default();
+        let uploads: Vec<_> = groups.into_iter().map(|group| self.upload_blocks(allocate_pack(), group)).collect();
+        let (fragments, (builder, last_fragments)) = futures::join!(
+            stream::iter(uploads).buffer_unordered(MAX_CONCURRENT_PACKS).concat(),
+            self.encode_blocks(allocate_pack(), last_group)
+        );
+        (layer.with_stored_blocks(fragments.into_iter().chain(last_fragments)), builder)
+    }
+}

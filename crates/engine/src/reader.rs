@@ -1,0 +1,120 @@
+//! Turns resolved chunk views into bytes.
+
+use std::ops::Range;
+
+use smallvec::SmallVec;
+use wakedisk_cache::{Cache, Lookup};
+use wakedisk_format::{BLOCK_SIZE, Location, keys};
+use wakedisk_store::Requester;
+
+use crate::context::Context;
+use crate::error::{EngineError, Result};
+use crate::fetcher::{EntryKind, get_frame_key};
+use crate::layer::{ChunkView, get_chunk_blocks};
+
+/// Consecutive blocks of one frame.
+#[derive(Clone)]
+struct Run {
+    location: Location,
+    frame_position: usize,
+    output: Range<usize>,
+}
+
+/// Copies the view's blocks that need no waiting to `output`, in which `first_block` is at
+/// `output_start`. Returns the remaining runs, each with the cache's answer. Holes are left untouched.
+fn copy_available_blocks(
+    cache: &Cache,
+    view: &ChunkView,
+    first_block: u64,
+    output: &mut [u8],
+    output_start: usize,
+) -> SmallVec<[(Run, Lookup); 1]> {
+    let get_output_range = |block: u64, block_count: u32| {
+        let start = output_start + (block - first_block) as usize * BLOCK_SIZE;
+        start..start + block_count as usize * BLOCK_SIZE
+    };
+    for (block, data) in &view.memory {
+        output[get_output_range(*block, 1)].copy_from_slice(data);
+    }
+    let mut remaining_runs = SmallVec::new();
+    for fragment in &view.fragments {
+        let mut blocks = u32::from(fragment.masks.live);
+        while blocks != 0 {
+            let block_offset = blocks.trailing_zeros();
+            let block_count = (blocks >> block_offset).trailing_ones();
+            blocks &= u32::MAX << (block_offset + block_count);
+            let run = Run {
+                location: fragment.location,
+                frame_position: fragment.get_frame_position(block_offset),
+                output: get_output_range(get_chunk_blocks(view.chunk).start + u64::from(block_offset), block_count),
+            };
+            match cache.try_read(&get_frame_key(run.location), run.frame_position, &mut output[run.output.clone()]) {
+                Lookup::Hit => {}
+                lookup => remaining_runs.push((run, lookup)),
+            }
+        }
+    }
+    remaining_runs
+}
+
+/// Fills `output`, which holds exactly the view's blocks from `first_block`, if that needs no waiting.
+pub(crate) fn try_read_view(cache: &Cache, view: &ChunkView, first_block: u64, output: &mut [u8]) -> bool {
+    if view.get_allocated_mask().count_ones() as usize * BLOCK_SIZE != output.len() {
+        output.fill(0);
+    }
+    copy_available_blocks(cache, view, first_block, output, 0).is_empty()
+}
+
+/// Reads resolved views into one buffer. Each view comes with the range of its chunk's blocks that it is given in
+/// the buffer, and the ranges are laid out one after another.
+pub(crate) async fn read_views(
+    context: &Context,
+    requester: Requester,
+    views: &[(&ChunkView, Range<u64>)],
+) -> Result<Vec<u8>> {
+    let get_byte_count = |blocks: &Range<u64>| (blocks.end - blocks.start) as usize * BLOCK_SIZE;
+    let mut output = vec![0; views.iter().map(|(_, blocks)| get_byte_count(blocks)).sum()];
+    let (mut missing_runs, mut slow_runs, mut output_start) = (Vec::new(), Vec::new(), 0);
+    for (view, blocks) in views {
+        for (run, lookup) in
+            copy_available_blocks(context.fetcher.cache(), view, blocks.start, &mut output, output_start)
+        {
+            if matches!(lookup, Lookup::WouldBlock) { &mut slow_runs } else { &mut missing_runs }.push(run);
+        }
+        output_start += get_byte_count(blocks);
+    }
+    if !slow_runs.is_empty() {
+        missing_runs.extend(read_slow_runs(context, slow_runs, &mut output).await);
+    }
+    let locations: Vec<Location> = missing_runs.iter().map(|run| run.location).collect();
+    let frames = context.fetcher.fetch_entries(requester, EntryKind::Frame, &locations).await?;
+    for (run, frame) in missing_runs.into_iter().zip(frames) {
+        let start = run.frame_position * BLOCK_SIZE;
+        let data = frame.get(start..start + run.output.len()).ok_or_else(|| {
+            EngineError::from_damaged_object(&keys::format_pack_key(run.location.pack), "a frame is too short")
+        })?;
+        output[run.output].copy_from_slice(data);
+    }
+    Ok(output)
+}
+
+/// Reads runs from the cache device, and returns those that it did not have.
+async fn read_slow_runs(context: &Context, runs: Vec<Run>, output: &mut [u8]) -> Vec<Run> {
+    let job_runs = runs.clone();
+    let read_runs = move |cache: &Cache| -> Vec<Option<Vec<u8>>> {
+        let read_run = |run: Run| {
+            let mut data = vec![0; run.output.len()];
+            cache.read(&get_frame_key(run.location), run.frame_position, &mut data).then_some(data)
+        };
+        job_runs.into_iter().map(read_run).collect()
+    };
+    let Some(results) = context.fetcher.read_cache(read_runs).await else { return runs };
+    let mut missing_runs = Vec::new();
+    for (run, result) in runs.into_iter().zip(results) {
+        match result {
+            Some(data) => output[run.output].copy_from_slice(&data),
+            None => missing_runs.push(run),
+        }
+    }
+    missing_runs
+}
