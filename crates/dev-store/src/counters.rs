@@ -1,6 +1,5 @@
 //! Counts of requests and bytes.
 
-use std::collections::BTreeMap;
 use std::ops::AddAssign;
 
 use serde::{Deserialize, Serialize};
@@ -78,22 +77,20 @@ impl Counters {
         self.sum_rows(|row| row.kind == kind)
     }
 
-    /// Sums the counters of several shards.
-    pub(crate) fn merge(shards: Vec<Self>) -> Self {
-        let mut merged = Self::default();
-        let mut rows = BTreeMap::<_, Totals>::new();
-        for shard in shards {
-            merged.late_response_count += shard.late_response_count;
-            merged.object_count += shard.object_count;
-            merged.stored_bytes += shard.stored_bytes;
-            for row in shard.rows {
-                *rows.entry((row.client, row.kind, row.status)).or_default() += row.totals;
-            }
+    /// Adds the counters of another shard.
+    pub(crate) fn merge(&mut self, other: Self) {
+        self.late_response_count += other.late_response_count;
+        self.object_count += other.object_count;
+        self.stored_bytes += other.stored_bytes;
+        other.rows.into_iter().for_each(|row| self.add_row(row));
+    }
+
+    /// Keeps `rows` sorted, with one row for each client, kind and status.
+    pub(crate) fn add_row(&mut self, new: CounterRow) {
+        let key = (&new.client, new.kind, new.status);
+        match self.rows.binary_search_by(|row| (&row.client, row.kind, row.status).cmp(&key)) {
+            Ok(index) => self.rows[index].totals += new.totals,
+            Err(index) => self.rows.insert(index, new),
         }
-        merged.rows = rows
-            .into_iter()
-            .map(|((client, kind, status), totals)| CounterRow { client, kind, status, totals })
-            .collect();
-        merged
     }
 }

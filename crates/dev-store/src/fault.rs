@@ -3,9 +3,12 @@
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::counters::RequestKind;
+use crate::request::S3Request;
 use crate::settings::{MAX_DELAY, validate_fraction};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -75,6 +78,20 @@ impl Fault {
         Self { limit: Some(limit), ..self }
     }
 
+    fn matches(&self, client: &str, request: &S3Request) -> bool {
+        let is_applicable = match self.kind {
+            FaultKind::Conflict => request.is_conditional_write(),
+            FaultKind::DelayedApply { .. } => request.is_write(),
+            _ => true,
+        };
+        is_applicable
+            && self.limit != Some(0)
+            && self.client.as_ref().is_none_or(|expected| expected == client)
+            && self.request_kind.is_none_or(|expected| expected == request.get_kind())
+            && self.key_contains.as_ref().is_none_or(|part| request.get_keys().iter().any(|key| key.contains(part)))
+            && self.probability.is_none_or(rand::random_bool)
+    }
+
     pub(crate) fn validate(&self) -> anyhow::Result<()> {
         if let FaultKind::DelayedApply { delay_ms } = self.kind {
             ensure!(Duration::from_millis(delay_ms) <= MAX_DELAY, "delay_ms {delay_ms} exceeds one hour");
@@ -86,3 +103,39 @@ impl Fault {
 /// Identifies an injected fault.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct FaultId(pub(crate) u64);
+
+struct ActiveFault {
+    id: FaultId,
+    fault: Fault,
+    /// Cancelled when the fault is removed.
+    removal: DropGuard,
+}
+
+#[derive(Default)]
+pub(crate) struct FaultTable(Mutex<Vec<ActiveFault>>);
+
+impl FaultTable {
+    pub fn insert(&self, id: FaultId, fault: Fault) {
+        let mut faults = self.0.lock();
+        faults.retain(|active| active.id != id);
+        faults.push(ActiveFault { id, fault, removal: CancellationToken::new().drop_guard() });
+    }
+
+    pub fn remove(&self, id: FaultId) {
+        self.0.lock().retain(|active| active.id != id);
+    }
+
+    pub fn clear(&self) {
+        self.0.lock().clear();
+    }
+
+    /// Returns the oldest fault that affects `request`, and a token that is cancelled when that fault is removed.
+    pub fn select_fault(&self, client: &str, request: &S3Request) -> Option<(FaultKind, CancellationToken)> {
+        let mut faults = self.0.lock();
+        let active = faults.iter_mut().find(|active| active.fault.matches(client, request))?;
+        if let Some(limit) = &mut active.fault.limit {
+            *limit -= 1;
+        }
+        Some((active.fault.kind, active.removal.token().clone()))
+    }
+}

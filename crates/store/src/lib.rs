@@ -4,10 +4,12 @@ mod backend;
 mod client;
 mod environment;
 mod probe;
+mod s3;
 mod scheduler;
 
 pub use backend::{Backend, ETag, ListPage, ListedObject, MAX_KEYS_PER_REQUEST, Object, PutCondition, StoreError};
 pub use client::{Method, RequestCounters, Store, WriteOutcome};
 pub use environment::{Environment, SystemEnvironment};
 pub use probe::{ProbeError, probe_store};
+pub use s3::{S3Backend, S3ConfigError, S3Options};
 pub use scheduler::{Class, Direction, Permit, Requester};

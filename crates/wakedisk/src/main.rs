@@ -48,6 +48,8 @@ enum Command {
     Dev(dev::DevArgs),
     /// Measure latency, throughput and cost
     Bench(wakedisk_bench::BenchArgs),
+    /// Run an S3 server for development, with modelled latency, throttling and faults
+    DevStore(wakedisk_dev_store::DevStoreArgs),
     /// Print a shell completion script
     Completions { shell: clap_complete::Shell },
 }
@@ -65,6 +67,7 @@ async fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Metrics(command) => command.run().await,
         Command::Dev(args) => dev::run(args).await,
         Command::Bench(args) => dev::run_until_interrupted(wakedisk_bench::run(args)).await?,
+        Command::DevStore(args) => wakedisk_dev_store::run(args).await,
         Command::Completions { shell } => print_completions(shell),
     }
 }

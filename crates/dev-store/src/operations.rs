@@ -1,0 +1,270 @@
+//! The S3 operations, without latency, throttling or faults.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::UNIX_EPOCH;
+
+use anyhow::Context;
+use bytes::Bytes;
+use hyper::header::{ACCEPT_RANGES, CONTENT_LENGTH, CONTENT_RANGE, ETAG, LAST_MODIFIED};
+use hyper::{Response, StatusCode};
+use parking_lot::RwLock;
+
+use crate::bucket::{Bucket, StagedObject};
+use crate::checksum::{compute_etag, matches_etag, verify_upload};
+use crate::error::S3Error;
+use crate::listing::ListQuery;
+use crate::multipart::Uploads;
+use crate::request::{Operation, S3Request};
+use crate::response::{XmlDocument, create_response};
+use crate::shard::Shard;
+
+const STORED_HEADERS: [&str; 4] = ["cache-control", "content-disposition", "content-encoding", "content-type"];
+/// Hashing a larger body would delay the other requests of a runtime thread.
+const MAX_INLINE_BODY_SIZE: usize = 4 << 20;
+
+/// The result of the slow part of an upload, which precedes the moment at which the upload takes effect.
+#[derive(Default)]
+pub(crate) struct Prepared {
+    etag: String,
+    object: Option<StagedObject>,
+}
+
+pub(crate) struct Store {
+    /// The directory that has a subdirectory for each bucket, and the file that locks it.
+    directory: Option<(PathBuf, File)>,
+    buckets: RwLock<BTreeMap<String, Arc<Bucket>>>,
+    uploads: Uploads,
+}
+
+impl Store {
+    pub fn open(directory: Option<&Path>, bucket_names: &[String]) -> anyhow::Result<Self> {
+        let mut store = Self { directory: None, buckets: RwLock::default(), uploads: Uploads::default() };
+        let mut bucket_names = bucket_names.to_vec();
+        if let Some(directory) = directory {
+            let buckets_directory = directory.join("buckets");
+            fs::create_dir_all(&buckets_directory)?;
+            let lock = File::open(&buckets_directory)?;
+            lock.try_lock().context("another dev-store uses the directory")?;
+            for entry in fs::read_dir(&buckets_directory)? {
+                bucket_names.push(entry?.file_name().to_string_lossy().into_owned());
+            }
+            store.directory = Some((buckets_directory, lock));
+        }
+        for name in bucket_names {
+            store.create_bucket(&parse_bucket_name(&name).map_err(anyhow::Error::msg)?)?;
+        }
+        Ok(store)
+    }
+
+    /// Returns the number of objects and their total size.
+    pub fn get_usage(&self) -> (u64, u64) {
+        let buckets = self.buckets.read();
+        buckets.values().map(|bucket| bucket.get_usage()).fold((0, 0), |sum, usage| (sum.0 + usage.0, sum.1 + usage.1))
+    }
+
+    /// Whether `prepare` and `apply` can block a thread for long.
+    pub fn may_block(&self, request: &S3Request) -> bool {
+        self.directory.is_some()
+            || request.body.len() > MAX_INLINE_BODY_SIZE
+            || request.operation == Operation::CompleteUpload
+    }
+
+    /// Verifies, hashes and stages an upload, with no visible effect.
+    pub fn prepare(&self, request: &S3Request) -> Result<Prepared, S3Error> {
+        let verify_body = || verify_upload(&request.parts, &request.body);
+        let (etag, headers, body) = match request.operation {
+            Operation::PutObject => (verify_body()?, get_stored_headers(request), request.body.clone()),
+            Operation::CompleteUpload => {
+                let (headers, body) = self.uploads.concatenate_parts(request)?;
+                (compute_etag(&body), headers, body)
+            }
+            Operation::UploadPart => return Ok(Prepared { etag: verify_body()?, object: None }),
+            _ => return Ok(Prepared::default()),
+        };
+        let object = self.get_bucket(request)?.stage_object(request.get_key(), etag.clone(), headers, body)?;
+        Ok(Prepared { etag, object: Some(object) })
+    }
+
+    /// Makes `request` take effect. `shard` is set if a router forwarded the request.
+    pub fn apply(
+        &self,
+        request: &S3Request,
+        prepared: Prepared,
+        shard: Option<Shard>,
+    ) -> Result<Response<Bytes>, S3Error> {
+        let key = request.get_key();
+        let bucket = self.get_bucket(request);
+        let Prepared { etag, object } = prepared;
+        if let Some(object) = object {
+            let if_absent = request.get_header("if-none-match").is_some();
+            self.get_bucket(request)?.commit_object(object, request.get_header("if-match"), if_absent)?;
+        }
+        let create_upload_document = |root| XmlDocument::new(root).add("Bucket", &request.bucket).add("Key", key);
+        Ok(match request.operation {
+            Operation::ListBuckets => self.list_buckets(),
+            Operation::CreateBucket => {
+                let name = parse_bucket_name(&request.bucket);
+                self.create_bucket(&name.map_err(|message| S3Error::bad_request("InvalidBucketName", message))?)?;
+                Response::default()
+            }
+            Operation::HeadBucket => bucket.map(|_| Response::default())?,
+            Operation::GetBucketLocation => bucket.map(|_| XmlDocument::new("LocationConstraint").into_response())?,
+            Operation::ListObjects => {
+                let query = ListQuery::parse(request)?;
+                let listing = bucket?.list_objects(&query);
+                match shard {
+                    Some(_) => Response::new(serde_json::to_vec(&listing).map_err(std::io::Error::from)?.into()),
+                    None => listing.into_response(request, &query),
+                }
+            }
+            Operation::GetObject | Operation::HeadObject => get_object(&*bucket?, request)?,
+            Operation::PutObject => Response::builder().header(ETAG, etag).body(Bytes::new())?,
+            Operation::DeleteObject => {
+                bucket?.delete_object(key)?;
+                create_response(StatusCode::NO_CONTENT, "")
+            }
+            Operation::DeleteObjects => delete_objects(&*bucket?, request)?,
+            Operation::CreateUpload => {
+                bucket?;
+                let id = self.uploads.create_upload(request, get_stored_headers(request));
+                create_upload_document("InitiateMultipartUploadResult").add("UploadId", id).into_response()
+            }
+            Operation::UploadPart => {
+                self.uploads.add_part(request, etag.clone())?;
+                Response::builder().header(ETAG, etag).body(Bytes::new())?
+            }
+            Operation::CompleteUpload => {
+                self.uploads.remove_upload(request);
+                create_upload_document("CompleteMultipartUploadResult").add("ETag", etag).into_response()
+            }
+            Operation::AbortUpload => {
+                self.uploads.remove_upload(request);
+                create_response(StatusCode::NO_CONTENT, "")
+            }
+        })
+    }
+
+    fn get_bucket(&self, request: &S3Request) -> Result<Arc<Bucket>, S3Error> {
+        self.buckets.read().get(&request.bucket).cloned().ok_or_else(|| {
+            S3Error::new(StatusCode::NOT_FOUND, "NoSuchBucket", format!("bucket {:?} does not exist", request.bucket))
+        })
+    }
+
+    fn create_bucket(&self, name: &str) -> std::io::Result<()> {
+        let mut buckets = self.buckets.write();
+        if !buckets.contains_key(name) {
+            let bucket = Bucket::open(self.directory.as_ref().map(|(directory, _)| directory.join(name)))?;
+            buckets.insert(name.to_owned(), Arc::new(bucket));
+        }
+        Ok(())
+    }
+
+    fn list_buckets(&self) -> Response<Bytes> {
+        let mut document = XmlDocument::new("ListAllMyBucketsResult").open("Buckets");
+        for name in self.buckets.read().keys() {
+            let creation_date = humantime::format_rfc3339_millis(UNIX_EPOCH);
+            document = document.open("Bucket").add("Name", name).add("CreationDate", creation_date).close();
+        }
+        document.into_response()
+    }
+}
+
+pub(crate) fn parse_bucket_name(name: &str) -> Result<String, String> {
+    let is_alphanumeric = |character: char| character.is_ascii_lowercase() || character.is_ascii_digit();
+    let is_valid = (3..=63).contains(&name.len())
+        && name.starts_with(is_alphanumeric)
+        && name.chars().all(|character| is_alphanumeric(character) || matches!(character, '.' | '-'));
+    is_valid.then(|| name.to_owned()).ok_or_else(|| {
+        format!("bucket name {name:?} must be 3 to 63 characters of [a-z0-9.-], starting with a letter or digit")
+    })
+}
+
+fn get_stored_headers(request: &S3Request) -> Vec<(String, String)> {
+    let names = request.parts.headers.keys().map(|name| name.as_str());
+    names
+        .filter(|name| STORED_HEADERS.contains(name) || name.starts_with("x-amz-meta-"))
+        .filter_map(|name| Some((name.to_owned(), request.get_header(name)?.to_owned())))
+        .collect()
+}
+
+fn get_object(bucket: &Bucket, request: &S3Request) -> Result<Response<Bytes>, S3Error> {
+    let (metadata, content) = bucket.get_object(request.get_key())?;
+    if request.get_header("if-match").is_some_and(|etag| !matches_etag(etag, &metadata.etag)) {
+        return Err(S3Error::precondition_failed());
+    }
+    let mut response = Response::builder()
+        .header(ETAG, &metadata.etag)
+        .header(LAST_MODIFIED, httpdate::fmt_http_date(metadata.modified_at))
+        .header(ACCEPT_RANGES, "bytes");
+    if request.get_header("if-none-match").is_some_and(|etag| matches_etag(etag, &metadata.etag)) {
+        return Ok(response.status(StatusCode::NOT_MODIFIED).body(Bytes::new())?);
+    }
+    for (name, value) in &metadata.headers {
+        response = response.header(name, value);
+    }
+    let size = metadata.size;
+    let range = match request.get_header("range").and_then(|header| parse_range(header, size)) {
+        None => 0..size,
+        Some(range) if range.is_empty() => {
+            let message = format!("the range is outside the object's {size} bytes");
+            return Err(S3Error::new(StatusCode::RANGE_NOT_SATISFIABLE, "InvalidRange", message));
+        }
+        Some(range) => {
+            let content_range = format!("bytes {}-{}/{size}", range.start, range.end - 1);
+            response = response.status(StatusCode::PARTIAL_CONTENT).header(CONTENT_RANGE, content_range);
+            range
+        }
+    };
+    response = response.header(CONTENT_LENGTH, range.len());
+    let body = if request.operation == Operation::HeadObject { Bytes::new() } else { content.read_range(range)? };
+    Ok(response.body(body)?)
+}
+
+/// Returns an empty range if `header` is unsatisfiable, and `None` if it is malformed, which S3 ignores.
+fn parse_range(header: &str, size: usize) -> Option<Range<usize>> {
+    match header.strip_prefix("bytes=")?.split_once('-')? {
+        ("", length) => Some(size.saturating_sub(length.parse().ok()?)..size),
+        (first, "") => Some(first.parse().ok()?..size),
+        (first, last) => {
+            let (first, last): (usize, usize) = (first.parse().ok()?, last.parse().ok()?);
+            (first <= last).then(|| first..size.min(last.saturating_add(1)))
+        }
+    }
+}
+
+fn delete_objects(bucket: &Bucket, request: &S3Request) -> Result<Response<Bytes>, S3Error> {
+    let mut document = XmlDocument::new("DeleteResult");
+    for key in request.get_keys() {
+        bucket.delete_object(key)?;
+        if !request.is_quiet {
+            document = document.open("Deleted").add("Key", key).close();
+        }
+    }
+    Ok(document.into_response())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn parses_ranges() {
+        for (header, expected) in [
+            ("bytes=0-0", Some(0..1)),
+            ("bytes=4-", Some(4..10)),
+            ("bytes=-3", Some(7..10)),
+            ("bytes=-30", Some(0..10)),
+            ("bytes=8-18446744073709551615", Some(8..10)),
+            ("bytes=10-12", Some(10..10)),
+            ("bytes=5-4", None),
+            ("bytes=0-1,3-4", None),
+            ("lines=0-1", None),
+        ] {
+            assert_eq!(parse_range(header, 10), expected, "header={header}");
+        }
+    }
+}

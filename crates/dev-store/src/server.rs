@@ -1,0 +1,152 @@
+//! The command line and the HTTP listener.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use hyper::body::Incoming;
+use hyper::http::uri::Authority;
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper::{Request, Response};
+use hyper_util::rt::TokioIo;
+use tokio::net::{TcpListener, TcpSocket};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::task::JoinSet;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::operations::{Store, parse_bucket_name};
+use crate::response::Body;
+use crate::router::Router;
+use crate::service::Service;
+use crate::{ControlClient, DEFAULT_BUCKET, LISTENING_PREFIX, Settings};
+
+/// Clients open thousands of connections at once, and a dropped SYN costs a second. The kernel caps this value.
+const LISTEN_BACKLOG: u32 = 65_535;
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+#[derive(Debug, Clone, clap::Args)]
+pub struct DevStoreArgs {
+    /// Address to listen on; port 0 selects a free port. Anyone who can connect has full access
+    #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:9000")]
+    pub listen: String,
+    /// Keep objects in this directory instead of in memory
+    #[arg(long = "dir", value_name = "DIR")]
+    pub directory: Option<PathBuf>,
+    /// Bucket to create at start; can be repeated
+    #[arg(long = "bucket", value_name = "NAME", default_value = DEFAULT_BUCKET, value_parser = parse_bucket_name)]
+    pub buckets: Vec<String>,
+    #[command(flatten)]
+    pub settings: Settings,
+    /// Store nothing, and route requests to these dev-stores. Every router must list them in the same order
+    #[arg(long, value_name = "ADDR,...", value_delimiter = ',', value_parser = parse_shard_address)]
+    #[arg(conflicts_with_all = ["directory", "buckets", "Settings"])]
+    pub shards: Vec<Authority>,
+}
+
+impl DevStoreArgs {
+    /// A store in memory on a free loopback port, with no latency and no rate limits.
+    pub fn for_tests() -> Self {
+        Self {
+            listen: "127.0.0.1:0".to_owned(),
+            directory: None,
+            buckets: vec![DEFAULT_BUCKET.to_owned()],
+            settings: Settings::UNLIMITED,
+            shards: Vec::new(),
+        }
+    }
+}
+
+fn parse_shard_address(text: &str) -> Result<Authority, String> {
+    let address = text.trim().trim_start_matches("http://").trim_end_matches('/').parse::<Authority>();
+    address.ok().filter(|address| address.port().is_some()).ok_or_else(|| format!("shard {text:?} is not HOST:PORT"))
+}
+
+/// A store or router in this process. Dropping it stops it.
+pub struct DevStore {
+    address: SocketAddr,
+    _task: AbortOnDropHandle<()>,
+}
+
+impl DevStore {
+    pub async fn start(args: &DevStoreArgs) -> Result<Self> {
+        args.settings.validate()?;
+        let listener =
+            bind_listener(&args.listen).await.with_context(|| format!("cannot listen on {:?}", args.listen))?;
+        let address = listener.local_addr()?;
+        let task = if args.shards.is_empty() {
+            let store = Store::open(args.directory.as_deref(), &args.buckets).with_context(|| {
+                format!("cannot open the store in {:?}", args.directory.clone().unwrap_or("memory".into()))
+            })?;
+            tokio::spawn(serve_connections(listener, Service::new(store, args.settings), Service::handle_request))
+        } else {
+            tokio::spawn(serve_connections(listener, Router::new(args.shards.clone())?, Router::handle_request))
+        };
+        Ok(Self { address, _task: AbortOnDropHandle::new(task) })
+    }
+
+    pub fn address(&self) -> SocketAddr {
+        self.address
+    }
+
+    pub fn endpoint(&self) -> String {
+        format!("http://{}", self.address)
+    }
+
+    pub fn create_control_client(&self) -> ControlClient {
+        ControlClient::new(&self.endpoint())
+    }
+}
+
+/// Serves until SIGINT or SIGTERM.
+pub async fn run(args: DevStoreArgs) -> Result<()> {
+    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    let store = DevStore::start(&args).await?;
+    println!("{LISTENING_PREFIX}{}", store.endpoint());
+    tokio::select! {
+        _ = interrupt.recv() => Ok(()),
+        _ = terminate.recv() => Ok(()),
+    }
+}
+
+async fn bind_listener(address: &str) -> Result<TcpListener> {
+    let address = tokio::net::lookup_host(address).await?.next().context("the host name has no address")?;
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    // Accepted connections inherit this option.
+    socket.set_nodelay(true)?;
+    socket.bind(address)?;
+    Ok(socket.listen(LISTEN_BACKLOG)?)
+}
+
+async fn serve_connections<S, F>(listener: TcpListener, state: S, handle_request: fn(Arc<S>, Request<Incoming>) -> F)
+where
+    S: Send + Sync + 'static,
+    F: Future<Output = Result<Response<Body>>> + Send + 'static,
+{
+    let state = Arc::new(state);
+    let mut connections = JoinSet::new();
+    loop {
+        let stream = match listener.accept().await {
+            Ok((stream, _)) => stream,
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a connection");
+                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                continue;
+            }
+        };
+        while connections.try_join_next().is_some() {}
+        let state = state.clone();
+        connections.spawn(async move {
+            let service = service_fn(|request| handle_request(state.clone(), request));
+            // Title case, because some S3 clients match header names case-sensitively.
+            let connection =
+                http1::Builder::new().title_case_headers(true).serve_connection(TokioIo::new(stream), service);
+            if let Err(error) = connection.await {
+                tracing::debug!(?error, "connection failed");
+            }
+        });
+    }
+}

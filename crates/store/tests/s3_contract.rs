@@ -1,0 +1,181 @@
+//! Holds `S3Backend` to the `Backend` contract on each store. The MinIO test needs `minio` on PATH.
+
+use std::process::Stdio;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use futures::{StreamExt, TryStreamExt};
+use wakedisk_dev_store::{DEFAULT_BUCKET, DevStore, DevStoreArgs, SECRET_ACCESS_KEY};
+use wakedisk_store::{Backend, ETag, PutCondition, S3Backend, S3Options, StoreError};
+
+const ACCESS_KEY_ID: &str = "contract";
+
+fn create_backend(endpoint: &str, bucket: &str, prefix: &str, secret: &str) -> S3Backend {
+    let options = S3Options::for_endpoint(endpoint, ACCESS_KEY_ID, secret);
+    S3Backend::new(&format!("s3://{bucket}/{prefix}"), &options).unwrap()
+}
+
+async fn put_text(backend: &S3Backend, key: &str, text: &str, condition: PutCondition) -> Result<ETag, StoreError> {
+    backend.put(key, vec![Bytes::from(text.to_owned())], condition).await
+}
+
+async fn list_keys(backend: &S3Backend, prefix: &str, page_size: usize) -> Vec<String> {
+    let mut keys: Vec<String> = Vec::new();
+    loop {
+        let page = backend.list(prefix, keys.last().map(String::as_str), page_size).await.unwrap();
+        assert!(page.objects.len() <= page_size.min(1000));
+        keys.extend(page.objects.into_iter().map(|object| object.key));
+        if !page.is_truncated {
+            return keys;
+        }
+    }
+}
+
+async fn check_reads(backend: S3Backend) {
+    assert_eq!(backend.get("object", None).await.unwrap_err(), StoreError::NotFound);
+    assert_eq!(backend.get("object", Some(0..1)).await.unwrap_err(), StoreError::NotFound);
+    let expected: Bytes = (0..5_000_003_u32).map(|index| (index % 251) as u8).collect();
+    let size = expected.len() as u64;
+    let pieces = vec![expected.slice(..7), Bytes::new(), expected.slice(7..)];
+    let etag = backend.put("object", pieces, PutCondition::None).await.unwrap();
+    for (range, expected) in [
+        (None, &expected[..]),
+        (Some(0..1), &expected[..1]),
+        (Some(4096..3_000_000), &expected[4096..3_000_000]),
+        (Some(size - 2..size + 100), &expected[expected.len() - 2..]),
+    ] {
+        let object = backend.get("object", range.clone()).await.unwrap();
+        assert!(object.bytes == expected && object.etag == etag, "range={range:?}");
+    }
+    assert_eq!(backend.get("object", Some(size..size + 1)).await.unwrap_err(), StoreError::InvalidRange);
+    let listed = &backend.list("", None, 10).await.unwrap().objects[0];
+    assert_eq!((listed.key.as_str(), listed.size, &listed.etag), ("object", size, &etag));
+
+    backend.put("empty", Vec::new(), PutCondition::Absent).await.unwrap();
+    assert_eq!(backend.get("empty", None).await.unwrap().bytes, "");
+}
+
+async fn check_conditional_writes(backend: S3Backend) {
+    let mut condition = PutCondition::Absent;
+    for round in 0..10 {
+        let texts: Vec<_> = (0..16).map(|writer| format!("{round}-{writer}")).collect();
+        let results = join_all(texts.iter().map(|text| put_text(&backend, "head", text, condition.clone()))).await;
+        let (winners, losers): (Vec<_>, Vec<_>) = texts.iter().zip(results).partition(|(_, result)| result.is_ok());
+        assert_eq!(winners.len(), 1, "round={round}");
+        assert!(losers.iter().all(|(_, result)| *result == Err(StoreError::PreconditionFailed)), "{losers:?}");
+        let object = backend.get("head", None).await.unwrap();
+        assert_eq!((&object.bytes[..], Ok(object.etag.clone())), (winners[0].0.as_bytes(), winners[0].1.clone()));
+        assert_eq!(put_text(&backend, "head", "stale", condition).await, Err(StoreError::PreconditionFailed));
+        condition = PutCondition::Matches(object.etag);
+    }
+}
+
+async fn check_listing_and_deletion(backend: S3Backend) {
+    let keys: Vec<_> = (0..1100).map(|index| format!("packs/{}/{index:04}", index / 400)).collect();
+    let puts = futures::stream::iter(&keys).map(|key| put_text(&backend, key, "body", PutCondition::Absent));
+    puts.buffer_unordered(32).try_collect::<Vec<_>>().await.unwrap();
+    put_text(&backend, "packs2", "body", PutCondition::None).await.unwrap();
+    for page_size in [97, 550, 5000] {
+        assert_eq!(list_keys(&backend, "packs/", page_size).await, keys, "page_size={page_size}");
+    }
+    assert_eq!(list_keys(&backend, "packs/1/05", 1000).await, keys[500..600]);
+    assert!(list_keys(&backend, "absent/", 1000).await.is_empty());
+
+    backend.delete(&[]).await.unwrap();
+    backend.delete(&keys[..1000]).await.unwrap();
+    backend.delete(&keys[990..1010]).await.unwrap();
+    assert_eq!(list_keys(&backend, "packs/", 1000).await, keys[1010..]);
+    assert_eq!(backend.get(&keys[0], None).await.unwrap_err(), StoreError::NotFound);
+}
+
+async fn check_special_characters(backend: S3Backend) {
+    let keys = ["a b+c ", "b%2F?x=1&y#z", "c<&>\"'", "d=é雪~*"].map(str::to_owned);
+    for key in &keys {
+        put_text(&backend, key, key, PutCondition::Absent).await.unwrap();
+        assert_eq!(backend.get(key, None).await.unwrap().bytes, key.as_bytes());
+    }
+    assert_eq!(list_keys(&backend, "", 1).await, keys);
+    backend.delete(&keys).await.unwrap();
+    assert!(list_keys(&backend, "", 1).await.is_empty());
+    for key in ["", "a/", "a//b", "../a"] {
+        assert!(matches!(backend.get(key, None).await, Err(StoreError::Rejected(_))), "key={key}");
+    }
+}
+
+async fn check_rejection(backend: S3Backend, expected_code: &str) {
+    let errors = [
+        backend.get("key", None).await.unwrap_err(),
+        put_text(&backend, "key", "body", PutCondition::Absent).await.unwrap_err(),
+        put_text(&backend, "key", "body", PutCondition::Matches(ETag("0".to_owned()))).await.unwrap_err(),
+        backend.list("", None, 1).await.unwrap_err(),
+        backend.delete(&["key".to_owned()]).await.unwrap_err(),
+    ];
+    for error in errors {
+        assert!(matches!(&error, StoreError::Rejected(message) if message.contains(expected_code)), "{error:?}");
+    }
+}
+
+async fn check_contract(endpoint: &str) {
+    let open_prefix = |prefix| create_backend(endpoint, DEFAULT_BUCKET, prefix, SECRET_ACCESS_KEY);
+    check_reads(open_prefix("")).await;
+    check_conditional_writes(open_prefix("conditions")).await;
+    check_listing_and_deletion(open_prefix("nested/prefix/")).await;
+    check_special_characters(open_prefix("special characters")).await;
+    check_rejection(create_backend(endpoint, "absent", "", SECRET_ACCESS_KEY), "NoSuchBucket").await;
+    check_rejection(create_backend(endpoint, DEFAULT_BUCKET, "", "wrong-secret"), "SignatureDoesNotMatch").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn dev_store_in_memory() {
+    let store = DevStore::start(&DevStoreArgs::for_tests()).await.unwrap();
+    check_contract(&store.endpoint()).await;
+    // Not part of the shared contract: some MinIO releases accept this write.
+    let backend = create_backend(&store.endpoint(), DEFAULT_BUCKET, "", SECRET_ACCESS_KEY);
+    let result = put_text(&backend, "absent", "body", PutCondition::Matches(ETag("0".to_owned()))).await;
+    assert_eq!(result, Err(StoreError::PreconditionFailed));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn dev_store_on_disk_with_latency() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut args = DevStoreArgs { directory: Some(directory.path().to_owned()), ..DevStoreArgs::for_tests() };
+    args.settings.latency = "0ms..2ms".parse().unwrap();
+    check_contract(&DevStore::start(&args).await.unwrap().endpoint()).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn dev_store_with_shards() {
+    let args = DevStoreArgs::for_tests();
+    let shards = futures::future::try_join_all((0..3).map(|_| DevStore::start(&args))).await.unwrap();
+    let addresses = shards.iter().map(|shard| shard.address().to_string().parse().unwrap()).collect();
+    let router = DevStore::start(&DevStoreArgs { shards: addresses, ..args.clone() }).await.unwrap();
+    check_contract(&router.endpoint()).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn minio() {
+    let directory = tempfile::tempdir().unwrap();
+    std::fs::create_dir_all(directory.path().join("data").join(DEFAULT_BUCKET)).unwrap();
+    let address = std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
+    let mut server = tokio::process::Command::new("minio")
+        .args(["server", "--quiet", "--address", &address, "--certs-dir", "certs", "data"])
+        .current_dir(directory.path())
+        .envs([("MINIO_ROOT_USER", ACCESS_KEY_ID), ("MINIO_ROOT_PASSWORD", SECRET_ACCESS_KEY)])
+        .envs([("MINIO_UPDATE", "off"), ("MINIO_BROWSER", "off"), ("MINIO_CALLHOME_ENABLE", "off")])
+        .stdout(Stdio::null())
+        .kill_on_drop(true)
+        .spawn()
+        .expect("`minio` must be on PATH (conda-forge package minio-server)");
+    let endpoint = format!("http://{address}");
+    let backend = create_backend(&endpoint, DEFAULT_BUCKET, "", SECRET_ACCESS_KEY);
+    let wait_until_ready = async {
+        while backend.list("", None, 1).await.is_err() {
+            assert_eq!(server.try_wait().unwrap(), None, "minio exited");
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), wait_until_ready).await.expect("minio did not start in 60 s");
+    check_contract(&endpoint).await;
+    server.kill().await.unwrap();
+}
