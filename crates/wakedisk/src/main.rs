@@ -44,6 +44,8 @@ enum Command {
     Drain(ClientCommand<hosts::DrainArgs>),
     /// Print a host's Prometheus metrics
     Metrics(ClientCommand<hosts::MetricsArgs>),
+    /// Run the daemon that serves this machine's disks
+    Host(wakedisk_host::HostArgs),
     /// Run a local cluster: a development store and hosts, each its own process
     Dev(dev::DevArgs),
     /// Measure latency, throughput and cost
@@ -65,6 +67,7 @@ async fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Hosts(command) => command.run().await,
         Command::Drain(command) => command.run().await,
         Command::Metrics(command) => command.run().await,
+        Command::Host(args) => wakedisk_host::run(args).await,
         Command::Dev(args) => dev::run(args).await,
         Command::Bench(args) => dev::run_until_interrupted(wakedisk_bench::run(args)).await?,
         Command::DevStore(args) => wakedisk_dev_store::run(args).await,

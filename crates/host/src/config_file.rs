@@ -1,0 +1,164 @@
+//! Merges the TOML configuration file into the command line.
+//!
+//! Every value becomes a flag and passes through that flag's parser, so [`Settings`] is the only definition.
+
+use std::collections::BTreeMap;
+use std::ffi::OsString;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, anyhow, bail};
+use clap::builder::Resettable;
+use clap::parser::ValueSource;
+use clap::{Arg, ArgMatches, Args, Command, FromArgMatches};
+
+use crate::settings::Settings;
+
+/// The arguments of `wakedisk host`, before the configuration file is read.
+#[derive(Debug, Clone)]
+pub struct HostArgs(ArgMatches);
+
+impl Args for HostArgs {
+    fn augment_args(command: Command) -> Command {
+        let config = Arg::new("config")
+            .long("config")
+            .env("WAKEDISK_CONFIG")
+            .value_name("FILE")
+            .value_parser(clap::value_parser!(PathBuf))
+            .help(
+                "TOML file with these flags' names as keys. Flags override the environment, which overrides the file",
+            );
+        // The file can supply a required setting, so `load_settings` checks those.
+        Settings::augment_args(command.arg(config)).mut_args(|arg| arg.required(false).requires(Resettable::Reset))
+    }
+
+    fn augment_args_for_update(command: Command) -> Command {
+        Self::augment_args(command)
+    }
+}
+
+impl FromArgMatches for HostArgs {
+    fn from_arg_matches(matches: &ArgMatches) -> Result<Self, clap::Error> {
+        Ok(Self(matches.clone()))
+    }
+
+    fn update_from_arg_matches(&mut self, matches: &ArgMatches) -> Result<(), clap::Error> {
+        self.0 = matches.clone();
+        Ok(())
+    }
+}
+
+impl HostArgs {
+    pub(crate) fn load_settings(&self) -> anyhow::Result<Settings> {
+        let Some(path) = self.0.get_one::<PathBuf>("config") else { return self.merge_values(BTreeMap::new()) };
+        let settings = read_values(path).and_then(|values| self.merge_values(values));
+        settings.with_context(|| format!("configuration file {}", path.display()))
+    }
+
+    /// Parses the explicit flags and variables again, with `file_values` for the other settings.
+    fn merge_values(&self, mut file_values: BTreeMap<String, String>) -> anyhow::Result<Settings> {
+        let command = Settings::augment_args(Command::new("host").no_binary_name(true));
+        let mut flags: Vec<OsString> = Vec::new();
+        for arg in command.get_arguments() {
+            let (id, name) = (arg.get_id().as_str(), arg.get_long().expect("every setting is a long flag"));
+            let file_value = file_values.remove(name).map(OsString::from);
+            let value = match self.0.value_source(id) {
+                Some(ValueSource::CommandLine) => {
+                    self.0.get_raw(id).and_then(|mut values| values.next()).map(Into::into)
+                }
+                Some(ValueSource::EnvVariable) => None,
+                _ => file_value,
+            };
+            match value {
+                Some(value) if arg.get_action().takes_values() => {
+                    flags.push([format!("--{name}=").into(), value].into_iter().collect());
+                }
+                Some(value) if value == "true" => flags.push(format!("--{name}").into()),
+                Some(value) if value != "false" => bail!("invalid value {value:?} for {name}: expected true or false"),
+                _ => {}
+            }
+        }
+        match file_values.keys().next().map(String::as_str) {
+            Some("token") => bail!("the token is not a setting: use token-file, or set WAKEDISK_TOKEN"),
+            Some(key) => bail!("unknown setting {key:?}; `wakedisk host --help` lists the settings"),
+            None => {}
+        }
+        let matches = command.try_get_matches_from(flags).map_err(|error| {
+            let text = error.to_string();
+            anyhow!("{}", text.split("\n\n").next().unwrap_or_default().trim_start_matches("error: "))
+        })?;
+        Ok(Settings::from_arg_matches(&matches)?)
+    }
+}
+
+/// Returns the file's values as text, by flag name.
+fn read_values(path: &Path) -> anyhow::Result<BTreeMap<String, String>> {
+    let table: toml::Table = std::fs::read_to_string(path)?.parse()?;
+    let mut values = BTreeMap::new();
+    for (key, value) in table {
+        let text = match value {
+            toml::Value::String(text) => text,
+            toml::Value::Integer(_) | toml::Value::Float(_) | toml::Value::Boolean(_) => value.to_string(),
+            _ => bail!("{key:?} is a TOML {}: expected a string, number or boolean at the top level", value.type_str()),
+        };
+        if values.insert(key.replace('_', "-"), text).is_some() {
+            bail!("setting {key:?} is given twice");
+        }
+    }
+    Ok(values)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const REQUIRED: &str = "store = 's3://bucket'\nlisten = '127.0.0.1:0'\ncache-dir = 'cache'\nsocket_dir = 'run'\n";
+
+    fn load_settings(file_text: &str, flags: &[&str]) -> anyhow::Result<Settings> {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(file.path(), file_text).unwrap();
+        let arguments = [&["host", "--config", file.path().to_str().unwrap()], flags].concat();
+        HostArgs(HostArgs::augment_args(Command::new("host")).try_get_matches_from(arguments)?).load_settings()
+    }
+
+    #[test]
+    fn flags_override_the_file_and_the_file_overrides_defaults() {
+        let text = format!("{REQUIRED}cache-size = '2G'\ndisk-iops = 5_000\nname = 'file'\ntls-key = 'key.pem'");
+        let settings = load_settings(&text, &["--name", "flag", "--tls-cert", "cert.pem"]).unwrap();
+        assert_eq!((settings.cache_size, settings.disk_iops.unwrap().get()), (2 << 30, 5000));
+        assert_eq!((settings.name.unwrap().as_str(), settings.socket_dir.to_str().unwrap()), ("flag", "run"));
+        assert_eq!(settings.max_awake_disks, 4096);
+    }
+
+    #[test]
+    fn reads_a_file_with_a_byte_order_mark_and_crlf() {
+        let text = format!("\u{feff}{REQUIRED}").replace('\n', "\r\n");
+        assert_eq!(load_settings(&text, &[]).unwrap().store, "s3://bucket");
+    }
+
+    #[test]
+    fn reads_switches() {
+        let is_enabled = |line, flags| load_settings(&format!("{REQUIRED}{line}"), flags).unwrap().instance_credentials;
+        assert!(!is_enabled("", &[]));
+        assert!(!is_enabled("instance-credentials = false", &[]));
+        assert!(is_enabled("instance-credentials = true", &[]));
+        assert!(is_enabled("instance-credentials = false", &["--instance-credentials"]));
+    }
+
+    #[test]
+    fn errors_name_the_setting() {
+        for (line, expected) in [
+            ("cache-sise = '1G'", "unknown setting \"cache-sise\""),
+            ("cache-size = 'large'", "--cache-size"),
+            ("cache-size = 10G", "line 5"),
+            ("cache_dir = 'other'", "given twice"),
+            ("[host]\nname = 'a'", "top level"),
+            ("instance-credentials = 'maybe'", "true or false"),
+            ("tls-cert = 'cert.pem'", "--tls-key"),
+            ("token = 'secret'", "token-file"),
+        ] {
+            let message = format!("{:#}", load_settings(&format!("{REQUIRED}{line}"), &[]).unwrap_err());
+            assert!(message.contains(expected) && !message.contains("secret"), "{line}: {message}");
+        }
+        assert!(format!("{:#}", load_settings("", &[]).unwrap_err()).contains("--store"));
+    }
+}

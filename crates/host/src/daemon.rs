@@ -1,0 +1,290 @@
+//! The exports of one host, and the operations that open and close them.
+
+use std::collections::{BTreeSet, HashMap};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures::future::join_all;
+use parking_lot::Mutex;
+use wakedisk_api::{Attachment, ErrorKind, Host, HostState, Limits, Protocol, WakeRequest};
+use wakedisk_engine::{Disk, DiskInfo, DiskName, Engine, WakeMode};
+
+use crate::error::{HostError, HostResult};
+use crate::export::Export;
+use crate::metered_device::MeteredDevice;
+use crate::metrics::Metrics;
+use crate::peers::PeerClients;
+use crate::placement::HostDirectory;
+use crate::settings::Settings;
+use crate::socket_directory::SocketDirectory;
+
+/// How long the client of a lost disk stays connected, so that its requests get errors instead of a disconnection.
+const LOST_EXPORT_LINGER: Duration = Duration::from_secs(60);
+
+pub struct Daemon {
+    pub name: String,
+    pub api_url: String,
+    pub settings: Settings,
+    pub engine: Arc<Engine>,
+    pub peers: Arc<PeerClients>,
+    pub sockets: SocketDirectory,
+    pub hosts: HostDirectory,
+    pub metrics: Metrics,
+    pub state: Mutex<State>,
+}
+
+#[derive(Default)]
+pub struct State {
+    exports: HashMap<DiskName, Arc<Export>>,
+    /// Has an entry only while an operation on that disk runs or waits.
+    disk_locks: HashMap<DiskName, Arc<tokio::sync::Mutex<()>>>,
+    /// Wakes that were admitted and have no export yet.
+    pending_wake_count: usize,
+    is_draining: bool,
+    is_shutting_down: bool,
+}
+
+/// Runs a closure when dropped.
+struct DropGuard<F: FnMut()>(F);
+
+impl<F: FnMut()> Drop for DropGuard<F> {
+    fn drop(&mut self) {
+        (self.0)();
+    }
+}
+
+impl Daemon {
+    /// Fails after the API timeout, with an error that names the store's current failure.
+    pub async fn run_with_timeout<T, E: Into<HostError>>(
+        &self,
+        operation: impl Future<Output = Result<T, E>>,
+    ) -> HostResult<T> {
+        let timeout = self.settings.api_timeout;
+        let result = tokio::time::timeout(timeout, operation).await.map_err(|_| {
+            let cause = self.engine.get_store_error().map_or(String::new(), |error| format!(": {error}"));
+            let (name, timeout) = (&self.name, humantime::format_duration(timeout));
+            let message =
+                format!("host {name} did not finish the request within {timeout}, and it may still take effect");
+            HostError::new(ErrorKind::Timeout, message + &cause)
+        });
+        result?.map_err(Into::into)
+    }
+
+    /// Runs `operation` when no other operation on the disk `name` runs. Once started, it finishes even if this
+    /// future is dropped, so a timeout or a disconnected client cannot leave a disk open without its export.
+    pub async fn run_exclusively<T, F>(
+        self: &Arc<Self>,
+        name: &DiskName,
+        operation: impl FnOnce(Arc<Self>, DiskName) -> F,
+    ) -> HostResult<T>
+    where
+        T: Send + 'static,
+        F: Future<Output = HostResult<T>> + Send + 'static,
+    {
+        let (daemon, entry_name) = (self.clone(), name.clone());
+        let entry_guard = DropGuard(move || {
+            let locks = &mut daemon.state.lock().disk_locks;
+            if locks.get(&entry_name).is_some_and(|lock| Arc::strong_count(lock) == 1) {
+                locks.remove(&entry_name);
+            }
+        });
+        let lock = self.state.lock().disk_locks.entry(name.clone()).or_default().clone();
+        let lock_guard = lock.lock_owned().await;
+        let operation = operation(self.clone(), name.clone());
+        tokio::spawn(async move {
+            let _guards = (lock_guard, entry_guard);
+            operation.await
+        })
+        .await?
+    }
+
+    pub fn get_export(&self, name: &DiskName) -> Option<Arc<Export>> {
+        self.state.lock().exports.get(name).cloned()
+    }
+
+    pub fn get_host(&self) -> Host {
+        let error = self.engine.get_store_error();
+        let state = self.state.lock();
+        Host {
+            name: self.name.clone(),
+            api_url: self.api_url.clone(),
+            state: match error {
+                _ if state.is_draining || state.is_shutting_down => HostState::Draining,
+                Some(_) => HostState::Stalled,
+                None => HostState::Healthy,
+            },
+            awake_disk_count: (state.exports.len() + state.pending_wake_count) as u64,
+            error,
+        }
+    }
+
+    /// Wakes the disk `name` on this host, whatever `request.on` says.
+    pub async fn wake_disk(self: &Arc<Self>, name: &DiskName, request: &WakeRequest) -> HostResult<Attachment> {
+        let WakeRequest { force, protocol, limits, .. } = *request;
+        let wake = self.run_exclusively(name, async move |daemon, name| {
+            let start = Instant::now();
+            let _admission = daemon.admit_wake(&name)?;
+            let disk = daemon.engine.wake_disk(&name, if force { WakeMode::Force } else { WakeMode::Normal }).await?;
+            let export = match daemon.get_export(&name) {
+                Some(export) if Arc::ptr_eq(export.disk(), &disk) && !export.is_closed() => {
+                    update_export(&export, protocol, limits)?;
+                    export
+                }
+                _ => {
+                    let limits = merge_limits(limits, daemon.settings.get_default_limits());
+                    let export = daemon.open_export(disk, protocol, limits).await?;
+                    daemon.metrics.wake_duration.observe(start.elapsed().as_secs_f64());
+                    export
+                }
+            };
+            Ok(daemon.describe_attachment(&export))
+        });
+        self.run_with_timeout(wake).await
+    }
+
+    /// Counts a wake of `name` as pending until the result is dropped, or refuses it.
+    fn admit_wake(&self, name: &DiskName) -> HostResult<impl Sized + use<'_>> {
+        let mut state = self.state.lock();
+        let added_count = usize::from(!state.exports.contains_key(name));
+        let max_count = self.settings.max_awake_disks;
+        let refusal = if state.is_shutting_down {
+            "is shutting down".to_owned()
+        } else if state.is_draining {
+            "is draining; `wakedisk drain --undo` makes it accept wakes".to_owned()
+        } else if added_count > 0 && state.exports.len() + state.pending_wake_count >= max_count {
+            format!("has reached its --max-awake-disks of {max_count}")
+        } else {
+            state.pending_wake_count += added_count;
+            return Ok(DropGuard(move || self.state.lock().pending_wake_count -= added_count));
+        };
+        Err(HostError::new(ErrorKind::HostUnavailable, format!("host {} {refusal}", self.name)))
+    }
+
+    /// Serves `disk`, or puts it back to sleep if that fails. The caller runs exclusively.
+    pub async fn open_export(
+        self: &Arc<Self>,
+        disk: Arc<Disk>,
+        protocol: Protocol,
+        limits: Limits,
+    ) -> HostResult<Arc<Export>> {
+        let name = disk.name().clone();
+        let socket_path = self.sockets.get_socket_path(disk.attachment_id());
+        let export = match Export::bind(MeteredDevice::new(disk, limits, &self.metrics), protocol, socket_path) {
+            Ok(export) => Arc::new(export),
+            Err(error) => {
+                self.engine.sleep_disk(&name).await?;
+                return Err(HostError::new(ErrorKind::Internal, format!("cannot export disk {name}: {error}")));
+            }
+        };
+        tracing::info!(disk = %name, epoch = export.disk().get_status().epoch, %protocol, "disk is awake");
+        self.state.lock().exports.insert(name, export.clone());
+        tokio::spawn(self.clone().remove_export_when_closed(export.clone()));
+        Ok(export)
+    }
+
+    async fn remove_export_when_closed(self: Arc<Self>, export: Arc<Export>) {
+        let reason = export.disk().wait_until_closed().await;
+        self.remove_export(&export);
+        if !export.is_closed() {
+            tracing::error!(disk = %export.disk().name(), reason, "export failed for good");
+            self.metrics.lost_exports.inc();
+            if let Err(error) = std::fs::remove_file(&export.socket_path) {
+                tracing::warn!(path = %export.socket_path.display(), %error, "cannot remove the socket");
+            }
+            tokio::time::sleep(LOST_EXPORT_LINGER).await;
+            export.close().await;
+        }
+    }
+
+    fn remove_export(&self, export: &Arc<Export>) {
+        let (exports, name) = (&mut self.state.lock().exports, export.disk().name());
+        if exports.get(name).is_some_and(|current| Arc::ptr_eq(current, export)) {
+            exports.remove(name);
+        }
+    }
+
+    fn describe_attachment(&self, export: &Export) -> Attachment {
+        let status = export.disk().get_status();
+        Attachment {
+            disk: export.disk().name().to_string(),
+            host: self.name.clone(),
+            api_url: self.api_url.clone(),
+            size: wakedisk_block::BlockDevice::size(&*export.device),
+            epoch: status.epoch,
+            generation: status.generation,
+            protocol: export.protocol,
+            uri: export.uri().to_owned(),
+            socket_path: export.socket_path.clone(),
+        }
+    }
+
+    pub async fn sleep_disk(self: &Arc<Self>, name: &DiskName) -> HostResult<DiskInfo> {
+        let sleep = self.run_exclusively(name, async |daemon, name| match daemon.get_export(&name) {
+            Some(export) => daemon.sleep_export(&export).await,
+            None => Ok(daemon.engine.sleep_disk(&name).await?),
+        });
+        self.run_with_timeout(sleep).await
+    }
+
+    /// Closes `export` and puts its disk to sleep. The caller runs exclusively.
+    pub async fn sleep_export(&self, export: &Arc<Export>) -> HostResult<DiskInfo> {
+        export.close().await;
+        let info = self.engine.sleep_disk(export.disk().name()).await?;
+        self.remove_export(export);
+        tracing::info!(disk = %info.name, generation = info.generation, "disk is asleep");
+        Ok(info)
+    }
+
+    pub fn set_draining(&self, is_draining: bool) {
+        let mut state = self.state.lock();
+        state.is_draining = is_draining;
+        self.engine.set_draining(is_draining || state.is_shutting_down);
+        tracing::info!(is_draining, "drain state changed");
+    }
+
+    /// Refuses wakes from now on.
+    pub fn begin_shutdown(&self) {
+        let mut state = self.state.lock();
+        state.is_shutting_down = true;
+        self.engine.set_draining(true);
+    }
+
+    /// Runs `operation` concurrently on every export, including those of wakes that have already been admitted.
+    pub async fn run_on_exports<T, F>(
+        self: &Arc<Self>,
+        operation: impl Fn(Arc<Self>, Arc<Export>) -> F + Copy + Send + 'static,
+    ) -> Vec<(DiskName, HostResult<T>)>
+    where
+        T: Send + 'static,
+        F: Future<Output = HostResult<T>> + Send + 'static,
+    {
+        let names: BTreeSet<DiskName> = {
+            let state = self.state.lock();
+            state.exports.keys().chain(state.disk_locks.keys()).cloned().collect()
+        };
+        let results = join_all(names.iter().map(|name| {
+            self.run_exclusively(name, async move |daemon, name| match daemon.get_export(&name) {
+                Some(export) => operation(daemon, export).await.map(Some),
+                None => Ok(None),
+            })
+        }))
+        .await;
+        names.into_iter().zip(results).filter_map(|(name, result)| Some((name, result.transpose()?))).collect()
+    }
+}
+
+fn merge_limits(limits: Limits, fallback: Limits) -> Limits {
+    Limits { iops: limits.iops.or(fallback.iops), bandwidth: limits.bandwidth.or(fallback.bandwidth) }
+}
+
+/// Applies a repeated wake to the existing `export`.
+fn update_export(export: &Export, protocol: Protocol, limits: Limits) -> HostResult<()> {
+    if export.protocol != protocol {
+        let (name, current) = (export.disk().name(), export.protocol);
+        let message =
+            format!("disk {name} is awake with protocol {current}: sleep it before waking it with {protocol}");
+        return Err(HostError::new(ErrorKind::Conflict, message));
+    }
+    export.device.limiter.set_limits(merge_limits(limits, export.device.limiter.get_limits()));
+    Ok(())
+}

@@ -1,0 +1,83 @@
+//! The errors of API handlers, and their conversion to responses.
+
+use axum::Json;
+use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
+use wakedisk_api::{ApiError, ErrorKind};
+use wakedisk_engine::{DiskName, EngineError};
+
+pub type HostResult<T> = Result<T, HostError>;
+
+#[derive(Debug)]
+pub enum HostError {
+    /// The request can be forwarded to the holder.
+    HeldElsewhere {
+        name: DiskName,
+        host_name: String,
+        api_url: String,
+    },
+    Other(ApiError),
+}
+
+impl HostError {
+    pub fn new(kind: ErrorKind, message: impl Into<String>) -> Self {
+        Self::Other(ApiError::new(kind, message))
+    }
+
+    pub fn invalid_argument(message: impl Into<String>) -> Self {
+        Self::new(ErrorKind::InvalidArgument, message)
+    }
+
+    pub fn into_api_error(self) -> ApiError {
+        match self {
+            Self::HeldElsewhere { name, host_name, api_url } => ApiError::new(
+                ErrorKind::HeldElsewhere,
+                format!(
+                    "disk {name} is held by host {host_name} ({api_url}): sleep it, or take it over with `wake --force`"
+                ),
+            ),
+            Self::Other(error) => error,
+        }
+    }
+}
+
+impl From<ApiError> for HostError {
+    fn from(error: ApiError) -> Self {
+        Self::Other(error)
+    }
+}
+
+impl From<EngineError> for HostError {
+    fn from(error: EngineError) -> Self {
+        let kind = match error {
+            EngineError::HeldElsewhere { name, host_name, api_url } => {
+                return Self::HeldElsewhere { name, host_name, api_url };
+            }
+            EngineError::InvalidArgument(_) => ErrorKind::InvalidArgument,
+            EngineError::NotFound(_) => ErrorKind::NotFound,
+            EngineError::AlreadyExists(_) => ErrorKind::AlreadyExists,
+            EngineError::Conflict(_) => ErrorKind::Conflict,
+            EngineError::Fenced(_) => ErrorKind::Fenced,
+            EngineError::Damaged(_) => ErrorKind::Damaged,
+            EngineError::Store(_) => ErrorKind::Store,
+        };
+        Self::new(kind, error.to_string())
+    }
+}
+
+impl From<tokio::task::JoinError> for HostError {
+    fn from(error: tokio::task::JoinError) -> Self {
+        Self::new(ErrorKind::Internal, error.to_string())
+    }
+}
+
+impl IntoResponse for HostError {
+    fn into_response(self) -> Response {
+        let error = self.into_api_error();
+        let status = StatusCode::from_u16(error.kind.get_http_status()).expect("every kind has a valid status");
+        if status.is_server_error() {
+            tracing::warn!(kind = ?error.kind, error = error.message, "API request failed");
+        }
+        (status, Json(error)).into_response()
+    }
+}

@@ -1,0 +1,19 @@
+//! The host daemon: one engine, the sockets that serve its disks, and the HTTP API.
+
+mod config_file;
+mod daemon;
+mod error;
+mod export;
+mod limiter;
+mod metered_device;
+mod metrics;
+mod peers;
+mod placement;
+mod process;
+mod restart;
+mod routes;
+mod settings;
+mod socket_directory;
+
+pub use config_file::HostArgs;
+pub use process::run;

@@ -1,0 +1,159 @@
+//! Per-disk limits on IOPS and bandwidth, by the generic cell rate algorithm.
+
+use std::num::NonZeroU64;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::Instant;
+use wakedisk_api::Limits;
+
+/// An idle disk may use this much time's worth of its limits at once.
+const BURST_DURATION: Duration = Duration::from_millis(100);
+
+/// Delays requests; it never fails one. Without limits, a request costs one atomic load.
+pub struct Limiter {
+    is_limited: AtomicBool,
+    state: Mutex<State>,
+    limits_changed: Notify,
+}
+
+struct State {
+    limits: Limits,
+    /// When the requests charged so far would have finished at exactly the IOPS limit.
+    iops_horizon: Instant,
+    /// The same for the bandwidth limit.
+    bandwidth_horizon: Instant,
+}
+
+impl State {
+    fn new(limits: Limits) -> Self {
+        Self { limits, iops_horizon: Instant::now(), bandwidth_horizon: Instant::now() }
+    }
+
+    /// How long a request must wait at `now`. A request's own cost delays only its successors.
+    fn get_delay(&self, now: Instant) -> Duration {
+        self.iops_horizon.max(self.bandwidth_horizon).saturating_duration_since(now + BURST_DURATION)
+    }
+
+    fn charge_request(&mut self, now: Instant, byte_count: usize) {
+        let advance_horizon = |horizon: &mut Instant, amount: usize, rate: Option<NonZeroU64>| {
+            if let Some(rate) = rate {
+                *horizon = now.max(*horizon) + Duration::from_secs_f64(amount as f64 / rate.get() as f64);
+            }
+        };
+        advance_horizon(&mut self.iops_horizon, 1, self.limits.iops);
+        advance_horizon(&mut self.bandwidth_horizon, byte_count, self.limits.bandwidth);
+    }
+}
+
+impl Limiter {
+    pub fn new(limits: Limits) -> Self {
+        Self {
+            is_limited: AtomicBool::new(limits != Limits::default()),
+            state: Mutex::new(State::new(limits)),
+            limits_changed: Notify::new(),
+        }
+    }
+
+    pub fn get_limits(&self) -> Limits {
+        self.state.lock().limits
+    }
+
+    /// Waiting requests are scheduled again under the new `limits`.
+    pub fn set_limits(&self, limits: Limits) {
+        let mut state = self.state.lock();
+        if state.limits != limits {
+            *state = State::new(limits);
+            self.is_limited.store(limits != Limits::default(), Ordering::Relaxed);
+            self.limits_changed.notify_waiters();
+        }
+    }
+
+    /// Whether a request that arrived now would wait.
+    #[inline]
+    pub fn is_throttling(&self) -> bool {
+        self.is_limited.load(Ordering::Relaxed) && !self.state.lock().get_delay(Instant::now()).is_zero()
+    }
+
+    /// Accounts for a request that ran without [`Self::acquire`].
+    #[inline]
+    pub fn charge_request(&self, byte_count: usize) {
+        if self.is_limited.load(Ordering::Relaxed) {
+            self.state.lock().charge_request(Instant::now(), byte_count);
+        }
+    }
+
+    /// Waits until a request of `byte_count` bytes may start. Returns whether it had to wait.
+    pub async fn acquire(&self, byte_count: usize) -> bool {
+        let mut has_waited = false;
+        while self.is_limited.load(Ordering::Relaxed) {
+            let limits_changed = self.limits_changed.notified();
+            let delay = {
+                let (mut state, now) = (self.state.lock(), Instant::now());
+                let delay = state.get_delay(now);
+                state.charge_request(now, byte_count);
+                delay
+            };
+            if delay.is_zero() {
+                break;
+            }
+            has_waited = true;
+            if tokio::time::timeout(delay, limits_changed).await.is_err() {
+                break;
+            }
+        }
+        has_waited
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::future::join_all;
+
+    use super::*;
+
+    fn create_limiter(iops: u64, bandwidth: u64) -> Limiter {
+        Limiter::new(Limits { iops: NonZeroU64::new(iops), bandwidth: NonZeroU64::new(bandwidth) })
+    }
+
+    async fn measure_milliseconds(limiter: &Limiter, request_count: usize, byte_count: usize) -> u128 {
+        let start = Instant::now();
+        join_all((0..request_count).map(|_| limiter.acquire(byte_count))).await;
+        start.elapsed().as_millis()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn stricter_limit_sets_the_rate() {
+        assert_eq!(measure_milliseconds(&create_limiter(0, 0), 1001, 4000).await, 0);
+        assert_eq!(measure_milliseconds(&create_limiter(100, 4_000_000), 1001, 4000).await, 9900);
+        assert_eq!(measure_milliseconds(&create_limiter(100, 200_000), 1001, 4000).await, 19_900);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn idle_time_earns_only_one_burst() {
+        let limiter = create_limiter(100, 0);
+        tokio::time::sleep(Duration::from_secs(3600)).await;
+        assert_eq!(measure_milliseconds(&limiter, 101, 0).await, 900);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn inline_requests_count() {
+        let limiter = create_limiter(0, 1000);
+        assert!(!limiter.is_throttling());
+        limiter.charge_request(2000);
+        assert!(limiter.is_throttling());
+        assert_eq!(measure_milliseconds(&limiter, 1, 1).await, 1900);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn removing_limits_releases_waiting_requests() {
+        let limiter = create_limiter(1, 1);
+        let remove_limits = async {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+            limiter.set_limits(Limits::default());
+        };
+        assert_eq!(tokio::join!(measure_milliseconds(&limiter, 100, 32 << 20), remove_limits).0, 5);
+    }
+}

@@ -1,0 +1,101 @@
+//! The layer between a guest protocol and a disk that applies rate limits and records metrics.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use prometheus_client::metrics::histogram::Histogram;
+use wakedisk_api::Limits;
+use wakedisk_block::{BlockDevice, BlockError, Extent};
+use wakedisk_engine::Disk;
+
+use crate::limiter::Limiter;
+use crate::metrics::{GuestCounter, GuestCounters, Metrics};
+
+pub struct MeteredDevice {
+    pub disk: Arc<Disk>,
+    pub limiter: Limiter,
+    counters: Arc<GuestCounters>,
+    flush_duration: Histogram,
+}
+
+impl MeteredDevice {
+    pub fn new(disk: Arc<Disk>, limits: Limits, metrics: &Metrics) -> Self {
+        let (counters, flush_duration) = (metrics.select_counters(), metrics.flush_duration.clone());
+        Self { disk, limiter: Limiter::new(limits), counters, flush_duration }
+    }
+
+    /// Waits for the limiter, then runs the request that `start_request` returns.
+    async fn run_request<T, F: Future<Output = Result<T, BlockError>>>(
+        &self,
+        byte_count: usize,
+        start_request: impl FnOnce() -> F,
+    ) -> Result<T, BlockError> {
+        if self.limiter.acquire(byte_count).await {
+            self.counters.add(GuestCounter::ThrottledRequests, 1);
+        }
+        start_request().await.inspect_err(|_| self.counters.add(GuestCounter::FailedRequests, 1))
+    }
+
+    fn count_read(&self, byte_count: usize) {
+        self.counters.add(GuestCounter::Reads, 1);
+        self.counters.add(GuestCounter::ReadBytes, byte_count as u64);
+    }
+
+    fn count_write(&self, byte_count: usize) {
+        self.counters.add(GuestCounter::Writes, 1);
+        self.counters.add(GuestCounter::WrittenBytes, byte_count as u64);
+    }
+}
+
+#[async_trait]
+impl BlockDevice for MeteredDevice {
+    fn size(&self) -> u64 {
+        self.disk.size()
+    }
+
+    fn try_read(&self, offset: u64, buffer: &mut [u8]) -> bool {
+        let is_complete = !self.limiter.is_throttling() && self.disk.try_read(offset, buffer);
+        if is_complete {
+            self.limiter.charge_request(buffer.len());
+            self.count_read(buffer.len());
+        }
+        is_complete
+    }
+
+    fn try_write(&self, offset: u64, data: &[u8]) -> bool {
+        let is_complete = !self.limiter.is_throttling() && self.disk.try_write(offset, data);
+        if is_complete {
+            self.limiter.charge_request(data.len());
+            self.count_write(data.len());
+        }
+        is_complete
+    }
+
+    async fn read(&self, offset: u64, length: usize) -> Result<Bytes, BlockError> {
+        self.count_read(length);
+        self.run_request(length, || self.disk.read(offset, length)).await
+    }
+
+    async fn write(&self, offset: u64, data: Bytes) -> Result<(), BlockError> {
+        self.count_write(data.len());
+        self.run_request(data.len(), || self.disk.write(offset, data)).await
+    }
+
+    async fn write_zeroes(&self, offset: u64, length: u64) -> Result<(), BlockError> {
+        self.count_write(0);
+        self.run_request(0, || self.disk.write_zeroes(offset, length)).await
+    }
+
+    async fn flush(&self) -> Result<(), BlockError> {
+        let start = Instant::now();
+        let result = self.run_request(0, || self.disk.flush()).await;
+        self.flush_duration.observe(start.elapsed().as_secs_f64());
+        result
+    }
+
+    async fn get_extents(&self, offset: u64, length: u64) -> Result<Vec<Extent>, BlockError> {
+        self.run_request(0, || self.disk.get_extents(offset, length)).await
+    }
+}

@@ -1,0 +1,150 @@
+//! Start-up, signals and exit.
+
+use std::io::Write;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, bail};
+use axum::Router;
+use axum_server::tls_rustls::RustlsConfig;
+use tokio::net::TcpSocket;
+use tokio::signal::unix::{Signal, SignalKind, signal};
+use wakedisk_cache::Cache;
+use wakedisk_engine::{Dependencies, Engine};
+use wakedisk_store::{S3Backend, S3Options, SystemEnvironment};
+
+use crate::daemon::Daemon;
+use crate::metrics::Metrics;
+use crate::peers::PeerClients;
+use crate::settings::Settings;
+use crate::socket_directory::SocketDirectory;
+use crate::{HostArgs, restart, routes};
+
+/// Thousands of wakes can arrive at once. The kernel caps this at `net.core.somaxconn`.
+const LISTEN_BACKLOG: u32 = 4096;
+/// The API starts after this long even if some disks have not been resumed yet.
+const RESUME_WAIT: Duration = Duration::from_secs(10);
+const SHUTDOWN_REPORT_INTERVAL: Duration = Duration::from_secs(5);
+/// How long responses in flight may take once every disk is asleep.
+const RESPONSE_GRACE: Duration = Duration::from_secs(1);
+
+/// Runs the daemon until SIGTERM or SIGINT. Once it is ready, it prints `listening on URL` on standard output.
+pub async fn run(args: HostArgs) -> anyhow::Result<()> {
+    let settings = args.load_settings()?;
+    let token = settings.load_token()?;
+    let tls_config = load_tls_config(&settings).await?;
+    let listener = bind_listener(&settings.listen).await;
+    let listener = listener.with_context(|| format!("cannot listen on {:?}", settings.listen))?;
+    let address = listener.local_addr()?;
+    if tls_config.is_none() && !address.ip().is_loopback() {
+        tracing::warn!(%address, "the API token crosses the network in clear text: pass --tls-cert and --tls-key");
+    }
+
+    let daemon = start_daemon(settings, address, &token).await?;
+    let mut signals = TerminationSignals::register()?;
+    if let Ok(result) = tokio::time::timeout(RESUME_WAIT, tokio::spawn(restart::resume_exports(daemon.clone()))).await {
+        result??;
+    }
+    let handle = axum_server::Handle::new();
+    let router = routes::build_router(daemon.clone(), token);
+    let mut server = tokio::spawn(serve_api(listener, tls_config, router, handle.clone()));
+    tracing::info!(host = daemon.name, api_url = daemon.api_url, version = env!("CARGO_PKG_VERSION"), "host is ready");
+    // Nobody may be reading standard output, which is no reason to stop.
+    let _ = writeln!(std::io::stdout(), "listening on {}", daemon.settings.format_url(address));
+
+    let server_result = tokio::select! {
+        () = signals.receive() => None,
+        result = &mut server => Some(result),
+    };
+    tracing::info!("shutting down: making every completed write durable");
+    tokio::select! {
+        result = restart::shut_down(&daemon) => result?,
+        () = report_shutdown_progress(&daemon) => {}
+        () = signals.receive() => bail!("stopped by a second signal; writes that were not flushed may be lost"),
+    }
+    handle.graceful_shutdown(Some(RESPONSE_GRACE));
+    match server_result {
+        Some(result) => result?,
+        None => server.await?,
+    }
+    .context("the API server failed")
+}
+
+async fn start_daemon(settings: Settings, address: SocketAddr, token: &str) -> anyhow::Result<Arc<Daemon>> {
+    let (name, api_url) = (settings.get_host_name(address), settings.get_advertised_url(address)?);
+    let mut store_options = S3Options::from_environment();
+    store_options.use_instance_credentials = settings.instance_credentials;
+    let backend = Arc::new(S3Backend::new(&settings.store, &store_options)?);
+    let peers = Arc::new(PeerClients::new(&settings, &api_url, token)?);
+    let sockets = SocketDirectory::open(&settings.socket_dir)?;
+    let cache = Arc::new(Cache::open(&settings.cache_dir, settings.cache_size)?);
+
+    let config = settings.engine.to_config(name.clone(), api_url.clone());
+    let dependencies =
+        Dependencies { backend, cache, environment: Arc::new(SystemEnvironment::new()), peers: peers.clone() };
+    let engine = Engine::start(config, dependencies).await.with_context(|| format!("cannot use {}", settings.store))?;
+    let (hosts, state, metrics) = (Default::default(), Default::default(), Metrics::new());
+    Ok(Arc::new(Daemon { name, api_url, settings, engine, peers, sockets, hosts, metrics, state }))
+}
+
+async fn load_tls_config(settings: &Settings) -> anyhow::Result<Option<RustlsConfig>> {
+    let (Some(certificate), Some(key)) = (&settings.tls_cert, &settings.tls_key) else { return Ok(None) };
+    let config = RustlsConfig::from_pem_file(certificate, key).await;
+    config
+        .map(Some)
+        .with_context(|| format!("cannot use --tls-cert {} with --tls-key {}", certificate.display(), key.display()))
+}
+
+async fn bind_listener(address: &str) -> anyhow::Result<std::net::TcpListener> {
+    let mut addresses = tokio::net::lookup_host(address).await.context("expected HOST:PORT, such as 0.0.0.0:7070")?;
+    let address = addresses.next().context("the name has no address")?;
+    let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
+    socket.set_reuseaddr(true)?;
+    socket.set_nodelay(true)?;
+    socket.bind(address)?;
+    Ok(socket.listen(LISTEN_BACKLOG)?.into_std()?)
+}
+
+async fn serve_api(
+    listener: std::net::TcpListener,
+    tls_config: Option<RustlsConfig>,
+    router: Router,
+    handle: axum_server::Handle<SocketAddr>,
+) -> std::io::Result<()> {
+    let service = router.into_make_service();
+    match tls_config {
+        Some(config) => axum_server::from_tcp_rustls(listener, config)?.handle(handle).serve(service).await,
+        None => axum_server::from_tcp(listener)?.handle(handle).serve(service).await,
+    }
+}
+
+async fn report_shutdown_progress(daemon: &Daemon) {
+    loop {
+        tokio::time::sleep(SHUTDOWN_REPORT_INTERVAL).await;
+        let host = daemon.get_host();
+        tracing::warn!(
+            awake_disk_count = host.awake_disk_count,
+            store_error = host.error,
+            "still shutting down; a second signal stops at once and can lose writes that were not flushed"
+        );
+    }
+}
+
+struct TerminationSignals {
+    terminate: Signal,
+    interrupt: Signal,
+}
+
+impl TerminationSignals {
+    fn register() -> std::io::Result<Self> {
+        Ok(Self { terminate: signal(SignalKind::terminate())?, interrupt: signal(SignalKind::interrupt())? })
+    }
+
+    async fn receive(&mut self) {
+        tokio::select! {
+            _ = self.terminate.recv() => {}
+            _ = self.interrupt.recv() => {}
+        }
+    }
+}

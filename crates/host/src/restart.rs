@@ -1,0 +1,87 @@
+//! Graceful restart: a terminating daemon leaves one record per disk, from which its successor serves the same socket.
+//!
+//! A record states that every write that the guest saw complete is durable. It is therefore written only after a
+//! successful sleep, and removed before the guest can write again.
+
+use std::fs;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::Context;
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+use wakedisk_api::{ErrorKind, Limits, Protocol};
+use wakedisk_block::BlockDevice;
+use wakedisk_engine::{AttachmentId, DiskName, WakeMode};
+
+use crate::daemon::Daemon;
+use crate::error::{HostError, HostResult};
+use crate::export::Export;
+
+const RECORD_EXTENSION: &str = "resume";
+
+/// Needs no fsync: a crash of the machine also ends the guests, and an unreadable record resumes nothing.
+#[derive(Serialize, Deserialize)]
+struct ResumeRecord {
+    disk: String,
+    protocol: Protocol,
+    limits: Limits,
+}
+
+/// Makes every completed write durable, releases every disk and retires the host.
+pub async fn shut_down(daemon: &Arc<Daemon>) -> anyhow::Result<()> {
+    daemon.begin_shutdown();
+    let mut failure_count = 0;
+    for (name, result) in daemon.run_on_exports(suspend_export).await {
+        if let Err(error) = result {
+            tracing::error!(disk = %name, error = %error.into_api_error(), "cannot suspend the disk");
+            failure_count += 1;
+        }
+    }
+    daemon.engine.shut_down().await?;
+    anyhow::ensure!(failure_count == 0, "{failure_count} disks were not suspended and will not be resumed");
+    Ok(())
+}
+
+async fn suspend_export(daemon: Arc<Daemon>, export: Arc<Export>) -> HostResult<()> {
+    let disk = export.disk();
+    let record = ResumeRecord {
+        disk: disk.name().to_string(),
+        protocol: export.protocol,
+        limits: export.device.limiter.get_limits(),
+    };
+    export.close().await;
+    // A sleep succeeds too on a disk that was lost and is asleep, so only the flush proves that no write is missing.
+    let flush_result = disk.flush().await;
+    daemon.sleep_export(&export).await?;
+    flush_result.map_err(|error| HostError::new(ErrorKind::Fenced, error.to_string()))?;
+    let path = daemon.sockets.get_file_path(disk.attachment_id(), RECORD_EXTENSION);
+    fs::write(&path, serde_json::to_vec(&record).expect("a record is valid JSON"))
+        .map_err(|error| HostError::new(ErrorKind::Internal, format!("cannot write {}: {error}", path.display())))
+}
+
+/// Serves again the disks that the previous process suspended, unless they have been woken or changed since.
+pub async fn resume_exports(daemon: Arc<Daemon>) -> anyhow::Result<()> {
+    let records = daemon.sockets.list_files(RECORD_EXTENSION).context("cannot list --socket-dir")?;
+    let daemon = &daemon;
+    join_all(records.into_iter().map(async |(attachment_id, path)| {
+        if let Err(error) = resume_export(daemon, attachment_id, path.clone()).await {
+            tracing::warn!(record = %path.display(), error = format!("{error:#}"), "disk was not resumed");
+        }
+    }))
+    .await;
+    Ok(())
+}
+
+async fn resume_export(daemon: &Arc<Daemon>, attachment_id: AttachmentId, path: PathBuf) -> anyhow::Result<()> {
+    let bytes = fs::read(&path)?;
+    // If the process is killed from here on, its successor finds no record and the guest is refused.
+    fs::remove_file(&path)?;
+    let ResumeRecord { disk, protocol, limits } = serde_json::from_slice(&bytes)?;
+    let name: DiskName = disk.parse().map_err(|error| anyhow::anyhow!("{error}"))?;
+    let resumption = daemon.run_exclusively(&name, async move |daemon, name| {
+        let disk = daemon.engine.wake_disk(&name, WakeMode::Resume(attachment_id)).await?;
+        daemon.open_export(disk, protocol, limits).await.map(drop)
+    });
+    resumption.await.map_err(HostError::into_api_error).with_context(|| format!("disk {name}"))
+}

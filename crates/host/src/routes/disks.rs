@@ -1,0 +1,166 @@
+//! `/v1/disks`: create, wake, sleep, list, status and limits.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::State;
+use utoipa_axum::routes;
+use wakedisk_api::{
+    AUTO_HOST, ApiError, Attachment, CreateRequest, Disk, DiskPage, DiskState, DiskStatus, ErrorKind, Limits,
+    ListQuery, MAX_PAGE_SIZE, WakeRequest,
+};
+use wakedisk_engine::{DiskInfo, DiskName};
+
+use super::Routes;
+use super::extract::{JsonBody, NamePath, Origin, QueryParameters, parse_name};
+use crate::daemon::Daemon;
+use crate::error::{HostError, HostResult};
+
+pub fn build_routes() -> Routes {
+    Routes::new()
+        .routes(routes!(list_disks))
+        .routes(routes!(create_disk, get_disk_status))
+        .routes(routes!(wake_disk))
+        .routes(routes!(sleep_disk))
+        .routes(routes!(set_limits))
+}
+
+pub fn describe_disk(info: DiskInfo) -> Disk {
+    let (host, api_url) = info.holder.map(|holder| (holder.host_name, holder.api_url)).unzip();
+    Disk {
+        name: info.name.to_string(),
+        id: info.id,
+        size: info.size,
+        state: if host.is_some() { DiskState::Awake } else { DiskState::Asleep },
+        host,
+        api_url,
+        epoch: info.epoch,
+        generation: info.generation,
+        created_at: info.created_at,
+    }
+}
+
+/// Returns the error for a request that needs an export which this host does not have.
+fn describe_missing_export(info: &DiskInfo) -> HostError {
+    match info.holder.clone() {
+        Some(holder) => {
+            HostError::HeldElsewhere { name: info.name.clone(), host_name: holder.host_name, api_url: holder.api_url }
+        }
+        None => HostError::new(ErrorKind::Conflict, format!("disk {} is asleep", info.name)),
+    }
+}
+
+/// List one page of disks
+#[utoipa::path(get, path = "/v1/disks", tag = "disks", params(ListQuery),
+    responses((status = OK, body = DiskPage), (status = "default", body = ApiError)))]
+async fn list_disks(
+    State(daemon): State<Arc<Daemon>>,
+    QueryParameters(query): QueryParameters<ListQuery>,
+) -> HostResult<Json<DiskPage>> {
+    let limit = query.limit.unwrap_or(MAX_PAGE_SIZE);
+    if !(1..=MAX_PAGE_SIZE).contains(&limit) {
+        return Err(HostError::invalid_argument(format!("limit is {limit}: expected 1 to {MAX_PAGE_SIZE}")));
+    }
+    let after = query.after.as_deref().filter(|after| !after.is_empty()).map(parse_name).transpose()?;
+    let page = daemon.run_with_timeout(daemon.engine.list_disks(after.as_ref(), limit)).await?;
+    let next_after = page.next_after.as_ref().map(DiskName::to_string);
+    Ok(Json(DiskPage { disks: page.disks.into_iter().map(describe_disk).collect(), next_after }))
+}
+
+/// Create an empty disk
+///
+/// Succeeds too if the disk exists with the same size.
+#[utoipa::path(put, path = "/v1/disks/{name}", tag = "disks", params(("name" = String, Path)),
+    request_body = CreateRequest, responses((status = OK, body = Disk), (status = "default", body = ApiError)))]
+async fn create_disk(
+    State(daemon): State<Arc<Daemon>>,
+    NamePath(name): NamePath,
+    JsonBody(request): JsonBody<CreateRequest>,
+) -> HostResult<Json<Disk>> {
+    Ok(Json(describe_disk(daemon.run_with_timeout(daemon.engine.create_disk(&name, request.size)).await?)))
+}
+
+/// Get the state of a disk
+///
+/// The holder answers without a request to the object store, so this works there during an outage.
+#[utoipa::path(get, path = "/v1/disks/{name}", tag = "disks", params(("name" = String, Path)),
+    responses((status = OK, body = DiskStatus), (status = "default", body = ApiError)))]
+async fn get_disk_status(
+    State(daemon): State<Arc<Daemon>>,
+    NamePath(name): NamePath,
+    origin: Origin,
+) -> HostResult<Json<DiskStatus>> {
+    let info = daemon.run_with_timeout(daemon.engine.get_disk_info(&name)).await?;
+    let mut status = DiskStatus { disk: describe_disk(info.clone()), export: None, stall_reason: None, failure: None };
+    if let Some(export) = daemon.get_export(&name) {
+        let engine_status = export.disk().get_status();
+        (status.disk.epoch, status.disk.generation) = (engine_status.epoch, engine_status.generation);
+        status.export = Some(export.get_status());
+        status.stall_reason = engine_status.stall_reason.or_else(|| export.get_stall_reason());
+        status.failure = engine_status.failure;
+    } else if info.holder.is_some() && !origin.is_forwarded {
+        let send_request = async |client: wakedisk_api::Client| client.get_disk_status(name.as_str()).await;
+        match origin.forward_to_holder(&daemon, Err(describe_missing_export(&info)), send_request).await {
+            Ok(holder_status) => status = holder_status,
+            Err(error) => status.stall_reason = Some(error.into_api_error().message),
+        }
+    }
+    Ok(Json(status))
+}
+
+/// Open a disk and serve it on a Unix socket
+///
+/// Returns the existing attachment if the disk is already awake on the selected host.
+#[utoipa::path(post, path = "/v1/disks/{name}/wake", tag = "disks", params(("name" = String, Path)),
+    request_body = WakeRequest, responses((status = OK, body = Attachment), (status = "default", body = ApiError)))]
+async fn wake_disk(
+    State(daemon): State<Arc<Daemon>>,
+    NamePath(name): NamePath,
+    JsonBody(request): JsonBody<WakeRequest>,
+) -> HostResult<Json<Attachment>> {
+    let attachment = match request.on.as_deref() {
+        Some(AUTO_HOST) => daemon.wake_on_any_host(&name, &request).await,
+        Some(host_name) if host_name != daemon.name => daemon.wake_on_named_host(host_name, &name, &request).await,
+        _ => daemon.wake_disk(&name, &request).await,
+    };
+    attachment.map(Json)
+}
+
+/// Close a disk's export, make its completed writes durable and release it
+///
+/// Succeeds too if the disk is asleep.
+#[utoipa::path(post, path = "/v1/disks/{name}/sleep", tag = "disks", params(("name" = String, Path)),
+    responses((status = OK, body = Disk), (status = "default", body = ApiError)))]
+async fn sleep_disk(
+    State(daemon): State<Arc<Daemon>>,
+    NamePath(name): NamePath,
+    origin: Origin,
+) -> HostResult<Json<Disk>> {
+    let result = daemon.sleep_disk(&name).await.map(describe_disk);
+    origin.forward_to_holder(&daemon, result, async |client| client.sleep_disk(name.as_str()).await).await.map(Json)
+}
+
+/// Replace the limits of an awake disk until it sleeps
+#[utoipa::path(put, path = "/v1/disks/{name}/limits", tag = "disks", params(("name" = String, Path)),
+    request_body = Limits, responses((status = OK, body = Limits), (status = "default", body = ApiError)))]
+async fn set_limits(
+    State(daemon): State<Arc<Daemon>>,
+    NamePath(name): NamePath,
+    origin: Origin,
+    JsonBody(limits): JsonBody<Limits>,
+) -> HostResult<Json<Limits>> {
+    let result = match daemon.get_export(&name) {
+        Some(export) if export.is_closed() => {
+            Err(HostError::new(ErrorKind::Conflict, format!("disk {name} is going to sleep")))
+        }
+        Some(export) => {
+            export.device.limiter.set_limits(limits);
+            Ok(limits)
+        }
+        None => Err(describe_missing_export(&daemon.run_with_timeout(daemon.engine.get_disk_info(&name)).await?)),
+    };
+    origin
+        .forward_to_holder(&daemon, result, async |client| client.set_limits(name.as_str(), limits).await)
+        .await
+        .map(Json)
+}

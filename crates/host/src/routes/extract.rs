@@ -1,0 +1,103 @@
+//! Extractors whose rejections are typed errors, and forwarding to a disk's holder.
+
+use std::convert::Infallible;
+
+use axum::body::Bytes;
+use axum::extract::{FromRequest, FromRequestParts, Path, Query, Request};
+use axum::http::request::Parts;
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use wakedisk_api::{ApiError, Client, ErrorKind, FORWARDED_HEADER};
+use wakedisk_engine::DiskName;
+
+use crate::daemon::Daemon;
+use crate::error::{HostError, HostResult};
+use crate::placement::PROBE_TIMEOUT;
+
+pub fn parse_name(text: &str) -> HostResult<DiskName> {
+    text.parse::<DiskName>().map_err(|error| HostError::invalid_argument(error.to_string()))
+}
+
+/// The `{name}` segment of the path.
+pub struct NamePath(pub DiskName);
+
+impl<S: Send + Sync> FromRequestParts<S> for NamePath {
+    type Rejection = HostError;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> HostResult<Self> {
+        #[derive(Deserialize)]
+        struct Segments {
+            name: String,
+        }
+        let segments = Path::<Segments>::from_request_parts(parts, state).await;
+        parse_name(&segments.map_err(|error| HostError::invalid_argument(error.body_text()))?.name).map(Self)
+    }
+}
+
+pub struct QueryParameters<T>(pub T);
+
+impl<S: Send + Sync, T: DeserializeOwned> FromRequestParts<S> for QueryParameters<T> {
+    type Rejection = HostError;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> HostResult<Self> {
+        Ok(Self(Query::try_from_uri(&parts.uri).map_err(|error| HostError::invalid_argument(error.body_text()))?.0))
+    }
+}
+
+/// A JSON body, whatever its content type. An empty body equals `{}`.
+pub struct JsonBody<T>(pub T);
+
+impl<S: Send + Sync, T: DeserializeOwned> FromRequest<S> for JsonBody<T> {
+    type Rejection = HostError;
+
+    async fn from_request(request: Request, state: &S) -> HostResult<Self> {
+        let body = Bytes::from_request(request, state).await;
+        let body = body.map_err(|error| HostError::invalid_argument(error.body_text()))?;
+        let value = axum::Json::from_bytes(if body.is_empty() { b"{}" } else { &body });
+        Ok(Self(value.map_err(|error| HostError::invalid_argument(error.body_text()))?.0))
+    }
+}
+
+/// Whether the request came from another host. Such a request is never forwarded again, so there are no loops.
+#[derive(Clone, Copy)]
+pub struct Origin {
+    pub is_forwarded: bool,
+}
+
+impl<S: Send + Sync> FromRequestParts<S> for Origin {
+    type Rejection = Infallible;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Infallible> {
+        Ok(Self { is_forwarded: parts.headers.contains_key(FORWARDED_HEADER) })
+    }
+}
+
+impl Origin {
+    /// Returns `local_result`, unless it says that another host holds the disk. Then `send_request` asks that host.
+    pub async fn forward_to_holder<T, F: Future<Output = Result<T, ApiError>>>(
+        self,
+        daemon: &Daemon,
+        local_result: HostResult<T>,
+        send_request: impl FnOnce(Client) -> F,
+    ) -> HostResult<T> {
+        let (name, host_name, api_url) = match local_result {
+            Err(HostError::HeldElsewhere { name, host_name, api_url }) if !self.is_forwarded => {
+                (name, host_name, api_url)
+            }
+            result => return result,
+        };
+        let forwarding = async {
+            let client = daemon.peers.get_client(&api_url)?;
+            // A paused host accepts connections, and would otherwise use up the whole API timeout.
+            client.with_timeout(PROBE_TIMEOUT).check_health().await?;
+            send_request(client).await
+        };
+        forwarding.await.map_err(|error| match error.kind {
+            ErrorKind::HostUnreachable => {
+                let hint = "`wake --force` takes it over";
+                HostError::new(error.kind, format!("disk {name} is held by host {host_name}, but {error}; {hint}"))
+            }
+            _ => error.into(),
+        })
+    }
+}

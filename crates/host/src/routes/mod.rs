@@ -1,0 +1,73 @@
+//! The HTTP API. Each submodule returns its routes, and `build_router` merges them with their OpenAPI description.
+
+mod disks;
+mod extract;
+mod hosts;
+
+use std::sync::Arc;
+
+use axum::extract::{DefaultBodyLimit, Request, State};
+use axum::http::header::{AUTHORIZATION, WWW_AUTHENTICATE};
+use axum::http::{Method, StatusCode, Uri};
+use axum::middleware::{self, Next};
+use axum::response::{IntoResponse, Response};
+use axum::routing::get;
+use axum::{Json, Router};
+use subtle::ConstantTimeEq;
+use utoipa::OpenApi;
+use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
+use utoipa_axum::router::OpenApiRouter;
+use wakedisk_api::{ApiError, ErrorKind};
+
+use crate::daemon::Daemon;
+use crate::error::HostError;
+
+/// The limit of a JSON request body. It does not apply to a handler that streams its body.
+const MAX_BODY_SIZE: usize = 64 << 10;
+
+type Routes = OpenApiRouter<Arc<Daemon>>;
+
+#[derive(OpenApi)]
+#[openapi(
+    info(title = "wakedisk", description = "Any host accepts any request. Every failure has an `ApiError` body."),
+    security(("token" = []))
+)]
+struct Description;
+
+pub fn build_router(daemon: Arc<Daemon>, token: String) -> Router {
+    let (router, mut document) = Routes::with_openapi(Description::openapi())
+        .merge(disks::build_routes())
+        .merge(hosts::build_routes())
+        .split_for_parts();
+    let bearer_scheme = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
+    document.components.get_or_insert_default().add_security_scheme("token", bearer_scheme);
+    router
+        .route("/v1/openapi.json", get(Json(document)))
+        .fallback(reject_path)
+        .method_not_allowed_fallback(reject_method)
+        .layer(DefaultBodyLimit::max(MAX_BODY_SIZE))
+        .layer(middleware::from_fn_with_state(Arc::<str>::from(token), check_token))
+        .with_state(daemon)
+}
+
+async fn check_token(State(expected): State<Arc<str>>, request: Request, next: Next) -> Response {
+    let is_public = request.uri().path() == "/healthz" && matches!(*request.method(), Method::GET | Method::HEAD);
+    let credentials = request.headers().get(AUTHORIZATION).and_then(|value| value.to_str().ok()?.split_once(' '));
+    let token = credentials.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer")).map(|(_, token)| token.trim());
+    let message = match token {
+        _ if is_public => return next.run(request).await,
+        Some(token) if token.as_bytes().ct_eq(expected.as_bytes()).into() => return next.run(request).await,
+        Some(_) => "the API token is wrong: WAKEDISK_TOKEN must equal the host's token",
+        None => "the request has no `Authorization: Bearer TOKEN` header",
+    };
+    ([(WWW_AUTHENTICATE, "Bearer")], HostError::new(ErrorKind::Unauthorized, message)).into_response()
+}
+
+async fn reject_path(uri: Uri) -> HostError {
+    HostError::new(ErrorKind::NotFound, format!("no route has the path {}; /v1/openapi.json lists them", uri.path()))
+}
+
+async fn reject_method(method: Method, uri: Uri) -> (StatusCode, Json<ApiError>) {
+    let error = ApiError::invalid_argument(format!("{} does not support {method}", uri.path()));
+    (StatusCode::METHOD_NOT_ALLOWED, Json(error))
+}

@@ -1,0 +1,207 @@
+//! The daemon's settings. Each is a flag, an environment variable and a key of the configuration file.
+
+use std::net::SocketAddr;
+use std::num::NonZeroU64;
+use std::ops::RangeInclusive;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::Context;
+use clap::builder::{BoolishValueParser, RangedU64ValueParser};
+use wakedisk_api::{
+    AUTO_HOST, Limits, TOKEN_VARIABLE, format_size, parse_api_url, parse_bandwidth, parse_size, read_token_variable,
+    validate_token,
+};
+use wakedisk_engine::{Codec, EngineConfig};
+
+#[derive(Debug, Clone, clap::Args)]
+pub struct Settings {
+    /// Bucket and prefix (required). The AWS_* variables give the endpoint and credentials
+    #[arg(long, env = "WAKEDISK_STORE", value_name = "s3://BUCKET/PREFIX")]
+    pub store: String,
+    /// Address of the HTTP API (required). Port 0 selects a free port
+    #[arg(long, env = "WAKEDISK_LISTEN", value_name = "HOST:PORT")]
+    pub listen: String,
+    /// Directory of the cache, which may be wiped at any time (required)
+    #[arg(long, env = "WAKEDISK_CACHE_DIR", value_name = "DIR")]
+    pub cache_dir: PathBuf,
+    /// Directory of the disks' Unix sockets (required)
+    #[arg(long, env = "WAKEDISK_SOCKET_DIR", value_name = "DIR")]
+    pub socket_dir: PathBuf,
+    /// Most bytes in the cache directory
+    #[arg(long, env = "WAKEDISK_CACHE_SIZE", value_name = "SIZE", value_parser = parse_size, default_value = "10G")]
+    pub cache_size: u64,
+    /// Name of this host in the cluster [default: HOSTNAME-PORT]
+    #[arg(long, env = "WAKEDISK_NAME", value_parser = parse_host_name)]
+    pub name: Option<String>,
+    /// URL at which other hosts reach this one [default: the --listen address, with the hostname for a wildcard]
+    #[arg(long, env = "WAKEDISK_ADVERTISE_URL", value_name = "URL", value_parser = parse_api_url)]
+    pub advertise_url: Option<String>,
+    /// Take S3 credentials from the instance metadata service
+    #[arg(long, env = "WAKEDISK_INSTANCE_CREDENTIALS", value_parser = BoolishValueParser::new())]
+    pub instance_credentials: bool,
+
+    /// File that holds the cluster's API token [default: the value of WAKEDISK_TOKEN]
+    #[arg(long, env = "WAKEDISK_TOKEN_FILE", value_name = "FILE", help_heading = "API")]
+    pub token_file: Option<PathBuf>,
+    /// PEM certificate chain. With --tls-key, the API is served over https
+    #[arg(long, env = "WAKEDISK_TLS_CERT", value_name = "FILE", requires = "tls_key", help_heading = "API")]
+    pub tls_cert: Option<PathBuf>,
+    /// PEM private key of --tls-cert
+    #[arg(long, env = "WAKEDISK_TLS_KEY", value_name = "FILE", requires = "tls_cert", help_heading = "API")]
+    pub tls_key: Option<PathBuf>,
+    /// PEM certificates to trust in other hosts, instead of the system's
+    #[arg(long, env = "WAKEDISK_TLS_CA", value_name = "FILE", help_heading = "API")]
+    pub tls_ca: Option<PathBuf>,
+    /// Time after which an API request is answered with a timeout error
+    #[arg(long, env = "WAKEDISK_API_TIMEOUT", value_name = "DURATION", value_parser = parse_duration)]
+    #[arg(default_value = "60s", help_heading = "API")]
+    pub api_timeout: Duration,
+
+    /// Most disks awake on this host
+    #[arg(
+        long,
+        env = "WAKEDISK_MAX_AWAKE_DISKS",
+        value_name = "COUNT",
+        default_value_t = 4096,
+        help_heading = "Limits"
+    )]
+    pub max_awake_disks: usize,
+    /// Requests per second of a disk whose wake gives no --iops [default: unlimited]
+    #[arg(long, env = "WAKEDISK_DISK_IOPS", value_name = "COUNT", help_heading = "Limits")]
+    pub disk_iops: Option<NonZeroU64>,
+    /// Bytes per second of a disk whose wake gives no --bandwidth [default: unlimited]
+    #[arg(long, env = "WAKEDISK_DISK_BANDWIDTH", value_name = "SIZE", value_parser = parse_bandwidth)]
+    #[arg(help_heading = "Limits")]
+    pub disk_bandwidth: Option<NonZeroU64>,
+
+    #[command(flatten)]
+    pub engine: EngineSettings,
+}
+
+#[derive(Debug, Clone, clap::Args)]
+#[command(next_help_heading = "Engine")]
+pub struct EngineSettings {
+    /// Most written data held in memory. Beyond it, writes wait
+    #[arg(long, env = "WAKEDISK_MEMORY_LIMIT", value_name = "SIZE", value_parser = parse_size_in(1 << 20..=1 << 40))]
+    #[arg(default_value = format_size(EngineConfig::default().memory_limit))]
+    memory_limit: u64,
+    /// Fail a guest request that has waited this long. One failed flush makes ext4 read-only [default: wait]
+    #[arg(long, env = "WAKEDISK_REQUEST_DEADLINE", value_name = "DURATION", value_parser = parse_duration)]
+    request_deadline: Option<Duration>,
+    /// Most decoded manifest pages held in memory
+    #[arg(long, env = "WAKEDISK_PAGE_CACHE_SIZE", value_name = "SIZE", value_parser = parse_size)]
+    #[arg(default_value = format_size(EngineConfig::default().page_cache_size))]
+    page_cache_size: u64,
+    /// Uncompressed size of a full pack, the unit in which bulk writes are uploaded
+    #[arg(long, env = "WAKEDISK_PACK_SIZE", value_name = "SIZE", value_parser = parse_size_in(64 << 10..=256 << 20))]
+    #[arg(default_value = format_size(EngineConfig::default().pack_size))]
+    pack_size: u64,
+    /// A flush of more bytes than this uploads them as a pack of their own
+    #[arg(long, env = "WAKEDISK_INLINE_LIMIT", value_name = "SIZE", value_parser = parse_size_in(0..=256 << 20))]
+    #[arg(default_value = format_size(EngineConfig::default().inline_limit))]
+    inline_limit: u64,
+    /// Compression of packs: none, lz4 or zstd
+    #[arg(long, env = "WAKEDISK_PACK_CODEC", value_name = "CODEC", value_parser = parse_codec)]
+    #[arg(default_value = format_codec(EngineConfig::default().pack_codec))]
+    pack_codec: Codec,
+    /// Identical requests sent for one small read that a guest waits for
+    #[arg(long, env = "WAKEDISK_READ_HEDGE_COUNT", value_name = "COUNT", value_parser = parse_count_in(1..=8))]
+    #[arg(default_value_t = EngineConfig::default().read_hedge_count)]
+    read_hedge_count: usize,
+}
+
+impl EngineSettings {
+    pub fn to_config(&self, host_name: String, api_url: String) -> EngineConfig {
+        EngineConfig {
+            host_name,
+            api_url,
+            memory_limit: self.memory_limit,
+            request_deadline: self.request_deadline,
+            page_cache_size: self.page_cache_size,
+            pack_size: self.pack_size,
+            inline_limit: self.inline_limit,
+            pack_codec: self.pack_codec,
+            read_hedge_count: self.read_hedge_count,
+            ..EngineConfig::default()
+        }
+    }
+}
+
+impl Settings {
+    pub fn get_default_limits(&self) -> Limits {
+        Limits { iops: self.disk_iops, bandwidth: self.disk_bandwidth }
+    }
+
+    pub fn get_host_name(&self, bound_address: SocketAddr) -> String {
+        self.name.clone().unwrap_or_else(|| format!("{}-{}", get_hostname(), bound_address.port()))
+    }
+
+    /// Returns the URL of the API at `authority`, which is a host and port.
+    pub fn format_url(&self, authority: impl std::fmt::Display) -> String {
+        format!("{}://{authority}", if self.tls_cert.is_some() { "https" } else { "http" })
+    }
+
+    pub fn get_advertised_url(&self, bound_address: SocketAddr) -> anyhow::Result<String> {
+        if let Some(url) = &self.advertise_url {
+            return Ok(url.clone());
+        }
+        let host = match self.listen.rsplit_once(':') {
+            Some((host, _)) if !bound_address.ip().is_unspecified() => host.to_owned(),
+            _ => get_hostname(),
+        };
+        parse_api_url(&self.format_url(format!("{host}:{}", bound_address.port()))).context("pass --advertise-url")
+    }
+
+    pub fn load_token(&self) -> anyhow::Result<String> {
+        let token = match &self.token_file {
+            Some(path) => {
+                let text = std::fs::read_to_string(path);
+                text.with_context(|| format!("cannot read --token-file {}", path.display()))?.trim().to_owned()
+            }
+            None => read_token_variable()?.with_context(|| {
+                format!("no API token: set {TOKEN_VARIABLE} or pass --token-file, with the same token on every host")
+            })?,
+        };
+        validate_token(&token)?;
+        Ok(token)
+    }
+}
+
+fn get_hostname() -> String {
+    rustix::system::uname().nodename().to_string_lossy().into_owned()
+}
+
+fn parse_host_name(text: &str) -> Result<String, String> {
+    let is_allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"._-".contains(&byte);
+    if (1..=128).contains(&text.len()) && text.bytes().all(is_allowed) && text != AUTO_HOST {
+        return Ok(text.to_owned());
+    }
+    Err(format!("expected 1 to 128 letters, digits, '.', '_' and '-', other than {AUTO_HOST:?}"))
+}
+
+fn parse_duration(text: &str) -> Result<Duration, String> {
+    let duration = humantime::parse_duration(text).map_err(|error| error.to_string())?;
+    let is_in_range = (Duration::from_millis(1)..=Duration::from_secs(24 * 3600)).contains(&duration);
+    if is_in_range { Ok(duration) } else { Err("expected a duration from 1ms to 24h".into()) }
+}
+
+fn parse_size_in(range: RangeInclusive<u64>) -> impl Fn(&str) -> Result<u64, String> + Clone {
+    move |text| {
+        let describe_range = || format!("expected {} to {}", format_size(*range.start()), format_size(*range.end()));
+        Some(parse_size(text)?).filter(|size| range.contains(size)).ok_or_else(describe_range)
+    }
+}
+
+fn parse_count_in(range: RangeInclusive<u64>) -> RangedU64ValueParser<usize> {
+    RangedU64ValueParser::new().range(range)
+}
+
+fn format_codec(codec: Codec) -> String {
+    format!("{codec:?}").to_lowercase()
+}
+
+fn parse_codec(text: &str) -> Result<Codec, &'static str> {
+    let is_named = |codec: &Codec| format_codec(*codec).eq_ignore_ascii_case(text);
+    [Codec::None, Codec::Lz4, Codec::Zstd].into_iter().find(is_named).ok_or("expected none, lz4 or zstd")
+}
