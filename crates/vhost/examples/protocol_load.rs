@@ -44,6 +44,9 @@ struct LoadArgs {
     /// The pause after each operation.
     #[arg(long, default_value_t = 0)]
     pause_ms: u64,
+    /// Keeps the client's thread awake, as halt polling does for a vCPU.
+    #[arg(long)]
+    poll: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
@@ -84,6 +87,13 @@ async fn run_load(args: LoadArgs) -> anyhow::Result<()> {
         devices.push(match target.starts_with("nbd") {
             true => Arc::new(wakedisk_nbd::Client::connect(target).await?),
             false => Arc::new(wakedisk_vhost::Client::connect(target).await?),
+        });
+    }
+    if args.poll {
+        tokio::spawn(async {
+            loop {
+                tokio::task::yield_now().await;
+            }
         });
     }
     let (args, start) = (Arc::new(args), Instant::now());

@@ -26,7 +26,7 @@ use wakedisk_export::{MAX_INLINE_SIZE, MemoryBudget};
 use crate::request::{Disk, Failure, Operation, Request, execute_operation};
 
 /// How long an empty queue is polled, if its last request arrived within this time. See journal/vhost.md.
-const POLLING_PERIOD: Duration = Duration::from_micros(50);
+const POLLING_PERIOD: Duration = Duration::from_micros(150);
 /// After this time a busy queue yields to the other tasks of its thread.
 const TIME_SLICE: Duration = Duration::from_micros(200);
 /// The guest is notified at least once per this many requests, so that it can refill the queue meanwhile.
