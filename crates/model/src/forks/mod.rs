@@ -1,0 +1,184 @@
+//! Snapshots, restore, pins, forks, tombstones, and the deletion of ancestors in any order.
+//!
+//! A disk's watermark is reduced to what [`crate::packs`] establishes: a collector deletes only packs that the disk
+//! had published when the collector read its head. The grace period is zero.
+
+mod collector;
+mod fork;
+mod rule;
+mod state;
+
+use stateright::{Model, Property};
+
+pub use self::collector::CollectorStep;
+pub use self::fork::ForkStep;
+pub use self::rule::Rule;
+pub use self::state::State;
+use self::state::{Collector, FORK_COUNT, ForkStatus, Snapshot, build_pack};
+
+pub const VISIBLE_PACKS_EXIST: &str = "every pack of a live disk or of its snapshot exists";
+pub const SPACE_IS_FREED: &str = "once faults stop, only live disks and the snapshots that they descend from use space";
+
+/// The bounds of one scenario. Initially there is one disk, with one snapshot.
+#[derive(Clone, Copy, Debug)]
+pub struct ForkModel {
+    /// Attempts of each of the two forks, at most 2. A fork takes any live disk as its parent.
+    pub attempt_count: u8,
+    /// Both forks request the same name.
+    pub has_name_collision: bool,
+    /// Snapshots after the initial one, over all disks.
+    pub snapshot_count: u8,
+    pub overwrite_count: u8,
+    /// At most 2.
+    pub collector_count: usize,
+    pub removed_rule: Option<Rule>,
+}
+
+/// A command on one live disk, which is one head swap.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Command {
+    Overwrite,
+    CreateSnapshot,
+    MarkSnapshot,
+    Restore { snapshot: usize },
+    DeleteDisk,
+}
+
+/// A transition of [`ForkModel`].
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Action {
+    Command {
+        key: u8,
+        command: Command,
+    },
+    Fork {
+        fork: usize,
+        step: ForkStep,
+    },
+    Collector {
+        collector: usize,
+        step: CollectorStep,
+    },
+    /// A duplicate of an old PUT recreates a released pin.
+    DuplicatePin {
+        owner: usize,
+    },
+}
+
+impl ForkModel {
+    fn has_rule(&self, rule: Rule) -> bool {
+        self.removed_rule != Some(rule)
+    }
+
+    /// Returns `None` if `command` is refused or exceeds a bound.
+    fn apply_command(&self, state: &mut State, key: u8, command: Command) -> Option<()> {
+        let head = state.heads[usize::from(key)].as_mut()?;
+        match command {
+            Command::Overwrite => {
+                let pack = build_pack(head.disk?, 1);
+                (state.overwrite_count < self.overwrite_count && head.collectable_packs & pack == 0).then_some(())?;
+                head.packs = pack;
+                head.collectable_packs |= pack;
+                state.stored_packs |= pack;
+                state.overwrite_count += 1;
+            }
+            Command::CreateSnapshot => {
+                (state.snapshot_count < self.snapshot_count && head.find_unmarked_snapshot().is_none()).then_some(())?;
+                *head.snapshots.iter_mut().find(|snapshot| **snapshot == Snapshot::Unused)? =
+                    Snapshot::Unmarked(head.packs);
+                state.snapshot_count += 1;
+            }
+            Command::MarkSnapshot => {
+                let (id, packs) = head.find_unmarked_snapshot()?;
+                head.snapshots[usize::from(id)] = Snapshot::Marked(packs);
+            }
+            Command::Restore { snapshot } => match head.snapshots[snapshot] {
+                Snapshot::Unmarked(packs) => head.packs = packs,
+                Snapshot::Marked(packs) if !self.has_rule(Rule::RestoreOnlyUnmarked) => head.packs = packs,
+                _ => return None,
+            },
+            Command::DeleteDisk => (head.is_tombstone, head.packs) = (true, 0),
+        }
+        Some(())
+    }
+}
+
+impl Model for ForkModel {
+    type State = State;
+    type Action = Action;
+
+    fn init_states(&self) -> Vec<State> {
+        let mut state = State::default();
+        state.create_disk(0, 0, 0);
+        for head in state.heads.iter_mut().flatten() {
+            head.snapshots[0] = Snapshot::Unmarked(head.packs);
+        }
+        vec![state]
+    }
+
+    fn actions(&self, state: &State, actions: &mut Vec<Action>) {
+        for (key, head) in state.get_live_heads() {
+            let commands = [Command::Overwrite, Command::CreateSnapshot, Command::MarkSnapshot, Command::DeleteDisk];
+            let restores = (0..head.snapshots.len()).map(|snapshot| Command::Restore { snapshot });
+            actions.extend(commands.into_iter().chain(restores).map(|command| Action::Command { key, command }));
+        }
+        for fork in 0..FORK_COUNT {
+            self.list_fork_steps(state, fork, |step| actions.push(Action::Fork { fork, step }));
+        }
+        for collector in 0..self.collector_count {
+            self.list_collector_steps(state, collector, |step| actions.push(Action::Collector { collector, step }));
+        }
+        for (owner, pin) in state.pins.iter().enumerate() {
+            actions.extend(pin.is_some_and(|pin| !pin.is_present).then_some(Action::DuplicatePin { owner }));
+        }
+    }
+
+    fn next_state(&self, previous_state: &State, action: Action) -> Option<State> {
+        let mut state = *previous_state;
+        match action {
+            Action::Command { key, command } => self.apply_command(&mut state, key, command)?,
+            Action::Fork { fork, step } => self.apply_fork_step(&mut state, fork, step)?,
+            Action::Collector { collector, step } => {
+                state.collectors[collector] =
+                    self.apply_collector_step(&mut state, previous_state.collectors[collector], step)?;
+                state.collectors[..self.collector_count].sort_unstable();
+            }
+            Action::DuplicatePin { owner } => state.pins[owner].as_mut()?.is_present = true,
+        }
+        Some(state)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        let mut properties = vec![
+            Property::<Self>::always(VISIBLE_PACKS_EXIST, |_, state| {
+                state.get_live_heads().all(|(_, head)| head.get_visible_packs() & !state.stored_packs == 0)
+            }),
+            Property::<Self>::always(SPACE_IS_FREED, |model, state| {
+                // A paused collector that continues reaches a state in which this property is evaluated.
+                if state.collectors.iter().any(|collector| *collector != Collector::Idle) {
+                    return true;
+                }
+                let state = model.collect_until_stable(*state);
+                let expected_packs = state.get_live_heads().fold(0, |packs, (_, head)| {
+                    packs
+                        | head.get_visible_packs()
+                        | head.disk.map_or(0, |disk| state.ancestor_packs[usize::from(disk)])
+                });
+                state.stored_packs & !expected_packs == 0
+                    && (expected_packs != 0 || state.get_present_pins().count() == 0)
+            }),
+            Property::<Self>::sometimes("a collector fences a confirmed fork", |_, state| {
+                let fork = &state.forks[0];
+                fork.status == ForkStatus::Confirmed
+                    && state.heads[usize::from(fork.pin.owner_key)].is_some_and(|head| head.disk.is_none())
+            }),
+        ];
+        if !self.has_name_collision && self.snapshot_count > 0 {
+            properties.push(Property::<Self>::sometimes("a grandchild outlives both ancestors", |_, state| {
+                let mut live_heads = state.get_live_heads();
+                live_heads.next().is_some_and(|(_, head)| head.packs.count_ones() == 3) && live_heads.next().is_none()
+            }));
+        }
+        properties
+    }
+}

@@ -1,0 +1,34 @@
+/// A protocol rule that [`super::ForkModel::removed_rule`] can disable.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Rule {
+    /// A fork reads the parent's head again after it created its pin.
+    ConfirmAfterPin,
+    /// The confirmation looks up the snapshot's id, not its reusable name.
+    ConfirmSnapshotId,
+    /// The confirmation fails if the parent is a tombstone.
+    ConfirmParentIsLive,
+    /// A fork that moves to the next incarnation starts again with a new disk id, pin and confirmation.
+    PinEachAttempt,
+    /// A fork does not delete its pin while the creation of its head is undecided.
+    KeepPinWhileUndecided,
+    /// A restore refuses a snapshot that is marked as deleted.
+    RestoreOnlyUnmarked,
+    /// The collector reads the head before it lists the pins.
+    ReadHeadBeforePins,
+    /// A marked snapshot that has a pin is a root.
+    RetainPinnedSnapshots,
+    /// The pinned snapshots of a tombstone are roots.
+    RetainTombstoneSnapshots,
+    /// A pin is not released while its owner is live.
+    ReleaseOnlyDeletedOwner,
+    /// A pin is not released while its owner's snapshots have pins.
+    ReleaseOnlyUnpinnedOwner,
+    /// The collector reads the owner's tombstone before it lists the owner's pins.
+    ReadOwnerBeforePins,
+    /// The collector creates a tombstone at an absent owner's key before it releases the pin.
+    FenceAbsentOwner,
+    /// The collector releases the pin of a fork that crashed before it created its head.
+    ReleaseAbandonedPins,
+    /// The collector releases a pin whose owner's key holds another disk id.
+    CompareOwnerId,
+}

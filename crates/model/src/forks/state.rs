@@ -1,0 +1,150 @@
+//! Heads, pins and packs of a family of disks, and the memory of forks and collectors.
+
+pub(super) const FORK_COUNT: usize = 2;
+/// Attempts of each fork, and incarnations of each name.
+pub(super) const ATTEMPT_COUNT: usize = 2;
+/// The root disk and one disk id for each attempt. There are as many head keys.
+pub(super) const DISK_COUNT: usize = 1 + FORK_COUNT * ATTEMPT_COUNT;
+/// Snapshot ids of each disk. All have the same name, so at most one is unmarked.
+pub(super) const SNAPSHOT_COUNT: usize = 2;
+pub(super) const MAX_COLLECTOR_COUNT: usize = 2;
+
+/// Bit mask of packs. Each disk writes pack 0 when it is created and pack 1 when it overwrites all its blocks.
+pub(super) type PackSet = u16;
+
+pub(super) fn build_pack(disk: u8, version: u8) -> PackSet {
+    1 << (disk * 2 + version)
+}
+
+#[derive(Clone, Copy, Debug, Default, Eq, Hash, Ord, PartialEq, PartialOrd)]
+pub(super) enum Snapshot {
+    #[default]
+    Unused,
+    Unmarked(PackSet),
+    Marked(PackSet),
+    Dropped,
+}
+
+#[derive(Clone, Copy, Debug, Default, Eq, Hash, Ord, PartialEq, PartialOrd)]
+pub(super) struct Head {
+    /// `None` in the tombstone that fences an absent owner.
+    pub disk: Option<u8>,
+    pub is_tombstone: bool,
+    pub packs: PackSet,
+    pub snapshots: [Snapshot; SNAPSHOT_COUNT],
+    /// The disk's own packs that are below its watermark.
+    pub collectable_packs: PackSet,
+}
+
+impl Head {
+    /// Resolves the snapshot name to its id and packs.
+    pub(super) fn find_unmarked_snapshot(&self) -> Option<(u8, PackSet)> {
+        self.snapshots.iter().zip(0..).find_map(|(snapshot, id)| match snapshot {
+            Snapshot::Unmarked(packs) => Some((id, *packs)),
+            _ => None,
+        })
+    }
+
+    /// Returns the packs that the user of a live disk can read.
+    pub(super) fn get_visible_packs(&self) -> PackSet {
+        self.packs | self.find_unmarked_snapshot().map_or(0, |(_, packs)| packs)
+    }
+}
+
+/// The key and body of a pin. Its index in [`State::pins`] is the owner's disk id.
+#[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
+pub(super) struct Pin {
+    pub parent_disk: u8,
+    pub snapshot: u8,
+    pub owner_key: u8,
+    /// False after a release, when a duplicate PUT may still recreate the pin.
+    pub is_present: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
+pub(super) enum ForkStatus {
+    #[default]
+    Idle,
+    Resolved,
+    Pinned,
+    Confirmed,
+    Failed,
+    Done,
+}
+
+#[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
+pub(super) struct Fork {
+    pub status: ForkStatus,
+    pub attempt: u8,
+    pub parent_key: u8,
+    pub pin: Pin,
+    pub packs: PackSet,
+}
+
+/// A collector between two requests. The variants that hold a listing exist only when an ordering rule is removed.
+#[derive(Clone, Copy, Debug, Default, Eq, Hash, Ord, PartialEq, PartialOrd)]
+pub(super) enum Collector {
+    #[default]
+    Idle,
+    HasHead {
+        key: u8,
+        head: Head,
+    },
+    HasPinsBeforeHead {
+        key: u8,
+        pinned_snapshots: u8,
+    },
+    HasOwnerTombstone {
+        owner: u8,
+    },
+    HasPinsBeforeOwner {
+        owner: u8,
+    },
+    Releasing {
+        owner: u8,
+    },
+}
+
+/// A state of [`super::ForkModel`].
+#[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
+pub struct State {
+    pub(super) heads: [Option<Head>; DISK_COUNT],
+    pub(super) pins: [Option<Pin>; DISK_COUNT],
+    pub(super) stored_packs: PackSet,
+    pub(super) forks: [Fork; FORK_COUNT],
+    pub(super) collectors: [Collector; MAX_COLLECTOR_COUNT],
+    /// History: for each disk id, the packs of all the snapshots from which it descends.
+    pub(super) ancestor_packs: [PackSet; DISK_COUNT],
+    pub(super) snapshot_count: u8,
+    pub(super) overwrite_count: u8,
+}
+
+impl State {
+    pub(super) fn get_live_heads(&self) -> impl Iterator<Item = (u8, &Head)> {
+        (0..).zip(&self.heads).filter_map(|(key, head)| Some((key, head.as_ref().filter(|head| !head.is_tombstone)?)))
+    }
+
+    pub(super) fn get_present_pins(&self) -> impl Iterator<Item = (u8, &Pin)> {
+        (0..).zip(&self.pins).filter_map(|(owner, pin)| Some((owner, pin.as_ref().filter(|pin| pin.is_present)?)))
+    }
+
+    /// Returns the bit mask of the snapshot ids of `disk` that have a pin.
+    pub(super) fn list_pinned_snapshots(&self, disk: u8) -> u8 {
+        self.get_present_pins()
+            .filter(|(_, pin)| pin.parent_disk == disk)
+            .fold(0, |ids, (_, pin)| ids | 1 << pin.snapshot)
+    }
+
+    pub(super) fn delete_pin(&mut self, owner: u8) {
+        if let Some(pin) = &mut self.pins[usize::from(owner)] {
+            pin.is_present = false;
+        }
+    }
+
+    pub(super) fn create_disk(&mut self, key: u8, disk: u8, inherited_packs: PackSet) {
+        let pack = build_pack(disk, 0);
+        let head = Head { disk: Some(disk), packs: inherited_packs | pack, collectable_packs: pack, ..Head::default() };
+        self.heads[usize::from(key)] = Some(head);
+        self.stored_packs |= pack;
+    }
+}

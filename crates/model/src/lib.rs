@@ -1,0 +1,9 @@
+//! Exhaustive stateright models of the wakedisk protocol. See `docs/model.md`.
+//!
+//! Each model has a `Rule` enum and a `removed_rule` field. The tests check that the properties hold with all rules,
+//! and that removing any one rule produces a counterexample.
+
+pub mod check;
+pub mod forks;
+pub mod packs;
+pub mod takeover;

@@ -1,0 +1,203 @@
+//! The GC watermark of one disk: streamed packs, checkpoints, compaction, deltas, re-attachment, maintenance wakes,
+//! one snapshot and restore.
+//!
+//! The log is reduced to what [`crate::takeover`] establishes: a growing prefix of generations that ends at a seal.
+//! Collectors are not processes. Instead every version of the head adds its garbage to `deletable_packs`, which is
+//! equivalent to an unbounded number of collectors, each paused for any time, with a grace period of zero.
+
+mod rule;
+mod state;
+mod step;
+
+use stateright::{Model, Property};
+
+pub use self::rule::Rule;
+pub use self::state::State;
+use self::state::{BLOCK_COUNT, FIRST_SEQUENCE, Head, HeadStatus, Manifest, PackSet, Swap, build_pack_id};
+
+pub const REACHABLE_PACKS_EXIST: &str = "every reachable pack is uploaded, and no collector may delete it";
+pub const PACK_IDS_ARE_UNIQUE: &str = "promise 4: a pack id, and so a cache key, never names two contents";
+pub const PACKS_ARE_FREED: &str = "once faults stop, every unreferenced pack is deleted";
+
+/// The bounds of one scenario. Initially the disk is awake in epoch 0, with both blocks in one pack.
+#[derive(Clone, Copy, Debug)]
+pub struct PackModel {
+    /// At most 3.
+    pub write_count: u8,
+    /// At most 3, including sleeps.
+    pub checkpoint_count: u8,
+    pub snapshot_count: u8,
+    /// At most 3. Each wake, re-attachment and maintenance wake increments the epoch.
+    pub max_epoch: u8,
+    pub removed_rule: Option<Rule>,
+}
+
+/// A transition of [`PackModel`].
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Action {
+    Write {
+        block: u8,
+        is_new_pack: bool,
+    },
+    FinishUpload(u8),
+    CommitRecord,
+    StartCheckpoint {
+        generation: u8,
+        is_compacting: bool,
+    },
+    StartSleep,
+    ApplyCheckpoint,
+    /// The holder learns that its swap succeeded. Until then, the swap is undecided.
+    ConfirmCheckpoint,
+    SealLog,
+    StartRecovery,
+    FinishRecovery,
+    Wake,
+    Reattach,
+    StartMaintenance,
+    FinishMaintenance,
+    CreateSnapshot,
+    DeleteSnapshot,
+    RestoreSnapshot,
+    /// A collector fails to read the usage page of the manifest, and continues.
+    FailUsageRead,
+}
+
+impl PackModel {
+    fn has_rule(&self, rule: Rule) -> bool {
+        self.removed_rule != Some(rule)
+    }
+
+    fn can_swap(&self, state: &State, swap: Swap) -> bool {
+        state.uploading_packs & swap.manifest.get_packs() == 0 || !self.has_rule(Rule::UploadBeforeSwap)
+    }
+
+    fn list_holder_actions(&self, state: &State, actions: &mut Vec<Action>) {
+        let State { head, holder, .. } = state;
+        if !holder.is_sleeping && state.write_count < self.write_count {
+            let last_change = holder.get_changes(0, holder.change_count).last();
+            for block in 0..BLOCK_COUNT as u8 {
+                actions.push(Action::Write { block, is_new_pack: true });
+                // A pack accepts more changes until a checkpoint or its upload closes it.
+                if last_change.is_some_and(|last| state.uploading_packs & (1 << last.pack) != 0)
+                    && holder.checkpoint.is_none()
+                {
+                    actions.push(Action::Write { block, is_new_pack: false });
+                }
+            }
+        }
+        if head.status == HeadStatus::Awake
+            && !holder.needs_checkpoint
+            && holder.logged_generation < holder.change_count
+        {
+            let packs = holder.get_packs(holder.logged_generation, holder.logged_generation + 1);
+            if state.uploading_packs & packs == 0 || !self.has_rule(Rule::UploadBeforeRecord) {
+                actions.push(Action::CommitRecord);
+            }
+        }
+        match holder.checkpoint {
+            Some(_) if holder.is_checkpoint_applied => actions.push(Action::ConfirmCheckpoint),
+            Some(swap) => actions.extend(self.can_swap(state, swap).then_some(Action::ApplyCheckpoint)),
+            None if state.checkpoint_count < self.checkpoint_count => {
+                actions.push(Action::StartSleep);
+                for generation in head.generation..=holder.change_count {
+                    actions.extend(
+                        [false, true].map(|is_compacting| Action::StartCheckpoint { generation, is_compacting }),
+                    );
+                }
+            }
+            None => {}
+        }
+    }
+
+    fn list_asleep_actions(&self, state: &State, actions: &mut Vec<Action>) {
+        let State { head, holder, .. } = state;
+        actions.extend(head.snapshot.map(|_| Action::RestoreSnapshot));
+        if head.epoch == self.max_epoch {
+            return;
+        }
+        actions.push(Action::Wake);
+        actions.extend(state.maintenance.is_none().then_some(Action::StartMaintenance));
+        if !holder.is_sleeping
+            && head.attachment_id == holder.attachment_id
+            && (head.epoch == holder.epoch || !self.has_rule(Rule::CompareEpochOnReattach))
+        {
+            actions.push(Action::Reattach);
+        }
+    }
+}
+
+impl Model for PackModel {
+    type State = State;
+    type Action = Action;
+
+    fn init_states(&self) -> Vec<State> {
+        let pack = build_pack_id(0, FIRST_SEQUENCE);
+        let mut state = State { uploaded_packs: 1 << pack, ..State::default() };
+        state.head.manifest = Manifest::new([pack; BLOCK_COUNT], pack);
+        state.head.watermark = pack + 1;
+        state.holder.base_blocks = state.head.manifest.blocks;
+        state.holder.next_sequence = FIRST_SEQUENCE + 1;
+        state.deletable_packs = self.find_garbage(&state.head);
+        vec![state]
+    }
+
+    fn actions(&self, state: &State, actions: &mut Vec<Action>) {
+        let uploading_packs = (0..PackSet::BITS as u8).filter(|pack| state.uploading_packs & (1 << pack) != 0);
+        actions.extend(uploading_packs.map(Action::FinishUpload));
+        match state.head.status {
+            HeadStatus::Awake => actions.push(Action::SealLog),
+            HeadStatus::Sealed => actions.extend(state.recovery.is_none().then_some(Action::StartRecovery)),
+            HeadStatus::Asleep | HeadStatus::Maintenance => self.list_asleep_actions(state, actions),
+        }
+        if state.head.is_held_in_epoch(state.holder.epoch) {
+            self.list_holder_actions(state, actions);
+        }
+        for (swap, action) in [(state.recovery, Action::FinishRecovery), (state.maintenance, Action::FinishMaintenance)]
+        {
+            actions.extend(swap.is_some_and(|swap| self.can_swap(state, swap)).then_some(action));
+        }
+        if state.head.snapshot.is_some() {
+            actions.push(Action::DeleteSnapshot);
+        } else if state.snapshot_count < self.snapshot_count {
+            actions.push(Action::CreateSnapshot);
+        }
+        actions.extend((!self.has_rule(Rule::AbortPassOnError)).then_some(Action::FailUsageRead));
+    }
+
+    fn next_state(&self, previous_state: &State, action: Action) -> Option<State> {
+        let mut state = *previous_state;
+        self.apply_action(&mut state, action)?;
+        state.deletable_packs |= self.find_garbage(&state.head);
+        if !self.has_rule(Rule::ReadRootsWithWatermark) {
+            state.deletable_packs |=
+                self.find_garbage(&Head { watermark: state.head.watermark, ..previous_state.head });
+        }
+        Some(state)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        let mut properties = vec![
+            Property::<Self>::always(REACHABLE_PACKS_EXIST, |_, state| {
+                state.get_reachable_packs() & (state.deletable_packs | !state.uploaded_packs) == 0
+            }),
+            Property::<Self>::always(PACK_IDS_ARE_UNIQUE, |_, state| !state.has_reused_pack_id),
+            Property::<Self>::always(PACKS_ARE_FREED, |model, state| model.find_leaked_packs(*state) == 0),
+            Property::<Self>::sometimes("a pack of an earlier epoch holds back the watermark", |_, state| {
+                let State { head, holder, .. } = state;
+                holder.is_checkpoint_applied && holder.epoch > 0 && head.watermark < build_pack_id(holder.epoch, 0)
+            }),
+            Property::<Self>::sometimes("a folded delta is collected", |_, state| {
+                let first_delta = build_pack_id(0, state::FIRST_DELTA_SEQUENCE);
+                state.head.status == HeadStatus::Awake
+                    && state.uploaded_packs & state.deletable_packs & (1 << first_delta) != 0
+            }),
+        ];
+        if self.snapshot_count > 0 {
+            properties.push(Property::<Self>::sometimes("only a snapshot retains a pack", |_, State { head, .. }| {
+                head.get_root_packs() != head.manifest.get_packs() && head.status == HeadStatus::Maintenance
+            }));
+        }
+        properties
+    }
+}

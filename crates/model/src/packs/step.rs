@@ -1,0 +1,200 @@
+//! The effect of each action.
+
+use super::state::{BLOCK_COUNT, Change, FIRST_DELTA_SEQUENCE, FIRST_SEQUENCE, Head, HeadStatus, Holder, Manifest};
+use super::state::{PackId, PackSet, State, Swap, build_pack_id};
+use super::{Action, PackModel, Rule};
+
+impl PackModel {
+    pub(super) fn apply_action(&self, state: &mut State, action: Action) -> Option<()> {
+        let State { head, holder, .. } = state;
+        match action {
+            Action::Write { block, is_new_pack } => {
+                let index = usize::from(holder.change_count);
+                let pack = if is_new_pack { state.allocate_holder_pack() } else { holder.changes[index - 1].pack };
+                state.holder.changes[index] = Change { block, pack };
+                state.holder.change_count += 1;
+                state.write_count += 1;
+            }
+            Action::FinishUpload(pack) => {
+                state.uploading_packs &= !(1 << pack);
+                state.uploaded_packs |= 1 << pack;
+            }
+            Action::CommitRecord => holder.logged_generation += 1,
+            Action::StartCheckpoint { generation, is_compacting } => {
+                self.start_checkpoint(state, generation, is_compacting)
+            }
+            Action::StartSleep => {
+                holder.is_sleeping = true;
+                self.start_checkpoint(state, state.holder.change_count, false);
+            }
+            Action::ApplyCheckpoint => {
+                let swap = holder.checkpoint?;
+                (head.manifest, head.generation, head.watermark) = (swap.manifest, swap.generation, swap.watermark);
+                holder.logged_generation = holder.logged_generation.max(swap.generation);
+                holder.is_checkpoint_applied = true;
+                if holder.is_sleeping {
+                    head.status = HeadStatus::Asleep;
+                }
+            }
+            Action::ConfirmCheckpoint => {
+                let swap = holder.checkpoint.take()?;
+                (holder.base_blocks, holder.base_generation) = (swap.manifest.blocks, swap.generation);
+                (holder.needs_checkpoint, holder.is_checkpoint_applied) = (false, false);
+            }
+            Action::SealLog => head.status = HeadStatus::Sealed,
+            Action::StartRecovery => self.start_recovery(state),
+            Action::FinishRecovery => {
+                let swap = state.recovery.take()?;
+                if head.is_held_in_epoch(swap.epoch) && head.generation == swap.base_generation {
+                    holder.apply_changes(&mut head.manifest.blocks, swap.base_generation, swap.generation);
+                    head.manifest.delta_packs |= swap.manifest.delta_packs;
+                    (head.status, head.generation) = (HeadStatus::Asleep, swap.generation);
+                    if !self.has_rule(Rule::KeepWatermarkInRecovery) {
+                        head.watermark = swap.watermark;
+                    }
+                }
+            }
+            Action::Wake => {
+                (head.status, head.epoch, head.generation) = (HeadStatus::Awake, head.epoch + 1, 0);
+                head.attachment_id += 1;
+                *holder = Holder {
+                    epoch: head.epoch,
+                    attachment_id: head.attachment_id,
+                    next_sequence: FIRST_SEQUENCE,
+                    base_blocks: head.manifest.blocks,
+                    ..Holder::default()
+                };
+            }
+            Action::Reattach => {
+                (head.status, head.epoch) = (HeadStatus::Awake, head.epoch + 1);
+                (holder.epoch, holder.next_sequence) = (head.epoch, FIRST_SEQUENCE);
+                (holder.checkpoint, holder.is_checkpoint_applied, holder.needs_checkpoint) = (None, false, true);
+                if self.has_rule(Rule::RebaseOnReattach) {
+                    holder.base_blocks = head.manifest.blocks;
+                }
+            }
+            Action::StartMaintenance => {
+                head.status = HeadStatus::Maintenance;
+                head.epoch += u8::from(self.has_rule(Rule::IncrementEpochForMaintenance));
+                let pack = build_pack_id(head.epoch, FIRST_SEQUENCE);
+                let mut blocks = head.manifest.blocks;
+                blocks[0] = pack;
+                state.maintenance = Some(build_swap(head, head.generation, pack, Manifest::new(blocks, pack)));
+                state.start_upload(pack);
+            }
+            Action::FinishMaintenance => {
+                let swap = state.maintenance.take()?;
+                let is_preempted = head.status != HeadStatus::Maintenance || head.epoch != swap.epoch;
+                if !is_preempted || !self.has_rule(Rule::AbortPreemptedMaintenance) {
+                    (head.status, head.manifest, head.watermark) = (HeadStatus::Asleep, swap.manifest, swap.watermark);
+                }
+            }
+            Action::CreateSnapshot | Action::DeleteSnapshot | Action::RestoreSnapshot => {
+                if action == Action::RestoreSnapshot {
+                    head.manifest = head.snapshot?;
+                    // Every id other than the holder's is equivalent.
+                    head.attachment_id =
+                        holder.attachment_id + u8::from(self.has_rule(Rule::ReplaceAttachmentOnRestore));
+                } else {
+                    head.snapshot = (action == Action::CreateSnapshot).then_some(head.manifest);
+                    state.snapshot_count += u8::from(head.snapshot.is_some());
+                }
+                if head.status == HeadStatus::Maintenance {
+                    head.status = HeadStatus::Asleep;
+                }
+            }
+            Action::FailUsageRead => {
+                state.deletable_packs |= self.find_garbage(&Head { manifest: Manifest::default(), ..*head })
+            }
+        }
+        Some(())
+    }
+
+    /// Compaction moves the base blocks to the checkpoint's own pack, beneath the new changes.
+    fn start_checkpoint(&self, state: &mut State, generation: u8, is_compacting: bool) {
+        let pack = state.allocate_holder_pack();
+        let mut blocks = if is_compacting { [pack; BLOCK_COUNT] } else { state.holder.base_blocks };
+        state.holder.apply_changes(&mut blocks, state.holder.base_generation, generation);
+        let mut swap = build_swap(&state.head, generation, pack, Manifest::new(blocks, pack));
+        if !state.holder.is_sleeping {
+            swap.watermark = self.compute_watermark(state, generation);
+        }
+        state.holder.checkpoint = Some(swap);
+        state.checkpoint_count += 1;
+    }
+
+    fn compute_watermark(&self, state: &State, generation: u8) -> PackId {
+        let holder = &state.holder;
+        let mut watermark = build_pack_id(holder.epoch, holder.next_sequence);
+        for index in generation..holder.change_count {
+            let Change { block, pack } = holder.changes[usize::from(index)];
+            let is_uploading = state.uploading_packs & (1 << pack) != 0;
+            let is_overwritten =
+                holder.get_changes(index + 1, holder.change_count).iter().any(|later| later.block == block);
+            let is_ignored = match self.removed_rule {
+                Some(Rule::ProtectUploadingPacks) => is_uploading,
+                Some(Rule::ProtectUnflushedPacks) => !is_uploading && index >= holder.logged_generation,
+                Some(Rule::ProtectLoggedPacks) => index < holder.logged_generation,
+                Some(Rule::ProtectOverwrittenChanges) => is_overwritten,
+                Some(Rule::ProtectEarlierEpochs) => pack < build_pack_id(holder.epoch, 0),
+                _ => false,
+            };
+            if !is_ignored {
+                watermark = watermark.min(pack);
+            }
+        }
+        watermark.max(state.head.watermark)
+    }
+
+    fn start_recovery(&self, state: &mut State) {
+        let State { head, holder, .. } = *state;
+        let sequence =
+            if self.has_rule(Rule::NumberDeltaAboveWatermark) { FIRST_DELTA_SEQUENCE + state.delta_count } else { 0 };
+        let pack = build_pack_id(head.epoch, sequence);
+        let mut manifest = Manifest::default();
+        if holder.logged_generation > head.generation {
+            manifest.delta_packs = 1 << pack | holder.get_packs(head.generation, holder.logged_generation);
+            state.start_upload(pack);
+            state.delta_count += 1;
+        }
+        state.recovery = Some(build_swap(&head, holder.logged_generation, pack, manifest));
+    }
+
+    /// Returns every pack id that a collector would delete after reading `head`, whenever it lists the packs.
+    pub(super) fn find_garbage(&self, head: &Head) -> PackSet {
+        let mut root_packs = head.manifest.tree_packs;
+        if self.has_rule(Rule::RetainDeltas) {
+            root_packs |= head.manifest.delta_packs;
+        }
+        if self.has_rule(Rule::RetainSnapshots) {
+            root_packs |= head.snapshot.map_or(0, |snapshot| snapshot.get_packs());
+        }
+        !root_packs
+            & if self.has_rule(Rule::DeleteOnlyBelowWatermark) { (1 << head.watermark) - 1 } else { PackSet::MAX }
+    }
+
+    /// Continues from `state` without faults: the holder's log is recovered, all uploads finish, and one collector
+    /// pass runs. Returns the unreferenced packs that remain.
+    pub(super) fn find_leaked_packs(&self, mut state: State) -> PackSet {
+        if state.head.is_held_in_epoch(state.holder.epoch) {
+            self.apply_action(&mut state, Action::StartRecovery);
+            self.apply_action(&mut state, Action::FinishRecovery);
+        }
+        let find_remaining = |state: &State| {
+            (state.uploaded_packs | state.uploading_packs)
+                & !self.find_garbage(&state.head)
+                & !state.head.get_root_packs()
+        };
+        if find_remaining(&state) != 0 && self.has_rule(Rule::WakeToCollectOrphans) {
+            self.apply_action(&mut state, Action::StartMaintenance);
+            self.apply_action(&mut state, Action::FinishMaintenance);
+        }
+        find_remaining(&state)
+    }
+}
+
+/// The watermark is that of a clean sleep.
+fn build_swap(head: &Head, generation: u8, pack: PackId, manifest: Manifest) -> Swap {
+    let watermark = build_pack_id(head.epoch + 1, 0);
+    Swap { epoch: head.epoch, base_generation: head.generation, generation, pack, watermark, manifest }
+}

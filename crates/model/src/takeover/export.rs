@@ -1,0 +1,182 @@
+//! The steps of one host on one disk: flushes, checkpoints, sleep, wake, resume and re-attachment.
+
+use super::state::{Checkpoint, EmptyFlush, Export, ExportStatus, LogStatus, State};
+use super::{Feature, Rule, TakeoverModel};
+
+/// A step of one host on one disk.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum ExportStep {
+    WriteAndFlush,
+    FlushEmpty,
+    SendCheckpoint,
+    SendSleep,
+    /// The store applies the head swap, after any delay.
+    ApplyCheckpoint,
+    /// The host learns the outcome of the head swap, after any delay, from the response or a read-back.
+    ConfirmCheckpoint,
+    Wake,
+    Resume,
+    Reattach,
+}
+
+impl TakeoverModel {
+    pub(super) fn list_export_steps(&self, state: &State, host: usize, disk: usize, mut add: impl FnMut(ExportStep)) {
+        let (export, head) = (&state.exports[host][disk], &state.heads[disk]);
+        let mut add_if = |condition: bool, step| {
+            if condition {
+                add(step);
+            }
+        };
+        if export.accepts_requests() {
+            add_if(state.get_write_count() < self.write_count, ExportStep::WriteAndFlush);
+            add_if(self.has_feature(Feature::EmptyFlushes) && export.empty_flush.is_none(), ExportStep::FlushEmpty);
+            if export.checkpoint.is_none() {
+                let has_changes = export.content != head.content || export.needs_checkpoint;
+                add_if(self.has_feature(Feature::Checkpoints) && has_changes, ExportStep::SendCheckpoint);
+                add_if(self.has_feature(Feature::Sleep) && export.empty_flush.is_none(), ExportStep::SendSleep);
+            }
+        }
+        if let Some(checkpoint) = export.checkpoint {
+            let is_holder = head.holder_log == Some(export.log) && head.epoch == export.epoch;
+            let can_swap = is_holder || !self.has_rule(Rule::SwapOnlyOwnHead);
+            add_if(!checkpoint.is_applied && can_swap, ExportStep::ApplyCheckpoint);
+            add_if(checkpoint.is_applied || !self.has_rule(Rule::ReadBackSwap), ExportStep::ConfirmCheckpoint);
+        }
+
+        let is_sealing = head.holder_log.is_some_and(|log| state.get_log(log).status == LogStatus::Sealing);
+        let can_open = state.is_released(disk) || is_sealing && !self.has_rule(Rule::OpenOnlyAfterRecovery);
+        if !can_open || head.epoch == self.max_epoch {
+            return;
+        }
+        let is_same_attachment = head.attachment_id == export.attachment_id;
+        add_if(self.waking_hosts.contains(&host), ExportStep::Wake);
+        add_if(
+            self.has_feature(Feature::Restart)
+                && export.status == ExportStatus::Disconnected
+                && (is_same_attachment || !self.has_rule(Rule::CompareAttachmentOnResume))
+                && (head.is_resumable || !self.has_rule(Rule::ResumeOnlyAfterSleep)),
+            ExportStep::Resume,
+        );
+        add_if(
+            self.has_feature(Feature::Reattachment)
+                && export.is_open()
+                && export.log != state.host_logs[host]
+                && export.epoch == head.epoch
+                && (!head.is_resumable || !self.has_rule(Rule::SkipSleepingDiskOnReattach))
+                && (is_same_attachment || !self.has_rule(Rule::CompareAttachmentOnReattach)),
+            ExportStep::Reattach,
+        );
+    }
+
+    pub(super) fn apply_export_step(
+        &self,
+        state: &mut State,
+        host: usize,
+        disk: usize,
+        step: ExportStep,
+    ) -> Option<()> {
+        let write_id = state.get_write_count();
+        let host_log = state.host_logs[host];
+        let (export, head) = (&mut state.exports[host][disk], &mut state.heads[disk]);
+        let is_stale = head.epoch != export.epoch;
+        match step {
+            ExportStep::WriteAndFlush => {
+                export.content |= 1 << write_id;
+                state.cut_contents[write_id] = export.content;
+                state.disk_writes[disk] |= 1 << write_id;
+                state.history.stale_writes |= u8::from(is_stale) << write_id;
+            }
+            ExportStep::FlushEmpty => {
+                let log = if self.has_rule(Rule::FlushThroughOwnLog) { export.log } else { host_log };
+                export.empty_flush = Some(EmptyFlush {
+                    content: export.content,
+                    barrier_log: (state.logs[usize::from(log)].lease_timer == 0).then_some(log),
+                    eligible_lanes: if self.has_rule(Rule::WaitForNewSlot) { 0 } else { u8::MAX },
+                    is_stale,
+                });
+            }
+            ExportStep::SendCheckpoint | ExportStep::SendSleep => {
+                let is_sleep = step == ExportStep::SendSleep;
+                export.checkpoint = Some(Checkpoint { content: export.content, is_sleep, is_applied: false });
+            }
+            ExportStep::ApplyCheckpoint => {
+                let checkpoint = export.checkpoint.as_mut()?;
+                checkpoint.is_applied = true;
+                head.content = checkpoint.content;
+                head.generation = checkpoint.content.count_ones() as u8;
+                head.holder_log = (!checkpoint.is_sleep).then_some(export.log);
+                head.is_resumable = checkpoint.is_sleep;
+            }
+            ExportStep::ConfirmCheckpoint => {
+                let checkpoint = export.checkpoint.take()?;
+                export.durable_writes |= checkpoint.content;
+                export.needs_checkpoint = false;
+                if checkpoint.is_sleep {
+                    state.history.acknowledged_writes |= checkpoint.content;
+                    export.disconnect();
+                }
+            }
+            ExportStep::Wake | ExportStep::Resume => {
+                if step == ExportStep::Wake {
+                    head.attachment_id = head.epoch + 1;
+                } else {
+                    state.history.has_resume_changed_content |= export.content != head.content;
+                }
+                (head.epoch, head.holder_log, head.is_resumable) = (head.epoch + 1, Some(host_log), false);
+                *export = Export {
+                    status: ExportStatus::Open,
+                    epoch: head.epoch,
+                    log: host_log,
+                    attachment_id: head.attachment_id,
+                    content: head.content,
+                    durable_writes: head.content,
+                    ..Export::default()
+                };
+            }
+            ExportStep::Reattach => {
+                let log = &state.logs[usize::from(export.log)];
+                let is_forced = log.forced_disk == Some(disk as u8) && log.forced_epoch == export.epoch;
+                state.history.has_forced_disk_reattached |= is_forced;
+                (head.epoch, head.holder_log, head.is_resumable) = (head.epoch + 1, Some(host_log), false);
+                (export.epoch, export.log) = (head.epoch, host_log);
+                export.durable_writes |= head.content;
+                export.needs_checkpoint =
+                    self.has_rule(Rule::CheckpointAfterReattach) && export.content != head.content;
+                if self.has_rule(Rule::DiscardCheckpointOnReattach) {
+                    export.checkpoint = None;
+                }
+                if let Some(flush) = &mut export.empty_flush {
+                    (flush.barrier_log, flush.eligible_lanes) = (flush.barrier_log.map(|_| host_log), 0);
+                }
+            }
+        }
+        Some(())
+    }
+
+    /// Acknowledges every flush that the protocol permits. Acknowledging later cannot violate an additional property.
+    pub(super) fn acknowledge_flushes(&self, state: &mut State) {
+        for export in state.exports.iter_mut().flatten().filter(|export| export.is_open()) {
+            while !export.needs_checkpoint && export.landed_writes & !export.durable_writes != 0 {
+                // Write ids increase with the generation number.
+                let next_write = 1 << (export.content & !export.durable_writes).trailing_zeros();
+                if export.landed_writes & next_write == 0 && self.has_rule(Rule::AcknowledgeUnbrokenChain) {
+                    break;
+                }
+                export.durable_writes |= next_write;
+            }
+            export.landed_writes &= !export.durable_writes;
+            state.history.acknowledged_writes |= export.durable_writes;
+
+            let Some(flush) = &mut export.empty_flush else { continue };
+            if flush.barrier_log.is_some() {
+                continue;
+            }
+            flush.eligible_lanes = 0;
+            if flush.content & !export.durable_writes == 0 || !self.has_rule(Rule::WaitForEarlierGenerations) {
+                state.history.acknowledged_writes |= flush.content;
+                state.history.has_stale_empty_flush_succeeded |= flush.is_stale;
+                export.empty_flush = None;
+            }
+        }
+    }
+}

@@ -1,0 +1,66 @@
+/// A protocol rule that [`super::TakeoverModel::removed_rule`] can disable.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Rule {
+    /// A flush is acknowledged only when its record and all its ancestors are durable.
+    AcknowledgeUnbrokenChain,
+    /// A lane retries a slot whose outcome is unknown, and never skips it.
+    RetryUndecidedSlot,
+    /// A 412 for a slot counts as success only if the slot holds the writer's own bytes.
+    ReadBackSlot,
+    /// A head swap with an unknown outcome counts as success only after a read-back.
+    ReadBackSwap,
+    /// A holder swaps a head only while the head names its log and epoch.
+    SwapOnlyOwnHead,
+    /// The floor passes only slots whose records, for all disks, are checkpointed or of a superseded epoch.
+    TruncateOnlyCheckpointed,
+    /// Slots are deleted only after the floor has passed them.
+    RaiseFloorBeforeDelete,
+    /// The floor rises only in an `Active` descriptor.
+    TruncateOnlyActive,
+    /// The seals that a `Recovered` descriptor lists are never deleted.
+    KeepSeals,
+    /// A `Recovered` descriptor is never rewritten.
+    KeepRecoveredDescriptor,
+    /// A recoverer seals every lane before it reads a head.
+    SealBeforeReadingHeads,
+    /// Recovery stops at the first missing generation.
+    RecoverUnbrokenChain,
+    /// Recovery ignores records whose epoch differs from the head's.
+    RecoverOnlyHeadEpoch,
+    /// A recoverer swaps a head only while the head names the log under recovery.
+    RecheckHolder,
+    /// A recoverer recomputes its delta if the head's generation or epoch changed.
+    RecomputeDelta,
+    /// A recoverer swaps a head that has any record above its generation, even if the chain does not advance.
+    SwapHeadWithBrokenChain,
+    /// A wake or re-attachment requires that the head names no log, or a `Recovered` one.
+    OpenOnlyAfterRecovery,
+    /// A recoverer releases no disk until a lease duration after it observed the descriptor.
+    WaitForLeaseExpiry,
+    /// A lease is measured from when its heartbeat was first sent.
+    StartLeaseAtFirstSend,
+    /// Every swap has a unique body, so that each heartbeat changes the descriptor's ETag.
+    UseUniqueSwapBodies,
+    /// A heartbeat succeeds only on an `Active` descriptor.
+    RenewLeaseOnlyActive,
+    /// Without a lease, an empty flush waits for a slot first issued after it arrived.
+    WaitForNewSlot,
+    /// An empty flush waits until all earlier generations are durable.
+    WaitForEarlierGenerations,
+    /// An empty flush uses the lease and slots of the log that its head names, not of the host's newest log.
+    FlushThroughOwnLog,
+    /// Recovery replaces the attachment id of the disk that a forced wake requested.
+    ReplaceForcedAttachment,
+    /// Re-attachment requires an unchanged attachment id.
+    CompareAttachmentOnReattach,
+    /// A host does not re-attach a disk that its own undecided sleep has released.
+    SkipSleepingDiskOnReattach,
+    /// After re-attachment, only a checkpoint acknowledges generations newer than the recovered one.
+    CheckpointAfterReattach,
+    /// Re-attachment discards the checkpoint in flight.
+    DiscardCheckpointOnReattach,
+    /// A resume requires an unchanged attachment id.
+    CompareAttachmentOnResume,
+    /// A resume requires that the last holder released the head by sleeping, not through recovery.
+    ResumeOnlyAfterSleep,
+}

@@ -1,0 +1,49 @@
+//! Scenarios of the pack model, and a counterexample for the removal of each rule.
+
+use wakedisk_model::check::assert_properties;
+use wakedisk_model::define_rule_tests;
+use wakedisk_model::packs::{PACK_IDS_ARE_UNIQUE, PACKS_ARE_FREED, PackModel, REACHABLE_PACKS_EXIST, Rule};
+
+const STREAMING: PackModel =
+    PackModel { write_count: 2, checkpoint_count: 3, snapshot_count: 0, max_epoch: 1, removed_rule: None };
+const MAINTENANCE: PackModel = PackModel { checkpoint_count: 2, max_epoch: 2, ..STREAMING };
+const SNAPSHOTS: PackModel = PackModel { write_count: 1, snapshot_count: 1, ..MAINTENANCE };
+
+#[test]
+fn verifies_streamed_packs_and_compaction() {
+    assert_properties(STREAMING);
+}
+
+#[test]
+fn verifies_maintenance_wakes_and_reattachment() {
+    assert_properties(MAINTENANCE);
+}
+
+#[test]
+fn verifies_snapshots_and_restore() {
+    assert_properties(SNAPSHOTS);
+}
+
+define_rule_tests! {
+    PackModel;
+    requires_upload_before_record: UploadBeforeRecord, STREAMING, REACHABLE_PACKS_EXIST;
+    requires_upload_before_swap: UploadBeforeSwap, STREAMING, REACHABLE_PACKS_EXIST;
+    requires_delete_only_below_watermark: DeleteOnlyBelowWatermark, STREAMING, REACHABLE_PACKS_EXIST;
+    requires_read_roots_with_watermark: ReadRootsWithWatermark, STREAMING, REACHABLE_PACKS_EXIST;
+    requires_retain_deltas: RetainDeltas, SNAPSHOTS, REACHABLE_PACKS_EXIST;
+    requires_retain_snapshots: RetainSnapshots, SNAPSHOTS, REACHABLE_PACKS_EXIST;
+    requires_abort_pass_on_error: AbortPassOnError, STREAMING, REACHABLE_PACKS_EXIST;
+    requires_protect_uploading_packs: ProtectUploadingPacks, STREAMING, REACHABLE_PACKS_EXIST;
+    requires_protect_unflushed_packs: ProtectUnflushedPacks, STREAMING, REACHABLE_PACKS_EXIST;
+    requires_protect_logged_packs: ProtectLoggedPacks, STREAMING, REACHABLE_PACKS_EXIST;
+    requires_protect_overwritten_changes: ProtectOverwrittenChanges, STREAMING, REACHABLE_PACKS_EXIST;
+    requires_protect_earlier_epochs: ProtectEarlierEpochs, STREAMING, REACHABLE_PACKS_EXIST;
+    requires_keep_watermark_in_recovery: KeepWatermarkInRecovery, STREAMING, REACHABLE_PACKS_EXIST;
+    requires_number_delta_above_watermark: NumberDeltaAboveWatermark, STREAMING, REACHABLE_PACKS_EXIST;
+    requires_rebase_on_reattach: RebaseOnReattach, STREAMING, REACHABLE_PACKS_EXIST;
+    requires_compare_epoch_on_reattach: CompareEpochOnReattach, MAINTENANCE, REACHABLE_PACKS_EXIST;
+    requires_replace_attachment_on_restore: ReplaceAttachmentOnRestore, SNAPSHOTS, REACHABLE_PACKS_EXIST;
+    requires_increment_epoch_for_maintenance: IncrementEpochForMaintenance, MAINTENANCE, PACK_IDS_ARE_UNIQUE;
+    requires_abort_preempted_maintenance: AbortPreemptedMaintenance, MAINTENANCE, REACHABLE_PACKS_EXIST;
+    requires_wake_to_collect_orphans: WakeToCollectOrphans, MAINTENANCE, PACKS_ARE_FREED;
+}
