@@ -28,7 +28,7 @@ pub struct Settings {
     /// Directory of the disks' Unix sockets (required)
     #[arg(long, env = "WAKEDISK_SOCKET_DIR", value_name = "DIR")]
     pub socket_dir: PathBuf,
-    /// Most bytes in the cache directory
+    /// Maximum size of the cache
     #[arg(long, env = "WAKEDISK_CACHE_SIZE", value_name = "SIZE", value_parser = parse_size, default_value = "10G")]
     pub cache_size: u64,
     /// Name of this host in the cluster [default: HOSTNAME-PORT]
@@ -58,7 +58,7 @@ pub struct Settings {
     #[arg(default_value = "60s", help_heading = "API")]
     pub api_timeout: Duration,
 
-    /// Most disks awake on this host
+    /// Maximum number of disks awake on this host
     #[arg(
         long,
         env = "WAKEDISK_MAX_AWAKE_DISKS",
@@ -82,14 +82,14 @@ pub struct Settings {
 #[derive(Debug, Clone, clap::Args)]
 #[command(next_help_heading = "Engine")]
 pub struct EngineSettings {
-    /// Most written data held in memory. Beyond it, writes wait
+    /// Maximum of written data held in memory. Beyond it, writes wait
     #[arg(long, env = "WAKEDISK_MEMORY_LIMIT", value_name = "SIZE", value_parser = parse_size_in(1 << 20..=1 << 40))]
     #[arg(default_value = format_size(EngineConfig::default().memory_limit))]
     memory_limit: u64,
     /// Fail a guest request that has waited this long. One failed flush makes ext4 read-only [default: wait]
     #[arg(long, env = "WAKEDISK_REQUEST_DEADLINE", value_name = "DURATION", value_parser = parse_duration)]
     request_deadline: Option<Duration>,
-    /// Most decoded manifest pages held in memory
+    /// Maximum size of the decoded manifest pages held in memory
     #[arg(long, env = "WAKEDISK_PAGE_CACHE_SIZE", value_name = "SIZE", value_parser = parse_size)]
     #[arg(default_value = format_size(EngineConfig::default().page_cache_size))]
     page_cache_size: u64,

@@ -8,7 +8,6 @@ use tracing_subscriber::EnvFilter;
 #[derive(Clone, Copy, clap::ValueEnum)]
 enum LogFormat {
     Text,
-    /// One JSON object per line
     Json,
 }
 
@@ -17,7 +16,6 @@ enum LogFormat {
 pub struct LoggingArgs {
     /// Format of the log on standard error
     #[arg(long, env = "WAKEDISK_LOG_FORMAT", value_name = "FORMAT", default_value = "text", global = true)]
-    #[arg(hide_short_help = true)]
     log_format: LogFormat,
 }
 

@@ -33,10 +33,10 @@ impl Action for CreateArgs {
 
 #[derive(clap::Args)]
 struct LimitFlags {
-    /// Most requests per second
+    /// Maximum requests per second
     #[arg(long, value_name = "COUNT")]
     iops: Option<NonZeroU64>,
-    /// Most bytes read and written per second, such as 200M
+    /// Maximum bytes read and written per second, such as 200M
     #[arg(long, value_name = "SIZE", value_parser = parse_bandwidth)]
     bandwidth: Option<NonZeroU64>,
 }
