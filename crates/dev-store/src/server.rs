@@ -6,7 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use hyper::body::Incoming;
+use futures::TryFutureExt;
+use hyper::body::{Body as _, Incoming};
+use hyper::header::{CONNECTION, EXPECT, HeaderValue};
 use hyper::http::uri::Authority;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
@@ -140,11 +142,18 @@ where
         while connections.try_join_next().is_some() {}
         let state = state.clone();
         connections.spawn(async move {
-            let service = service_fn(|request| handle_request(state.clone(), request));
-            // Title case, because some S3 clients match header names case-sensitively.
-            let connection =
-                http1::Builder::new().title_case_headers(true).serve_connection(TokioIo::new(stream), service);
-            if let Err(error) = connection.await {
+            let service = service_fn(|request: Request<Incoming>| {
+                // hyper sends no 100 Continue for an empty body, after which botocore misreads the connection's next
+                // response and waits for its timeout.
+                let must_close = request.headers().contains_key(EXPECT) && request.body().is_end_stream();
+                handle_request(state.clone(), request).map_ok(move |mut response| {
+                    if must_close {
+                        response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+                    }
+                    response
+                })
+            });
+            if let Err(error) = http1::Builder::new().serve_connection(TokioIo::new(stream), service).await {
                 tracing::debug!(?error, "connection failed");
             }
         });

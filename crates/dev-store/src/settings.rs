@@ -5,6 +5,7 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use rand::Rng;
 use serde::{Deserialize, Serialize};
 
 /// The longest latency or fault delay that the store accepts.
@@ -37,9 +38,7 @@ impl Latency {
             Self::LogNormal => {
                 const NORMAL_P99: f64 = 2.326_348;
                 let sigma = (180.0_f64 / 20.0).ln() / NORMAL_P99;
-                // Box-Muller transform.
-                let radius = (-2.0 * (1.0 - rand::random::<f64>()).ln()).sqrt();
-                let normal = radius * (std::f64::consts::TAU * rand::random::<f64>()).cos();
+                let normal: f64 = rand::rng().sample(rand_distr::StandardNormal);
                 Duration::from_secs_f64(0.020 + 0.020 * (sigma * normal).exp())
             }
         }
