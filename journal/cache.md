@@ -18,8 +18,10 @@ sets. The simulator runs the same code, so the cache may use no clock and no ran
 
 ## Design
 
-- Every hit is verified against a CRC64 per 4 KiB block that never left memory. Eviction therefore needs no reader
-  locks: a read that races with it fails its checksum and is a miss.
+- Every hit is verified against a CRC64 per 4 KiB block that never left memory. Eviction needs no reader locks: a
+  read looks up its entry again afterwards, and is a miss if the entry is gone. The first version relied on the checksum
+  for that race, which was wrong: all blocks that end in their own CRC64 have the same CRC64, so one disk could have read
+  another's block. The figures below predate the second lookup.
 - Each owner appends to its own 256 KiB segment with one `pwritev`. The victim is a segment of the owner that holds the
   most, oldest first, with a second chance after a hit. Sleeping disks count as one owner.
 - A failed write is dropped and leaves no state, so nothing has to be reset once space is available again.

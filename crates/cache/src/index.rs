@@ -54,8 +54,8 @@ impl Index {
 }
 
 impl Shard {
-    pub fn contains(&self, key: &FrameKey) -> bool {
-        self.table.lock().entries.contains_key(key)
+    pub fn get_position(&self, key: &FrameKey) -> Option<Position> {
+        self.table.lock().entries.get(key).map(|entry| entry.position)
     }
 
     /// Fills `checksums` with those of the blocks from `first_block`, and returns the position of the frame.

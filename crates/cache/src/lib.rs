@@ -130,7 +130,7 @@ impl Cache {
 
     /// Whether the frame is indexed. A read can still miss.
     pub fn contains(&self, key: &FrameKey) -> bool {
-        self.index.get_shard(key).contains(key)
+        self.index.get_shard(key).get_position(key).is_some()
     }
 
     /// Fills `buffer` with whole blocks of the frame from `first_block`, without waiting for the device.
@@ -162,7 +162,12 @@ impl Cache {
         };
         match read_storage(position.add_blocks(first_block), buffer) {
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => Lookup::WouldBlock,
-            Ok(()) if compute_checksums(buffer).eq(checksums.iter().copied()) => {
+            // Eviction removes entries before it overwrites them. Checksums alone would not detect that race,
+            // because a guest can write different blocks with equal CRCs.
+            Ok(())
+                if compute_checksums(buffer).eq(checksums.iter().copied())
+                    && shard.get_position(key) == Some(position) =>
+            {
                 // Testing first keeps the cache line shared between the readers of a hot segment.
                 let is_referenced = &self.referenced_flags[position.segment_index as usize];
                 if !is_referenced.load(Relaxed) {
@@ -172,7 +177,7 @@ impl Cache {
                 Lookup::Hit
             }
             _ => {
-                // Eviction removes entries before it overwrites them, so an entry that remains was damaged.
+                // An entry that was not evicted was damaged.
                 if shard.remove_if(key, |current| current == position) {
                     self.corruption_count.fetch_add(1, Relaxed);
                 }

@@ -1,11 +1,13 @@
 use std::fs;
+use std::io::{self, IoSlice};
 use std::ops::Range;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use wakedisk_cache::{Cache, FrameKey, Lookup, MemoryStorage};
+use parking_lot::Mutex;
+use wakedisk_cache::{Cache, CacheStorage, FrameKey, Lookup, MemoryStorage, Position};
 
 const BLOCK_SIZE: usize = 4096;
 const MIB: u64 = 1 << 20;
@@ -217,4 +219,44 @@ fn returns_correct_blocks_during_concurrent_eviction() {
     let statistics = cache.get_statistics();
     assert!(statistics.hit_count > 0);
     assert_eq!(statistics.used_bytes, (indexed_count * 5 * BLOCK_SIZE) as u64);
+}
+
+/// Runs a callback between a read's index lookup and its storage access.
+#[derive(Default)]
+struct InterruptedStorage {
+    storage: MemoryStorage,
+    before_read: Mutex<Option<Box<dyn FnOnce() + Send>>>,
+}
+
+impl CacheStorage for InterruptedStorage {
+    fn read(&self, position: Position, buffer: &mut [u8]) -> io::Result<()> {
+        if let Some(callback) = self.before_read.lock().take() {
+            callback();
+        }
+        self.storage.read(position, buffer)
+    }
+
+    fn try_read(&self, position: Position, buffer: &mut [u8]) -> io::Result<()> {
+        self.read(position, buffer)
+    }
+
+    fn write(&self, position: Position, data: &mut [IoSlice<'_>]) -> io::Result<()> {
+        self.storage.write(position, data)
+    }
+}
+
+#[test]
+fn misses_when_a_block_with_an_equal_checksum_replaces_the_one_being_read() {
+    let [first, second] = [1, 2].map(|byte| {
+        let payload = vec![byte; BLOCK_SIZE - 8];
+        Bytes::from([&payload[..], &crc_fast::crc64_nvme(&payload).to_le_bytes()].concat())
+    });
+    assert_eq!(crc_fast::crc64_nvme(&first), crc_fast::crc64_nvme(&second));
+    let storage = Arc::new(InterruptedStorage::default());
+    let cache = Arc::new(Cache::with_storage(storage.clone(), BLOCK_SIZE as u64));
+    cache.insert(1, &[(make_key(1, 0), vec![first])]);
+    let writer = cache.clone();
+    *storage.before_read.lock() = Some(Box::new(move || writer.insert(2, &[(make_key(2, 0), vec![second])])));
+    assert!(!cache.read(&make_key(1, 0), 0, &mut [0; BLOCK_SIZE]));
+    assert_eq!(cache.get_statistics().corruption_count, 0);
 }
