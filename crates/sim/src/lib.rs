@@ -1,11 +1,29 @@
 //! A seeded, deterministic simulator that runs the production engine on tokio's paused clock.
 //!
+//! A seed selects a scenario: hosts, disks, engine thresholds, workloads and faults. Guests and operators run against
+//! it while an oracle checks every result. Then the faults stop, and everything has to finish.
+//!
 //! [`MemoryStore`] and [`Process`] also serve engine tests, under `#[tokio::test(start_paused = true)]`.
 
+mod audit;
+mod faults;
+mod guest;
+mod host;
+mod layout;
 mod memory_store;
+mod operations;
+mod oracle;
 mod process;
 mod random;
+mod recorder;
+mod runner;
+mod scenario;
+mod simulation;
+mod store_observer;
+mod world;
 
 pub use memory_store::{Connection, Fault, FaultRates, MemoryStore, Method, Request};
 pub use process::{Process, ProcessOptions};
 pub use random::Random;
+pub use recorder::Outcome;
+pub use runner::{Summary, run_seed, run_seeds};

@@ -1,6 +1,7 @@
 //! An in-memory object store behind a faulty network.
 
 use std::collections::BTreeMap;
+use std::hash::BuildHasher;
 use std::ops::{Bound, Range};
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,6 +9,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
+use rustc_hash::FxBuildHasher;
 use tokio::sync::oneshot;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
@@ -121,8 +123,9 @@ impl Bucket {
     }
 }
 
+/// A CRC would not do as the ETag: it is the same for all equally long objects that end in their own CRC.
 fn create_object(bytes: Bytes) -> Object {
-    Object { etag: ETag(format!("{:016x}-{}", crc_fast::crc64_nvme(&bytes), bytes.len())), bytes }
+    Object { etag: ETag(format!("{:016x}-{}", FxBuildHasher.hash_one(&bytes), bytes.len())), bytes }
 }
 
 impl MemoryStore {

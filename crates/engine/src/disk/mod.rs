@@ -112,6 +112,10 @@ impl Disk {
         &self.key.name
     }
 
+    pub fn id(&self) -> DiskId {
+        self.id
+    }
+
     pub fn attachment_id(&self) -> AttachmentId {
         self.attachment_id
     }

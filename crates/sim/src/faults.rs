@@ -1,0 +1,186 @@
+//! Faults of hosts, networks and caches. Each ends after a random time, or when faults stop.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use parking_lot::Mutex;
+use tokio_util::sync::CancellationToken;
+use wakedisk_store::StoreError;
+
+use crate::host::Host;
+use crate::memory_store::MAX_DELAY_MILLISECONDS;
+use crate::scenario::generate_fault_rates;
+use crate::store_observer::KeyKind;
+use crate::world::World;
+use crate::{Connection, Fault, Method, Process, Random, Request};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum FaultKind {
+    Pause,
+    Crash,
+    /// Cuts one host off from the store and from its peers.
+    Partition,
+    /// Affects one host's requests for one kind of object.
+    PartialPartition,
+    Outage,
+    /// Raises one host's fault rates.
+    Degradation,
+    Cache,
+}
+
+impl FaultKind {
+    pub const WEIGHTS: &[(Self, u32)] = &[
+        (Self::Pause, 4),
+        (Self::Crash, 3),
+        (Self::Partition, 2),
+        (Self::PartialPartition, 4),
+        (Self::Outage, 1),
+        (Self::Degradation, 2),
+        (Self::Cache, 3),
+    ];
+}
+
+/// Selects requests. `None` matches everything.
+#[derive(Debug, Clone, Copy, Default, PartialEq)]
+struct Filter {
+    key_kind: Option<KeyKind>,
+    method: Option<Method>,
+}
+
+impl Filter {
+    fn generate(random: &Random) -> Self {
+        let method = random.choose(&[None, None, Some(Method::Put), Some(Method::Put), Some(Method::Get)]);
+        Self { key_kind: Some(KeyKind::choose(random)), method }
+    }
+
+    fn is_match(&self, request: &Request<'_>) -> bool {
+        self.key_kind.is_none_or(|kind| kind == KeyKind::from_key(request.key))
+            && self.method.is_none_or(|method| method == request.method)
+    }
+}
+
+enum Action {
+    Inject(Fault),
+    /// Pauses the process just as it has sent the request, and cancels the token.
+    Pause(Process, CancellationToken),
+}
+
+/// The rules that currently apply to one host's requests.
+#[derive(Default)]
+pub struct Network(Mutex<BTreeMap<u64, (Filter, Action)>>);
+
+impl Network {
+    pub fn attach(connection: &Connection) -> Arc<Self> {
+        let network = Arc::new(Self::default());
+        let rules = network.clone();
+        connection.set_interceptor(move |request| {
+            rules.0.lock().values().filter(|(filter, _)| filter.is_match(request)).find_map(
+                |(_, action)| match action {
+                    Action::Inject(fault) => Some(fault.clone()),
+                    Action::Pause(process, triggered) => {
+                        process.pause();
+                        triggered.cancel();
+                        None
+                    }
+                },
+            )
+        });
+        network
+    }
+
+    pub fn is_partitioned(&self) -> bool {
+        self.0.lock().values().any(|(filter, _)| *filter == Filter::default())
+    }
+
+    async fn apply_rule(&self, world: &World, filter: Filter, action: Action, until: impl Future<Output = ()>) {
+        let id = world.allocate_id();
+        self.0.lock().insert(id, (filter, action));
+        until.await;
+        self.0.lock().remove(&id);
+    }
+}
+
+/// Makes the requests that match `filter` fail in one way for `duration`.
+async fn disrupt_requests(world: &World, host: &Host, filter: Filter, duration: Duration) {
+    let healed = CancellationToken::new();
+    let fault = world.random.choose(&[
+        Fault::LoseRequest,
+        Fault::LoseResponse,
+        Fault::Hold(healed.clone()),
+        Fault::Hold(healed.clone()),
+        Fault::Refuse(StoreError::Throttled),
+        Fault::Refuse(StoreError::Unavailable("injected outage".to_owned())),
+    ]);
+    tracing::debug!(host = host.name, ?filter, ?fault, ?duration, "requests are disrupted");
+    host.network.apply_rule(world, filter, Action::Inject(fault), world.wait_during_faults(duration)).await;
+    healed.cancel();
+}
+
+/// Pauses the host now, or at its next request of a random kind, which is more often in the middle of a protocol.
+async fn pause_host(world: &World, host: &Host) {
+    if world.random.draw_bool(0.6) {
+        let triggered = CancellationToken::new();
+        let action = Action::Pause(host.process.clone(), triggered.clone());
+        let until = async { _ = triggered.run_until_cancelled(world.wait_during_faults(Duration::from_secs(4))).await };
+        host.network.apply_rule(world, Filter::generate(&world.random), action, until).await;
+    }
+    host.process.pause();
+}
+
+pub async fn inject_fault(world: Arc<World>) {
+    let random = &world.random;
+    let Some(host) = world.choose_host() else { return };
+    // Both sides of the lease duration and of the failure detector's timeout are common.
+    let duration = random.draw_duration(random.choose(&[20..2000, 2000..8000, 8000..MAX_DELAY_MILLISECONDS]));
+    let record = |name| world.recorder.record_event(name, (&host.name, duration));
+    match random.choose_weighted(&world.scenario.fault_weights) {
+        FaultKind::Pause => {
+            pause_host(&world, &host).await;
+            record("fault.pause");
+            world.wait_during_faults(duration).await;
+            host.process.resume();
+        }
+        FaultKind::Crash => {
+            pause_host(&world, &host).await;
+            let needs_restart = host.is_running();
+            record("fault.crash");
+            host.process.crash();
+            if needs_restart {
+                world.wait_during_faults(duration / 4).await;
+                Host::start(&world, &host.name).await;
+            }
+        }
+        FaultKind::Partition => {
+            record("fault.partition");
+            disrupt_requests(&world, &host, Filter::default(), duration).await;
+        }
+        FaultKind::PartialPartition => {
+            record("fault.partial_partition");
+            disrupt_requests(&world, &host, Filter::generate(random), duration).await;
+        }
+        FaultKind::Outage => {
+            record("fault.outage");
+            let hosts = world.get_running_hosts();
+            join_all(hosts.iter().map(|host| disrupt_requests(&world, host, Filter::default(), duration))).await;
+        }
+        FaultKind::Degradation => {
+            record("fault.degradation");
+            host.connection.set_fault_rates(generate_fault_rates(random, 0.5));
+            world.wait_during_faults(duration).await;
+            if !world.faults_stopped.is_cancelled() {
+                host.connection.set_fault_rates(world.scenario.fault_rates);
+            }
+        }
+        FaultKind::Cache => {
+            record("fault.cache");
+            match random.draw(0..5) {
+                0 => host.cache_storage.wipe(),
+                1 => host.cache_storage.set_full(random.draw_bool(0.5)),
+                2 => host.cache_storage.set_nonresident(random.draw_bool(0.5)),
+                _ => host.cache_storage.corrupt(random.draw_u64(), random.draw(1..5)),
+            }
+        }
+    }
+}

@@ -1,0 +1,165 @@
+//! The history of one guest's use of one disk, from a wake onwards.
+//!
+//! Time is a counter of events. A request is live from its issue until just before its completion, and can take effect
+//! at any time in between. Guests never have overlapping writes in flight, so the writes to a cell are totally ordered.
+
+use std::ops::Range;
+
+use crate::layout::{Image, Stamp, format_stamp};
+
+pub type Time = u64;
+/// The completion time of a request that is in flight or has failed.
+pub const NEVER: Time = Time::MAX;
+
+struct Version {
+    stamp: Stamp,
+    write: Range<Time>,
+}
+
+pub struct History {
+    /// For each cell, its content at the wake and then every write.
+    cells: Vec<Vec<Version>>,
+    /// The times at which the engine may cut a generation: the wake, and during a flush, sleep or snapshot.
+    cut_windows: Vec<Range<Time>>,
+    /// The cut windows of successful flushes.
+    acknowledged: Vec<Range<Time>>,
+}
+
+impl History {
+    pub fn new(base: &Image) -> Self {
+        let cells = base.iter().map(|&stamp| vec![Version { stamp, write: 0..0 }]).collect();
+        Self { cells, cut_windows: Vec::from([Range { start: 0, end: 1 }]), acknowledged: Vec::new() }
+    }
+
+    pub fn get_base(&self) -> Image {
+        self.cells.iter().map(|versions| versions[0].stamp).collect()
+    }
+
+    pub fn has_write_in_flight(&self, cells: Range<usize>) -> bool {
+        self.cells[cells].iter().any(|versions| versions[versions.len() - 1].write.end == NEVER)
+    }
+
+    pub fn begin_write(&mut self, cells: Range<usize>, get_stamp: impl Fn(usize) -> Stamp, now: Time) {
+        for cell in cells {
+            self.cells[cell].push(Version { stamp: get_stamp(cell), write: now..NEVER });
+        }
+    }
+
+    pub fn complete_write(&mut self, cells: Range<usize>, now: Time) {
+        for version in self.cells[cells].iter_mut().filter_map(|versions| versions.last_mut()) {
+            version.write.end = now;
+        }
+    }
+
+    pub fn open_cut_window(&mut self, now: Time) {
+        self.cut_windows.push(now..NEVER);
+    }
+
+    /// Closes the window opened at `window.start`.
+    pub fn close_cut_window(&mut self, window: Range<Time>) {
+        if let Some(open) = self.cut_windows.iter_mut().rfind(|open| open.start == window.start) {
+            open.end = window.end;
+        }
+    }
+
+    pub fn acknowledge_flush(&mut self, flush: Range<Time>) {
+        self.acknowledged.push(flush);
+    }
+
+    /// Returns the issue time of the newest flush that had succeeded by `time`.
+    pub fn get_durable_time(&self, time: Time) -> Time {
+        self.acknowledged.iter().filter(|flush| flush.end <= time).map(|flush| flush.start).max().unwrap_or(0)
+    }
+
+    /// Returns each stamp that `cell` can have at some time in `window`, with those times.
+    fn list_versions(&self, cell: usize, window: Range<Time>) -> impl Iterator<Item = (Stamp, Range<Time>)> {
+        let versions = &self.cells[cell];
+        versions.iter().enumerate().filter_map(move |(index, version)| {
+            let overwritten_at = versions.get(index + 1).map_or(NEVER, |next| next.write.end);
+            Some((version.stamp, intersect(&(version.write.start..overwritten_at), &window)?))
+        })
+    }
+
+    pub fn list_stamps(&self, cell: usize, window: Range<Time>) -> impl Iterator<Item = Stamp> {
+        self.list_versions(cell, window).map(|(stamp, _)| stamp)
+    }
+
+    pub fn check_cell(&self, cell: usize, stamp: Stamp, window: Range<Time>) -> Result<(), String> {
+        if self.list_stamps(cell, window.clone()).any(|allowed| allowed == stamp) {
+            return Ok(());
+        }
+        let expected: Vec<String> = self.list_stamps(cell, window).map(format_stamp).collect();
+        Err(format!("cell {cell} holds {}, expected {}", format_stamp(stamp), expected.join(" or ")))
+    }
+
+    /// Returns the latest time in `window` at which a generation equal to `image` can have been cut.
+    pub fn find_latest_cut(&self, image: &Image, window: Range<Time>) -> Result<Time, String> {
+        let mut times = Vec::from([window.clone()]);
+        for (cell, &stamp) in image.iter().enumerate() {
+            self.check_cell(cell, stamp, window.clone())?;
+            if self.cells[cell].len() > 1 {
+                let matching = self.list_versions(cell, window.clone()).filter(|version| version.0 == stamp);
+                times = intersect_sets(&times, matching.map(|version| version.1));
+            }
+            if times.is_empty() {
+                return Err(format!("cell {cell} ({}) never coexisted with the cells before it", format_stamp(stamp)));
+            }
+        }
+        let cuts = intersect_sets(&times, self.cut_windows.iter().cloned());
+        cuts.last().map(|cut| cut.end - 1).ok_or_else(|| format!("the disk is as it was at {times:?}, between flushes"))
+    }
+}
+
+fn intersect(left: &Range<Time>, right: &Range<Time>) -> Option<Range<Time>> {
+    Some(left.start.max(right.start)..left.end.min(right.end)).filter(|range| !range.is_empty())
+}
+
+/// Returns sorted, disjoint ranges.
+fn intersect_sets(left: &[Range<Time>], right: impl Iterator<Item = Range<Time>>) -> Vec<Range<Time>> {
+    let mut ranges: Vec<_> =
+        right.flat_map(|right| left.iter().filter_map(move |left| intersect(left, &right))).collect();
+    ranges.sort_by_key(|range| range.start);
+    ranges.dedup_by(|next, previous| {
+        let overlaps = next.start <= previous.end;
+        if overlaps {
+            previous.end = previous.end.max(next.end);
+        }
+        overlaps
+    });
+    ranges
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Writes cell 0, then cell 1, flushes during 10..12, and writes cell 0 again.
+    fn create_history() -> History {
+        let mut history = History::new(&vec![0, 0]);
+        for (cell, stamp, time) in [(0, 1, 2), (1, 2, 5), (0, 3, 20)] {
+            history.begin_write(cell..cell + 1, |_| stamp, time);
+            history.complete_write(cell..cell + 1, time + 1);
+        }
+        history.open_cut_window(10);
+        history.close_cut_window(10..12);
+        history
+    }
+
+    #[test]
+    fn accepts_only_states_at_a_flush() {
+        let find_cut = |image: [Stamp; 2]| create_history().find_latest_cut(&image.to_vec(), 0..30);
+        assert_eq!((find_cut([0, 0]), find_cut([1, 2])), (Ok(0), Ok(11)));
+        assert!(find_cut([1, 0]).unwrap_err().contains("between flushes"));
+        assert!(find_cut([3, 2]).unwrap_err().contains("between flushes"));
+        assert!(find_cut([0, 2]).unwrap_err().contains("never coexisted"));
+        assert!(find_cut([1, 9]).unwrap_err().contains("expected"));
+    }
+
+    #[test]
+    fn rejects_a_state_older_than_an_acknowledged_flush() {
+        let mut history = create_history();
+        history.acknowledge_flush(10..12);
+        assert!(history.find_latest_cut(&vec![0, 0], history.get_durable_time(11)..30).is_ok());
+        assert!(history.find_latest_cut(&vec![0, 0], history.get_durable_time(12)..30).is_err());
+    }
+}

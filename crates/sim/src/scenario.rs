@@ -1,0 +1,98 @@
+//! The parameters that a seed selects. Each seed disables a random subset of the operations and faults, so that the
+//! others occur often enough to interact.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use wakedisk_engine::{Codec, EngineConfig};
+
+use crate::faults::FaultKind;
+use crate::operations::OperationKind;
+use crate::{FaultRates, ProcessOptions, Random};
+
+const KIB: u64 = 1024;
+/// The largest error of a host's clock rate. Leases assume such a bound.
+const MAX_CLOCK_RATE_ERROR: f64 = 0.02;
+
+#[derive(Debug)]
+pub struct Scenario {
+    pub host_count: usize,
+    pub disk_count: usize,
+    pub duration: Duration,
+    pub latency_milliseconds: Range<u64>,
+    pub fault_rates: FaultRates,
+    pub fault_weights: Vec<(FaultKind, u32)>,
+    pub fault_interval_milliseconds: u64,
+    pub operation_weights: Vec<(OperationKind, u32)>,
+    pub operation_interval_milliseconds: u64,
+    /// The probability that an operator stops waiting for a wake or a sleep.
+    pub cancellation_probability: f64,
+}
+
+/// Scales each weight by a random factor that may be zero. The first stays positive.
+pub fn vary_weights<T: Copy>(random: &Random, weights: &[(T, u32)]) -> Vec<(T, u32)> {
+    let vary = |(index, &(item, weight)): (usize, &(T, u32))| {
+        (item, weight * random.choose(&[0, 1, 1, 4]).max(u32::from(index == 0)))
+    };
+    weights.iter().enumerate().map(vary).collect()
+}
+
+pub fn generate_fault_rates(random: &Random, maximum: f64) -> FaultRates {
+    let draw_rate = || random.choose(&[0.0, 0.0, 0.1, 1.0]) * maximum;
+    FaultRates {
+        unavailable: draw_rate(),
+        throttled: draw_rate(),
+        conflict: draw_rate(),
+        lost_request: draw_rate() / 4.0,
+        lost_response: draw_rate() / 4.0,
+        failed_but_applied: draw_rate(),
+        delayed: draw_rate(),
+        duplicate: draw_rate(),
+    }
+}
+
+impl Scenario {
+    pub fn generate(random: &Random) -> Self {
+        let duration_seconds = random.choose(&[8, 20, 20, 45]);
+        Self {
+            host_count: random.draw(2..=4),
+            disk_count: random.draw(1..=3),
+            duration: Duration::from_secs(duration_seconds),
+            latency_milliseconds: random.choose(&[1..10, 20..200, 20..200, 1..600]),
+            fault_rates: generate_fault_rates(random, random.choose(&[0.0, 0.01, 0.05, 0.15])),
+            fault_weights: vary_weights(random, FaultKind::WEIGHTS),
+            fault_interval_milliseconds: duration_seconds * 1000 / random.choose(&[2, 6, 20]),
+            operation_weights: vary_weights(random, OperationKind::WEIGHTS),
+            operation_interval_milliseconds: duration_seconds * 1000 / random.choose(&[4, 12, 40]),
+            cancellation_probability: random.choose(&[0.0, 0.0, 0.2]),
+        }
+    }
+}
+
+/// Thresholds are small, so that a few hundred KiB of data reach every path.
+pub fn generate_engine_config(random: &Random, host_name: &str) -> EngineConfig {
+    EngineConfig {
+        host_name: host_name.to_owned(),
+        api_url: host_name.to_owned(),
+        memory_limit: random.choose(&[128, 1024, 1 << 20]) * KIB,
+        page_cache_size: random.choose(&[1, 64, 1 << 16]) * KIB,
+        request_deadline: random.draw_bool(0.1).then(|| random.draw_duration(200..8000)),
+        pack_size: random.choose(&[16, 64, 256, 1 << 14]) * KIB,
+        inline_limit: random.choose(&[8, 32, 4096]) * KIB,
+        pack_codec: random.choose_weighted(&[(Codec::Lz4, 7), (Codec::Zstd, 1)]),
+        read_hedge_count: random.draw(1..=2),
+        ..EngineConfig::default()
+    }
+}
+
+pub fn generate_cache_capacity(random: &Random) -> u64 {
+    random.choose(&[0, 64, 256, 16 << 10]) * KIB
+}
+
+pub fn generate_process_options(random: &Random) -> ProcessOptions {
+    ProcessOptions {
+        clock_rate: 1.0 + random.choose(&[-1.0, 0.0, 1.0]) * MAX_CLOCK_RATE_ERROR,
+        yield_probability: random.choose(&[0.0, 0.2]),
+        start_delay_probability: random.choose(&[0.0, 0.05, 0.5]),
+    }
+}

@@ -1,0 +1,91 @@
+//! The phases of one seed: start, faults, and convergence.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use tokio::time::{sleep, timeout};
+use wakedisk_engine::WakeMode;
+
+use crate::host::Host;
+use crate::world::World;
+use crate::{FaultRates, Outcome, audit, faults, operations};
+
+/// How long each step may take once faults have stopped.
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(180);
+
+pub async fn run_simulation(seed: u64) -> Outcome {
+    let world = World::new(seed);
+    tracing::info!(scenario = ?world.scenario, "simulation starts");
+    tokio::select! {
+        biased;
+        () = world.recorder.wait_until_failed() => {}
+        () = run_phases(&world) => {}
+    }
+    let hosts = std::mem::take(&mut *world.hosts.lock());
+    for host in &hosts {
+        host.record_metrics();
+        host.process.crash();
+    }
+    world.recorder.get_outcome()
+}
+
+async fn run_phases(world: &Arc<World>) {
+    let scenario = &world.scenario;
+    let start_host = async |index| Host::start(world, &format!("host-{index}")).await;
+    let hosts = join_all((0..scenario.host_count).map(start_host)).await;
+    let start_disk = async |_| {
+        let (host, record) = (world.random.choose(&hosts[..2]), world.add_disk());
+        operations::create_disk(world, &host, &record).await;
+        host.wake_disk(&record, WakeMode::Normal).await;
+    };
+    require_progress(world, "the first wakes", join_all((0..scenario.disk_count).map(start_disk))).await;
+
+    let operators = spawn_periodically(world, scenario.operation_interval_milliseconds, operations::run_operation);
+    let faults = spawn_periodically(world, scenario.fault_interval_milliseconds, faults::inject_fault);
+    _ = timeout(scenario.duration, futures::future::join(operators, faults)).await;
+
+    world.recorder.record_event("faults_stopped", ());
+    world.faults_stopped.cancel();
+    world.hosts.lock().iter().for_each(|host| host.connection.set_fault_rates(FaultRates::default()));
+    world.tasks.close();
+    require_progress(world, "operations", world.tasks.wait()).await;
+    converge(world).await;
+    require_progress(world, "audits", world.tasks.wait()).await;
+}
+
+async fn spawn_periodically<F>(world: &Arc<World>, mean_milliseconds: u64, create_task: impl Fn(Arc<World>) -> F)
+where
+    F: Future<Output = ()> + Send + 'static,
+{
+    loop {
+        sleep(Duration::from_millis(world.random.draw(0..2 * mean_milliseconds))).await;
+        world.tasks.spawn(create_task(world.clone()));
+    }
+}
+
+async fn require_progress<T>(world: &World, step: &str, future: impl Future<Output = T>) -> T {
+    if let Ok(result) = timeout(PROGRESS_TIMEOUT, future).await {
+        return result;
+    }
+    world.recorder.record_failure(format!("{step} did not finish within {PROGRESS_TIMEOUT:?}"));
+    std::future::pending().await
+}
+
+/// Every guest that still has its disk flushes, and every disk then moves to another host and is read in full.
+async fn converge(world: &Arc<World>) {
+    let (hosts, records) = (world.get_running_hosts(), world.get_disks());
+    let pairs = || hosts.iter().flat_map(|host| records.iter().map(move |record| (host, record)));
+    require_progress(world, "guests", join_all(pairs().map(|(host, record)| host.finish_guest(record)))).await;
+    let held = pairs().filter(|(host, record)| host.get_open_disk(record).is_some());
+    require_progress(world, "sleeps", join_all(held.map(|(host, record)| host.sleep_disk(record)))).await;
+
+    let reopen = async |record| {
+        let host = world.random.choose(&hosts);
+        host.wake_disk(record, WakeMode::Force).await;
+        host.finish_guest(record).await;
+        host.sleep_disk(record).await;
+        audit::start_audit(world, record);
+    };
+    require_progress(world, "the last wakes", join_all(records.iter().map(reopen))).await;
+}

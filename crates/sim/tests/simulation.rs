@@ -1,0 +1,36 @@
+//! A short run of the simulator. CI also runs many more seeds with the release binary.
+
+use wakedisk_sim::{run_seed, run_seeds};
+
+/// Rare paths that the seeds must reach, or else their passing shows little.
+const REQUIRED_EVENTS: &[&str] = &[
+    "cache_corruptions",
+    "guest.deadline_exceeded",
+    "guest.fenced",
+    "guest.zombie_flush",
+    "operation.cancelled",
+    "oracle.audit",
+    "oracle.undetermined_base",
+    "wake.forced",
+    "wake.resumed",
+];
+
+#[test]
+fn keeps_the_promises_and_reaches_rare_paths() {
+    let summary = run_seeds(0..500, std::thread::available_parallelism().unwrap().get().min(8), 5);
+    assert!(summary.failures.is_empty(), "failures by seed: {:#?}", summary.failures);
+    for event in REQUIRED_EVENTS {
+        assert!(summary.coverage.contains_key(event), "no seed reached {event}");
+    }
+}
+
+#[test]
+fn repeats_the_trace_of_a_seed() {
+    let run_on_new_thread = |seeds: Vec<u64>| std::thread::spawn(|| Vec::from_iter(seeds.into_iter().map(run_seed)));
+    let (forward, backward) = (run_on_new_thread((0..60).collect()), run_on_new_thread((0..60).rev().collect()));
+    let (forward, backward) = (forward.join().unwrap(), backward.join().unwrap());
+    for (seed, (first, second)) in forward.iter().zip(backward.iter().rev()).enumerate() {
+        assert_eq!(first, second, "seed={seed}");
+    }
+    assert_ne!(forward[0].trace_digest, forward[1].trace_digest);
+}
