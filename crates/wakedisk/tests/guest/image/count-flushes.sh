@@ -24,7 +24,7 @@ insert_rows() {
 }
 
 measure_settings() {
-  /bin/mke2fs -q -F -t ext4 -O "$1" -E lazy_itable_init=0,lazy_journal_init=0 "/dev/$DEVICE"
+  /bin/mke2fs -q -F -t ext4 -O "$1" -E lazy_itable_init=0,lazy_journal_init=0 "/dev/$DEVICE" >/dev/null
   mount -t ext4 -o "$2" "/dev/$DEVICE" /mnt
   sqlite3 /mnt/rollback.db 'CREATE TABLE items (data)'
   sqlite3 /mnt/wal.db 'PRAGMA journal_mode=WAL' 'CREATE TABLE items (data)' >/dev/null

@@ -1,6 +1,6 @@
 #!/bin/busybox sh
 # shellcheck shell=dash
-# Runs the script /$SCENARIO on /dev/vda, or on the kernel's NBD client if $NBD_EXPORT is set.
+# Runs the script /$SCENARIO.sh on /dev/vda, or on the kernel's NBD client if $NBD_EXPORT is set.
 # Both variables come from the kernel command line.
 /bin/busybox --install -s /bin
 mount -t devtmpfs dev /dev
@@ -16,5 +16,5 @@ if [ -n "$NBD_EXPORT" ]; then
   /bin/nbd-client 10.0.2.100 10809 /dev/nbd0 -name "$NBD_EXPORT" -block-size 4096
 fi
 
-if sh -eu "/$SCENARIO"; then echo 'scenario passed'; else echo 'scenario failed'; fi
+if sh -eu "/$SCENARIO.sh"; then echo 'scenario passed'; else echo 'scenario failed'; fi
 poweroff -f

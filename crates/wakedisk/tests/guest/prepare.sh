@@ -1,6 +1,6 @@
 #!/bin/bash
 # Builds a Linux guest from Debian 12 packages in target/guest. Nothing is installed, so this needs no root.
-# Afterwards `target/guest/boot 'KERNEL ARGUMENTS' QEMU_ARGUMENTS...` runs image/init under software emulation.
+# Afterwards `target/guest/boot 'KERNEL ARGUMENTS' QEMU_ARGUMENTS...` runs image/init.sh under software emulation.
 set -euo pipefail
 
 source_directory=$(dirname "$(realpath "$0")")
@@ -50,6 +50,6 @@ root='$output_directory/root'
 export LD_LIBRARY_PATH='$library_path' PATH="\$root/usr/bin:\$PATH" QEMU_MODULE_DIR="\$root/usr/lib/x86_64-linux-gnu/qemu"
 exec qemu-system-x86_64 -L "\$root/usr/share/qemu" -L "\$root/usr/share/seabios" -accel tcg -M q35 -m 512M -smp 2 \\
   -nodefaults -display none -serial stdio -no-reboot -kernel "\$root"/boot/vmlinuz-* -initrd "\$root/../initramfs.cpio" \\
-  -append "console=ttyS0 quiet panic=-1 no_timer_check \$kernel_arguments" "\$@" </dev/null
+  -append "console=ttyS0 rdinit=/init.sh quiet panic=-1 no_timer_check \$kernel_arguments" "\$@" </dev/null
 END
 chmod +x boot

@@ -7,7 +7,7 @@ test "$(cat "/sys/block/$DEVICE/queue/write_cache")" = 'write back'
 mount -t ext4 "/dev/$DEVICE" /mnt
 cd /mnt || exit
 
-dd if=/dev/urandom of=bulk bs=1M count=16 status=none
+dd if=/dev/urandom of=bulk bs=1M count=4 status=none
 cp bulk trimmed
 md5sum bulk >bulk.md5
 sqlite3 wal.db 'PRAGMA journal_mode=WAL' >/dev/null

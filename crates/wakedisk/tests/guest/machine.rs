@@ -1,0 +1,85 @@
+//! A QEMU process that runs one scenario of `image/` on a disk.
+
+use std::process::Command;
+use std::time::{Duration, Instant};
+
+use tempfile::NamedTempFile;
+use wakedisk_api::Attachment;
+use wakedisk_dev_cluster::Process;
+
+const BOOT_SCRIPT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../target/guest/boot");
+/// Bounds a wait for something that must happen, under emulation on a loaded machine.
+const TIMEOUT: Duration = Duration::from_secs(300);
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Transport {
+    /// QEMU's NBD client behind a virtio-blk device.
+    QemuNbd,
+    VhostUserBlk,
+    /// The guest kernel's NBD client, whose TCP connection is relayed to the export's socket.
+    KernelNbd,
+}
+
+pub struct Machine {
+    process: Process,
+    console: NamedTempFile,
+}
+
+impl Machine {
+    /// The disk options are those of docs/guests.md.
+    pub fn boot(attachment: &Attachment, transport: Transport, kernel_arguments: &str) -> Self {
+        let (socket, name) = (attachment.socket_path.display(), &attachment.disk);
+        let mut command = Command::new(BOOT_SCRIPT);
+        match transport {
+            Transport::QemuNbd => command
+                .args([kernel_arguments, "-blockdev"])
+                .arg(format!(
+                    "nbd,node-name=disk,server.type=unix,server.path={socket},export={name},\
+                     reconnect-delay=600,discard=unmap"
+                ))
+                .args(["-device", "virtio-blk-pci,drive=disk"]),
+            Transport::VhostUserBlk => command
+                .args([kernel_arguments, "-object", "memory-backend-memfd,id=memory,size=512M,share=on"])
+                .args(["-machine", "memory-backend=memory", "-chardev"])
+                .arg(format!("socket,id=disk,path={socket},reconnect=1"))
+                .args(["-device", "vhost-user-blk-pci,chardev=disk"]),
+            Transport::KernelNbd => command
+                .args([&format!("{kernel_arguments} NBD_EXPORT={name}"), "-netdev"])
+                .arg(format!("user,id=net,restrict=on,guestfwd=tcp:10.0.2.100:10809-cmd:socat - UNIX-CONNECT:{socket}"))
+                .args(["-device", "virtio-net-pci,netdev=net,romfile="]),
+        };
+        let console = NamedTempFile::new().unwrap();
+        Self { process: Process::spawn("guest", command, console.path()).unwrap(), console }
+    }
+
+    pub fn kill(&self) {
+        self.process.kill();
+    }
+
+    pub fn read_console(&self) -> String {
+        String::from_utf8_lossy(&std::fs::read(self.console.path()).unwrap()).into_owned()
+    }
+
+    /// Returns the number of commits that the guest has reported as durable.
+    pub fn get_commit_count(&self) -> u64 {
+        let parse_line = |line: &str| line.split_once("committed ")?.1.split_once('.')?.0.parse().ok();
+        self.read_console().lines().filter_map(parse_line).max().unwrap_or(0)
+    }
+
+    pub async fn wait_for_commit(&self, commit_number: u64) {
+        self.wait_for_line(&format!("committed {commit_number}.")).await;
+    }
+
+    pub async fn wait_for_line(&self, expected: &str) {
+        let start = Instant::now();
+        loop {
+            let (exit_status, console) = (self.process.get_exit_status(), self.read_console());
+            if console.contains(expected) {
+                return;
+            }
+            assert!(exit_status.is_none(), "the guest exited without printing {expected:?}:\n{console}");
+            assert!(start.elapsed() < TIMEOUT, "the guest did not print {expected:?} within {TIMEOUT:?}:\n{console}");
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    }
+}

@@ -1,0 +1,100 @@
+//! Linux guests under QEMU, which commit to SQLite and git on ext4 while their host is restarted or destroyed.
+//!
+//! Run `prepare.sh` in this directory, then `cargo test -p wakedisk --test guest -- --ignored`.
+
+mod machine;
+
+use std::time::Duration;
+
+use wakedisk_api::{Attachment, Protocol, WakeRequest};
+use wakedisk_dev_cluster::{Cluster, ClusterConfig, Host};
+
+use crate::machine::{Machine, Transport};
+
+const DISK_NAME: &str = "guest-disk";
+/// QEMU tries to reconnect at least twice in this time.
+const RECONNECTION_PERIOD: Duration = Duration::from_secs(4);
+
+async fn start_cluster() -> Cluster {
+    let config = ClusterConfig { host_count: 2, ..ClusterConfig::new(env!("CARGO_BIN_EXE_wakedisk")) };
+    let cluster = Cluster::start(config).await.unwrap();
+    cluster.get_host(0).client().create_disk(DISK_NAME, 8 << 30).await.unwrap();
+    cluster
+}
+
+async fn wake_disk(host: &Host, transport: Transport, force: bool) -> Attachment {
+    let protocol = if transport == Transport::VhostUserBlk { Protocol::VhostUserBlk } else { Protocol::Nbd };
+    host.client().wake_disk(DISK_NAME, &WakeRequest { force, protocol, ..Default::default() }).await.unwrap()
+}
+
+async fn verify_commits(attachment: &Attachment, transport: Transport, commit_count: u64) {
+    let verifier = Machine::boot(attachment, transport, &format!("SCENARIO=verify COMMIT_COUNT={commit_count}"));
+    verifier.wait_for_line("scenario passed").await;
+}
+
+async fn check_host_loss(transport: Transport) {
+    let cluster = start_cluster().await;
+    let guest = Machine::boot(&wake_disk(&cluster.get_host(0), transport, false).await, transport, "SCENARIO=commit");
+    guest.wait_for_commit(3).await;
+    // The next commit is then partly flushed.
+    tokio::time::sleep(Duration::from_millis(700)).await;
+    cluster.get_host(0).destroy().unwrap();
+
+    let attachment = wake_disk(&cluster.get_host(1), transport, true).await;
+    guest.kill();
+    verify_commits(&attachment, transport, guest.get_commit_count()).await;
+}
+
+async fn check_restarts(transport: Transport) {
+    let cluster = start_cluster().await;
+    let host = cluster.get_host(0);
+    let guest = Machine::boot(&wake_disk(&host, transport, false).await, transport, "SCENARIO=commit");
+    guest.wait_for_commit(1).await;
+    for _ in 0..2 {
+        assert!(host.terminate().await.unwrap().success());
+        host.wipe_cache().unwrap();
+        host.restart().await.unwrap();
+        guest.wait_for_commit(guest.get_commit_count() + 2).await;
+    }
+    assert!(!guest.read_console().contains("error"), "{}", guest.read_console());
+
+    // SIGKILL loses unflushed writes, so the guest must stay disconnected even when its disk is awake here again.
+    host.restart().await.unwrap();
+    let attachment = wake_disk(&host, transport, true).await;
+    // The guest may yet print one commit whose last flush succeeded before the kill.
+    let max_commit_count = guest.get_commit_count() + 1;
+    tokio::time::sleep(RECONNECTION_PERIOD).await;
+    // An export serves one client, so this also fails if the first guest has reconnected.
+    verify_commits(&attachment, transport, guest.get_commit_count()).await;
+    assert!(guest.get_commit_count() <= max_commit_count, "{}", guest.read_console());
+}
+
+#[tokio::test]
+#[ignore = "needs the guest that prepare.sh builds"]
+async fn nbd_guest_keeps_its_commits_after_host_loss() {
+    check_host_loss(Transport::QemuNbd).await;
+}
+
+#[tokio::test]
+#[ignore = "needs the guest that prepare.sh builds"]
+async fn vhost_guest_keeps_its_commits_after_host_loss() {
+    check_host_loss(Transport::VhostUserBlk).await;
+}
+
+#[tokio::test]
+#[ignore = "needs the guest that prepare.sh builds"]
+async fn kernel_nbd_client_keeps_its_commits_after_host_loss() {
+    check_host_loss(Transport::KernelNbd).await;
+}
+
+#[tokio::test]
+#[ignore = "needs the guest that prepare.sh builds"]
+async fn nbd_guest_continues_after_sigterm_but_not_after_sigkill() {
+    check_restarts(Transport::QemuNbd).await;
+}
+
+#[tokio::test]
+#[ignore = "needs the guest that prepare.sh builds"]
+async fn vhost_guest_continues_after_sigterm_but_not_after_sigkill() {
+    check_restarts(Transport::VhostUserBlk).await;
+}
