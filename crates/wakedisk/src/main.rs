@@ -52,6 +52,8 @@ enum Command {
     Bench(wakedisk_bench::BenchArgs),
     /// Run an S3 server for development, with modelled latency, throttling and faults
     DevStore(wakedisk_dev_store::DevStoreArgs),
+    /// Record, replay and check guest workloads against any NBD server
+    Trace(commands::trace::TraceArgs),
     /// Print a shell completion script
     Completions { shell: clap_complete::Shell },
 }
@@ -71,6 +73,7 @@ async fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Dev(args) => dev::run(args).await,
         Command::Bench(args) => dev::run_until_interrupted(wakedisk_bench::run(args)).await?,
         Command::DevStore(args) => wakedisk_dev_store::run(args).await,
+        Command::Trace(args) => commands::trace::run(args).await,
         Command::Completions { shell } => print_completions(shell),
     }
 }

@@ -5,6 +5,7 @@
 
 use std::fs::OpenOptions;
 use std::io::Write;
+use std::ops::Range;
 use std::path::Path;
 
 use anyhow::{Context, ensure};
@@ -60,6 +61,12 @@ pub struct Event {
     pub write_number: u64,
 }
 
+impl Event {
+    pub fn get_blocks(&self) -> Range<u64> {
+        self.first_block..self.first_block.saturating_add(self.block_count)
+    }
+}
+
 /// The requests of one client between opening a disk and losing or closing it.
 #[derive(Clone, PartialEq, Message)]
 pub struct SessionHistory {
@@ -76,6 +83,13 @@ pub struct SessionHistory {
     pub open_time: u64,
     #[prost(message, repeated, tag = "5")]
     pub events: Vec<Event>,
+}
+
+impl SessionHistory {
+    /// Returns the blocks of each write of data, whatever its outcome.
+    pub fn find_written_ranges(&self) -> Vec<Range<u64>> {
+        self.events.iter().filter(|event| event.kind() == EventKind::Write).map(Event::get_blocks).collect()
+    }
 }
 
 /// Sessions of any number of disks, in any order. Every disk starts as zeros.

@@ -6,9 +6,16 @@
 mod checker;
 mod history;
 mod payload;
+mod range_set;
 mod session;
+mod trace;
 
 pub use checker::{CheckReport, Violation, ViolationKind, check_history};
 pub use history::{Event, EventKind, History, Outcome, SessionHistory};
 pub use payload::{BlockContent, Compressibility, Payload};
+pub use range_set::RangeSet;
 pub use session::{ReadRun, Recorder, Session};
+pub use trace::{
+    BUILT_IN_TRACES, BuiltInTrace, RecordingDevice, ReplayReport, RequestKind, Trace, TraceRequest, TraceRole,
+    TraceSummary, fill_disk, replay_trace,
+};

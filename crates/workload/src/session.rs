@@ -1,10 +1,12 @@
 //! Clients that send verifiable payloads and record a history.
 
+use std::collections::BTreeMap;
 use std::hash::BuildHasher;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use anyhow::Context;
+use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use rustc_hash::FxBuildHasher;
 use rustix::time::{ClockId, clock_gettime};
@@ -12,8 +14,15 @@ use wakedisk_block::{BLOCK_SIZE, BlockDevice, BlockError};
 
 use crate::history::{Event, EventKind, History, Outcome, SessionHistory};
 use crate::payload::{BlockContent, Compressibility, Payload};
+use crate::range_set::RangeSet;
 
-const BLOCK_BYTES: u64 = BLOCK_SIZE as u64;
+pub(crate) const BLOCK_BYTES: u64 = BLOCK_SIZE as u64;
+
+/// The request size, in blocks, and the queue depth with which whole sets of blocks are read or written.
+pub(crate) const BULK_BLOCK_COUNT: u64 = 1024;
+pub(crate) const BULK_QUEUE_DEPTH: usize = 32;
+
+type SharedHistory = Arc<Mutex<SessionHistory>>;
 
 /// A strictly increasing clock, so that its readings are also unique write numbers.
 #[derive(Default)]
@@ -37,7 +46,7 @@ impl Clock {
 #[derive(Clone)]
 pub struct Recorder {
     clock: Arc<Clock>,
-    sessions: Arc<Mutex<Vec<Arc<Mutex<SessionHistory>>>>>,
+    sessions_by_disk: Arc<Mutex<BTreeMap<u64, Vec<SharedHistory>>>>,
 }
 
 impl Recorder {
@@ -47,12 +56,12 @@ impl Recorder {
         // Machines restored from one VM snapshot share a boot id.
         let identity = [read_file("/proc/sys/kernel/random/boot_id")?, read_file("/proc/sys/kernel/hostname")?];
         let clock = Clock { machine_id: Some(FxBuildHasher.hash_one(identity)), ..Clock::default() };
-        Ok(Self { clock: Arc::new(clock), sessions: Arc::default() })
+        Ok(Self { clock: Arc::new(clock), sessions_by_disk: Arc::default() })
     }
 
     /// Orders events by a counter, for deterministic runs in one process.
     pub fn with_logical_clock() -> Self {
-        Self { clock: Arc::default(), sessions: Arc::default() }
+        Self { clock: Arc::default(), sessions_by_disk: Arc::default() }
     }
 
     /// Starts a session. Call it after the wake has returned.
@@ -67,13 +76,15 @@ impl Recorder {
             open_time: self.clock.get_time(),
             events: Vec::new(),
         }));
-        self.sessions.lock().push(history.clone());
-        Session { disk_id, device, clock: self.clock.clone(), history }
+        self.sessions_by_disk.lock().entry(disk_id).or_default().push(history.clone());
+        Session { disk_id, device, recorder: self.clone(), history }
     }
 
     /// Copies the history. Take it while no read is running; unanswered writes and flushes are `Pending`.
     pub fn get_history(&self) -> History {
-        History { sessions: self.sessions.lock().iter().map(|session| session.lock().clone()).collect() }
+        History {
+            sessions: self.sessions_by_disk.lock().values().flatten().map(|session| session.lock().clone()).collect(),
+        }
     }
 }
 
@@ -90,8 +101,8 @@ pub struct ReadRun {
 pub struct Session {
     disk_id: u64,
     device: Arc<dyn BlockDevice>,
-    clock: Arc<Clock>,
-    history: Arc<Mutex<SessionHistory>>,
+    recorder: Recorder,
+    history: SharedHistory,
 }
 
 impl Session {
@@ -144,9 +155,9 @@ impl Session {
 
     /// Reads and identifies blocks. `check_history` decides whether they were the right ones.
     pub async fn read(&self, first_block: u64, block_count: u64) -> Result<Vec<ReadRun>, BlockError> {
-        let start_time = self.clock.get_time();
+        let start_time = self.recorder.clock.get_time();
         let data = self.device.read(first_block * BLOCK_BYTES, block_count as usize * BLOCK_SIZE).await?;
-        let end_time = self.clock.get_time();
+        let end_time = self.recorder.clock.get_time();
         let mut blocks = data.chunks(BLOCK_SIZE);
         let mut runs: Vec<ReadRun> = Vec::new();
         for block_index in first_block..first_block + block_count {
@@ -168,6 +179,24 @@ impl Session {
         Ok(runs)
     }
 
+    /// Reads every block of this disk that any session of the recorder wrote data to.
+    pub async fn read_written_blocks(&self) -> Result<(), BlockError> {
+        let sessions = self.recorder.sessions_by_disk.lock()[&self.disk_id].clone();
+        let blocks = sessions.iter().flat_map(|session| session.lock().find_written_ranges()).collect();
+        self.read_blocks(&blocks).await
+    }
+
+    /// Reads `blocks` with many requests in flight.
+    pub async fn read_blocks(&self, blocks: &RangeSet) -> Result<(), BlockError> {
+        let ranges: Vec<_> = blocks.split_ranges(BULK_BLOCK_COUNT).collect();
+        futures::stream::iter(ranges)
+            .map(Ok)
+            .try_for_each_concurrent(BULK_QUEUE_DEPTH, |range| async move {
+                self.read(range.start, range.end - range.start).await.map(drop)
+            })
+            .await
+    }
+
     /// Records that a later open has returned, so no later flush may succeed. Needed only if that open is recorded on
     /// another machine.
     pub fn mark_superseded(&self) {
@@ -181,7 +210,7 @@ impl Session {
     }
 
     fn start_event(&self, kind: EventKind, first_block: u64, block_count: u64) -> (usize, u64) {
-        let start_time = self.clock.get_time();
+        let start_time = self.recorder.clock.get_time();
         let outcome = Outcome::Pending.into();
         let events = &mut self.history.lock().events;
         events.push(Event { kind: kind.into(), outcome, start_time, first_block, block_count, ..Event::default() });
@@ -189,7 +218,7 @@ impl Session {
     }
 
     fn finish_event<T, E>(&self, event_index: usize, result: Result<T, E>) -> Result<T, E> {
-        let end_time = self.clock.get_time();
+        let end_time = self.recorder.clock.get_time();
         let event = &mut self.history.lock().events[event_index];
         event.end_time = end_time;
         event.set_outcome(if result.is_ok() { Outcome::Succeeded } else { Outcome::Failed });

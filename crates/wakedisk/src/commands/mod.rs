@@ -2,6 +2,7 @@
 
 pub mod disks;
 pub mod hosts;
+pub mod trace;
 
 use serde::Serialize;
 use wakedisk_api::{ApiError, Client, ClientArgs, ErrorKind};

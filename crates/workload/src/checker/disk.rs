@@ -4,11 +4,11 @@ use std::ops::Range;
 
 use rustc_hash::FxHashMap;
 
-use super::time_set::{NEVER, TimeSet};
-use super::write_index::{BlockWrite, WriteIndex, find_visible_periods, get_blocks, split_at_session};
-use super::{CheckReport, ViolationKind};
+use super::write_index::{BlockWrite, WriteIndex, find_visible_periods, split_at_session};
+use super::{CheckReport, NEVER, ViolationKind};
 use crate::history::{Event, EventKind, Outcome, SessionHistory};
 use crate::payload::BlockContent;
+use crate::range_set::RangeSet;
 
 /// The connections of one epoch.
 struct MergedSession<'a> {
@@ -29,7 +29,7 @@ impl MergedSession<'_> {
     }
 
     /// Returns the times within `bounds` at which a generation may have been cut.
-    fn find_cut_times(&self, bounds: Range<u64>) -> TimeSet {
+    fn find_cut_times(&self, bounds: Range<u64>) -> RangeSet {
         let flush_periods = self.find_events(EventKind::Flush).map(|flush| match flush.outcome() {
             Outcome::Pending => flush.start_time..NEVER,
             Outcome::Succeeded | Outcome::Failed => flush.start_time..flush.end_time,
@@ -40,7 +40,7 @@ impl MergedSession<'_> {
         let sleep_period = may_have_slept.then(|| last_write_time.max().unwrap_or(0)..NEVER);
         // Time 0 stands for the generation that the session opened.
         let periods = flush_periods.chain(sleep_period).chain(std::iter::once(0..1));
-        TimeSet::from_ranges(periods.filter(|period| period.end > bounds.start)).intersect(&[bounds])
+        RangeSet::from_iter(periods.filter(|period| period.end > bounds.start)).intersect(&[bounds])
     }
 }
 
@@ -80,7 +80,7 @@ pub fn check_disk(disk_id: u64, connections: Vec<&SessionHistory>, report: &mut 
             fence_time = NEVER;
         }
         cut_times.push(session.find_cut_times(durable_time..fence_time));
-        durable_periods.push(TimeSet::from_range(durable_time..NEVER));
+        durable_periods.push(RangeSet::from_range(durable_time..NEVER));
     }
 
     let write_index = WriteIndex::build(sessions.iter().map(|session| session.events.as_slice()));
@@ -98,7 +98,7 @@ pub fn check_disk(disk_id: u64, connections: Vec<&SessionHistory>, report: &mut 
                 EventKind::ReadInvalid => BlockContent::Invalid,
                 _ => continue,
             };
-            for (blocks, writes) in write_index.find_writes(get_blocks(event)) {
+            for (blocks, writes) in write_index.find_writes(event.get_blocks()) {
                 let (earlier_writes, own_writes) = split_at_session(writes, session_index);
                 let find_own_periods = || find_visible_periods(own_writes, content, event.end_time);
                 if find_own_periods().any(|period| period.end > event.start_time) {
@@ -174,7 +174,7 @@ fn was_written(read: &InheritedRead) -> bool {
 }
 
 /// Returns the subsets of `cut_times` that can explain `read`, by session index, or `None` if none can.
-fn find_supporting_times(read: &InheritedRead, cut_times: &[TimeSet]) -> Option<Vec<(usize, TimeSet)>> {
+fn find_supporting_times(read: &InheritedRead, cut_times: &[RangeSet]) -> Option<Vec<(usize, RangeSet)>> {
     // Walk back through the sessions for as long as each could have left the block unchanged.
     let mut steps = Vec::new();
     let mut is_explained = read.content == BlockContent::Zeroes;
@@ -211,7 +211,7 @@ fn find_supporting_times(read: &InheritedRead, cut_times: &[TimeSet]) -> Option<
 /// not, so each content alone is valid. Only such blocks are tracked in `last_seen`.
 fn has_changed_without_write(
     read: &InheritedRead,
-    durable_periods: &[TimeSet],
+    durable_periods: &[RangeSet],
     last_seen: &mut FxHashMap<u64, (u32, BlockContent)>,
 ) -> bool {
     let Some(last_write) = read.writes.last() else { return false };

@@ -5,13 +5,15 @@
 //! block that a later session reads narrows the set of possible cut times; a violation is a read that empties it.
 
 mod disk;
-mod time_set;
 mod write_index;
 
 use std::collections::BTreeMap;
 use std::fmt;
 
 use crate::history::{EventKind, History, Outcome, SessionHistory};
+
+/// Later than every event.
+const NEVER: u64 = u64::MAX;
 
 /// The most violations that a report describes.
 const MAX_DESCRIBED_COUNT: usize = 20;

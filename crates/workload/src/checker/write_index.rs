@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use super::time_set::NEVER;
+use super::NEVER;
 use crate::history::{Event, EventKind, Outcome};
 use crate::payload::BlockContent;
 
@@ -36,13 +36,13 @@ impl WriteIndex {
             .filter(|(_, event)| matches!(event.kind(), EventKind::Write | EventKind::WriteZeroes))
             .collect();
         let mut boundaries = vec![0, u64::MAX];
-        boundaries.extend(events.iter().flat_map(|(_, event)| [event.first_block, get_blocks(event).end]));
+        boundaries.extend(events.iter().flat_map(|(_, event)| [event.first_block, event.get_blocks().end]));
         boundaries.sort_unstable();
         boundaries.dedup();
         let find_boundary = |block| boundaries.partition_point(|&boundary| boundary < block);
         let segment_ranges: Vec<_> = events
             .iter()
-            .map(|(_, event)| find_boundary(event.first_block)..find_boundary(get_blocks(event).end))
+            .map(|(_, event)| find_boundary(event.first_block)..find_boundary(event.get_blocks().end))
             .collect();
 
         let mut offsets = vec![0; boundaries.len()];
@@ -83,10 +83,6 @@ impl WriteIndex {
             (part, &self.writes[self.offsets[segment]..self.offsets[segment + 1]])
         })
     }
-}
-
-pub fn get_blocks(event: &Event) -> Range<u64> {
-    event.first_block..event.first_block.saturating_add(event.block_count)
 }
 
 /// Splits `writes` into those of earlier sessions and those of `session_index`.

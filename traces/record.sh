@@ -1,0 +1,123 @@
+#!/bin/bash
+# Records the built-in traces on the image that build-image.sh made. The image is not changed.
+# Usage, as root: traces/record.sh IMAGE [NAME...]. Needs wakedisk on PATH, nbdkit, nbdfuse, nbdcopy and fuse3.
+set -euo pipefail
+
+image=$(realpath "${1:?usage: record.sh IMAGE [NAME...]}")
+shift
+output_directory=$(dirname "$(realpath "$0")")
+scratch=$(mktemp -d)
+
+# A job runs its setup unrecorded, which also warms the page cache, and is then recorded up to a final sync.
+declare -A job_setups jobs cold_starts
+git_setup='cd /work/analysis; git status -s; git commit -q --allow-empty -m start; cat networkx/algorithms/[a-e]*.py'
+git_job='cd /work/analysis; ls networkx/algorithms/[a-e]*.py | head -20 | while read -r file; do
+    echo "# edit" >>"$file"; git add "$file"; git commit -qm "Edit $file"; done'
+job_setups[git]=$git_setup
+jobs[git]=$git_job
+job_setups[git-fsync]="git config --global core.fsync all; $git_setup"
+jobs[git-fsync]=$git_job
+insert='INSERT INTO log(body) VALUES (hex(randomblob(100)));'
+for mode in wal:100 delete:50; do
+    name=sqlite-${mode%:*}
+    name=${name/delete/rollback}
+    job_setups[$name]="sqlite3 /work/app.db 'PRAGMA journal_mode=${mode%:*};
+        CREATE TABLE log(id INTEGER PRIMARY KEY, body TEXT); CREATE INDEX by_body ON log(body);
+        INSERT INTO log(body) SELECT hex(randomblob(100)) FROM generate_series(1, 10000)'"
+    jobs[$name]="(echo 'PRAGMA synchronous=FULL;'; for _ in \$(seq ${mode#*:}); do echo '$insert'; done) |
+        sqlite3 /work/app.db"
+done
+job_setups[dpkg]='cd /work/debs; cat ./*; dpkg -i time_*.deb'
+jobs[dpkg]='cd /work/debs; dpkg -i jq_*.deb libjq1_*.deb libonig5_*.deb tree_*.deb'
+job_setups[pip]='cat /work/wheels/*; python3 -m venv /work/app'
+jobs[pip]='/work/app/bin/pip install --no-index --find-links /work/wheels flask requests rich'
+
+# A cold start is recorded from the mount to the end of its command.
+cold_starts[python-import]='python -c "import pandas"'
+cold_starts[python-plot]='python -c "import matplotlib.pyplot as plot, pandas
+pandas.Series(range(99)).plot(); plot.savefig(\"/work/plot.png\")"'
+cold_starts[python-train]='python -c "from sklearn import datasets, svm
+svm.SVC().fit(*datasets.load_iris(return_X_y=True))"'
+cold_starts[git-test]='cd /work/analysis; git status; python -m pytest -q networkx/linalg/tests/test_laplacian.py'
+cold_starts[node-lint]='cd /work/web; git status; node_modules/.bin/eslint src'
+cold_starts[node-build]='cd /work/web; node_modules/.bin/webpack'
+cold_starts[native-build]='cd /work/native; git status; g++ main.cpp; ./a.out; go run main.go'
+
+wait_until() {
+    for _ in $(seq 600); do
+        if "$@"; then return; fi
+        sleep 0.1
+    done
+    echo "timeout: $*" >&2
+    return 1
+}
+
+# start_proxy NAME [OPTION]. The delays make requests that the guest issues concurrently overlap in the recording.
+start_proxy() {
+    rm -f "$scratch"/{nbdkit.sock,nbdkit.pid,uri}
+    nbdkit -f -U "$scratch/nbdkit.sock" -P "$scratch/nbdkit.pid" --threads 64 --filter=delay --filter=cow \
+        file "$image" rdelay=10ms wdelay=2ms &
+    nbdkit_pid=$!
+    wait_until test -s "$scratch/nbdkit.pid"
+    wakedisk trace record "nbd+unix:///?socket=$scratch/nbdkit.sock" --socket "$scratch/proxy.sock" \
+        --output "$output_directory/$1.trace" "${@:2}" >"$scratch/uri" &
+    proxy_pid=$!
+    wait_until test -s "$scratch/uri"
+    uri=$(head -1 "$scratch/uri")
+}
+
+mount_disk() {
+    mkdir -p "$scratch"/{fuse,root}
+    nbdfuse -C 1 "$scratch/fuse/disk" "$uri" &
+    wait_until test -e "$scratch/fuse/disk"
+    device=$(losetup --find --show --direct-io=on --sector-size 4096 "$scratch/fuse/disk")
+    # The default of a virtio disk.
+    blockdev --setra 256 "$device"
+    if [[ -v "cold_starts[$name]" ]]; then toggle_recording; fi
+    # A timed journal commit would be recorded as a dependency of the request that happens to follow it.
+    mount -o noatime,commit=600 "$device" "$scratch/root"
+    mount -t proc proc "$scratch/root/proc"
+}
+
+toggle_recording() {
+    kill -USR1 "$proxy_pid"
+    sleep 0.05
+}
+
+run_in_guest() {
+    env -i HOME=/root PATH=/work/venv/bin:/usr/sbin:/usr/bin /usr/sbin/chroot "$scratch/root" bash -ec "$1" >/dev/null
+}
+
+stop_all() {
+    if mountpoint -q "$scratch/root"; then umount --recursive "$scratch/root"; fi
+    if [[ -v device ]]; then losetup --detach "$device"; fi
+    if mountpoint -q "$scratch/fuse"; then wait_until fusermount3 -quz "$scratch/fuse"; fi
+    if [[ -v proxy_pid ]]; then kill "$proxy_pid" && wait "$proxy_pid"; fi
+    if [[ -v nbdkit_pid ]]; then kill "$nbdkit_pid"; fi
+    unset device proxy_pid nbdkit_pid
+    wait
+}
+trap 'stop_all; rm -rf --one-file-system "$scratch"' EXIT
+
+if (($# == 0)); then set -- image "${!jobs[@]}" "${!cold_starts[@]}"; fi
+for name in "$@"; do
+    if [[ $name == image ]]; then
+        start_proxy image
+        nbdcopy --connections 1 --destination-is-zero --sparse 65536 --request-size 1048576 --requests 8 "$image" "$uri"
+    elif [[ -v "jobs[$name]" ]]; then
+        start_proxy "$name" --paused
+        mount_disk
+        run_in_guest "${job_setups[$name]}; sync -f /"
+        toggle_recording
+        run_in_guest "${jobs[$name]}; sync -f /"
+        toggle_recording
+    else
+        command=${cold_starts[$name]?is not the name of a trace}
+        start_proxy "$name" --paused
+        mount_disk
+        run_in_guest "$command"
+        toggle_recording
+    fi
+    stop_all
+    tail -1 "$scratch/uri"
+done
