@@ -35,6 +35,12 @@ enum Benchmark {
     Merge(merge::MergeArgs),
 }
 
+/// Builds an options struct from constant flags and the defaults. Panics if `flags` are invalid.
+pub fn parse_args<T: clap::Args>(flags: &[&str]) -> T {
+    let matches = T::augment_args(clap::Command::new("").no_binary_name(true)).try_get_matches_from(flags);
+    matches.and_then(|matches| T::from_arg_matches(&matches)).expect("the flags are valid")
+}
+
 pub async fn run(args: BenchArgs) -> Result<()> {
     let report = match args.benchmark {
         Benchmark::Flush(args) => flush::run(*args).await?,

@@ -64,12 +64,7 @@ pub struct LoadArgs {
 
 impl Default for LoadArgs {
     fn default() -> Self {
-        #[derive(clap::Parser)]
-        struct Defaults {
-            #[command(flatten)]
-            load: LoadArgs,
-        }
-        <Defaults as clap::Parser>::parse_from([""]).load
+        crate::parse_args(&[])
     }
 }
 

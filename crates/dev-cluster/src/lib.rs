@@ -1,6 +1,7 @@
 //! A local cluster for development, tests and benchmarks: an object store and hosts, each its own process.
 
 mod host;
+mod minio;
 mod port;
 mod process;
 mod store;
@@ -16,6 +17,7 @@ use tempfile::TempDir;
 use wakedisk_dev_store::{ControlClient, Settings};
 
 pub use crate::host::Host;
+pub use crate::minio::Minio;
 pub use crate::port::ReservedPort;
 pub use crate::process::{Process, ResourceUsage};
 use crate::store::Store;

@@ -1,6 +1,7 @@
 //! The `wakedisk` binary: parses the command line and dispatches to the crate that implements the command.
 
 mod commands;
+mod demo;
 mod dev;
 mod logging;
 mod output;
@@ -46,6 +47,8 @@ enum Command {
     Metrics(ClientCommand<hosts::MetricsArgs>),
     /// Run the daemon that serves this machine's disks
     Host(wakedisk_host::HostArgs),
+    /// Show the durability promises and the flush figures on a temporary cluster
+    Demo,
     /// Run a local cluster: a development store and hosts, each its own process
     Dev(dev::DevArgs),
     /// Measure latency, throughput and cost
@@ -70,6 +73,7 @@ async fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Drain(command) => command.run().await,
         Command::Metrics(command) => command.run().await,
         Command::Host(args) => wakedisk_host::run(args).await,
+        Command::Demo => dev::run_until_interrupted(demo::run()).await?,
         Command::Dev(args) => dev::run(args).await,
         Command::Bench(args) => dev::run_until_interrupted(wakedisk_bench::run(args)).await?,
         Command::DevStore(args) => wakedisk_dev_store::run(args).await,

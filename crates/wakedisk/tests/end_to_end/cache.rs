@@ -1,0 +1,91 @@
+//! Promise 4: the state of the local cache never changes what is read.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use wakedisk_bench::Guest;
+use wakedisk_bench::load::{Load, LoadArgs, collect_samples};
+
+use crate::fixture::*;
+
+test_on_both_stores!(deleting_the_cache_changes_no_read, corrupting_the_cache_changes_no_read);
+
+const DATA_BLOCK_COUNT: u64 = 4096;
+
+/// Returns a guest on host 1 that has read 16 MiB which host 0 wrote, so that host 1 has it only in its cache.
+async fn read_into_cache(fixture: &Fixture) -> Vec<Guest> {
+    let guests = fixture.create_guests(1, 0).await;
+    write_and_flush(&guests[0], 0, DATA_BLOCK_COUNT).await;
+    fixture.take_over(&guests, 1).await
+}
+
+/// Opens the non-empty files of a cache.
+fn open_cache_files(directory: &Path) -> Vec<(File, u64)> {
+    let paths = fs::read_dir(directory).into_iter().flatten().map(|entry| entry.unwrap().path());
+    let files = paths.filter_map(|path| File::options().write(true).open(path).ok());
+    files
+        .map(|file| (file.metadata().unwrap().len(), file))
+        .filter(|(size, _)| *size > 0)
+        .map(|(size, file)| (file, size))
+        .collect()
+}
+
+/// Applies `damage` to the filled cache of host 1, first while the disk is idle and then under load.
+async fn verify_with_damage(fixture: &Fixture, damage: impl Fn(&Path)) {
+    let guests = read_into_cache(fixture).await;
+    let directory = fixture.get_host(1).get_cache_directory();
+    wait_until("a cache fill", async || !open_cache_files(&directory).is_empty()).await;
+    damage(&directory);
+    fixture.verify_disks(&guests).await;
+
+    let load = Load::start(&LoadArgs { working_set: 16 << 20, ..LoadArgs::default() }, &guests).unwrap();
+    for _ in 0..5 {
+        wait_for_flushes(&load, 5).await;
+        damage(&directory);
+        guests[0].session.read(0, DATA_BLOCK_COUNT).await.unwrap();
+    }
+    collect_samples(&guests, load.stop().await).unwrap();
+    fixture.verify_disks(&guests).await;
+    // The sleep publishes from the host with the damaged cache.
+    fixture.take_over(&guests, 0).await;
+}
+
+async fn deleting_the_cache_changes_no_read(store_kind: StoreKind) {
+    let fixture = Fixture::start(store_kind, 2).await;
+    verify_with_damage(&fixture, |directory| {
+        // Without truncation, the host would keep reading the deleted files through its descriptors.
+        open_cache_files(directory).iter().for_each(|(file, _)| file.set_len(0).unwrap());
+        fixture.get_host(1).wipe_cache().unwrap();
+    })
+    .await;
+}
+
+async fn corrupting_the_cache_changes_no_read(store_kind: StoreKind) {
+    let fixture = Fixture::start(store_kind, 2).await;
+    verify_with_damage(&fixture, |directory| {
+        for (file, size) in open_cache_files(directory) {
+            (0..size).step_by(10_007).for_each(|offset| file.write_all_at(b"corrupt", offset).unwrap());
+        }
+    })
+    .await;
+}
+
+mod privileged {
+    use super::*;
+
+    test_on_both_stores!(full_cache_filesystem_changes_no_read);
+
+    async fn full_cache_filesystem_changes_no_read(store_kind: StoreKind) {
+        let fixture = Fixture::start(store_kind, 2).await;
+        let host = fixture.get_host(1);
+        assert!(host.terminate().await.unwrap().success());
+        let _mount = Mount::create(&[&"--types=tmpfs", &"--options=size=8m", &"tmpfs"], &host.get_cache_directory());
+        host.restart().await.unwrap();
+        verify_with_damage(&fixture, |directory| {
+            let error = fs::write(directory.join("filler"), vec![1; 8 << 20]).unwrap_err();
+            assert_eq!(error.kind(), std::io::ErrorKind::StorageFull);
+        })
+        .await;
+    }
+}

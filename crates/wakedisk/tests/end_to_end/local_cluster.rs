@@ -1,0 +1,99 @@
+//! The commands that start their own cluster: `dev`, `demo` and `bench`.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use serde_json::Value;
+use wakedisk_api::TOKEN_VARIABLE;
+use wakedisk_block::BlockDevice;
+use wakedisk_dev_cluster::{Process, ResourceUsage};
+
+use crate::fixture::*;
+
+/// Builds a command that keeps all its files in `directory`.
+fn build_command(directory: &Path, command_line: &str) -> Command {
+    let mut command = Command::new(BINARY);
+    command.args(command_line.split_whitespace()).current_dir(directory).env("TMPDIR", directory);
+    command.env("WAKEDISK_DEV_FILE", "dev.json").env_remove("WAKEDISK_API").env_remove(TOKEN_VARIABLE);
+    command
+}
+
+fn read_json(command: &mut Command) -> Value {
+    serde_json::from_str(&read_stdout(command.arg("--json"))).unwrap()
+}
+
+/// Returns the process of `wakedisk dev` and the pids of its children.
+async fn start_dev(directory: &Path, log_name: &str) -> (Process, Vec<u32>) {
+    let command = build_command(directory, "dev --hosts 2 --dir state --latency 0");
+    let process = Process::spawn("dev", command, &directory.join(log_name)).unwrap();
+    process.wait_until_ready(|| async { process.read_log_tail().contains("is ready") }).await.unwrap();
+    let pids = process.read_log_tail().lines().filter_map(|line| line.split_once("  pid ")?.1.parse().ok()).collect();
+    (process, pids)
+}
+
+async fn wake_and_connect(directory: &Path) -> wakedisk_nbd::Client {
+    let attachment = read_json(&mut build_command(directory, "wake disk --on host-1"));
+    wakedisk_nbd::Client::connect(attachment["uri"].as_str().unwrap()).await.unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn dev_keeps_its_disks_and_leaves_no_process() {
+    let directory = tempfile::tempdir().unwrap();
+    let directory = directory.path();
+    let (process, _) = start_dev(directory, "first.log").await;
+    read_stdout(&mut build_command(directory, "create disk --size 100G"));
+    let client = wake_and_connect(directory).await;
+    client.write_fua(0, "kept".into()).await.unwrap();
+    client.disconnect().await;
+    assert!(process.terminate(TIMEOUT).await.unwrap().success(), "{}", process.read_log_tail());
+    assert!(!directory.join("dev.json").exists());
+
+    let (process, pids) = start_dev(directory, "second.log").await;
+    assert_eq!(wake_and_connect(directory).await.read(0, 4).await.unwrap(), "kept");
+    assert_eq!(pids.len(), 3);
+    process.kill();
+    // An exited process that nobody has reaped has no resident memory.
+    let has_exited = |&pid: &u32| ResourceUsage::read(pid).unwrap_or_default().resident_bytes == 0;
+    wait_until("the exit of the store and the hosts", async || pids.iter().all(has_exited)).await;
+}
+
+#[test]
+fn demo_passes_its_checks_and_cleans_up() {
+    let directory = tempfile::tempdir().unwrap();
+    let output = read_stdout(&mut build_command(directory.path(), "demo"));
+    assert!(output.contains("0 violations") && output.contains("flush_latency_ms"), "{output}");
+    assert_eq!(fs::read_dir(&directory).unwrap().count(), 0);
+}
+
+#[test]
+fn flush_reports_are_verified_and_mergeable() {
+    let directory = tempfile::tempdir().unwrap();
+    let command_line = "bench flush --hosts 2 --disks 4 --rate 50 --disk-skew 1 --empty-fraction 0.3 --bulk-rate 4M \
+                        --duration 3s --warm-up 0s --latency 10ms";
+    let report = read_json(&mut build_command(directory.path(), command_line));
+    let get_figure = |report: &Value, path: &str| report["figures"].pointer(path).unwrap().as_f64().unwrap();
+    assert!(get_figure(&report, "/flush_latency_ms/p50") >= 10.0, "{report}");
+    for path in ["/empty_flush_latency_ms/count", "/put_count", "/host_peak_rss_mib", "/verified_block_count"] {
+        assert!(get_figure(&report, path) > 0.0, "{path}: {report}");
+    }
+
+    fs::write(directory.path().join("report.json"), report.to_string()).unwrap();
+    let merged = read_json(&mut build_command(directory.path(), "bench merge report.json report.json"));
+    assert_eq!(get_figure(&merged, "/flush_latency_ms/count"), 2.0 * get_figure(&report, "/flush_latency_ms/count"));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn flush_benchmark_runs_on_existing_hosts_and_uris() {
+    let fixture = Fixture::start(StoreKind::DevStore, 1).await;
+    let client = fixture.get_host(0).client().clone();
+    client.create_disk("disk", DISK_SIZE).await.unwrap();
+    let uri = fixture.wake_disk("disk", 0, false).await.uri;
+    for target in [["--api", client.api_url()], ["--uri", &uri]] {
+        let mut command =
+            fixture.build_client_command(0, &["bench", "flush", "--disks=1", "--duration=1s", "--warm-up=0s"]);
+        let report = read_json(command.args(target));
+        assert!(report["figures"]["verified_block_count"].as_f64().unwrap() > 0.0, "{report}");
+    }
+    assert_eq!(client.get_host().await.unwrap().awake_disk_count, 1);
+}

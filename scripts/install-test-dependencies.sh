@@ -1,0 +1,28 @@
+#!/usr/bin/env bash
+# Installs the programs that the tests run, if they are missing. Supports Debian and Ubuntu.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+
+packages=(cpio e2fsprogs fio fuse3 libnbd-bin nbdkit qemu-utils shellcheck sqlite3)
+command -v aws >/dev/null || packages+=(awscli)
+missing_packages=()
+for package in "${packages[@]}"; do
+  [[ $(dpkg-query --show --showformat='${db:Status-Status}' "$package" 2>/dev/null) == installed ]] ||
+    missing_packages+=("$package")
+done
+if ((${#missing_packages[@]} > 0)); then
+  apt_get=(env DEBIAN_FRONTEND=noninteractive apt-get -q -o DPkg::Lock::Timeout=600)
+  ((EUID == 0)) || apt_get=(sudo "${apt_get[@]}")
+  "${apt_get[@]}" update
+  "${apt_get[@]}" install --yes --no-remove --no-install-recommends "${missing_packages[@]}"
+fi
+
+command -v cargo-nextest >/dev/null || cargo install --locked cargo-nextest
+
+if ! command -v minio >/dev/null && [[ ! -x target/tools/bin/minio ]]; then
+  if ! command -v micromamba >/dev/null; then
+    echo "error: the tests need MinIO: put minio on PATH, or install micromamba, which fetches it from conda-forge" >&2
+    exit 1
+  fi
+  micromamba create --quiet --yes --prefix "$PWD/target/tools" --channel conda-forge minio-server
+fi
