@@ -1,4 +1,4 @@
-//! NBD clients whose requests are recorded, and the verification of everything that they wrote.
+//! Clients whose requests are recorded, and the verification of everything that they wrote.
 
 use std::hash::BuildHasher;
 use std::sync::Arc;
@@ -7,6 +7,7 @@ use anyhow::{Context, Result};
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use rustc_hash::FxBuildHasher;
+use wakedisk_block::BlockDevice;
 use wakedisk_workload::{CheckReport, Recorder, Session, check_history};
 
 use crate::setup::{AwakeDisk, Setup, collect_concurrently};
@@ -19,15 +20,20 @@ const VERIFY_CONCURRENCY: usize = 100;
 pub struct Guest {
     pub disk: AwakeDisk,
     pub session: Session,
-    /// Bypasses the recorder.
-    pub client: wakedisk_nbd::Client,
+    /// Bypasses the recorder. `None` for vhost-user-blk, which disconnects when the last clone of `session` is dropped.
+    pub nbd_client: Option<wakedisk_nbd::Client>,
 }
 
 impl Guest {
     pub async fn connect(recorder: &Recorder, disk: &AwakeDisk) -> Result<Self> {
-        let client = wakedisk_nbd::Client::connect(&disk.uri).await?;
-        let session = recorder.open_session(FxBuildHasher.hash_one(&disk.name), disk.epoch, Arc::new(client.clone()));
-        Ok(Self { disk: disk.clone(), session, client })
+        let (device, nbd_client): (Arc<dyn BlockDevice>, _) = if disk.uri.starts_with("vhost-user-blk") {
+            (Arc::new(wakedisk_vhost::Client::connect(&disk.uri).await?), None)
+        } else {
+            let client = wakedisk_nbd::Client::connect(&disk.uri).await?;
+            (Arc::new(client.clone()), Some(client))
+        };
+        let session = recorder.open_session(FxBuildHasher.hash_one(&disk.name), disk.epoch, device);
+        Ok(Self { disk: disk.clone(), session, nbd_client })
     }
 
     pub async fn connect_all(recorder: &Recorder, disks: &[AwakeDisk]) -> Result<Vec<Self>> {
@@ -35,7 +41,7 @@ impl Guest {
     }
 
     pub async fn disconnect_all(guests: &[Self]) {
-        join_all(guests.iter().map(|guest| guest.client.disconnect())).await;
+        join_all(guests.iter().flat_map(|guest| &guest.nbd_client).map(|client| client.disconnect())).await;
     }
 }
 
@@ -53,13 +59,24 @@ pub async fn verify_disks(recorder: &Recorder, guests: &[Guest]) -> Result<Check
     check_history(&recorder.get_history()).into_result()
 }
 
-/// Disconnects `guests`, moves their disks as [`Setup::move_disks`] does, verifies them and releases them.
-pub async fn verify_after_move(setup: &Setup, recorder: &Recorder, guests: &[Guest]) -> Result<CheckReport> {
+fn list_disks(guests: &[Guest]) -> Vec<AwakeDisk> {
+    guests.iter().map(|guest| guest.disk.clone()).collect()
+}
+
+/// Disconnects `guests`, moves their disks as [`Setup::move_disks`] does, and connects to them again.
+pub async fn move_guests(setup: &Setup, recorder: &Recorder, guests: &[Guest]) -> Result<Vec<Guest>> {
+    if setup.get_host_count() == 0 {
+        return Ok(guests.to_vec());
+    }
     Guest::disconnect_all(guests).await;
-    let disks = setup.move_disks(&guests.iter().map(|guest| guest.disk.clone()).collect::<Vec<_>>()).await?;
-    let guests = Guest::connect_all(recorder, &disks).await?;
+    Guest::connect_all(recorder, &setup.move_disks(&list_disks(guests)).await?).await
+}
+
+/// Moves the disks of `guests`, verifies them and releases them.
+pub async fn verify_after_move(setup: &Setup, recorder: &Recorder, guests: &[Guest]) -> Result<CheckReport> {
+    let guests = move_guests(setup, recorder, guests).await?;
     let report = verify_disks(recorder, &guests).await?;
     Guest::disconnect_all(&guests).await;
-    setup.release_disks(&disks).await?;
+    setup.release_disks(&list_disks(&guests)).await?;
     Ok(report)
 }

@@ -3,10 +3,12 @@
 pub mod flush;
 pub mod guest;
 pub mod histogram;
+mod io;
 pub mod load;
 mod merge;
 pub mod report;
 pub mod setup;
+mod takeover;
 pub mod usage;
 
 use std::io::Write;
@@ -31,6 +33,10 @@ pub struct BenchArgs {
 enum Benchmark {
     /// Latency and cost of writes that are each followed by a flush
     Flush(Box<flush::FlushArgs>),
+    /// Sequential throughput, and warm random 4 KiB reads and writes
+    Io(Box<io::IoArgs>),
+    /// Recovery from the failure of a host or the store, under load
+    Takeover(Box<takeover::TakeoverArgs>),
     /// Combine the JSON reports of several load generators
     Merge(merge::MergeArgs),
 }
@@ -44,6 +50,8 @@ pub fn parse_args<T: clap::Args>(flags: &[&str]) -> T {
 pub async fn run(args: BenchArgs) -> Result<()> {
     let report = match args.benchmark {
         Benchmark::Flush(args) => flush::run(*args).await?,
+        Benchmark::Io(args) => io::run(*args).await?,
+        Benchmark::Takeover(args) => takeover::run(*args).await?,
         Benchmark::Merge(args) => merge::run(args)?,
     };
     let text = if args.json { format!("{:#}", report.to_json()) } else { report.to_string() };

@@ -110,6 +110,15 @@ pub struct DiskResult {
     pub error: Option<BlockError>,
 }
 
+/// The state of one disk during the load.
+#[derive(Debug, Clone, Copy)]
+pub struct DiskProgress {
+    /// Acknowledged flushes.
+    pub flush_count: usize,
+    pub in_flight_count: usize,
+    pub has_failed: bool,
+}
+
 struct LoadedDisk {
     session: Session,
     offset_count: u64,
@@ -221,9 +230,19 @@ impl Load {
         Ok(Self { stop_guard: generator.stop.clone().drop_guard(), generator })
     }
 
-    /// Returns each disk's number of acknowledged flushes so far.
-    pub fn get_flush_counts(&self) -> Vec<usize> {
-        self.generator.disks.iter().map(|disk| disk.result.lock().samples.len()).collect()
+    pub fn get_progress(&self) -> Vec<DiskProgress> {
+        let get_disk_progress = |disk: &LoadedDisk| {
+            let in_flight_count = QUEUE_DEPTH - disk.queue.available_permits();
+            let result = disk.result.lock();
+            DiskProgress { flush_count: result.samples.len(), in_flight_count, has_failed: result.error.is_some() }
+        };
+        self.generator.disks.iter().map(get_disk_progress).collect()
+    }
+
+    /// Like `stop`, but discards the operations that still wait in the generator.
+    pub async fn cancel(self) -> Vec<DiskResult> {
+        self.generator.disks.iter().for_each(|disk| disk.queue.close());
+        self.stop().await
     }
 
     /// Waits for every operation that was scheduled, and returns the results in the order of the guests.

@@ -1,4 +1,4 @@
-//! The system under test: a new local cluster, running hosts, or the NBD exports of any product.
+//! The system under test: a new local cluster, running hosts, or the exports of any product.
 
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
-use wakedisk_api::{Attachment, Client, ClientArgs, WakeRequest};
+use wakedisk_api::{Attachment, Client, ClientArgs, Protocol, WakeRequest};
 use wakedisk_dev_cluster::{Cluster, ClusterConfig, ResourceUsage, StoreConfig};
 use wakedisk_dev_store::{ControlClient, Settings};
 
@@ -17,6 +17,9 @@ const API_CONCURRENCY: usize = 256;
 
 #[derive(Debug, Clone, clap::Args)]
 pub struct SetupArgs {
+    /// Protocol by which the benchmark reaches the disks that it creates
+    #[arg(long, value_enum, default_value_t, conflicts_with = "uris")]
+    pub protocol: Protocol,
     #[command(flatten, next_help_heading = "New local cluster (the default)")]
     pub cluster: NewClusterArgs,
     #[command(flatten)]
@@ -47,7 +50,7 @@ pub struct RunningSystemArgs {
     /// API URL of a host on this machine, with its token in WAKEDISK_TOKEN; repeatable
     #[arg(long = "api", value_name = "URL", value_delimiter = ',')]
     pub api_urls: Vec<String>,
-    /// NBD URI of a disk of any product, whose content is OVERWRITTEN; repeat it for each disk
+    /// NBD or vhost-user-blk URI of a disk of any product, whose content is OVERWRITTEN; repeat it for each disk
     #[arg(long = "uri", value_name = "URI", conflicts_with = "api_urls")]
     pub uris: Vec<String>,
     /// Endpoint of the system's dev-store, to count its requests
@@ -67,6 +70,13 @@ pub struct AwakeDisk {
     /// Zero for `--uri`.
     pub epoch: u64,
     pub uri: String,
+}
+
+impl AwakeDisk {
+    /// Describes an export that no wakedisk API manages.
+    pub fn from_uri(uri: &str) -> Self {
+        Self { name: uri.to_owned(), host_index: 0, epoch: 0, uri: uri.to_owned() }
+    }
 }
 
 pub struct Setup {
@@ -118,10 +128,11 @@ impl Setup {
 
     /// Describes the system, for a report's title.
     pub fn describe(&self) -> String {
+        let SetupArgs { protocol, store, .. } = &self.args;
         match &self.cluster {
-            Some(_) => format!("hosts {}, store latency {}", self.get_host_count(), self.args.store.latency),
-            None if self.api_clients.is_empty() => "NBD URIs".to_owned(),
-            None => "running hosts".to_owned(),
+            Some(_) => format!("{protocol}, hosts {}, store latency {}", self.get_host_count(), store.latency),
+            None if self.api_clients.is_empty() => "given URIs".to_owned(),
+            None => format!("{protocol}, running hosts"),
         }
     }
 
@@ -161,8 +172,8 @@ impl Setup {
     }
 
     pub async fn wake_disk(&self, name: &str, host_index: usize, force: bool) -> Result<AwakeDisk> {
-        let attachment =
-            self.get_client(host_index)?.wake_disk(name, &WakeRequest { force, ..Default::default() }).await;
+        let request = WakeRequest { force, protocol: self.args.protocol, ..Default::default() };
+        let attachment = self.get_client(host_index)?.wake_disk(name, &request).await;
         let Attachment { epoch, uri, .. } =
             attachment.with_context(|| format!("cannot wake {name} on host {host_index}"))?;
         Ok(AwakeDisk { name: name.to_owned(), host_index, epoch, uri })
@@ -174,9 +185,7 @@ impl Setup {
         if !uris.is_empty() {
             let end = self.next_disk_number.fetch_add(count, Ordering::Relaxed) + count;
             ensure!(end <= uris.len(), "the benchmark needs {end} disks, but has {} --uri values", uris.len());
-            let describe_uri =
-                |uri: &String| AwakeDisk { name: uri.clone(), host_index: 0, epoch: 0, uri: uri.clone() };
-            return Ok(uris[end - count..end].iter().map(describe_uri).collect());
+            return Ok(uris[end - count..end].iter().map(|uri| AwakeDisk::from_uri(uri)).collect());
         }
         let names = self.create_disks(count, size).await?;
         let host_count = self.get_host_count();

@@ -45,6 +45,17 @@ impl Report {
         self.add_value("generator_cores", count_cores(&start.generator, &end.generator));
     }
 
+    /// Adds the main totals between two samples, with `prefix` before their names.
+    pub fn add_phase_usage(&mut self, prefix: &str, start: &UsageSample, end: &UsageSample) {
+        let mut usage = Report::new("");
+        usage.add_usage(start, end, "");
+        for name in ["put_count", "get_count", "uploaded_kib", "downloaded_kib", "host_cores", "host_peak_rss_mib"] {
+            if let Some(value) = usage.get_value(name) {
+                self.add_maximum(&format!("{prefix}{name}"), value);
+            }
+        }
+    }
+
     fn add_store_usage(&mut self, start: &Counters, end: &Counters, seconds: f64, operation: &str) {
         let count_increase =
             |read_counter: &dyn Fn(&Counters) -> u64| read_counter(end).saturating_sub(read_counter(start)) as f64;

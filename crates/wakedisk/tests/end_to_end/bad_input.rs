@@ -74,7 +74,7 @@ async fn malformed_nbd_frames_end_only_their_connection() {
     let fixture = Fixture::start(StoreKind::DevStore, 1).await;
     let guest = fixture.create_guest("disk", 0).await;
     write_and_flush(&guest, 0, 4).await;
-    guest.client.disconnect().await;
+    guest.nbd_client.unwrap().disconnect().await;
     let attachment = fixture.get_host(0).client().wake_disk("disk", &WakeRequest::default()).await.unwrap();
 
     // NBD_FLAG_C_FIXED_NEWSTYLE, then NBD_OPT_EXPORT_NAME.

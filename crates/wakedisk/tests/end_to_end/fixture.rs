@@ -148,9 +148,10 @@ pub async fn wait_until(description: &str, mut condition: impl AsyncFnMut() -> b
 
 /// Waits until every disk of `load` has had `count` more flushes acknowledged.
 pub async fn wait_for_flushes(load: &Load, count: usize) {
-    let initial_counts = load.get_flush_counts();
-    let has_progressed =
-        async || load.get_flush_counts().iter().zip(&initial_counts).all(|(now, initial)| *now >= initial + count);
+    let initial = load.get_progress();
+    let has_progressed = async || {
+        load.get_progress().iter().zip(&initial).all(|(now, initial)| now.flush_count >= initial.flush_count + count)
+    };
     wait_until("progress on every disk", has_progressed).await;
 }
 

@@ -8,7 +8,7 @@ use tokio::time::timeout;
 use wakedisk_api::{ErrorKind, WakeRequest};
 use wakedisk_bench::Guest;
 use wakedisk_bench::load::{Load, LoadArgs};
-use wakedisk_block::{BLOCK_SIZE, BlockDevice, BlockError};
+use wakedisk_block::{BLOCK_SIZE, BlockError};
 use wakedisk_workload::{BlockContent, Compressibility};
 
 use crate::fixture::*;
@@ -36,11 +36,11 @@ async fn flushed_writes_survive_the_loss_of_their_host(store_kind: StoreKind) {
     write_and_flush(guest, 60, 4).await;
     // The recorder addresses whole blocks, so this write is checked by hand.
     let unaligned_offset = (1 << 30) + 4090;
-    guest.client.write_fua(unaligned_offset, "spans two blocks".into()).await.unwrap();
+    guest.nbd_client.as_ref().unwrap().write_fua(unaligned_offset, "spans two blocks".into()).await.unwrap();
 
     fixture.destroy_host(&guests);
     let guests = fixture.take_over(&guests, 1).await;
-    assert_eq!(guests[0].client.read(unaligned_offset - 1, 18).await.unwrap(), "\0spans two blocks\0");
+    assert_eq!(guests[0].session.device().read(unaligned_offset - 1, 18).await.unwrap(), "\0spans two blocks\0");
 }
 
 async fn sleep_publishes_unflushed_writes(store_kind: StoreKind) {

@@ -1,0 +1,215 @@
+//! `bench takeover`: what guests see when a host or the store fails under load.
+
+use std::net::{Ipv4Addr, TcpListener};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use clap::ValueEnum;
+use futures::future::try_join_all;
+use tokio::time::sleep;
+use wakedisk_dev_cluster::Host;
+use wakedisk_dev_store::{Fault, FaultKind};
+use wakedisk_workload::Recorder;
+
+use crate::guest::{Guest, verify_after_move};
+use crate::load::{DiskResult, FlushSample, Load, LoadArgs, collect_samples};
+use crate::report::Report;
+use crate::setup::{Setup, SetupArgs, collect_concurrently};
+use crate::usage::BYTES_PER_MIB;
+
+const DISK_SIZE: u64 = 30 << 30;
+/// How long every guest may take to resume before the benchmark fails.
+const RESUME_TIMEOUT: Duration = Duration::from_secs(300);
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, ValueEnum)]
+enum Scenario {
+    /// Kill the host, then wake all its disks by force
+    Kill,
+    /// Pause the host until one disk has been taken from it
+    Pause,
+    /// Take one disk from a host that reaches the store, but whose API does not answer other hosts
+    Unreachable,
+    /// Cut the host off from the store until one disk has been taken from it
+    Partition,
+    /// Make the store drop every request for --outage-duration
+    Outage,
+}
+
+#[derive(Debug, Clone, clap::Args)]
+#[command(mut_arg("rate", |arg| arg.default_value("50").help("Mean flushes per second and disk, as Poisson arrivals")))]
+#[command(mut_arg("hosts", |arg| arg.help("Number of hosts beside the failing one, which take over its disks")))]
+pub struct TakeoverArgs {
+    /// The failure
+    #[arg(long, value_enum, default_value_t = Scenario::Kill)]
+    scenario: Scenario,
+    /// Number of disks on the failing host
+    #[arg(long, value_name = "COUNT", default_value_t = 100, value_parser = clap::value_parser!(u32).range(2..=100_000))]
+    disks: u32,
+    /// Length of the load before the failure
+    #[arg(long, value_name = "DURATION", default_value = "20s", value_parser = humantime::parse_duration)]
+    warm_up: Duration,
+    /// Length of the store's outage
+    #[arg(long, value_name = "DURATION", default_value = "5m", value_parser = humantime::parse_duration)]
+    outage_duration: Duration,
+    #[command(flatten)]
+    load: LoadArgs,
+    #[command(flatten)]
+    setup: SetupArgs,
+}
+
+struct Experiment {
+    setup: Setup,
+    recorder: Recorder,
+    /// The host that fails, on which all `guests` start.
+    host: Arc<Host>,
+    guests: Vec<Guest>,
+    report: Report,
+}
+
+/// Waits until every disk from `first_index` on has completed more flushes than can be in flight now.
+async fn wait_for_resumption(load: &Load, first_index: usize) -> Result<()> {
+    let initial = load.get_progress();
+    let wait = async {
+        loop {
+            let progress = load.get_progress();
+            let mut disks = progress.iter().zip(&initial).skip(first_index);
+            if disks
+                .all(|(now, initial)| now.has_failed || now.flush_count > initial.flush_count + initial.in_flight_count)
+            {
+                return;
+            }
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::time::timeout(RESUME_TIMEOUT, wait)
+        .await
+        .with_context(|| format!("a guest did not resume in {RESUME_TIMEOUT:?}"))
+}
+
+impl Experiment {
+    /// Wakes the first `count` disks by force on the other hosts, and reports the time from `start_time` to a read.
+    async fn take_over(&mut self, count: usize, start_time: Instant) -> Result<Vec<Guest>> {
+        let take_over_disk = async |(index, guest): (usize, &Guest)| {
+            let disk = self.setup.wake_disk(&guest.disk.name, index % self.setup.get_host_count(), true).await?;
+            let guest = Guest::connect(&self.recorder, &disk).await?;
+            guest.session.read(0, 1).await?;
+            anyhow::Ok((guest, start_time.elapsed()))
+        };
+        let results = try_join_all(self.guests[..count].iter().enumerate().map(take_over_disk)).await?;
+        let (guests, times): (Vec<_>, Vec<_>) = results.into_iter().unzip();
+        self.report.add_latency("time_to_first_read_ms", times.into_iter().collect());
+        Ok(guests)
+    }
+
+    async fn kill_host(&mut self, load: Load) -> Result<()> {
+        let start_time = Instant::now();
+        self.host.kill();
+        self.guests.iter().for_each(|guest| guest.session.mark_host_killed());
+        self.guests = self.take_over(self.guests.len(), start_time).await?;
+        load.cancel().await;
+        Ok(())
+    }
+
+    async fn force_one_disk(&mut self, load: Load, scenario: Scenario) -> Result<()> {
+        let control = self.setup.get_store_control()?.clone();
+        let start_time = Instant::now();
+        match scenario {
+            Scenario::Pause => self.host.pause()?,
+            Scenario::Partition => {
+                control.add_fault(&Fault::new(FaultKind::DropRequest).with_client(self.host.access_key_id())).await?;
+            }
+            _ => {}
+        }
+        let new_guest = self.take_over(1, start_time).await?.remove(0);
+        self.host.resume()?;
+        control.clear_faults().await?;
+        wait_for_resumption(&load, 1).await?;
+        let results = load.stop().await.split_off(1);
+        let get_stall = |result: &DiskResult| {
+            let samples = result.samples.iter().filter(|sample| sample.end_time >= start_time);
+            samples.map(FlushSample::get_latency).max().unwrap_or_default()
+        };
+        self.report.add_latency("other_disk_stall_ms", results.iter().map(get_stall).collect());
+        collect_samples(&self.guests[1..], results)?;
+        let zombie = std::mem::replace(&mut self.guests[0], new_guest);
+        ensure!(
+            zombie.session.flush().await.is_err(),
+            "{} acknowledged a flush after it lost the disk",
+            self.host.name()
+        );
+        Ok(())
+    }
+
+    async fn interrupt_store(&mut self, load: Load, duration: Duration) -> Result<()> {
+        let control = self.setup.get_store_control()?.clone();
+        control.add_fault(&Fault::new(FaultKind::DropRequest)).await?;
+        for name in ["start", "middle", "end"] {
+            if name != "start" {
+                sleep(duration / 2).await;
+            }
+            let usage = self.host.get_process().get_usage().context("the host exited")?;
+            self.report.add_maximum(&format!("rss_at_outage_{name}_mib"), usage.resident_bytes as f64 / BYTES_PER_MIB);
+        }
+        let end_time = Instant::now();
+        control.clear_faults().await?;
+        wait_for_resumption(&load, 0).await?;
+        let results = load.cancel().await;
+        let get_resume_time = |result: &DiskResult| {
+            result.samples.iter().filter_map(|sample| sample.end_time.checked_duration_since(end_time)).min()
+        };
+        self.report.add_latency("time_to_resume_ms", results.iter().filter_map(get_resume_time).collect());
+        collect_samples(&self.guests, results).map(drop)
+    }
+
+    /// Counts the disks whose epoch has changed under their guest, which means that their host was sealed.
+    async fn count_reattached_disks(&self) -> Result<usize> {
+        let has_new_epoch = async |guest: &Guest| {
+            let status = self.setup.get_client(guest.disk.host_index)?.get_disk_status(&guest.disk.name).await?;
+            Ok(status.disk.epoch != guest.disk.epoch)
+        };
+        Ok(collect_concurrently(self.guests.iter().map(has_new_epoch))
+            .await?
+            .into_iter()
+            .filter(|&is_new| is_new)
+            .count())
+    }
+}
+
+pub async fn run(args: TakeoverArgs) -> Result<Report> {
+    args.load.validate()?;
+    let setup = Setup::start(&args.setup).await?;
+    // Connections to this socket are never accepted, so requests to it get no response.
+    let silent_socket = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
+    let advertise_flag = format!("--advertise-url=http://{}", silent_socket.local_addr()?);
+    let extra_args = if args.scenario == Scenario::Unreachable { vec![advertise_flag.as_str()] } else { Vec::new() };
+    let host = setup.get_cluster()?.add_host(&extra_args).await?;
+    let names = setup.create_disks(args.disks as usize, DISK_SIZE).await?;
+    let disks =
+        collect_concurrently(names.iter().map(|name| setup.wake_disk(name, setup.get_host_count(), false))).await?;
+    let recorder = Recorder::new()?;
+    let guests = Guest::connect_all(&recorder, &disks).await?;
+    // The first read after a takeover is of this block, so it must come from the store.
+    try_join_all(guests.iter().map(|guest| guest.session.write(0, 1, args.load.compressibility))).await?;
+    let scenario_name = format!("{:?}", args.scenario).to_lowercase();
+    let mut report = Report::new(format!("takeover: {scenario_name}, {}; {}", args.load.describe(), setup.describe()));
+    report.add_value("disk_count", args.disks.into());
+
+    let load = Load::start(&args.load, &guests)?;
+    sleep(args.warm_up).await;
+    let start_sample = setup.take_sample().await?;
+    let mut experiment = Experiment { setup, recorder, host, guests, report };
+    match args.scenario {
+        Scenario::Kill => experiment.kill_host(load).await?,
+        Scenario::Outage => experiment.interrupt_store(load, args.outage_duration).await?,
+        scenario => experiment.force_one_disk(load, scenario).await?,
+    }
+    let end_sample = experiment.setup.take_sample().await?;
+    let reattached_count = experiment.count_reattached_disks().await?;
+    let Experiment { setup, recorder, guests, mut report, .. } = experiment;
+    report.add_value("reattached_disk_count", reattached_count as f64);
+    report.add_phase_usage("", &start_sample, &end_sample);
+    let check = verify_after_move(&setup, &recorder, &guests).await?;
+    report.add_value("verified_block_count", check.read_block_count as f64);
+    Ok(report)
+}
