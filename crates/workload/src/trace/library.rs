@@ -37,4 +37,7 @@ macro_rules! embed_traces {
     };
 }
 
-pub const BUILT_IN_TRACES: &[BuiltInTrace] = embed_traces! {};
+pub const BUILT_IN_TRACES: &[BuiltInTrace] = embed_traces! {
+    "sqlite-wal", Job, "SQLite commits in WAL mode";
+    "image", Image, "The file system on which the others were recorded";
+};
