@@ -172,6 +172,8 @@ impl VhostUserBackendReqHandlerMut for Controller {
     }
 
     fn get_config(&mut self, offset: u32, size: u32, _flags: VhostUserConfigFlags) -> Result<Vec<u8>> {
+        // Cloud Hypervisor counts from this offset, and QEMU and Firecracker count from zero.
+        let offset = offset.checked_sub(VHOST_USER_CONFIG_OFFSET).unwrap_or(offset);
         let config = encode_config(self.disk.device.size());
         Ok(config.into_iter().skip(offset as usize).chain(std::iter::repeat(0)).take(size as usize).collect())
     }

@@ -118,7 +118,8 @@ impl Guest {
             };
             frontend.set_vring_num(index, QUEUE_SIZE)?;
             frontend.set_vring_addr(index, &addresses)?;
-            frontend.set_vring_base(index, queue.get_used_index())?;
+            // A server that trusted this index would skip the requests submitted while it was disconnected.
+            frontend.set_vring_base(index, queue.available_index)?;
             frontend.set_vring_call(index, &queue.call)?;
             frontend.set_vring_kick(index, &queue.kick)?;
             frontend.set_vring_enable(index, true)?;

@@ -4,6 +4,8 @@ use futures::future::try_join_all;
 use rand::rngs::SmallRng;
 use rand::{Rng, RngCore, SeedableRng};
 use vhost::VhostBackend;
+use vhost::vhost_user::VhostUserFrontend;
+use vhost::vhost_user::message::{VHOST_USER_CONFIG_OFFSET, VhostUserConfigFlags};
 use virtio_bindings::virtio_blk::*;
 use vm_memory::{Bytes, GuestAddress};
 use wakedisk_block::{BlockDevice, BlockError, FaultyDevice, MemoryDevice};
@@ -71,6 +73,16 @@ fn libblkio_learns_that_flushes_are_needed() {
     assert_eq!(connection.get_i32("max-queues").unwrap(), 256);
     assert_eq!(connection.get_i32("discard-alignment").unwrap(), 4096);
     assert_eq!(connection.get_u64("max-write-zeroes-len").unwrap(), 2 << 30);
+}
+
+#[test]
+fn serves_the_configuration_at_both_conventional_offsets() {
+    let fixture = Fixture::new(MemoryDevice::new(SIZE));
+    let mut frontend = Guest::new(1).connect(&fixture.socket_path, 0).unwrap();
+    for offset in [0, VHOST_USER_CONFIG_OFFSET] {
+        let (_, config) = frontend.get_config(offset, 60, VhostUserConfigFlags::WRITABLE, &[0; 60]).unwrap();
+        assert_eq!(config[..8], (SIZE / 512).to_le_bytes(), "offset={offset}");
+    }
 }
 
 #[test]
