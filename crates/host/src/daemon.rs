@@ -20,6 +20,8 @@ use crate::socket_directory::SocketDirectory;
 
 /// How long the client of a lost disk stays connected, so that its requests get errors instead of a disconnection.
 const LOST_EXPORT_LINGER: Duration = Duration::from_secs(60);
+/// A query that has taken this long fails if the most recent store request failed.
+const QUERY_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 
 pub struct Daemon {
     pub name: String,
@@ -68,6 +70,22 @@ impl Daemon {
             HostError::new(ErrorKind::Timeout, message + &cause)
         });
         result?.map_err(Into::into)
+    }
+
+    /// Like [`Self::run_with_timeout`] for an operation without effects, but gives up early while the store fails.
+    pub async fn run_query<T, E: Into<HostError>>(&self, query: impl Future<Output = Result<T, E>>) -> HostResult<T> {
+        let wait_for_store_error = async {
+            loop {
+                tokio::time::sleep(QUERY_CHECK_INTERVAL).await;
+                if let Some(error) = self.engine.get_store_error() {
+                    return HostError::new(ErrorKind::Timeout, format!("host {} cannot answer: {error}", self.name));
+                }
+            }
+        };
+        tokio::select! {
+            result = self.run_with_timeout(query) => result,
+            error = wait_for_store_error => Err(error),
+        }
     }
 
     /// Runs `operation` when no other operation on the disk `name` runs. Once started, it finishes even if this

@@ -28,7 +28,7 @@ impl Daemon {
     /// Returns the registered hosts by name. A restarted host appears once, although its old log is still registered.
     async fn list_registered_hosts(&self, max_age: Duration) -> HostResult<Vec<HostInfo>> {
         let request_time = Instant::now();
-        self.run_with_timeout(async {
+        self.run_query(async {
             let mut listing = self.hosts.0.lock().await;
             if let Some((_, hosts)) = listing.as_ref().filter(|(start, _)| *start + max_age >= request_time) {
                 return HostResult::Ok(hosts.clone());
@@ -129,7 +129,7 @@ impl Daemon {
             Err(error) => error.into_api_error(),
         };
         if error.kind == ErrorKind::HeldElsewhere
-            && let Some(holder) = self.run_with_timeout(self.engine.get_disk_info(name)).await?.holder
+            && let Some(holder) = self.run_query(self.engine.get_disk_info(name)).await?.holder
             && self.is_host_reachable(&holder.api_url).await
         {
             return self.wake_at_url(&holder.api_url, name, request).await;

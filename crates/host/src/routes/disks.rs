@@ -62,7 +62,7 @@ async fn list_disks(
         return Err(HostError::invalid_argument(format!("limit is {limit}: expected 1 to {MAX_PAGE_SIZE}")));
     }
     let after = query.after.as_deref().filter(|after| !after.is_empty()).map(parse_name).transpose()?;
-    let page = daemon.run_with_timeout(daemon.engine.list_disks(after.as_ref(), limit)).await?;
+    let page = daemon.run_query(daemon.engine.list_disks(after.as_ref(), limit)).await?;
     let next_after = page.next_after.as_ref().map(DiskName::to_string);
     Ok(Json(DiskPage { disks: page.disks.into_iter().map(describe_disk).collect(), next_after }))
 }
@@ -90,7 +90,7 @@ async fn get_disk_status(
     NamePath(name): NamePath,
     origin: Origin,
 ) -> HostResult<Json<DiskStatus>> {
-    let info = daemon.run_with_timeout(daemon.engine.get_disk_info(&name)).await?;
+    let info = daemon.run_query(daemon.engine.get_disk_info(&name)).await?;
     let mut status = DiskStatus { disk: describe_disk(info.clone()), export: None, stall_reason: None, failure: None };
     if let Some(export) = daemon.get_export(&name) {
         let engine_status = export.disk().get_status();
@@ -157,7 +157,7 @@ async fn set_limits(
             export.device.limiter.set_limits(limits);
             Ok(limits)
         }
-        None => Err(describe_missing_export(&daemon.run_with_timeout(daemon.engine.get_disk_info(&name)).await?)),
+        None => Err(describe_missing_export(&daemon.run_query(daemon.engine.get_disk_info(&name)).await?)),
     };
     origin
         .forward_to_holder(&daemon, result, async |client| client.set_limits(name.as_str(), limits).await)

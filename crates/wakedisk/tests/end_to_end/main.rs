@@ -4,8 +4,12 @@
 
 mod bad_input;
 mod cache;
+mod configuration;
 mod fixture;
+mod http_api;
 mod local_cluster;
+mod operation;
 mod promises;
+mod restart;
 mod sqlite;
 mod store_faults;

@@ -1,0 +1,171 @@
+//! What a reconnecting guest sees after SIGTERM, SIGKILL and a takeover.
+
+use std::fs;
+use std::os::unix::net::UnixStream;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use wakedisk_api::{Attachment, DiskState, Limits, Protocol, WakeRequest};
+use wakedisk_block::BlockDevice;
+use wakedisk_dev_store::{Fault, FaultKind};
+
+use crate::fixture::{DISK_SIZE, Fixture, StoreKind, await_with_timeout, wait_until};
+
+const DATA: Bytes = Bytes::from_static(&[7; 8192]);
+
+async fn connect_client(attachment: &Attachment) -> Arc<dyn BlockDevice> {
+    match attachment.protocol {
+        Protocol::Nbd => Arc::new(wakedisk_nbd::Client::connect(&attachment.uri).await.unwrap()),
+        Protocol::VhostUserBlk => Arc::new(wakedisk_vhost::Client::connect(&attachment.uri).await.unwrap()),
+    }
+}
+
+/// Wakes a new disk on the first host, and writes `DATA` without a flush.
+async fn write_unflushed(fixture: &Fixture, protocol: Protocol) -> (Attachment, Arc<dyn BlockDevice>) {
+    let (host, name) = (fixture.get_host(0), protocol.to_string());
+    host.client().create_disk(&name, DISK_SIZE).await.unwrap();
+    let request =
+        WakeRequest { protocol, limits: Limits { iops: 5000.try_into().ok(), bandwidth: None }, ..Default::default() };
+    let attachment = host.client().wake_disk(&name, &request).await.unwrap();
+    let client = connect_client(&attachment).await;
+    client.write(0, DATA).await.unwrap();
+    (attachment, client)
+}
+
+async fn wait_until_resumed(fixture: &Fixture, attachment: &Attachment) {
+    let host = fixture.get_host(0);
+    let is_exported = async || host.client().get_disk_status(&attachment.disk).await.unwrap().export.is_some();
+    wait_until("the resumption", is_exported).await;
+}
+
+fn read_resume_records(attachment: &Attachment) -> Vec<(PathBuf, Vec<u8>)> {
+    let paths = fs::read_dir(attachment.socket_path.parent().unwrap()).unwrap().map(|entry| entry.unwrap().path());
+    let records = paths.filter(|path| path.extension().is_some_and(|extension| extension == "resume"));
+    records.map(|path| (path.clone(), fs::read(path).unwrap())).collect()
+}
+
+fn assert_refused(attachment: &Attachment) {
+    assert!(UnixStream::connect(&attachment.socket_path).is_err(), "{} accepts connections", attachment.uri);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn graceful_restart_keeps_sockets_limits_and_unflushed_writes() {
+    let fixture = Fixture::start(StoreKind::DevStore, 1).await;
+    let host = fixture.get_host(0);
+    let exports =
+        [write_unflushed(&fixture, Protocol::Nbd).await, write_unflushed(&fixture, Protocol::VhostUserBlk).await];
+    for round in 1..=2 {
+        assert!(host.terminate().await.unwrap().success());
+        host.wipe_cache().unwrap();
+        host.restart().await.unwrap();
+        for (attachment, _) in &exports {
+            wait_until_resumed(&fixture, attachment).await;
+            let export = host.client().get_disk_status(&attachment.disk).await.unwrap().export.unwrap();
+            assert_eq!((&export.uri, export.limits.iops.unwrap().get()), (&attachment.uri, 5000));
+            let client = connect_client(attachment).await;
+            assert_eq!(client.read((round - 1) << 20, DATA.len()).await.unwrap(), DATA, "round {round}");
+            client.write(round << 20, DATA).await.unwrap();
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn reconnection_after_sigkill_is_refused() {
+    let fixture = Fixture::start(StoreKind::DevStore, 1).await;
+    let host = fixture.get_host(0);
+    let exports =
+        [write_unflushed(&fixture, Protocol::Nbd).await, write_unflushed(&fixture, Protocol::VhostUserBlk).await];
+    host.restart().await.unwrap();
+    for (attachment, _) in &exports {
+        assert!(!attachment.socket_path.exists());
+        let request = WakeRequest { force: true, protocol: attachment.protocol, ..Default::default() };
+        let new_attachment = host.client().wake_disk(&attachment.disk, &request).await.unwrap();
+        assert_refused(attachment);
+        assert_eq!(connect_client(&new_attachment).await.read(0, DATA.len()).await.unwrap(), vec![0; DATA.len()]);
+    }
+}
+
+#[tokio::test]
+async fn sigkill_after_a_resumption_never_resumes_even_with_the_old_record() {
+    let fixture = Fixture::start(StoreKind::DevStore, 1).await;
+    let host = fixture.get_host(0);
+    let (attachment, _client) = write_unflushed(&fixture, Protocol::Nbd).await;
+    assert!(host.terminate().await.unwrap().success());
+    let (record_path, record) = read_resume_records(&attachment).pop().unwrap();
+    host.restart().await.unwrap();
+    wait_until_resumed(&fixture, &attachment).await;
+    assert_eq!(read_resume_records(&attachment), []);
+    connect_client(&attachment).await.write(1 << 20, DATA).await.unwrap();
+
+    host.kill();
+    fs::write(&record_path, record).unwrap();
+    host.restart().await.unwrap();
+    assert_refused(&attachment);
+    assert_ne!(fixture.wake_disk(&attachment.disk, 0, true).await.uri, attachment.uri);
+}
+
+#[tokio::test]
+async fn disk_woken_elsewhere_during_the_restart_is_not_resumed() {
+    let fixture = Fixture::start(StoreKind::DevStore, 2).await;
+    let host = fixture.get_host(0);
+    let (attachment, _client) = write_unflushed(&fixture, Protocol::Nbd).await;
+    assert!(host.terminate().await.unwrap().success());
+    let client = wakedisk_nbd::Client::connect(&fixture.wake_disk(&attachment.disk, 1, false).await.uri).await.unwrap();
+    assert_eq!(client.read(0, DATA.len()).await.unwrap(), DATA);
+    fixture.get_host(1).client().sleep_disk(&attachment.disk).await.unwrap();
+
+    host.restart().await.unwrap();
+    assert_refused(&attachment);
+    assert_eq!(host.client().get_disk_status(&attachment.disk).await.unwrap().disk.state, DiskState::Asleep);
+}
+
+#[tokio::test]
+async fn sigterm_waits_for_the_store() {
+    let fixture = Fixture::start(StoreKind::DevStore, 1).await;
+    let (host, control) = (fixture.get_host(0), fixture.get_store_control());
+    let (attachment, _client) = write_unflushed(&fixture, Protocol::Nbd).await;
+    control.add_fault(&Fault::new(FaultKind::Disconnect)).await.unwrap();
+    let end_outage = async {
+        let is_waiting = async || host.get_process().read_log_tail().contains("still shutting down");
+        wait_until("a report of the stalled shutdown", is_waiting).await;
+        assert_eq!(read_resume_records(&attachment), []);
+        control.clear_faults().await.unwrap();
+    };
+    assert!(tokio::join!(host.terminate(), end_outage).0.unwrap().success());
+    host.restart().await.unwrap();
+    wait_until_resumed(&fixture, &attachment).await;
+    assert_eq!(connect_client(&attachment).await.read(0, DATA.len()).await.unwrap(), DATA);
+}
+
+#[tokio::test]
+async fn second_signal_stops_at_once_and_resumes_nothing() {
+    let fixture = Fixture::start(StoreKind::DevStore, 1).await;
+    let host = fixture.get_host(0);
+    let (attachment, _client) = write_unflushed(&fixture, Protocol::Nbd).await;
+    fixture.get_store_control().add_fault(&Fault::new(FaultKind::Disconnect)).await.unwrap();
+    let send_second_signal = async {
+        wait_until("the removal of the socket", async || !attachment.socket_path.exists()).await;
+        host.terminate().await
+    };
+    assert_eq!(tokio::join!(host.terminate(), send_second_signal).1.unwrap().code(), Some(1));
+    assert_eq!(read_resume_records(&attachment), []);
+}
+
+#[tokio::test]
+async fn lost_disk_fails_requests_and_loses_its_socket() {
+    let fixture = Fixture::start(StoreKind::DevStore, 2).await;
+    let host = fixture.get_host(0);
+    let (attachment, client) = write_unflushed(&fixture, Protocol::Nbd).await;
+    host.pause().unwrap();
+    fixture.wake_disk(&attachment.disk, 1, true).await;
+    host.resume().unwrap();
+
+    await_with_timeout("the flush", client.flush()).await.unwrap_err();
+    client.read(0, DATA.len()).await.unwrap_err();
+    wait_until("the removal of the export", async || host.client().get_host().await.unwrap().awake_disk_count == 0)
+        .await;
+    wait_until("the removal of the socket", async || !attachment.socket_path.exists()).await;
+    assert!(host.terminate().await.unwrap().success());
+    assert_eq!(read_resume_records(&attachment), []);
+}
