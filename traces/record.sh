@@ -11,6 +11,7 @@ scratch=$(mktemp -d)
 # A job runs its setup unrecorded, which also warms the page cache, and is then recorded up to a final sync.
 declare -A job_setups jobs cold_starts
 git_setup='cd /work/analysis; git status -s; git commit -q --allow-empty -m start; cat networkx/algorithms/[a-e]*.py'
+# shellcheck disable=SC2016 # The guest expands these variables.
 git_job='cd /work/analysis; ls networkx/algorithms/[a-e]*.py | head -20 | while read -r file; do
     echo "# edit" >>"$file"; git add "$file"; git commit -qm "Edit $file"; done'
 job_setups[git]=$git_setup

@@ -1,15 +1,13 @@
 //! Holds `S3Backend` to the `Backend` contract on each store. The MinIO test needs `minio` on PATH.
 
-use std::process::Stdio;
-use std::time::Duration;
-
 use bytes::Bytes;
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt};
+use wakedisk_dev_cluster::Minio;
 use wakedisk_dev_store::{DEFAULT_BUCKET, DevStore, DevStoreArgs, SECRET_ACCESS_KEY};
 use wakedisk_store::{Backend, ETag, PutCondition, S3Backend, S3Options, StoreError};
 
-const ACCESS_KEY_ID: &str = "contract";
+const ACCESS_KEY_ID: &str = Minio::ACCESS_KEY_ID;
 
 fn create_backend(endpoint: &str, bucket: &str, prefix: &str, secret: &str) -> S3Backend {
     let options = S3Options::for_endpoint(endpoint, ACCESS_KEY_ID, secret);
@@ -155,27 +153,6 @@ async fn dev_store_with_shards() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn minio() {
-    let directory = tempfile::tempdir().unwrap();
-    std::fs::create_dir_all(directory.path().join("data").join(DEFAULT_BUCKET)).unwrap();
-    let address = std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
-    let mut server = tokio::process::Command::new("minio")
-        .args(["server", "--quiet", "--address", &address, "--certs-dir", "certs", "data"])
-        .current_dir(directory.path())
-        .envs([("MINIO_ROOT_USER", ACCESS_KEY_ID), ("MINIO_ROOT_PASSWORD", SECRET_ACCESS_KEY)])
-        .envs([("MINIO_UPDATE", "off"), ("MINIO_BROWSER", "off"), ("MINIO_CALLHOME_ENABLE", "off")])
-        .stdout(Stdio::null())
-        .kill_on_drop(true)
-        .spawn()
-        .expect("`minio` must be on PATH (conda-forge package minio-server)");
-    let endpoint = format!("http://{address}");
-    let backend = create_backend(&endpoint, DEFAULT_BUCKET, "", SECRET_ACCESS_KEY);
-    let wait_until_ready = async {
-        while backend.list("", None, 1).await.is_err() {
-            assert_eq!(server.try_wait().unwrap(), None, "minio exited");
-            tokio::time::sleep(Duration::from_millis(100)).await;
-        }
-    };
-    tokio::time::timeout(Duration::from_secs(60), wait_until_ready).await.expect("minio did not start in 60 s");
-    check_contract(&endpoint).await;
-    server.kill().await.unwrap();
+    let server = Minio::start().await.unwrap();
+    check_contract(&server.get_access().endpoint).await;
 }
