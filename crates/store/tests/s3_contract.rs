@@ -8,14 +8,27 @@ use wakedisk_dev_store::{DEFAULT_BUCKET, DevStore, DevStoreArgs, SECRET_ACCESS_K
 use wakedisk_store::{Backend, ETag, PutCondition, S3Backend, S3Options, StoreError};
 
 const ACCESS_KEY_ID: &str = Minio::ACCESS_KEY_ID;
+const RACING_WRITER_COUNT: usize = 16;
 
 fn create_backend(endpoint: &str, bucket: &str, prefix: &str, secret: &str) -> S3Backend {
     let options = S3Options::for_endpoint(endpoint, ACCESS_KEY_ID, secret);
     S3Backend::new(&format!("s3://{bucket}/{prefix}"), &options).unwrap()
 }
 
+/// MinIO closes a connection after refusing a PUT on it, so a request that reuses one can fail without being processed.
+/// `Backend` leaves retries to its caller.
+async fn resend_if_unavailable<T, F: Future<Output = Result<T, StoreError>>>(send: impl Fn() -> F) -> F::Output {
+    for _ in 0..RACING_WRITER_COUNT {
+        match send().await {
+            Err(StoreError::Unavailable(_)) => {}
+            result => return result,
+        }
+    }
+    send().await
+}
+
 async fn put_text(backend: &S3Backend, key: &str, text: &str, condition: PutCondition) -> Result<ETag, StoreError> {
-    backend.put(key, vec![Bytes::from(text.to_owned())], condition).await
+    resend_if_unavailable(|| backend.put(key, vec![Bytes::from(text.to_owned())], condition.clone())).await
 }
 
 async fn list_keys(backend: &S3Backend, prefix: &str, page_size: usize) -> Vec<String> {
@@ -57,12 +70,12 @@ async fn check_reads(backend: S3Backend) {
 async fn check_conditional_writes(backend: S3Backend) {
     let mut condition = PutCondition::Absent;
     for round in 0..10 {
-        let texts: Vec<_> = (0..16).map(|writer| format!("{round}-{writer}")).collect();
+        let texts: Vec<_> = (0..RACING_WRITER_COUNT).map(|writer| format!("{round}-{writer}")).collect();
         let results = join_all(texts.iter().map(|text| put_text(&backend, "head", text, condition.clone()))).await;
         let (winners, losers): (Vec<_>, Vec<_>) = texts.iter().zip(results).partition(|(_, result)| result.is_ok());
         assert_eq!(winners.len(), 1, "round={round}");
         assert!(losers.iter().all(|(_, result)| *result == Err(StoreError::PreconditionFailed)), "{losers:?}");
-        let object = backend.get("head", None).await.unwrap();
+        let object = resend_if_unavailable(|| backend.get("head", None)).await.unwrap();
         assert_eq!((&object.bytes[..], Ok(object.etag.clone())), (winners[0].0.as_bytes(), winners[0].1.clone()));
         assert_eq!(put_text(&backend, "head", "stale", condition).await, Err(StoreError::PreconditionFailed));
         condition = PutCondition::Matches(object.etag);
@@ -102,12 +115,13 @@ async fn check_special_characters(backend: S3Backend) {
 }
 
 async fn check_rejection(backend: S3Backend, expected_code: &str) {
+    let keys = ["key".to_owned()];
     let errors = [
         backend.get("key", None).await.unwrap_err(),
         put_text(&backend, "key", "body", PutCondition::Absent).await.unwrap_err(),
         put_text(&backend, "key", "body", PutCondition::Matches(ETag("0".to_owned()))).await.unwrap_err(),
-        backend.list("", None, 1).await.unwrap_err(),
-        backend.delete(&["key".to_owned()]).await.unwrap_err(),
+        resend_if_unavailable(|| backend.list("", None, 1)).await.unwrap_err(),
+        resend_if_unavailable(|| backend.delete(&keys)).await.unwrap_err(),
     ];
     for error in errors {
         assert!(matches!(&error, StoreError::Rejected(message) if message.contains(expected_code)), "{error:?}");
