@@ -44,6 +44,7 @@ struct Args {
 async fn main() -> Result<()> {
     let Args { endpoint, method, size, rate, seconds } = Args::parse();
     ensure!(rate > 0 && seconds > 0, "rate and seconds must be positive");
+    wakedisk_dev_store::reserve_descriptor_table();
     let control = ControlClient::new(&endpoint);
     let options = S3Options::for_endpoint(&endpoint, "load", SECRET_ACCESS_KEY);
     let backend = Arc::new(S3Backend::new(&format!("s3://{DEFAULT_BUCKET}/load"), &options)?);

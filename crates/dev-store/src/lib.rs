@@ -23,7 +23,7 @@ mod timer;
 pub use control_client::ControlClient;
 pub use counters::{CounterRow, Counters, RequestKind, STATUS_NO_RESPONSE, Totals};
 pub use fault::{Fault, FaultId, FaultKind};
-pub use server::{DevStore, DevStoreArgs, run};
+pub use server::{DevStore, DevStoreArgs, reserve_descriptor_table, run};
 pub use settings::{Latency, Settings};
 
 /// The bucket that exists from the start.

@@ -17,7 +17,7 @@ use hyper_util::rt::TokioIo;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::JoinSet;
-use tokio_util::task::AbortOnDropHandle;
+use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::operations::{Store, parse_bucket_name};
 use crate::response::Body;
@@ -27,6 +27,7 @@ use crate::{ControlClient, DEFAULT_BUCKET, LISTENING_PREFIX, Settings};
 
 /// Clients open thousands of connections at once, and a dropped SYN costs a second. The kernel caps this value.
 const LISTEN_BACKLOG: u32 = 65_535;
+const RESERVED_DESCRIPTOR_COUNT: u64 = 65_536;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 #[derive(Debug, Clone, clap::Args)]
@@ -69,7 +70,7 @@ fn parse_shard_address(text: &str) -> Result<Authority, String> {
 /// A store or router in this process. Dropping it stops it.
 pub struct DevStore {
     address: SocketAddr,
-    _task: AbortOnDropHandle<()>,
+    _stop_guard: DropGuard,
 }
 
 impl DevStore {
@@ -78,15 +79,15 @@ impl DevStore {
         let listener =
             bind_listener(&args.listen).await.with_context(|| format!("cannot listen on {:?}", args.listen))?;
         let address = listener.local_addr()?;
-        let task = if args.shards.is_empty() {
+        let stop_guard = if args.shards.is_empty() {
             let store = Store::open(args.directory.as_deref(), &args.buckets).with_context(|| {
                 format!("cannot open the store in {:?}", args.directory.clone().unwrap_or("memory".into()))
             })?;
-            tokio::spawn(serve_connections(listener, Service::new(store, args.settings), Service::handle_request))
+            spawn_acceptor(serve_connections(listener, Service::new(store, args.settings), Service::handle_request))
         } else {
-            tokio::spawn(serve_connections(listener, Router::new(args.shards.clone())?, Router::handle_request))
+            spawn_acceptor(serve_connections(listener, Router::new(args.shards.clone())?, Router::handle_request))
         };
-        Ok(Self { address, _task: AbortOnDropHandle::new(task) })
+        Ok(Self { address, _stop_guard: stop_guard })
     }
 
     pub fn address(&self) -> SocketAddr {
@@ -102,9 +103,20 @@ impl DevStore {
     }
 }
 
+/// Grows the kernel's descriptor table once. In a multithreaded process, each doubling of the table waits for an RCU
+/// grace period, and blocks every `accept` and `connect` meanwhile.
+pub fn reserve_descriptor_table() {
+    let limit = rustix::process::getrlimit(rustix::process::Resource::Nofile).current;
+    let highest = limit.unwrap_or(u64::MAX).min(RESERVED_DESCRIPTOR_COUNT).saturating_sub(1);
+    if let Err(error) = rustix::io::fcntl_dupfd_cloexec(std::io::stdout(), highest as i32) {
+        tracing::warn!(%error, highest, "cannot grow the descriptor table");
+    }
+}
+
 /// Serves until SIGINT or SIGTERM.
 pub async fn run(args: DevStoreArgs) -> Result<()> {
     let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    reserve_descriptor_table();
     let store = DevStore::start(&args).await?;
     println!("{LISTENING_PREFIX}{}", store.endpoint());
     tokio::select! {
@@ -121,6 +133,15 @@ async fn bind_listener(address: &str) -> Result<TcpListener> {
     socket.set_nodelay(true)?;
     socket.bind(address)?;
     Ok(socket.listen(LISTEN_BACKLOG)?)
+}
+
+/// Runs `accept_loop` on its own thread until the guard is dropped. As a task it would queue behind thousands of
+/// connections, while clients that wait for it open even more.
+fn spawn_acceptor(accept_loop: impl Future<Output = ()> + Send + 'static) -> DropGuard {
+    let (runtime, stop) = (tokio::runtime::Handle::current(), CancellationToken::new());
+    let guard = stop.clone().drop_guard();
+    std::thread::spawn(move || runtime.block_on(stop.run_until_cancelled(accept_loop)));
+    guard
 }
 
 async fn serve_connections<S, F>(listener: TcpListener, state: S, handle_request: fn(Arc<S>, Request<Incoming>) -> F)

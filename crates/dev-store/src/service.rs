@@ -218,6 +218,9 @@ impl Service {
 
     fn count_request(&self, accepted: &Accepted, outcome: &Outcome) {
         let (status, sent_bytes) = match outcome {
+            Outcome::Respond(response) if accepted.request.parts.method == Method::HEAD => {
+                (response.status().as_u16(), 0)
+            }
             Outcome::Respond(response) => (response.status().as_u16(), response.body().len() as u64),
             Outcome::Disconnect | Outcome::Stall(_) => (STATUS_NO_RESPONSE, 0),
         };
