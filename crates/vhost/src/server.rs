@@ -6,6 +6,10 @@ use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::sync::{Arc, Mutex};
 
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::io::retry_on_intr;
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
 use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
@@ -16,6 +20,9 @@ use wakedisk_export::{Listener, TransmissionLock, format_socket_uri};
 use crate::URI_SCHEME;
 use crate::control::Controller;
 use crate::request::Disk;
+
+/// The control thread ends after this time without a message.
+const BURST_TIMEOUT: Timespec = Timespec { tv_sec: 0, tv_nsec: 20_000_000 };
 
 /// Serves one device on one Unix socket, to one VMM at a time. Dropping it starts to close it.
 ///
@@ -63,24 +70,45 @@ async fn serve_connection(export: Arc<Export>, stream: UnixStream, shutdown: Can
     };
     let _transmission_guard = guard.ok_or_else(|| io::Error::other("the export is in use by another VMM"))?;
 
-    // The vhost crate blocks on its socket, so control messages get a thread. Queues run as tasks.
-    stream.set_nonblocking(false)?;
     let (stop, queue_tasks) = (shutdown.child_token(), TaskTracker::new());
     let controller = Controller::new(export.disk.clone(), stop.clone(), queue_tasks.clone());
-    let mut handler = BackendReqHandler::from_stream(stream.try_clone()?, Arc::new(Mutex::new(controller)));
-    let (result_sender, mut result) = oneshot::channel();
-    std::thread::Builder::new()
-        .name("vhost-control".into())
-        .spawn(move || result_sender.send(std::iter::repeat_with(|| handler.handle_request()).find_map(Result::err)))?;
-    let result = shutdown.run_until_cancelled(&mut result).await;
+    let result = shutdown.run_until_cancelled(serve_control_messages(&stream, controller)).await;
 
     // A disconnected VMM may reuse the guest's buffers, so the queues drain first. None starts after `stop`.
     stop.cancel();
     queue_tasks.close();
     queue_tasks.wait().await;
     stream.shutdown(Shutdown::Both)?;
-    match result.transpose().map_err(io::Error::other)?.flatten() {
-        None | Some(Error::Disconnected | Error::SocketBroken(_)) => Ok(()),
-        Some(error) => Err(io::Error::other(error)),
+    result.unwrap_or(Ok(()))
+}
+
+/// The vhost crate blocks on its socket, and a message can wait for a stalled request. Each burst of messages therefore
+/// gets a thread: not one of the blocking pool, which that request may need.
+async fn serve_control_messages(stream: &Arc<UnixStream>, controller: Controller) -> io::Result<()> {
+    stream.set_nonblocking(false)?;
+    // SAFETY: the `Arc` keeps the socket open, and a `UnixStream` never changes its descriptor.
+    let readiness = unsafe { AsyncFd::register_with_interest(stream.clone(), Interest::READABLE) }?;
+    let mut handler = BackendReqHandler::from_stream(stream.try_clone()?, Arc::new(Mutex::new(controller)));
+    loop {
+        readiness.readable().await?.clear_ready();
+        let (stream, (result_sender, result)) = (stream.clone(), oneshot::channel());
+        std::thread::Builder::new().name("vhost-control".into()).spawn(move || {
+            let result = handle_burst(&stream, &mut handler);
+            // An error means that the connection is closing.
+            let _ = result_sender.send(result.map(|()| handler));
+        })?;
+        handler = match result.await.map_err(io::Error::other)? {
+            Ok(handler) => handler,
+            Err(Error::Disconnected | Error::SocketBroken(_)) => return Ok(()),
+            Err(error) => return Err(io::Error::other(error)),
+        };
     }
+}
+
+fn handle_burst(stream: &UnixStream, handler: &mut BackendReqHandler<Mutex<Controller>>) -> Result<(), Error> {
+    let poll_stream = || poll(&mut [PollFd::new(stream, PollFlags::IN)], Some(&BURST_TIMEOUT));
+    while retry_on_intr(poll_stream).map_err(|error| Error::SocketError(error.into()))? > 0 {
+        handler.handle_request()?;
+    }
+    Ok(())
 }
