@@ -16,7 +16,7 @@ mmdebstrap --variant=important --include="${packages[*]}" bookworm "$root" http:
 
 # Packages that the dpkg and pip jobs install.
 mkdir -p "$root"/work/{debs,wheels,analysis,web}
-(cd "$root/work/debs" && apt-get download bc ed file jq libjq1 libmagic-mgc libmagic1 libonig5 time tree)
+(cd "$root/work/debs" && apt-get download cowsay figlet time)
 pip download --quiet --dest "$root/work/wheels" --python-version 3.11 --only-binary :all: flask requests rich
 
 chroot "$root" python3 -m venv /work/venv
@@ -53,20 +53,12 @@ echo 'module.exports = require("typescript-eslint").configs.recommended;' >eslin
 echo node_modules >.gitignore
 cd - >/dev/null
 
-# A C++ program and a Go program.
+# A C++ program.
 mkdir "$root/work/native"
 cat >"$root/work/native/main.cpp" <<'END'
 #include <boost/algorithm/string.hpp>
-#include <boost/multiprecision/cpp_int.hpp>
 #include <iostream>
-int main() { std::cout << boost::to_upper_copy(pow(boost::multiprecision::cpp_int(3), 200).str(0, std::ios::hex)); }
-END
-cat >"$root/work/native/main.go" <<'END'
-package main
-
-import "fmt"
-
-func main() { fmt.Println("built") }
+int main() { std::cout << boost::to_upper_copy(std::string("built")); }
 END
 
 chroot "$root" bash -eu <<'END'

@@ -1,6 +1,7 @@
 #!/bin/bash
 # Records the built-in traces on the image that build-image.sh made. The image is not changed.
 # Usage, as root: traces/record.sh IMAGE [NAME...]. Needs wakedisk on PATH, nbdkit, nbdfuse, nbdcopy and fuse3.
+# shellcheck disable=SC2016  # The quoted commands are expanded in the guest.
 set -euo pipefail
 
 image=$(realpath "${1:?usage: record.sh IMAGE [NAME...]}")
@@ -10,9 +11,9 @@ scratch=$(mktemp -d)
 
 # A job runs its setup unrecorded, which also warms the page cache, and is then recorded up to a final sync.
 declare -A job_setups jobs cold_starts
-git_setup='cd /work/analysis; git status -s; git commit -q --allow-empty -m start; cat networkx/algorithms/[a-e]*.py'
-# shellcheck disable=SC2016 # The guest expands these variables.
-git_job='cd /work/analysis; ls networkx/algorithms/[a-e]*.py | head -20 | while read -r file; do
+git_setup='cd /work/analysis; git status -s; git commit -q --allow-empty -m start
+    find .git networkx -type f -exec cat {} +'
+git_job='cd /work/analysis; ls networkx/algorithms/[a-e]*.py | head -15 | while read -r file; do
     echo "# edit" >>"$file"; git add "$file"; git commit -qm "Edit $file"; done'
 job_setups[git]=$git_setup
 jobs[git]=$git_job
@@ -29,24 +30,22 @@ for mode in wal:100 delete:50; do
         sqlite3 /work/app.db"
 done
 job_setups[dpkg]='cd /work/debs; cat ./*; dpkg -i time_*.deb'
-jobs[dpkg]='cd /work/debs; dpkg -i jq_*.deb libjq1_*.deb libonig5_*.deb tree_*.deb'
+jobs[dpkg]='cd /work/debs; dpkg -i cowsay_*.deb figlet_*.deb'
 job_setups[pip]='cat /work/wheels/*; python3 -m venv /work/app'
 jobs[pip]='/work/app/bin/pip install --no-index --find-links /work/wheels flask requests rich'
 
 # A cold start is recorded from the mount to the end of its command.
 cold_starts[python-import]='python -c "import pandas"'
-cold_starts[python-plot]='python -c "import matplotlib.pyplot as plot, pandas
-pandas.Series(range(99)).plot(); plot.savefig(\"/work/plot.png\")"'
-cold_starts[python-train]='python -c "from sklearn import datasets, svm
-svm.SVC().fit(*datasets.load_iris(return_X_y=True))"'
-cold_starts[git-test]='cd /work/analysis; git status; python -m pytest -q networkx/linalg/tests/test_laplacian.py'
-cold_starts[node-lint]='cd /work/web; git status; node_modules/.bin/eslint src'
+cold_starts[python-solve]='python -c "import scipy.optimize; scipy.optimize.minimize(abs, 1)"'
+cold_starts[python-plot]='python -c "import matplotlib.pyplot as plot; plot.plot(range(9)); plot.savefig(\"/tmp/a.png\")"'
+cold_starts[git-test]='cd /work/analysis; git status; python -m pytest --noconftest networkx/classes/tests/test_graph.py'
+cold_starts[node-check]='cd /work/web; git status; node_modules/.bin/tsc --noEmit'
 cold_starts[node-build]='cd /work/web; node_modules/.bin/webpack'
-cold_starts[native-build]='cd /work/native; git status; g++ main.cpp; ./a.out; go run main.go'
+cold_starts[native-build]='cd /work/native; git status; clang++ main.cpp; ./a.out'
 
 wait_until() {
     for _ in $(seq 600); do
-        if "$@"; then return; fi
+        if "$@"; then return 0; fi
         sleep 0.1
     done
     echo "timeout: $*" >&2

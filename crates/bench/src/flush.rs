@@ -47,12 +47,20 @@ pub struct FlushArgs {
     setup: SetupArgs,
 }
 
-fn parse_time(text: &str) -> Result<SystemTime, String> {
+pub(crate) fn parse_time(text: &str) -> Result<SystemTime, String> {
     let unix_time =
         text.parse().ok().and_then(|seconds| UNIX_EPOCH.checked_add(Duration::try_from_secs_f64(seconds).ok()?));
     unix_time
         .or_else(|| humantime::parse_rfc3339_weak(text).ok())
         .ok_or_else(|| "expected Unix seconds, or a UTC time such as 2030-01-31T12:00:00Z".to_owned())
+}
+
+pub(crate) async fn wait_for_start(start_at: Option<SystemTime>) -> Result<()> {
+    if let Some(start_at) = start_at {
+        let delay = start_at.duration_since(SystemTime::now());
+        sleep(delay.context("--start-at passed before the disks were ready")?).await;
+    }
+    Ok(())
 }
 
 /// Writes `rate` bytes per second until `window` ends, and returns the number of bytes written within it.
@@ -106,10 +114,7 @@ pub async fn run(args: FlushArgs) -> Result<Report> {
     let mut disks = setup.open_disks(disk_count, args.disk_size).await?;
     disks.extend(setup.open_disks(args.bulk_rate.iter().len(), args.disk_size).await?);
     let guests = Guest::connect_all(&recorder, &disks).await?;
-    if let Some(start_at) = args.start_at {
-        let delay = start_at.duration_since(SystemTime::now());
-        sleep(delay.context("--start-at passed before the disks were ready")?).await;
-    }
+    wait_for_start(args.start_at).await?;
 
     let load = Load::start(&args.load, &guests[..disk_count])?;
     let start_time = Instant::now() + args.warm_up;

@@ -4,12 +4,14 @@ pub mod flush;
 pub mod guest;
 pub mod histogram;
 mod io;
+mod jobs;
 pub mod load;
 mod merge;
 pub mod report;
 pub mod setup;
 mod takeover;
 pub mod usage;
+mod wake;
 
 use std::io::Write;
 
@@ -33,6 +35,10 @@ pub struct BenchArgs {
 enum Benchmark {
     /// Latency and cost of writes that are each followed by a flush
     Flush(Box<flush::FlushArgs>),
+    /// Completion time of recorded git, SQLite, dpkg and pip jobs
+    Jobs(Box<jobs::JobsArgs>),
+    /// Wakes and recorded cold starts on an empty cache, sleep, and the memory of idle disks
+    Wake(Box<wake::WakeArgs>),
     /// Sequential throughput, and warm random 4 KiB reads and writes
     Io(Box<io::IoArgs>),
     /// Recovery from the failure of a host or the store, under load
@@ -50,6 +56,8 @@ pub fn parse_args<T: clap::Args>(flags: &[&str]) -> T {
 pub async fn run(args: BenchArgs) -> Result<()> {
     let report = match args.benchmark {
         Benchmark::Flush(args) => flush::run(*args).await?,
+        Benchmark::Jobs(args) => jobs::run(*args).await?,
+        Benchmark::Wake(args) => wake::run(*args).await?,
         Benchmark::Io(args) => io::run(*args).await?,
         Benchmark::Takeover(args) => takeover::run(*args).await?,
         Benchmark::Merge(args) => merge::run(args)?,

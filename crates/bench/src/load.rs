@@ -26,7 +26,7 @@ const MAX_SLEEP: Duration = Duration::from_millis(50);
 /// A prime above any number of offsets, so that multiplying by it permutes them.
 const SCATTER_MULTIPLIER: u128 = 18_446_744_073_709_551_557;
 
-fn parse_number(text: &str, minimum: f64, maximum: f64) -> Result<f64, String> {
+pub(crate) fn parse_number(text: &str, minimum: f64, maximum: f64) -> Result<f64, String> {
     let number = text.parse().ok().filter(|number| (minimum..=maximum).contains(number));
     number.ok_or_else(|| format!("expected a number from {minimum} to {maximum}"))
 }

@@ -12,14 +12,14 @@ use wakedisk_dev_cluster::{Process, ResourceUsage};
 use crate::fixture::*;
 
 /// Builds a command that keeps all its files in `directory`.
-fn build_command(directory: &Path, command_line: &str) -> Command {
+pub fn build_command(directory: &Path, command_line: &str) -> Command {
     let mut command = Command::new(BINARY);
     command.args(command_line.split_whitespace()).current_dir(directory).env("TMPDIR", directory);
     command.env("WAKEDISK_DEV_FILE", "dev.json").env_remove("WAKEDISK_API").env_remove(TOKEN_VARIABLE);
     command
 }
 
-fn read_json(command: &mut Command) -> Value {
+pub fn read_json(command: &mut Command) -> Value {
     serde_json::from_str(&read_stdout(command.arg("--json"))).unwrap()
 }
 

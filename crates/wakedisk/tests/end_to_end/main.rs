@@ -13,3 +13,4 @@ mod promises;
 mod restart;
 mod sqlite;
 mod store_faults;
+mod traces;

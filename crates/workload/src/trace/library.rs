@@ -24,6 +24,10 @@ impl BuiltInTrace {
     pub fn find(name: &str) -> Option<&'static Self> {
         BUILT_IN_TRACES.iter().find(|trace| trace.name == name)
     }
+
+    pub fn list_names(role: TraceRole) -> impl Iterator<Item = &'static str> {
+        BUILT_IN_TRACES.iter().filter(move |trace| trace.role == role).map(|trace| trace.name)
+    }
 }
 
 macro_rules! embed_traces {
@@ -38,6 +42,18 @@ macro_rules! embed_traces {
 }
 
 pub const BUILT_IN_TRACES: &[BuiltInTrace] = embed_traces! {
-    "sqlite-wal", Job, "SQLite commits in WAL mode";
-    "image", Image, "The file system on which the others were recorded";
+    "git", Job, "15 edits, each added and committed, then a sync";
+    "git-fsync", Job, "the same with core.fsync=all";
+    "sqlite-wal", Job, "100 commits in WAL mode with synchronous=FULL";
+    "sqlite-rollback", Job, "50 commits with a rollback journal";
+    "dpkg", Job, "dpkg installs two packages";
+    "pip", Job, "pip installs flask, requests and rich, then a sync";
+    "python-import", Tuning, "Python imports pandas";
+    "python-solve", Tuning, "SciPy minimizes a function";
+    "node-check", Tuning, "git status, then tsc on a TypeScript project";
+    "python-plot", HeldOut, "matplotlib draws a chart";
+    "git-test", HeldOut, "git status, then pytest";
+    "node-build", HeldOut, "webpack builds a TypeScript project";
+    "native-build", HeldOut, "git status, then clang++ builds a program";
+    "image", Image, "Debian 12 with compilers and three projects on 8 GiB of ext4";
 };

@@ -123,7 +123,10 @@ async fn write_request_data(session: &Session, request: &TraceRequest) -> Result
 /// The writes of the `image` trace make a whole file system; the reads of any trace make only the data that it needs.
 pub async fn fill_disk(session: &Session, trace: &Trace, kind: RequestKind) -> Result<(), BlockError> {
     check_range(0, trace.get_required_size(), session.device().size())?;
-    let requests: Vec<_> = trace.find_requests(kind).filter(|request| !request.compressibility.is_empty()).collect();
+    let mut requests: Vec<_> =
+        trace.find_requests(kind).filter(|request| !request.compressibility.is_empty()).collect();
+    // The order of the writes must not reveal the order of the reads.
+    requests.sort_by_key(|request| request.first_block);
     futures::stream::iter(0..requests.len())
         .map(Ok)
         .try_for_each_concurrent(BULK_QUEUE_DEPTH, |index| write_request_data(session, requests[index]))

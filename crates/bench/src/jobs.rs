@@ -1,0 +1,178 @@
+//! `bench jobs`: the completion time of recorded jobs.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::{Context, Result, ensure};
+use futures::future::try_join_all;
+use tokio::time::sleep;
+use wakedisk_workload::{BuiltInTrace, Recorder, ReplayReport, RequestKind, Trace, TraceRole, fill_disk, replay_trace};
+
+use crate::flush::{parse_time, wait_for_start};
+use crate::guest::{Guest, verify_after_move};
+use crate::load::{parse_aligned_size, parse_number};
+use crate::report::Report;
+use crate::setup::{Setup, SetupArgs, collect_concurrently};
+
+/// The disks start at random times within this period, so that their flushes are not synchronized.
+const START_PERIOD: Duration = Duration::from_secs(1);
+
+/// How long a disk idles when it skips a job: about the duration of one on the standard store.
+const IDLE_PERIOD: Duration = Duration::from_secs(15);
+
+#[derive(Debug, Clone, clap::Args)]
+pub struct JobsArgs {
+    /// Built-in name or file of a job; repeatable. The disks take the jobs in turn [default: every built-in job]
+    #[arg(long = "trace", value_name = "TRACE", value_delimiter = ',')]
+    traces: Vec<String>,
+    /// Number of disks [default: 100, or one for each --uri]
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u32).range(1..=100_000))]
+    disks: Option<u32>,
+    /// Size of each new disk
+    #[arg(long, value_name = "SIZE", default_value = "30G", value_parser = parse_aligned_size)]
+    disk_size: u64,
+    /// Keep starting jobs for this long, and let them finish [default: one job for each disk]
+    #[arg(long, value_parser = humantime::parse_duration)]
+    duration: Option<Duration>,
+    /// Zipf exponent: the disk of rank R runs each job with probability 1/R^EXPONENT, or idles for 15 s
+    #[arg(long, value_name = "EXPONENT", default_value_t = 0.0, requires = "duration")]
+    #[arg(value_parser = |text: &str| parse_number(text, 0.0, 10.0))]
+    disk_skew: f64,
+    /// Skip the guest's recorded pauses between requests
+    #[arg(long)]
+    no_think_time: bool,
+    /// Begin at this time, in Unix seconds or RFC 3339 in UTC, so that several generators run together
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    start_at: Option<SystemTime>,
+    /// Skip reading the data back. A new cluster reads it on new hosts, after destroying the old ones
+    #[arg(long)]
+    no_verify: bool,
+    #[command(flatten)]
+    setup: SetupArgs,
+}
+
+pub(crate) struct NamedTrace {
+    /// Usable in the name of a figure.
+    pub label: String,
+    pub trace: Trace,
+}
+
+impl NamedTrace {
+    pub fn load(name_or_path: &str) -> Result<Self> {
+        let stem = Path::new(name_or_path).file_stem().unwrap_or_default().to_string_lossy();
+        Ok(Self { label: stem.replace('-', "_"), trace: Trace::load(name_or_path)? })
+    }
+
+    /// Loads `names`, or the built-in traces of `default_role` if there are none.
+    pub fn load_all(names: &[String], default_role: TraceRole) -> Result<Vec<Self>> {
+        if names.is_empty() {
+            return BuiltInTrace::list_names(default_role).map(Self::load).collect();
+        }
+        let traces: Vec<_> = names.iter().map(|name| Self::load(name)).collect::<Result<_>>()?;
+        for (index, trace) in traces.iter().enumerate() {
+            let is_unique = traces[..index].iter().all(|earlier| earlier.label != trace.label);
+            ensure!(is_unique, "--trace {} has the same name as an earlier one", names[index]);
+        }
+        Ok(traces)
+    }
+
+    pub fn join_labels(traces: &[Self]) -> String {
+        traces.iter().map(|trace| trace.label.as_str()).collect::<Vec<_>>().join(", ")
+    }
+}
+
+struct Schedule {
+    args: JobsArgs,
+    jobs: Vec<NamedTrace>,
+    start_time: Instant,
+}
+
+impl Schedule {
+    /// Returns each completed job's index and result.
+    async fn run_jobs(self: Arc<Self>, disk_index: usize, guest: Guest) -> Result<Vec<(usize, ReplayReport)>> {
+        sleep(START_PERIOD.mul_f64(rand::random())).await;
+        let job_probability = ((disk_index + 1) as f64).powf(-self.args.disk_skew);
+        let mut results = Vec::new();
+        for job_index in (0..self.jobs.len()).cycle().skip(disk_index) {
+            let job = &self.jobs[job_index];
+            if rand::random_bool(job_probability) {
+                let result = replay_trace(&guest.session, &job.trace, !self.args.no_think_time).await;
+                results
+                    .push((job_index, result.with_context(|| format!("{} failed on {}", job.label, guest.disk.name))?));
+            } else {
+                sleep(IDLE_PERIOD.min(self.get_remaining_time())).await;
+            }
+            if self.get_remaining_time().is_zero() {
+                break;
+            }
+        }
+        Ok(results)
+    }
+
+    fn get_remaining_time(&self) -> Duration {
+        self.args.duration.unwrap_or_default().saturating_sub(self.start_time.elapsed())
+    }
+}
+
+pub async fn run(args: JobsArgs) -> Result<Report> {
+    let jobs = NamedTrace::load_all(&args.traces, TraceRole::Job)?;
+    let disk_count = match (args.disks, args.setup.running.uris.len()) {
+        (Some(count), _) => count as usize,
+        (None, 0) => 100,
+        (None, uri_count) => uri_count,
+    };
+    let setup = Setup::start(&args.setup).await?;
+    let recorder = Recorder::new()?;
+    let disks = setup.open_disks(disk_count, args.disk_size).await?;
+    let guests = Guest::connect_all(&recorder, &disks).await?;
+    let all_requests = Trace { requests: jobs.iter().flat_map(|job| job.trace.requests.clone()).collect() };
+    collect_concurrently(guests.iter().map(async |guest| {
+        let result = fill_disk(&guest.session, &all_requests, RequestKind::Read).await;
+        result.with_context(|| format!("cannot write the data that the jobs read to {}", guest.disk.name))
+    }))
+    .await?;
+    wait_for_start(args.start_at).await?;
+
+    let start_sample = setup.take_sample().await?;
+    let schedule = Arc::new(Schedule { args, jobs, start_time: Instant::now() });
+    let tasks = guests.iter().cloned().enumerate().map(|(disk_index, guest)| {
+        let task = tokio::spawn(schedule.clone().run_jobs(disk_index, guest));
+        async { task.await? }
+    });
+    let results = try_join_all(tasks).await?.concat();
+    let end_sample = setup.take_sample().await?;
+
+    let Schedule { args, jobs, .. } = &*schedule;
+    let mut report = Report::new(format!(
+        "jobs: {}; disk skew {}, {} think time; {}",
+        NamedTrace::join_labels(jobs),
+        args.disk_skew,
+        if args.no_think_time { "without" } else { "with" },
+        setup.describe()
+    ));
+    report.add_value("disk_count", disk_count as f64);
+    report.add_value("job_count", results.len() as f64);
+    for (job_index, job) in jobs.iter().enumerate() {
+        let replays = results.iter().filter(|(index, _)| *index == job_index).map(|(_, replay)| replay);
+        if replays.clone().next().is_some() {
+            report
+                .add_latency(&format!("{}_job_ms", job.label), replays.clone().map(|replay| replay.elapsed).collect());
+            report.add_latency(&format!("{}_wait_ms", job.label), replays.map(|replay| replay.wait_time).collect());
+        }
+    }
+    let flush_latencies = results.iter().flat_map(|(_, replay)| replay.flush_latencies.iter().copied());
+    let flush_count = flush_latencies.clone().count() as f64;
+    report.add_latency("flush_latency_ms", flush_latencies.collect());
+    report.add_value("flush_count", flush_count);
+    report.add_value("flushes_per_second", flush_count / (end_sample.time - start_sample.time).as_secs_f64());
+    report.add_usage(&start_sample, &end_sample, "flush");
+    if args.no_verify {
+        Guest::disconnect_all(&guests).await;
+        setup.release_disks(&disks).await?;
+    } else {
+        let check = verify_after_move(&setup, &recorder, &guests).await?;
+        report.add_value("verified_block_count", check.read_block_count as f64);
+    }
+    Ok(report)
+}
