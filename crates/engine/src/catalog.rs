@@ -1,8 +1,12 @@
 //! Creating and listing disks, and listing hosts.
 
+use std::collections::BTreeSet;
+
 use futures::future::try_join_all;
 use rustc_hash::FxBuildHasher;
-use wakedisk_format::{DiskKey, DiskName, DiskState, Head, LogState, MAX_DISK_SIZE, ManifestRef, PackPosition, keys};
+use wakedisk_format::{
+    DiskKey, DiskName, DiskState, Head, Holder, LogId, LogState, MAX_DISK_SIZE, ManifestRef, PackPosition, keys,
+};
 use wakedisk_store::{Class, ListedObject, MAX_KEYS_PER_REQUEST, Requester};
 
 use crate::Engine;
@@ -31,6 +35,12 @@ pub struct DiskInfo {
     pub created_at: u64,
 }
 
+impl From<Holder> for HolderInfo {
+    fn from(holder: Holder) -> Self {
+        Self { host_name: holder.host_name, api_url: holder.api_url }
+    }
+}
+
 impl From<&StoredHead> for DiskInfo {
     fn from(StoredHead { key, head, .. }: &StoredHead) -> Self {
         Self {
@@ -39,10 +49,7 @@ impl From<&StoredHead> for DiskInfo {
             size: head.size,
             epoch: head.epoch,
             generation: head.generation,
-            holder: head
-                .holder
-                .clone()
-                .map(|holder| HolderInfo { host_name: holder.host_name, api_url: holder.api_url }),
+            holder: head.holder.clone().map(HolderInfo::from),
             created_at: head.created_at,
         }
     }
@@ -141,7 +148,11 @@ impl Engine {
         }
     }
 
+    /// Needs no store request for a disk that is awake here.
     pub async fn get_disk_info(&self, name: &DiskName) -> Result<DiskInfo> {
+        if let Some(disk) = self.get_open_disk(name) {
+            return Ok(disk.get_info());
+        }
         self.describe_disk(&self.context.read_live_head(Class::Control.into(), name).await?).await
     }
 
@@ -150,7 +161,20 @@ impl Engine {
     }
 
     async fn describe_disks(&self, heads: &[StoredHead]) -> Result<Vec<DiskInfo>> {
-        Ok(heads.iter().map(DiskInfo::from).collect())
+        let get_log_id = |stored: &StoredHead| stored.head.holder.as_ref().map(|holder| holder.log_id);
+        let mut log_ids: BTreeSet<LogId> = heads.iter().filter_map(get_log_id).collect();
+        let descriptors =
+            try_join_all(log_ids.iter().map(|id| self.context.read_descriptor(Class::Control, *id))).await?;
+        // Recovery leaves the heads of idle disks as they are.
+        descriptors.iter().filter(|stored| stored.is_recovered()).for_each(|stored| _ = log_ids.remove(&stored.log_id));
+        let describe_head = |stored| {
+            let info = DiskInfo::from(stored);
+            DiskInfo {
+                holder: info.holder.filter(|_| get_log_id(stored).is_some_and(|id| log_ids.contains(&id))),
+                ..info
+            }
+        };
+        Ok(heads.iter().map(describe_head).collect())
     }
 
     /// Returns the version of a head that a listing showed, or a newer one.

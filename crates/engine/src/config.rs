@@ -27,7 +27,27 @@ pub struct EngineConfig {
     pub pack_codec: Codec,
     /// The identical requests sent for one small read that a guest waits for.
     pub read_hedge_count: usize,
+    pub log_codec: Codec,
+    /// PUTs per second for commits, checkpoints and heartbeats together. Bulk data is uploaded on top of it.
+    pub put_budget: usize,
+    /// The commit objects that may be in flight at once.
+    pub lane_count: usize,
+    /// The commit objects that carry a flush when the budget has requests to spare. 1 is cheapest.
+    pub flush_hedge_count: usize,
+    /// Copies of unacknowledged records fill each commit object up to this many bytes.
+    pub commit_size_target: u64,
+    /// The most commit objects that carry one record, resends aside.
+    pub max_record_copies: usize,
+    /// The longest time between a flush and the checkpoint that takes it out of the log.
+    pub checkpoint_interval: Duration,
+    /// Checkpoints come sooner if the log would otherwise outgrow this. It bounds the work of a takeover.
+    pub log_size_target: u64,
     pub heartbeat_interval: Duration,
+    /// How long after a heartbeat an empty flush needs no request. This assumes that the clocks of any two hosts run
+    /// within 10% of the same rate. Zero removes the assumption, and makes an empty flush as slow as any other.
+    pub lease_duration: Duration,
+    /// A host whose heartbeat stands still for this long is taken over.
+    pub failure_timeout: Duration,
 }
 
 impl Default for EngineConfig {
@@ -42,7 +62,17 @@ impl Default for EngineConfig {
             inline_limit: 4 << 20,
             pack_codec: Codec::Zstd,
             read_hedge_count: 1,
+            log_codec: Codec::Zstd,
+            put_budget: 112,
+            lane_count: 32,
+            flush_hedge_count: 4,
+            commit_size_target: 2 << 20,
+            max_record_copies: 12,
+            checkpoint_interval: Duration::from_secs(30),
+            log_size_target: 512 << 20,
             heartbeat_interval: Duration::from_secs(1),
+            lease_duration: Duration::from_millis(2500),
+            failure_timeout: Duration::from_secs(10),
         }
     }
 }

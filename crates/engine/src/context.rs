@@ -7,9 +7,11 @@ use wakedisk_store::{Environment, Store};
 
 use crate::config::{Dependencies, EngineConfig, Peers};
 use crate::fetcher::Fetcher;
+use crate::log::OwnLogs;
 use crate::manifest::PageCache;
 use crate::memory::MemoryBudget;
 use crate::metrics::Counters;
+use crate::takeover::Recoveries;
 
 pub(crate) struct Context {
     pub config: EngineConfig,
@@ -19,6 +21,8 @@ pub(crate) struct Context {
     pub pages: PageCache,
     pub memory: Arc<MemoryBudget>,
     pub peers: Arc<dyn Peers>,
+    pub logs: OwnLogs,
+    pub recoveries: Recoveries,
     pub counters: Counters,
     pub shutdown: CancellationToken,
 }
@@ -30,6 +34,8 @@ impl Context {
         Arc::new(Self {
             pages: PageCache::new(fetcher.clone(), config.page_cache_size),
             memory: Arc::new(MemoryBudget::new(config.memory_limit)),
+            logs: OwnLogs::default(),
+            recoveries: Recoveries::default(),
             counters: Counters::default(),
             shutdown: CancellationToken::new(),
             config,

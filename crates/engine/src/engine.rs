@@ -5,24 +5,24 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
-use wakedisk_format::{DiskName, LogId, keys};
+use wakedisk_format::DiskName;
 use wakedisk_store::{Class, probe_store};
 
 use crate::config::{Dependencies, EngineConfig};
 use crate::context::Context;
 use crate::error::{EngineError, Result};
 use crate::name_locks::NameLocks;
-use crate::{Disk, catalog, log, maintenance};
+use crate::{Disk, catalog, log, maintenance, takeover};
 
 /// Every operation is cancel-safe, and retries store failures without end.
 pub struct Engine {
     this: Weak<Engine>,
     pub(crate) context: Arc<Context>,
-    pub(crate) log_id: LogId,
     pub(crate) head_cache: catalog::HeadCache,
     disks: Mutex<BTreeMap<DiskName, Arc<Disk>>>,
     name_locks: NameLocks,
     is_draining: AtomicBool,
+    is_retiring: AtomicBool,
 }
 
 impl Engine {
@@ -32,28 +32,37 @@ impl Engine {
             .await
             .map_err(|error| EngineError::Store(error.to_string()))?;
         let context = Context::new(config, dependencies);
-        let descriptor = log::register_host(&context).await;
         let engine = Arc::new_cyclic(|this| Self {
             this: this.clone(),
             context,
-            log_id: descriptor.log_id,
             head_cache: catalog::HeadCache::default(),
             disks: Mutex::default(),
             name_locks: NameLocks::default(),
             is_draining: AtomicBool::new(false),
+            is_retiring: AtomicBool::new(false),
         });
-        engine.context.spawn_background(log::run_heartbeats(engine.clone(), descriptor));
+        engine.context.spawn_background(log::run_logs(engine.clone()));
+        engine.context.spawn_background(takeover::run_watcher(engine.context.clone()));
         engine.context.spawn_background(maintenance::run_maintenance(engine.clone()));
+        engine.context.logs.wait_for_active().await;
         Ok(engine)
     }
 
-    /// Puts the remaining disks to sleep and unregisters this host.
+    /// Puts the remaining disks to sleep and retires this host's log.
     pub async fn shut_down(&self) -> Result<()> {
         let disks = self.get_open_disks();
         let results = futures::future::join_all(disks.iter().map(|disk| self.sleep_disk(disk.name()))).await;
-        self.context.store.delete(Class::Control.into(), &[keys::format_log_marker_key(self.log_id)]).await;
+        let log_id = self.context.logs.wait_for_active().await.id;
+        self.is_retiring.store(true, Relaxed);
+        let descriptor = self.context.start_recovery(log_id, None, None).await?;
+        self.context.clean_up_log(Class::Control, log_id, &descriptor).await;
         self.context.shutdown.cancel();
+        self.context.logs.clear();
         results.into_iter().try_for_each(|result| result.map(drop))
+    }
+
+    pub(crate) fn is_retiring(&self) -> bool {
+        self.is_retiring.load(Relaxed)
     }
 
     /// Tells other hosts, with the next heartbeat, whether to place disks here.

@@ -21,7 +21,9 @@ mod metrics;
 mod name_locks;
 mod pack_writer;
 mod range_set;
+mod rate_meter;
 mod reader;
+mod takeover;
 mod token_bucket;
 mod wake;
 

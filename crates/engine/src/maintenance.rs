@@ -2,16 +2,58 @@
 
 use std::cmp::Reverse;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use crate::context::Context;
+use crate::rate_meter::RateMeter;
 use crate::{Disk, Engine};
 
 const TICK: Duration = Duration::from_millis(100);
+/// Some stores allow only one write per second to a key.
+const MIN_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) async fn run_maintenance(engine: Arc<Engine>) {
+    let mut pacer = CheckpointPacer { record_bytes: RateMeter::new(Duration::from_secs(3), 0), credit: 0.0 };
     loop {
         tokio::time::sleep(TICK).await;
-        relieve_memory_pressure(&engine, &engine.get_open_disks());
+        let disks = engine.get_open_disks();
+        pacer.request_due_checkpoints(&engine.context, &disks);
+        relieve_memory_pressure(&engine, &disks);
+    }
+}
+
+/// Spreads checkpoints evenly over the interval, oldest first, even if all disks became busy at the same moment.
+struct CheckpointPacer {
+    record_bytes: RateMeter,
+    /// Checkpoints that are due and have not been requested.
+    credit: f64,
+}
+
+impl CheckpointPacer {
+    fn choose_interval(&mut self, context: &Context) -> Duration {
+        let config = &context.config;
+        let bytes_per_second = self.record_bytes.update_rate(context.counters.record_bytes.load(Relaxed));
+        let is_log_overfull =
+            context.logs.get_newest().is_some_and(|log| log.get_retained_bytes() > 3 * config.log_size_target);
+        let seconds_to_fill =
+            if is_log_overfull { 0.0 } else { config.log_size_target as f64 / bytes_per_second.max(1.0) };
+        Duration::from_secs_f64(seconds_to_fill).max(MIN_CHECKPOINT_INTERVAL).min(config.checkpoint_interval)
+    }
+
+    fn request_due_checkpoints(&mut self, context: &Context, disks: &[Arc<Disk>]) {
+        let interval = self.choose_interval(context);
+        let mut waiting: Vec<_> =
+            disks.iter().filter_map(|disk| Some((disk.get_uncheckpointed_since()?, disk))).collect();
+        waiting.sort_by_key(|(since, _)| *since);
+        self.credit += waiting.len() as f64 * TICK.div_duration_f64(interval.max(TICK));
+        for (since, disk) in waiting {
+            if self.credit < 1.0 && since.elapsed() < interval {
+                break;
+            }
+            disk.request_checkpoint();
+            self.credit = (self.credit - 1.0).max(0.0);
+        }
     }
 }
 

@@ -49,6 +49,14 @@ macro_rules! define_counters {
 }
 
 define_counters! {
+    record_count => "flush_records", "Flushes that published a generation";
+    record_bytes => "flush_record_bytes", "Compressed bytes of those flushes, copies aside";
+    empty_flush_count => "empty_flushes", "Flushes with nothing new to publish";
+    commit_count => "commit_objects", "Commit objects sent";
+    commit_record_count => "commit_object_records", "Records in commit objects, copies included";
+    sealed_log_count => "sealed_logs", "Times that another host sealed this host's log";
+    recovery_count => "recoveries", "Logs that this host recovered";
+    reattachment_count => "reattachments", "Disks re-attached after a seal";
     checkpoint_count => "checkpoints", "Checkpoints published";
     fenced_disk_count => "fenced_disks", "Awake disks lost to another host";
 }
@@ -57,10 +65,12 @@ impl Engine {
     pub fn get_metrics(&self) -> Vec<Metric> {
         let context = &self.context;
         let cache = context.fetcher.cache().get_statistics();
+        let log_bytes = context.logs.get_newest().map_or(0, |log| log.get_retained_bytes());
         let mut metrics = context.counters.get_metrics();
         metrics.extend([
             Metric::from_gauge("awake_disks", "Disks awake on this host", self.get_open_disks().len() as f64),
             Metric::from_gauge("dirty_bytes", "Written data in memory", context.memory.get_used_bytes() as f64),
+            Metric::from_gauge("log_bytes", "Records that a takeover of this host would read", log_bytes as f64),
             Metric::from_count("cache_hits", "Reads served by the local cache", cache.hit_count),
             Metric::from_count("cache_misses", "Reads that the local cache did not have", cache.miss_count),
             Metric::from_count("cache_corruptions", "Cached blocks that failed verification", cache.corruption_count),

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use wakedisk_format::{AttachmentId, DiskName, Head, Holder};
+use wakedisk_format::{AttachmentId, DiskName, Head, Holder, LogState};
 use wakedisk_store::{Class, Requester};
 
 use crate::error::{EngineError, Result};
@@ -12,7 +12,7 @@ use crate::manifest::Manifest;
 use crate::{Disk, DiskInfo, Engine};
 
 /// How long a forced wake waits for the holder to put the disk to sleep.
-const SLEEP_REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
+const SLEEP_REQUEST_TIMEOUT: Duration = Duration::from_millis(1500);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum WakeMode {
@@ -44,25 +44,55 @@ impl Engine {
             Some(disk) => disk.sleep().await,
             None => engine.read_released_head(&name, false).await,
         });
-        Ok(DiskInfo::from(&stored.await?))
+        self.describe_disk(&stored.await?).await
     }
 
-    /// Reads the head of a disk that nobody holds. With `is_forced`, takes the disk from its holder first.
+    /// Reads the head of a disk that nobody holds; it may still name a `Recovered` log. Finishes a takeover that has
+    /// begun, and with `is_forced` begins one if the holder does not give the disk up.
     pub(crate) async fn read_released_head(&self, name: &DiskName, is_forced: bool) -> Result<StoredHead> {
-        let stored = self.context.read_live_head(Class::Control.into(), name).await?;
-        let Some(holder) = &stored.head.holder else { return Ok(stored) };
-        if !is_forced {
-            return Err(refuse_held_disk(name, holder));
+        let context = &self.context;
+        let (mut recovered_log, mut recovery_error) = (None, None);
+        loop {
+            let stored = context.read_live_head(Class::Control.into(), name).await?;
+            let holder = stored.head.holder.as_ref().filter(|holder| Some(holder.log_id) != recovered_log);
+            let Some(holder) = holder else { return Ok(stored) };
+            // A recovery that failed on one damaged disk has still released the others.
+            recovery_error.take().map_or(Ok(()), Err)?;
+            let observed = context.read_descriptor(Class::Control, holder.log_id).await?;
+            if observed.descriptor.state == LogState::Active {
+                let is_own = context.logs.contains(holder.log_id);
+                if !is_forced && !is_own {
+                    return Err(refuse_held_disk(name, holder));
+                } else if !is_forced {
+                    return Err(EngineError::Conflict(format!("disk {name} is awake on this host")));
+                } else if !is_own && self.request_sleep(holder, name).await {
+                    continue;
+                }
+            }
+            let evicted_disk = is_forced.then_some(stored.head.id);
+            match context.start_recovery(holder.log_id, Some(observed), evicted_disk).await {
+                Ok(_) => recovered_log = Some(holder.log_id),
+                Err(error) => recovery_error = Some(error),
+            }
         }
-        // An unresponsive holder is fenced by the next swap of the head.
-        drop(
-            tokio::time::timeout(SLEEP_REQUEST_TIMEOUT, self.context.peers.request_sleep(&holder.api_url, name)).await,
-        );
-        self.context.read_live_head(Class::Control.into(), name).await
+    }
+
+    /// Returns whether the holder gave the disk up promptly.
+    async fn request_sleep(&self, holder: &Holder, name: &DiskName) -> bool {
+        let request = self.context.peers.request_sleep(&holder.api_url, name);
+        if tokio::time::timeout(SLEEP_REQUEST_TIMEOUT, request).await != Ok(true) {
+            return false;
+        }
+        // The answer may come from a later process at the holder's address, so only the head counts.
+        let stored = self.context.read_live_head(Class::Control.into(), name).await;
+        stored.map_or(true, |stored| stored.head.holder.as_ref() != Some(holder))
     }
 
     async fn open_disk(&self, name: &DiskName, mode: WakeMode) -> Result<Arc<Disk>> {
-        if let Some(disk) = self.get_open_disk(name) {
+        // The disk may have been taken over without this host having noticed.
+        if let Some(disk) = self.get_open_disk(name)
+            && disk.confirm_ownership().await.is_ok()
+        {
             return Ok(disk);
         }
         let context = &self.context;
@@ -82,21 +112,17 @@ impl Engine {
             let (task_context, task_manifest) = (context.clone(), manifest.clone());
             context.spawn_background(async move { drop(task_manifest.load_top(&task_context.pages, requester).await) });
 
-            let holder = Holder {
-                log_id: self.log_id,
-                host_name: context.config.host_name.clone(),
-                api_url: context.config.api_url.clone(),
-            };
+            let log = context.logs.wait_for_active().await;
             let head = Head {
                 epoch: stored.head.epoch + 1,
-                holder: Some(holder),
+                holder: Some(log.get_holder()),
                 attachment_id,
                 is_resumable: false,
                 wake_nonce: context.environment.generate_random(),
                 ..stored.head.clone()
             };
             if let HeadWrite::Written(stored) = context.swap_head(Class::Control.into(), &stored, head).await? {
-                let disk = Disk::open(context.clone(), stored, manifest);
+                let disk = Disk::open(context.clone(), stored, manifest, log);
                 self.register_disk(disk.clone());
                 return Ok(disk);
             }

@@ -43,12 +43,16 @@ pub fn parse_log_marker_key(key: &str) -> Option<LogId> {
     key.strip_prefix(LOG_MARKERS_PREFIX)?.parse().ok()
 }
 
+pub fn format_log_prefix(log_id: LogId) -> String {
+    format!("logs/{log_id}/")
+}
+
 pub fn format_descriptor_key(log_id: LogId) -> String {
-    format!("logs/{log_id}/descriptor")
+    format!("{}descriptor", format_log_prefix(log_id))
 }
 
 pub fn format_lane_prefix(log_id: LogId, lane: usize) -> String {
-    format!("logs/{log_id}/{lane:02x}/")
+    format!("{}{lane:02x}/", format_log_prefix(log_id))
 }
 
 pub fn format_slot_key(log_id: LogId, lane: usize, slot: u64) -> String {

@@ -48,6 +48,8 @@ pub struct CommitEntry {
     pub id: RecordId,
     /// The encoded size of the record.
     pub length: u32,
+    /// Whether an earlier commit object was given this record too. Originals come first.
+    pub is_copy: bool,
 }
 
 /// The first section of a slot. The records follow it in the order of the entries.

@@ -109,6 +109,45 @@ pub struct EngineSettings {
     #[arg(long, env = "WAKEDISK_READ_HEDGE_COUNT", value_name = "COUNT", value_parser = parse_count_in(1..=8))]
     #[arg(default_value_t = EngineConfig::default().read_hedge_count)]
     read_hedge_count: usize,
+    /// Compression of commit log records: none, lz4 or zstd
+    #[arg(long, env = "WAKEDISK_LOG_CODEC", value_name = "CODEC", value_parser = parse_codec)]
+    #[arg(default_value = format_codec(EngineConfig::default().log_codec))]
+    log_codec: Codec,
+    /// PUTs per second for commits, checkpoints and heartbeats together
+    #[arg(long, env = "WAKEDISK_PUT_BUDGET", value_name = "RATE", value_parser = parse_count_in(5..=10_000))]
+    #[arg(default_value_t = EngineConfig::default().put_budget)]
+    put_budget: usize,
+    /// Commit objects that may be in flight at once
+    #[arg(long, env = "WAKEDISK_LANE_COUNT", value_name = "COUNT", value_parser = parse_count_in(1..=256))]
+    #[arg(default_value_t = EngineConfig::default().lane_count)]
+    lane_count: usize,
+    /// Commit objects that carry one flush while the PUT budget has requests to spare. 1 is cheapest
+    #[arg(long, env = "WAKEDISK_FLUSH_HEDGE_COUNT", value_name = "COUNT", value_parser = parse_count_in(1..=16))]
+    #[arg(default_value_t = EngineConfig::default().flush_hedge_count)]
+    flush_hedge_count: usize,
+    /// Size up to which copies of unacknowledged records fill each commit object
+    #[arg(long, env = "WAKEDISK_COMMIT_SIZE_TARGET", value_name = "SIZE", value_parser = parse_size_in(0..=64 << 20))]
+    #[arg(default_value = format_size(EngineConfig::default().commit_size_target))]
+    commit_size_target: u64,
+    /// Most commit objects that carry one record
+    #[arg(long, env = "WAKEDISK_MAX_RECORD_COPIES", value_name = "COUNT", value_parser = parse_count_in(1..=64))]
+    #[arg(default_value_t = EngineConfig::default().max_record_copies)]
+    max_record_copies: usize,
+    /// Longest time from a flush to the checkpoint that takes it out of the commit log
+    #[arg(long, env = "WAKEDISK_CHECKPOINT_INTERVAL", value_name = "DURATION", value_parser = parse_duration)]
+    #[arg(default_value = humantime::format_duration(EngineConfig::default().checkpoint_interval).to_string())]
+    checkpoint_interval: Duration,
+    /// Size of the commit log above which checkpoints come sooner. It bounds the work of a takeover
+    #[arg(long, env = "WAKEDISK_LOG_SIZE_TARGET", value_name = "SIZE", value_parser = parse_size_in(1 << 20..=1 << 40))]
+    #[arg(default_value = format_size(EngineConfig::default().log_size_target))]
+    log_size_target: u64,
+    /// Time without a heartbeat after which this host takes over a peer's disks
+    #[arg(long, env = "WAKEDISK_FAILURE_TIMEOUT", value_name = "DURATION", value_parser = parse_duration)]
+    #[arg(default_value = humantime::format_duration(EngineConfig::default().failure_timeout).to_string())]
+    failure_timeout: Duration,
+    /// Confirm empty flushes with the store instead of a lease. Safe however clocks drift, but as slow as other flushes
+    #[arg(long, env = "WAKEDISK_NO_LEASE", value_parser = BoolishValueParser::new())]
+    no_lease: bool,
 }
 
 impl EngineSettings {
@@ -123,6 +162,16 @@ impl EngineSettings {
             inline_limit: self.inline_limit,
             pack_codec: self.pack_codec,
             read_hedge_count: self.read_hedge_count,
+            log_codec: self.log_codec,
+            put_budget: self.put_budget,
+            lane_count: self.lane_count,
+            flush_hedge_count: self.flush_hedge_count,
+            commit_size_target: self.commit_size_target,
+            max_record_copies: self.max_record_copies,
+            checkpoint_interval: self.checkpoint_interval,
+            log_size_target: self.log_size_target,
+            failure_timeout: self.failure_timeout,
+            lease_duration: if self.no_lease { Duration::ZERO } else { EngineConfig::default().lease_duration },
             ..EngineConfig::default()
         }
     }

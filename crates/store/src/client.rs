@@ -103,7 +103,9 @@ impl Store {
         let counters = self.get_counters(permit.class, method);
         counters.request_count.fetch_add(1, Relaxed);
         counters.byte_count.fetch_add(byte_count, Relaxed);
-        let timeout = (BASE_TIMEOUT + Duration::from_secs(byte_count / MIN_BYTES_PER_SECOND)) * (1 + attempt.min(3));
+        // After an outage, a heartbeat must get through before the peers that saw the store return declare this host dead.
+        let multiplier = if permit.class == Class::Heartbeat { 1 } else { 1 + attempt.min(3) };
+        let timeout = (BASE_TIMEOUT + Duration::from_secs(byte_count / MIN_BYTES_PER_SECOND)) * multiplier;
         let result = tokio::time::timeout(timeout, request)
             .await
             .unwrap_or_else(|_| Err(StoreError::Unavailable(format!("no response within {timeout:?}"))));

@@ -1,10 +1,10 @@
 //! Checkpoints: uploading the committed generations as packs, and publishing them in the head.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use wakedisk_format::{Head, ManifestRef, PackPosition};
+use tokio::time::Instant;
+use wakedisk_format::{Head, ManifestRef, PackPosition, RecordId};
 use wakedisk_store::{Class, Requester};
 
 use super::Disk;
@@ -26,13 +26,18 @@ pub(crate) struct CheckpointExtras {
 }
 
 impl Disk {
+    pub(crate) fn get_uncheckpointed_since(&self) -> Option<Instant> {
+        self.state.lock().uncheckpointed_since
+    }
+
     pub(crate) fn request_checkpoint(&self) {
+        self.state.lock().uncheckpointed_since = None;
         self.checkpoint_requested.notify_one();
     }
 
     pub(super) async fn run_requested_checkpoint(&self) {
         let mut stored = self.head.lock().await;
-        if self.state.lock().layers.committed_generation > stored.head.generation {
+        if self.state.lock().layers.has_committed_changes() {
             // Every error closes the disk, which reports it.
             drop(self.write_checkpoint(&mut stored, Class::Checkpoint, CheckpointExtras::default(), |_| Ok(())).await);
         }
@@ -42,7 +47,7 @@ impl Disk {
     pub(crate) async fn sleep(&self) -> Result<StoredHead> {
         let reason = format!("disk {} was put to sleep", self.name());
         self.lock_open_state()?.close_reason = Some(reason.clone());
-        self.commit_completed_writes().await?;
+        let generation = self.commit_completed_writes().await?;
         let mut stored = self.head.lock().await;
         let release = |head: &mut Head| {
             head.holder = None;
@@ -50,18 +55,24 @@ impl Disk {
             head.watermark = PackPosition { epoch: head.epoch + 1, sequence: 0 };
             Ok(())
         };
-        self.write_checkpoint(&mut stored, Class::Control, CheckpointExtras::default(), release).await?;
-        self.close(reason);
+        match self.write_checkpoint(&mut stored, Class::Control, CheckpointExtras::default(), release).await {
+            Ok(()) => drop(self.close(reason)),
+            // Another host has the disk already, with every write in it.
+            Err(_) if self.progress.get_durable_generation() >= generation => {
+                return self.context.read_existing_head(self.get_requester(Class::Control), &self.key).await;
+            }
+            Err(error) => return Err(error),
+        }
         Ok(stored.clone())
     }
 
-    /// Cuts a generation, and waits until the next checkpoint would include it.
-    pub(super) async fn commit_completed_writes(&self) -> Result<()> {
+    /// Cuts a generation, and waits until the next checkpoint would include it. Returns its number.
+    pub(super) async fn commit_completed_writes(&self) -> Result<u64> {
         let generation = self.cut_generation(self.state.lock());
         loop {
             let committed = self.generation_committed.notified();
             if self.state.lock().layers.committed_generation >= generation {
-                return Ok(());
+                return Ok(generation);
             }
             tokio::select! {
                 biased;
@@ -72,7 +83,8 @@ impl Disk {
     }
 
     /// Publishes the committed generations. `edit_head` makes further changes in the same swap, and may refuse.
-    /// `stored` is the locked [`Disk::head`]. Must not be cancelled.
+    /// It runs again after a re-attachment, possibly on a head that already has its changes. `stored` is the locked
+    /// [`Disk::head`]. Must not be cancelled.
     pub(super) async fn write_checkpoint(
         &self,
         stored: &mut StoredHead,
@@ -81,15 +93,30 @@ impl Disk {
         edit_head: impl Fn(&mut Head) -> Result<()>,
     ) -> Result<()> {
         let requester = self.get_requester(class);
+        while !self.attempt_checkpoint(stored, requester, &mut extras, &edit_head).await? {
+            self.reattach(stored).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns false if another host has changed the head.
+    async fn attempt_checkpoint(
+        &self,
+        stored: &mut StoredHead,
+        requester: Requester,
+        extras: &mut CheckpointExtras,
+        edit_head: &impl Fn(&mut Head) -> Result<()>,
+    ) -> Result<bool> {
         let (frozen, generation, base) = {
             let mut state = self.state.lock();
             if let Some(reason) = self.progress.get_close_reason() {
                 return Err(EngineError::Fenced(reason));
             }
             let frozen = state.layers.freeze_committed(std::mem::take(&mut extras.rewritten_blocks));
+            state.uncheckpointed_since = None;
             (frozen, state.layers.committed_generation, state.manifest.clone())
         };
-        let reference = self.upload_manifest(requester, &base, &frozen, &extras, stored.head.size).await;
+        let reference = self.upload_manifest(requester, &base, &frozen, extras, stored.head.size).await;
         drop(frozen);
 
         let mut head = Head { generation, manifest: reference, ..stored.head.clone() };
@@ -99,15 +126,19 @@ impl Disk {
         };
         if let Err(error) = edit_head(&mut head) {
             self.state.lock().layers.restore_frozen();
+            self.request_checkpoint();
             return Err(error);
         }
         match self.context.swap_head(requester, stored, head).await {
             Ok(HeadWrite::Written(written)) => *stored = written,
-            Ok(HeadWrite::Conflict(_)) => return Err(self.close_as_fenced()),
+            Ok(HeadWrite::Conflict(_)) => {
+                self.state.lock().layers.restore_frozen();
+                return Ok(false);
+            }
             Err(error) => return Err(self.close(error.to_string())),
         }
         self.install_checkpoint(stored, &base, requester).await;
-        Ok(())
+        Ok(true)
     }
 
     /// Uploads `changes` and the manifest that has them on top of `base`.
@@ -157,6 +188,7 @@ impl Disk {
             let mut state = self.state.lock();
             state.manifest = manifest.clone();
             state.checkpoint_generation = generation;
+            state.log.record_checkpoint(RecordId { disk_id: self.id, epoch: stored.head.epoch, generation });
             state.layers.release_frozen();
         }
         self.size.store(stored.head.size, Relaxed);
@@ -173,17 +205,5 @@ impl Disk {
                 .filter(|location| location.pack.disk_id == self.id)
                 .for_each(|location| pages.remove_page(location));
         }
-    }
-
-    /// Decides, after a read through `manifest` found an object missing, whether to read again. Fails if the disk
-    /// is no longer this host's.
-    pub(super) async fn is_manifest_superseded(&self, manifest: &Arc<Manifest>) -> Result<bool> {
-        // A checkpoint may be in the store, and its garbage collected, before this host has seen the response.
-        let stored = self.head.lock().await;
-        if !Arc::ptr_eq(&self.lock_open_state()?.manifest, manifest) {
-            return Ok(true);
-        }
-        let current = self.context.read_existing_head(self.get_requester(Class::Control), &self.key).await?;
-        if current.etag == stored.etag { Ok(false) } else { Err(self.close_as_fenced()) }
     }
 }

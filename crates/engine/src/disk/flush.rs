@@ -1,10 +1,17 @@
 //! Guest flushes.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use parking_lot::MutexGuard;
-use wakedisk_store::Class;
+use smallvec::SmallVec;
+use tokio::time::Instant;
+use wakedisk_format::{Record, RecordId};
 
 use super::{Disk, State};
 use crate::error::Result;
+
+/// Records with more blocks and extents than this are encoded on a blocking thread.
+const MAX_INLINE_ENCODE_COUNT: usize = 64;
 
 impl Disk {
     /// Ends the current generation if it has any changes. Returns the newest generation.
@@ -21,10 +28,26 @@ impl Disk {
         generation
     }
 
-    /// Starts making durable every generation whose uploads have finished.
+    /// Appends to the log a record for every generation whose uploads have finished.
     pub(super) fn publish_generations(&self, mut state: MutexGuard<'_, State>) {
-        state.layers.commit_ready_generations(|_, _| self.request_checkpoint());
+        let (log, epoch) = (state.log.clone(), state.next_pack.epoch);
+        let mut records = SmallVec::<[_; 1]>::new();
+        state.layers.commit_ready_generations(|generation, layer| {
+            let record = Record { changes: layer.to_change_set(), blocks: layer.iter_blocks().collect() };
+            let is_small = record.blocks.len() + layer.get_metadata_count() <= MAX_INLINE_ENCODE_COUNT;
+            records.push((RecordId { disk_id: self.id, epoch, generation }, record, is_small));
+        });
+        if records.is_empty() {
+            return;
+        }
+        state.uncheckpointed_since.get_or_insert_with(Instant::now);
+        drop(state);
         self.generation_committed.notify_waiters();
+        for (id, record, is_small) in records {
+            let (log, memory, codec) = (log.clone(), self.memory.clone(), self.context.config.log_codec);
+            let append_record = move || log.append_record(id, memory.charge_buffer(record.encode(id, codec)));
+            if is_small { append_record() } else { self.context.environment.spawn_blocking(Box::new(append_record)) }
+        }
     }
 
     pub(super) async fn flush_writes(&self) -> Result<()> {
@@ -32,14 +55,23 @@ impl Disk {
             let state = self.lock_open_state()?;
             (!state.layers.has_unflushed_changes(), self.cut_generation(state))
         };
-        self.progress.wait_until_durable(generation).await?;
         if is_empty {
-            // Nothing was published for this flush, so only the head shows whether this host still holds the disk.
-            let stored = self.context.read_existing_head(self.get_requester(Class::Commit), &self.key).await?;
-            if stored.head.epoch != self.state.lock().next_pack.epoch {
-                return Err(self.close_as_fenced());
-            }
+            // This flush writes nothing, so no seal would stop it.
+            self.context.counters.empty_flush_count.fetch_add(1, Relaxed);
+            self.confirm_ownership().await?;
         }
-        Ok(())
+        self.progress.wait_until_durable(generation).await
+    }
+
+    /// Succeeds only if no other host had opened the disk when this was called.
+    pub(crate) async fn confirm_ownership(&self) -> Result<()> {
+        loop {
+            // Only the log that this disk's head names says anything about this disk.
+            let (log, epoch) = self.lock_open_state().map(|state| (state.log.clone(), state.next_pack.epoch))?;
+            if log.confirm_ownership().await {
+                return Ok(());
+            }
+            self.progress.wait_for_epoch_after(epoch).await?;
+        }
     }
 }

@@ -73,6 +73,10 @@ impl Layers {
         self.open.get_metadata_count() + self.staged.get_metadata_count()
     }
 
+    pub fn has_committed_changes(&self) -> bool {
+        !self.committed.is_empty()
+    }
+
     pub fn get_committed_bytes(&self) -> u64 {
         self.committed.get_memory_bytes()
     }

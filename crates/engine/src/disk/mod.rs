@@ -5,6 +5,7 @@ mod flush;
 mod layers;
 mod progress;
 mod read;
+mod reattach;
 mod write;
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -14,16 +15,19 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Mutex as AsyncMutex, Notify};
+use tokio::time::Instant;
 use wakedisk_block::{BlockDevice, BlockError, Extent, MAX_PAYLOAD_SIZE, check_range};
-use wakedisk_format::{AttachmentId, DiskId, DiskKey, DiskName, PackId, PackPosition};
+use wakedisk_format::{AttachmentId, DiskId, DiskKey, DiskName, PackId, PackPosition, RecordId};
 use wakedisk_store::{Class, Requester};
 
 use self::layers::Layers;
 pub(crate) use self::progress::Progress;
 use self::write::PartialWrite;
+use crate::catalog::DiskInfo;
 use crate::context::Context;
 use crate::error::{EngineError, Result};
 use crate::heads::StoredHead;
+use crate::log::Log;
 use crate::manifest::Manifest;
 use crate::memory::MemoryAccount;
 
@@ -44,7 +48,11 @@ pub struct DiskStatus {
 struct State {
     layers: Layers,
     manifest: Arc<Manifest>,
+    /// The log that the head names.
+    log: Arc<Log>,
     checkpoint_generation: u64,
+    /// When the oldest generation that no checkpoint has been requested for was committed.
+    uncheckpointed_since: Option<Instant>,
     /// Its epoch is the disk's current epoch.
     next_pack: PackPosition,
     partial_write: Option<PartialWrite>,
@@ -66,6 +74,7 @@ pub struct Disk {
     key: DiskKey,
     id: DiskId,
     attachment_id: AttachmentId,
+    created_at: u64,
     size: AtomicU64,
     state: Mutex<State>,
     /// The last version that this host wrote. Locked for the whole of a checkpoint.
@@ -79,18 +88,24 @@ pub struct Disk {
 }
 
 impl Disk {
-    /// `stored` is the head that names this host as the holder, and `manifest` is its manifest.
-    pub(crate) fn open(context: Arc<Context>, stored: StoredHead, manifest: Arc<Manifest>) -> Arc<Self> {
+    /// `stored` is the head that names `log` as the holder, and `manifest` is its manifest.
+    pub(crate) fn open(context: Arc<Context>, stored: StoredHead, manifest: Arc<Manifest>, log: Arc<Log>) -> Arc<Self> {
         let head = &stored.head;
+        let progress = Arc::new(Progress::new(head.epoch, head.generation));
+        let id = RecordId { disk_id: head.id, epoch: head.epoch, generation: head.generation };
+        log.add_disk(stored.key.clone(), id, progress.clone());
         let disk = Arc::new_cyclic(|this| Self {
             this: this.clone(),
             key: stored.key.clone(),
             id: head.id,
             attachment_id: head.attachment_id,
+            created_at: head.created_at,
             size: AtomicU64::new(head.size),
             state: Mutex::new(State {
                 layers: Layers::new(head.generation),
                 manifest,
+                log,
+                uncheckpointed_since: None,
                 checkpoint_generation: head.generation,
                 next_pack: PackPosition { epoch: head.epoch, sequence: 0 },
                 partial_write: None,
@@ -99,7 +114,7 @@ impl Disk {
             head: AsyncMutex::new(stored.clone()),
             partial_write_lock: AsyncMutex::new(()),
             memory: MemoryAccount::new(context.memory.clone()),
-            progress: Arc::new(Progress::new(head.generation)),
+            progress,
             checkpoint_requested: Notify::new(),
             generation_committed: Notify::new(),
             context,
@@ -120,12 +135,26 @@ impl Disk {
         self.attachment_id
     }
 
+    pub(crate) fn get_info(&self) -> DiskInfo {
+        let state = self.state.lock();
+        DiskInfo {
+            name: self.name().clone(),
+            id: self.id.to_string(),
+            size: self.size(),
+            epoch: state.next_pack.epoch,
+            generation: state.checkpoint_generation,
+            holder: Some(state.log.get_holder().into()),
+            created_at: self.created_at,
+        }
+    }
+
     pub fn get_status(&self) -> DiskStatus {
         let state = self.state.lock();
         let durable_generation = self.progress.get_durable_generation();
         let store_error = self.context.store.get_last_error();
         let stall_reason = match store_error {
             _ if state.close_reason.is_some() => None,
+            _ if state.log.is_sealed() => Some("this host's log was sealed; the disk is being re-attached".to_owned()),
             Some(error) if !self.memory.has_room() => Some(format!("writes wait for memory: {error}")),
             None if !self.memory.has_room() => Some("writes wait for uploads to free memory".to_owned()),
             Some(error) if durable_generation < state.layers.generation => Some(format!("flushes wait: {error}")),
@@ -148,7 +177,7 @@ impl Disk {
     }
 
     pub(crate) fn is_closed(&self) -> bool {
-        self.progress.get_close_reason().is_some()
+        self.progress.is_closed()
     }
 
     fn to_arc(&self) -> Arc<Self> {
@@ -177,6 +206,7 @@ impl Disk {
             let mut state = self.state.lock();
             state.close_reason = Some(reason.clone());
             self.progress.close(reason.clone());
+            state.log.remove_disk(self.id, state.next_pack.epoch);
             let empty_layers = Layers::new(state.layers.generation);
             std::mem::replace(&mut state.layers, empty_layers)
         };
@@ -194,9 +224,11 @@ impl Disk {
 
     async fn run_background_work(self: Arc<Self>) {
         while !self.is_closed() {
+            let log = self.state.lock().log.clone();
             tokio::select! {
                 biased;
                 _ = self.wait_until_closed() => {}
+                () = log.wait_until_sealed() => self.reattach_if_sealed().await,
                 () = self.checkpoint_requested.notified() => self.run_requested_checkpoint().await,
             }
         }

@@ -1,20 +1,36 @@
 //! Tracks which generations of a disk are durable.
 
+use std::collections::BTreeSet;
+
 use tokio::sync::watch;
 
 use crate::error::{EngineError, Result};
 
 struct ProgressState {
+    epoch: u64,
+    /// This generation and all its ancestors are in the head or in slots that this host owns.
     durable_generation: u64,
-    /// Once set, no further generation becomes durable.
+    /// Later generations of `epoch` that have landed ahead of an ancestor.
+    landed_generations: BTreeSet<u64>,
     close_reason: Option<String>,
+}
+
+impl ProgressState {
+    fn advance_to(&mut self, generation: u64) {
+        self.durable_generation = self.durable_generation.max(generation);
+        while let Some(first) = self.landed_generations.first().filter(|first| **first <= self.durable_generation + 1) {
+            self.durable_generation = self.durable_generation.max(*first);
+            self.landed_generations.pop_first();
+        }
+    }
 }
 
 pub(crate) struct Progress(watch::Sender<ProgressState>);
 
 impl Progress {
-    pub fn new(durable_generation: u64) -> Self {
-        Self(watch::Sender::new(ProgressState { durable_generation, close_reason: None }))
+    pub fn new(epoch: u64, durable_generation: u64) -> Self {
+        let landed_generations = BTreeSet::new();
+        Self(watch::Sender::new(ProgressState { epoch, durable_generation, landed_generations, close_reason: None }))
     }
 
     pub fn get_durable_generation(&self) -> u64 {
@@ -25,34 +41,61 @@ impl Progress {
         self.0.borrow().close_reason.clone()
     }
 
+    pub fn is_closed(&self) -> bool {
+        self.0.borrow().close_reason.is_some()
+    }
+
     /// Records that the head has `generation`.
     pub fn record_checkpoint(&self, generation: u64) {
-        self.0.send_modify(|state| state.durable_generation = state.durable_generation.max(generation));
+        self.0.send_modify(|state| state.advance_to(generation));
+    }
+
+    /// Records that a slot which this host owns has the record of `generation`.
+    pub fn record_landed(&self, epoch: u64, generation: u64) {
+        self.0.send_if_modified(|state| {
+            let is_next = epoch == state.epoch && generation == state.durable_generation + 1;
+            if is_next {
+                state.advance_to(generation);
+            } else if epoch == state.epoch {
+                state.landed_generations.insert(generation);
+            }
+            is_next
+        });
+    }
+
+    /// Records a re-attachment whose head has `generation`. Records of earlier epochs no longer count.
+    pub fn begin_epoch(&self, epoch: u64, generation: u64) {
+        self.0.send_modify(|state| {
+            state.epoch = epoch;
+            state.landed_generations.clear();
+            state.advance_to(generation);
+        });
     }
 
     pub fn close(&self, reason: String) {
         self.0.send_modify(|state| state.close_reason = state.close_reason.take().or(Some(reason)));
     }
 
-    async fn wait_until<T>(&self, get_result: impl Fn(&ProgressState) -> Option<T>) -> T {
+    /// Waits until `is_reached`. Fails if the disk is closed first.
+    async fn wait_until(&self, is_reached: impl Fn(&ProgressState) -> bool) -> Result<()> {
         let mut receiver = self.0.subscribe();
-        loop {
-            if let Some(result) = get_result(&receiver.borrow_and_update()) {
-                return result;
-            }
-            receiver.changed().await.expect("self holds the sender");
+        let state = receiver.wait_for(|state| is_reached(state) || state.close_reason.is_some()).await;
+        let state = state.expect("self holds the sender");
+        match &state.close_reason {
+            Some(reason) if !is_reached(&state) => Err(EngineError::Fenced(reason.clone())),
+            _ => Ok(()),
         }
     }
 
     pub async fn wait_until_durable(&self, generation: u64) -> Result<()> {
-        self.wait_until(|state| match &state.close_reason {
-            _ if state.durable_generation >= generation => Some(Ok(())),
-            reason => reason.clone().map(|reason| Err(EngineError::Fenced(reason))),
-        })
-        .await
+        self.wait_until(|state| state.durable_generation >= generation).await
+    }
+
+    pub async fn wait_for_epoch_after(&self, epoch: u64) -> Result<()> {
+        self.wait_until(|state| state.epoch > epoch).await
     }
 
     pub async fn wait_until_closed(&self) -> String {
-        self.wait_until(|state| state.close_reason.clone()).await
+        self.wait_until(|_| false).await.expect_err("only closing ends the wait").to_string()
     }
 }

@@ -71,7 +71,7 @@ impl Disk {
             }
             match result {
                 // GC may have deleted a pack that a newer manifest of this holder no longer needs.
-                Err(EngineError::Damaged(_)) if self.is_manifest_superseded(&manifest).await? => {}
+                Err(EngineError::Damaged(_)) if self.is_manifest_superseded(manifest.clone()).await? => {}
                 result => return Ok((views, result?)),
             }
         }

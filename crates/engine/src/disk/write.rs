@@ -185,6 +185,7 @@ impl Disk {
         if state.layers.open.get_memory_bytes() > state.layers.get_committed_bytes() {
             self.start_upload(&mut state);
         } else {
+            drop(state);
             self.request_checkpoint();
         }
     }

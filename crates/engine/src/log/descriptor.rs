@@ -1,6 +1,8 @@
 //! Reads and swaps log descriptors.
 
-use wakedisk_format::{LogDescriptor, LogId, decode_object, encode_object, keys};
+use std::time::Duration;
+
+use wakedisk_format::{LogDescriptor, LogId, LogState, decode_object, encode_object, keys};
 use wakedisk_store::{Class, ETag, Object, WriteOutcome};
 
 use crate::context::Context;
@@ -12,6 +14,8 @@ pub(crate) struct StoredDescriptor {
     pub log_id: LogId,
     pub descriptor: LogDescriptor,
     pub etag: ETag,
+    /// The boot time at which this host first saw this version.
+    pub observed_at: Duration,
 }
 
 pub(crate) enum DescriptorWrite {
@@ -20,20 +24,41 @@ pub(crate) enum DescriptorWrite {
     Conflict(StoredDescriptor),
 }
 
+impl DescriptorWrite {
+    pub fn into_current(self) -> StoredDescriptor {
+        let (Self::Written(current) | Self::Conflict(current)) = self;
+        current
+    }
+}
+
 impl StoredDescriptor {
-    fn decode(log_id: LogId, object: Object) -> Result<Self> {
-        let key = keys::format_descriptor_key(log_id);
-        let descriptor =
-            decode_object(&key, &object.bytes).map_err(|error| EngineError::from_damaged_object(&key, error))?;
-        Ok(Self { log_id, descriptor, etag: object.etag })
+    pub fn is_recovered(&self) -> bool {
+        matches!(self.descriptor.state, LogState::Recovered { .. })
     }
 }
 
 impl Context {
+    fn observe_descriptor(&self, log_id: LogId, descriptor: LogDescriptor, etag: ETag) -> StoredDescriptor {
+        StoredDescriptor { log_id, descriptor, etag, observed_at: self.environment.get_boot_time() }
+    }
+
+    fn decode_descriptor(&self, log_id: LogId, object: Object) -> Result<StoredDescriptor> {
+        let key = keys::format_descriptor_key(log_id);
+        let descriptor =
+            decode_object(&key, &object.bytes).map_err(|error| EngineError::from_damaged_object(&key, error))?;
+        Ok(self.observe_descriptor(log_id, descriptor, object.etag))
+    }
+
     pub async fn read_descriptor(&self, class: Class, log_id: LogId) -> Result<StoredDescriptor> {
         let key = keys::format_descriptor_key(log_id);
-        let object = self.store.get(class.into(), &key, None).await;
-        StoredDescriptor::decode(log_id, object.ok_or_else(|| EngineError::from_missing_object(&key))?)
+        let object = self.store.get_hedged(class.into(), &key, None, self.fetcher.choose_copy_count(class, 0)).await;
+        self.decode_descriptor(log_id, object.ok_or_else(|| EngineError::from_missing_object(&key))?)
+    }
+
+    /// Reads the descriptor again. An unchanged version keeps the time at which it was first seen.
+    pub async fn refresh_descriptor(&self, class: Class, previous: StoredDescriptor) -> Result<StoredDescriptor> {
+        let current = self.read_descriptor(class, previous.log_id).await?;
+        Ok(if current.etag == previous.etag { previous } else { current })
     }
 
     /// Creates a descriptor under a new random id, and lists it among the hosts.
@@ -42,10 +67,10 @@ impl Context {
             let log_id = self.environment.generate_id();
             let key = keys::format_descriptor_key(log_id);
             let body = vec![encode_object(&key, &descriptor)];
-            if let WriteOutcome::Written(etag) = self.store.create(Class::Heartbeat.into(), &key, body).await {
+            if let WriteOutcome::Written(etag) = self.store.create(Class::Control.into(), &key, body).await {
                 let marker_key = keys::format_log_marker_key(log_id);
-                self.store.put_immutable(Class::Heartbeat.into(), &marker_key, encode_object(&marker_key, &())).await;
-                return StoredDescriptor { log_id, descriptor, etag };
+                self.store.put_immutable(Class::Control.into(), &marker_key, encode_object(&marker_key, &())).await;
+                return self.observe_descriptor(log_id, descriptor, etag);
             }
         }
     }
@@ -53,15 +78,18 @@ impl Context {
     /// Replaces the version `current` by `descriptor`.
     pub async fn swap_descriptor(
         &self,
+        class: Class,
         current: &StoredDescriptor,
         mut descriptor: LogDescriptor,
     ) -> Result<DescriptorWrite> {
         descriptor.swap_count = current.descriptor.swap_count + 1;
         descriptor.nonce = self.environment.generate_random();
         let (log_id, key) = (current.log_id, keys::format_descriptor_key(current.log_id));
-        match self.store.swap(Class::Heartbeat.into(), &key, &current.etag, encode_object(&key, &descriptor)).await {
-            WriteOutcome::Written(etag) => Ok(DescriptorWrite::Written(StoredDescriptor { log_id, descriptor, etag })),
-            WriteOutcome::Conflict(object) => Ok(DescriptorWrite::Conflict(StoredDescriptor::decode(log_id, object)?)),
+        match self.store.swap(class.into(), &key, &current.etag, encode_object(&key, &descriptor)).await {
+            WriteOutcome::Written(etag) => {
+                Ok(DescriptorWrite::Written(self.observe_descriptor(log_id, descriptor, etag)))
+            }
+            WriteOutcome::Conflict(object) => Ok(DescriptorWrite::Conflict(self.decode_descriptor(log_id, object)?)),
             WriteOutcome::Missing => Err(EngineError::from_missing_object(&key)),
         }
     }

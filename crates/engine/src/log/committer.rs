@@ -1,0 +1,112 @@
+//! Sends commit objects, paced by the host's PUT budget.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::time::Instant;
+use wakedisk_format::{CommitHeader, encode_object, keys};
+use wakedisk_store::{Class, Direction, Method, WriteOutcome};
+
+use super::Log;
+use super::queue::{Batch, CopyPolicy, RESEND_DELAY};
+use crate::context::Context;
+use crate::rate_meter::RateMeter;
+use crate::token_bucket::TokenBucket;
+
+/// Commits keep this share of the PUT budget however many checkpoints there are.
+const MIN_BUDGET_SHARE: f64 = 0.6;
+
+/// Scales copies down when they fill the host's network link. A queue on the link delays every request, so it
+/// shows in the *fastest* of several, which the store's own tail latency does not.
+struct CongestionControl {
+    copy_scale: f64,
+    base_latency: Duration,
+    window_minimum: Duration,
+    window_count: u32,
+}
+
+impl CongestionControl {
+    const WINDOW_SIZE: u32 = 16;
+    const MAX_QUEUEING_DELAY: Duration = Duration::from_millis(90);
+    /// Lets the base follow a store that has become slower for good.
+    const BASE_DRIFT: Duration = Duration::from_micros(500);
+
+    fn new() -> Self {
+        Self { copy_scale: 1.0, base_latency: Duration::MAX, window_minimum: Duration::MAX, window_count: 0 }
+    }
+
+    fn record_latency(&mut self, latency: Duration) {
+        self.window_minimum = self.window_minimum.min(latency);
+        self.window_count += 1;
+        if self.window_count == Self::WINDOW_SIZE {
+            self.base_latency = self.base_latency.saturating_add(Self::BASE_DRIFT).min(self.window_minimum);
+            let is_congested = self.window_minimum > self.base_latency + Self::MAX_QUEUEING_DELAY;
+            self.copy_scale = if is_congested { self.copy_scale * 0.7 } else { (self.copy_scale + 0.02).min(1.0) };
+            (self.window_minimum, self.window_count) = (Duration::MAX, 0);
+        }
+    }
+}
+
+fn count_background_puts(context: &Context) -> u64 {
+    let classes = [Class::Heartbeat, Class::Checkpoint, Class::Gc];
+    classes.iter().map(|class| context.store.get_counters(*class, Method::Put).request_count.load(Relaxed)).sum()
+}
+
+pub(super) async fn run_committer(context: &Arc<Context>, log: &Arc<Log>) {
+    let config = &context.config;
+    let put_budget = config.put_budget as f64;
+    let congestion = Arc::new(Mutex::new(CongestionControl::new()));
+    let mut background_puts = RateMeter::new(Duration::from_secs(3), count_background_puts(context));
+    // Unspent requests let a lone flush go out at once, with all its hedges.
+    let mut requests = TokenBucket::new(put_budget, config.flush_hedge_count.max(2) as f64);
+    loop {
+        let spare_rate = put_budget - background_puts.update_rate(count_background_puts(context));
+        let throttle_factor = context.store.get_throttle_factor(Direction::Write);
+        requests.set_rate(spare_rate.max(put_budget * MIN_BUDGET_SHARE) / throttle_factor);
+        if let Some(wait) = requests.get_wait(1.0) {
+            tokio::time::sleep(wait).await;
+            continue;
+        }
+        // Fewer, larger objects carry the same copies per second.
+        let copy_scale = congestion.lock().copy_scale * throttle_factor.min(2.0);
+        let policy = CopyPolicy {
+            target_bytes: (config.commit_size_target as f64 * copy_scale) as usize,
+            min_send_count: if throttle_factor > 1.5 { 1 } else { config.flush_hedge_count },
+            max_send_count: config.max_record_copies,
+        };
+        let (batch, has_pending_records) = {
+            let mut queue = log.queue.lock();
+            (queue.take_batch(policy, Instant::now()), queue.has_pending_records())
+        };
+        match batch {
+            Some(batch) => {
+                requests.take(1.0);
+                context.spawn_background(write_slot(context.clone(), log.clone(), batch, congestion.clone()));
+            }
+            None if has_pending_records => drop(tokio::time::timeout(RESEND_DELAY / 4, log.has_work.notified()).await),
+            None => log.has_work.notified().await,
+        }
+    }
+}
+
+/// Writes one slot. The lane stays busy until the slot is decided, so it never skips one.
+async fn write_slot(context: Arc<Context>, log: Arc<Log>, mut batch: Batch, congestion: Arc<Mutex<CongestionControl>>) {
+    let counters = &context.counters;
+    counters.commit_count.fetch_add(1, Relaxed);
+    counters.commit_record_count.fetch_add(batch.entries.len() as u64, Relaxed);
+    let key = keys::format_slot_key(log.id, batch.lane, batch.slot);
+    let header = encode_object(&key, &CommitHeader::Records(std::mem::take(&mut batch.entries)));
+    let body = [header].into_iter().chain(batch.records.drain(..)).collect();
+    let started_at = Instant::now();
+    match log.sealed.run_until_cancelled(context.store.create(Class::Commit.into(), &key, body)).await {
+        Some(WriteOutcome::Written(_)) => {
+            let landed = log.queue.lock().complete_batch(batch);
+            landed.into_iter().for_each(|(progress, id)| progress.record_landed(id.epoch, id.generation));
+            congestion.lock().record_latency(started_at.elapsed());
+            log.has_work.notify_one();
+        }
+        _ => log.mark_sealed(),
+    }
+}

@@ -1,0 +1,292 @@
+//! The commit log's bookkeeping, free of I/O: what goes into the next slot, and which slots are no longer needed.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+use tokio::sync::oneshot;
+use tokio::time::Instant;
+use wakedisk_format::{CommitEntry, DiskId, DiskKey, RecordId};
+
+use crate::disk::Progress;
+
+/// Bounds the new records of one commit object. A single record may exceed it.
+const MAX_NEW_BYTES: usize = 8 << 20;
+/// A record that no slot has confirmed this long after it was last sent is sent again, whatever the copy budget.
+pub(super) const RESEND_DELAY: Duration = Duration::from_millis(400);
+/// Bounds the resent records of one commit object. A larger record waits for its own slot to be retried.
+const MAX_RESENT_BYTES: usize = 1 << 20;
+
+/// Numbers the records of a log in order of submission.
+type Sequence = u64;
+
+/// A record that is not yet in any confirmed slot.
+struct PendingRecord {
+    disk_key: DiskKey,
+    id: RecordId,
+    bytes: Bytes,
+    progress: Arc<Progress>,
+    send_count: usize,
+    sent_at: Instant,
+}
+
+/// A disk in one epoch.
+struct Member {
+    disk_key: DiskKey,
+    progress: Arc<Progress>,
+    checkpoint_generation: u64,
+    /// The records above `checkpoint_generation`.
+    sequence_by_generation: BTreeMap<u64, Sequence>,
+}
+
+struct LandedSlot {
+    /// One more than the highest sequence in the slot.
+    sequence_end: Sequence,
+    new_bytes: u64,
+}
+
+#[derive(Default)]
+struct Lane {
+    /// The slot of `landed[0]`.
+    floor: u64,
+    landed: VecDeque<LandedSlot>,
+}
+
+/// How many copies the next commit object carries.
+#[derive(Clone, Copy)]
+pub(super) struct CopyPolicy {
+    /// Copies fill the object up to this size.
+    pub target_bytes: usize,
+    /// A record is sent this many times even if that takes objects with nothing new in them.
+    pub min_send_count: usize,
+    pub max_send_count: usize,
+}
+
+/// The content of one slot.
+pub(super) struct Batch {
+    pub lane: usize,
+    pub slot: u64,
+    pub entries: Vec<CommitEntry>,
+    pub records: Vec<Bytes>,
+    pub new_bytes: u64,
+    sequences: Vec<Sequence>,
+    barriers: Vec<oneshot::Sender<()>>,
+}
+
+pub(super) struct LogQueue {
+    next_sequence: Sequence,
+    pending: BTreeMap<Sequence, PendingRecord>,
+    /// Records that no checkpoint covers yet, landed or not. They hold the floors down.
+    uncheckpointed: BTreeSet<Sequence>,
+    members: FxHashMap<(DiskId, u64), Member>,
+    /// Callers that wait for a slot first issued after they arrived.
+    barriers: Vec<oneshot::Sender<()>>,
+    lanes: Vec<Lane>,
+    free_lanes: VecDeque<usize>,
+    /// The bytes of distinct records at or above the floors: the most that a recovery would read.
+    retained_bytes: u64,
+    max_retained_bytes: u64,
+}
+
+impl LogQueue {
+    pub fn new(lane_count: usize, max_retained_bytes: u64) -> Self {
+        Self {
+            next_sequence: 0,
+            pending: BTreeMap::new(),
+            uncheckpointed: BTreeSet::new(),
+            members: FxHashMap::default(),
+            barriers: Vec::new(),
+            lanes: (0..lane_count).map(|_| Lane::default()).collect(),
+            free_lanes: (0..lane_count).collect(),
+            retained_bytes: 0,
+            max_retained_bytes,
+        }
+    }
+
+    pub fn retained_bytes(&self) -> u64 {
+        self.retained_bytes
+    }
+
+    pub fn has_pending_records(&self) -> bool {
+        !self.pending.is_empty()
+    }
+
+    /// `id` names the generation that the disk's head has.
+    pub fn add_member(&mut self, disk_key: DiskKey, id: RecordId, progress: Arc<Progress>) {
+        let (checkpoint_generation, sequence_by_generation) = (id.generation, BTreeMap::new());
+        self.members.insert(
+            (id.disk_id, id.epoch),
+            Member { disk_key, progress, checkpoint_generation, sequence_by_generation },
+        );
+    }
+
+    /// Forgets a disk whose head no longer names this log in `epoch`.
+    pub fn remove_member(&mut self, disk_id: DiskId, epoch: u64) {
+        self.record_checkpoint(RecordId { disk_id, epoch, generation: u64::MAX });
+        self.members.remove(&(disk_id, epoch));
+    }
+
+    /// Drops the records up to `id`, which the disk's head now covers.
+    pub fn record_checkpoint(&mut self, id: RecordId) {
+        let Some(member) = self.members.get_mut(&(id.disk_id, id.epoch)) else { return };
+        member.checkpoint_generation = id.generation;
+        for (_, sequence) in member.sequence_by_generation.extract_if(..=id.generation, |_, _| true) {
+            self.uncheckpointed.remove(&sequence);
+            self.pending.remove(&sequence);
+        }
+    }
+
+    /// Records may arrive in any order.
+    pub fn push_record(&mut self, id: RecordId, bytes: Bytes, now: Instant) {
+        let member = self.members.get_mut(&(id.disk_id, id.epoch));
+        let Some(member) = member.filter(|member| id.generation > member.checkpoint_generation) else { return };
+        let sequence = self.next_sequence;
+        self.next_sequence += 1;
+        member.sequence_by_generation.insert(id.generation, sequence);
+        self.uncheckpointed.insert(sequence);
+        let (disk_key, progress) = (member.disk_key.clone(), member.progress.clone());
+        self.pending.insert(sequence, PendingRecord { disk_key, id, bytes, progress, send_count: 0, sent_at: now });
+    }
+
+    pub fn push_barrier(&mut self, barrier: oneshot::Sender<()>) {
+        if self.barriers.len() == self.barriers.capacity() {
+            self.barriers.retain(|barrier| !barrier.is_closed());
+        }
+        self.barriers.push(barrier);
+    }
+
+    /// Drops everything that waits for a slot.
+    pub fn abandon_waiters(&mut self) {
+        self.members.clear();
+        self.pending.clear();
+        self.barriers.clear();
+    }
+
+    /// Chooses the records of the next object, new ones first. Returns `None` if it is not worth a request.
+    fn select_records(&self, policy: CopyPolicy, now: Instant) -> Option<Vec<Sequence>> {
+        let (mut selected, mut total_bytes, mut candidates) = (Vec::new(), 0, Vec::new());
+        let accepts_new_records = self.retained_bytes <= self.max_retained_bytes;
+        for (sequence, record) in &self.pending {
+            if record.send_count > 0 {
+                candidates.push((
+                    now < record.sent_at + RESEND_DELAY,
+                    record.send_count,
+                    *sequence,
+                    record.bytes.len(),
+                ));
+            } else if accepts_new_records && total_bytes < MAX_NEW_BYTES {
+                selected.push(*sequence);
+                total_bytes += record.bytes.len();
+            }
+        }
+        let mut is_needed = !selected.is_empty() || !self.barriers.is_empty();
+        let resend_limit = total_bytes + MAX_RESENT_BYTES;
+        candidates.sort_unstable();
+        for (is_recent, send_count, sequence, length) in candidates {
+            let is_copied = if is_recent {
+                send_count < policy.max_send_count && total_bytes + length <= policy.target_bytes
+            } else {
+                total_bytes + length <= resend_limit
+            };
+            if is_copied {
+                selected.push(sequence);
+                total_bytes += length;
+                is_needed |= !is_recent || send_count < policy.min_send_count;
+            }
+        }
+        is_needed.then_some(selected)
+    }
+
+    /// Assigns the next object to a free lane, if there is anything worth sending.
+    pub fn take_batch(&mut self, policy: CopyPolicy, now: Instant) -> Option<Batch> {
+        self.free_lanes.front()?;
+        let sequences = self.select_records(policy, now)?;
+        let lane = self.free_lanes.pop_front()?;
+        let (mut entries, mut records, mut new_bytes) = (Vec::new(), Vec::new(), 0);
+        for sequence in &sequences {
+            let record = self.pending.get_mut(sequence).expect("selected records are pending");
+            let (length, is_copy) = (record.bytes.len() as u32, record.send_count > 0);
+            entries.push(CommitEntry { disk_key: record.disk_key.clone(), id: record.id, length, is_copy });
+            records.push(record.bytes.clone());
+            new_bytes += if is_copy { 0 } else { u64::from(length) };
+            record.send_count += 1;
+            record.sent_at = now;
+        }
+        self.retained_bytes += new_bytes;
+        let slot = self.lanes[lane].floor + self.lanes[lane].landed.len() as u64;
+        Some(Batch { lane, slot, entries, records, new_bytes, sequences, barriers: std::mem::take(&mut self.barriers) })
+    }
+
+    /// Notes that this host owns the batch's slot. Returns the records that are in a confirmed slot for the first time.
+    pub fn complete_batch(&mut self, batch: Batch) -> Vec<(Arc<Progress>, RecordId)> {
+        let sequence_end = batch.sequences.iter().max().map_or(0, |sequence| sequence + 1);
+        self.lanes[batch.lane].landed.push_back(LandedSlot { sequence_end, new_bytes: batch.new_bytes });
+        self.free_lanes.push_back(batch.lane);
+        batch.barriers.into_iter().for_each(|barrier| _ = barrier.send(()));
+        let landed = batch.sequences.iter().filter_map(|sequence| self.pending.remove(sequence));
+        landed.map(|record| (record.progress, record.id)).collect()
+    }
+
+    /// Raises each lane's floor over the slots whose records are all checkpointed, and returns the floors.
+    pub fn raise_floors(&mut self) -> Vec<u64> {
+        let oldest_needed = self.uncheckpointed.first().copied().unwrap_or(self.next_sequence);
+        for lane in &mut self.lanes {
+            while let Some(slot) = lane.landed.pop_front_if(|slot| slot.sequence_end <= oldest_needed) {
+                lane.floor += 1;
+                self.retained_bytes -= slot.new_bytes;
+            }
+        }
+        self.lanes.iter().map(|lane| lane.floor).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const POLICY: CopyPolicy = CopyPolicy { target_bytes: 250, min_send_count: 1, max_send_count: 8 };
+
+    fn get_record_id(generation: u64) -> RecordId {
+        RecordId { disk_id: 7.into(), epoch: 1, generation }
+    }
+
+    fn create_queue() -> LogQueue {
+        let mut queue = LogQueue::new(4, 1000);
+        let disk_key = DiskKey { name: "disk".parse().unwrap(), incarnation: 0 };
+        queue.add_member(disk_key, get_record_id(0), Arc::new(Progress::new(1, 0)));
+        queue
+    }
+
+    fn send_record(queue: &mut LogQueue, generation: u64, now: Instant) -> Batch {
+        queue.push_record(get_record_id(generation), vec![0; 100].into(), now);
+        queue.take_batch(POLICY, now).unwrap()
+    }
+
+    fn get_generations(batch: &Batch) -> Vec<u64> {
+        batch.entries.iter().map(|entry| entry.id.generation).collect()
+    }
+
+    #[test]
+    fn copies_least_sent_records_within_the_budget_and_resends_overdue_ones() {
+        let (mut queue, now) = (create_queue(), Instant::now());
+        let batches = [1, 2, 3].map(|generation| send_record(&mut queue, generation, now));
+        assert_eq!(batches.each_ref().map(get_generations), [vec![1], vec![2, 1], vec![3, 2]]);
+        assert!(queue.take_batch(POLICY, now).is_none());
+        assert_eq!(get_generations(&queue.take_batch(POLICY, now + RESEND_DELAY).unwrap()), [3, 1, 2]);
+    }
+
+    #[test]
+    fn raises_floors_only_over_checkpointed_slots() {
+        let (mut queue, now) = (create_queue(), Instant::now());
+        let [first, second] = [1, 2].map(|generation| send_record(&mut queue, generation, now));
+        assert_eq!(queue.complete_batch(second).len(), 2);
+        assert!(queue.complete_batch(first).is_empty());
+        assert_eq!(queue.raise_floors(), [0, 0, 0, 0]);
+        queue.record_checkpoint(get_record_id(1));
+        assert_eq!((queue.raise_floors(), queue.retained_bytes()), (vec![1, 0, 0, 0], 100));
+        queue.record_checkpoint(get_record_id(2));
+        assert_eq!((queue.raise_floors(), queue.retained_bytes()), (vec![1, 1, 0, 0], 0));
+    }
+}

@@ -1,0 +1,175 @@
+//! Takeover: turns the crash of a host into a sleep of all its disks.
+//!
+//! Any number of hosts may recover one log at once, at any speed. A recoverer that keeps swapping the `Sealing`
+//! descriptor thereby claims the work, but that only saves the others from repeating it.
+
+mod replay;
+mod seal;
+mod watcher;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared};
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+use wakedisk_format::{DiskId, LogDescriptor, LogId, LogState, keys};
+use wakedisk_store::Class;
+
+pub(crate) use self::watcher::run_watcher;
+use crate::context::Context;
+use crate::error::Result;
+use crate::log::{DescriptorWrite, StoredDescriptor};
+
+/// A recoverer waits this much longer than the lease, to allow for clocks that run at different rates.
+const LEASE_MARGIN: f64 = 1.1;
+/// A claim that has not been renewed for this many heartbeat intervals is taken over.
+const CLAIM_INTERVAL_COUNT: u32 = 4;
+const CLAIM_POLL_DELAY: Duration = Duration::from_millis(50);
+/// Each replay holds a log's records in memory.
+const MAX_CONCURRENT_REPLAYS: usize = 3;
+
+type Recovery = Shared<BoxFuture<'static, Result<LogDescriptor>>>;
+
+pub(crate) struct Recoveries {
+    running: Mutex<BTreeMap<LogId, Recovery>>,
+    replays: Semaphore,
+}
+
+impl Default for Recoveries {
+    fn default() -> Self {
+        Self { running: Mutex::default(), replays: Semaphore::new(MAX_CONCURRENT_REPLAYS) }
+    }
+}
+
+impl Context {
+    /// Starts recovering a log, unless this host is doing so already. The result is its `Recovered` descriptor.
+    ///
+    /// `observed` is a version of the descriptor that was read earlier: time since then counts towards the lease.
+    /// `evicted_disk` is the disk that a forced wake asks for.
+    pub fn start_recovery(
+        self: &Arc<Self>,
+        log_id: LogId,
+        observed: Option<StoredDescriptor>,
+        evicted_disk: Option<DiskId>,
+    ) -> Recovery {
+        let mut running = self.recoveries.running.lock();
+        let recovery = running.entry(log_id).or_insert_with(|| {
+            let context = self.clone();
+            let task = async move {
+                let result = recover_log(&context, log_id, observed, evicted_disk).await;
+                if let Err(error) = &result {
+                    tracing::error!(log = %log_id, %error, "recovery failed");
+                }
+                context.recoveries.running.lock().remove(&log_id);
+                result
+            };
+            self.environment.run_detached(task).boxed().shared()
+        });
+        recovery.clone()
+    }
+
+    /// Deletes what a `Recovered` log no longer needs. Its descriptor and seals stay for ever: without them a paused
+    /// host could create a slot and take that for success.
+    pub async fn clean_up_log(&self, class: Class, log_id: LogId, descriptor: &LogDescriptor) {
+        let LogState::Recovered { seals } = &descriptor.state else { return };
+        let mut kept_keys: Vec<String> =
+            seals.iter().enumerate().map(|(lane, slot)| keys::format_slot_key(log_id, lane, *slot)).collect();
+        kept_keys.push(keys::format_descriptor_key(log_id));
+        let objects = self.store.list_all(class.into(), &keys::format_log_prefix(log_id), None).await;
+        let garbage: Vec<String> =
+            objects.into_iter().map(|object| object.key).filter(|key| !kept_keys.contains(key)).collect();
+        self.store.delete(class.into(), &garbage).await;
+        self.store.delete(class.into(), &[keys::format_log_marker_key(log_id)]).await;
+    }
+}
+
+async fn recover_log(
+    context: &Arc<Context>,
+    log_id: LogId,
+    observed: Option<StoredDescriptor>,
+    evicted_disk: Option<DiskId>,
+) -> Result<LogDescriptor> {
+    let is_own = context.logs.revoke_if_own(log_id);
+    let observed = match observed {
+        Some(observed) => observed,
+        None => context.read_descriptor(Class::Control, log_id).await?,
+    };
+    let (mut stored, lease_start) = begin_sealing(context, observed, evicted_disk, is_own).await?;
+    if stored.is_recovered() {
+        return Ok(stored.descriptor);
+    }
+    tracing::info!(log = %log_id, host = stored.descriptor.host_name, "recovering log");
+    // A host that has given up its own lease has none to wait for.
+    let lease = Duration::from_millis(if is_own { 0 } else { stored.descriptor.lease_milliseconds });
+    let lease_end = lease_start + lease.mul_f64(LEASE_MARGIN);
+    let descriptor = stored.descriptor.clone();
+    let result = tokio::select! {
+        biased;
+        result = replay::release_disks(context, log_id, &descriptor, lease_end) => result,
+        result = renew_claim(context, &mut stored) => return result,
+    };
+    let seals = match result {
+        Ok(seals) => seals,
+        Err(error) => {
+            // Slots are missing, without any damage, if another host has finished and cleaned up meanwhile.
+            let current = context.read_descriptor(Class::Control, log_id).await?;
+            return if current.is_recovered() { Ok(current.descriptor) } else { Err(error) };
+        }
+    };
+    // Only the first recoverer to finish may publish its seals: a later one may have found slots already deleted.
+    while !stored.is_recovered() {
+        let descriptor = LogDescriptor { state: LogState::Recovered { seals: seals.clone() }, ..descriptor.clone() };
+        stored = context.swap_descriptor(Class::Control, &stored, descriptor).await?.into_current();
+    }
+    tracing::info!(log = %log_id, host = stored.descriptor.host_name, "recovered log");
+    context.counters.recovery_count.fetch_add(1, Relaxed);
+    let (task_context, descriptor) = (context.clone(), stored.descriptor.clone());
+    context.spawn_background(async move { task_context.clean_up_log(Class::Gc, log_id, &descriptor).await });
+    Ok(stored.descriptor)
+}
+
+/// Returns once the log is `Recovered`, or is `Sealing` with this host to do the work. Also returns a boot time that
+/// is later than the sending of the last heartbeat that succeeded.
+async fn begin_sealing(
+    context: &Context,
+    mut stored: StoredDescriptor,
+    evicted_disk: Option<DiskId>,
+    is_own: bool,
+) -> Result<(StoredDescriptor, Duration)> {
+    let claim_duration = context.config.heartbeat_interval * CLAIM_INTERVAL_COUNT;
+    let mut lease_start = None;
+    loop {
+        let mut descriptor = stored.descriptor.clone();
+        match descriptor.state {
+            LogState::Recovered { .. } => return Ok((stored, Duration::ZERO)),
+            // The log's own host has no lease to wait out, so it does not defer to a claim.
+            LogState::Sealing if is_own => return Ok((stored, Duration::ZERO)),
+            LogState::Sealing => {
+                lease_start.get_or_insert(stored.observed_at);
+                if context.environment.get_boot_time() < stored.observed_at + claim_duration {
+                    tokio::time::sleep(CLAIM_POLL_DELAY).await;
+                    stored = context.refresh_descriptor(Class::Control, stored).await?;
+                    continue;
+                }
+            }
+            LogState::Active => (descriptor.state, descriptor.evicted_disk) = (LogState::Sealing, evicted_disk),
+        }
+        match context.swap_descriptor(Class::Control, &stored, descriptor).await? {
+            DescriptorWrite::Written(written) => return Ok((written, lease_start.unwrap_or(stored.observed_at))),
+            DescriptorWrite::Conflict(current) => stored = current,
+        }
+    }
+}
+
+/// Keeps swapping the descriptor, and returns it if another host marks it `Recovered`.
+async fn renew_claim(context: &Context, stored: &mut StoredDescriptor) -> Result<LogDescriptor> {
+    while !stored.is_recovered() {
+        tokio::time::sleep(context.config.heartbeat_interval).await;
+        *stored = context.swap_descriptor(Class::Control, stored, stored.descriptor.clone()).await?.into_current();
+    }
+    Ok(stored.descriptor.clone())
+}
