@@ -51,13 +51,11 @@ impl Engine {
     /// begun, and with `is_forced` begins one if the holder does not give the disk up.
     pub(crate) async fn read_released_head(&self, name: &DiskName, is_forced: bool) -> Result<StoredHead> {
         let context = &self.context;
-        let (mut recovered_log, mut recovery_error) = (None, None);
+        let mut recovered_log = None;
         loop {
             let stored = context.read_live_head(Class::Control.into(), name).await?;
             let holder = stored.head.holder.as_ref().filter(|holder| Some(holder.log_id) != recovered_log);
             let Some(holder) = holder else { return Ok(stored) };
-            // A recovery that failed on one damaged disk has still released the others.
-            recovery_error.take().map_or(Ok(()), Err)?;
             let observed = context.read_descriptor(Class::Control, holder.log_id).await?;
             if observed.descriptor.state == LogState::Active {
                 let is_own = context.logs.contains(holder.log_id);
@@ -70,10 +68,8 @@ impl Engine {
                 }
             }
             let evicted_disk = is_forced.then_some(stored.head.id);
-            match context.start_recovery(holder.log_id, Some(observed), evicted_disk).await {
-                Ok(_) => recovered_log = Some(holder.log_id),
-                Err(error) => recovery_error = Some(error),
-            }
+            context.release_from_log(&stored.key, holder.log_id, Some(observed), evicted_disk).await?;
+            recovered_log = Some(holder.log_id);
         }
     }
 

@@ -13,7 +13,7 @@ mod section;
 
 pub use head::{DiskState, Head, Holder};
 pub use ids::{AttachmentId, DiskId, DiskKey, DiskName, LogId, NameError, PackId, PackPosition};
-pub use log::{CommitEntry, CommitHeader, LogDescriptor, LogState, Record, RecordId};
+pub use log::{CommitEntry, CommitHeader, LogDescriptor, LogState, Record, RecordId, RecoveryOutcome};
 pub use manifest::{BlockMask, ChangeSet, Fragment, Leaf, LocationTable, ManifestRef, Masks, PackUsage, Root};
 pub use pack::{Location, PackBuilder, decode_pack_entry};
 pub use section::{Codec, FORMAT_VERSION, FormatError, decode_object, deserialize_value, encode_object};

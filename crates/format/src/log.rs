@@ -10,10 +10,16 @@ use crate::{BLOCK_SIZE, ChangeSet, Codec, DiskId, DiskKey, FormatError};
 pub enum LogState {
     Active,
     Sealing,
-    /// Every disk with records has been released. `seals` has each lane's seal slot; all other slots are garbage.
-    Recovered {
-        seals: Vec<u64>,
-    },
+    /// Every disk with records has been released, except for the damaged ones.
+    Recovered(RecoveryOutcome),
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecoveryOutcome {
+    /// The slot of each lane's seal.
+    pub seals: Vec<u64>,
+    /// Disks whose head or records are unreadable. They stay held, and while there are any, no slot is deleted.
+    pub damaged_disks: Vec<DiskKey>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

@@ -135,7 +135,7 @@ impl Disk {
                 self.state.lock().layers.restore_frozen();
                 return Ok(false);
             }
-            Err(error) => return Err(self.close(error.to_string())),
+            Err(error) => return Err(self.close_as_damaged(&error)),
         }
         self.install_checkpoint(stored, &base, requester).await;
         Ok(true)

@@ -215,6 +215,15 @@ impl Disk {
         EngineError::Fenced(reason)
     }
 
+    /// Closes the disk although its head may still name the log. Its records must not be truncated then, so the log
+    /// is given up and left to recovery, which keeps them.
+    fn close_as_damaged(&self, error: &EngineError) -> EngineError {
+        tracing::error!(disk = %self.name(), %error, "closing disk");
+        let log = self.state.lock().log.clone();
+        log.mark_sealed();
+        self.close(error.to_string())
+    }
+
     /// Closes the disk because another host has it.
     fn close_as_fenced(&self) -> EngineError {
         self.context.counters.fenced_disk_count.fetch_add(1, Relaxed);

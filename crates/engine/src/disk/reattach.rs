@@ -33,7 +33,7 @@ impl Disk {
         let log = match self.reclaim_head(stored).await {
             Ok(Some(log)) => log,
             Ok(None) => return Err(self.close_as_fenced()),
-            Err(error) => return Err(self.close(error.to_string())),
+            Err(error) => return Err(self.close_as_damaged(&error)),
         };
         let head = &stored.head;
         {
@@ -63,12 +63,16 @@ impl Disk {
             if (current.head.attachment_id, current.head.wake_nonce) != (self.attachment_id, stored.head.wake_nonce) {
                 return Ok(None);
             }
+            if current.head.is_resumable {
+                // This host's own sleep landed, although the response was lost.
+                self.progress.record_checkpoint(current.head.generation);
+                return Ok(None);
+            }
             if let Some(holder) = current.head.holder.as_ref().filter(|holder| Some(holder.log_id) != recovered_log) {
-                match context.start_recovery(holder.log_id, None, None).await {
-                    Ok(descriptor) if descriptor.evicted_disk == Some(self.id) => return Ok(None),
-                    Ok(_) => recovered_log = Some(holder.log_id),
-                    Err(_) => tokio::time::sleep(context.config.heartbeat_interval).await,
+                if context.release_from_log(&self.key, holder.log_id, None, None).await?.evicted_disk == Some(self.id) {
+                    return Ok(None);
                 }
+                recovered_log = Some(holder.log_id);
                 continue;
             }
             let log = context.logs.wait_for_active().await;

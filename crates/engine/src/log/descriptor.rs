@@ -33,7 +33,7 @@ impl DescriptorWrite {
 
 impl StoredDescriptor {
     pub fn is_recovered(&self) -> bool {
-        matches!(self.descriptor.state, LogState::Recovered { .. })
+        matches!(self.descriptor.state, LogState::Recovered(_))
     }
 }
 

@@ -117,7 +117,7 @@ impl Log {
     }
 
     /// Stops using the log and its lease, for good.
-    fn mark_sealed(&self) {
+    pub fn mark_sealed(&self) {
         self.sealed.cancel();
         self.queue.lock().abandon_waiters();
     }

@@ -157,7 +157,7 @@ impl LogQueue {
         self.barriers.push(barrier);
     }
 
-    /// Drops everything that waits for a slot.
+    /// Drops everything that waits for a slot. With no members left, no floor rises any more.
     pub fn abandon_waiters(&mut self) {
         self.members.clear();
         self.pending.clear();

@@ -16,12 +16,12 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
-use wakedisk_format::{DiskId, LogDescriptor, LogId, LogState, keys};
+use wakedisk_format::{DiskId, DiskKey, LogDescriptor, LogId, LogState, RecoveryOutcome, keys};
 use wakedisk_store::Class;
 
 pub(crate) use self::watcher::run_watcher;
 use crate::context::Context;
-use crate::error::Result;
+use crate::error::{EngineError, Result};
 use crate::log::{DescriptorWrite, StoredDescriptor};
 
 /// A recoverer waits this much longer than the lease, to allow for clocks that run at different rates.
@@ -72,17 +72,40 @@ impl Context {
         recovery.clone()
     }
 
+    /// Returns the log's `Recovered` descriptor once the log no longer holds `disk`. Takes the same further arguments
+    /// as [`Self::start_recovery`].
+    pub async fn release_from_log(
+        self: &Arc<Self>,
+        disk: &DiskKey,
+        log_id: LogId,
+        observed: Option<StoredDescriptor>,
+        evicted_disk: Option<DiskId>,
+    ) -> Result<LogDescriptor> {
+        let descriptor = self.start_recovery(log_id, observed, evicted_disk).await?;
+        let is_damaged = |outcome: &RecoveryOutcome| outcome.damaged_disks.contains(disk);
+        // The log was kept whole, and the damaged object may have been restored since.
+        if matches!(&descriptor.state, LogState::Recovered(outcome) if is_damaged(outcome))
+            && is_damaged(&replay::release_disks(self, log_id, &descriptor, Duration::ZERO).await?)
+        {
+            let message = format!("flushed data of disk {} in log {log_id} is damaged; see the host's log", disk.name);
+            return Err(EngineError::Damaged(message));
+        }
+        Ok(descriptor)
+    }
+
     /// Deletes what a `Recovered` log no longer needs. Its descriptor and seals stay for ever: without them a paused
     /// host could create a slot and take that for success.
     pub async fn clean_up_log(&self, class: Class, log_id: LogId, descriptor: &LogDescriptor) {
-        let LogState::Recovered { seals } = &descriptor.state else { return };
-        let mut kept_keys: Vec<String> =
-            seals.iter().enumerate().map(|(lane, slot)| keys::format_slot_key(log_id, lane, *slot)).collect();
-        kept_keys.push(keys::format_descriptor_key(log_id));
-        let objects = self.store.list_all(class.into(), &keys::format_log_prefix(log_id), None).await;
-        let garbage: Vec<String> =
-            objects.into_iter().map(|object| object.key).filter(|key| !kept_keys.contains(key)).collect();
-        self.store.delete(class.into(), &garbage).await;
+        let LogState::Recovered(outcome) = &descriptor.state else { return };
+        if outcome.damaged_disks.is_empty() {
+            let seal_keys =
+                outcome.seals.iter().enumerate().map(|(lane, slot)| keys::format_slot_key(log_id, lane, *slot));
+            let kept_keys: Vec<String> = seal_keys.chain([keys::format_descriptor_key(log_id)]).collect();
+            let objects = self.store.list_all(class.into(), &keys::format_log_prefix(log_id), None).await;
+            let garbage: Vec<String> =
+                objects.into_iter().map(|object| object.key).filter(|key| !kept_keys.contains(key)).collect();
+            self.store.delete(class.into(), &garbage).await;
+        }
         self.store.delete(class.into(), &[keys::format_log_marker_key(log_id)]).await;
     }
 }
@@ -112,8 +135,8 @@ async fn recover_log(
         result = replay::release_disks(context, log_id, &descriptor, lease_end) => result,
         result = renew_claim(context, &mut stored) => return result,
     };
-    let seals = match result {
-        Ok(seals) => seals,
+    let outcome = match result {
+        Ok(outcome) => outcome,
         Err(error) => {
             // Slots are missing, without any damage, if another host has finished and cleaned up meanwhile.
             let current = context.read_descriptor(Class::Control, log_id).await?;
@@ -122,7 +145,7 @@ async fn recover_log(
     };
     // Only the first recoverer to finish may publish its seals: a later one may have found slots already deleted.
     while !stored.is_recovered() {
-        let descriptor = LogDescriptor { state: LogState::Recovered { seals: seals.clone() }, ..descriptor.clone() };
+        let descriptor = LogDescriptor { state: LogState::Recovered(outcome.clone()), ..descriptor.clone() };
         stored = context.swap_descriptor(Class::Control, &stored, descriptor).await?.into_current();
     }
     tracing::info!(log = %log_id, host = stored.descriptor.host_name, "recovered log");
@@ -145,7 +168,7 @@ async fn begin_sealing(
     loop {
         let mut descriptor = stored.descriptor.clone();
         match descriptor.state {
-            LogState::Recovered { .. } => return Ok((stored, Duration::ZERO)),
+            LogState::Recovered(_) => return Ok((stored, Duration::ZERO)),
             // The log's own host has no lease to wait out, so it does not defer to a claim.
             LogState::Sealing if is_own => return Ok((stored, Duration::ZERO)),
             LogState::Sealing => {

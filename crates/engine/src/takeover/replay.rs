@@ -9,7 +9,7 @@ use futures::future::{join_all, try_join_all};
 use futures::{StreamExt, stream};
 use tokio::sync::Semaphore;
 use wakedisk_format::{
-    DiskId, DiskKey, Head, LogDescriptor, LogId, ManifestRef, PackId, PackPosition, Record, RecordId,
+    DiskId, DiskKey, Head, LogDescriptor, LogId, ManifestRef, PackId, PackPosition, Record, RecordId, RecoveryOutcome,
 };
 use wakedisk_store::{Class, Requester};
 
@@ -37,13 +37,13 @@ struct LoggedRecord {
 type DiskRecords = BTreeMap<RecordId, LoggedRecord>;
 
 /// Seals every lane, and swaps the head of each disk with records to its newest generation with no holder. No head
-/// is swapped before the boot time `lease_end`. Returns the slots of the seals.
+/// is swapped before the boot time `lease_end`.
 pub(super) async fn release_disks(
     context: &Arc<Context>,
     log_id: LogId,
     descriptor: &LogDescriptor,
     lease_end: Duration,
-) -> Result<Vec<u64>> {
+) -> Result<RecoveryOutcome> {
     let lanes = descriptor.floors.iter().enumerate().map(|(lane, floor)| seal_lane(context, log_id, lane, *floor));
     let (seals, lane_copies): (Vec<u64>, Vec<Vec<RecordCopy>>) = try_join_all(lanes).await?.into_iter().unzip();
     let mut records_by_disk: BTreeMap<DiskKey, DiskRecords> = BTreeMap::new();
@@ -71,11 +71,17 @@ pub(super) async fn release_disks(
     let replay = Replay { context, log_id, evicted_disk: descriptor.evicted_disk, lease_end, deltas };
     let release =
         async |(stored, records): (Result<StoredHead>, &DiskRecords)| replay.release_disk(stored?, records).await;
-    // One damaged disk does not keep the others from being released.
-    join_all(heads.into_iter().zip(records_by_disk.values()).map(release)).await.into_iter().collect::<Result<()>>()?;
+    let results = join_all(heads.into_iter().zip(records_by_disk.values()).map(release)).await;
+    let mut damaged_disks = Vec::new();
+    for (key, result) in records_by_disk.into_keys().zip(results) {
+        if let Err(error) = result {
+            tracing::error!(disk = %key.name, log = %log_id, %error, "cannot recover disk");
+            damaged_disks.push(key);
+        }
+    }
     // Disks without records are released by the `Recovered` state itself, so that must wait for the lease too.
     replay.wait_for_lease_end().await;
-    Ok(seals)
+    Ok(RecoveryOutcome { seals, damaged_disks })
 }
 
 fn is_held_by(head: &Head, log_id: LogId) -> bool {
