@@ -18,6 +18,10 @@ use crate::token_bucket::TokenBucket;
 /// Commits keep this share of the PUT budget however many checkpoints there are.
 const MIN_BUDGET_SHARE: f64 = 0.6;
 
+/// The further hedges of an object that is shared by at least `SHARED_HEDGE_MIN_RECORDS` flushes.
+const SHARED_HEDGE_COUNT: usize = 2;
+const SHARED_HEDGE_MIN_RECORDS: usize = 8;
+
 /// Scales copies down when they fill the host's network link. A queue on the link delays every request, so it
 /// shows in the *fastest* of several, which the store's own tail latency does not.
 struct CongestionControl {
@@ -59,8 +63,9 @@ pub(super) async fn run_committer(context: &Arc<Context>, log: &Arc<Log>) {
     let put_budget = config.put_budget as f64;
     let congestion = Arc::new(Mutex::new(CongestionControl::new()));
     let mut background_puts = RateMeter::new(Duration::from_secs(3), count_background_puts(context));
-    // Unspent requests let a lone flush go out at once, with all its hedges.
-    let mut requests = TokenBucket::new(put_budget, config.flush_hedge_count.max(2) as f64);
+    // Objects with nothing new leave this many requests unspent, so that the next flush and its hedges go out at once.
+    let reserve = config.flush_hedge_count as f64;
+    let mut requests = TokenBucket::new(put_budget, 2.0 * reserve + SHARED_HEDGE_COUNT as f64);
     loop {
         let spare_rate = put_budget - background_puts.update_rate(count_background_puts(context));
         let throttle_factor = context.store.get_throttle_factor(Direction::Write);
@@ -69,23 +74,31 @@ pub(super) async fn run_committer(context: &Arc<Context>, log: &Arc<Log>) {
             tokio::time::sleep(wait).await;
             continue;
         }
+        let (now, hedge_wait) = (Instant::now(), requests.get_wait(1.0 + reserve));
         // Fewer, larger objects carry the same copies per second.
         let copy_scale = congestion.lock().copy_scale * throttle_factor.min(2.0);
-        let policy = CopyPolicy {
-            target_bytes: (config.commit_size_target as f64 * copy_scale) as usize,
-            min_send_count: if throttle_factor > 1.5 { 1 } else { config.flush_hedge_count },
-            max_send_count: config.max_record_copies,
-        };
-        let (batch, has_pending_records) = {
+        let wake_at = {
             let mut queue = log.queue.lock();
-            (queue.take_batch(policy, Instant::now()), queue.has_pending_records())
-        };
-        match batch {
-            Some(batch) => {
+            let shared_hedge_count =
+                if queue.get_pending_count() >= SHARED_HEDGE_MIN_RECORDS { SHARED_HEDGE_COUNT } else { 0 };
+            let policy = CopyPolicy {
+                target_bytes: (config.commit_size_target as f64 * copy_scale) as usize,
+                min_send_count: if hedge_wait.is_some() { 1 } else { config.flush_hedge_count + shared_hedge_count },
+                max_send_count: config.max_record_copies,
+            };
+            let linger_end = queue.get_linger_end(now);
+            if linger_end.is_none()
+                && let Some(batch) = queue.take_batch(policy, now)
+            {
                 requests.take(1.0);
                 context.spawn_background(write_slot(context.clone(), log.clone(), batch, congestion.clone()));
+                continue;
             }
-            None if has_pending_records => drop(tokio::time::timeout(RESEND_DELAY / 4, log.has_work.notified()).await),
+            let recheck_at = now + hedge_wait.unwrap_or(Duration::MAX).min(RESEND_DELAY / 4);
+            linger_end.or((queue.get_pending_count() > 0).then_some(recheck_at))
+        };
+        match wake_at {
+            Some(wake_at) => drop(tokio::time::timeout_at(wake_at, log.has_work.notified()).await),
             None => log.has_work.notified().await,
         }
     }
@@ -102,7 +115,7 @@ async fn write_slot(context: Arc<Context>, log: Arc<Log>, mut batch: Batch, cong
     let started_at = Instant::now();
     match log.sealed.run_until_cancelled(context.store.create(Class::Commit.into(), &key, body)).await {
         Some(WriteOutcome::Written(_)) => {
-            let landed = log.queue.lock().complete_batch(batch);
+            let landed = log.queue.lock().complete_batch(batch, Instant::now());
             landed.into_iter().for_each(|(progress, id)| progress.record_landed(id.epoch, id.generation));
             congestion.lock().record_latency(started_at.elapsed());
             log.has_work.notify_one();

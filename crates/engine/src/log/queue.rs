@@ -19,6 +19,10 @@ pub(super) const RESEND_DELAY: Duration = Duration::from_millis(400);
 /// Bounds the resent records of one commit object. A larger record waits for its own slot to be retried.
 const MAX_RESENT_BYTES: usize = 1 << 20;
 
+/// Guests that are acknowledged together tend to flush again together. Waiting this long for all of them lets them
+/// share one object, which leaves requests to hedge it with. See `journal/commit-pacing.md`.
+const MAX_LINGER: Duration = Duration::from_millis(5);
+
 /// Numbers the records of a log in order of submission.
 type Sequence = u64;
 
@@ -88,6 +92,10 @@ pub(super) struct LogQueue {
     /// The bytes of distinct records at or above the floors: the most that a recovery would read.
     retained_bytes: u64,
     max_retained_bytes: u64,
+    /// When the oldest record that has never been sent arrived.
+    unsent_since: Option<Instant>,
+    /// The records that landed most recently and have not been followed by a new one, and when they landed.
+    expected_arrivals: Option<(usize, Instant)>,
 }
 
 impl LogQueue {
@@ -102,6 +110,8 @@ impl LogQueue {
             free_lanes: (0..lane_count).collect(),
             retained_bytes: 0,
             max_retained_bytes,
+            unsent_since: None,
+            expected_arrivals: None,
         }
     }
 
@@ -109,8 +119,14 @@ impl LogQueue {
         self.retained_bytes
     }
 
-    pub fn has_pending_records(&self) -> bool {
-        !self.pending.is_empty()
+    pub fn get_pending_count(&self) -> usize {
+        self.pending.len()
+    }
+
+    /// Returns until when the next object should wait for further records, if at all.
+    pub fn get_linger_end(&self, now: Instant) -> Option<Instant> {
+        let (_, landed_at) = self.expected_arrivals.filter(|(count, _)| *count > 0)?;
+        Some(self.unsent_since?.min(landed_at) + MAX_LINGER).filter(|end| *end > now)
     }
 
     /// `id` names the generation that the disk's head has.
@@ -144,6 +160,8 @@ impl LogQueue {
         let Some(member) = member.filter(|member| id.generation > member.checkpoint_generation) else { return };
         let sequence = self.next_sequence;
         self.next_sequence += 1;
+        self.unsent_since.get_or_insert(now);
+        self.expected_arrivals.iter_mut().for_each(|(count, _)| *count = count.saturating_sub(1));
         member.sequence_by_generation.insert(id.generation, sequence);
         self.uncheckpointed.insert(sequence);
         let (disk_key, progress) = (member.disk_key.clone(), member.progress.clone());
@@ -215,18 +233,24 @@ impl LogQueue {
             record.sent_at = now;
         }
         self.retained_bytes += new_bytes;
+        self.unsent_since = None;
         let slot = self.lanes[lane].floor + self.lanes[lane].landed.len() as u64;
         Some(Batch { lane, slot, entries, records, new_bytes, sequences, barriers: std::mem::take(&mut self.barriers) })
     }
 
     /// Notes that this host owns the batch's slot. Returns the records that are in a confirmed slot for the first time.
-    pub fn complete_batch(&mut self, batch: Batch) -> Vec<(Arc<Progress>, RecordId)> {
+    pub fn complete_batch(&mut self, batch: Batch, now: Instant) -> Vec<(Arc<Progress>, RecordId)> {
         let sequence_end = batch.sequences.iter().max().map_or(0, |sequence| sequence + 1);
         self.lanes[batch.lane].landed.push_back(LandedSlot { sequence_end, new_bytes: batch.new_bytes });
         self.free_lanes.push_back(batch.lane);
         batch.barriers.into_iter().for_each(|barrier| _ = barrier.send(()));
         let landed = batch.sequences.iter().filter_map(|sequence| self.pending.remove(sequence));
-        landed.map(|record| (record.progress, record.id)).collect()
+        let landed: Vec<_> = landed.map(|record| (record.progress, record.id)).collect();
+        if !landed.is_empty() {
+            let still_expected = self.expected_arrivals.filter(|(_, landed_at)| now < *landed_at + MAX_LINGER);
+            self.expected_arrivals = Some((landed.len() + still_expected.map_or(0, |(count, _)| count), now));
+        }
+        landed
     }
 
     /// Raises each lane's floor over the slots whose records are all checkpointed, and returns the floors.
@@ -281,8 +305,8 @@ mod tests {
     fn raises_floors_only_over_checkpointed_slots() {
         let (mut queue, now) = (create_queue(), Instant::now());
         let [first, second] = [1, 2].map(|generation| send_record(&mut queue, generation, now));
-        assert_eq!(queue.complete_batch(second).len(), 2);
-        assert!(queue.complete_batch(first).is_empty());
+        assert_eq!(queue.complete_batch(second, now).len(), 2);
+        assert!(queue.complete_batch(first, now).is_empty());
         assert_eq!(queue.raise_floors(), [0, 0, 0, 0]);
         queue.record_checkpoint(get_record_id(1));
         assert_eq!((queue.raise_floors(), queue.retained_bytes()), (vec![1, 0, 0, 0], 100));
