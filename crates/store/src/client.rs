@@ -17,6 +17,7 @@ use crate::{
 const BASE_TIMEOUT: Duration = Duration::from_secs(4);
 /// A request is given one second for each of these bytes, on top of `BASE_TIMEOUT`.
 const MIN_BYTES_PER_SECOND: u64 = 1 << 20;
+const MIN_DELETE_BATCH_SIZE: usize = 4;
 const FIRST_BACKOFF: Duration = Duration::from_millis(20);
 const MAX_BACKOFF: Duration = Duration::from_secs(2);
 
@@ -277,8 +278,13 @@ impl Store {
         }
     }
 
-    pub async fn delete(&self, requester: Requester, keys: &[String]) {
-        for batch in keys.chunks(MAX_KEYS_PER_REQUEST) {
+    /// Each deleted key counts against the store's write limit, so batches shrink while the store throttles: one full
+    /// batch could use up seconds of the capacity that flushes need.
+    pub async fn delete(&self, requester: Requester, mut keys: &[String]) {
+        while !keys.is_empty() {
+            let batch_size = MAX_KEYS_PER_REQUEST as f64 / self.get_throttle_factor(Direction::Write).powi(8);
+            let batch;
+            (batch, keys) = keys.split_at((batch_size as usize).max(MIN_DELETE_BATCH_SIZE).min(keys.len()));
             self.retry_until_success(requester, Method::Delete, 0, || self.backend.delete(batch)).await;
         }
     }
