@@ -66,7 +66,7 @@ impl Default for EngineConfig {
             put_budget: 112,
             lane_count: 32,
             flush_hedge_count: 4,
-            commit_size_target: 2 << 20,
+            commit_size_target: 1792 << 10,
             max_record_copies: 12,
             checkpoint_interval: Duration::from_secs(30),
             log_size_target: 512 << 20,
