@@ -66,9 +66,6 @@ pub(super) async fn run_committer(context: &Arc<Context>, log: &Arc<Log>) {
     // Objects with nothing new leave this many requests unspent, so that the next flush and its hedges go out at once.
     let reserve = config.flush_hedge_count as f64;
     let mut requests = TokenBucket::new(put_budget, 2.0 * reserve + SHARED_HEDGE_COUNT as f64);
-    // Experiments, selected by lane_count, to be measured against lanes with copies.
-    let duplicate_count = if config.lane_count == 33 { 4 } else { 1 };
-    let (is_ordered, mut previous) = (config.lane_count == 34, None);
     loop {
         let spare_rate = put_budget - background_puts.update_rate(count_background_puts(context));
         let throttle_factor = context.store.get_throttle_factor(Direction::Write);
@@ -93,17 +90,8 @@ pub(super) async fn run_committer(context: &Arc<Context>, log: &Arc<Log>) {
             if linger_end.is_none()
                 && let Some(batch) = queue.take_batch(policy, now)
             {
-                requests.take(duplicate_count as f64);
-                let (done, next) = tokio::sync::oneshot::channel();
-                let order = (previous.replace(next).filter(|_| is_ordered), done);
-                context.spawn_background(write_slot(
-                    context.clone(),
-                    log.clone(),
-                    batch,
-                    congestion.clone(),
-                    duplicate_count,
-                    order,
-                ));
+                requests.take(1.0);
+                context.spawn_background(write_slot(context.clone(), log.clone(), batch, congestion.clone()));
                 continue;
             }
             let recheck_at = now + hedge_wait.unwrap_or(Duration::MAX).min(RESEND_DELAY / 4);
@@ -117,31 +105,15 @@ pub(super) async fn run_committer(context: &Arc<Context>, log: &Arc<Log>) {
 }
 
 /// Writes one slot. The lane stays busy until the slot is decided, so it never skips one.
-async fn write_slot(
-    context: Arc<Context>,
-    log: Arc<Log>,
-    mut batch: Batch,
-    congestion: Arc<Mutex<CongestionControl>>,
-    duplicate_count: usize,
-    order: (Option<tokio::sync::oneshot::Receiver<()>>, tokio::sync::oneshot::Sender<()>),
-) {
+async fn write_slot(context: Arc<Context>, log: Arc<Log>, mut batch: Batch, congestion: Arc<Mutex<CongestionControl>>) {
     let counters = &context.counters;
     counters.commit_count.fetch_add(1, Relaxed);
     counters.commit_record_count.fetch_add(batch.entries.len() as u64, Relaxed);
     let key = keys::format_slot_key(log.id, batch.lane, batch.slot);
     let header = encode_object(&key, &CommitHeader::Records(std::mem::take(&mut batch.entries)));
-    let body: Vec<_> = [header].into_iter().chain(batch.records.drain(..)).collect();
+    let body = [header].into_iter().chain(batch.records.drain(..)).collect();
     let started_at = Instant::now();
-    let send_duplicate = |_| {
-        let (store, key, body) = (context.store.clone(), key.clone(), body.clone());
-        Box::pin(context.environment.run_detached(async move { store.create(Class::Commit.into(), &key, body).await }))
-    };
-    let race = async { futures::future::select_all((0..duplicate_count).map(send_duplicate)).await.0 };
-    let outcome = log.sealed.run_until_cancelled(race).await;
-    if let Some(previous) = order.0 {
-        _ = previous.await;
-    }
-    match outcome {
+    match log.sealed.run_until_cancelled(context.store.create(Class::Commit.into(), &key, body)).await {
         Some(WriteOutcome::Written(_)) => {
             let landed = log.queue.lock().complete_batch(batch, Instant::now());
             landed.into_iter().for_each(|(progress, id)| progress.record_landed(id.epoch, id.generation));
