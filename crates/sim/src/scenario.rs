@@ -11,8 +11,8 @@ use crate::operations::OperationKind;
 use crate::{FaultRates, ProcessOptions, Random};
 
 const KIB: u64 = 1024;
-/// The largest error of a host's clock rate. Leases assume such a bound.
-const MAX_CLOCK_RATE_ERROR: f64 = 0.02;
+/// The largest error of a host's clock rate. Leases assume that any two rates are within 10%.
+const MAX_CLOCK_RATE_ERROR: f64 = 0.045;
 
 #[derive(Debug)]
 pub struct Scenario {
@@ -81,6 +81,17 @@ pub fn generate_engine_config(random: &Random, host_name: &str) -> EngineConfig 
         inline_limit: random.choose(&[8, 32, 4096]) * KIB,
         pack_codec: random.choose_weighted(&[(Codec::Lz4, 7), (Codec::Zstd, 1)]),
         read_hedge_count: random.draw(1..=2),
+        log_codec: random.choose_weighted(&[(Codec::Lz4, 7), (Codec::Zstd, 1)]),
+        put_budget: random.choose(&[10, 112]),
+        lane_count: random.choose(&[1, 2, 4, 4, 32]),
+        flush_hedge_count: random.choose(&[1, 1, 4]),
+        commit_size_target: random.choose(&[0, 8, 2048]) * KIB,
+        max_record_copies: random.choose(&[1, 3, 12]),
+        checkpoint_interval: Duration::from_millis(random.choose(&[300, 2000, 30_000])),
+        log_size_target: random.choose(&[16, 256, 1 << 19]) * KIB,
+        heartbeat_interval: Duration::from_millis(random.choose(&[400, 1000])),
+        lease_duration: Duration::from_millis(random.choose(&[0, 2500, 2500, 6000])),
+        failure_timeout: Duration::from_secs(random.choose(&[2, 10])),
         ..EngineConfig::default()
     }
 }
