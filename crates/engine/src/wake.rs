@@ -67,8 +67,8 @@ impl Engine {
                     continue;
                 }
             }
-            let evicted_disk = is_forced.then_some(stored.head.id);
-            context.release_from_log(&stored.key, holder.log_id, Some(observed), evicted_disk).await?;
+            let evicted_attachment = is_forced.then_some(stored.head.attachment_id);
+            context.release_from_log(&stored.key, holder.log_id, Some(observed), evicted_attachment).await?;
             recovered_log = Some(holder.log_id);
         }
     }

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::section::{append_section, decode_section, deserialize_value, serialize_value};
-use crate::{BLOCK_SIZE, ChangeSet, Codec, DiskId, DiskKey, FormatError};
+use crate::{AttachmentId, BLOCK_SIZE, ChangeSet, Codec, DiskId, DiskKey, FormatError};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum LogState {
@@ -32,8 +32,8 @@ pub struct LogDescriptor {
     pub floors: Vec<u64>,
     /// How long a heartbeat lets the host acknowledge empty flushes; zero if it never does.
     pub lease_milliseconds: u64,
-    /// The disk whose forced wake sealed this log. Its old holder must not re-attach it.
-    pub evicted_disk: Option<DiskId>,
+    /// The attachment that a forced wake sealed this log to end. Its holder must not re-attach it.
+    pub evicted_attachment: Option<AttachmentId>,
     pub host_name: String,
     pub api_url: String,
     pub awake_disk_count: u64,

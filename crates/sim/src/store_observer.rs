@@ -101,13 +101,15 @@ fn check_descriptor_swap(
     let name = match (&old.state, &new.state) {
         (LogState::Active, LogState::Active) if old.floors == new.floors => "log.heartbeat",
         (LogState::Active, LogState::Active) => "log.truncated",
-        (LogState::Active | LogState::Sealing, LogState::Sealing) if new.evicted_disk.is_some() => "log.sealed_by_wake",
+        (LogState::Active | LogState::Sealing, LogState::Sealing) if new.evicted_attachment.is_some() => {
+            "log.sealed_by_wake"
+        }
         (LogState::Active | LogState::Sealing, LogState::Sealing) => "log.sealed",
         (LogState::Active, LogState::Recovered { .. }) => "log.retired",
         (LogState::Sealing, LogState::Recovered { .. }) => "log.recovered",
         _ => anyhow::bail!("state {:?} was replaced by {:?}", old.state, new.state),
     };
-    recorder.record_event(name, (key, &new.host_name, new.evicted_disk));
+    recorder.record_event(name, (key, &new.host_name, new.evicted_attachment));
     anyhow::ensure!(old.floors.iter().zip(&new.floors).all(|(old, new)| old <= new), "a floor was lowered");
     Ok(())
 }

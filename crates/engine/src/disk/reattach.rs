@@ -69,7 +69,9 @@ impl Disk {
                 return Ok(None);
             }
             if let Some(holder) = current.head.holder.as_ref().filter(|holder| Some(holder.log_id) != recovered_log) {
-                if context.release_from_log(&self.key, holder.log_id, None, None).await?.evicted_disk == Some(self.id) {
+                if context.release_from_log(&self.key, holder.log_id, None, None).await?.evicted_attachment
+                    == Some(self.attachment_id)
+                {
                     return Ok(None);
                 }
                 recovered_log = Some(holder.log_id);

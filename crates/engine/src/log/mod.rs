@@ -172,7 +172,7 @@ pub(crate) async fn run_logs(engine: Arc<Engine>) {
             state: LogState::Active,
             floors: vec![0; config.lane_count],
             lease_milliseconds: config.lease_duration.as_micros().div_ceil(1000) as u64,
-            evicted_disk: None,
+            evicted_attachment: None,
             host_name: config.host_name.clone(),
             api_url: config.api_url.clone(),
             awake_disk_count: engine.get_open_disks().len() as u64,

@@ -16,7 +16,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
-use wakedisk_format::{DiskId, DiskKey, LogDescriptor, LogId, LogState, RecoveryOutcome, keys};
+use wakedisk_format::{AttachmentId, DiskKey, LogDescriptor, LogId, LogState, RecoveryOutcome, keys};
 use wakedisk_store::Class;
 
 pub(crate) use self::watcher::run_watcher;
@@ -49,18 +49,18 @@ impl Context {
     /// Starts recovering a log, unless this host is doing so already. The result is its `Recovered` descriptor.
     ///
     /// `observed` is a version of the descriptor that was read earlier: time since then counts towards the lease.
-    /// `evicted_disk` is the disk that a forced wake asks for.
+    /// `evicted_attachment` is the attachment that a forced wake ends.
     pub fn start_recovery(
         self: &Arc<Self>,
         log_id: LogId,
         observed: Option<StoredDescriptor>,
-        evicted_disk: Option<DiskId>,
+        evicted_attachment: Option<AttachmentId>,
     ) -> Recovery {
         let mut running = self.recoveries.running.lock();
         let recovery = running.entry(log_id).or_insert_with(|| {
             let context = self.clone();
             let task = async move {
-                let result = recover_log(&context, log_id, observed, evicted_disk).await;
+                let result = recover_log(&context, log_id, observed, evicted_attachment).await;
                 if let Err(error) = &result {
                     tracing::error!(log = %log_id, %error, "recovery failed");
                 }
@@ -79,9 +79,9 @@ impl Context {
         disk: &DiskKey,
         log_id: LogId,
         observed: Option<StoredDescriptor>,
-        evicted_disk: Option<DiskId>,
+        evicted_attachment: Option<AttachmentId>,
     ) -> Result<LogDescriptor> {
-        let descriptor = self.start_recovery(log_id, observed, evicted_disk).await?;
+        let descriptor = self.start_recovery(log_id, observed, evicted_attachment).await?;
         let is_damaged = |outcome: &RecoveryOutcome| outcome.damaged_disks.contains(disk);
         // The log was kept whole, and the damaged object may have been restored since.
         if matches!(&descriptor.state, LogState::Recovered(outcome) if is_damaged(outcome))
@@ -114,14 +114,14 @@ async fn recover_log(
     context: &Arc<Context>,
     log_id: LogId,
     observed: Option<StoredDescriptor>,
-    evicted_disk: Option<DiskId>,
+    evicted_attachment: Option<AttachmentId>,
 ) -> Result<LogDescriptor> {
     let is_own = context.logs.revoke_if_own(log_id);
     let observed = match observed {
         Some(observed) => observed,
         None => context.read_descriptor(Class::Control, log_id).await?,
     };
-    let (mut stored, lease_start) = begin_sealing(context, observed, evicted_disk, is_own).await?;
+    let (mut stored, lease_start) = begin_sealing(context, observed, evicted_attachment, is_own).await?;
     if stored.is_recovered() {
         return Ok(stored.descriptor);
     }
@@ -160,7 +160,7 @@ async fn recover_log(
 async fn begin_sealing(
     context: &Context,
     mut stored: StoredDescriptor,
-    evicted_disk: Option<DiskId>,
+    evicted_attachment: Option<AttachmentId>,
     is_own: bool,
 ) -> Result<(StoredDescriptor, Duration)> {
     let claim_duration = context.config.heartbeat_interval * CLAIM_INTERVAL_COUNT;
@@ -179,7 +179,9 @@ async fn begin_sealing(
                     continue;
                 }
             }
-            LogState::Active => (descriptor.state, descriptor.evicted_disk) = (LogState::Sealing, evicted_disk),
+            LogState::Active => {
+                (descriptor.state, descriptor.evicted_attachment) = (LogState::Sealing, evicted_attachment)
+            }
         }
         match context.swap_descriptor(Class::Control, &stored, descriptor).await? {
             DescriptorWrite::Written(written) => return Ok((written, lease_start.unwrap_or(stored.observed_at))),

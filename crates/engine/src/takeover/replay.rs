@@ -9,7 +9,8 @@ use futures::future::{join_all, try_join_all};
 use futures::{StreamExt, stream};
 use tokio::sync::Semaphore;
 use wakedisk_format::{
-    DiskId, DiskKey, Head, LogDescriptor, LogId, ManifestRef, PackId, PackPosition, Record, RecordId, RecoveryOutcome,
+    AttachmentId, DiskKey, Head, LogDescriptor, LogId, ManifestRef, PackId, PackPosition, Record, RecordId,
+    RecoveryOutcome,
 };
 use wakedisk_store::{Class, Requester};
 
@@ -68,7 +69,7 @@ pub(super) async fn release_disks(
     read_records(context, records_by_disk.values_mut().flat_map(BTreeMap::values_mut).collect()).await;
 
     let deltas = Semaphore::new(MAX_CONCURRENT_DELTAS);
-    let replay = Replay { context, log_id, evicted_disk: descriptor.evicted_disk, lease_end, deltas };
+    let replay = Replay { context, log_id, evicted_attachment: descriptor.evicted_attachment, lease_end, deltas };
     let release =
         async |(stored, records): (Result<StoredHead>, &DiskRecords)| replay.release_disk(stored?, records).await;
     let results = join_all(heads.into_iter().zip(records_by_disk.values()).map(release)).await;
@@ -112,7 +113,7 @@ async fn read_slot(context: &Context, key: Arc<str>, records: Vec<&mut LoggedRec
 struct Replay<'a> {
     context: &'a Context,
     log_id: LogId,
-    evicted_disk: Option<DiskId>,
+    evicted_attachment: Option<AttachmentId>,
     lease_end: Duration,
     deltas: Semaphore,
 }
@@ -133,7 +134,7 @@ impl Replay<'_> {
         while is_held_by(&stored.head, self.log_id) {
             let (generation, manifest) = self.write_delta(requester, &stored.head, records).await?;
             let mut head = Head { holder: None, generation, manifest, ..stored.head.clone() };
-            if self.evicted_disk == Some(head.id) {
+            if self.evicted_attachment == Some(head.attachment_id) {
                 head.attachment_id = self.context.environment.generate_id();
             }
             self.wait_for_lease_end().await;
