@@ -57,7 +57,6 @@ impl Engine {
         let descriptor = self.context.start_recovery(log_id, None, None).await?;
         self.context.clean_up_log(Class::Control, log_id, &descriptor).await;
         self.context.shutdown.cancel();
-        self.context.logs.clear();
         results.into_iter().try_for_each(|result| result.map(drop))
     }
 
@@ -107,5 +106,11 @@ impl Engine {
         let guard = self.name_locks.lock_name(name).await;
         let operation = operation(self.this.upgrade().expect("an Engine is only ever inside its Arc"), name.clone());
         self.context.environment.run_detached(async move { (operation.await, guard).0 }).await
+    }
+}
+
+impl Drop for Engine {
+    fn drop(&mut self) {
+        self.context.logs.clear();
     }
 }
