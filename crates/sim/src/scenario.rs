@@ -70,6 +70,7 @@ impl Scenario {
 }
 
 /// Thresholds are small, so that a few hundred KiB of data reach every path.
+#[allow(clippy::needless_update, reason = "a new setting starts at its default")]
 pub fn generate_engine_config(random: &Random, host_name: &str) -> EngineConfig {
     EngineConfig {
         host_name: host_name.to_owned(),

@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tokio::time::{sleep, timeout};
-use wakedisk_engine::WakeMode;
+use wakedisk_engine::{EngineError, WakeMode};
+use wakedisk_format::keys;
 
 use crate::host::Host;
-use crate::world::World;
+use crate::world::{DiskRecord, World};
 use crate::{FaultRates, Outcome, audit, faults, operations};
 
 /// How long each step may take once faults have stopped.
@@ -77,15 +78,31 @@ async fn converge(world: &Arc<World>) {
     let (hosts, records) = (world.get_running_hosts(), world.get_disks());
     let pairs = || hosts.iter().flat_map(|host| records.iter().map(move |record| (host, record)));
     require_progress(world, "guests", join_all(pairs().map(|(host, record)| host.finish_guest(record)))).await;
-    let held = pairs().filter(|(host, record)| host.get_open_disk(record).is_some());
-    require_progress(world, "sleeps", join_all(held.map(|(host, record)| host.sleep_disk(record)))).await;
 
-    let reopen = async |record| {
+    // Without a forced wake, the hosts have to notice the dead ones by themselves.
+    let mode = if world.random.draw_bool(0.3) { WakeMode::Normal } else { WakeMode::Force };
+    let reopen = async |record: &Arc<DiskRecord>| {
         let host = world.random.choose(&hosts);
-        host.wake_disk(record, WakeMode::Force).await;
+        loop {
+            let holders = hosts.iter().filter(|host| host.get_open_disk(record).is_some());
+            join_all(holders.map(|host| host.sleep_disk(record))).await;
+            match host.wake_disk(record, mode).await {
+                Some(Err(EngineError::HeldElsewhere { .. })) => sleep(Duration::from_secs(2)).await,
+                _ => break,
+            }
+        }
         host.finish_guest(record).await;
         host.sleep_disk(record).await;
         audit::start_audit(world, record);
     };
     require_progress(world, "the last wakes", join_all(records.iter().map(reopen))).await;
+    if mode == WakeMode::Normal {
+        require_progress(world, "the cleanup of dead logs", wait_for_log_cleanup(world, hosts.len())).await;
+    }
+}
+
+async fn wait_for_log_cleanup(world: &World, host_count: usize) {
+    while world.store.list_keys(keys::LOG_MARKERS_PREFIX).len() != host_count {
+        sleep(Duration::from_secs(1)).await;
+    }
 }

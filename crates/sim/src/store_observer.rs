@@ -101,11 +101,9 @@ fn check_descriptor_swap(
     let name = match (&old.state, &new.state) {
         (LogState::Active, LogState::Active) if old.floors == new.floors => "log.heartbeat",
         (LogState::Active, LogState::Active) => "log.truncated",
-        (LogState::Active | LogState::Sealing, LogState::Sealing) if new.evicted_attachment.is_some() => {
-            "log.sealed_by_wake"
-        }
-        (LogState::Active | LogState::Sealing, LogState::Sealing) => "log.sealed",
-        (LogState::Active, LogState::Recovered { .. }) => "log.retired",
+        (LogState::Active, LogState::Sealing) if new.evicted_attachment.is_some() => "log.sealed_by_wake",
+        (LogState::Active, LogState::Sealing) => "log.sealed",
+        (LogState::Sealing, LogState::Sealing) => "log.claim_renewed",
         (LogState::Sealing, LogState::Recovered { .. }) => "log.recovered",
         _ => anyhow::bail!("state {:?} was replaced by {:?}", old.state, new.state),
     };
