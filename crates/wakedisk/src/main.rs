@@ -101,6 +101,7 @@ fn main() -> ExitCode {
     let cli = Cli::parse();
     logging::initialize_logging(&cli.logging);
     raise_open_file_limit();
+    wakedisk_dev_store::reserve_descriptor_table();
     let result = tokio::runtime::Runtime::new().map_err(anyhow::Error::from).and_then(|runtime| {
         let result = runtime.block_on(run_command(cli.command));
         // Dropping the runtime would wait for blocking tasks, such as a read of standard input.
