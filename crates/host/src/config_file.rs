@@ -136,6 +136,12 @@ mod tests {
     }
 
     #[test]
+    fn default_flags_give_the_default_engine_config() {
+        let config = load_settings(REQUIRED, &[]).unwrap().engine.to_config(String::new(), String::new());
+        assert_eq!(format!("{config:?}"), format!("{:?}", wakedisk_engine::EngineConfig::default()));
+    }
+
+    #[test]
     fn reads_switches() {
         let is_enabled = |line, flags| load_settings(&format!("{REQUIRED}{line}"), flags).unwrap().instance_credentials;
         assert!(!is_enabled("", &[]));

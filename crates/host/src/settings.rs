@@ -84,22 +84,22 @@ pub struct Settings {
 pub struct EngineSettings {
     /// Maximum of written data held in memory. Beyond it, writes wait
     #[arg(long, env = "WAKEDISK_MEMORY_LIMIT", value_name = "SIZE", value_parser = parse_size_in(1 << 20..=1 << 40))]
-    #[arg(default_value = format_size(EngineConfig::default().memory_limit))]
+    #[arg(default_value = format_exact_size(EngineConfig::default().memory_limit))]
     memory_limit: u64,
     /// Fail a guest request that has waited this long. One failed flush makes ext4 read-only [default: wait]
     #[arg(long, env = "WAKEDISK_REQUEST_DEADLINE", value_name = "DURATION", value_parser = parse_duration)]
     request_deadline: Option<Duration>,
     /// Maximum size of the decoded manifest pages held in memory
     #[arg(long, env = "WAKEDISK_PAGE_CACHE_SIZE", value_name = "SIZE", value_parser = parse_size)]
-    #[arg(default_value = format_size(EngineConfig::default().page_cache_size))]
+    #[arg(default_value = format_exact_size(EngineConfig::default().page_cache_size))]
     page_cache_size: u64,
     /// Uncompressed size of a full pack, the unit in which bulk writes are uploaded
     #[arg(long, env = "WAKEDISK_PACK_SIZE", value_name = "SIZE", value_parser = parse_size_in(64 << 10..=256 << 20))]
-    #[arg(default_value = format_size(EngineConfig::default().pack_size))]
+    #[arg(default_value = format_exact_size(EngineConfig::default().pack_size))]
     pack_size: u64,
     /// A flush of more bytes than this uploads them as a pack of their own
     #[arg(long, env = "WAKEDISK_INLINE_LIMIT", value_name = "SIZE", value_parser = parse_size_in(0..=256 << 20))]
-    #[arg(default_value = format_size(EngineConfig::default().inline_limit))]
+    #[arg(default_value = format_exact_size(EngineConfig::default().inline_limit))]
     inline_limit: u64,
     /// Compression of packs: none, lz4 or zstd
     #[arg(long, env = "WAKEDISK_PACK_CODEC", value_name = "CODEC", value_parser = parse_codec)]
@@ -127,7 +127,7 @@ pub struct EngineSettings {
     flush_hedge_count: usize,
     /// Size up to which copies of unacknowledged records fill each commit object
     #[arg(long, env = "WAKEDISK_COMMIT_SIZE_TARGET", value_name = "SIZE", value_parser = parse_size_in(0..=64 << 20))]
-    #[arg(default_value = format_size(EngineConfig::default().commit_size_target))]
+    #[arg(default_value = format_exact_size(EngineConfig::default().commit_size_target))]
     commit_size_target: u64,
     /// Most commit objects that carry one record
     #[arg(long, env = "WAKEDISK_MAX_RECORD_COPIES", value_name = "COUNT", value_parser = parse_count_in(1..=64))]
@@ -139,10 +139,10 @@ pub struct EngineSettings {
     checkpoint_interval: Duration,
     /// Size of the commit log above which checkpoints come sooner. It bounds the work of a takeover
     #[arg(long, env = "WAKEDISK_LOG_SIZE_TARGET", value_name = "SIZE", value_parser = parse_size_in(1 << 20..=1 << 40))]
-    #[arg(default_value = format_size(EngineConfig::default().log_size_target))]
+    #[arg(default_value = format_exact_size(EngineConfig::default().log_size_target))]
     log_size_target: u64,
     /// Time without a heartbeat after which this host takes over a peer's disks
-    #[arg(long, env = "WAKEDISK_FAILURE_TIMEOUT", value_name = "DURATION", value_parser = parse_duration)]
+    #[arg(long, env = "WAKEDISK_FAILURE_TIMEOUT", value_name = "DURATION", value_parser = parse_failure_timeout)]
     #[arg(default_value = humantime::format_duration(EngineConfig::default().failure_timeout).to_string())]
     failure_timeout: Duration,
     /// Confirm empty flushes with the store instead of a lease. Safe however clocks drift, but as slow as other flushes
@@ -233,6 +233,18 @@ fn parse_duration(text: &str) -> Result<Duration, String> {
     let duration = humantime::parse_duration(text).map_err(|error| error.to_string())?;
     let is_in_range = (Duration::from_millis(1)..=Duration::from_secs(24 * 3600)).contains(&duration);
     if is_in_range { Ok(duration) } else { Err("expected a duration from 1ms to 24h".into()) }
+}
+
+/// A shorter timeout would take over healthy peers between two of their heartbeats.
+fn parse_failure_timeout(text: &str) -> Result<Duration, String> {
+    let minimum = 2 * EngineConfig::default().heartbeat_interval;
+    Some(parse_duration(text)?).filter(|timeout| *timeout >= minimum).ok_or(format!("expected at least {minimum:?}"))
+}
+
+/// Unlike `format_size` this never rounds, so a default parses back to the same value.
+fn format_exact_size(size: u64) -> String {
+    let exponent = size.max(1).trailing_zeros().min(40) as usize / 10;
+    format!("{}{}", size >> (10 * exponent), ["", "K", "M", "G", "T"][exponent])
 }
 
 fn parse_size_in(range: RangeInclusive<u64>) -> impl Fn(&str) -> Result<u64, String> + Clone {

@@ -5,8 +5,11 @@ use std::time::{Duration, Instant};
 use futures::future::join_all;
 use wakedisk_api::{ApiError, Attachment, Client, DiskState, ErrorKind, HostState, Limits, WakeRequest};
 use wakedisk_block::BlockDevice;
+use wakedisk_dev_store::{Fault, FaultKind};
 
-use crate::fixture::{DISK_SIZE, Fixture, StoreKind, await_with_timeout, read_stdout, wait_until, write_blocks};
+use crate::fixture::{
+    DISK_SIZE, Fixture, StoreKind, await_with_timeout, read_stdout, wait_until, write_and_flush, write_blocks,
+};
 
 async fn create_and_wake(client: &Client, name: &str, host_name: &str) -> Result<Attachment, ApiError> {
     client.create_disk(name, DISK_SIZE).await?;
@@ -141,4 +144,30 @@ async fn metrics_count_guest_requests() {
     series.sort_unstable();
     assert_eq!(series.windows(2).find(|pair| pair[0] == pair[1]), None);
     assert!(text.contains("wakedisk_store_requests_total{class=") && text.ends_with("# EOF\n"), "{text}");
+}
+
+#[tokio::test]
+async fn status_says_why_a_disk_is_stalled() {
+    let fixture = Fixture::start(StoreKind::DevStore, 2).await;
+    let (holder, control) = (fixture.get_host(0), fixture.get_store_control());
+    let guest = fixture.create_guest("disk", 0).await;
+    let get_stall_reason = async |host_index| {
+        fixture.get_host(host_index).client().get_disk_status("disk").await.unwrap().stall_reason.unwrap_or_default()
+    };
+    assert_eq!(get_stall_reason(0).await, "");
+
+    control.add_fault(&Fault::new(FaultKind::Disconnect)).await.unwrap();
+    let end_outage = async {
+        wait_until("a stall reason", async || get_stall_reason(0).await.contains("object store")).await;
+        assert_eq!(read_metric(holder.client(), "stalled_disks").await, 1.0);
+        assert_eq!(holder.client().get_host().await.unwrap().state, HostState::Stalled);
+        control.clear_faults().await.unwrap();
+    };
+    tokio::join!(write_and_flush(&guest, 0, 1), end_outage);
+    wait_until("the end of the stall", async || get_stall_reason(0).await.is_empty()).await;
+
+    holder.kill();
+    let status = fixture.get_host(1).client().get_disk_status("disk").await.unwrap();
+    let is_explained = status.stall_reason.as_ref().is_some_and(|reason| reason.contains("--force"));
+    assert!(is_explained || status.disk.state == DiskState::Asleep, "{status:?}");
 }
