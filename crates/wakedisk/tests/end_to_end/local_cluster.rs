@@ -97,3 +97,41 @@ async fn flush_benchmark_runs_on_existing_hosts_and_uris() {
     }
     assert_eq!(client.get_host().await.unwrap().awake_disk_count, 1);
 }
+
+#[test]
+fn io_benchmark_runs_over_both_protocols() {
+    let directory = tempfile::tempdir().unwrap();
+    for options in ["--protocol nbd --compare-nbdkit", "--protocol vhost-user-blk"] {
+        let command_line = format!("bench io --size 16M --duration 100ms --rounds 1 --latency 0 {options}");
+        let figures = &read_json(&mut build_command(directory.path(), &command_line))["figures"];
+        assert!(figures["random_write_depth_32_iops"].as_f64().unwrap() > 0.0, "{figures}");
+        assert!(figures["sequential_read_downloaded_kib"].as_f64().unwrap() >= 8192.0, "{figures}");
+        assert_eq!(figures["nbdkit_random_read_depth_1_iops"].is_number(), options.contains("nbdkit"));
+    }
+}
+
+#[test]
+fn writing_ten_times_the_memory_limit_needs_no_flush() {
+    let directory = tempfile::tempdir().unwrap();
+    let command_line = "bench io --size 640M --rounds 0 --host-arg=--memory-limit=64M --latency 5ms";
+    let figures = &read_json(&mut build_command(directory.path(), command_line))["figures"];
+    assert!(figures["sequential_write_host_peak_rss_mib"].as_f64().unwrap() < 640.0, "{figures}");
+    assert!(figures["verified_block_count"].as_f64().unwrap() >= 640.0 * 256.0, "{figures}");
+}
+
+#[test]
+fn takeover_benchmark_runs_every_scenario() {
+    let directory = tempfile::tempdir().unwrap();
+    for (scenario, figure, expected_count, expected_reattached_count) in [
+        ("kill", "time_to_first_read_ms", 3, 0.0),
+        ("pause", "other_disk_stall_ms", 2, 2.0),
+        ("unreachable", "other_disk_stall_ms", 2, 2.0),
+        ("partition", "other_disk_stall_ms", 2, 2.0),
+        ("outage --outage-duration 2s", "time_to_resume_ms", 3, 0.0),
+    ] {
+        let command_line = format!("bench takeover --disks 3 --warm-up 1s --latency 5ms --scenario {scenario}");
+        let figures = &read_json(&mut build_command(directory.path(), &command_line))["figures"];
+        assert_eq!(figures[figure]["count"], expected_count, "{scenario}: {figures}");
+        assert_eq!(figures["reattached_disk_count"], expected_reattached_count, "{scenario}: {figures}");
+    }
+}

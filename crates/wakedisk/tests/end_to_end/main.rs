@@ -10,6 +10,7 @@ mod http_api;
 mod local_cluster;
 mod operation;
 mod promises;
+mod recovery;
 mod restart;
 mod sqlite;
 mod store_faults;

@@ -1,0 +1,119 @@
+//! Automatic recovery of a failed host's commit log, and re-attachment by a host that was only presumed dead.
+
+use std::time::Duration;
+
+use wakedisk_api::{ErrorKind, WakeRequest};
+use wakedisk_bench::Guest;
+use wakedisk_bench::load::{Load, LoadArgs, collect_samples};
+use wakedisk_dev_store::{Fault, FaultKind};
+
+use crate::fixture::*;
+
+test_on_both_stores!(
+    peers_recover_a_killed_host,
+    forcing_one_disk_off_a_paused_host_only_stalls_the_others,
+    recovered_host_reattaches_only_disks_that_nobody_opened,
+);
+
+/// Twice the default of `--failure-timeout`.
+const OUTAGE_DURATION: Duration = Duration::from_secs(20);
+
+async fn start_load(guests: &[Guest]) -> Load {
+    let load =
+        Load::start(&LoadArgs { rate: Some(20.0), working_set: 4 << 20, ..LoadArgs::default() }, guests).unwrap();
+    wait_for_flushes(&load, 10).await;
+    load
+}
+
+/// Waits until the host with `observer_index` no longer lists host 0, which means that its log is recovered.
+async fn wait_for_recovery(fixture: &Fixture, observer_index: usize) {
+    let client = fixture.get_host(observer_index).client().clone();
+    let is_recovered = async || client.list_hosts().await.unwrap().iter().all(|host| host.name != "host-0");
+    wait_until("the recovery of host-0", is_recovered).await;
+}
+
+async fn get_epoch(fixture: &Fixture, guest: &Guest) -> u64 {
+    fixture.get_host(guest.disk.host_index).client().get_disk_status(&guest.disk.name).await.unwrap().disk.epoch
+}
+
+async fn peers_recover_a_killed_host(store_kind: StoreKind) {
+    let fixture = Fixture::start(store_kind, 3).await;
+    let guests = fixture.create_guests(4, 0).await;
+    // The first disk stays idle, so the log has no record of it.
+    let load = start_load(&guests[1..]).await;
+    let refusal = fixture.get_host(1).client().wake_disk("disk-0", &WakeRequest::default()).await.unwrap_err();
+    assert_eq!(refusal.kind, ErrorKind::HeldElsewhere, "{refusal}");
+    fixture.destroy_host(&guests);
+    load.stop().await;
+
+    wait_for_recovery(&fixture, 1).await;
+    let mut new_guests = Vec::new();
+    for (index, guest) in guests.iter().enumerate() {
+        new_guests.push(fixture.connect_guest(&guest.disk.name, 1 + index % 2, false).await);
+    }
+    fixture.verify_disks(&new_guests).await;
+}
+
+async fn forcing_one_disk_off_a_paused_host_only_stalls_the_others(store_kind: StoreKind) {
+    let fixture = Fixture::start(store_kind, 2).await;
+    let guests = fixture.create_guests(5, 0).await;
+    let (zombies, other_guests) = guests.split_at(1);
+    write_and_flush(&zombies[0], 0, 4).await;
+    let load = start_load(other_guests).await;
+    fixture.get_host(0).pause().unwrap();
+    fixture.take_over(zombies, 1).await;
+    fixture.get_host(0).resume().unwrap();
+
+    assert!(await_with_timeout("the previous holder's flush", zombies[0].session.flush()).await.is_err());
+    wait_for_flushes(&load, 10).await;
+    collect_samples(other_guests, await_with_timeout("the end of the load", load.stop()).await).unwrap();
+    for guest in other_guests {
+        assert!(get_epoch(&fixture, guest).await > guest.disk.epoch, "{} was not re-attached", guest.disk.name);
+    }
+    fixture.destroy_host(other_guests);
+    fixture.take_over(other_guests, 1).await;
+}
+
+async fn recovered_host_reattaches_only_disks_that_nobody_opened(store_kind: StoreKind) {
+    let fixture = Fixture::start(store_kind, 2).await;
+    let guests = fixture.create_guests(2, 0).await;
+    for guest in &guests {
+        write_and_flush(guest, 0, 8).await;
+        write_blocks(guest, 4, 8).await;
+    }
+    fixture.get_host(0).pause().unwrap();
+    wait_for_recovery(&fixture, 1).await;
+    fixture.wake_disk("disk-0", 1, false).await;
+    fixture.get_host(1).client().sleep_disk("disk-0").await.unwrap();
+    fixture.get_host(0).resume().unwrap();
+
+    // Although disk-0 is asleep again, its guest must not continue.
+    assert!(await_with_timeout("the flush of disk-0", guests[0].session.flush()).await.is_err());
+    // This flush covers a write from before the pause, which only host-0 has.
+    await_with_timeout("the flush of disk-1", guests[1].session.flush()).await.unwrap();
+    fixture.destroy_host(&guests);
+    fixture.take_over(&guests, 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn store_outage_seals_nobody() {
+    let fixture = Fixture::start(StoreKind::DevStore, 3).await;
+    let mut guests = Vec::new();
+    for host_index in 0..3 {
+        guests.push(fixture.create_guest(&format!("disk-{host_index}"), host_index).await);
+    }
+    let load = start_load(&guests).await;
+    let control = fixture.get_store_control();
+    for kind in [FaultKind::DropRequest, FaultKind::SlowDown] {
+        control.add_fault(&Fault::new(kind)).await.unwrap();
+        tokio::time::sleep(OUTAGE_DURATION).await;
+        control.clear_faults().await.unwrap();
+        // This includes 5 s of new arrivals, in which a watcher that counted the outage would have sealed a peer.
+        wait_for_flushes(&load, 20 * (OUTAGE_DURATION.as_secs() as usize + 5)).await;
+    }
+    collect_samples(&guests, load.stop().await).unwrap();
+    for guest in &guests {
+        assert_eq!(get_epoch(&fixture, guest).await, guest.disk.epoch, "{} was re-attached", guest.disk.name);
+    }
+    fixture.verify_disks(&guests).await;
+}
