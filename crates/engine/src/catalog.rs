@@ -5,7 +5,8 @@ use std::collections::BTreeSet;
 use futures::future::try_join_all;
 use rustc_hash::FxBuildHasher;
 use wakedisk_format::{
-    DiskKey, DiskName, DiskState, Head, Holder, LogId, LogState, MAX_DISK_SIZE, ManifestRef, PackPosition, keys,
+    DiskKey, DiskName, DiskState, FINAL_TOMBSTONE_SIZE, Head, Holder, LogId, LogState, MAX_DISK_SIZE, ManifestRef,
+    PackPosition, keys,
 };
 use wakedisk_store::{Class, ListedObject, MAX_KEYS_PER_REQUEST, Requester};
 
@@ -126,18 +127,23 @@ impl Engine {
             generation: 0,
             manifest: ManifestRef::default(),
             watermark: PackPosition::default(),
+            snapshots: Vec::new(),
+            parent: None,
+            restore_nonce: 0,
         }
     }
 
     /// Creates `head` as the next incarnation of `name` if the name is free. Returns the head that has the name.
+    /// An unfinished import does not keep its name, so that an interrupted one is in nobody's way.
     pub(crate) async fn claim_name(&self, name: &DiskName, head: Head) -> Result<StoredHead> {
         let requester = Class::Control.into();
         let mut incarnation = 0;
         loop {
             match self.context.create_head(requester, DiskKey { name: name.clone(), incarnation }, head.clone()).await?
             {
-                HeadWrite::Conflict(stored) if stored.head.state == DiskState::Deleted && stored.head.id != head.id => {
+                HeadWrite::Conflict(stored) if stored.head.state != DiskState::Live && stored.head.id != head.id => {
                     let newest = self.context.read_newest_head(requester, name).await?.unwrap_or(stored);
+                    let newest = self.context.cancel_import(requester, newest).await?;
                     if newest.head.state != DiskState::Deleted {
                         return Ok(newest);
                     }
@@ -177,13 +183,14 @@ impl Engine {
         Ok(heads.iter().map(describe_head).collect())
     }
 
-    /// Returns the version of a head that a listing showed, or a newer one.
+    /// Returns the version of a head that a listing showed, or a newer one. Final tombstones are skipped.
     pub(crate) async fn read_listed_head(
         &self,
         requester: Requester,
         object: &ListedObject,
     ) -> Result<Option<StoredHead>> {
-        let Some(key) = keys::parse_head_key(&object.key) else { return Ok(None) };
+        let key = keys::parse_head_key(&object.key).filter(|_| object.size != FINAL_TOMBSTONE_SIZE);
+        let Some(key) = key else { return Ok(None) };
         if let Some(stored) = self.head_cache.0.get(&key).filter(|stored| stored.etag == object.etag) {
             return Ok(Some(stored));
         }

@@ -8,6 +8,8 @@ use wakedisk_cache::Cache;
 use wakedisk_format::{Codec, DiskName};
 use wakedisk_store::{Backend, Environment};
 
+use crate::gc::GcConfig;
+
 #[derive(Debug, Clone)]
 pub struct EngineConfig {
     pub host_name: String,
@@ -48,6 +50,7 @@ pub struct EngineConfig {
     pub lease_duration: Duration,
     /// A host whose heartbeat stands still for this long is taken over.
     pub failure_timeout: Duration,
+    pub gc: GcConfig,
 }
 
 impl Default for EngineConfig {
@@ -73,6 +76,7 @@ impl Default for EngineConfig {
             heartbeat_interval: Duration::from_secs(1),
             lease_duration: Duration::from_millis(2500),
             failure_timeout: Duration::from_secs(10),
+            gc: GcConfig::default(),
         }
     }
 }

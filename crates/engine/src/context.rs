@@ -7,6 +7,7 @@ use wakedisk_store::{Environment, Store};
 
 use crate::config::{Dependencies, EngineConfig, Peers};
 use crate::fetcher::Fetcher;
+use crate::gc::Collector;
 use crate::log::OwnLogs;
 use crate::manifest::PageCache;
 use crate::memory::MemoryBudget;
@@ -23,6 +24,7 @@ pub(crate) struct Context {
     pub peers: Arc<dyn Peers>,
     pub logs: OwnLogs,
     pub recoveries: Recoveries,
+    pub collector: Collector,
     pub counters: Counters,
     pub shutdown: CancellationToken,
 }
@@ -36,6 +38,7 @@ impl Context {
             memory: Arc::new(MemoryBudget::new(config.memory_limit)),
             logs: OwnLogs::default(),
             recoveries: Recoveries::default(),
+            collector: Collector::new(&config.gc),
             counters: Counters::default(),
             shutdown: CancellationToken::new(),
             config,

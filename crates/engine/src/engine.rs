@@ -12,7 +12,7 @@ use crate::config::{Dependencies, EngineConfig};
 use crate::context::Context;
 use crate::error::{EngineError, Result};
 use crate::name_locks::NameLocks;
-use crate::{Disk, catalog, log, maintenance, takeover};
+use crate::{Disk, catalog, gc, log, maintenance, takeover};
 
 /// Every operation is cancel-safe, and retries store failures without end.
 pub struct Engine {
@@ -44,6 +44,7 @@ impl Engine {
         engine.context.spawn_background(log::run_logs(engine.clone()));
         engine.context.spawn_background(takeover::run_watcher(engine.context.clone()));
         engine.context.spawn_background(maintenance::run_maintenance(engine.clone()));
+        gc::start_collector(&engine.context);
         engine.context.logs.wait_for_active().await;
         Ok(engine)
     }

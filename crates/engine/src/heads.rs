@@ -1,6 +1,6 @@
 //! Reads and swaps heads.
 
-use wakedisk_format::{DiskKey, DiskName, DiskState, Head, decode_object, encode_object, keys};
+use wakedisk_format::{DiskKey, DiskName, DiskState, Head, keys};
 use wakedisk_store::{ETag, Object, Requester, WriteOutcome};
 
 use crate::context::Context;
@@ -23,7 +23,7 @@ pub(crate) enum HeadWrite {
 impl StoredHead {
     fn decode(key: &DiskKey, object: Object) -> Result<Self> {
         let object_key = keys::format_head_key(key);
-        let head = decode_object(&object_key, &object.bytes)
+        let head = Head::decode(&object_key, &object.bytes)
             .map_err(|error| EngineError::from_damaged_object(&object_key, error))?;
         Ok(Self { key: key.clone(), head, etag: object.etag })
     }
@@ -64,7 +64,7 @@ impl Context {
 
     pub async fn create_head(&self, requester: Requester, key: DiskKey, head: Head) -> Result<HeadWrite> {
         let object_key = keys::format_head_key(&key);
-        let outcome = self.store.create(requester, &object_key, vec![encode_object(&object_key, &head)]).await;
+        let outcome = self.store.create(requester, &object_key, vec![head.encode(&object_key)]).await;
         interpret_outcome(key, head, outcome)
     }
 
@@ -73,7 +73,7 @@ impl Context {
         head.swap_count = current.head.swap_count + 1;
         head.nonce = self.environment.generate_random();
         let object_key = keys::format_head_key(&current.key);
-        let outcome = self.store.swap(requester, &object_key, &current.etag, encode_object(&object_key, &head)).await;
+        let outcome = self.store.swap(requester, &object_key, &current.etag, head.encode(&object_key)).await;
         interpret_outcome(current.key.clone(), head, outcome)
     }
 }

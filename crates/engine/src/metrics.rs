@@ -77,6 +77,7 @@ impl Engine {
             Metric::from_count("cache_write_errors", "Failed writes to the local cache", cache.write_error_count),
             Metric::from_gauge("cache_bytes", "Data in the local cache", cache.used_bytes as f64),
         ]);
+        metrics.extend(context.collector.get_metrics());
         for (direction, label) in [(Direction::Read, "read"), (Direction::Write, "write")] {
             let factor = context.store.get_throttle_factor(direction);
             let metric = Metric::from_gauge("store_throttle_factor", "Slowdown in response to throttling", factor);

@@ -46,8 +46,10 @@ impl PackWriter<'_> {
     }
 
     pub async fn upload_pack(self, builder: PackBuilder) {
-        let key = keys::format_pack_key(builder.id());
-        self.context.store.put_immutable(self.requester, &key, builder.into_bytes()).await;
+        let (id, bytes) = (builder.id(), builder.into_bytes());
+        let size = bytes.len() as u64;
+        self.context.store.put_immutable(self.requester, &keys::format_pack_key(id), bytes).await;
+        self.context.collector.record_upload(id, size);
     }
 
     /// Uploads `blocks` as one pack, and returns their fragments.

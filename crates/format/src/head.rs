@@ -1,14 +1,52 @@
 //! Heads: the one mutable object of each disk.
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{AttachmentId, DiskId, LogId, ManifestRef, PackPosition};
+use crate::{
+    AttachmentId, DiskId, DiskKey, FormatError, LogId, ManifestRef, PackPosition, SnapshotId, SnapshotName,
+    decode_object, encode_object,
+};
+
+/// The object size of a final tombstone. Every other head is larger, so a listing tells them apart.
+pub const FINAL_TOMBSTONE_SIZE: u64 = 34;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum DiskState {
     Live,
     /// A tombstone. The name is free for its next incarnation.
     Deleted,
+    /// An import is uploading packs. The disk does not exist yet.
+    Importing,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Snapshot {
+    pub id: SnapshotId,
+    /// `None` marks the snapshot as deleted, irreversibly. It stays a GC root until no pin claims it.
+    pub name: Option<SnapshotName>,
+    /// Unix seconds; only displayed.
+    pub created_at: u64,
+    pub size: u64,
+    pub generation: u64,
+    pub manifest: ManifestRef,
+}
+
+/// The snapshot that a fork was created from, and pins.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Parent {
+    pub key: DiskKey,
+    pub disk_id: DiskId,
+    pub snapshot_id: SnapshotId,
+}
+
+/// The body of a claim on a snapshot.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Pin {
+    /// Where the fork's head is, or will be.
+    Fork(DiskKey),
+    /// A running export rewrites its pin with a new `nonce`. GC releases a pin that stays unchanged.
+    Export { nonce: u64 },
 }
 
 /// The host that has the disk open.
@@ -42,4 +80,70 @@ pub struct Head {
     pub manifest: ManifestRef,
     /// No pack below this that the head does not reference will ever be referenced.
     pub watermark: PackPosition,
+    /// Oldest first.
+    pub snapshots: Vec<Snapshot>,
+    pub parent: Option<Parent>,
+    /// Drawn by each restore, so that it can recognize its own swap.
+    pub restore_nonce: u64,
+}
+
+impl Head {
+    /// Returns the last version of a deleted disk's head, which has no packs, snapshots or pin left.
+    pub fn new_final_tombstone(id: DiskId) -> Self {
+        Self {
+            swap_count: 0,
+            nonce: 0,
+            id,
+            state: DiskState::Deleted,
+            created_at: 0,
+            size: 0,
+            epoch: 0,
+            holder: None,
+            attachment_id: 0.into(),
+            is_resumable: false,
+            wake_nonce: 0,
+            generation: 0,
+            manifest: ManifestRef::default(),
+            watermark: PackPosition::MAX,
+            snapshots: Vec::new(),
+            parent: None,
+            restore_nonce: 0,
+        }
+    }
+
+    pub fn is_final_tombstone(&self) -> bool {
+        self.state == DiskState::Deleted && self.size == 0
+    }
+
+    pub fn find_snapshot(&self, id: SnapshotId) -> Option<&Snapshot> {
+        self.snapshots.iter().find(|snapshot| snapshot.id == id)
+    }
+
+    /// A final tombstone is stored as its disk id alone.
+    pub fn encode(&self, key: &str) -> Bytes {
+        if self.is_final_tombstone() { encode_object(key, &self.id) } else { encode_object(key, self) }
+    }
+
+    pub fn decode(key: &str, bytes: &[u8]) -> Result<Self, FormatError> {
+        if bytes.len() as u64 == FINAL_TOMBSTONE_SIZE {
+            decode_object(key, bytes).map(Self::new_final_tombstone)
+        } else {
+            decode_object(key, bytes)
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn encodes_only_final_tombstones_at_their_size() {
+        let tombstone = Head::new_final_tombstone(7.into());
+        for head in [Head { size: 512, ..tombstone.clone() }, tombstone] {
+            let bytes = head.encode("key");
+            assert_eq!(bytes.len() as u64 == FINAL_TOMBSTONE_SIZE, head.is_final_tombstone());
+            assert_eq!(Head::decode("key", &bytes), Ok(head));
+        }
+    }
 }

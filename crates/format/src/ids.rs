@@ -63,6 +63,9 @@ impl fmt::Display for DiskName {
     }
 }
 
+/// Snapshot names follow the rules of disk names.
+pub type SnapshotName = DiskName;
+
 /// Addresses a head. A name gets its next incarnation when it is created again after a delete.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct DiskKey {
@@ -125,6 +128,19 @@ define_random_id! {
     /// Identifies one unbroken view of a disk by a guest. It changes whenever completed writes may have been lost.
     AttachmentId
 }
+define_random_id! {
+    /// Identifies one snapshot for all time, whereas its name can be used again.
+    SnapshotId
+}
+
+/// Names a pin.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct PinId {
+    pub disk_id: DiskId,
+    pub snapshot_id: SnapshotId,
+    /// The fork's disk id, or a random id for an export.
+    pub owner_id: DiskId,
+}
 
 /// Orders the packs of one disk.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -137,6 +153,8 @@ impl PackPosition {
     /// Holders count up from zero. Recoverers draw random sequences at or above this, so that they collide with
     /// nobody and stay above every watermark of the epoch.
     pub const FIRST_RECOVERY_SEQUENCE: u64 = 1 << 63;
+    /// The watermark of a deleted disk.
+    pub const MAX: Self = Self { epoch: u64::MAX, sequence: u64::MAX };
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

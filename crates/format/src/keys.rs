@@ -1,6 +1,6 @@
 //! Object keys. Numbers have a fixed width, so that listings are in numeric order.
 
-use crate::{DiskId, DiskKey, DiskName, LogId, PackId, PackPosition};
+use crate::{DiskId, DiskKey, DiskName, LogId, PackId, PackPosition, PinId, SnapshotId};
 
 pub const HEADS_PREFIX: &str = "heads/";
 /// Holds one empty object for each log that has not been recovered and cleaned up.
@@ -33,6 +33,28 @@ pub fn parse_pack_key(key: &str) -> Option<PackId> {
     let position =
         PackPosition { epoch: u64::from_str_radix(epoch, 16).ok()?, sequence: u64::from_str_radix(sequence, 16).ok()? };
     Some(PackId { disk_id: disk_id.parse().ok()?, position })
+}
+
+pub fn format_disk_pins_prefix(disk_id: DiskId) -> String {
+    format!("pins/{disk_id}/")
+}
+
+pub fn format_snapshot_pins_prefix(disk_id: DiskId, snapshot_id: SnapshotId) -> String {
+    format!("{}{snapshot_id}/", format_disk_pins_prefix(disk_id))
+}
+
+pub fn format_pin_key(pin: PinId) -> String {
+    format!("{}{}", format_snapshot_pins_prefix(pin.disk_id, pin.snapshot_id), pin.owner_id)
+}
+
+pub fn parse_pin_key(key: &str) -> Option<PinId> {
+    let (disk_id, rest) = key.strip_prefix("pins/")?.split_once('/')?;
+    let (snapshot_id, owner_id) = rest.split_once('/')?;
+    Some(PinId {
+        disk_id: disk_id.parse().ok()?,
+        snapshot_id: snapshot_id.parse().ok()?,
+        owner_id: owner_id.parse().ok()?,
+    })
 }
 
 pub fn format_log_marker_key(log_id: LogId) -> String {

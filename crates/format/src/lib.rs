@@ -11,8 +11,10 @@ mod manifest;
 mod pack;
 mod section;
 
-pub use head::{DiskState, Head, Holder};
-pub use ids::{AttachmentId, DiskId, DiskKey, DiskName, LogId, NameError, PackId, PackPosition};
+pub use head::{DiskState, FINAL_TOMBSTONE_SIZE, Head, Holder, Parent, Pin, Snapshot};
+pub use ids::{
+    AttachmentId, DiskId, DiskKey, DiskName, LogId, NameError, PackId, PackPosition, PinId, SnapshotId, SnapshotName,
+};
 pub use log::{CommitEntry, CommitHeader, LogDescriptor, LogState, Record, RecordId, RecoveryOutcome};
 pub use manifest::{BlockMask, ChangeSet, Fragment, Leaf, LocationTable, ManifestRef, Masks, PackUsage, Root};
 pub use pack::{Location, PackBuilder, decode_pack_entry};

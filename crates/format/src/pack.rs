@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::section::{append_section, decode_section, serialize_value};
+use crate::section::{append_section, copy_section, decode_section, serialize_value};
 use crate::{Codec, FormatError, PackId};
 
 /// The byte range of one entry of a pack.
@@ -48,6 +48,14 @@ impl PackBuilder {
         let offset = u32::try_from(self.bytes.len()).expect("a pack is smaller than 4 GiB");
         append_section(&mut self.bytes, &encode_context(self.id, offset), self.codec, raw);
         Location { pack: self.id, offset, length: (self.bytes.len() - offset as usize) as u32 }
+    }
+
+    /// Verifies the entry at `source`, which starts at `bytes[0]`, and appends it without compressing it again.
+    pub fn copy_entry(&mut self, source: Location, bytes: &[u8]) -> Result<Location, FormatError> {
+        let offset = u32::try_from(self.bytes.len()).expect("a pack is smaller than 4 GiB");
+        let old_context = encode_context(source.pack, source.offset);
+        copy_section(&mut self.bytes, &encode_context(self.id, offset), &old_context, bytes)?;
+        Ok(Location { pack: self.id, offset, length: (self.bytes.len() - offset as usize) as u32 })
     }
 
     pub fn append_page(&mut self, page: &impl Serialize) -> Location {

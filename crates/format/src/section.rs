@@ -80,22 +80,44 @@ pub(crate) fn append_section(output: &mut Vec<u8>, context: &[u8], codec: Codec,
     output.extend(compute_checksum(context, &output[start..]));
 }
 
-/// Verifies the section at the start of `bytes`. Returns its uncompressed payload and its encoded length.
-pub(crate) fn decode_section(context: &[u8], bytes: &[u8]) -> Result<(Vec<u8>, usize), FormatError> {
+fn get_header_length(section: &[u8], at: usize) -> usize {
+    u32::from_le_bytes([section[at], section[at + 1], section[at + 2], section[at + 3]]) as usize
+}
+
+/// Verifies the section at the start of `bytes`, and returns its header and payload.
+fn verify_section<'a>(context: &[u8], bytes: &'a [u8]) -> Result<&'a [u8], FormatError> {
     let take = |expected| bytes.get(..expected).ok_or(FormatError::Truncated { expected, found: bytes.len() });
     let header = take(HEADER_SIZE)?;
     if header[0] != FORMAT_VERSION {
         return Err(FormatError::UnsupportedVersion(header[0]));
     }
-    let get_length = |at: usize| u32::from_le_bytes([header[at], header[at + 1], header[at + 2], header[at + 3]]);
-    let (raw_length, payload_length) = (get_length(2) as usize, get_length(6) as usize);
+    let payload_length = get_header_length(header, 6);
     let section = take(HEADER_SIZE + payload_length + CHECKSUM_SIZE)?;
     let (covered, checksum) = section.split_at(HEADER_SIZE + payload_length);
     if checksum != compute_checksum(context, covered) {
         return Err(FormatError::ChecksumMismatch);
     }
-    let payload = &covered[HEADER_SIZE..];
-    let raw = match header[1] {
+    Ok(covered)
+}
+
+/// Appends the section at the start of `bytes` to `output` under `new_context`, without decompressing it.
+pub(crate) fn copy_section(
+    output: &mut Vec<u8>,
+    new_context: &[u8],
+    old_context: &[u8],
+    bytes: &[u8],
+) -> Result<(), FormatError> {
+    let covered = verify_section(old_context, bytes)?;
+    output.extend_from_slice(covered);
+    output.extend(compute_checksum(new_context, covered));
+    Ok(())
+}
+
+/// Verifies the section at the start of `bytes`. Returns its uncompressed payload and its encoded length.
+pub(crate) fn decode_section(context: &[u8], bytes: &[u8]) -> Result<(Vec<u8>, usize), FormatError> {
+    let covered = verify_section(context, bytes)?;
+    let (raw_length, payload) = (get_header_length(covered, 2), &covered[HEADER_SIZE..]);
+    let raw = match covered[1] {
         _ if raw_length > MAX_RAW_SIZE => return Err(FormatError::from_cause(format!("raw length {raw_length}"))),
         0 => payload.to_vec(),
         1 => lz4_flex::block::decompress(payload, raw_length).map_err(FormatError::from_cause)?,
@@ -107,7 +129,7 @@ pub(crate) fn decode_section(context: &[u8], bytes: &[u8]) -> Result<(Vec<u8>, u
     if raw.len() != raw_length {
         return Err(FormatError::from_cause(format!("payload has {} bytes, expected {raw_length}", raw.len())));
     }
-    Ok((raw, section.len()))
+    Ok((raw, covered.len() + CHECKSUM_SIZE))
 }
 
 pub(crate) fn serialize_value(value: &impl Serialize) -> Vec<u8> {

@@ -47,7 +47,7 @@ fn check_change(recorder: &Recorder, key: &str, old: Option<&Bytes>, new: Option
         (_, None, None) => {}
         (KeyKind::Head | KeyKind::Descriptor, _, None) => anyhow::bail!("a swapped key was deleted"),
         (KeyKind::Head, Some(old), Some(new)) => {
-            check_head_swap(recorder, key, &decode_object(key, old)?, &decode_object(key, new)?)?;
+            check_head_swap(recorder, key, &Head::decode(key, old)?, &Head::decode(key, new)?)?;
         }
         (KeyKind::Descriptor, Some(old), Some(new)) => {
             check_descriptor_swap(recorder, key, &decode_object(key, old)?, &decode_object(key, new)?)?;
@@ -83,6 +83,9 @@ fn check_head_swap(recorder: &Recorder, key: &str, old: &Head, new: &Head) -> an
     let holder = new.holder.as_ref().map(|holder| (&holder.host_name, holder.log_id));
     let disk_key = keys::parse_head_key(key);
     recorder.record_event(name, (disk_key, "epoch", new.epoch, "generation", new.generation, holder, new.watermark));
+    if new.is_final_tombstone() && old.state == DiskState::Deleted && new.id == old.id {
+        return Ok(());
+    }
     anyhow::ensure!(new.id == old.id && new.swap_count == old.swap_count + 1, "{old:?} was replaced by {new:?}");
     anyhow::ensure!(
         new.epoch >= old.epoch && new.generation >= old.generation && new.watermark >= old.watermark,

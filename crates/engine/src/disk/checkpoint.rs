@@ -37,9 +37,10 @@ impl Disk {
 
     pub(super) async fn run_requested_checkpoint(&self) {
         let mut stored = self.head.lock().await;
-        if self.state.lock().layers.has_committed_changes() {
+        let extras = self.take_rewrites().await;
+        if extras.is_some() || self.state.lock().layers.has_committed_changes() {
             // Every error closes the disk, which reports it.
-            drop(self.write_checkpoint(&mut stored, Class::Checkpoint, CheckpointExtras::default(), |_| Ok(())).await);
+            drop(self.write_checkpoint(&mut stored, Class::Checkpoint, extras.unwrap_or_default(), |_| Ok(())).await);
         }
     }
 

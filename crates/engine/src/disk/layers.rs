@@ -9,7 +9,7 @@
 //! A read looks through them from left to right. A checkpoint takes only `committed`, so it always publishes a
 //! state that a flush asked for.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::mem::take;
 use std::sync::Arc;
 
@@ -40,6 +40,8 @@ pub(super) struct Layers {
     /// The newest generation that has been cut.
     pub generation: u64,
     pub committed_generation: u64,
+    /// Packs of moved data that a later checkpoint will publish.
+    pub reserved_packs: BTreeSet<PackPosition>,
 }
 
 impl Layers {
@@ -97,6 +99,7 @@ impl Layers {
             QueueEntry::Ready(layer) => layer.lowest_pack(),
             QueueEntry::Cut => None,
         });
+        let queued = queued.chain(self.reserved_packs.first().copied());
         queued.chain(self.staged.lowest_pack()).chain(self.committed.lowest_pack()).min()
     }
 

@@ -1,6 +1,8 @@
 //! A disk that is awake on this host.
 
 mod checkpoint;
+mod compaction;
+mod edit;
 mod flush;
 mod layers;
 mod progress;
@@ -85,6 +87,8 @@ pub struct Disk {
     progress: Arc<Progress>,
     checkpoint_requested: Notify,
     generation_committed: Notify,
+    /// Moved data that the next background checkpoint publishes.
+    pending_rewrites: Mutex<Vec<compaction::PendingRewrite>>,
 }
 
 impl Disk {
@@ -117,9 +121,11 @@ impl Disk {
             progress,
             checkpoint_requested: Notify::new(),
             generation_committed: Notify::new(),
+            pending_rewrites: Mutex::default(),
             context,
         });
         disk.context.spawn_background(disk.clone().run_background_work());
+        disk.context.spawn_background(crate::gc::run_awake_collection(disk.context.clone(), disk.clone()));
         disk
     }
 

@@ -1,0 +1,49 @@
+//! Changes to the head of an awake disk: snapshots and resizing.
+
+use wakedisk_format::{Head, SnapshotId};
+use wakedisk_store::Class;
+
+use super::Disk;
+use super::checkpoint::CheckpointExtras;
+use crate::error::Result;
+use crate::heads::StoredHead;
+use crate::lifecycle::HeadEdit;
+
+impl Disk {
+    /// Returns the last version of the head that this host wrote, once no checkpoint is running.
+    pub(crate) async fn get_head(&self) -> StoredHead {
+        self.head.lock().await.clone()
+    }
+
+    /// Returns whether `head` is still the version in the store.
+    pub(crate) async fn is_head_current(&self, head: &Head) -> bool {
+        let current = self.context.read_existing_head(self.get_requester(Class::Gc), &self.key).await;
+        current.ok().is_none_or(|current| current.head == *head)
+    }
+
+    /// Checkpoints every completed write, and applies `edit` in the same swap. Must not be cancelled.
+    pub(crate) async fn edit_head(&self, edit: impl HeadEdit) -> Result<StoredHead> {
+        drop(self.lock_open_state()?);
+        // An edit that is refused from the start publishes nothing.
+        edit(&mut self.get_head().await.head)?;
+        self.commit_completed_writes().await?;
+        let mut stored = self.head.lock().await;
+        self.write_checkpoint(&mut stored, Class::Control, CheckpointExtras::default(), edit).await?;
+        Ok(stored.clone())
+    }
+
+    /// Removes marked snapshots that have no pin. Unlike [`Self::edit_head`], it cuts no generation.
+    pub(crate) async fn drop_snapshots(&self, ids: Vec<SnapshotId>) -> Result<StoredHead> {
+        let disk = self.to_arc();
+        let remove = move |head: &mut Head| {
+            head.snapshots.retain(|snapshot| !ids.contains(&snapshot.id));
+            Ok(())
+        };
+        let checkpoint = async move {
+            let mut stored = disk.head.lock().await;
+            disk.write_checkpoint(&mut stored, Class::Checkpoint, CheckpointExtras::default(), remove).await?;
+            Ok(stored.clone())
+        };
+        self.context.environment.run_detached(checkpoint).await
+    }
+}

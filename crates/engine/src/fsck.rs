@@ -1,0 +1,338 @@
+//! Checks that everything a head references exists, and accounts for the stored bytes. It changes nothing.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use futures::StreamExt;
+use parking_lot::Mutex;
+use wakedisk_format::{
+    ChangeSet, DiskId, DiskKey, DiskName, DiskState, FINAL_TOMBSTONE_SIZE, Fragment, Head, Leaf, Location, ManifestRef,
+    PackId, PackUsage, PinId, Root, keys,
+};
+use wakedisk_store::{Class, Requester};
+
+use crate::Engine;
+use crate::context::Context;
+use crate::error::{EngineError, Result};
+use crate::gc::{BoundedMap, Inventory, add_to_inventory, create_bounded_map, get_manifest_usage, stream_heads};
+use crate::manifest_update::iter_leaf_usage;
+use crate::scan::{decode_entry, decode_live_blocks, read_entries, read_pages};
+
+const CONCURRENT_DISK_COUNT: usize = 128;
+const LEAVES_PER_BATCH: usize = 64;
+/// With `MAX_CONCURRENT_READS`, bounds the memory of verifying checksums.
+const FRAMES_PER_READ: usize = 128;
+const MAX_CONCURRENT_READS: usize = 32;
+const MAX_REMEMBERED_LEAF_COUNT: u64 = 1 << 16;
+const MAX_REMEMBERED_ANCESTOR_COUNT: u64 = 64;
+const MAX_REPORTED_PROBLEM_COUNT: usize = 1000;
+/// How often a disk is checked again because its head changed and GC removed what was being read.
+const MAX_ATTEMPT_COUNT: usize = 20;
+
+#[derive(Debug, Clone, Default)]
+pub struct FsckOptions {
+    /// `None` checks every disk, and also deleted disks that still have packs.
+    pub name: Option<DiskName>,
+    /// Reads all data and verifies its checksums. Metadata is always verified.
+    pub is_data_verified: bool,
+}
+
+/// `live_bytes`, `snapshot_bytes` and `garbage_bytes` add up to `stored_bytes`.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct FsckReport {
+    pub disk_count: u64,
+    pub snapshot_count: u64,
+    pub pack_count: u64,
+    pub stored_bytes: u64,
+    /// Compressed data and metadata that the disks' current content has in their own packs.
+    pub live_bytes: u64,
+    /// Further bytes that snapshots need. Where several use one pack, the largest share counts.
+    pub snapshot_bytes: u64,
+    /// Unreferenced packs, and overwritten data in referenced ones.
+    pub garbage_bytes: u64,
+    pub unreferenced_pack_count: u64,
+    /// What forks use in their ancestors' packs, summed over the forks. It takes no further space.
+    pub shared_bytes: u64,
+    pub problem_count: u64,
+    /// The first of the problems.
+    pub problems: Vec<String>,
+}
+
+impl FsckReport {
+    fn add_report(&mut self, other: Self) {
+        self.disk_count += other.disk_count;
+        self.snapshot_count += other.snapshot_count;
+        self.pack_count += other.pack_count;
+        self.stored_bytes += other.stored_bytes;
+        self.live_bytes += other.live_bytes;
+        self.snapshot_bytes += other.snapshot_bytes;
+        self.garbage_bytes += other.garbage_bytes;
+        self.unreferenced_pack_count += other.unreferenced_pack_count;
+        self.shared_bytes += other.shared_bytes;
+        self.problem_count += other.problems.len() as u64;
+        self.problems.extend(other.problems.into_iter().take(MAX_REPORTED_PROBLEM_COUNT - self.problems.len()));
+    }
+}
+
+/// The live bytes in each pack, and the size that each pack must at least have.
+#[derive(Default)]
+struct References {
+    usage: PackUsage,
+    ends: BTreeMap<PackId, u64>,
+}
+
+impl References {
+    fn add_end(&mut self, pack: PackId, end: u64) {
+        self.ends.entry(pack).and_modify(|known| *known = end.max(*known)).or_insert(end);
+    }
+
+    fn add_references(&mut self, other: &Self) {
+        other.usage.iter().for_each(|(pack, live_bytes)| *self.usage.entry(*pack).or_default() += live_bytes);
+        other.ends.iter().for_each(|(pack, end)| self.add_end(*pack, *end));
+    }
+}
+
+struct Checker<'a> {
+    context: &'a Context,
+    is_data_verified: bool,
+    read_permits: tokio::sync::Semaphore,
+    /// Leaves that have been checked. Snapshots, forks and repeated attempts share most of theirs.
+    leaves: BoundedMap<Location, Arc<References>>,
+    ancestor_inventories: BoundedMap<DiskId, Arc<Inventory>>,
+}
+
+const REQUESTER: Requester = Requester { class: Class::Prefetch, owner: 0 };
+
+impl Checker<'_> {
+    async fn check_disk(&self, key: &DiskKey) -> FsckReport {
+        let mut report = self
+            .check_stable_head(key)
+            .await
+            .unwrap_or_else(|error| FsckReport { problems: vec![error.to_string()], ..FsckReport::default() });
+        report.problems.iter_mut().for_each(|problem| *problem = format!("disk {}: {problem}", key.name));
+        report
+    }
+
+    /// A problem counts only if the head that showed it is still current, or a newer head shows it too.
+    async fn check_stable_head(&self, key: &DiskKey) -> Result<FsckReport> {
+        let mut stored = self.context.read_existing_head(REQUESTER, key).await?;
+        let mut previous_problems = Vec::new();
+        for _ in 0..MAX_ATTEMPT_COUNT {
+            let report = self.check_head(&stored.head).await;
+            if report.problems.is_empty() {
+                return Ok(report);
+            }
+            let current = self.context.read_existing_head(REQUESTER, key).await?;
+            let is_repeated = previous_problems.iter().filter(|problems| **problems == report.problems).count() >= 2;
+            if current.etag == stored.etag || is_repeated {
+                return Ok(report);
+            }
+            previous_problems.push(report.problems);
+            stored = current;
+        }
+        Err(EngineError::Conflict("it changes too fast to be checked; sleep it and check again".to_owned()))
+    }
+
+    async fn check_head(&self, head: &Head) -> FsckReport {
+        let (inventory, current, pin) =
+            futures::join!(self.list_packs(head.id), self.check_manifest(&head.manifest), self.check_parent(head));
+        let mut report = FsckReport {
+            disk_count: u64::from(head.state == DiskState::Live),
+            snapshot_count: head.snapshots.iter().filter(|snapshot| snapshot.name.is_some()).count() as u64,
+            problems: pin.err().iter().map(EngineError::to_string).collect(),
+            ..FsckReport::default()
+        };
+        let current = current.map_err(|error| report.problems.push(error.to_string())).unwrap_or_default();
+        let mut all = References::default();
+        all.add_references(&current);
+        for snapshot in &head.snapshots {
+            match self.check_manifest(&snapshot.manifest).await {
+                Ok(references) => {
+                    references.ends.into_iter().for_each(|(pack, end)| all.add_end(pack, end));
+                    for (pack, live_bytes) in references.usage {
+                        all.usage.entry(pack).and_modify(|known| *known = live_bytes.max(*known)).or_insert(live_bytes);
+                    }
+                }
+                Err(error) => {
+                    let name = snapshot.name.as_ref().map_or("(deleted, but pinned)", DiskName::as_str);
+                    report.problems.push(format!("snapshot {name}: {error}"));
+                }
+            }
+        }
+        self.check_pack_sizes(head.id, &inventory, &all.ends, &mut report.problems).await;
+
+        for (position, size) in inventory {
+            let pack = PackId { disk_id: head.id, position };
+            let get_live_bytes =
+                |references: &References| references.usage.get(&pack).map_or(0, |bytes| size.min(*bytes));
+            let (live_bytes, used_bytes) = (get_live_bytes(&current), get_live_bytes(&all));
+            report.pack_count += 1;
+            report.stored_bytes += size;
+            report.live_bytes += live_bytes;
+            report.snapshot_bytes += used_bytes - live_bytes;
+            report.garbage_bytes += size - used_bytes;
+            report.unreferenced_pack_count += u64::from(used_bytes == 0);
+        }
+        report.shared_bytes =
+            current.usage.iter().filter(|(pack, _)| pack.disk_id != head.id).map(|(_, bytes)| bytes).sum();
+        report
+    }
+
+    /// Checks that GC will keep the packs that a fork has from its ancestors.
+    async fn check_parent(&self, head: &Head) -> Result<()> {
+        let is_pin_needed = head.state != DiskState::Deleted || !head.snapshots.is_empty();
+        let Some(parent) = head.parent.as_ref().filter(|_| is_pin_needed) else { return Ok(()) };
+        let key =
+            keys::format_pin_key(PinId { disk_id: parent.disk_id, snapshot_id: parent.snapshot_id, owner_id: head.id });
+        let (pin, stored) = futures::join!(
+            self.context.store.get(REQUESTER, &key, None),
+            self.context.read_existing_head(REQUESTER, &parent.key)
+        );
+        pin.ok_or_else(|| EngineError::from_missing_object(&key))?;
+        match stored?.head.find_snapshot(parent.snapshot_id) {
+            Some(_) => Ok(()),
+            None => {
+                Err(EngineError::Damaged(format!("its parent {} has dropped the pinned snapshot", parent.key.name)))
+            }
+        }
+    }
+
+    async fn check_manifest(&self, manifest: &ManifestRef) -> Result<References> {
+        let (context, history) = (self.context, manifest.history.as_slice());
+        let (mut root, mut usage, deltas, history_entries) = futures::try_join!(
+            read_pages::<Root>(context, REQUESTER, manifest.root.as_slice()),
+            read_pages::<PackUsage>(context, REQUESTER, manifest.usage.as_slice()),
+            read_pages::<ChangeSet>(context, REQUESTER, &manifest.deltas),
+            read_entries(context, REQUESTER, history)
+        )?;
+        history
+            .iter()
+            .zip(history_entries)
+            .try_for_each(|(location, entry)| decode_entry(*location, &entry).map(drop))?;
+
+        let mut references = References::default();
+        let mut unchecked = Vec::new();
+        for (_, location, ()) in root.pop().unwrap_or_default().iter() {
+            match self.leaves.lock().get(&location) {
+                Some(leaf_references) => references.add_references(leaf_references),
+                None => unchecked.push(location),
+            }
+        }
+        for batch in unchecked.chunks(LEAVES_PER_BATCH) {
+            let leaves = read_pages::<Leaf>(context, REQUESTER, batch).await?;
+            let checks: Vec<_> =
+                batch.iter().zip(&leaves).map(|(location, leaf)| self.check_leaf(*location, leaf)).collect();
+            futures::future::try_join_all(checks).await?.iter().for_each(|leaf| references.add_references(leaf));
+        }
+        // GC trusts the usage page, and never reads a leaf.
+        if references.usage != usage.pop().unwrap_or_default() {
+            return Err(EngineError::Damaged("the usage page disagrees with the leaves".to_owned()));
+        }
+        for changes in &deltas {
+            self.verify_frames(&changes.fragments).await?;
+            changes.fragments.iter().for_each(|(_, location, _)| references.add_end(location.pack, location.get_end()));
+        }
+        Ok(References { usage: get_manifest_usage(manifest, references.usage, deltas.iter()), ..references })
+    }
+
+    async fn check_leaf(&self, location: Location, leaf: &Leaf) -> Result<Arc<References>> {
+        self.verify_frames(leaf).await?;
+        let mut references = References::default();
+        for (location, live_bytes) in iter_leaf_usage(Some(location), leaf) {
+            *references.usage.entry(location.pack).or_default() += live_bytes;
+            references.add_end(location.pack, location.get_end());
+        }
+        let references = Arc::new(references);
+        self.leaves.lock().insert(location, references.clone());
+        Ok(references)
+    }
+
+    async fn verify_frames(&self, table: &Leaf) -> Result<()> {
+        if !self.is_data_verified {
+            return Ok(());
+        }
+        let mut fragments: Vec<Fragment> = table.iter_fragments(0..u32::MAX).map(|(_, fragment)| fragment).collect();
+        fragments.sort_by_key(|fragment| fragment.location);
+        let verify_batch = |batch: Vec<Fragment>| async move {
+            let _permit = self.read_permits.acquire().await;
+            let locations: Vec<Location> = batch.iter().map(|fragment| fragment.location).collect();
+            let entries = read_entries(self.context, REQUESTER, &locations).await?;
+            let decode = move || {
+                batch
+                    .into_iter()
+                    .zip(entries)
+                    .try_for_each(|(fragment, entry)| decode_live_blocks(fragment, &entry).map(drop))
+            };
+            self.context.environment.run_blocking(decode).await
+        };
+        let batches: Vec<_> = fragments.chunks(FRAMES_PER_READ).map(|batch| verify_batch(batch.to_vec())).collect();
+        futures::future::try_join_all(batches).await.map(drop)
+    }
+
+    async fn list_packs(&self, disk_id: DiskId) -> Inventory {
+        let mut inventory = Inventory::new();
+        add_to_inventory(
+            &mut inventory,
+            &self.context.store.list_all(REQUESTER, &keys::format_packs_prefix(disk_id), None).await,
+        );
+        inventory
+    }
+
+    async fn check_pack_sizes(
+        &self,
+        disk_id: DiskId,
+        inventory: &Inventory,
+        ends: &BTreeMap<PackId, u64>,
+        problems: &mut Vec<String>,
+    ) {
+        let ancestor_ids: BTreeSet<DiskId> = ends.keys().map(|pack| pack.disk_id).filter(|id| *id != disk_id).collect();
+        let mut ancestors = BTreeMap::new();
+        for id in ancestor_ids {
+            let remembered = self.ancestor_inventories.lock().get(&id).cloned();
+            let inventory = match remembered {
+                Some(inventory) => inventory,
+                None => Arc::new(self.list_packs(id).await),
+            };
+            self.ancestor_inventories.lock().insert(id, inventory.clone());
+            ancestors.insert(id, inventory);
+        }
+        for (pack, end) in ends {
+            let inventory = ancestors.get(&pack.disk_id).map_or(inventory, AsRef::as_ref);
+            if inventory.get(&pack.position).is_none_or(|size| size < end) {
+                // A remembered listing can be older than the pack.
+                let key = keys::format_pack_key(*pack);
+                if pack.disk_id == disk_id
+                    || self.context.store.get(REQUESTER, &key, Some(end - 1..*end)).await.is_none()
+                {
+                    problems.push(EngineError::from_missing_object(&key).to_string());
+                }
+            }
+        }
+    }
+}
+
+impl Engine {
+    /// Checks the checkpointed state of the disks, and keeps `report` up to date. Damage is reported there.
+    pub async fn check_disks(&self, options: &FsckOptions, report: &Mutex<FsckReport>) -> Result<()> {
+        let context = &*self.context;
+        let keys = match &options.name {
+            Some(name) => futures::stream::iter([context.read_live_head(REQUESTER, name).await?.key]).boxed(),
+            None => stream_heads(context, REQUESTER.class)
+                .filter_map(|(key, object)| std::future::ready((object.size != FINAL_TOMBSTONE_SIZE).then_some(key)))
+                .boxed(),
+        };
+        let checker = &Checker {
+            context,
+            is_data_verified: options.is_data_verified,
+            read_permits: tokio::sync::Semaphore::new(MAX_CONCURRENT_READS),
+            leaves: create_bounded_map(MAX_REMEMBERED_LEAF_COUNT),
+            ancestor_inventories: create_bounded_map(MAX_REMEMBERED_ANCESTOR_COUNT),
+        };
+        let check_disk = |key| async move {
+            let disk_report = checker.check_disk(&key).await;
+            report.lock().add_report(disk_report);
+        };
+        keys.for_each_concurrent(CONCURRENT_DISK_COUNT, check_disk).await;
+        Ok(())
+    }
+}

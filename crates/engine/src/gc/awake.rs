@@ -1,0 +1,143 @@
+//! The holder's collection of its awake disks. It knows their heads and uploads, so it rarely has to read or list.
+
+use std::sync::Arc;
+
+use tokio::time::Instant;
+use wakedisk_format::{Head, SnapshotId};
+use wakedisk_store::Class;
+
+use super::Collection;
+use super::compaction::choose_victims;
+use super::limiter::Lane;
+use super::roots::{Inventory, Roots};
+use crate::Disk;
+use crate::context::Context;
+use crate::error::{EngineError, Result};
+
+struct AwakeCollection<'a> {
+    collection: Collection<'a>,
+    disk: &'a Arc<Disk>,
+    roots: Roots,
+    /// The snapshots that `roots` covers.
+    snapshot_ids: Vec<SnapshotId>,
+    /// When the packs were last listed, and in which epoch.
+    listing: Option<(Instant, u64)>,
+    /// When pins were last checked, and for which marked snapshots.
+    pin_check: Option<(Instant, Vec<SnapshotId>)>,
+}
+
+/// Collects `disk` after each of its checkpoints, until it is closed.
+pub(crate) async fn run_awake_collection(context: Arc<Context>, disk: Arc<Disk>) {
+    if !context.config.gc.is_enabled {
+        return;
+    }
+    let collection = Collection::new(&context, Lane::Awake);
+    let (roots, snapshot_ids) = Default::default();
+    let mut state = AwakeCollection { collection, disk: &disk, roots, snapshot_ids, listing: None, pin_check: None };
+    tokio::select! {
+        biased;
+        _ = disk.wait_until_closed() => {}
+        () = state.run() => {}
+    }
+    context.collector.inventories.lock().remove(&disk.id());
+}
+
+impl AwakeCollection<'_> {
+    async fn run(&mut self) {
+        let context = self.collection.context;
+        let config = &context.config.gc;
+        let (mut collected_etag, mut collected_at) = (self.disk.get_head().await.etag, Instant::now());
+        loop {
+            tokio::time::sleep(context.environment.add_jitter(config.awake_interval)).await;
+            let stored = self.disk.get_head().await;
+            if stored.etag == collected_etag && collected_at.elapsed() < config.pass_interval {
+                continue;
+            }
+            (collected_etag, collected_at) = (stored.etag, Instant::now());
+            let mut head = stored.head;
+            if let Err(error @ EngineError::Damaged(_)) = self.collect_head(&mut head).await
+                // The pages of a head version that has been replaced are garbage, so their absence is no damage.
+                && self.disk.is_head_current(&head).await
+            {
+                self.collection.report_error(&stored.key, &error);
+                tokio::time::sleep(config.pass_interval).await;
+            }
+        }
+    }
+
+    /// Keeps `head` at the newest version that it works from.
+    async fn collect_head(&mut self, head: &mut Head) -> Result<()> {
+        let (collection, context) = (self.collection, self.collection.context);
+        self.drop_released_snapshots(head).await?;
+        // Recovery, which a new epoch follows, writes packs that this host has not recorded.
+        let audit_interval = context.config.gc.audit_interval;
+        if self.listing.is_none_or(|(time, epoch)| epoch != head.epoch || time.elapsed() >= audit_interval) {
+            self.with_inventory(Inventory::clear);
+            let listed = collection.list_packs(head.id).await;
+            self.with_inventory(|inventory| inventory.extend(listed));
+            self.listing = Some((Instant::now(), head.epoch));
+        }
+        self.queue_garbage(head).await?;
+        // Deltas hide how much of the tree is live, and the next checkpoint folds them in.
+        if !head.manifest.deltas.is_empty() {
+            return Ok(());
+        }
+        let victims = self.with_inventory(|inventory| choose_victims(context, head, &self.roots, inventory));
+        if victims.is_empty() {
+            return Ok(());
+        }
+        let mut plan = collection.plan_compaction(head, victims).await?;
+        while let Some(victims) = plan.take_step(context.config.pack_size) {
+            let permit = context.collector.awake_steps.acquire().await;
+            *head = self.disk.get_head().await.head;
+            let rewrite = collection.prepare_rewrite(&head.manifest, &victims).await?;
+            let moved_bytes: u64 = rewrite.fragments.iter().map(|(_, fragment)| fragment.get_live_bytes()).sum();
+            let pending_rewrite = self.disk.upload_rewrite(Class::Gc, rewrite).await?;
+            drop(permit);
+            self.disk.publish_rewrite(pending_rewrite, !plan.is_finished()).await;
+            collection.update_reports(|report| report.moved_bytes += moved_bytes);
+            *head = self.disk.get_head().await.head;
+            self.queue_garbage(head).await?;
+        }
+        Ok(())
+    }
+
+    fn with_inventory<T>(&self, access: impl FnOnce(&mut Inventory) -> T) -> T {
+        access(self.collection.context.collector.inventories.lock().entry(self.disk.id()).or_default())
+    }
+
+    async fn drop_released_snapshots(&mut self, head: &mut Head) -> Result<()> {
+        let marked = head.snapshots.iter().filter(|snapshot| snapshot.name.is_none());
+        let marked_ids: Vec<SnapshotId> = marked.map(|snapshot| snapshot.id).collect();
+        let interval = self.collection.context.config.gc.pass_interval;
+        if self.pin_check.as_ref().is_some_and(|(time, ids)| *ids == marked_ids && time.elapsed() < interval) {
+            return Ok(());
+        }
+        self.pin_check = Some((Instant::now(), marked_ids));
+        let released = self.collection.find_released_snapshots(head).await?;
+        if !released.is_empty() {
+            *head = self.disk.drop_snapshots(released).await?.head;
+        }
+        Ok(())
+    }
+
+    async fn queue_garbage(&mut self, head: &Head) -> Result<()> {
+        if !head.snapshots.iter().map(|snapshot| &snapshot.id).eq(&self.snapshot_ids) {
+            self.roots.snapshots = self.collection.load_snapshot_packs(head).await?;
+            self.snapshot_ids = head.snapshots.iter().map(|snapshot| snapshot.id).collect();
+        }
+        self.roots.current = self.collection.load_usage(head.id, &head.manifest).await?;
+        let garbage = self.with_inventory(|inventory| self.roots.extract_garbage(head, inventory));
+        self.collection.context.collector.pending_deletions.lock().extend(garbage);
+        Ok(())
+    }
+}
+
+/// Deletes the garbage of all awake disks in shared requests.
+pub(super) async fn run_deletions(context: Arc<Context>) {
+    loop {
+        tokio::time::sleep(context.config.gc.awake_interval).await;
+        let objects = std::mem::take(&mut *context.collector.pending_deletions.lock());
+        Collection::new(&context, Lane::Awake).delete_objects(&objects).await;
+    }
+}

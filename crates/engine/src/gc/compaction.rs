@@ -1,0 +1,236 @@
+//! Compaction: choosing sparse packs, and copying their live frames to new packs.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use bytes::Bytes;
+use wakedisk_format::{Fragment, Head, Leaf, Location, ManifestRef, Masks, PackBuilder, PackId, Root};
+use wakedisk_store::Requester;
+
+use super::Collection;
+use super::roots::{Inventory, Roots};
+use crate::context::Context;
+use crate::error::Result;
+use crate::fetcher::{Frames, get_frame_key};
+use crate::layer::{ChunkView, Layer};
+use crate::manifest::Manifest;
+use crate::pack_writer::PackWriter;
+use crate::scan::{decode_entry, decode_live_blocks, describe_damage, peek_pages, read_entries};
+
+/// Compaction starts when stored bytes exceed this multiple of live bytes, and aims for `TARGET_RATIO`.
+const TRIGGER_RATIO: f64 = 1.22;
+const TARGET_RATIO: f64 = 1.17;
+/// Bounds the memory of a plan.
+const MAX_VICTIM_COUNT: usize = 4096;
+/// Bounds the GETs of a step.
+const MAX_VICTIMS_PER_STEP: usize = 64;
+const LEAVES_PER_BATCH: usize = 256;
+/// Bounds the decompressed frames in memory, however well they compress.
+const FRAMES_PER_INSERT: usize = 64;
+
+/// A pack to empty.
+pub(super) struct Victim {
+    pub pack: PackId,
+    pub size: u64,
+    pub live_bytes: u64,
+    /// The leaves that are in the pack or name it. No other leaf ever will.
+    leaves: Vec<u32>,
+}
+
+/// What one step of compaction writes again.
+#[derive(Default)]
+pub(crate) struct Rewrite {
+    /// In ascending order of chunk, which becomes their order in the new pack.
+    pub fragments: Vec<(u32, Fragment)>,
+    pub leaves: BTreeSet<u32>,
+    /// The history page, with its location.
+    pub history: Option<(Location, Vec<u8>)>,
+}
+
+pub(crate) struct MovedFragment {
+    pub chunk: u32,
+    pub source: Location,
+    pub fragment: Fragment,
+}
+
+/// Returns the packs to empty, best first. Packs that a snapshot references are left out, since they stay anyway.
+pub(super) fn choose_victims(context: &Context, head: &Head, roots: &Roots, inventory: &Inventory) -> Vec<Victim> {
+    let candidates = roots.current.iter().filter(|(position, _)| !roots.snapshots.contains(position));
+    let describe_pack = |(position, live_bytes): (&_, &u64)| {
+        let (pack, size) = (PackId { disk_id: head.id, position: *position }, *inventory.get(position)?);
+        Some(Victim { pack, size, live_bytes: size.min(*live_bytes), leaves: Vec::new() })
+    };
+    let candidates: Vec<Victim> = candidates.filter_map(describe_pack).collect();
+    let live_bytes = candidates.iter().map(|victim| victim.live_bytes).sum::<u64>() as f64;
+    let stored_bytes = candidates.iter().map(|victim| victim.size).sum::<u64>() as f64;
+    // Every step leaves a root page and a usage page behind as garbage, and must free more than that.
+    let page_bytes: u32 = head.manifest.root.into_iter().chain(head.manifest.usage).map(|page| page.length).sum();
+    let min_freed_bytes = context.config.gc.min_compaction_bytes.max(2 * u64::from(page_bytes)) as f64;
+    if stored_bytes <= live_bytes * TRIGGER_RATIO || stored_bytes - live_bytes <= min_freed_bytes {
+        return Vec::new();
+    }
+
+    // A young pack is still losing hot blocks, so at equal utilization an old one is the better victim.
+    let score_pack = |(age, victim): (usize, Victim)| {
+        let gain = (victim.size - victim.live_bytes) as f64 / victim.live_bytes.max(1) as f64;
+        (gain * ((age + 1) as f64).sqrt(), victim)
+    };
+    let mut scored: Vec<(f64, Victim)> = candidates.into_iter().rev().enumerate().map(score_pack).collect();
+    scored.sort_by(|left, right| right.0.total_cmp(&left.0));
+    let mut remaining_bytes = (stored_bytes - live_bytes * TARGET_RATIO).max(min_freed_bytes);
+    let is_needed = |victim: &Victim| {
+        let is_needed = remaining_bytes > 0.0;
+        remaining_bytes -= (victim.size - victim.live_bytes) as f64;
+        is_needed
+    };
+    scored.into_iter().map(|(_, victim)| victim).take_while(is_needed).take(MAX_VICTIM_COUNT).collect()
+}
+
+/// The victims that remain to be emptied.
+pub(super) struct Plan(VecDeque<Victim>);
+
+impl Plan {
+    pub fn is_finished(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Removes the victims of the next step, which has about `byte_count` live bytes at most.
+    pub fn take_step(&mut self, byte_count: u64) -> Option<Vec<Victim>> {
+        let mut victims = vec![self.0.pop_front()?];
+        let mut live_bytes = victims[0].live_bytes;
+        while victims.len() < MAX_VICTIMS_PER_STEP
+            && let Some(victim) = self.0.pop_front_if(|victim| live_bytes + victim.live_bytes <= byte_count)
+        {
+            live_bytes += victim.live_bytes;
+            victims.push(victim);
+        }
+        Some(victims)
+    }
+}
+
+impl Collection<'_> {
+    /// Passes those leaves of `manifest` that `is_selected` accepts to `visit`, in ascending order.
+    async fn visit_leaves(
+        self,
+        manifest: &ManifestRef,
+        is_selected: impl Fn(u32, Location) -> bool,
+        mut visit: impl FnMut(u32, Location, &Leaf),
+    ) -> Result<()> {
+        let (context, requester) = (self.context, self.get_requester());
+        let root = peek_pages::<Root>(context, requester, manifest.root.as_slice()).await?.pop().unwrap_or_default();
+        let entries = root.iter().map(|(index, location, ())| (index, location));
+        let entries: Vec<(u32, Location)> =
+            entries.filter(|(index, location)| is_selected(*index, *location)).collect();
+        for batch in entries.chunks(LEAVES_PER_BATCH) {
+            let locations: Vec<Location> = batch.iter().map(|(_, location)| *location).collect();
+            for ((index, location), leaf) in batch.iter().zip(peek_pages::<Leaf>(context, requester, &locations).await?)
+            {
+                visit(*index, *location, &leaf);
+            }
+        }
+        Ok(())
+    }
+
+    /// Finds the leaves of each victim. This reads all of the disk's own leaves, once for many steps.
+    pub(super) async fn plan_compaction(self, head: &Head, mut victims: Vec<Victim>) -> Result<Plan> {
+        let indices: BTreeMap<PackId, usize> = victims.iter().map(|victim| victim.pack).zip(0..).collect();
+        let add_leaf = |leaf_index, location: Location, leaf: &Leaf| {
+            for index in leaf.packs().iter().chain([&location.pack]).filter_map(|pack| indices.get(pack)) {
+                victims[*index].leaves.push(leaf_index);
+            }
+        };
+        self.visit_leaves(&head.manifest, |_, location| location.pack.disk_id == head.id, add_leaf).await?;
+        Ok(Plan(victims.into()))
+    }
+
+    /// Returns everything that `manifest`'s tree and history page still have in `victims`.
+    pub(super) async fn prepare_rewrite(self, manifest: &ManifestRef, victims: &[Victim]) -> Result<Rewrite> {
+        let packs: BTreeSet<PackId> = victims.iter().map(|victim| victim.pack).collect();
+        let leaves: BTreeSet<u32> = victims.iter().flat_map(|victim| &victim.leaves).copied().collect();
+        let mut rewrite = Rewrite::default();
+        let add_leaf = |leaf_index, location: Location, leaf: &Leaf| {
+            let fragments = leaf.iter_fragments(0..u32::MAX);
+            rewrite.fragments.extend(fragments.filter(|(_, fragment)| packs.contains(&fragment.location.pack)));
+            if packs.contains(&location.pack) {
+                rewrite.leaves.insert(leaf_index);
+            }
+        };
+        self.visit_leaves(manifest, |index, _| leaves.contains(&index), add_leaf).await?;
+        if manifest.root.is_some_and(|location| packs.contains(&location.pack)) {
+            // Rewriting any leaf also writes a new root page and usage page.
+            rewrite.leaves.insert(0);
+        }
+        if let Some(location) = manifest.history.filter(|location| packs.contains(&location.pack)) {
+            let entry = read_entries(self.context, self.get_requester(), &[location]).await?.remove(0);
+            rewrite.history = Some((location, decode_entry(location, &entry)?.into()));
+        }
+        Ok(rewrite)
+    }
+}
+
+/// Copies the live blocks of `fragments` to the new pack `pack`, in the same order. Whole frames are copied without
+/// decompressing them. With `writer.is_cached`, frames that are in the local cache stay there under their new keys.
+pub(crate) async fn move_fragments(
+    writer: PackWriter<'_>,
+    pack: PackId,
+    fragments: Vec<(u32, Fragment)>,
+) -> Result<Vec<MovedFragment>> {
+    if fragments.is_empty() {
+        return Ok(Vec::new());
+    }
+    let PackWriter { context, requester: Requester { owner, .. }, is_cached } = writer;
+    let locations: Vec<Location> = fragments.iter().map(|(_, fragment)| fragment.location).collect();
+    let entries = read_entries(context, writer.requester, &locations).await?;
+    let (codec, fetcher) = (context.config.pack_codec, context.fetcher.clone());
+    let copy_frames = move || -> Result<_> {
+        let mut builder = PackBuilder::new(pack, codec, entries.iter().map(Bytes::len).sum());
+        let (mut moved, mut frames) = (Vec::new(), Frames::new());
+        for ((chunk, old), entry) in fragments.into_iter().zip(entries) {
+            let (source, live) = (old.location, old.masks.live);
+            let is_cached = is_cached && fetcher.cache().contains(&get_frame_key(source));
+            let blocks: Vec<Bytes> = match is_cached || live != old.masks.stored {
+                true => decode_live_blocks(old, &entry)?.map(|(_, data)| data).collect(),
+                false => Vec::new(),
+            };
+            let location = match live == old.masks.stored {
+                true => builder.copy_entry(source, &entry).map_err(|error| describe_damage(source, error))?,
+                false => builder.append_frame(&blocks.concat()),
+            };
+            if is_cached {
+                frames.push((get_frame_key(location), blocks));
+            }
+            moved.push(MovedFragment {
+                chunk,
+                source,
+                fragment: Fragment { location, masks: Masks { stored: live, live } },
+            });
+            if frames.len() >= FRAMES_PER_INSERT {
+                fetcher.cache().insert(owner, &std::mem::take(&mut frames));
+            }
+        }
+        fetcher.cache().insert(owner, &frames);
+        Ok((builder, moved))
+    };
+    let (builder, moved) = context.environment.run_blocking(copy_frames).await?;
+    writer.upload_pack(builder).await;
+    Ok(moved)
+}
+
+/// Returns a layer that redirects to `moved` those blocks that `manifest` still has at their source.
+pub(crate) async fn select_unchanged(
+    context: &Context,
+    requester: Requester,
+    manifest: &Manifest,
+    moved: Vec<MovedFragment>,
+) -> Result<Layer> {
+    let mut views: Vec<ChunkView> =
+        moved.iter().map(|moved| ChunkView::new(moved.chunk, moved.fragment.masks.live)).collect();
+    manifest.resolve_views(&context.pages, requester, &mut views).await?;
+    let mut layer = Layer::default();
+    for (MovedFragment { chunk, source, mut fragment }, view) in moved.into_iter().zip(views) {
+        if let Some(current) = view.fragments.iter().find(|current| current.location == source) {
+            fragment.masks.live = current.masks.live;
+            layer.write_fragment(chunk, fragment);
+        }
+    }
+    Ok(layer)
+}

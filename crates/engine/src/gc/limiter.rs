@@ -1,0 +1,50 @@
+//! GC's rate limit.
+
+use parking_lot::Mutex;
+use tokio::sync::Mutex as AsyncMutex;
+
+use crate::token_bucket::TokenBucket;
+
+/// Every deleted key counts against its partition's write rate, so a larger request could get commits throttled.
+const MAX_BATCH_SIZE: usize = 100;
+
+/// Each lane has its own queue, so that a backlog of sleeping disks does not delay the awake ones.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Lane {
+    Awake,
+    Sleeping,
+}
+
+pub(super) struct RateLimiter {
+    batch_size: usize,
+    bucket: Mutex<TokenBucket>,
+    queues: [AsyncMutex<()>; 2],
+}
+
+impl RateLimiter {
+    pub fn new(rate: f64) -> Self {
+        let batch_size = (rate as usize).clamp(1, MAX_BATCH_SIZE);
+        let capacity = (rate / 10.0).max(2.0 * batch_size as f64);
+        Self { batch_size, bucket: Mutex::new(TokenBucket::new(rate, capacity)), queues: Default::default() }
+    }
+
+    /// Returns the most keys to delete in one request.
+    pub fn get_batch_size(&self) -> usize {
+        self.batch_size
+    }
+
+    pub async fn take_tokens(&self, lane: Lane, mut count: usize) {
+        while count > 0 {
+            let _turn = self.queues[lane as usize].lock().await;
+            let part = count.min(self.batch_size);
+            while let Err(delay) = self.try_take(part) {
+                tokio::time::sleep(delay).await;
+            }
+            count -= part;
+        }
+    }
+
+    fn try_take(&self, count: usize) -> Result<(), std::time::Duration> {
+        self.bucket.lock().try_take(count as f64)
+    }
+}

@@ -1,0 +1,242 @@
+//! Collecting one disk from its head in the store.
+
+use std::time::Duration;
+
+use wakedisk_format::{DiskKey, DiskState, Head, LogState, PackBuilder, PackId, PackPosition, PinId, keys};
+use wakedisk_store::{Class, ETag, ListedObject};
+
+use super::Collection;
+use super::compaction::{Rewrite, Victim, choose_victims, move_fragments, select_unchanged};
+use crate::error::Result;
+use crate::heads::{HeadWrite, StoredHead};
+use crate::lifecycle::mark_deleted;
+use crate::manifest::Manifest;
+use crate::manifest_update::{ManifestUpdate, fold_changes};
+use crate::pack_writer::PackWriter;
+
+/// A PUT costs about ten times as much as a GET, and competes with commits.
+pub(super) const PUT_COST: usize = 10;
+const MOVED_BYTES_PER_OPERATION: u64 = 256 << 10;
+/// Leaves a wake enough time to read and swap the head between two steps.
+const STEP_INTERVAL: Duration = Duration::from_secs(1);
+/// What remains after this many rounds of maintenance is left to the next pass.
+const MAX_ROUND_COUNT: usize = 4;
+
+/// What collecting a disk leaves for later.
+#[derive(Debug, Default)]
+pub(super) struct Outcome {
+    /// The version of the head, if there is nothing more to do for as long as it stays.
+    pub settled: Option<ETag>,
+    /// The parent whose snapshot lost a pin.
+    pub unpinned_parent: Option<DiskKey>,
+}
+
+impl Collection<'_> {
+    /// Collects the disk at `key`. A disk that is awake is left to its holder, unless `is_awake_swept`.
+    pub(super) async fn collect_disk(self, key: &DiskKey, is_awake_swept: bool) -> Outcome {
+        let mut version = None;
+        let result = async {
+            self.charge_operations(1).await;
+            let stored = self.context.read_existing_head(self.get_requester(), key).await?;
+            version = Some(stored.etag.clone());
+            self.collect_head(stored, is_awake_swept, &mut version).await
+        };
+        let result = result.await;
+        self.update_reports(|report| report.disk_count += 1);
+        let error = match result {
+            Ok(outcome) => return outcome,
+            Err(error) => error,
+        };
+        // The pages of a head version that has been replaced are garbage, so their absence is no damage.
+        let current = self.context.read_existing_head(self.get_requester(), key).await;
+        if current.ok().is_none_or(|current| Some(current.etag) == version) {
+            self.report_error(key, &error);
+        }
+        Outcome::default()
+    }
+
+    /// Keeps `version` at the newest version of the head that it works from.
+    async fn collect_head(
+        self,
+        mut stored: StoredHead,
+        is_awake_swept: bool,
+        version: &mut Option<ETag>,
+    ) -> Result<Outcome> {
+        if stored.head.state == DiskState::Importing {
+            if self.is_dry_run || !self.is_grace_period_over((&stored.key, &stored.etag)) {
+                return Ok(Outcome::default());
+            }
+            let mut head = stored.head.clone();
+            mark_deleted(&mut head);
+            if !self.swap_head(&mut stored, head).await? {
+                return Ok(Outcome::default());
+            }
+        }
+        if self.is_held(&stored).await? {
+            if is_awake_swept {
+                let (roots, mut inventory) =
+                    futures::join!(self.load_roots(&stored.head), self.list_packs(stored.head.id));
+                self.delete_objects(&roots?.extract_garbage(&stored.head, &mut inventory)).await;
+            }
+            return Ok(Outcome::default());
+        }
+
+        let released = self.find_released_snapshots(&stored.head).await?;
+        if !released.is_empty() {
+            let mut head = stored.head.clone();
+            head.snapshots.retain(|snapshot| !released.contains(&snapshot.id));
+            if !self.swap_head(&mut stored, head).await? {
+                return Ok(Outcome::default());
+            }
+        }
+        for _ in 0..MAX_ROUND_COUNT {
+            *version = Some(stored.etag.clone());
+            let head = &stored.head;
+            let (roots, mut inventory) = futures::join!(self.load_roots(head), self.list_packs(head.id));
+            let roots = roots?;
+            self.delete_objects(&roots.extract_garbage(head, &mut inventory)).await;
+            if head.state == DiskState::Deleted {
+                return self.finalize_tombstone(stored).await;
+            }
+
+            // After a crash, deltas hide how much of the tree is live, and the watermark is behind.
+            let has_deltas = head.manifest.deltas.iter().any(|location| location.pack.disk_id == head.id);
+            let has_orphans = inventory.keys().any(|position| !roots.contains(*position));
+            let victims = if has_deltas { Vec::new() } else { choose_victims(self.context, head, &roots, &inventory) };
+            if victims.is_empty() && !has_deltas && !has_orphans {
+                let is_settled = head.snapshots.iter().all(|snapshot| snapshot.name.is_some());
+                return Ok(Outcome { settled: is_settled.then_some(stored.etag), unpinned_parent: None });
+            }
+            if self.is_dry_run {
+                self.estimate_compaction(&victims);
+                break;
+            }
+            // A holder that did not sleep the disk may be alive, and maintenance would stop it from re-attaching.
+            let is_released = head.watermark.epoch > head.epoch;
+            let is_done = (is_released || self.is_grace_period_over((&stored.key, &stored.etag)))
+                && self.maintain_disk(&mut stored, victims, version).await?;
+            if !is_done {
+                break;
+            }
+        }
+        Ok(Outcome::default())
+    }
+
+    async fn is_held(self, stored: &StoredHead) -> Result<bool> {
+        let Some(holder) = &stored.head.holder else { return Ok(false) };
+        self.charge_operations(1).await;
+        match self.context.read_descriptor(Class::Gc, holder.log_id).await?.descriptor.state {
+            LogState::Recovered(outcome) => Ok(outcome.damaged_disks.contains(&stored.key)),
+            LogState::Active | LogState::Sealing => Ok(true),
+        }
+    }
+
+    /// Replaces the head of a disk that nobody holds. Returns false if another swap preempted this one.
+    async fn swap_head(self, stored: &mut StoredHead, head: Head) -> Result<bool> {
+        if self.is_dry_run {
+            stored.head = head;
+            return Ok(true);
+        }
+        self.charge_operations(PUT_COST).await;
+        match self.context.swap_head(self.get_requester(), stored, Head { holder: None, ..head }).await? {
+            HeadWrite::Written(written) => *stored = written,
+            HeadWrite::Conflict(_) => return Ok(false),
+        }
+        Ok(true)
+    }
+
+    /// Once a tombstone has no snapshot, releases its pin and reduces it to its final form.
+    async fn finalize_tombstone(self, mut stored: StoredHead) -> Result<Outcome> {
+        let head = stored.head.clone();
+        if !head.snapshots.is_empty() {
+            return Ok(Outcome::default());
+        }
+        // Pins that are still there were created too late to pass their confirmation.
+        let mut pins = Vec::new();
+        let add_pins = |objects: &[ListedObject]| {
+            pins.extend(objects.iter().map(|object| (object.key.clone(), object.size)));
+        };
+        self.list_objects(&keys::format_disk_pins_prefix(head.id), add_pins).await;
+        if let Some(parent) = &head.parent {
+            let pin = PinId { disk_id: parent.disk_id, snapshot_id: parent.snapshot_id, owner_id: head.id };
+            pins.push((keys::format_pin_key(pin), 0));
+        }
+        self.delete_objects(&pins).await;
+        if !head.is_final_tombstone() {
+            self.swap_head(&mut stored, Head::new_final_tombstone(head.id)).await?;
+        }
+        Ok(Outcome { settled: None, unpinned_parent: head.parent.map(|parent| parent.key) })
+    }
+
+    fn estimate_compaction(self, victims: &[Victim]) {
+        self.update_reports(|report| {
+            report.deleted_object_count += victims.len() as u64;
+            report.deleted_bytes += victims.iter().map(|victim| victim.size).sum::<u64>();
+            report.moved_bytes += victims.iter().map(|victim| victim.live_bytes).sum::<u64>();
+        });
+    }
+
+    /// Folds the deltas, raises the watermark and empties `victims`. Returns false if it was preempted.
+    async fn maintain_disk(
+        self,
+        stored: &mut StoredHead,
+        victims: Vec<Victim>,
+        version: &mut Option<ETag>,
+    ) -> Result<bool> {
+        let _permit = self.context.collector.sleeping_steps.acquire().await;
+        if victims.is_empty() {
+            return self.publish_rewrite(stored, Rewrite::default()).await;
+        }
+        let mut plan = self.plan_compaction(&stored.head, victims).await?;
+        let mut delay = Duration::ZERO;
+        while let Some(victims) = plan.take_step(self.context.config.pack_size) {
+            tokio::time::sleep(std::mem::replace(&mut delay, STEP_INTERVAL)).await;
+            let live_bytes: u64 = victims.iter().map(|victim| victim.live_bytes).sum();
+            self.charge_operations(victims.len() + (live_bytes / MOVED_BYTES_PER_OPERATION) as usize).await;
+            let rewrite = self.prepare_rewrite(&stored.head.manifest, &victims).await?;
+            if !self.publish_rewrite(stored, rewrite).await? {
+                return Ok(false);
+            }
+            *version = Some(stored.etag.clone());
+            self.update_reports(|report| report.moved_bytes += live_bytes);
+        }
+        Ok(true)
+    }
+
+    /// A wake, a checkpoint and a sleep in one swap, so that the disk is never held and any other swap preempts it.
+    /// The packs belong to the next epoch, which is above the watermark of `stored`, and have random sequence numbers,
+    /// which a real wake of that epoch does not use.
+    async fn publish_rewrite(self, stored: &mut StoredHead, rewrite: Rewrite) -> Result<bool> {
+        let (context, requester, mut head) = (self.context, self.get_requester(), stored.head.clone());
+        head.epoch += 1;
+        head.wake_nonce = context.environment.generate_random();
+        head.watermark = PackPosition { epoch: head.epoch + 1, sequence: 0 };
+        let allocate_pack = || {
+            let sequence = PackPosition::FIRST_RECOVERY_SEQUENCE | context.environment.generate_random();
+            PackId { disk_id: stored.head.id, position: PackPosition { epoch: stored.head.epoch + 1, sequence } }
+        };
+
+        let is_tree_changed =
+            !rewrite.fragments.is_empty() || !rewrite.leaves.is_empty() || !head.manifest.deltas.is_empty();
+        if is_tree_changed || rewrite.history.is_some() {
+            self.charge_operations(2 * PUT_COST).await;
+            let writer = PackWriter { context, requester, is_cached: false };
+            let mut builder = PackBuilder::new(allocate_pack(), context.config.pack_codec, 0);
+            if is_tree_changed {
+                let base = Manifest::new(head.manifest.clone());
+                let moved = move_fragments(writer, allocate_pack(), rewrite.fragments).await?;
+                let changes = &select_unchanged(context, requester, &base, moved).await?;
+                let update =
+                    ManifestUpdate { base: &base, changes, rewritten_leaves: &rewrite.leaves, disk_size: head.size };
+                let result;
+                (result, builder) = fold_changes(context, requester, update, builder).await;
+                head.manifest = result?;
+            }
+            if let Some((_, history)) = &rewrite.history {
+                head.manifest.history = Some(builder.append_frame(history));
+            }
+            writer.upload_pack(builder).await;
+        }
+        self.swap_head(stored, head).await
+    }
+}

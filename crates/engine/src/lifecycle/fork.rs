@@ -1,0 +1,97 @@
+//! Forks: disks that start from another disk's snapshot and share its packs.
+//!
+//! A fork creates its pin and then confirms that the snapshot is not marked. GC sees the mark and then lists the
+//! pins. One of the two therefore sees the other, and a fork never writes its parent's head.
+
+use wakedisk_format::{
+    DiskId, DiskKey, DiskName, DiskState, Head, Parent, Pin, PinId, SnapshotName, encode_object, keys,
+};
+use wakedisk_store::Class;
+
+use super::snapshots::{get_snapshot, refuse_missing_snapshot};
+use crate::error::{EngineError, Result};
+use crate::heads::{HeadWrite, StoredHead};
+use crate::{DiskInfo, Engine};
+
+impl Engine {
+    /// Creates the disk `name` from a snapshot, or returns it if it is already a fork of that snapshot.
+    pub async fn create_fork(
+        &self,
+        name: &DiskName,
+        parent_name: &DiskName,
+        snapshot_name: &SnapshotName,
+    ) -> Result<DiskInfo> {
+        let (parent_name, snapshot_name) = (parent_name.clone(), snapshot_name.clone());
+        let stored = self.run_exclusively(name, async move |engine, name| {
+            loop {
+                if let Some(stored) = engine.try_create_fork(&name, &parent_name, &snapshot_name).await? {
+                    return Ok::<_, EngineError>(stored);
+                }
+            }
+        });
+        self.describe_disk(&stored.await?).await
+    }
+
+    /// Returns `None` if another head took the chosen incarnation of `name` first.
+    async fn try_create_fork(
+        &self,
+        name: &DiskName,
+        parent_name: &DiskName,
+        snapshot_name: &SnapshotName,
+    ) -> Result<Option<StoredHead>> {
+        let (context, requester) = (&self.context, Class::Control.into());
+        let (source, existing) = futures::try_join!(
+            context.read_live_head(requester, parent_name),
+            context.read_newest_head(requester, name)
+        )?;
+        let snapshot = get_snapshot(parent_name, &source.head, snapshot_name)?;
+        let parent = Some(Parent { key: source.key.clone(), disk_id: source.head.id, snapshot_id: snapshot.id });
+        let incarnation = match existing {
+            None => 0,
+            Some(existing) => match context.cancel_import(requester, existing).await? {
+                existing if existing.head.state == DiskState::Deleted => existing.key.incarnation + 1,
+                existing if existing.head.parent == parent => return Ok(Some(existing)),
+                _ => return Err(EngineError::AlreadyExists(format!("disk {name} already exists"))),
+            },
+        };
+
+        let key = DiskKey { name: name.clone(), incarnation };
+        let head = Head { manifest: snapshot.manifest.clone(), parent, ..self.build_empty_head(snapshot.size) };
+        let pin = self.pin_snapshot(&source, snapshot_name, head.id, &Pin::Fork(key.clone())).await?;
+        let (HeadWrite::Written(stored) | HeadWrite::Conflict(stored)) =
+            context.create_head(requester, key, head).await?;
+        if stored.head.id == pin.owner_id {
+            return Ok(Some(stored));
+        }
+        self.delete_pin(pin).await;
+        Ok(None)
+    }
+
+    /// Pins a snapshot of `source`, and confirms that it still exists.
+    pub(super) async fn pin_snapshot(
+        &self,
+        source: &StoredHead,
+        name: &SnapshotName,
+        owner_id: DiskId,
+        body: &Pin,
+    ) -> Result<PinId> {
+        let snapshot_id = get_snapshot(&source.key.name, &source.head, name)?.id;
+        let pin = PinId { disk_id: source.head.id, snapshot_id, owner_id };
+        self.write_pin(pin, body).await;
+        let current = self.context.read_existing_head(Class::Control.into(), &source.key).await?;
+        if current.head.find_snapshot(snapshot_id).is_some_and(|snapshot| snapshot.name.is_some()) {
+            return Ok(pin);
+        }
+        self.delete_pin(pin).await;
+        Err(refuse_missing_snapshot(&source.key.name, name))
+    }
+
+    pub(super) async fn write_pin(&self, pin: PinId, body: &Pin) {
+        let key = keys::format_pin_key(pin);
+        self.context.store.put_immutable(Class::Control.into(), &key, encode_object(&key, body)).await;
+    }
+
+    pub(super) async fn delete_pin(&self, pin: PinId) {
+        self.context.store.delete(Class::Control.into(), &[keys::format_pin_key(pin)]).await;
+    }
+}

@@ -1,0 +1,193 @@
+//! Imports: a disk is built from packs under a head that says `Importing`, and appears in one swap at the end.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use bytes::Bytes;
+use tokio::sync::Mutex as AsyncMutex;
+use tokio::time::Instant;
+use wakedisk_format::{BLOCK_SIZE, DiskId, DiskName, DiskState, Head, ManifestRef, PackBuilder, PackId, PackPosition};
+use wakedisk_store::{Class, Requester};
+
+use super::MAX_TRANSFER_SIZE;
+use crate::catalog::check_disk_size;
+use crate::context::Context;
+use crate::error::{EngineError, Result};
+use crate::heads::{HeadWrite, StoredHead};
+use crate::layer::Layer;
+use crate::manifest::Manifest;
+use crate::manifest_update::{ManifestUpdate, fold_changes};
+use crate::pack_writer::PackWriter;
+use crate::{DiskInfo, Engine};
+
+/// Bounds the fragments in memory, whatever the image's size.
+const MAX_UNFOLDED_FRAGMENT_COUNT: usize = 1 << 17;
+/// GC cancels an import whose head stays unchanged for its grace period.
+const RENEWAL_INTERVAL: Duration = Duration::from_secs(20);
+
+struct ImportState {
+    stored: StoredHead,
+    swapped_at: Instant,
+    /// Not published until the import finishes.
+    manifest: Arc<Manifest>,
+    changes: Layer,
+}
+
+/// A running import. Its methods are cancel-safe. If it is dropped unfinished, GC removes what it uploaded.
+pub struct Import {
+    context: Arc<Context>,
+    id: DiskId,
+    size: u64,
+    next_sequence: AtomicU64,
+    state: AsyncMutex<ImportState>,
+}
+
+impl Engine {
+    /// Starts importing a disk of `size` bytes. An unfinished import of the same name is cancelled.
+    pub async fn begin_import(&self, name: &DiskName, size: u64) -> Result<Import> {
+        check_disk_size(size)?;
+        let head = Head { state: DiskState::Importing, ..self.build_empty_head(size) };
+        let id = head.id;
+        let stored = self.claim_name(name, head).await?;
+        if stored.head.id != id {
+            return Err(EngineError::AlreadyExists(format!("disk {name} already exists")));
+        }
+        let manifest = Manifest::new(ManifestRef::default());
+        let state = ImportState { stored, swapped_at: Instant::now(), manifest, changes: Layer::default() };
+        Ok(Import { context: self.context.clone(), id, size, next_sequence: 0.into(), state: state.into() })
+    }
+}
+
+impl Import {
+    /// Returns the id of the disk that is being created.
+    pub fn get_disk_id(&self) -> String {
+        self.id.to_string()
+    }
+
+    /// Uploads `extents`, pairs of a byte offset and data, as one pack. They must be in ascending order, and consist
+    /// of whole blocks except at the end of the disk. Blocks of zeros are skipped, so no range may be written twice
+    /// with different data.
+    pub async fn write_extents(&self, extents: &[(u64, Bytes)]) -> Result<()> {
+        let blocks = self.split_extents(extents)?;
+        let fragments = match blocks.is_empty() {
+            true => Vec::new(),
+            false => self.get_writer().upload_blocks(self.allocate_pack(), blocks).await,
+        };
+        let mut state = self.state.lock().await;
+        if state.swapped_at.elapsed() >= RENEWAL_INTERVAL {
+            self.swap_head(&mut state, |_| {}).await?;
+        }
+        check_state(&state.stored, DiskState::Importing)?;
+        fragments.into_iter().for_each(|(chunk, fragment)| state.changes.write_fragment(chunk, fragment));
+        if state.changes.get_metadata_count() >= MAX_UNFOLDED_FRAGMENT_COUNT {
+            self.fold_changes(&mut state).await?;
+        }
+        Ok(())
+    }
+
+    /// Publishes the disk, with every `write_extents` that has returned.
+    pub async fn finish(&self) -> Result<DiskInfo> {
+        let mut state = self.state.lock().await;
+        self.fold_changes(&mut state).await?;
+        let manifest = state.manifest.reference.clone();
+        let publish = |head: &mut Head| {
+            head.state = DiskState::Live;
+            head.manifest = manifest.clone();
+            head.watermark = PackPosition { epoch: head.epoch + 1, sequence: 0 };
+        };
+        self.swap_head(&mut state, publish).await?;
+        check_state(&state.stored, DiskState::Live)?;
+        Ok(DiskInfo::from(&state.stored))
+    }
+
+    /// Discards the import, unless it has finished.
+    pub async fn cancel(&self) -> Result<()> {
+        let mut state = self.state.lock().await;
+        state.stored = self.context.cancel_import(Class::Control.into(), state.stored.clone()).await?;
+        Ok(())
+    }
+
+    fn split_extents(&self, extents: &[(u64, Bytes)]) -> Result<Vec<(u64, Bytes)>> {
+        let byte_count: u64 = extents.iter().map(|(_, data)| data.len() as u64).sum();
+        if byte_count > MAX_TRANSFER_SIZE {
+            return Err(EngineError::InvalidArgument(format!("{byte_count} bytes exceed {MAX_TRANSFER_SIZE}")));
+        }
+        let (mut blocks, mut previous_end) = (Vec::new(), 0);
+        for (offset, data) in extents {
+            let end = offset.saturating_add(data.len() as u64);
+            let is_aligned = |position: u64| position.is_multiple_of(BLOCK_SIZE as u64);
+            if *offset < previous_end || end > self.size || !is_aligned(*offset) || !is_aligned(end) && end < self.size
+            {
+                return Err(EngineError::InvalidArgument(format!(
+                    "extent {offset}..{end} is out of order, not aligned to {BLOCK_SIZE} or beyond the size of {}",
+                    self.size
+                )));
+            }
+            previous_end = end;
+            for (block, part) in (offset / BLOCK_SIZE as u64..).zip(data.chunks(BLOCK_SIZE)) {
+                let part = match part.len() {
+                    BLOCK_SIZE => data.slice_ref(part),
+                    length => [part, &[0; BLOCK_SIZE][length..]].concat().into(),
+                };
+                if *part != [0; BLOCK_SIZE] {
+                    blocks.push((block, part));
+                }
+            }
+        }
+        Ok(blocks)
+    }
+
+    fn get_writer(&self) -> PackWriter<'_> {
+        let requester = Requester { class: Class::Stream, owner: self.id.into() };
+        PackWriter { context: &self.context, requester, is_cached: false }
+    }
+
+    fn allocate_pack(&self) -> PackId {
+        PackId {
+            disk_id: self.id,
+            position: PackPosition { epoch: 0, sequence: self.next_sequence.fetch_add(1, Relaxed) },
+        }
+    }
+
+    async fn fold_changes(&self, state: &mut ImportState) -> Result<()> {
+        if state.changes.is_empty() {
+            return Ok(());
+        }
+        let (writer, rewritten_leaves) = (self.get_writer(), &BTreeSet::new());
+        let update =
+            ManifestUpdate { base: &state.manifest, changes: &state.changes, rewritten_leaves, disk_size: self.size };
+        let builder = PackBuilder::new(self.allocate_pack(), self.context.config.pack_codec, 0);
+        let (reference, builder) = fold_changes(&self.context, writer.requester, update, builder).await;
+        let reference = reference?;
+        writer.upload_pack(builder).await;
+        (state.manifest, state.changes) = (Manifest::new(reference), Layer::default());
+        Ok(())
+    }
+
+    /// Applies `edit` to the head, unless the import has ended.
+    async fn swap_head(&self, state: &mut ImportState, edit: impl Fn(&mut Head)) -> Result<()> {
+        while state.stored.head.state == DiskState::Importing {
+            let mut head = state.stored.head.clone();
+            edit(&mut head);
+            match self.context.swap_head(Class::Control.into(), &state.stored, head).await? {
+                HeadWrite::Conflict(current) => state.stored = current,
+                HeadWrite::Written(written) => {
+                    (state.stored, state.swapped_at) = (written, Instant::now());
+                    break;
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+fn check_state(stored: &StoredHead, expected: DiskState) -> Result<()> {
+    let problem = match stored.head.state {
+        state if state == expected => return Ok(()),
+        DiskState::Deleted => "was cancelled: it stalled, or another request deleted or created that name",
+        DiskState::Live | DiskState::Importing => "has already finished",
+    };
+    Err(EngineError::Conflict(format!("the import of {} {problem}", stored.key.name)))
+}

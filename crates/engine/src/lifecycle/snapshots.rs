@@ -1,0 +1,119 @@
+//! Snapshots: named manifests in a disk's head.
+
+use std::sync::OnceLock;
+
+use wakedisk_format::{DiskName, Head, Snapshot, SnapshotId, SnapshotName};
+use wakedisk_store::Class;
+
+use crate::error::{EngineError, Result};
+use crate::heads::StoredHead;
+use crate::{DiskInfo, Engine};
+
+/// Bounds the size of a head, which every checkpoint rewrites.
+const MAX_SNAPSHOT_COUNT: usize = 1000;
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct SnapshotInfo {
+    pub name: SnapshotName,
+    pub size: u64,
+    pub generation: u64,
+    /// Unix seconds.
+    pub created_at: u64,
+}
+
+fn describe_snapshot(snapshot: &Snapshot) -> Option<SnapshotInfo> {
+    let Snapshot { size, generation, created_at, .. } = *snapshot;
+    Some(SnapshotInfo { name: snapshot.name.clone()?, size, generation, created_at })
+}
+
+pub(super) fn refuse_missing_snapshot(disk_name: &DiskName, name: &SnapshotName) -> EngineError {
+    EngineError::NotFound(format!("snapshot {disk_name}@{name} does not exist"))
+}
+
+pub(super) fn get_snapshot<'a>(disk_name: &DiskName, head: &'a Head, name: &SnapshotName) -> Result<&'a Snapshot> {
+    let snapshot = head.snapshots.iter().find(|snapshot| snapshot.name.as_ref() == Some(name));
+    snapshot.ok_or_else(|| refuse_missing_snapshot(disk_name, name))
+}
+
+impl Engine {
+    /// Snapshots a disk that sleeps or is awake on this host, with every write that completed before the call.
+    pub async fn create_snapshot(&self, disk_name: &DiskName, name: &SnapshotName) -> Result<SnapshotInfo> {
+        let id = self.context.environment.generate_id();
+        let stored = self.add_snapshot(disk_name, id, Some(name.clone())).await?;
+        let info = stored.head.find_snapshot(id).and_then(describe_snapshot);
+        info.ok_or_else(|| EngineError::Conflict(format!("snapshot {disk_name}@{name} was deleted as it was created")))
+    }
+
+    pub(super) async fn add_snapshot(
+        &self,
+        disk_name: &DiskName,
+        id: SnapshotId,
+        name: Option<SnapshotName>,
+    ) -> Result<StoredHead> {
+        let (disk, created_at) = (disk_name.clone(), self.context.environment.get_unix_time().as_secs());
+        let add = move |head: &mut Head| {
+            if head.find_snapshot(id).is_some() {
+                return Ok(());
+            }
+            if let Some(name) = name.as_ref().filter(|name| get_snapshot(&disk, head, name).is_ok()) {
+                return Err(EngineError::AlreadyExists(format!("snapshot {disk}@{name} already exists")));
+            }
+            if head.snapshots.len() >= MAX_SNAPSHOT_COUNT {
+                return Err(EngineError::Conflict(format!(
+                    "disk {disk} has reached the limit of {MAX_SNAPSHOT_COUNT} snapshots, \
+                     which includes deleted ones that forks still use"
+                )));
+            }
+            let (size, generation, manifest) = (head.size, head.generation, head.manifest.clone());
+            head.snapshots.push(Snapshot { id, name: name.clone(), created_at, size, generation, manifest });
+            Ok(())
+        };
+        self.edit_disk(disk_name, add).await
+    }
+
+    /// Lists a disk's snapshots, oldest first.
+    pub async fn list_snapshots(&self, disk_name: &DiskName) -> Result<Vec<SnapshotInfo>> {
+        let stored = self.context.read_live_head(Class::Control.into(), disk_name).await?;
+        Ok(stored.head.snapshots.iter().filter_map(describe_snapshot).collect())
+    }
+
+    /// Deletes a snapshot of a disk that sleeps or is awake on this host. Its forks are not affected.
+    pub async fn delete_snapshot(&self, disk_name: &DiskName, name: &SnapshotName) -> Result<()> {
+        let (disk, name, resolved_id) = (disk_name.clone(), name.clone(), OnceLock::new());
+        let mark = move |head: &mut Head| {
+            // The name is resolved once, because a retry could find it on a newer snapshot.
+            let id = match resolved_id.get() {
+                Some(id) => *id,
+                None => get_snapshot(&disk, head, &name).map(|snapshot| *resolved_id.get_or_init(|| snapshot.id))?,
+            };
+            head.snapshots.iter_mut().filter(|snapshot| snapshot.id == id).for_each(|snapshot| snapshot.name = None);
+            Ok(())
+        };
+        let stored = self.edit_disk(disk_name, mark).await?;
+        self.context.collector.request_collection(&stored.key);
+        Ok(())
+    }
+
+    /// Gives a sleeping disk the content and size of one of its snapshots. All snapshots are kept.
+    pub async fn restore_snapshot(&self, disk_name: &DiskName, name: &SnapshotName) -> Result<DiskInfo> {
+        let environment = &self.context.environment;
+        let (nonce, attachment_id) = (environment.generate_random(), environment.generate_id());
+        let (disk, name, previous_nonce) = (disk_name.clone(), name.clone(), OnceLock::new());
+        let restore = move |head: &mut Head| {
+            if head.restore_nonce == nonce {
+                return Ok(());
+            }
+            if *previous_nonce.get_or_init(|| head.restore_nonce) != head.restore_nonce {
+                return Err(EngineError::Conflict(format!("disk {disk} was restored by another request meanwhile")));
+            }
+            let Snapshot { size, manifest, .. } = get_snapshot(&disk, head, &name)?.clone();
+            (head.size, head.manifest, head.restore_nonce) = (size, manifest, nonce);
+            (head.attachment_id, head.wake_nonce, head.is_resumable) = (attachment_id, nonce, false);
+            head.generation += 1;
+            Ok(())
+        };
+        let stored = self.edit_sleeping_disk(disk_name, "restore", restore).await?;
+        self.context.collector.request_collection(&stored.key);
+        Ok(DiskInfo::from(&stored))
+    }
+}

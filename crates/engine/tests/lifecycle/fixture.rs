@@ -1,0 +1,282 @@
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use rand::rngs::SmallRng;
+use rand::{RngCore, SeedableRng};
+use tokio_util::sync::CancellationToken;
+use wakedisk_block::{BLOCK_SIZE, BlockDevice};
+use wakedisk_cache::{Cache, MemoryStorage};
+use wakedisk_engine::{
+    Dependencies, Disk, DiskName, Engine, EngineConfig, FsckOptions, FsckReport, GcConfig, GcOptions, GcReport, Peers,
+    WakeMode,
+};
+use wakedisk_sim::{Connection, Fault, MemoryStore, Method, Process};
+
+pub const DISK_SIZE: u64 = 1 << 30;
+pub const BLOCK_BYTES: u64 = BLOCK_SIZE as u64;
+
+static NEXT_WRITE_NUMBER: AtomicU64 = AtomicU64::new(1);
+
+pub fn parse_name(name: &str) -> DiskName {
+    name.parse().unwrap()
+}
+
+pub async fn sleep_seconds(seconds: u64) {
+    tokio::time::sleep(Duration::from_secs(seconds)).await;
+}
+
+struct NoPeers;
+
+#[async_trait]
+impl Peers for NoPeers {
+    async fn request_sleep(&self, _: &str, _: &DiskName) -> bool {
+        false
+    }
+}
+
+#[derive(Default)]
+pub struct Cluster {
+    pub store: MemoryStore,
+    host_count: AtomicU64,
+}
+
+impl Cluster {
+    /// Starts a host that collects only on request, with no grace period.
+    pub async fn start_host(&self) -> Host {
+        self.start_configured_host(|config| config.gc.is_enabled = false).await
+    }
+
+    /// Starts a host that collects by itself, with no grace period.
+    pub async fn start_collecting_host(&self) -> Host {
+        self.start_configured_host(|_| {}).await
+    }
+
+    pub async fn start_configured_host(&self, configure: impl FnOnce(&mut EngineConfig)) -> Host {
+        let index = self.host_count.fetch_add(1, Relaxed);
+        let (connection, process) = (self.store.connect(index), Process::new(index));
+        let gc = GcConfig {
+            pass_interval: Duration::from_secs(30),
+            grace_period: Duration::ZERO,
+            min_compaction_bytes: 0,
+            ..GcConfig::default()
+        };
+        let host_name = format!("host-{index}");
+        let mut config = EngineConfig { host_name, pack_size: 1 << 20, gc, ..EngineConfig::default() };
+        configure(&mut config);
+        // Without a cache, every read shows whether its pack exists.
+        let dependencies = Dependencies {
+            backend: connection.clone(),
+            cache: Arc::new(Cache::with_storage(Arc::new(MemoryStorage::new()), 0)),
+            environment: Arc::new(process.clone()),
+            peers: Arc::new(NoPeers),
+        };
+        Host { engine: Engine::start(config, dependencies).await.unwrap(), connection, process }
+    }
+
+    pub fn count_objects(&self, prefix: &str) -> usize {
+        self.store.list_keys(prefix).len()
+    }
+
+    pub fn get_pack_bytes(&self) -> u64 {
+        self.store.list_keys("packs/").iter().map(|key| self.store.get_object(key).unwrap().len() as u64).sum()
+    }
+
+    pub fn assert_no_data(&self) {
+        assert_eq!([self.store.list_keys("packs/"), self.store.list_keys("pins/")].concat(), [""; 0]);
+    }
+
+    /// Asserts that a new host reads `expected` from the disk, and that fsck finds nothing.
+    pub async fn assert_content(&self, name: &str, expected: &Image) {
+        let host = self.start_host().await;
+        expected.assert_equal(&host.engine.wake_disk(&parse_name(name), WakeMode::Force).await.unwrap()).await;
+        assert_eq!(host.check_disks().await.problems, [""; 0]);
+        host.engine.shut_down().await.unwrap();
+    }
+}
+
+pub struct Host {
+    pub engine: Arc<Engine>,
+    pub connection: Arc<Connection>,
+    pub process: Process,
+}
+
+impl Host {
+    pub async fn wake_disk(&self, name: &str) -> Arc<Disk> {
+        self.engine.wake_disk(&parse_name(name), WakeMode::Normal).await.unwrap()
+    }
+
+    pub async fn sleep_disk(&self, name: &str) {
+        self.engine.sleep_disk(&parse_name(name)).await.unwrap();
+    }
+
+    pub async fn delete_disk(&self, name: &str) {
+        self.engine.delete_disk(&parse_name(name)).await.unwrap();
+    }
+
+    pub async fn create_awake_disk(&self, name: &str) -> Arc<Disk> {
+        self.engine.create_disk(&parse_name(name), DISK_SIZE).await.unwrap();
+        self.wake_disk(name).await
+    }
+
+    /// Creates a sleeping disk whose first `block_count` blocks have data.
+    pub async fn create_filled_disk(&self, name: &str, block_count: u64) -> Image {
+        self.engine.create_disk(&parse_name(name), DISK_SIZE).await.unwrap();
+        self.update_disk(name, &Image::default(), 0..block_count).await
+    }
+
+    /// Wakes a disk that has the content `base`, overwrites `blocks` and sleeps it.
+    pub async fn update_disk(&self, name: &str, base: &Image, blocks: impl IntoIterator<Item = u64>) -> Image {
+        let mut image = base.clone();
+        image.write_blocks(&*self.wake_disk(name).await, blocks).await;
+        self.sleep_disk(name).await;
+        image
+    }
+
+    pub async fn create_snapshot(&self, disk_name: &str, name: &str) {
+        self.engine.create_snapshot(&parse_name(disk_name), &parse_name(name)).await.unwrap();
+    }
+
+    pub async fn delete_snapshot(&self, disk_name: &str, name: &str) {
+        self.engine.delete_snapshot(&parse_name(disk_name), &parse_name(name)).await.unwrap();
+    }
+
+    pub async fn create_fork(&self, name: &str, parent: &str, snapshot: &str) {
+        self.engine.create_fork(&parse_name(name), &parse_name(parent), &parse_name(snapshot)).await.unwrap();
+    }
+
+    pub fn run_collection(&self, options: GcOptions) -> impl Future<Output = GcReport> + use<> {
+        let engine = self.engine.clone();
+        let report = self.process.run(async move {
+            let report = Mutex::default();
+            engine.collect_garbage(options, &report).await;
+            report.into_inner()
+        });
+        async { report.await.unwrap() }
+    }
+
+    pub async fn collect_garbage(&self) -> GcReport {
+        let report = self.run_collection(GcOptions::default()).await;
+        assert_eq!(report.errors, [""; 0]);
+        report
+    }
+
+    pub async fn check_disks(&self) -> FsckReport {
+        let report = Mutex::default();
+        self.engine.check_disks(&FsckOptions { name: None, is_data_verified: true }, &report).await.unwrap();
+        report.into_inner()
+    }
+
+    /// Applies `fault` to the next request with `method` and `prefix`, after skipping `skip_count` of them. The
+    /// returned token is cancelled when that request is sent.
+    pub fn inject_fault(
+        &self,
+        method: Method,
+        prefix: &'static str,
+        mut skip_count: i64,
+        fault: Fault,
+    ) -> CancellationToken {
+        let sent = CancellationToken::new();
+        let signal = sent.clone();
+        self.connection.set_interceptor(move |request| {
+            if request.method != method || !request.key.starts_with(prefix) {
+                return None;
+            }
+            skip_count -= 1;
+            (skip_count == -1).then(|| {
+                signal.cancel();
+                fault.clone()
+            })
+        });
+        sent
+    }
+
+    /// Holds every request with `method` and `prefix`, and also their retries, until the gate opens.
+    pub fn hold_requests(&self, method: Method, prefix: impl Into<String>) -> Gate {
+        let (gate, prefix) = (Gate::default(), prefix.into());
+        let Gate { reached, opened } = gate.clone();
+        self.connection.set_interceptor(move |request| {
+            (request.method == method && request.key.starts_with(&prefix)).then(|| {
+                reached.cancel();
+                Fault::Hold(opened.clone())
+            })
+        });
+        gate
+    }
+
+    /// Returns the list to which the method and key of each later request are appended.
+    pub fn record_requests(&self) -> Arc<Mutex<Vec<(Method, String)>>> {
+        let requests = Arc::new(Mutex::new(Vec::new()));
+        let shared = requests.clone();
+        self.connection.set_interceptor(move |request| {
+            shared.lock().push((request.method, request.key.to_owned()));
+            None
+        });
+        requests
+    }
+}
+
+#[derive(Clone, Default)]
+pub struct Gate {
+    reached: CancellationToken,
+    opened: CancellationToken,
+}
+
+impl Gate {
+    pub async fn wait_until_reached(&self) {
+        tokio::time::timeout(Duration::from_secs(600), self.reached.cancelled()).await.expect("no request was held");
+    }
+
+    pub fn open(&self) {
+        self.opened.cancel();
+    }
+}
+
+/// The expected content of a disk: the write number of each block that was ever changed, or zero after a trim.
+#[derive(Clone, Default)]
+pub struct Image(BTreeMap<u64, u64>);
+
+/// Returns a block that compresses to about half of its size.
+pub fn generate_block(write_number: u64) -> Bytes {
+    let mut data = vec![0; BLOCK_SIZE];
+    if write_number != 0 {
+        SmallRng::seed_from_u64(write_number).fill_bytes(&mut data[..BLOCK_SIZE / 2]);
+    }
+    data.into()
+}
+
+impl Image {
+    /// Writes new data without flushing.
+    pub async fn write_blocks(&mut self, disk: &Disk, blocks: impl IntoIterator<Item = u64>) {
+        for block in blocks {
+            let write_number = NEXT_WRITE_NUMBER.fetch_add(1, Relaxed);
+            disk.write(block * BLOCK_BYTES, generate_block(write_number)).await.unwrap();
+            self.0.insert(block, write_number);
+        }
+    }
+
+    pub async fn trim_blocks(&mut self, disk: &Disk, blocks: std::ops::Range<u64>) {
+        disk.write_zeroes(blocks.start * BLOCK_BYTES, (blocks.end - blocks.start) * BLOCK_BYTES).await.unwrap();
+        self.0.range_mut(blocks).for_each(|(_, write_number)| *write_number = 0);
+    }
+
+    pub fn get_block(&self, block: u64) -> Bytes {
+        generate_block(self.0.get(&block).copied().unwrap_or(0))
+    }
+
+    /// Compares every MiB of the disk in which this image has a block.
+    pub async fn assert_equal(&self, disk: &Disk) {
+        let mut first_blocks: Vec<u64> = self.0.keys().map(|block| block / 256 * 256).collect();
+        first_blocks.dedup();
+        for first_block in first_blocks {
+            let data = disk.read(first_block * BLOCK_BYTES, 256 * BLOCK_SIZE).await.unwrap();
+            for (block, data) in (first_block..).zip(data.chunks(BLOCK_SIZE)) {
+                assert!(self.get_block(block) == data, "block {block} of {} differs", disk.name());
+            }
+        }
+    }
+}

@@ -1,0 +1,94 @@
+use std::time::Duration;
+
+use futures::future::join_all;
+use tokio::time::Instant;
+use wakedisk_engine::EngineError;
+use wakedisk_sim::Method;
+
+use crate::fixture::{Cluster, parse_name};
+
+#[tokio::test(start_paused = true)]
+async fn keeps_a_chain_of_forks_readable_in_every_order_of_deletion() {
+    let names = ["first", "second", "third"];
+    for order in [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]] {
+        let cluster = Cluster::default();
+        let host = cluster.start_host().await;
+        let mut images = vec![host.create_filled_disk(names[0], 300).await];
+        for index in 1..3 {
+            host.create_snapshot(names[index - 1], "base").await;
+            host.create_fork(names[index], names[index - 1], "base").await;
+            let first_block = 100 * index as u64;
+            images.push(host.update_disk(names[index], &images[index - 1], first_block..first_block + 50).await);
+        }
+        for (step, index) in order.into_iter().enumerate() {
+            host.delete_disk(names[index]).await;
+            host.collect_garbage().await;
+            for survivor in &order[step + 1..] {
+                cluster.assert_content(names[*survivor], &images[*survivor]).await;
+            }
+        }
+        cluster.assert_no_data();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn creates_a_thousand_forks_without_writing_the_parent() {
+    let cluster = Cluster::default();
+    let host = cluster.start_host().await;
+    let image = host.create_filled_disk("parent", 50).await;
+    host.create_snapshot("parent", "base").await;
+    let (requests, start_time) = (host.record_requests(), Instant::now());
+    let names: Vec<String> = (0..1000).map(|index| format!("fork-{index}")).collect();
+    join_all(names.iter().map(|name| host.create_fork(name, "parent", "base"))).await;
+
+    // The clock is simulated, so this counts round trips of at most 200 ms.
+    assert!(start_time.elapsed() <= Duration::from_secs(1), "elapsed={:?}", start_time.elapsed());
+    assert!(!requests.lock().iter().any(|(method, key)| *method == Method::Put && key.starts_with("heads/parent/")));
+    cluster.assert_content("fork-999", &image).await;
+
+    host.create_fork("fork-0", "parent", "base").await;
+    let result = host.engine.create_fork(&parse_name("parent"), &parse_name("parent"), &parse_name("base")).await;
+    assert!(matches!(result, Err(EngineError::AlreadyExists(_))));
+    assert_eq!(cluster.count_objects("pins/"), 1000);
+}
+
+/// The fork stalls before its pin or before its head, while its snapshot is deleted and collected.
+#[tokio::test(start_paused = true)]
+async fn fails_a_fork_that_is_overtaken_by_collection() {
+    for prefix in ["pins/", "heads/fork/"] {
+        let cluster = Cluster::default();
+        let (host, forking_host) = (cluster.start_host().await, cluster.start_host().await);
+        host.create_filled_disk("parent", 50).await;
+        host.create_snapshot("parent", "base").await;
+        let gate = forking_host.hold_requests(Method::Put, prefix);
+        let [name, parent, snapshot] = ["fork", "parent", "base"].map(parse_name);
+        let (result, ()) = tokio::join!(forking_host.engine.create_fork(&name, &parent, &snapshot), async {
+            gate.wait_until_reached().await;
+            host.delete_disk("parent").await;
+            host.collect_garbage().await;
+            cluster.assert_no_data();
+            gate.open();
+        });
+        assert!(matches!(result, Err(EngineError::NotFound(_))), "prefix={prefix} result={result:?}");
+        assert!(host.engine.list_disks(None, 10).await.unwrap().disks.is_empty());
+        cluster.assert_no_data();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn spares_a_slow_fork_for_the_grace_period() {
+    let cluster = Cluster::default();
+    let host = cluster.start_configured_host(|config| config.gc.grace_period = Duration::from_secs(600)).await;
+    let forking_host = cluster.start_host().await;
+    let image = host.create_filled_disk("parent", 50).await;
+    host.create_snapshot("parent", "base").await;
+    let gate = forking_host.hold_requests(Method::Put, "heads/fork/");
+    tokio::join!(forking_host.create_fork("fork", "parent", "base"), async {
+        gate.wait_until_reached().await;
+        host.delete_disk("parent").await;
+        host.collect_garbage().await;
+        gate.open();
+    });
+    host.collect_garbage().await;
+    cluster.assert_content("fork", &image).await;
+}

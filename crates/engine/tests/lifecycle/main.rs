@@ -1,0 +1,10 @@
+//! Snapshots, forks, transfers, GC and fsck, on an in-memory store and a paused clock.
+
+mod collection;
+mod compaction;
+mod fixture;
+mod forks;
+mod fsck;
+mod known_bugs;
+mod snapshots;
+mod transfers;
