@@ -107,6 +107,15 @@ impl Client {
         Self { timeout, ..self.clone() }
     }
 
+    /// Returns a client with the same token and options for another host.
+    pub fn with_api_url(&self, api_url: &str) -> Result<Self, ApiError> {
+        Ok(Self { api_url: parse_api_url(api_url)?, ..self.clone() })
+    }
+
+    pub(crate) fn timeout(&self) -> Duration {
+        self.timeout
+    }
+
     pub fn api_url(&self) -> &str {
         &self.api_url
     }

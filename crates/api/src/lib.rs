@@ -4,12 +4,18 @@ mod client;
 mod client_args;
 mod dev_file;
 mod error;
+mod lifecycle;
+mod maintenance;
 mod size;
+mod transfer;
 mod types;
 
 pub use client::{Client, ClientOptions, FORWARDED_HEADER, parse_api_url, validate_token};
 pub use client_args::{ClientArgs, TOKEN_VARIABLE, read_token_variable};
 pub use dev_file::DevFile;
 pub use error::{ApiError, ErrorKind};
+pub use lifecycle::*;
+pub use maintenance::*;
 pub use size::{format_size, parse_bandwidth, parse_size};
+pub use transfer::*;
 pub use types::*;

@@ -29,6 +29,13 @@ pub struct StoreAccess {
 }
 
 impl StoreAccess {
+    /// Returns a client of the bucket, for inspecting or preparing objects directly.
+    pub fn connect(&self) -> Result<wakedisk_store::S3Backend> {
+        let options =
+            wakedisk_store::S3Options::for_endpoint(&self.endpoint, &self.access_key_id, &self.secret_access_key);
+        Ok(wakedisk_store::S3Backend::new(&self.url, &options)?)
+    }
+
     /// Replaces every `AWS_*` variable that `command` would inherit, so that it can reach only this store.
     pub fn configure_command(&self, command: &mut Command) {
         for (name, _) in std::env::vars_os().filter(|(name, _)| name.as_encoded_bytes().starts_with(b"AWS_")) {

@@ -17,6 +17,7 @@ use crate::peers::PeerClients;
 use crate::placement::HostDirectory;
 use crate::settings::Settings;
 use crate::socket_directory::SocketDirectory;
+use crate::transfers::Transfers;
 
 /// How long the client of a lost disk stays connected, so that its requests get errors instead of a disconnection.
 const LOST_EXPORT_LINGER: Duration = Duration::from_secs(60);
@@ -32,6 +33,7 @@ pub struct Daemon {
     pub sockets: SocketDirectory,
     pub hosts: HostDirectory,
     pub metrics: Metrics,
+    pub transfers: Transfers,
     pub state: Mutex<State>,
 }
 

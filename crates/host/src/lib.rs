@@ -14,6 +14,7 @@ mod restart;
 mod routes;
 mod settings;
 mod socket_directory;
+mod transfers;
 
 pub use config_file::HostArgs;
 pub use process::run;

@@ -12,7 +12,7 @@ use wakedisk_api::{
     AUTO_HOST, Limits, TOKEN_VARIABLE, format_size, parse_api_url, parse_bandwidth, parse_size, read_token_variable,
     validate_token,
 };
-use wakedisk_engine::{Codec, EngineConfig};
+use wakedisk_engine::{Codec, EngineConfig, GcConfig};
 
 #[derive(Debug, Clone, clap::Args)]
 pub struct Settings {
@@ -148,6 +148,18 @@ pub struct EngineSettings {
     /// Confirm empty flushes with the store instead of a lease. Safe however clocks drift, but as slow as other flushes
     #[arg(long, env = "WAKEDISK_NO_LEASE", value_parser = BoolishValueParser::new())]
     no_lease: bool,
+    /// Most GC operations per second: each deleted object, GET and LIST is one. 0 turns automatic GC off
+    #[arg(long, env = "WAKEDISK_GC_RATE", value_name = "RATE", value_parser = parse_count_in(0..=1_000_000))]
+    #[arg(default_value_t = GcConfig::default().rate as usize)]
+    gc_rate: usize,
+    /// Time between GC passes over this host's share of the sleeping and deleted disks
+    #[arg(long, env = "WAKEDISK_GC_INTERVAL", value_name = "DURATION", value_parser = parse_duration)]
+    #[arg(default_value = humantime::format_duration(GcConfig::default().pass_interval).to_string())]
+    gc_interval: Duration,
+    /// Time without progress after which GC cancels an import, export or fork. Running ones show progress every 40s
+    #[arg(long, env = "WAKEDISK_GC_GRACE_PERIOD", value_name = "DURATION", value_parser = parse_duration)]
+    #[arg(default_value = humantime::format_duration(GcConfig::default().grace_period).to_string())]
+    gc_grace_period: Duration,
 }
 
 impl EngineSettings {
@@ -172,6 +184,13 @@ impl EngineSettings {
             log_size_target: self.log_size_target,
             failure_timeout: self.failure_timeout,
             lease_duration: if self.no_lease { Duration::ZERO } else { EngineConfig::default().lease_duration },
+            gc: GcConfig {
+                is_enabled: self.gc_rate > 0,
+                rate: if self.gc_rate > 0 { self.gc_rate as f64 } else { GcConfig::default().rate },
+                pass_interval: self.gc_interval,
+                grace_period: self.gc_grace_period,
+                ..GcConfig::default()
+            },
             ..EngineConfig::default()
         }
     }

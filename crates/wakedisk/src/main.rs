@@ -5,12 +5,13 @@ mod demo;
 mod dev;
 mod logging;
 mod output;
+mod raw_image;
 
 use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser, Subcommand};
 
-use crate::commands::{ClientCommand, disks, hosts};
+use crate::commands::{ClientCommand, disks, hosts, lifecycle, maintenance, transfers};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -27,7 +28,7 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
-    /// Create an empty thin disk
+    /// Create a thin disk: an empty one, or a fork of a snapshot
     Create(ClientCommand<disks::CreateArgs>),
     /// Open a disk on a host and print the URI that serves it
     Wake(ClientCommand<disks::WakeArgs>),
@@ -39,6 +40,21 @@ enum Command {
     Status(ClientCommand<disks::StatusArgs>),
     /// Replace the IOPS and bandwidth limits of an awake disk
     Limit(ClientCommand<disks::LimitArgs>),
+    /// Delete a sleeping disk and its snapshots. Its forks are not affected
+    Delete(ClientCommand<lifecycle::DeleteArgs>),
+    /// Grow a disk
+    Resize(ClientCommand<lifecycle::ResizeArgs>),
+    /// Create, list, delete and restore snapshots
+    #[command(subcommand)]
+    Snapshot(lifecycle::SnapshotCommand),
+    /// Create a disk from a raw image
+    Import(ClientCommand<transfers::ImportArgs>),
+    /// Write a disk or snapshot to a raw image
+    Export(ClientCommand<transfers::ExportArgs>),
+    /// Collect garbage and compact sleeping disks now
+    Gc(ClientCommand<maintenance::GcArgs>),
+    /// Check that all referenced data exists, and report space usage
+    Fsck(ClientCommand<maintenance::FsckArgs>),
     /// List the hosts and their health
     Hosts(ClientCommand<hosts::HostsArgs>),
     /// Put all of a host's disks to sleep and make it refuse wakes
@@ -69,6 +85,13 @@ async fn run_command(command: Command) -> anyhow::Result<()> {
         Command::List(command) => command.run().await,
         Command::Status(command) => command.run().await,
         Command::Limit(command) => command.run().await,
+        Command::Delete(command) => command.run().await,
+        Command::Resize(command) => command.run().await,
+        Command::Snapshot(command) => command.run().await,
+        Command::Import(command) => command.run().await,
+        Command::Export(command) => command.run().await,
+        Command::Gc(command) => command.run().await,
+        Command::Fsck(command) => command.run().await,
         Command::Hosts(command) => command.run().await,
         Command::Drain(command) => command.run().await,
         Command::Metrics(command) => command.run().await,

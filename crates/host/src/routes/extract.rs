@@ -29,8 +29,19 @@ impl<S: Send + Sync> FromRequestParts<S> for NamePath {
         struct Segments {
             name: String,
         }
-        let segments = Path::<Segments>::from_request_parts(parts, state).await;
-        parse_name(&segments.map_err(|error| HostError::invalid_argument(error.body_text()))?.name).map(Self)
+        parse_name(&PathSegments::<Segments>::from_request_parts(parts, state).await?.0.name).map(Self)
+    }
+}
+
+/// All variable segments of the path.
+pub struct PathSegments<T>(pub T);
+
+impl<S: Send + Sync, T: DeserializeOwned + Send> FromRequestParts<S> for PathSegments<T> {
+    type Rejection = HostError;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> HostResult<Self> {
+        let segments = Path::from_request_parts(parts, state).await;
+        Ok(Self(segments.map_err(|error| HostError::invalid_argument(error.body_text()))?.0))
     }
 }
 

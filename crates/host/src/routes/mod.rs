@@ -3,6 +3,9 @@
 mod disks;
 mod extract;
 mod hosts;
+mod lifecycle;
+mod maintenance;
+mod transfers;
 
 use std::sync::Arc;
 
@@ -38,6 +41,9 @@ pub fn build_router(daemon: Arc<Daemon>, token: String) -> Router {
     let (router, mut document) = Routes::with_openapi(Description::openapi())
         .merge(disks::build_routes())
         .merge(hosts::build_routes())
+        .merge(lifecycle::build_routes())
+        .merge(maintenance::build_routes())
+        .merge(transfers::build_routes())
         .split_for_parts();
     let bearer_scheme = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
     document.components.get_or_insert_default().add_security_scheme("token", bearer_scheme);

@@ -8,6 +8,7 @@ use wakedisk_api::{
 };
 
 use super::Action;
+use super::lifecycle::SnapshotPath;
 use crate::output::{format_fields, format_table, format_timestamp};
 
 #[derive(clap::Args)]
@@ -15,15 +16,21 @@ pub struct CreateArgs {
     /// 1 to 128 letters, digits, '.', '_' and '-', starting with a letter or digit
     name: String,
     /// Size in binary units, such as 30G or 1.5T
-    #[arg(long, value_parser = parse_size, allow_hyphen_values = true)]
-    size: u64,
+    #[arg(long, value_parser = parse_size, allow_hyphen_values = true, required_unless_present = "from")]
+    size: Option<u64>,
+    /// Start with the content and size of this snapshot, and share its data
+    #[arg(long, value_name = "DISK@SNAPSHOT", conflicts_with = "size")]
+    from: Option<SnapshotPath>,
 }
 
 impl Action for CreateArgs {
     type Output = Disk;
 
     async fn execute(&self, client: &Client) -> anyhow::Result<Disk> {
-        Ok(client.create_disk(&self.name, self.size).await?)
+        Ok(match &self.from {
+            Some(path) => client.create_fork(&self.name, &path.disk, &path.snapshot).await?,
+            None => client.create_disk(&self.name, self.size.expect("clap requires --size or --from")).await?,
+        })
     }
 
     fn format_output(&self, disk: &Disk) -> String {

@@ -2,7 +2,10 @@
 
 pub mod disks;
 pub mod hosts;
+pub mod lifecycle;
+pub mod maintenance;
 pub mod trace;
+pub mod transfers;
 
 use serde::Serialize;
 use wakedisk_api::{ApiError, Client, ClientArgs, ErrorKind};
@@ -17,6 +20,11 @@ pub trait Action: clap::Args {
     async fn execute(&self, client: &Client) -> anyhow::Result<Self::Output>;
 
     fn format_output(&self, output: &Self::Output) -> String;
+
+    /// Decides the exit status, after `output` has been printed.
+    fn check_output(&self, _output: &Self::Output) -> anyhow::Result<()> {
+        Ok(())
+    }
 }
 
 /// Adds the flags that all client commands share to the arguments `A`.
@@ -34,8 +42,12 @@ pub struct ClientCommand<A: Action> {
 impl<A: Action> ClientCommand<A> {
     pub async fn run(self) -> anyhow::Result<()> {
         match async { self.action.execute(&self.client.create_client()?).await }.await {
-            Ok(output) if self.json => print_text(&serde_json::to_string_pretty(&output)?),
-            Ok(output) => print_text(&self.action.format_output(&output)),
+            Ok(output) => {
+                let text =
+                    if self.json { serde_json::to_string_pretty(&output)? } else { self.action.format_output(&output) };
+                print_text(&text)?;
+                self.action.check_output(&output)
+            }
             Err(error) if self.json => {
                 let kind = error.downcast_ref::<ApiError>().map_or(ErrorKind::Internal, |error| error.kind);
                 let body = serde_json::json!({ "error": ApiError::new(kind, format!("{error:#}")) });

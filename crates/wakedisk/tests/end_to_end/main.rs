@@ -7,6 +7,7 @@ mod cache;
 mod configuration;
 mod fixture;
 mod http_api;
+mod lifecycle;
 mod local_cluster;
 mod operation;
 mod promises;

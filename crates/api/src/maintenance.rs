@@ -1,0 +1,131 @@
+//! GC and fsck: their bodies and client calls. Both answer with one [`Progress`] a line.
+
+use std::num::NonZeroU64;
+use std::time::Duration;
+
+use reqwest::Method;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::{ApiError, Client, ErrorKind};
+
+/// The client's timeout applies to each line instead of the whole response.
+const STREAM_TIMEOUT: Duration = Duration::from_secs(365 * 24 * 3600);
+
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Progress<T> {
+    Running(T),
+    Finished(T),
+    Failed(ApiError),
+}
+
+#[derive(Debug, Clone, Copy, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct GcRequest {
+    pub dry_run: bool,
+    /// Hosts that are given the same `shard_count` and different indices divide the disks between them.
+    pub shard_index: u64,
+    #[schema(value_type = u64, minimum = 1)]
+    pub shard_count: NonZeroU64,
+}
+
+impl Default for GcRequest {
+    fn default() -> Self {
+        Self { dry_run: false, shard_index: 0, shard_count: NonZeroU64::MIN }
+    }
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct GcReport {
+    /// Disks examined, including deleted ones.
+    pub disk_count: u64,
+    pub deleted_object_count: u64,
+    pub deleted_bytes: u64,
+    /// Live bytes that compaction moved to new packs.
+    pub moved_bytes: u64,
+    /// Disks that were skipped because they are damaged.
+    pub error_count: u64,
+    /// The first of those errors.
+    pub errors: Vec<String>,
+}
+
+#[derive(Debug, Clone, Default, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct FsckRequest {
+    /// Null for every disk.
+    pub name: Option<String>,
+    /// Reads all data and verifies its checksums.
+    pub verify_data: bool,
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct FsckReport {
+    pub disk_count: u64,
+    pub snapshot_count: u64,
+    pub pack_count: u64,
+    /// The sum of `live_bytes`, `snapshot_bytes` and `garbage_bytes`.
+    pub stored_bytes: u64,
+    /// What the disks' current content has in their own packs, compressed.
+    pub live_bytes: u64,
+    /// Further bytes that snapshots need.
+    pub snapshot_bytes: u64,
+    /// Unreferenced packs, and overwritten data in referenced ones.
+    pub garbage_bytes: u64,
+    pub unreferenced_pack_count: u64,
+    /// What forks use in their ancestors' packs, summed over the forks.
+    pub shared_bytes: u64,
+    pub problem_count: u64,
+    /// The first of the problems.
+    pub problems: Vec<String>,
+}
+
+impl Client {
+    /// Runs a GC pass on the host. Dropping the future stops the pass.
+    pub async fn collect_garbage(
+        &self,
+        request: GcRequest,
+        on_progress: impl FnMut(GcReport),
+    ) -> Result<GcReport, ApiError> {
+        self.follow_progress("/v1/gc", &request, on_progress).await
+    }
+
+    pub async fn check_disks(
+        &self,
+        request: &FsckRequest,
+        on_progress: impl FnMut(FsckReport),
+    ) -> Result<FsckReport, ApiError> {
+        self.follow_progress("/v1/fsck", request, on_progress).await
+    }
+
+    async fn follow_progress<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        body: &impl Serialize,
+        mut on_progress: impl FnMut(T),
+    ) -> Result<T, ApiError> {
+        let describe_loss = |cause: &str| {
+            ApiError::new(
+                ErrorKind::HostUnreachable,
+                format!("the host at {} {cause} before it finished", self.api_url()),
+            )
+        };
+        let request = self.build_request(Method::POST, path).json(body).timeout(STREAM_TIMEOUT);
+        let response = tokio::time::timeout(self.timeout(), self.get_response(request)).await;
+        let (mut response, mut buffer) = (response.map_err(|_| describe_loss("stopped answering"))??, Vec::new());
+        loop {
+            let chunk = tokio::time::timeout(self.timeout(), response.chunk()).await;
+            let chunk = chunk.map_err(|_| describe_loss("stopped answering"))?;
+            buffer.extend(chunk.ok().flatten().ok_or_else(|| describe_loss("closed the connection"))?);
+            while let Some(end) = buffer.iter().position(|byte| *byte == b'\n') {
+                match serde_json::from_slice(buffer.drain(..=end).as_slice()) {
+                    Ok(Progress::Running(report)) => on_progress(report),
+                    Ok(Progress::Finished(report)) => return Ok(report),
+                    Ok(Progress::Failed(error)) => return Err(error),
+                    Err(error) => return Err(describe_loss(&format!("sent an invalid line ({error})"))),
+                }
+            }
+        }
+    }
+}

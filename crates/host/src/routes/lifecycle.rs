@@ -1,0 +1,133 @@
+//! `/v1/disks`: delete, resize, snapshots and forks.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::State;
+use axum::http::StatusCode;
+use utoipa_axum::routes;
+use wakedisk_api::{ApiError, Disk, ForkRequest, ResizeRequest, Snapshot, SnapshotList};
+use wakedisk_engine::{DiskName, SnapshotInfo};
+
+use super::Routes;
+use super::disks::describe_disk;
+use super::extract::{JsonBody, NamePath, Origin, PathSegments, parse_name};
+use crate::daemon::Daemon;
+use crate::error::HostResult;
+
+type SnapshotPath = PathSegments<(String, String)>;
+
+pub fn build_routes() -> Routes {
+    Routes::new()
+        .routes(routes!(delete_disk))
+        .routes(routes!(resize_disk))
+        .routes(routes!(list_snapshots))
+        .routes(routes!(create_snapshot, delete_snapshot))
+        .routes(routes!(restore_snapshot))
+        .routes(routes!(create_fork))
+}
+
+fn parse_snapshot_path(PathSegments((disk, snapshot)): SnapshotPath) -> HostResult<(DiskName, DiskName)> {
+    Ok((parse_name(&disk)?, parse_name(&snapshot)?))
+}
+
+fn describe_snapshot(disk: &DiskName, SnapshotInfo { name, size, generation, created_at }: SnapshotInfo) -> Snapshot {
+    Snapshot { disk: disk.to_string(), name: name.to_string(), size, generation, created_at }
+}
+
+/// Delete a sleeping disk and its snapshots
+///
+/// Its forks are not affected.
+#[utoipa::path(delete, path = "/v1/disks/{name}", tag = "disks", params(("name" = String, Path)),
+    responses((status = NO_CONTENT), (status = "default", body = ApiError)))]
+async fn delete_disk(State(daemon): State<Arc<Daemon>>, NamePath(name): NamePath) -> HostResult<StatusCode> {
+    daemon.run_with_timeout(daemon.engine.delete_disk(&name)).await?;
+    tracing::info!(disk = %name, "disk was deleted");
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// Grow a disk
+#[utoipa::path(put, path = "/v1/disks/{name}/size", tag = "disks", params(("name" = String, Path)),
+    request_body = ResizeRequest, responses((status = OK, body = Disk), (status = "default", body = ApiError)))]
+async fn resize_disk(
+    State(daemon): State<Arc<Daemon>>,
+    NamePath(name): NamePath,
+    origin: Origin,
+    JsonBody(ResizeRequest { size }): JsonBody<ResizeRequest>,
+) -> HostResult<Json<Disk>> {
+    let result = daemon.run_with_timeout(daemon.engine.resize_disk(&name, size)).await.map(describe_disk);
+    origin
+        .forward_to_holder(&daemon, result, async |client| client.resize_disk(name.as_str(), size).await)
+        .await
+        .map(Json)
+}
+
+/// List a disk's snapshots
+#[utoipa::path(get, path = "/v1/disks/{name}/snapshots", tag = "snapshots", params(("name" = String, Path)),
+    responses((status = OK, body = SnapshotList), (status = "default", body = ApiError)))]
+async fn list_snapshots(State(daemon): State<Arc<Daemon>>, NamePath(name): NamePath) -> HostResult<Json<SnapshotList>> {
+    let snapshots = daemon.run_query(daemon.engine.list_snapshots(&name)).await?;
+    Ok(Json(SnapshotList { snapshots: snapshots.into_iter().map(|info| describe_snapshot(&name, info)).collect() }))
+}
+
+/// Snapshot an awake or sleeping disk
+///
+/// The snapshot has every write that completed before the request.
+#[utoipa::path(put, path = "/v1/disks/{name}/snapshots/{snapshot}", tag = "snapshots",
+    params(("name" = String, Path), ("snapshot" = String, Path)),
+    responses((status = OK, body = Snapshot), (status = "default", body = ApiError)))]
+async fn create_snapshot(
+    State(daemon): State<Arc<Daemon>>,
+    path: SnapshotPath,
+    origin: Origin,
+) -> HostResult<Json<Snapshot>> {
+    let (disk, snapshot) = parse_snapshot_path(path)?;
+    let result = daemon.run_with_timeout(daemon.engine.create_snapshot(&disk, &snapshot)).await;
+    let send_request =
+        async |client: wakedisk_api::Client| client.create_snapshot(disk.as_str(), snapshot.as_str()).await;
+    origin.forward_to_holder(&daemon, result.map(|info| describe_snapshot(&disk, info)), send_request).await.map(Json)
+}
+
+/// Delete a snapshot
+///
+/// Its forks are not affected.
+#[utoipa::path(delete, path = "/v1/disks/{name}/snapshots/{snapshot}", tag = "snapshots",
+    params(("name" = String, Path), ("snapshot" = String, Path)),
+    responses((status = NO_CONTENT), (status = "default", body = ApiError)))]
+async fn delete_snapshot(
+    State(daemon): State<Arc<Daemon>>,
+    path: SnapshotPath,
+    origin: Origin,
+) -> HostResult<StatusCode> {
+    let (disk, snapshot) = parse_snapshot_path(path)?;
+    let result = daemon.run_with_timeout(daemon.engine.delete_snapshot(&disk, &snapshot)).await;
+    let send_request =
+        async |client: wakedisk_api::Client| client.delete_snapshot(disk.as_str(), snapshot.as_str()).await;
+    origin.forward_to_holder(&daemon, result, send_request).await.map(|()| StatusCode::NO_CONTENT)
+}
+
+/// Give a sleeping disk the content and size of a snapshot
+#[utoipa::path(post, path = "/v1/disks/{name}/snapshots/{snapshot}/restore", tag = "snapshots",
+    params(("name" = String, Path), ("snapshot" = String, Path)),
+    responses((status = OK, body = Disk), (status = "default", body = ApiError)))]
+async fn restore_snapshot(State(daemon): State<Arc<Daemon>>, path: SnapshotPath) -> HostResult<Json<Disk>> {
+    let (disk, snapshot) = parse_snapshot_path(path)?;
+    let info = daemon.run_with_timeout(daemon.engine.restore_snapshot(&disk, &snapshot)).await?;
+    tracing::info!(%disk, %snapshot, "disk was restored");
+    Ok(Json(describe_disk(info)))
+}
+
+/// Create a disk from a snapshot
+///
+/// Succeeds too if the disk is already a fork of that snapshot.
+#[utoipa::path(post, path = "/v1/disks/{name}/snapshots/{snapshot}/forks", tag = "snapshots",
+    params(("name" = String, Path), ("snapshot" = String, Path)),
+    request_body = ForkRequest, responses((status = OK, body = Disk), (status = "default", body = ApiError)))]
+async fn create_fork(
+    State(daemon): State<Arc<Daemon>>,
+    path: SnapshotPath,
+    JsonBody(request): JsonBody<ForkRequest>,
+) -> HostResult<Json<Disk>> {
+    let ((disk, snapshot), name) = (parse_snapshot_path(path)?, parse_name(&request.name)?);
+    Ok(Json(describe_disk(daemon.run_with_timeout(daemon.engine.create_fork(&name, &disk, &snapshot)).await?)))
+}

@@ -1,0 +1,136 @@
+//! `/v1/gc` and `/v1/fsck`, which stream their progress.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use axum::body::Body;
+use axum::extract::State;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::{IntoResponse, Response};
+use parking_lot::Mutex;
+use serde::Serialize;
+use tokio::sync::{Semaphore, mpsc};
+use utoipa_axum::routes;
+use wakedisk_api::{ApiError, ErrorKind, FsckReport, FsckRequest, GcReport, GcRequest, Progress};
+use wakedisk_engine::{self as engine, FsckOptions, GcOptions};
+
+use super::Routes;
+use super::extract::{JsonBody, parse_name};
+use crate::daemon::Daemon;
+use crate::error::{HostError, HostResult};
+
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
+const MAX_JOB_COUNT: usize = 4;
+
+static JOB_PERMITS: Semaphore = Semaphore::const_new(MAX_JOB_COUNT);
+
+pub fn build_routes() -> Routes {
+    Routes::new().routes(routes!(collect_garbage)).routes(routes!(check_disks))
+}
+
+/// Runs `job` for as long as the client stays connected, and sends it `get_report()` as it goes.
+fn stream_progress<T: Serialize + Send + 'static>(
+    daemon: Arc<Daemon>,
+    job: impl Future<Output = HostResult<()>> + Send + 'static,
+    get_report: impl Fn() -> T + Send + Sync + 'static,
+) -> HostResult<Response> {
+    let permit = JOB_PERMITS.try_acquire().map_err(|_| {
+        HostError::new(
+            ErrorKind::HostUnavailable,
+            format!("the host already runs {MAX_JOB_COUNT} gc and fsck requests"),
+        )
+    })?;
+    let (sender, mut receiver) = mpsc::channel(1);
+    let format_line =
+        |progress: Progress<T>| serde_json::to_string(&progress).expect("reports always serialize") + "\n";
+    tokio::spawn(async move {
+        let report_progress = async {
+            let mut healthy_at = Instant::now();
+            loop {
+                drop(sender.try_send(format_line(Progress::Running(get_report()))));
+                tokio::time::sleep(PROGRESS_INTERVAL).await;
+                match daemon.engine.get_store_error() {
+                    None => healthy_at = Instant::now(),
+                    Some(_) if healthy_at.elapsed() < daemon.settings.api_timeout => {}
+                    Some(error) => {
+                        return HostError::new(ErrorKind::Timeout, format!("host {} gave up: {error}", daemon.name));
+                    }
+                }
+            }
+        };
+        let result = tokio::select! {
+            result = job => result,
+            error = report_progress => Err(error),
+            () = sender.closed() => return,
+        };
+        drop(permit);
+        let last =
+            result.map_or_else(|error| Progress::Failed(error.into_api_error()), |()| Progress::Finished(get_report()));
+        let line = format_line(last);
+        drop(sender.send(line).await);
+    });
+    let lines =
+        futures::stream::poll_fn(move |context| receiver.poll_recv(context).map(|line| line.map(Ok::<_, Infallible>)));
+    Ok(([(CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(lines)).into_response())
+}
+
+/// Examine every disk and collect its garbage now, within the host's rate limit
+///
+/// Closing the connection stops the pass.
+#[utoipa::path(post, path = "/v1/gc", tag = "maintenance", request_body = GcRequest, responses(
+    (status = OK, body = Progress<GcReport>, content_type = "application/x-ndjson"), (status = "default", body = ApiError)))]
+async fn collect_garbage(
+    State(daemon): State<Arc<Daemon>>,
+    JsonBody(request): JsonBody<GcRequest>,
+) -> HostResult<Response> {
+    let GcRequest { dry_run, shard_index, shard_count } = request;
+    if shard_index >= shard_count.get() {
+        return Err(HostError::invalid_argument(format!(
+            "shard_index {shard_index} is not below shard_count {shard_count}"
+        )));
+    }
+    let (engine, report) = (daemon.engine.clone(), Arc::new(Mutex::default()));
+    let job_report = report.clone();
+    let job = async move {
+        engine.collect_garbage(GcOptions { is_dry_run: dry_run, shard_index, shard_count }, &job_report).await;
+        Ok(())
+    };
+    stream_progress(daemon, job, move || {
+        let engine::GcReport { disk_count, deleted_object_count, deleted_bytes, moved_bytes, error_count, errors } =
+            report.lock().clone();
+        GcReport { disk_count, deleted_object_count, deleted_bytes, moved_bytes, error_count, errors }
+    })
+}
+
+/// Check that everything that the disks reference exists, and account for the stored bytes
+///
+/// Closing the connection stops the check.
+#[utoipa::path(post, path = "/v1/fsck", tag = "maintenance", request_body = FsckRequest, responses(
+    (status = OK, body = Progress<FsckReport>, content_type = "application/x-ndjson"), (status = "default", body = ApiError)))]
+async fn check_disks(
+    State(daemon): State<Arc<Daemon>>,
+    JsonBody(request): JsonBody<FsckRequest>,
+) -> HostResult<Response> {
+    let name = request.name.as_deref().map(parse_name).transpose()?;
+    let options = FsckOptions { name, is_data_verified: request.verify_data };
+    let (engine, report) = (daemon.engine.clone(), Arc::new(Mutex::default()));
+    let job_report = report.clone();
+    let job = async move { Ok(engine.check_disks(&options, &job_report).await?) };
+    stream_progress(daemon, job, move || {
+        let report: engine::FsckReport = report.lock().clone();
+        FsckReport {
+            disk_count: report.disk_count,
+            snapshot_count: report.snapshot_count,
+            pack_count: report.pack_count,
+            stored_bytes: report.stored_bytes,
+            live_bytes: report.live_bytes,
+            snapshot_bytes: report.snapshot_bytes,
+            garbage_bytes: report.garbage_bytes,
+            unreferenced_pack_count: report.unreferenced_pack_count,
+            shared_bytes: report.shared_bytes,
+            problem_count: report.problem_count,
+            problems: report.problems,
+        }
+    })
+}

@@ -1,0 +1,146 @@
+//! `/v1/imports` and `/v1/exports`: raw images.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::body::{Body, Bytes};
+use axum::extract::State;
+use axum::http::StatusCode;
+use utoipa_axum::routes;
+use wakedisk_api::{
+    ApiError, ByteRange, Disk, ExportRequest, ImageExport, ImageImport, ImportRequest, decode_extents, encode_extents,
+};
+use wakedisk_engine::{ExportId, MAX_TRANSFER_SIZE};
+
+use super::Routes;
+use super::disks::describe_disk;
+use super::extract::{JsonBody, Origin, PathSegments, QueryParameters, parse_name};
+use crate::daemon::Daemon;
+use crate::error::{HostError, HostResult};
+
+type IdPath = PathSegments<String>;
+
+pub fn build_routes() -> Routes {
+    Routes::new()
+        .routes(routes!(begin_import))
+        .routes(routes!(write_import))
+        .routes(routes!(finish_import))
+        .routes(routes!(cancel_import))
+        .routes(routes!(begin_export))
+        .routes(routes!(read_export))
+        .routes(routes!(renew_export))
+        .routes(routes!(end_export))
+}
+
+/// Begin an import
+///
+/// The disk appears when the import finishes. The import is cancelled after 2 minutes without a request, and by any
+/// request that creates or deletes the name.
+#[utoipa::path(post, path = "/v1/imports", tag = "images", request_body = ImportRequest,
+    responses((status = OK, body = ImageImport), (status = "default", body = ApiError)))]
+async fn begin_import(
+    State(daemon): State<Arc<Daemon>>,
+    JsonBody(request): JsonBody<ImportRequest>,
+) -> HostResult<Json<ImageImport>> {
+    daemon.transfers.check_import_count()?;
+    let import = daemon.run_with_timeout(daemon.engine.begin_import(&parse_name(&request.name)?, request.size)).await?;
+    Ok(Json(ImageImport { id: daemon.register_import(import) }))
+}
+
+/// Upload part of an image
+///
+/// The body is at most 32 MiB of extents in ascending order. Each is an offset and a length, both 64-bit
+/// little-endian and multiples of 4096 except at the end of the disk, and then its data. Requests may run
+/// concurrently, and must not overlap.
+#[utoipa::path(post, path = "/v1/imports/{id}/data", tag = "images", params(("id" = String, Path)),
+    request_body(content_type = "application/octet-stream"),
+    responses((status = NO_CONTENT), (status = "default", body = ApiError)))]
+async fn write_import(
+    State(daemon): State<Arc<Daemon>>,
+    PathSegments(id): IdPath,
+    body: Body,
+) -> HostResult<StatusCode> {
+    let import = daemon.transfers.get_import(&id)?;
+    let write = async {
+        let _permit = daemon.transfers.admit_data_request().await;
+        let body = axum::body::to_bytes(body, MAX_TRANSFER_SIZE as usize).await.map_err(|error| {
+            HostError::invalid_argument(format!("cannot read a body of at most {MAX_TRANSFER_SIZE} bytes: {error}"))
+        })?;
+        Ok::<_, HostError>(import.write_extents(&decode_extents(body)?).await?)
+    };
+    daemon.run_with_timeout(write).await.map(|()| StatusCode::NO_CONTENT)
+}
+
+/// Publish the imported disk
+#[utoipa::path(post, path = "/v1/imports/{id}/finish", tag = "images", params(("id" = String, Path)),
+    responses((status = OK, body = Disk), (status = "default", body = ApiError)))]
+async fn finish_import(State(daemon): State<Arc<Daemon>>, PathSegments(id): IdPath) -> HostResult<Json<Disk>> {
+    let info = daemon.run_with_timeout(daemon.transfers.get_import(&id)?.finish()).await?;
+    daemon.transfers.remove_import(&id);
+    Ok(Json(describe_disk(info)))
+}
+
+/// Cancel an import
+#[utoipa::path(delete, path = "/v1/imports/{id}", tag = "images", params(("id" = String, Path)),
+    responses((status = NO_CONTENT), (status = "default", body = ApiError)))]
+async fn cancel_import(State(daemon): State<Arc<Daemon>>, PathSegments(id): IdPath) -> HostResult<StatusCode> {
+    daemon.run_with_timeout(daemon.transfers.get_import(&id)?.cancel()).await?;
+    daemon.transfers.remove_import(&id);
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// Begin an export of a snapshot, or of a disk's current content
+///
+/// The content stays readable until the export ends, or is not renewed for the hosts' `--gc-grace-period`.
+#[utoipa::path(post, path = "/v1/exports", tag = "images", request_body = ExportRequest,
+    responses((status = OK, body = ImageExport), (status = "default", body = ApiError)))]
+async fn begin_export(
+    State(daemon): State<Arc<Daemon>>,
+    origin: Origin,
+    JsonBody(request): JsonBody<ExportRequest>,
+) -> HostResult<Json<ImageExport>> {
+    let (name, snapshot) = (parse_name(&request.name)?, request.snapshot.as_deref().map(parse_name).transpose()?);
+    let result = daemon.run_with_timeout(daemon.engine.begin_export(&name, snapshot.as_ref())).await.map(|export| {
+        let ranges =
+            export.ranges.iter().map(|range| ByteRange { offset: range.start, length: range.end - range.start });
+        ImageExport { id: export.id.to_string(), size: export.size, ranges: ranges.collect() }
+    });
+    origin.forward_to_holder(&daemon, result, async |client| client.begin_export(&request).await).await.map(Json)
+}
+
+/// Download part of an image
+///
+/// The range starts at a multiple of 4096 and is at most 32 MiB long. The body has the encoding of an import's.
+#[utoipa::path(get, path = "/v1/exports/{id}/data", tag = "images", params(("id" = String, Path), ByteRange),
+    responses((status = OK, content_type = "application/octet-stream"), (status = "default", body = ApiError)))]
+async fn read_export(
+    State(daemon): State<Arc<Daemon>>,
+    PathSegments(id): IdPath,
+    QueryParameters(ByteRange { offset, length }): QueryParameters<ByteRange>,
+) -> HostResult<Bytes> {
+    let id: ExportId = id.parse()?;
+    let read = async {
+        let _permit = daemon.transfers.admit_data_request().await;
+        let extents = daemon.engine.read_export(&id, offset..offset.saturating_add(length)).await?;
+        Ok::<_, HostError>(tokio::task::spawn_blocking(move || encode_extents(&extents)).await?)
+    };
+    daemon.run_with_timeout(read).await
+}
+
+/// Keep an export from expiring
+#[utoipa::path(post, path = "/v1/exports/{id}/renew", tag = "images", params(("id" = String, Path)),
+    responses((status = NO_CONTENT), (status = "default", body = ApiError)))]
+async fn renew_export(State(daemon): State<Arc<Daemon>>, PathSegments(id): IdPath) -> HostResult<StatusCode> {
+    daemon.run_with_timeout(daemon.engine.renew_export(&id.parse()?)).await.map(|()| StatusCode::NO_CONTENT)
+}
+
+/// End an export
+#[utoipa::path(delete, path = "/v1/exports/{id}", tag = "images", params(("id" = String, Path)),
+    responses((status = NO_CONTENT), (status = "default", body = ApiError)))]
+async fn end_export(State(daemon): State<Arc<Daemon>>, PathSegments(id): IdPath) -> HostResult<StatusCode> {
+    let end = async {
+        daemon.engine.end_export(&id.parse()?).await;
+        Ok::<_, HostError>(StatusCode::NO_CONTENT)
+    };
+    daemon.run_with_timeout(end).await
+}

@@ -1,0 +1,142 @@
+//! `gc` and `fsck`.
+
+use std::cell::RefCell;
+use std::num::NonZeroU64;
+use std::time::Duration;
+
+use futures::future::{join_all, try_join_all};
+use indicatif::ProgressBar;
+use wakedisk_api::{ApiError, Client, ErrorKind, FsckReport, FsckRequest, GcReport, GcRequest, HostState, format_size};
+
+use super::Action;
+use crate::output::format_fields;
+
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+
+fn check_damage(count: u64, description: &str) -> anyhow::Result<()> {
+    if count == 0 { Ok(()) } else { Err(ApiError::new(ErrorKind::Damaged, format!("{description}: {count}")).into()) }
+}
+
+/// Formats `lines`, which are the first of `count`.
+fn format_findings(lines: &[String], count: u64) -> String {
+    let omitted_count = count - lines.len() as u64;
+    let omission = (omitted_count > 0).then(|| format!("and {omitted_count} more"));
+    lines.iter().chain(&omission).map(|line| format!("{line}\n")).collect()
+}
+
+#[derive(clap::Args)]
+#[command(after_help = "Hosts collect garbage by themselves. This runs a full pass now, divided among the healthy \
+                        hosts that this machine reaches, each within its --gc-rate.")]
+pub struct GcArgs {
+    /// Change nothing, and report what would be done
+    #[arg(long)]
+    dry_run: bool,
+}
+
+fn sum_reports(reports: &[GcReport]) -> GcReport {
+    let sum_field = |get_field: fn(&GcReport) -> u64| reports.iter().map(get_field).sum();
+    GcReport {
+        disk_count: sum_field(|report| report.disk_count),
+        deleted_object_count: sum_field(|report| report.deleted_object_count),
+        deleted_bytes: sum_field(|report| report.deleted_bytes),
+        moved_bytes: sum_field(|report| report.moved_bytes),
+        error_count: sum_field(|report| report.error_count),
+        errors: reports.iter().flat_map(|report| report.errors.clone()).collect(),
+    }
+}
+
+/// Returns a client for each healthy host that answers, or else just `client`.
+async fn find_collectors(client: &Client) -> Result<Vec<Client>, ApiError> {
+    let hosts = client.list_hosts().await?;
+    let probes = hosts.iter().filter(|host| host.state == HostState::Healthy).map(async |host| {
+        let client = client.with_api_url(&host.api_url).ok()?;
+        client.with_timeout(PROBE_TIMEOUT).get_host().await.is_ok_and(|found| found.name == host.name).then_some(client)
+    });
+    let clients: Vec<Client> = join_all(probes).await.into_iter().flatten().collect();
+    Ok(if clients.is_empty() { vec![client.clone()] } else { clients })
+}
+
+impl GcArgs {
+    fn format_totals(&self, report: &GcReport) -> String {
+        let (delete, moving) = if self.dry_run { ("would delete", "would move") } else { ("deleted", "moved") };
+        let (deleted_size, moved_size) = (format_size(report.deleted_bytes), format_size(report.moved_bytes));
+        format!(
+            "examined {} disks; {delete} {} objects ({deleted_size}); compaction {moving} {moved_size}",
+            report.disk_count, report.deleted_object_count
+        )
+    }
+}
+
+impl Action for GcArgs {
+    type Output = GcReport;
+
+    async fn execute(&self, client: &Client) -> anyhow::Result<GcReport> {
+        let clients = find_collectors(client).await?;
+        let shard_count = NonZeroU64::try_from(clients.len() as u64)?;
+        let (spinner, reports) = (&ProgressBar::new_spinner(), &RefCell::new(vec![GcReport::default(); clients.len()]));
+        let passes = clients.iter().enumerate().map(|(index, client)| {
+            let request = GcRequest { dry_run: self.dry_run, shard_index: index as u64, shard_count };
+            client.collect_garbage(request, move |report| {
+                reports.borrow_mut()[index] = report;
+                spinner.set_message(self.format_totals(&sum_reports(&reports.borrow())));
+            })
+        });
+        let result = try_join_all(passes).await;
+        spinner.finish_and_clear();
+        Ok(sum_reports(&result?))
+    }
+
+    fn format_output(&self, report: &GcReport) -> String {
+        format_findings(&report.errors, report.error_count) + &self.format_totals(report)
+    }
+
+    fn check_output(&self, report: &GcReport) -> anyhow::Result<()> {
+        check_damage(report.error_count, "damaged disks that were skipped")
+    }
+}
+
+#[derive(clap::Args)]
+pub struct FsckArgs {
+    /// Name of a disk [default: all disks]
+    name: Option<String>,
+    /// Also read all data and verify its checksums
+    #[arg(long)]
+    verify_data: bool,
+}
+
+impl Action for FsckArgs {
+    type Output = FsckReport;
+
+    async fn execute(&self, client: &Client) -> anyhow::Result<FsckReport> {
+        let (spinner, request) =
+            (ProgressBar::new_spinner(), FsckRequest { name: self.name.clone(), verify_data: self.verify_data });
+        let show_progress = |FsckReport { disk_count, stored_bytes, problem_count, .. }| {
+            spinner.set_message(format!(
+                "checked {disk_count} disks ({}); problems: {problem_count}",
+                format_size(stored_bytes)
+            ));
+        };
+        let result = client.check_disks(&request, show_progress).await;
+        spinner.finish_and_clear();
+        Ok(result?)
+    }
+
+    fn format_output(&self, report: &FsckReport) -> String {
+        let fields = format_fields([
+            ("disks", report.disk_count.to_string()),
+            ("snapshots", report.snapshot_count.to_string()),
+            ("packs", format!("{} ({} unreferenced)", report.pack_count, report.unreferenced_pack_count)),
+            ("stored", format_size(report.stored_bytes)),
+            ("  live", format_size(report.live_bytes)),
+            ("  in snapshots only", format_size(report.snapshot_bytes)),
+            ("  garbage", format_size(report.garbage_bytes)),
+            ("shared by forks", format_size(report.shared_bytes)),
+            ("problems", report.problem_count.to_string()),
+        ]);
+        format_findings(&report.problems, report.problem_count) + &fields
+    }
+
+    fn check_output(&self, report: &FsckReport) -> anyhow::Result<()> {
+        check_damage(report.problem_count, "problems found")
+    }
+}

@@ -1,0 +1,200 @@
+//! `import` and `export`.
+
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use futures::{StreamExt, TryStreamExt, stream};
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use serde::Serialize;
+use wakedisk_api::{ApiError, ByteRange, Client, Disk, ExportRequest, ImageExport, encode_extents, format_size};
+
+use super::Action;
+use crate::dev::run_until_interrupted;
+use crate::raw_image::RawImage;
+
+const BATCH_SIZE: u64 = 16 << 20;
+const CONCURRENT_BATCH_COUNT: usize = 16;
+const RENEWAL_INTERVAL: Duration = Duration::from_secs(20);
+/// Hosts clean up by themselves too, only later.
+const CLEANUP_TIMEOUT: Duration = Duration::from_secs(5);
+
+fn create_progress_bar(byte_count: u64) -> ProgressBar {
+    let template = "{wide_bar} {binary_bytes} of {binary_total_bytes}, {binary_bytes_per_sec}, {eta} left";
+    let style = ProgressStyle::with_template(template).expect("the template is valid");
+    ProgressBar::new(byte_count).with_style(style).with_finish(ProgressFinish::AndClear)
+}
+
+/// Runs `transfer` until it ends or a signal arrives, and calls `renew` regularly meanwhile.
+async fn run_transfer(
+    transfer: impl Future<Output = Result<()>>,
+    renew: impl AsyncFn() -> Result<(), ApiError>,
+) -> Result<()> {
+    let renew_regularly = async {
+        loop {
+            tokio::time::sleep(RENEWAL_INTERVAL).await;
+            renew().await?;
+        }
+    };
+    tokio::select! {
+        result = run_until_interrupted(transfer) => result?,
+        result = renew_regularly => result,
+    }
+}
+
+#[derive(clap::Args)]
+#[command(after_help = "The disk appears only when the import is complete. Holes and blocks of zeros take no space.")]
+pub struct ImportArgs {
+    /// Name of the new disk
+    name: String,
+    /// Raw image: a file or a block device. Its size is rounded up to a multiple of 512 bytes
+    file: PathBuf,
+    /// Import the file even if it starts like a qcow2 or other image format
+    #[arg(long)]
+    raw: bool,
+}
+
+impl ImportArgs {
+    fn open_image(&self) -> Result<RawImage> {
+        let image = RawImage::open(&self.file)?;
+        if !self.raw {
+            image.check_format(&self.file)?;
+        }
+        Ok(image)
+    }
+}
+
+async fn upload_image(client: &Client, id: &str, image: RawImage) -> Result<()> {
+    let progress_bar = create_progress_bar(image.get_disk_size());
+    let read_batch = async |mut image: RawImage| {
+        let read = move || {
+            let start = image.position();
+            let body = image.read_batch(BATCH_SIZE)?.map(|extents| encode_extents(&extents));
+            anyhow::Ok(body.map(|body| ((body, image.position() - start), image)))
+        };
+        tokio::task::spawn_blocking(read).await?
+    };
+    let upload_batch = async |(body, byte_count): (bytes::Bytes, u64)| {
+        if !body.is_empty() {
+            client.write_import(id, body).await?;
+        }
+        progress_bar.inc(byte_count);
+        Ok(())
+    };
+    stream::try_unfold(image, read_batch).try_for_each_concurrent(CONCURRENT_BATCH_COUNT, upload_batch).await
+}
+
+impl Action for ImportArgs {
+    type Output = Disk;
+
+    async fn execute(&self, client: &Client) -> Result<Disk> {
+        let image = self
+            .open_image()
+            .map_err(|error| ApiError::invalid_argument(format!("cannot import {}: {error:#}", self.file.display())))?;
+        let id = client.begin_import(&self.name, image.get_disk_size()).await?.id;
+        let renew = async || client.write_import(&id, bytes::Bytes::new()).await;
+        if let Err(error) = run_transfer(upload_image(client, &id, image), renew).await {
+            drop(client.with_timeout(CLEANUP_TIMEOUT).cancel_import(&id).await);
+            return Err(error.context(format!("disk {} was not created", self.name)));
+        }
+        Ok(client.finish_import(&id).await?)
+    }
+
+    fn format_output(&self, disk: &Disk) -> String {
+        format!("imported {} ({})", disk.name, format_size(disk.size))
+    }
+}
+
+#[derive(clap::Args)]
+#[command(after_help = "An awake disk is exported as of the start. The file appears only when it is complete.")]
+pub struct ExportArgs {
+    /// A disk, or one of its snapshots
+    #[arg(value_name = "DISK[@SNAPSHOT]")]
+    source: String,
+    /// Sparse raw image to create
+    file: PathBuf,
+    /// Replace the file if it exists
+    #[arg(long)]
+    force: bool,
+}
+
+#[derive(Serialize)]
+pub struct ExportedImage {
+    file: String,
+    size: u64,
+    /// The bytes that are not holes.
+    data_bytes: u64,
+}
+
+impl ExportArgs {
+    fn create_partial_file(&self) -> Result<tempfile::NamedTempFile> {
+        if let Ok(metadata) = self.file.symlink_metadata() {
+            ensure!(metadata.is_file(), "it exists and is not a regular file");
+            ensure!(self.force, "it exists; pass --force to replace it");
+        }
+        let directory = self.file.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."));
+        Ok(tempfile::Builder::new().prefix("wakedisk-export-").suffix(".partial").tempfile_in(directory)?)
+    }
+}
+
+/// Writes the export to `file`, and adds the bytes written to `data_bytes`.
+async fn download_image(
+    client: &Client,
+    export: &ImageExport,
+    file: Arc<std::fs::File>,
+    data_bytes: &mut u64,
+) -> Result<()> {
+    file.set_len(export.size)?;
+    let progress_bar = create_progress_bar(export.ranges.iter().map(|range| range.length).sum());
+    let batches = export.ranges.iter().flat_map(|range| {
+        let end = range.offset + range.length;
+        (range.offset..end)
+            .step_by(BATCH_SIZE as usize)
+            .map(move |offset| ByteRange { offset, length: BATCH_SIZE.min(end - offset) })
+    });
+    let download_batch = async |range: ByteRange| {
+        let (extents, file) = (client.read_export(&export.id, range).await?, file.clone());
+        let byte_count: u64 = extents.iter().map(|(_, data)| data.len() as u64).sum();
+        let write = move || extents.iter().try_for_each(|(offset, data)| file.write_all_at(data, *offset));
+        tokio::task::spawn_blocking(write).await??;
+        progress_bar.inc(range.length);
+        anyhow::Ok(byte_count)
+    };
+    let mut downloads = stream::iter(batches).map(download_batch).buffer_unordered(CONCURRENT_BATCH_COUNT);
+    while let Some(byte_count) = downloads.try_next().await? {
+        *data_bytes += byte_count;
+    }
+    Ok(())
+}
+
+impl Action for ExportArgs {
+    type Output = ExportedImage;
+
+    async fn execute(&self, client: &Client) -> Result<ExportedImage> {
+        let describe_failure = || format!("cannot export to {}", self.file.display());
+        let partial = self.create_partial_file();
+        let partial =
+            partial.map_err(|error| ApiError::invalid_argument(format!("{}: {error:#}", describe_failure())))?;
+        let (name, snapshot) =
+            self.source.split_once('@').map_or((&*self.source, None), |(name, snapshot)| (name, Some(snapshot)));
+        let request = ExportRequest { name: name.to_owned(), snapshot: snapshot.map(str::to_owned) };
+        let export = run_until_interrupted(client.begin_export(&request)).await??;
+
+        let (file, mut data_bytes) = (Arc::new(partial.as_file().try_clone()?), 0);
+        let download = download_image(client, &export, file.clone(), &mut data_bytes);
+        let result = run_transfer(download, async || client.renew_export(&export.id).await).await;
+        drop(client.with_timeout(CLEANUP_TIMEOUT).end_export(&export.id).await);
+        result.with_context(describe_failure)?;
+        tokio::task::spawn_blocking(move || file.sync_all()).await?.with_context(describe_failure)?;
+        let persisted = if self.force { partial.persist(&self.file) } else { partial.persist_noclobber(&self.file) };
+        persisted.map_err(|error| error.error).with_context(describe_failure)?;
+        Ok(ExportedImage { file: self.file.display().to_string(), size: export.size, data_bytes })
+    }
+
+    fn format_output(&self, image: &ExportedImage) -> String {
+        let (size, data_size) = (format_size(image.size), format_size(image.data_bytes));
+        format!("exported {} to {} ({size}, of which {data_size} is data)", self.source, image.file)
+    }
+}
