@@ -1,6 +1,9 @@
 //! Benchmarks. Each prepares a [`Setup`], applies a load, verifies the data and returns a [`Report`].
 
+mod compaction;
 pub mod flush;
+mod fork;
+mod gc;
 pub mod guest;
 pub mod histogram;
 mod io;
@@ -43,6 +46,12 @@ enum Benchmark {
     Io(Box<io::IoArgs>),
     /// Recovery from the failure of a host or the store, under load
     Takeover(Box<takeover::TakeoverArgs>),
+    /// Collection of a backlog of dead objects, beside flushes, forks, wakes and host kills
+    Gc(Box<gc::GcArgs>),
+    /// Stored bytes and write amplification under sustained overwrites
+    Compaction(Box<compaction::CompactionArgs>),
+    /// Latency of snapshots, concurrent forks and restores
+    Fork(Box<fork::ForkArgs>),
     /// Combine the JSON reports of several load generators
     Merge(merge::MergeArgs),
 }
@@ -60,6 +69,9 @@ pub async fn run(args: BenchArgs) -> Result<()> {
         Benchmark::Wake(args) => wake::run(*args).await?,
         Benchmark::Io(args) => io::run(*args).await?,
         Benchmark::Takeover(args) => takeover::run(*args).await?,
+        Benchmark::Gc(args) => gc::run(*args).await?,
+        Benchmark::Compaction(args) => compaction::run(*args).await?,
+        Benchmark::Fork(args) => fork::run(*args).await?,
         Benchmark::Merge(args) => merge::run(args)?,
     };
     let text = if args.json { format!("{:#}", report.to_json()) } else { report.to_string() };

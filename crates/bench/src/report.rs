@@ -58,6 +58,15 @@ impl Report {
         self.figures.push((name.to_owned(), Figure::Latency(histogram)));
     }
 
+    /// Adds those figures of `other` that are in `names` and are no ratios, with `prefix` before their names.
+    pub fn add_selection(&mut self, prefix: &str, other: Report, names: &[&str]) {
+        let selected = other
+            .figures
+            .into_iter()
+            .filter(|(name, figure)| names.contains(&name.as_str()) && !matches!(figure, Figure::Ratio { .. }));
+        self.figures.extend(selected.map(|(name, figure)| (format!("{prefix}{name}"), figure)));
+    }
+
     /// Returns a value or a maximum.
     pub fn get_value(&self, name: &str) -> Option<f64> {
         self.figures.iter().find_map(|(figure_name, figure)| match figure {
