@@ -108,6 +108,7 @@ async fn disrupt_requests(world: &World, host: &Host, filter: Filter, duration: 
     let fault = world.random.choose(&[
         Fault::LoseRequest,
         Fault::LoseResponse,
+        Fault::DelayResponse(duration.mul_f64(world.random.draw(0.1..1.0))),
         Fault::Hold(healed.clone()),
         Fault::Hold(healed.clone()),
         Fault::Refuse(StoreError::Throttled),
@@ -129,11 +130,29 @@ async fn pause_host(world: &World, host: &Host) {
     host.process.pause();
 }
 
+/// Both sides of the lease duration and of the failure detector's timeout are common.
+fn draw_fault_duration(random: &Random) -> Duration {
+    random.draw_duration(random.choose(&[20..2000, 2000..8000, 8000..MAX_DELAY_MILLISECONDS]))
+}
+
+/// Keeps the host from noticing what other hosts do for a while.
+pub async fn isolate_host(world: &World, host: &Host) {
+    let duration = draw_fault_duration(&world.random);
+    world.recorder.record_event("fault.isolation", (&host.name, duration));
+    match world.random.choose(&[None, Some(Filter::default()), Some(Filter::generate(&world.random))]) {
+        Some(filter) => disrupt_requests(world, host, filter, duration).await,
+        None => {
+            pause_host(world, host).await;
+            world.wait_during_faults(duration).await;
+            host.process.resume();
+        }
+    }
+}
+
 pub async fn inject_fault(world: Arc<World>) {
     let random = &world.random;
     let Some(host) = world.choose_host() else { return };
-    // Both sides of the lease duration and of the failure detector's timeout are common.
-    let duration = random.draw_duration(random.choose(&[20..2000, 2000..8000, 8000..MAX_DELAY_MILLISECONDS]));
+    let duration = draw_fault_duration(random);
     let record = |name| world.recorder.record_event(name, (&host.name, duration));
     match random.choose_weighted(&world.scenario.fault_weights) {
         FaultKind::Pause => {

@@ -79,6 +79,7 @@ impl Guest {
             while !stop.is_cancelled() && session.is_retryable(session.resolve_base().await) {}
             let random = &session.world.random;
             if session.has_base() {
+                parent.spawn_task(Box::pin(workers.track_future(session.clone().flush_after_wakes(stop.clone()))));
                 for _ in 0..random.choose(&[0, 1, 1, 2, 2, 3, 5]) {
                     parent.spawn_task(Box::pin(workers.track_future(session.clone().run_worker(stop.clone()))));
                 }
@@ -108,9 +109,8 @@ impl Guest {
         session.is_retryable(finish().await);
     }
 
-    /// Notes that an operation other than a flush may cut a generation from now on.
-    pub fn open_cut_window(&self) -> Time {
-        self.session.open_cut_window()
+    pub fn get_session_index(&self) -> SessionIndex {
+        self.session.index
     }
 
     /// A successful sleep vouches for the guest's writes, unless the disk had been lost before.
@@ -205,6 +205,13 @@ impl Session {
         }
     }
 
+    /// Flushes at the first moment at which a flush must fail: when another host has opened the disk.
+    async fn flush_after_wakes(self: Arc<Self>, stop: CancellationToken) {
+        if stop.run_until_cancelled(self.record.opened.notified()).await.is_some() {
+            self.is_retryable(self.flush_writes().await);
+        }
+    }
+
     /// Chooses up to `max_blocks` blocks of one region.
     fn choose_cells(&self, max_blocks: usize, is_aligned: bool) -> Range<usize> {
         let random = &self.world.random;
@@ -267,17 +274,8 @@ impl Session {
         Ok(())
     }
 
-    fn open_cut_window(&self) -> Time {
-        let mut oracle = self.record.oracle.lock();
-        let now = oracle.advance_time();
-        if oracle.has_history(self.index) {
-            oracle.get_history(self.index).open_cut_window(now);
-        }
-        now
-    }
-
     async fn flush_writes(&self) -> anyhow::Result<()> {
-        let (issued_at, sent_at) = (self.open_cut_window(), tokio::time::Instant::now());
+        let (issued_at, sent_at) = (self.record.oracle.lock().open_cut_window(self.index), tokio::time::Instant::now());
         tracing::debug!(disk = %self.record.name, session = self.index, issued_at, "flush starts");
         self.world.recorder.add_count("guest.zombie_flush", self.record.oracle.lock().is_superseded(self.index).into());
         self.disk.flush().await?;

@@ -16,7 +16,7 @@ use wakedisk_engine::{AttachmentId, Dependencies, Disk, DiskName, Engine, Engine
 use crate::faults::Network;
 use crate::guest::Guest;
 use crate::memory_store::MAX_DELAY_MILLISECONDS;
-use crate::oracle::{AttemptIndex, Operation, Time};
+use crate::oracle::{AttemptIndex, Edit, Operation, Time};
 use crate::scenario::{generate_cache_capacity, generate_engine_config, generate_process_options};
 use crate::world::{DiskRecord, World};
 use crate::{Connection, Process};
@@ -130,7 +130,7 @@ impl Host {
     ) -> Option<Result<(), EngineError>> {
         let (attempt, started_at) = {
             let mut oracle = record.oracle.lock();
-            (oracle.begin_attempt(Operation::Wake), oracle.advance_time())
+            (oracle.begin_attempt(Operation::Seize), oracle.advance_time())
         };
         let result = self.process.run(self.clone().serve_wake(record.clone(), mode, attempt)).await.flatten();
         let world = self.get_world();
@@ -199,6 +199,7 @@ impl Host {
             world.check_result(&record, oracle.record_resumption(session))?;
         }
         drop(oracle);
+        record.opened.notify_waiters();
         let mut guest = Guest::new(world, record, disk, session);
         guest.start(&self.process);
         // A replaced guest is a zombie, which runs until its requests fail.
@@ -216,7 +217,9 @@ impl Host {
         let mut export = export.lock().await;
         if let Some(export) = export.as_mut() {
             export.guest.stop().await;
-            export.sleep_started_at.get_or_insert_with(|| export.guest.open_cut_window());
+            export
+                .sleep_started_at
+                .get_or_insert_with(|| record.oracle.lock().open_cut_window(export.guest.get_session_index()));
         }
         tracing::debug!(disk = %record.name, "sleep starts");
         let result = self.run_cancellable(self.get_engine().sleep_disk(&record.name)).await?.map(drop);
@@ -225,6 +228,22 @@ impl Host {
             guest.check_sleep(started_at, &result);
         }
         Some(result)
+    }
+
+    /// Runs an operation that cuts a generation if the disk is awake on this host.
+    pub async fn run_edit<T>(&self, record: &DiskRecord, operation: impl Future<Output = T>) -> (T, Edit) {
+        let export = self.get_export(record);
+        let export = export.lock().await;
+        let guest = export.as_ref().map(|export| &export.guest);
+        let start = match guest {
+            Some(guest) => record.oracle.lock().open_cut_window(guest.get_session_index()),
+            None => record.oracle.lock().advance_time(),
+        };
+        let result = operation.await;
+        let mut oracle = record.oracle.lock();
+        guest.inspect(|guest| oracle.close_cut_window(guest.get_session_index(), start));
+        let open_guest = guest.filter(|guest| guest.get_disk().get_status().failure.is_none());
+        (result, Edit { window: start..oracle.advance_time(), session: open_guest.map(Guest::get_session_index) })
     }
 
     /// Puts every disk to sleep and ends the process. Returns the attachments that were open.
@@ -256,7 +275,11 @@ impl Host {
     pub fn record_metrics(&self) {
         let metrics = self.engine.get().into_iter().flat_map(|engine| engine.get_metrics());
         for metric in metrics.filter(|metric| matches!(metric.kind, MetricKind::Counter)) {
-            self.get_world().recorder.add_count(metric.name, metric.value as u64);
+            let recorder = &self.get_world().recorder;
+            recorder.add_count(metric.name, metric.value as u64);
+            if metric.name == "gc_errors" && metric.value > 0.0 {
+                recorder.record_failure(format!("GC on {} reported damage", self.name));
+            }
         }
     }
 }
@@ -271,8 +294,7 @@ impl Peers for SimulatedPeers {
     async fn request_sleep(&self, api_url: &str, name: &DiskName) -> bool {
         let world = self.world.upgrade().expect("the world outlives its tasks");
         sleep(world.random.draw_duration(1..20)).await;
-        let record = world.get_disks().into_iter().find(|record| record.name == *name);
-        let (Some(host), Some(record)) = (world.find_host(api_url), record) else { return false };
+        let (Some(host), Some(record)) = (world.find_host(api_url), world.find_disk(name)) else { return false };
         // Unreachable holders are common, because only then does a forced wake have to fence a live host.
         if self.network.is_partitioned() || host.network.is_partitioned() || world.random.draw_bool(0.4) {
             return world.random.draw_bool(0.5) && std::future::pending().await;

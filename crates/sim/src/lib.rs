@@ -7,9 +7,11 @@
 
 mod audit;
 mod faults;
+mod final_check;
 mod guest;
 mod host;
 mod layout;
+mod lifecycle;
 mod memory_store;
 mod operations;
 mod oracle;

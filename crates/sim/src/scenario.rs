@@ -4,7 +4,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use wakedisk_engine::{Codec, EngineConfig};
+use wakedisk_engine::{Codec, EngineConfig, GcConfig};
 
 use crate::faults::FaultKind;
 use crate::operations::OperationKind;
@@ -54,6 +54,10 @@ pub fn generate_fault_rates(random: &Random, maximum: f64) -> FaultRates {
 impl Scenario {
     pub fn generate(random: &Random) -> Self {
         let duration_seconds = random.choose(&[8, 20, 20, 45]);
+        let mut operation_weights = vary_weights(random, OperationKind::HANDOVER_WEIGHTS);
+        if random.draw_bool(0.6) {
+            operation_weights.extend(vary_weights(random, OperationKind::LIFECYCLE_WEIGHTS));
+        }
         Self {
             host_count: random.draw(2..=4),
             disk_count: random.draw(1..=3),
@@ -62,7 +66,7 @@ impl Scenario {
             fault_rates: generate_fault_rates(random, random.choose(&[0.0, 0.01, 0.05, 0.15])),
             fault_weights: vary_weights(random, FaultKind::WEIGHTS),
             fault_interval_milliseconds: duration_seconds * 1000 / random.choose(&[2, 6, 20]),
-            operation_weights: vary_weights(random, OperationKind::WEIGHTS),
+            operation_weights,
             operation_interval_milliseconds: duration_seconds * 1000 / random.choose(&[4, 12, 40]),
             cancellation_probability: random.choose(&[0.0, 0.0, 0.2]),
         }
@@ -93,6 +97,15 @@ pub fn generate_engine_config(random: &Random, host_name: &str) -> EngineConfig 
         heartbeat_interval: Duration::from_millis(random.choose(&[400, 1000])),
         lease_duration: Duration::from_millis(random.choose(&[0, 2500, 2500, 6000])),
         failure_timeout: Duration::from_secs(random.choose(&[2, 10])),
+        gc: GcConfig {
+            is_enabled: random.draw_bool(0.7),
+            rate: random.choose(&[200.0, 10_000.0]),
+            pass_interval: Duration::from_secs(random.choose(&[2, 10])),
+            awake_interval: Duration::from_millis(random.choose(&[200, 2000])),
+            grace_period: Duration::from_secs(random.choose(&[0, 0, 600])),
+            audit_interval: Duration::from_secs(random.choose(&[10, 3600])),
+            min_compaction_bytes: random.choose(&[0, 32]) * KIB,
+        },
         ..EngineConfig::default()
     }
 }

@@ -10,7 +10,7 @@ use wakedisk_format::keys;
 
 use crate::host::Host;
 use crate::world::{DiskRecord, World};
-use crate::{FaultRates, Outcome, audit, faults, operations};
+use crate::{FaultRates, Outcome, faults, final_check, lifecycle, operations};
 
 /// How long each step may take once faults have stopped.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(180);
@@ -37,7 +37,7 @@ async fn run_phases(world: &Arc<World>) {
     let hosts = join_all((0..scenario.host_count).map(start_host)).await;
     let start_disk = async |_| {
         let (host, record) = (world.random.choose(&hosts[..2]), world.add_disk());
-        operations::create_disk(world, &host, &record).await;
+        lifecycle::create_disk(world, &host, &record).await;
         host.wake_disk(&record, WakeMode::Normal).await;
     };
     require_progress(world, "the first wakes", join_all((0..scenario.disk_count).map(start_disk))).await;
@@ -53,6 +53,9 @@ async fn run_phases(world: &Arc<World>) {
     require_progress(world, "operations", world.tasks.wait()).await;
     converge(world).await;
     require_progress(world, "audits", world.tasks.wait()).await;
+    // Their timers would only cost time from here on.
+    world.hosts.lock().iter().for_each(|host| host.process.crash());
+    require_progress(world, "the final check", final_check::run_final_check(world)).await;
 }
 
 async fn spawn_periodically<F>(world: &Arc<World>, mean_milliseconds: u64, create_task: impl Fn(Arc<World>) -> F)
@@ -93,7 +96,6 @@ async fn converge(world: &Arc<World>) {
         }
         host.finish_guest(record).await;
         host.sleep_disk(record).await;
-        audit::start_audit(world, record);
     };
     require_progress(world, "the last wakes", join_all(records.iter().map(reopen))).await;
     if mode == WakeMode::Normal {

@@ -5,8 +5,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use wakedisk_format::{CommitHeader, DiskState, Head, LogDescriptor, LogState, decode_object, keys};
 
+use crate::Random;
+use crate::oracle::Operation;
 use crate::recorder::Recorder;
-use crate::{MemoryStore, Random};
+use crate::world::World;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub enum KeyKind {
@@ -14,6 +16,7 @@ pub enum KeyKind {
     Descriptor,
     Slot,
     Pack,
+    Pin,
     Other,
 }
 
@@ -24,30 +27,45 @@ impl KeyKind {
             Some("logs") if key.ends_with("/descriptor") => Self::Descriptor,
             Some("logs") => Self::Slot,
             Some("packs") => Self::Pack,
+            Some("pins") => Self::Pin,
             _ => Self::Other,
         }
     }
 
     pub fn choose(random: &Random) -> Self {
-        random.choose(&[Self::Head, Self::Head, Self::Descriptor, Self::Slot, Self::Slot, Self::Pack, Self::Other])
+        random.choose(&[
+            Self::Head,
+            Self::Head,
+            Self::Descriptor,
+            Self::Slot,
+            Self::Slot,
+            Self::Pack,
+            Self::Pack,
+            Self::Pin,
+            Self::Other,
+        ])
     }
 }
 
-pub fn observe_store(store: &MemoryStore, recorder: Arc<Recorder>) {
-    store.set_observer(move |key, old, new| {
-        if let Err(message) = check_change(&recorder, key, old, new) {
-            recorder.record_failure(format!("object {key}: {message:#}"));
+pub fn observe_store(world: &Arc<World>) {
+    let weak_world = Arc::downgrade(world);
+    world.store.set_observer(move |key, old, new| {
+        if let Some(world) = weak_world.upgrade()
+            && let Err(message) = check_change(&world, key, old, new)
+        {
+            world.recorder.record_failure(format!("object {key}: {message:#}"));
         }
     });
 }
 
-fn check_change(recorder: &Recorder, key: &str, old: Option<&Bytes>, new: Option<&Bytes>) -> anyhow::Result<()> {
+fn check_change(world: &World, key: &str, old: Option<&Bytes>, new: Option<&Bytes>) -> anyhow::Result<()> {
+    let recorder = &world.recorder;
     let record = |name| recorder.record_event(name, (key, new.map(Bytes::len)));
     match (KeyKind::from_key(key), old, new) {
         (_, None, None) => {}
         (KeyKind::Head | KeyKind::Descriptor, _, None) => anyhow::bail!("a swapped key was deleted"),
         (KeyKind::Head, Some(old), Some(new)) => {
-            check_head_swap(recorder, key, &Head::decode(key, old)?, &Head::decode(key, new)?)?;
+            check_head_swap(world, key, &Head::decode(key, old)?, &Head::decode(key, new)?)?;
         }
         (KeyKind::Descriptor, Some(old), Some(new)) => {
             check_descriptor_swap(recorder, key, &decode_object(key, old)?, &decode_object(key, new)?)?;
@@ -63,17 +81,22 @@ fn check_change(recorder: &Recorder, key: &str, old: Option<&Bytes>, new: Option
             }
         },
         (KeyKind::Slot, _, None) => record("store.slot_deleted"),
+        (KeyKind::Pin, _, None) => record("store.pin_deleted"),
+        (KeyKind::Head, None, Some(new)) if Head::decode(key, new)?.is_final_tombstone() => record("head.fork_fenced"),
         (_, _, Some(_)) => record("store.other_created"),
         (_, _, None) => record("store.other_deleted"),
     }
     Ok(())
 }
 
-fn check_head_swap(recorder: &Recorder, key: &str, old: &Head, new: &Head) -> anyhow::Result<()> {
+fn check_head_swap(world: &World, key: &str, old: &Head, new: &Head) -> anyhow::Result<()> {
     let name = match (&old.holder, &new.holder) {
+        _ if new.is_final_tombstone() => "head.finalized",
         _ if new.state == DiskState::Deleted => "head.deleted",
         (_, Some(_)) if new.epoch > old.epoch && new.wake_nonce == old.wake_nonce => "head.reattached",
-        _ if new.epoch > old.epoch => "head.epoch_raised",
+        (_, Some(_)) if new.epoch > old.epoch => "head.woken",
+        _ if new.epoch > old.epoch => "head.maintained",
+        _ if new.snapshots.len() < old.snapshots.len() => "head.snapshot_released",
         _ if new.manifest.deltas.len() > old.manifest.deltas.len() => "head.delta_appended",
         _ if new.manifest.deltas.len() < old.manifest.deltas.len() => "head.delta_folded",
         (Some(_), None) => "head.released",
@@ -81,9 +104,16 @@ fn check_head_swap(recorder: &Recorder, key: &str, old: &Head, new: &Head) -> an
         (None, _) => "head.changed_while_asleep",
     };
     let holder = new.holder.as_ref().map(|holder| (&holder.host_name, holder.log_id));
-    let disk_key = keys::parse_head_key(key);
-    recorder.record_event(name, (disk_key, "epoch", new.epoch, "generation", new.generation, holder, new.watermark));
-    if new.is_final_tombstone() && old.state == DiskState::Deleted && new.id == old.id {
+    let disk_name = keys::parse_head_key(key).map(|key| key.name);
+    world.recorder.record_event(name, (key, "epoch", new.epoch, "generation", new.generation, holder, new.watermark));
+    // Maintenance of a recovered disk ends its old holder's chance to re-attach it.
+    if let Some(record) = disk_name.filter(|_| name == "head.maintained").and_then(|name| world.find_disk(&name)) {
+        let mut oracle = record.oracle.lock();
+        let attempt = oracle.begin_attempt(Operation::Seize);
+        oracle.end_attempt(attempt, true);
+    }
+    if new.is_final_tombstone() {
+        anyhow::ensure!(old.state == DiskState::Deleted && old.id == new.id, "{old:?} was finalized");
         return Ok(());
     }
     anyhow::ensure!(new.id == old.id && new.swap_count == old.swap_count + 1, "{old:?} was replaced by {new:?}");

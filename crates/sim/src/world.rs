@@ -5,12 +5,14 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 use wakedisk_engine::{AttachmentId, DiskName};
 
 use crate::host::Host;
 use crate::layout::Layout;
+use crate::lifecycle::SnapshotRecord;
 use crate::oracle::DiskOracle;
 use crate::recorder::Recorder;
 use crate::scenario::Scenario;
@@ -20,6 +22,8 @@ use crate::{MemoryStore, Random, store_observer};
 pub struct DiskRecord {
     pub name: DiskName,
     pub oracle: Mutex<DiskOracle>,
+    /// Notified when a wake returns.
+    pub opened: Notify,
     /// Every attachment that a guest has had, oldest first.
     pub attachment_ids: Mutex<Vec<AttachmentId>>,
 }
@@ -29,10 +33,11 @@ pub struct World {
     pub scenario: Scenario,
     pub layout: Layout,
     pub store: MemoryStore,
-    pub recorder: Arc<Recorder>,
+    pub recorder: Recorder,
     /// Every process that was ever started, oldest first.
     pub hosts: Mutex<Vec<Arc<Host>>>,
     pub disks: Mutex<Vec<Arc<DiskRecord>>>,
+    pub snapshots: Mutex<Vec<Arc<SnapshotRecord>>>,
     /// Operations and faults in progress. All of them must end once `faults_stopped` is cancelled.
     pub tasks: TaskTracker,
     pub faults_stopped: CancellationToken,
@@ -41,20 +46,22 @@ pub struct World {
 
 impl World {
     pub fn new(seed: u64) -> Arc<Self> {
-        let (random, store, recorder) = (Random::new(seed), MemoryStore::new(), Arc::new(Recorder::new()));
-        store_observer::observe_store(&store, recorder.clone());
-        Arc::new(Self {
+        let random = Random::new(seed);
+        let world = Arc::new(Self {
             scenario: Scenario::generate(&random),
             layout: Layout::generate(&random),
             random,
-            store,
-            recorder,
+            store: MemoryStore::new(),
+            recorder: Recorder::new(),
             hosts: Mutex::default(),
             disks: Mutex::default(),
+            snapshots: Mutex::default(),
             tasks: TaskTracker::new(),
             faults_stopped: CancellationToken::new(),
             next_id: AtomicU64::new(1),
-        })
+        });
+        store_observer::observe_store(&world);
+        world
     }
 
     /// Returns a positive number that no other call returns.
@@ -65,13 +72,29 @@ impl World {
     pub fn add_disk(&self) -> Arc<DiskRecord> {
         let mut disks = self.disks.lock();
         let name = format!("disk-{}", disks.len()).parse().expect("the name is valid");
-        let record = Arc::new(DiskRecord { name, oracle: Mutex::default(), attachment_ids: Mutex::default() });
+        let record = Arc::new(DiskRecord {
+            name,
+            oracle: Mutex::default(),
+            opened: Notify::new(),
+            attachment_ids: Mutex::default(),
+        });
         disks.push(record.clone());
         record
     }
 
     pub fn get_disks(&self) -> Vec<Arc<DiskRecord>> {
         self.disks.lock().clone()
+    }
+
+    pub fn find_disk(&self, name: &DiskName) -> Option<Arc<DiskRecord>> {
+        self.disks.lock().iter().find(|record| record.name == *name).cloned()
+    }
+
+    /// Prefers snapshots that still exist.
+    pub fn choose_snapshot(&self) -> Option<Arc<SnapshotRecord>> {
+        let mut snapshots = self.snapshots.lock().clone();
+        snapshots.retain(|snapshot| snapshot.must_exist() || self.random.draw_bool(0.2));
+        (!snapshots.is_empty()).then(|| self.random.choose(&snapshots))
     }
 
     pub fn get_running_hosts(&self) -> Vec<Arc<Host>> {

@@ -16,19 +16,34 @@ struct Version {
     write: Range<Time>,
 }
 
+/// The times at which the holder may cut a generation: during a flush, a sleep or a change to the head.
+#[derive(Default)]
+pub struct CutWindows(Vec<Range<Time>>);
+
+impl CutWindows {
+    pub fn open_window(&mut self, now: Time) {
+        self.0.push(now..NEVER);
+    }
+
+    /// Closes the window opened at `window.start`.
+    pub fn close_window(&mut self, window: Range<Time>) {
+        if let Some(open) = self.0.iter_mut().rfind(|open| open.start == window.start) {
+            open.end = window.end;
+        }
+    }
+}
+
 pub struct History {
     /// For each cell, its content at the wake and then every write.
     cells: Vec<Vec<Version>>,
-    /// The times at which the engine may cut a generation: the wake, and during a flush, sleep or snapshot.
-    cut_windows: Vec<Range<Time>>,
-    /// The cut windows of successful flushes.
+    /// When each successful flush was in flight.
     acknowledged: Vec<Range<Time>>,
 }
 
 impl History {
     pub fn new(base: &Image) -> Self {
         let cells = base.iter().map(|&stamp| vec![Version { stamp, write: 0..0 }]).collect();
-        Self { cells, cut_windows: Vec::from([Range { start: 0, end: 1 }]), acknowledged: Vec::new() }
+        Self { cells, acknowledged: Vec::new() }
     }
 
     pub fn get_base(&self) -> Image {
@@ -48,17 +63,6 @@ impl History {
     pub fn complete_write(&mut self, cells: Range<usize>, now: Time) {
         for version in self.cells[cells].iter_mut().filter_map(|versions| versions.last_mut()) {
             version.write.end = now;
-        }
-    }
-
-    pub fn open_cut_window(&mut self, now: Time) {
-        self.cut_windows.push(now..NEVER);
-    }
-
-    /// Closes the window opened at `window.start`.
-    pub fn close_cut_window(&mut self, window: Range<Time>) {
-        if let Some(open) = self.cut_windows.iter_mut().rfind(|open| open.start == window.start) {
-            open.end = window.end;
         }
     }
 
@@ -93,7 +97,8 @@ impl History {
     }
 
     /// Returns the latest time in `window` at which a generation equal to `image` can have been cut.
-    pub fn find_latest_cut(&self, image: &Image, window: Range<Time>) -> Result<Time, String> {
+    /// Time zero is the generation that the wake opened.
+    pub fn find_latest_cut(&self, image: &Image, window: Range<Time>, cuts: &CutWindows) -> Result<Time, String> {
         let mut times = Vec::from([window.clone()]);
         for (cell, &stamp) in image.iter().enumerate() {
             self.check_cell(cell, stamp, window.clone())?;
@@ -105,7 +110,7 @@ impl History {
                 return Err(format!("cell {cell} ({}) never coexisted with the cells before it", format_stamp(stamp)));
             }
         }
-        let cuts = intersect_sets(&times, self.cut_windows.iter().cloned());
+        let cuts = intersect_sets(&times, cuts.0.iter().cloned().chain(std::iter::once(0..1)));
         cuts.last().map(|cut| cut.end - 1).ok_or_else(|| format!("the disk is as it was at {times:?}, between flushes"))
     }
 }
@@ -140,14 +145,19 @@ mod tests {
             history.begin_write(cell..cell + 1, |_| stamp, time);
             history.complete_write(cell..cell + 1, time + 1);
         }
-        history.open_cut_window(10);
-        history.close_cut_window(10..12);
         history
+    }
+
+    fn create_cuts() -> CutWindows {
+        let mut cuts = CutWindows::default();
+        cuts.open_window(10);
+        cuts.close_window(10..12);
+        cuts
     }
 
     #[test]
     fn accepts_only_states_at_a_flush() {
-        let find_cut = |image: [Stamp; 2]| create_history().find_latest_cut(&image.to_vec(), 0..30);
+        let find_cut = |image: [Stamp; 2]| create_history().find_latest_cut(&image.to_vec(), 0..30, &create_cuts());
         assert_eq!((find_cut([0, 0]), find_cut([1, 2])), (Ok(0), Ok(11)));
         assert!(find_cut([1, 0]).unwrap_err().contains("between flushes"));
         assert!(find_cut([3, 2]).unwrap_err().contains("between flushes"));
@@ -159,7 +169,7 @@ mod tests {
     fn rejects_a_state_older_than_an_acknowledged_flush() {
         let mut history = create_history();
         history.acknowledge_flush(10..12);
-        assert!(history.find_latest_cut(&vec![0, 0], history.get_durable_time(11)..30).is_ok());
-        assert!(history.find_latest_cut(&vec![0, 0], history.get_durable_time(12)..30).is_err());
+        assert!(history.find_latest_cut(&vec![0, 0], history.get_durable_time(11)..30, &create_cuts()).is_ok());
+        assert!(history.find_latest_cut(&vec![0, 0], history.get_durable_time(12)..30, &create_cuts()).is_err());
     }
 }

@@ -7,6 +7,7 @@ mod history;
 
 use std::ops::Range;
 
+use history::CutWindows;
 pub use history::{History, NEVER, Time};
 use wakedisk_format::{AttachmentId, DiskId};
 
@@ -23,15 +24,16 @@ pub struct Session {
     opened_at: Time,
     /// Absent until the content at the wake is known.
     history: Option<History>,
+    cuts: CutWindows,
     /// The latest time of this session that every later session's content includes.
     included_until: Time,
 }
 
 #[derive(Clone, PartialEq)]
 pub enum Operation {
-    Wake,
+    /// Can take the disk from its holder, and keeps its content: a wake, a resize or maintenance by GC.
+    Seize,
     Create(Image),
-    #[expect(dead_code, reason = "the engine has no snapshots yet")]
     Restore(Image),
     Delete,
 }
@@ -41,6 +43,13 @@ struct Attempt {
     operation: Operation,
     window: Range<Time>,
     has_succeeded: bool,
+}
+
+/// When an operation on a head ran.
+pub struct Edit {
+    pub window: Range<Time>,
+    /// The session that had the disk open on the operation's host throughout.
+    pub session: Option<SessionIndex>,
 }
 
 #[derive(Default)]
@@ -81,6 +90,22 @@ impl DiskOracle {
             let is_created = matches!(attempt.operation, Operation::Create(_)) && attempt.has_succeeded;
             is_created && attempt.window.start > deleted_until && attempt.window.end <= start
         })
+    }
+
+    pub fn is_delete_attempted(&self) -> bool {
+        self.attempts.iter().any(|attempt| attempt.operation == Operation::Delete && !attempt.window.is_empty())
+    }
+
+    /// Notes that the session's holder may cut a generation from now on.
+    pub fn open_cut_window(&mut self, index: SessionIndex) -> Time {
+        let now = self.advance_time();
+        self.sessions[index].cuts.open_window(now);
+        now
+    }
+
+    pub fn close_cut_window(&mut self, index: SessionIndex, start: Time) {
+        let now = self.advance_time();
+        self.sessions[index].cuts.close_window(start..now);
     }
 
     pub fn has_history(&self, index: SessionIndex) -> bool {
@@ -139,6 +164,7 @@ impl DiskOracle {
             wake,
             opened_at,
             history: None,
+            cuts: CutWindows::default(),
             included_until: NEVER,
         });
         Ok(self.sessions.len() - 1)
@@ -158,10 +184,20 @@ impl DiskOracle {
             return Ok(());
         }
         let wake = self.get_wake_start(&self.sessions[index])..self.sessions[index].opened_at;
-        let history = self.get_history(previous);
-        history.open_cut_window(wake.start);
-        history.acknowledge_flush(wake);
+        if self.is_restored_since(&self.sessions[previous], wake.start) {
+            return Err("an attachment was resumed after a restore".to_owned());
+        }
+        self.sessions[previous].cuts.open_window(wake.start);
+        self.get_history(previous).acknowledge_flush(wake);
         Ok(())
+    }
+
+    /// Whether a restore certainly replaced the content of `session` before `end`.
+    fn is_restored_since(&self, session: &Session, end: Time) -> bool {
+        self.attempts.iter().any(|attempt| {
+            let is_between = attempt.window.start > session.opened_at && attempt.window.end < end;
+            matches!(attempt.operation, Operation::Restore(_)) && attempt.has_succeeded && is_between
+        })
     }
 
     /// Returns the images that can have replaced the content of `previous` before `end`.
@@ -230,15 +266,11 @@ impl DiskOracle {
         else {
             return Err("the content is not what the disk was created with".to_owned());
         };
-        let is_restored = self.attempts.iter().any(|attempt| {
-            let is_between = attempt.window.start > previous.opened_at && attempt.window.end < window.start;
-            matches!(attempt.operation, Operation::Restore(_)) && attempt.has_succeeded && is_between
-        });
-        if is_restored {
+        if self.is_restored_since(previous, window.start) {
             return Err("the content is not the restored snapshot".to_owned());
         }
         history
-            .find_latest_cut(image, history.get_durable_time(acknowledged_by)..window.end)
+            .find_latest_cut(image, history.get_durable_time(acknowledged_by)..window.end, &previous.cuts)
             .map_err(|error| format!("the content is no allowed generation of epoch {}: {error}", previous.epoch))
     }
 
@@ -255,6 +287,15 @@ impl DiskOracle {
         result.map(drop)
     }
 
+    /// Checks the content of a snapshot or an export. Through the holder, it has every write that had completed.
+    pub fn check_edit(&self, disk_id: DiskId, image: &Image, edit: Edit) -> Result<(), String> {
+        let session = edit.session.map(|index| &self.sessions[index]);
+        match session.and_then(|session| Some((session.history.as_ref()?, &session.cuts))) {
+            Some((history, cuts)) => history.find_latest_cut(image, edit.window, cuts).map(drop),
+            None => self.check_copy(disk_id, image, edit.window),
+        }
+    }
+
     /// Records a successful flush, and checks that no later holder is missing it (promise 3).
     pub fn acknowledge_flush(&mut self, index: SessionIndex, issued_at: Time) -> Result<(), String> {
         let session = &self.sessions[index];
@@ -265,9 +306,8 @@ impl DiskOracle {
             return Err(format!("a flush of epoch {} succeeded, but a later epoch lacks its writes", session.epoch));
         }
         let flush = issued_at..self.advance_time();
-        let history = self.get_history(index);
-        history.close_cut_window(flush.clone());
-        history.acknowledge_flush(flush);
+        self.sessions[index].cuts.close_window(flush.clone());
+        self.get_history(index).acknowledge_flush(flush);
         Ok(())
     }
 }

@@ -1,0 +1,77 @@
+//! The end of a seed: GC must keep everything that is referenced, and free everything else.
+
+use std::sync::Arc;
+
+use anyhow::{bail, ensure};
+use wakedisk_engine::{Engine, EngineError, WakeMode};
+
+use crate::lifecycle::{check_disks, collect_garbage, read_snapshot};
+use crate::world::World;
+use crate::{MemoryStore, audit};
+
+/// A pass can release one generation of a chain of forks.
+const MAX_PASS_COUNT: usize = 10;
+
+/// Runs on `store`, a copy of the bucket.
+async fn check_collection(world: &World, engine: &Engine, store: &MemoryStore) -> anyhow::Result<()> {
+    // A wake that its operator stopped waiting for can finish at any time.
+    for info in engine.list_disks(None, 1000).await?.disks.iter().filter(|info| info.holder.is_some()) {
+        engine.wake_disk(&info.name, WakeMode::Force).await?;
+        engine.sleep_disk(&info.name).await?;
+    }
+    collect_until(engine, async || {
+        Ok(Some(check_disks(engine).await?.unreferenced_pack_count).filter(|count| *count > 0))
+    })
+    .await?;
+    for record in world.get_disks() {
+        let now = record.oracle.lock().advance_time();
+        audit::audit_disk(world, engine, &record, now).await?;
+    }
+    let snapshots = world.snapshots.lock().clone();
+    for snapshot in snapshots.iter().filter(|snapshot| snapshot.must_exist()) {
+        let image = read_snapshot(world, engine, &snapshot.disk, &snapshot.name).await?;
+        ensure!(image.as_ref() == Some(&snapshot.image), "snapshot {} changed", snapshot.name);
+    }
+
+    let mut disks = engine.list_disks(None, 1000).await?.disks;
+    while !disks.is_empty() {
+        let name = disks.swap_remove(world.random.draw(0..disks.len())).name;
+        engine.sleep_disk(&name).await?;
+        engine.delete_disk(&name).await?;
+        ensure!(matches!(engine.get_disk_info(&name).await, Err(EngineError::NotFound(_))), "{name} was not deleted");
+        if world.random.draw_bool(0.3) {
+            collect_garbage(engine).await?;
+            check_disks(engine).await?;
+        }
+    }
+    let list_leftovers = async || {
+        Ok(Some([store.list_keys("packs/"), store.list_keys("pins/")].concat()).filter(|keys| !keys.is_empty()))
+    };
+    collect_until(engine, list_leftovers).await
+}
+
+/// Repeats GC until `find_garbage` returns `None`.
+async fn collect_until<T: std::fmt::Debug, F: Future<Output = anyhow::Result<Option<T>>>>(
+    engine: &Engine,
+    find_garbage: impl Fn() -> F,
+) -> anyhow::Result<()> {
+    let mut pass_count = 0;
+    while let Some(garbage) = find_garbage().await? {
+        if pass_count == MAX_PASS_COUNT {
+            bail!("garbage remains after {pass_count} passes: {garbage:?}");
+        }
+        collect_garbage(engine).await?;
+        pass_count += 1;
+    }
+    Ok(())
+}
+
+pub async fn run_final_check(world: &Arc<World>) {
+    let (task_world, store) = (world.clone(), world.store.copy());
+    let check = audit::inspect_store(world, store.clone(), async move |engine| {
+        check_collection(&task_world, &engine, &store).await
+    });
+    if let Err(error) = check.await {
+        world.recorder.record_failure(format!("final check: {error}"));
+    }
+}

@@ -1,0 +1,263 @@
+//! Snapshots, forks, restores, deletes, resizes, imports, exports, GC and fsck, concurrent with everything else.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use anyhow::ensure;
+use parking_lot::Mutex;
+use wakedisk_engine::{
+    Engine, EngineError, Export, FsckOptions, FsckReport, GcOptions, GcReport, SnapshotName, WakeMode,
+};
+use wakedisk_format::{BLOCK_SIZE, DiskId};
+
+use crate::audit::{inspect_store, read_image};
+use crate::host::Host;
+use crate::layout::{CELLS_PER_BLOCK, Image, decode_cells, encode_cells, make_stamp};
+use crate::oracle::Operation;
+use crate::world::{DiskRecord, World};
+
+/// A snapshot that was created, with its verified content. Snapshot names are not reused.
+pub struct SnapshotRecord {
+    pub disk: Arc<DiskRecord>,
+    pub name: SnapshotName,
+    pub image: Image,
+    is_delete_attempted: AtomicBool,
+}
+
+impl SnapshotRecord {
+    pub fn must_exist(&self) -> bool {
+        !self.is_delete_attempted.load(Relaxed) && !self.disk.oracle.lock().is_delete_attempted()
+    }
+
+    fn check_found<T>(&self, result: &Option<Result<T, EngineError>>) -> anyhow::Result<()> {
+        let is_missing = matches!(result, Some(Err(EngineError::NotFound(_))));
+        ensure!(!is_missing || !self.must_exist(), "snapshot {}@{} is missing", self.disk.name, self.name);
+        Ok(())
+    }
+}
+
+/// Runs an operation that may be refused because of the disk's state, but must find nothing damaged.
+/// Returns `None` if the host crashes.
+async fn call_engine<T, F>(
+    world: &World,
+    host: &Host,
+    event: &'static str,
+    record: &DiskRecord,
+    operation: impl FnOnce(Arc<Engine>) -> F,
+) -> Option<Result<T, EngineError>>
+where
+    T: Send + 'static,
+    F: Future<Output = Result<T, EngineError>> + Send + 'static,
+{
+    tracing::debug!(host = host.name, disk = %record.name, "{event} starts");
+    let result = host.process.run(operation(host.get_engine().clone())).await?;
+    match &result {
+        Ok(_) => world.recorder.record_event(event, &record.name),
+        Err(error @ (EngineError::Damaged(_) | EngineError::InvalidArgument(_) | EngineError::Store(_))) => {
+            world.report_failure(record, format!("{event} failed: {error}"));
+        }
+        Err(error) => world.recorder.record_event("lifecycle.refused", (event, &record.name, error.to_string())),
+    }
+    Some(result)
+}
+
+/// Like [`call_engine`], for an operation that the oracle has to know about.
+async fn attempt_operation<T, F>(
+    world: &World,
+    host: &Host,
+    event: &'static str,
+    record: &Arc<DiskRecord>,
+    kind: Operation,
+    operation: impl FnOnce(Arc<Engine>) -> F,
+) -> Option<Result<T, EngineError>>
+where
+    T: Send + 'static,
+    F: Future<Output = Result<T, EngineError>> + Send + 'static,
+{
+    let attempt = record.oracle.lock().begin_attempt(kind);
+    let result = call_engine(world, host, event, record, operation).await;
+    match &result {
+        None => host.abandon_attempt(record, attempt),
+        Some(Err(error)) if error.to_string().contains("is awake on") => record.oracle.lock().discard_attempt(attempt),
+        Some(result) => record.oracle.lock().end_attempt(attempt, result.is_ok()),
+    }
+    result
+}
+
+pub async fn create_disk(world: &World, host: &Host, record: &Arc<DiskRecord>) {
+    let (name, size) = (record.name.clone(), world.layout.get_initial_size());
+    let kind = Operation::Create(vec![0; world.layout.get_cell_count()]);
+    attempt_operation(world, host, "lifecycle.create", record, kind, async move |engine| {
+        engine.create_disk(&name, size).await
+    })
+    .await;
+}
+
+pub async fn delete_disk(world: &World, host: &Host, record: &Arc<DiskRecord>) {
+    let name = record.name.clone();
+    let delete = async move |engine: Arc<Engine>| engine.delete_disk(&name).await;
+    attempt_operation(world, host, "lifecycle.delete", record, Operation::Delete, delete).await;
+}
+
+pub async fn resize_disk(world: &World, host: &Host, record: &Arc<DiskRecord>) {
+    let (name, size) = (record.name.clone(), world.layout.get_grown_size());
+    let resize = async move |engine: Arc<Engine>| engine.resize_disk(&name, size).await;
+    host.run_edit(record, attempt_operation(world, host, "lifecycle.resize", record, Operation::Seize, resize)).await;
+}
+
+/// Reads a snapshot by forking it. Returns `None` if it does not exist.
+pub async fn read_snapshot(
+    world: &World,
+    engine: &Engine,
+    record: &DiskRecord,
+    name: &SnapshotName,
+) -> anyhow::Result<Option<Image>> {
+    let fork_name = format!("fork-of-{name}").parse()?;
+    match engine.create_fork(&fork_name, &record.name, name).await {
+        Err(EngineError::NotFound(_)) => return Ok(None),
+        result => result?,
+    };
+    let image = read_image(world, &*engine.wake_disk(&fork_name, WakeMode::Normal).await?).await?;
+    engine.sleep_disk(&fork_name).await?;
+    Ok(Some(image))
+}
+
+pub async fn create_snapshot(world: &Arc<World>, host: &Host, record: &Arc<DiskRecord>) -> anyhow::Result<()> {
+    let name: SnapshotName = format!("snapshot-{}", world.allocate_id()).parse()?;
+    let (disk_name, snapshot_name) = (record.name.clone(), name.clone());
+    let create = async move |engine: Arc<Engine>| engine.create_snapshot(&disk_name, &snapshot_name).await;
+    let (Some(Ok(_)), edit) =
+        host.run_edit(record, call_engine(world, host, "lifecycle.snapshot", record, create)).await
+    else {
+        return Ok(());
+    };
+    let (task_world, disk) = (world.clone(), record.clone());
+    let verify = async move |engine: Arc<Engine>| {
+        let Some(image) = read_snapshot(&task_world, &engine, &disk, &name).await? else {
+            ensure!(disk.oracle.lock().is_delete_attempted(), "snapshot {name} is missing after its creation");
+            return Ok(());
+        };
+        let disk_id: DiskId = engine.get_disk_info(&disk.name).await?.id.parse()?;
+        disk.oracle.lock().check_edit(disk_id, &image, edit).map_err(|error| anyhow::anyhow!("{name}: {error}"))?;
+        task_world.snapshots.lock().push(Arc::new(SnapshotRecord {
+            disk,
+            name,
+            image,
+            is_delete_attempted: false.into(),
+        }));
+        Ok(())
+    };
+    inspect_store(world, world.store.copy(), verify).await
+}
+
+pub async fn delete_snapshot(world: &World, host: &Host, snapshot: &SnapshotRecord) {
+    snapshot.is_delete_attempted.store(true, Relaxed);
+    let (disk_name, name) = (snapshot.disk.name.clone(), snapshot.name.clone());
+    let delete = async move |engine: Arc<Engine>| engine.delete_snapshot(&disk_name, &name).await;
+    host.run_edit(&snapshot.disk, call_engine(world, host, "lifecycle.snapshot_delete", &snapshot.disk, delete)).await;
+}
+
+pub async fn restore_snapshot(world: &World, host: &Host, snapshot: &SnapshotRecord) -> anyhow::Result<()> {
+    let (disk_name, name) = (snapshot.disk.name.clone(), snapshot.name.clone());
+    let restore = async move |engine: Arc<Engine>| engine.restore_snapshot(&disk_name, &name).await;
+    let kind = Operation::Restore(snapshot.image.clone());
+    snapshot.check_found(&attempt_operation(world, host, "lifecycle.restore", &snapshot.disk, kind, restore).await)
+}
+
+pub async fn create_fork(
+    world: &World,
+    host: &Host,
+    record: &Arc<DiskRecord>,
+    snapshot: &SnapshotRecord,
+) -> anyhow::Result<()> {
+    let (fork_name, disk_name, name) = (record.name.clone(), snapshot.disk.name.clone(), snapshot.name.clone());
+    let fork = async move |engine: Arc<Engine>| engine.create_fork(&fork_name, &disk_name, &name).await;
+    let kind = Operation::Create(snapshot.image.clone());
+    snapshot.check_found(&attempt_operation(world, host, "lifecycle.fork", record, kind, fork).await)
+}
+
+pub async fn import_disk(world: &World, host: &Host, record: &Arc<DiskRecord>) {
+    let (layout, name, size) = (&world.layout, record.name.clone(), world.layout.get_initial_size());
+    let (mut image, mut extents) = (vec![0; layout.get_cell_count()], Vec::new());
+    for cells in layout.list_regions(size).filter(|_| world.random.draw_bool(0.7)) {
+        let write_id = world.allocate_id();
+        cells.clone().for_each(|cell| image[cell] = make_stamp(write_id, cell));
+        extents.push((layout.get_byte_range(cells.clone()).start, encode_cells(cells, |cell| image[cell])));
+    }
+    let import = async move |engine: Arc<Engine>| {
+        let import = engine.begin_import(&name, size).await?;
+        for extent in extents {
+            import.write_extents(&[extent]).await?;
+        }
+        import.finish().await
+    };
+    attempt_operation(world, host, "lifecycle.import", record, Operation::Create(image), import).await;
+}
+
+async fn read_export(world: &World, engine: &Engine, export: &Export) -> Result<Image, EngineError> {
+    let mut image = vec![0; world.layout.get_cell_count()];
+    for cells in world.layout.list_regions(export.size) {
+        let bytes = world.layout.get_byte_range(cells.clone());
+        let blocks: BTreeMap<_, _> = engine.read_export(&export.id, bytes).await?.into_iter().collect();
+        for first in cells.step_by(CELLS_PER_BLOCK) {
+            let offset = world.layout.get_byte_range(first..first + 1).start;
+            let is_listed = export.ranges.iter().any(|range| range.contains(&offset));
+            let extent = blocks.range(..=offset).next_back().filter(|_| is_listed);
+            if let Some(data) =
+                extent.and_then(|(start, data)| data.get((offset - start) as usize..)?.get(..BLOCK_SIZE))
+            {
+                let stamps = decode_cells(first..first + CELLS_PER_BLOCK, data).map_err(EngineError::Damaged)?;
+                image[first..first + CELLS_PER_BLOCK].copy_from_slice(&stamps);
+            }
+        }
+    }
+    engine.end_export(&export.id).await;
+    Ok(image)
+}
+
+/// Exports `snapshot`, or else the current content. An export may expire, but never returns other data.
+pub async fn export_disk(
+    world: &Arc<World>,
+    host: &Host,
+    record: &Arc<DiskRecord>,
+    snapshot: Option<&SnapshotRecord>,
+) -> anyhow::Result<()> {
+    let (disk_name, name) = (record.name.clone(), snapshot.map(|snapshot| snapshot.name.clone()));
+    let begin = async move |engine: Arc<Engine>| {
+        let id_before = engine.get_disk_info(&disk_name).await?.id;
+        let export = engine.begin_export(&disk_name, name.as_ref()).await?;
+        Ok((export, Some(engine.get_disk_info(&disk_name).await?.id).filter(|id| *id == id_before)))
+    };
+    let begun = host.run_edit(record, call_engine(world, host, "lifecycle.export_begin", record, begin)).await;
+    let ((Some(Ok((export, Some(disk_id)))), edit), Some(reader)) = (begun, world.choose_host()) else { return Ok(()) };
+    let task_world = world.clone();
+    let read = async move |engine: Arc<Engine>| read_export(&task_world, &engine, &export).await;
+    match (call_engine(world, &reader, "lifecycle.export", record, read).await, snapshot) {
+        (Some(Ok(image)), Some(snapshot)) => {
+            ensure!(image == snapshot.image, "the export of {} differs", snapshot.name)
+        }
+        (Some(Ok(image)), None) => {
+            let result = record.oracle.lock().check_edit(disk_id.parse()?, &image, edit);
+            result.map_err(|error| anyhow::anyhow!("export: {error}"))?;
+        }
+        _ => {}
+    }
+    Ok(())
+}
+
+pub async fn collect_garbage(engine: &Engine) -> anyhow::Result<GcReport> {
+    let report = Mutex::default();
+    engine.collect_garbage(GcOptions::default(), &report).await;
+    let report = report.into_inner();
+    ensure!(report.errors.is_empty(), "GC failed: {:?}", report.errors);
+    Ok(report)
+}
+
+pub async fn check_disks(engine: &Engine) -> anyhow::Result<FsckReport> {
+    let report = Mutex::default();
+    engine.check_disks(&FsckOptions { name: None, is_data_verified: true }, &report).await?;
+    let report = report.into_inner();
+    ensure!(report.problems.is_empty(), "fsck failed: {:?}", report.problems);
+    Ok(report)
+}
