@@ -77,7 +77,8 @@ impl Engine {
         let id = ExportId { key: source.key, pin };
         let Snapshot { size, manifest, .. } = self.read_exported_snapshot(&id).await?;
         let manifest = Manifest::new(manifest);
-        let top = manifest.load_top(&context.pages, Class::Control.into()).await?;
+        let top = manifest.load_top(&context.pages, Class::Control.into()).await;
+        let top = self.explain_export_error(&id, top).await?;
         let delta_leaves = top.delta.iter_fragments(0..u32::MAX).map(|(chunk, _)| chunk / CHUNKS_PER_LEAF);
         let mut leaves: Vec<u64> =
             top.root.iter().map(|(index, ..)| index).chain(delta_leaves).map(u64::from).collect();
@@ -102,6 +103,10 @@ impl Engine {
         }
         let requester = Requester { class: Class::Prefetch, owner: id.pin.owner_id.into() };
         let result = self.read_manifest_range(requester, &Manifest::new(snapshot.manifest), bytes).await;
+        self.explain_export_error(id, result).await
+    }
+
+    async fn explain_export_error<T>(&self, id: &ExportId, result: Result<T>) -> Result<T> {
         if result.is_err() {
             // An expired export explains a missing pack better than damage does.
             self.read_exported_snapshot(id).await?;
