@@ -4,15 +4,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use wakedisk_block::BlockDevice;
+use wakedisk_block::{BlockDevice, BlockError};
 use wakedisk_cache::{Cache, MemoryStorage};
 use wakedisk_engine::{Dependencies, Disk, DiskName, Engine, EngineConfig, EngineError, GcConfig, Peers, WakeMode};
 
 use crate::guest::read_stamps;
 use crate::layout::Image;
 use crate::oracle::Time;
+use crate::store_observer::KeyKind;
 use crate::world::{DiskRecord, World};
-use crate::{MemoryStore, Process};
+use crate::{MemoryStore, Process, Random};
 
 pub const PROBABILITY_PER_FLUSH: f64 = 0.02;
 
@@ -83,12 +84,39 @@ pub async fn audit_disk(world: &World, engine: &Engine, record: &DiskRecord, tim
     record.oracle.lock().check_copy(disk.id(), &image, time..time + 1).map_err(anyhow::Error::msg)
 }
 
+/// Changes a byte of a pack or a slot, or truncates or deletes a pack. Returns whether there was such an object.
+fn damage_object(random: &Random, store: &MemoryStore) -> bool {
+    let kind = random.choose(&[KeyKind::Pack, KeyKind::Slot]);
+    let mut keys = store.list_keys("");
+    keys.retain(|key| KeyKind::from_key(key) == kind && store.get_object(key).is_some_and(|bytes| !bytes.is_empty()));
+    if keys.is_empty() {
+        return false;
+    }
+    let key = random.choose(&keys);
+    let mut bytes = store.get_object(&key).expect("the key was listed").to_vec();
+    let offset = random.draw(0..bytes.len());
+    match random.draw(0..3) {
+        0 if kind == KeyKind::Pack => bytes.clear(),
+        1 if kind == KeyKind::Pack => bytes.truncate(offset),
+        _ => bytes[offset] ^= 1 << random.draw(0..8),
+    }
+    store.set_object(&key, (!bytes.is_empty()).then(|| bytes.into()));
+    true
+}
+
+/// Some audits damage an object first. They may then fail with an error, but must not read other data.
 pub fn start_audit(world: &Arc<World>, record: &Arc<DiskRecord>) {
-    let now = record.oracle.lock().advance_time();
-    world.recorder.record_event("oracle.audit", (&record.name, now));
+    let (now, store) = (record.oracle.lock().advance_time(), world.store.copy());
+    let is_damaged = world.random.draw_bool(0.25) && damage_object(&world.random, &store);
+    world.recorder.record_event("oracle.audit", (&record.name, now, is_damaged));
     let (task_world, record) = (world.clone(), record.clone());
-    world.tasks.spawn(inspect_store(world, world.store.copy(), async move |engine| {
-        if let Err(error) = audit_disk(&task_world, &engine, &record, now).await {
+    world.tasks.spawn(inspect_store(world, store, async move |engine| {
+        let Err(error) = audit_disk(&task_world, &engine, &record, now).await else { return };
+        let is_damage_reported = matches!(error.downcast_ref(), Some(EngineError::Damaged(_)))
+            || matches!(error.downcast_ref(), Some(BlockError::Io(_)));
+        if is_damaged && is_damage_reported {
+            task_world.recorder.record_event("oracle.damage_reported", &record.name);
+        } else {
             task_world.report_failure(&record, format!("audit of time {now}: {error}"));
         }
     }));

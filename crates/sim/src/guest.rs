@@ -249,15 +249,17 @@ impl Session {
         let world = &self.world;
         let write_id = if is_zeroes || world.random.draw_bool(0.03) { 0 } else { world.allocate_id() };
         let get_stamp = |cell| make_stamp(write_id, cell);
-        {
+        let issued_at = {
             let mut oracle = self.record.oracle.lock();
             let now = oracle.advance_time();
             let history = oracle.get_history(self.index);
-            if history.has_write_in_flight(cells.clone()) {
+            // Overlapping writes leave the content ambiguous, so most are avoided.
+            if history.has_write_in_flight(cells.clone()) && world.random.draw_bool(0.6) {
                 return Ok(());
             }
             history.begin_write(cells.clone(), get_stamp, now);
-        }
+            now
+        };
         let bytes = world.layout.get_byte_range(cells.clone());
         if is_zeroes {
             self.disk.write_zeroes(bytes.start, bytes.end - bytes.start).await?;
@@ -269,7 +271,7 @@ impl Session {
         }
         let mut oracle = self.record.oracle.lock();
         let now = oracle.advance_time();
-        oracle.get_history(self.index).complete_write(cells.clone(), now);
+        oracle.get_history(self.index).complete_write(cells.clone(), issued_at..now);
         world.recorder.record_event("guest.write", (&self.record.name, self.index, now, write_id, cells));
         Ok(())
     }

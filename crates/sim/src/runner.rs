@@ -7,14 +7,15 @@ use std::panic::{self, AssertUnwindSafe};
 use std::sync::Once;
 
 use parking_lot::Mutex;
-use tokio::runtime::{Builder, RngSeed, UnhandledPanic};
+use tokio::runtime::{Builder, RngSeed};
+use tokio::sync::oneshot;
 
 use crate::Outcome;
 use crate::simulation::run_simulation;
 
 thread_local! {
-    /// The first panic of the seed that this thread is running. tokio does not pass on a task's message.
-    static FIRST_PANIC: RefCell<Option<String>> = const { RefCell::new(None) };
+    /// Ends the seed that this thread is running with a panic's message. tokio would catch the panic and go on.
+    static PANIC_SENDER: RefCell<Option<oneshot::Sender<String>>> = const { RefCell::new(None) };
 }
 
 pub fn run_seed(seed: u64) -> Outcome {
@@ -22,20 +23,27 @@ pub fn run_seed(seed: u64) -> Outcome {
     INSTALL_HOOK.call_once(|| {
         let previous_hook = panic::take_hook();
         panic::set_hook(Box::new(move |info| {
-            FIRST_PANIC.with_borrow_mut(|first| _ = first.get_or_insert_with(|| info.to_string()));
+            PANIC_SENDER.take().map(|sender| sender.send(info.to_string()));
             previous_hook(info);
         }));
     });
-    FIRST_PANIC.set(None);
+    let (sender, mut panic_receiver) = oneshot::channel();
+    PANIC_SENDER.set(Some(sender));
     let runtime = Builder::new_current_thread()
         .enable_time()
         .start_paused(true)
         .rng_seed(RngSeed::from_bytes(&seed.to_le_bytes()))
-        .unhandled_panic(UnhandledPanic::ShutdownRuntime)
         .build()
         .expect("a runtime without I/O needs no resources");
-    panic::catch_unwind(AssertUnwindSafe(|| runtime.block_on(run_simulation(seed))))
-        .unwrap_or_else(|_| Outcome { failure: FIRST_PANIC.take(), ..Outcome::default() })
+    let simulation = async {
+        tokio::select! {
+            biased;
+            message = &mut panic_receiver => Outcome { failure: message.ok(), ..Outcome::default() },
+            outcome = run_simulation(seed) => outcome,
+        }
+    };
+    panic::catch_unwind(AssertUnwindSafe(|| runtime.block_on(simulation)))
+        .unwrap_or_else(|_| Outcome { failure: panic_receiver.try_recv().ok(), ..Outcome::default() })
 }
 
 #[derive(Debug, Default)]

@@ -24,6 +24,7 @@ const REQUIRED_EVENTS: &[&str] = &[
     "log.truncated",
     "operation.cancelled",
     "oracle.audit",
+    "oracle.damage_reported",
     "oracle.undetermined_base",
     "wake.forced",
     "wake.resumed",

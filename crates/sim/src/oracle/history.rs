@@ -1,7 +1,7 @@
 //! The history of one guest's use of one disk, from a wake onwards.
 //!
 //! Time is a counter of events. A request is live from its issue until just before its completion, and can take effect
-//! at any time in between. Guests never have overlapping writes in flight, so the writes to a cell are totally ordered.
+//! at any time in between. Overlapping writes that are live at once can take effect in either order.
 
 use std::ops::Range;
 
@@ -14,6 +14,8 @@ pub const NEVER: Time = Time::MAX;
 struct Version {
     stamp: Stamp,
     write: Range<Time>,
+    /// The first completion of a write that was issued after this one had completed.
+    overwritten_at: Time,
 }
 
 /// The times at which the holder may cut a generation: during a flush, a sleep or a change to the head.
@@ -42,7 +44,7 @@ pub struct History {
 
 impl History {
     pub fn new(base: &Image) -> Self {
-        let cells = base.iter().map(|&stamp| vec![Version { stamp, write: 0..0 }]).collect();
+        let cells = base.iter().map(|&stamp| vec![Version { stamp, write: 0..0, overwritten_at: NEVER }]).collect();
         Self { cells, acknowledged: Vec::new() }
     }
 
@@ -51,18 +53,23 @@ impl History {
     }
 
     pub fn has_write_in_flight(&self, cells: Range<usize>) -> bool {
-        self.cells[cells].iter().any(|versions| versions[versions.len() - 1].write.end == NEVER)
+        self.cells[cells].iter().any(|versions| versions.iter().any(|version| version.write.end == NEVER))
     }
 
     pub fn begin_write(&mut self, cells: Range<usize>, get_stamp: impl Fn(usize) -> Stamp, now: Time) {
         for cell in cells {
-            self.cells[cell].push(Version { stamp: get_stamp(cell), write: now..NEVER });
+            self.cells[cell].push(Version { stamp: get_stamp(cell), write: now..NEVER, overwritten_at: NEVER });
         }
     }
 
-    pub fn complete_write(&mut self, cells: Range<usize>, now: Time) {
-        for version in self.cells[cells].iter_mut().filter_map(|versions| versions.last_mut()) {
-            version.write.end = now;
+    /// Completes the write that was issued at `write.start`.
+    pub fn complete_write(&mut self, cells: Range<usize>, write: Range<Time>) {
+        for version in self.cells[cells].iter_mut().flatten() {
+            if version.write.start == write.start {
+                version.write.end = write.end;
+            } else if version.write.end < write.start {
+                version.overwritten_at = version.overwritten_at.min(write.end);
+            }
         }
     }
 
@@ -77,10 +84,8 @@ impl History {
 
     /// Returns each stamp that `cell` can have at some time in `window`, with those times.
     fn list_versions(&self, cell: usize, window: Range<Time>) -> impl Iterator<Item = (Stamp, Range<Time>)> {
-        let versions = &self.cells[cell];
-        versions.iter().enumerate().filter_map(move |(index, version)| {
-            let overwritten_at = versions.get(index + 1).map_or(NEVER, |next| next.write.end);
-            Some((version.stamp, intersect(&(version.write.start..overwritten_at), &window)?))
+        self.cells[cell].iter().filter_map(move |version| {
+            Some((version.stamp, intersect(&(version.write.start..version.overwritten_at), &window)?))
         })
     }
 
@@ -143,7 +148,7 @@ mod tests {
         let mut history = History::new(&vec![0, 0]);
         for (cell, stamp, time) in [(0, 1, 2), (1, 2, 5), (0, 3, 20)] {
             history.begin_write(cell..cell + 1, |_| stamp, time);
-            history.complete_write(cell..cell + 1, time + 1);
+            history.complete_write(cell..cell + 1, time..time + 1);
         }
         history
     }
@@ -163,6 +168,16 @@ mod tests {
         assert!(find_cut([3, 2]).unwrap_err().contains("between flushes"));
         assert!(find_cut([0, 2]).unwrap_err().contains("never coexisted"));
         assert!(find_cut([1, 9]).unwrap_err().contains("expected"));
+    }
+
+    #[test]
+    fn accepts_concurrent_writes_in_either_order() {
+        let mut history = History::new(&vec![0]);
+        history.begin_write(0..1, |_| 1, 1);
+        history.begin_write(0..1, |_| 2, 2);
+        history.complete_write(0..1, 1..3);
+        history.complete_write(0..1, 2..4);
+        assert_eq!(Vec::from_iter(history.list_stamps(0, 5..6)), [1, 2]);
     }
 
     #[test]
