@@ -9,6 +9,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 use wakedisk_block::{BlockDevice, BlockError};
 use wakedisk_engine::{Disk, EngineError};
+use wakedisk_format::CHUNK_SIZE;
 use wakedisk_store::Environment;
 
 use crate::layout::{CELLS_PER_BLOCK, Stamp, decode_cells, encode_cells, make_stamp};
@@ -33,6 +34,8 @@ enum RequestKind {
     Read,
     Extents,
     Flush,
+    /// Not a guest request: the rewrite that the access history of a larger disk would ask for.
+    Rewrite,
 }
 
 const REQUEST_WEIGHTS: &[(RequestKind, u32)] = &[
@@ -45,6 +48,7 @@ const REQUEST_WEIGHTS: &[(RequestKind, u32)] = &[
     (RequestKind::Read, 10),
     (RequestKind::Extents, 1),
     (RequestKind::Flush, 8),
+    (RequestKind::Rewrite, 1),
 ];
 
 pub struct Guest {
@@ -242,6 +246,12 @@ impl Session {
             RequestKind::Read => self.read_and_check(choose_any_cells()).await,
             RequestKind::Extents => self.check_extents(choose_any_cells()).await,
             RequestKind::Flush => self.flush_writes().await,
+            RequestKind::Rewrite => {
+                let bytes = self.world.layout.get_byte_range(choose_any_cells());
+                let chunks = bytes.start / CHUNK_SIZE..bytes.end.div_ceil(CHUNK_SIZE);
+                self.disk.request_rewrite(chunks.map(|chunk| chunk as u32).collect());
+                Ok(())
+            }
         }
     }
 
