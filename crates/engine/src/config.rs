@@ -27,8 +27,14 @@ pub struct EngineConfig {
     /// A flush with more uncompressed bytes than this uploads them as a pack of their own.
     pub inline_limit: u64,
     pub pack_codec: Codec,
-    /// The identical requests sent for one small read that a guest waits for.
+    /// The most identical requests sent for one small read that a guest waits for. A busy host sends fewer.
     pub read_hedge_count: usize,
+    /// The most data that a disk's access history lists, and that a wake therefore prefetches. Zero disables it.
+    pub history_size: u64,
+    /// The most data prefetched on each side of a read that the history did not predict. Zero disables it.
+    pub read_around_size: u64,
+    /// The most data prefetched ahead of a sequential reader. Zero disables it.
+    pub readahead_size: u64,
     pub log_codec: Codec,
     /// PUTs per second for commits, checkpoints and heartbeats together. Bulk data is uploaded on top of it.
     pub put_budget: usize,
@@ -64,7 +70,10 @@ impl Default for EngineConfig {
             pack_size: 16 << 20,
             inline_limit: 4 << 20,
             pack_codec: Codec::Zstd,
-            read_hedge_count: 1,
+            read_hedge_count: 6,
+            history_size: 256 << 20,
+            read_around_size: 16 << 20,
+            readahead_size: 512 << 20,
             log_codec: Codec::Zstd,
             put_budget: 112,
             lane_count: 32,

@@ -12,6 +12,7 @@ use crate::log::OwnLogs;
 use crate::manifest::PageCache;
 use crate::memory::MemoryBudget;
 use crate::metrics::Counters;
+use crate::prefetch::Prefetcher;
 use crate::takeover::Recoveries;
 
 pub(crate) struct Context {
@@ -20,6 +21,7 @@ pub(crate) struct Context {
     pub store: Arc<Store>,
     pub fetcher: Arc<Fetcher>,
     pub pages: PageCache,
+    pub prefetcher: Prefetcher,
     pub memory: Arc<MemoryBudget>,
     pub peers: Arc<dyn Peers>,
     pub logs: OwnLogs,
@@ -35,6 +37,7 @@ impl Context {
         let fetcher = Arc::new(Fetcher::new(&config, store.clone(), cache, environment.clone()));
         Arc::new(Self {
             pages: PageCache::new(fetcher.clone(), config.page_cache_size),
+            prefetcher: Prefetcher::new(&config, fetcher.cache().capacity()),
             memory: Arc::new(MemoryBudget::new(config.memory_limit)),
             logs: OwnLogs::default(),
             recoveries: Recoveries::default(),

@@ -2,31 +2,34 @@
 //!
 //! Neighbouring entries share one GET, and so do concurrent requests for the same entry.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::FutureExt;
-use futures::future::Shared;
 use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::Semaphore;
 use wakedisk_cache::{Cache, FrameKey};
-use wakedisk_format::{Location, decode_pack_entry, keys};
+use wakedisk_format::{BLOCK_SIZE, CHUNK_SIZE, Location};
 use wakedisk_store::{Class, Environment, Requester, Store};
 
 use crate::config::EngineConfig;
 use crate::error::{EngineError, Result};
+use crate::in_flight::{ClaimedRange, EntryData, InFlight, Source};
+use crate::scan::decode_entry;
 use crate::token_bucket::TokenBucket;
 
 /// Transferring a gap of this size takes far less time than another request.
-const MAX_GAP_BYTES: u64 = 128 << 10;
+const MAX_GAP_BYTES: u64 = 256 << 10;
 const MAX_RANGE_BYTES: u64 = 4 << 20;
 /// Larger reads are limited by bandwidth, which hedging wastes.
 const MAX_HEDGED_BYTES: u64 = 512 << 10;
-const HEDGES_PER_SECOND: f64 = 200.0;
-/// Bounds the threads that a hung cache device can block.
-const MAX_CACHE_JOBS: usize = 64;
+/// Bounds the additional requests of a whole host, so that hedging cannot overload a busy store.
+const HEDGES_PER_SECOND: f64 = 150.0;
+const MAX_HEDGE_BURST: f64 = 600.0;
+/// These bound the threads that a hung cache device can block. Reads never queue behind writes.
+const MAX_CACHE_READS: usize = 64;
+const MAX_CACHE_WRITES: usize = 16;
 /// A cache that is slower than this is slower than the store.
 const CACHE_READ_TIMEOUT: Duration = Duration::from_millis(500);
 
@@ -36,13 +39,16 @@ pub(crate) enum EntryKind {
     Page,
 }
 
-/// Frames with their uncompressed data, as the cache takes them.
+/// How the cache holds a frame.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Form {
+    Decoded,
+    /// As stored, which saves space and CPU time for frames that will probably not be read.
+    Encoded,
+}
+
+/// Frames with their data, as the cache takes them.
 pub(crate) type Frames = Vec<(FrameKey, Vec<Bytes>)>;
-
-type PendingEntry = Shared<oneshot::Receiver<Result<Bytes>>>;
-
-/// Entries of one pack, in order of offset, with the senders that complete them.
-type ClaimedRange = Vec<(Location, oneshot::Sender<Result<Bytes>>)>;
 
 pub(crate) fn get_frame_key(location: Location) -> FrameKey {
     let position = location.pack.position;
@@ -52,6 +58,26 @@ pub(crate) fn get_frame_key(location: Location) -> FrameKey {
         sequence: position.sequence,
         offset: location.offset,
     }
+}
+
+/// No epoch reaches the inverse of another.
+fn get_encoded_key(location: Location) -> FrameKey {
+    FrameKey { epoch: !location.pack.position.epoch, ..get_frame_key(location) }
+}
+
+fn get_padded_length(location: Location) -> usize {
+    (location.length as usize).next_multiple_of(BLOCK_SIZE)
+}
+
+/// Returns whole blocks that begin with the entry at the start of `bytes`. Decoding ignores the padding.
+fn pad_entry(location: Location, bytes: Bytes) -> Bytes {
+    let length = get_padded_length(location);
+    if bytes.len() >= length {
+        return bytes.slice(..length);
+    }
+    let mut padded = bytes.to_vec();
+    padded.resize(length, 0);
+    padded.into()
 }
 
 /// Groups items into runs that one GET each can fetch.
@@ -73,13 +99,22 @@ pub(crate) fn coalesce_ranges<T>(mut items: Vec<(Location, T)>) -> Vec<Vec<(Loca
     ranges
 }
 
+fn is_urgent(class: Class) -> bool {
+    matches!(class, Class::DemandRead | Class::Control)
+}
+
+fn count_frame_bytes(frames: &Frames) -> usize {
+    frames.iter().flat_map(|(_, parts)| parts).map(Bytes::len).sum()
+}
+
 pub(crate) struct Fetcher {
     store: Arc<Store>,
     cache: Arc<Cache>,
     environment: Arc<dyn Environment>,
     /// A frame stays here until it is in the cache.
-    in_flight: Mutex<FxHashMap<Location, PendingEntry>>,
-    cache_jobs: Arc<Semaphore>,
+    pub in_flight: Arc<InFlight>,
+    cache_reads: Arc<Semaphore>,
+    cache_writes: Arc<Semaphore>,
     /// Bounds the bytes waiting to be written to the cache.
     insert_bytes: Arc<Semaphore>,
     hedge_count: usize,
@@ -92,11 +127,12 @@ impl Fetcher {
             store,
             cache,
             environment,
-            in_flight: Mutex::default(),
-            cache_jobs: Arc::new(Semaphore::new(MAX_CACHE_JOBS)),
+            in_flight: Arc::default(),
+            cache_reads: Arc::new(Semaphore::new(MAX_CACHE_READS)),
+            cache_writes: Arc::new(Semaphore::new(MAX_CACHE_WRITES)),
             insert_bytes: Arc::new(Semaphore::new((config.memory_limit / 4) as usize)),
             hedge_count: config.read_hedge_count,
-            hedges: Mutex::new(TokenBucket::new(HEDGES_PER_SECOND, HEDGES_PER_SECOND)),
+            hedges: Mutex::new(TokenBucket::new(HEDGES_PER_SECOND, MAX_HEDGE_BURST)),
         }
     }
 
@@ -104,12 +140,27 @@ impl Fetcher {
         &self.cache
     }
 
-    /// Returns how many identical requests to send for a read of `byte_count` bytes.
+    /// Returns how many identical requests to send for a read of `byte_count` bytes. The count falls as the host's
+    /// budget runs low.
     pub fn choose_copy_count(&self, class: Class, byte_count: u64) -> usize {
-        let is_hedged = matches!(class, Class::DemandRead | Class::Control)
-            && byte_count <= MAX_HEDGED_BYTES
-            && self.hedges.lock().try_take(self.hedge_count.saturating_sub(1) as f64).is_ok();
-        if is_hedged { self.hedge_count } else { 1 }
+        if !is_urgent(class) || byte_count > MAX_HEDGED_BYTES {
+            return 1;
+        }
+        let mut hedges = self.hedges.lock();
+        let share = (hedges.get_token_count() / (MAX_HEDGE_BURST / 2.0)).clamp(0.0, 1.0);
+        let extra_count = (self.hedge_count.saturating_sub(1) as f64 * share).round();
+        hedges.take(extra_count);
+        1 + extra_count as usize
+    }
+
+    pub fn is_cached(&self, location: Location) -> bool {
+        self.cache.contains(&get_frame_key(location)) || self.cache.contains(&get_encoded_key(location))
+    }
+
+    /// Returns whether a read of the frame would have to send a request that nothing has planned.
+    pub fn is_missing(&self, location: Location) -> bool {
+        // A frame leaves `in_flight` after it has entered the cache.
+        !self.in_flight.contains(location) && !self.is_cached(location)
     }
 
     /// Returns the verified, uncompressed entries at `locations`, in the same order.
@@ -119,87 +170,149 @@ impl Fetcher {
         kind: EntryKind,
         locations: &[Location],
     ) -> Result<Vec<Bytes>> {
-        loop {
-            let (pending_entries, claimed) = self.claim_entries(locations);
-            for range in coalesce_ranges(claimed) {
-                self.environment.spawn(self.clone().fetch_range(requester, kind, range));
+        self.fetch_with_neighbors(requester, kind, locations, &[]).await
+    }
+
+    /// Like [`Self::fetch_entries`], and extends the GETs that it sends to those of `neighbors` that are close by.
+    pub async fn fetch_with_neighbors(
+        self: &Arc<Self>,
+        requester: Requester,
+        kind: EntryKind,
+        locations: &[Location],
+        neighbors: &[Location],
+    ) -> Result<Vec<Bytes>> {
+        if locations.is_empty() {
+            return Ok(Vec::new());
+        }
+        let source = if is_urgent(requester.class) { Source::Demand } else { Source::Background };
+        let is_small = locations.iter().map(|location| u64::from(location.length)).sum::<u64>() <= MAX_GAP_BYTES;
+        'claim: loop {
+            // Overtaking a prefetch is a form of hedging, and has the same budget.
+            let may_overtake =
+                is_small && self.hedge_count > 1 && self.hedges.lock().get_token_count() >= MAX_HEDGE_BURST / 4.0;
+            let (slots, mut claimed) = self.in_flight.claim_entries(locations, &source, may_overtake);
+            if may_overtake {
+                let is_close = |neighbor: &&Location| {
+                    claimed.iter().any(|(location, _)| {
+                        location.pack == neighbor.pack
+                            && u64::from(location.offset.abs_diff(neighbor.offset)) <= MAX_GAP_BYTES
+                    })
+                };
+                let close_neighbors: Vec<Location> = neighbors.iter().filter(is_close).copied().collect();
+                claimed.extend(self.in_flight.claim_entries(&close_neighbors, &source, true).1);
             }
-            // A dropped sender means that the request was abandoned, so the entry is claimed again.
-            if let Ok(results) = futures::future::try_join_all(pending_entries).await {
-                return results.into_iter().collect();
+            for entries in coalesce_ranges(claimed) {
+                self.environment.spawn(self.clone().fetch_range(requester, kind, self.in_flight.guard_range(entries)));
             }
+            let mut entries = Vec::with_capacity(slots.len());
+            for (location, slot) in locations.iter().zip(slots) {
+                let Some(entry) = slot.wait().await else { continue 'claim };
+                entries.push(match entry.clone()? {
+                    EntryData::Decoded(data) => data,
+                    EntryData::Encoded(encoded) => decode_entry(*location, &encoded)?,
+                });
+            }
+            return Ok(entries);
         }
     }
 
-    /// Returns a future for each location, and the senders of those that nobody was fetching yet.
-    fn claim_entries(&self, locations: &[Location]) -> (Vec<PendingEntry>, ClaimedRange) {
-        let mut claimed = Vec::new();
-        let mut in_flight = self.in_flight.lock();
-        let claim_entry = |location: &Location| {
-            let pending_entry = in_flight.entry(*location).or_insert_with(|| {
-                let (sender, receiver) = oneshot::channel();
-                claimed.push((*location, sender));
-                receiver.shared()
-            });
-            pending_entry.clone()
-        };
-        (locations.iter().map(claim_entry).collect(), claimed)
-    }
-
-    fn release_entries(&self, locations: &[Location]) {
-        let mut in_flight = self.in_flight.lock();
-        locations.iter().for_each(|location| drop(in_flight.remove(location)));
-    }
-
     async fn fetch_range(self: Arc<Self>, requester: Requester, kind: EntryKind, range: ClaimedRange) {
-        let key = keys::format_pack_key(range[0].0.pack);
-        let bytes = u64::from(range[0].0.offset)..range[range.len() - 1].0.get_end();
+        let bytes = range.get_bytes();
         let copy_count = self.choose_copy_count(requester.class, bytes.end - bytes.start);
-        let object = self.store.get_hedged(requester, &key, Some(bytes), copy_count).await;
-        self.complete_range(requester.owner, kind, range, object.map(|object| object.bytes)).await;
+        let object = self.store.get_hedged(requester, &range.get_key(), Some(bytes), copy_count).await;
+        let (frames, _range) = self.complete_range(range, object.map(|object| object.bytes), Form::Decoded).await;
+        if kind == EntryKind::Frame {
+            self.insert_frames(requester.owner, frames).await;
+        }
     }
 
-    /// Decodes `bytes`, which start at the first entry of `range`, and hands the entries to waiters and the cache.
-    async fn complete_range(&self, owner: u128, kind: EntryKind, range: ClaimedRange, bytes: Option<Bytes>) {
-        let locations: Vec<Location> = range.iter().map(|(location, _)| *location).collect();
-        let decode_entries = move || {
-            let (key, start) = (keys::format_pack_key(range[0].0.pack), range[0].0.offset);
+    /// Hands the entries in `bytes`, which start at the first entry of `range`, to their waiters. Returns them for the
+    /// cache, in `form`, together with `range`, which the caller keeps until they are there.
+    pub async fn complete_range(
+        &self,
+        range: ClaimedRange,
+        bytes: Option<Bytes>,
+        form: Form,
+    ) -> (Frames, ClaimedRange) {
+        let complete_entries = move || {
+            let (key, start) = (range.get_key(), range.entries[0].0.offset);
             let mut frames = Frames::new();
-            for (location, sender) in range {
-                let entry = match bytes.as_ref().and_then(|bytes| bytes.get((location.offset - start) as usize..)) {
-                    Some(encoded) => decode_pack_entry(location, encoded)
-                        .map_err(|error| EngineError::from_damaged_object(&key, error)),
-                    None => Err(EngineError::from_missing_object(&key)),
-                };
-                if let (Ok(data), EntryKind::Frame) = (&entry, kind) {
-                    frames.push((get_frame_key(location), vec![data.clone()]));
-                }
-                drop(sender.send(entry));
+            // A request that has overtaken this one also caches its entries.
+            for (location, slot) in range.entries.iter().filter(|(_, slot)| !matches!(slot.get(), Some(Some(Ok(_))))) {
+                let offset = (location.offset - start) as usize;
+                let entry =
+                    match bytes.as_ref().filter(|bytes| offset <= bytes.len()).map(|bytes| bytes.slice(offset..)) {
+                        None => Err(EngineError::from_missing_object(&key)),
+                        Some(encoded)
+                            if form == Form::Encoded && get_padded_length(*location) < CHUNK_SIZE as usize =>
+                        {
+                            let encoded = pad_entry(*location, encoded);
+                            frames.push((get_encoded_key(*location), vec![encoded.clone()]));
+                            Ok(EntryData::Encoded(encoded))
+                        }
+                        Some(encoded) => decode_entry(*location, &encoded).map(|data| {
+                            frames.push((get_frame_key(*location), vec![data.clone()]));
+                            EntryData::Decoded(data)
+                        }),
+                    };
+                drop(slot.set(Some(entry)));
             }
-            frames
+            (frames, range)
         };
-        let frames = self.environment.run_blocking(decode_entries).await;
-        self.insert_frames(owner, frames).await;
-        self.release_entries(&locations);
+        self.environment.run_blocking(complete_entries).await
+    }
+
+    /// Returns those of the frames at `locations` that the cache has in encoded form, and caches them decoded.
+    pub async fn decode_cached_frames(
+        self: &Arc<Self>,
+        owner: u128,
+        locations: &[Location],
+    ) -> BTreeMap<Location, Bytes> {
+        let is_cached = |location: &Location| self.cache.contains(&get_encoded_key(*location));
+        let locations: BTreeSet<Location> = locations.iter().copied().filter(is_cached).collect();
+        if locations.is_empty() {
+            return BTreeMap::new();
+        }
+        let decode_frames = move |cache: &Cache| -> BTreeMap<Location, Bytes> {
+            let decode_frame = |location| {
+                let mut encoded = vec![0; get_padded_length(location)];
+                cache.read(&get_encoded_key(location), 0, &mut encoded).then_some(())?;
+                Some((location, decode_entry(location, &encoded).ok()?))
+            };
+            locations.into_iter().filter_map(decode_frame).collect()
+        };
+        let decoded = self.read_cache(decode_frames).await.unwrap_or_default();
+        let frames = decoded.iter().map(|(location, data)| (get_frame_key(*location), vec![data.clone()])).collect();
+        let fetcher = self.clone();
+        self.environment.spawn(async move { fetcher.insert_frames(owner, frames).await });
+        decoded
     }
 
     /// Writes `frames` to the cache, unless the cache is too far behind.
     pub async fn insert_frames(&self, owner: u128, frames: Frames) {
-        let byte_count: usize = frames.iter().flat_map(|(_, parts)| parts).map(Bytes::len).sum();
-        if byte_count > 0
-            && let Ok(_reservation) = self.insert_bytes.try_acquire_many(byte_count as u32)
-        {
-            self.run_cache_job(move |cache| cache.insert(owner, &frames)).await;
+        if let Ok(_reservation) = self.insert_bytes.try_acquire_many(count_frame_bytes(&frames) as u32) {
+            self.insert_reserved_frames(owner, frames).await;
+        }
+    }
+
+    /// Writes `frames`, whose memory the caller accounts for, to the cache.
+    pub async fn insert_reserved_frames(&self, owner: u128, frames: Frames) {
+        if !frames.is_empty() {
+            self.run_cache_job(&self.cache_writes, move |cache| cache.insert(owner, &frames)).await;
         }
     }
 
     /// Runs blocking cache reads. Returns `None` if the cache device is too slow.
     pub async fn read_cache<T: Send + 'static>(&self, job: impl FnOnce(&Cache) -> T + Send + 'static) -> Option<T> {
-        tokio::time::timeout(CACHE_READ_TIMEOUT, self.run_cache_job(job)).await.ok()
+        tokio::time::timeout(CACHE_READ_TIMEOUT, self.run_cache_job(&self.cache_reads, job)).await.ok()
     }
 
-    async fn run_cache_job<T: Send + 'static>(&self, job: impl FnOnce(&Cache) -> T + Send + 'static) -> T {
-        let permit = self.cache_jobs.clone().acquire_owned().await;
+    async fn run_cache_job<T: Send + 'static>(
+        &self,
+        limit: &Arc<Semaphore>,
+        job: impl FnOnce(&Cache) -> T + Send + 'static,
+    ) -> T {
+        let permit = limit.clone().acquire_owned().await;
         let cache = self.cache.clone();
         self.environment.run_blocking(move || (job(&cache), permit).0).await
     }

@@ -10,7 +10,8 @@ use rustc_hash::FxBuildHasher;
 use serde::de::DeserializeOwned;
 use tokio::sync::OnceCell;
 use wakedisk_format::{
-    CHUNKS_PER_LEAF, ChangeSet, Leaf, Location, LocationTable, ManifestRef, PackUsage, Root, deserialize_value, keys,
+    AccessHistory, CHUNKS_PER_LEAF, ChangeSet, Leaf, Location, LocationTable, ManifestRef, PackUsage, Root,
+    deserialize_value, keys,
 };
 use wakedisk_store::Requester;
 
@@ -38,6 +39,12 @@ impl Page for PackUsage {
 impl Page for ChangeSet {
     fn get_memory_size(&self) -> usize {
         size_of_val(self.zeroed.as_slice()) + self.fragments.get_memory_size()
+    }
+}
+
+impl Page for AccessHistory {
+    fn get_memory_size(&self) -> usize {
+        size_of_val(self.entries.as_slice())
     }
 }
 

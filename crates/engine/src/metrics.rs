@@ -58,6 +58,9 @@ define_counters! {
     recovery_count => "recoveries", "Logs that this host recovered";
     reattachment_count => "reattachments", "Disks re-attached after a seal";
     checkpoint_count => "checkpoints", "Checkpoints published";
+    history_count => "history_pages", "Access histories stored";
+    history_bytes => "history_page_bytes", "Uncompressed bytes of those histories";
+    rewritten_chunk_count => "history_rewritten_chunks", "Chunks of access histories that were stored again, contiguously";
     fenced_disk_count => "fenced_disks", "Awake disks lost to another host";
 }
 

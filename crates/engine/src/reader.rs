@@ -66,11 +66,12 @@ pub(crate) fn try_read_view(cache: &Cache, view: &ChunkView, first_block: u64, o
 }
 
 /// Reads resolved views into one buffer. Each view comes with the range of its chunk's blocks that it is given in
-/// the buffer, and the ranges are laid out one after another.
+/// the buffer, and the ranges are laid out one after another. GETs may extend to the frames at `neighbors`.
 pub(crate) async fn read_views(
     context: &Context,
     requester: Requester,
     views: &[(&ChunkView, Range<u64>)],
+    neighbors: &[Location],
 ) -> Result<Vec<u8>> {
     let get_byte_count = |blocks: &Range<u64>| (blocks.end - blocks.start) as usize * BLOCK_SIZE;
     let mut output = vec![0; views.iter().map(|(_, blocks)| get_byte_count(blocks)).sum()];
@@ -86,11 +87,14 @@ pub(crate) async fn read_views(
     if !slow_runs.is_empty() {
         missing_runs.extend(read_slow_runs(context, slow_runs, &mut output).await);
     }
-    let locations: Vec<Location> = missing_runs.iter().map(|run| run.location).collect();
-    let frames = context.fetcher.fetch_entries(requester, EntryKind::Frame, &locations).await?;
-    for (run, frame) in missing_runs.into_iter().zip(frames) {
+    let mut locations: Vec<Location> = missing_runs.iter().map(|run| run.location).collect();
+    let mut frames = context.fetcher.decode_cached_frames(requester.owner, &locations).await;
+    locations.retain(|location| !frames.contains_key(location));
+    let fetched = context.fetcher.fetch_with_neighbors(requester, EntryKind::Frame, &locations, neighbors).await?;
+    frames.extend(locations.into_iter().zip(fetched));
+    for run in missing_runs {
         let start = run.frame_position * BLOCK_SIZE;
-        let data = frame.get(start..start + run.output.len()).ok_or_else(|| {
+        let data = frames[&run.location].get(start..start + run.output.len()).ok_or_else(|| {
             EngineError::from_damaged_object(&keys::format_pack_key(run.location.pack), "a frame is too short")
         })?;
         output[run.output].copy_from_slice(data);

@@ -34,6 +34,11 @@ impl TokenBucket {
         (wait_seconds > 0.0).then(|| Duration::from_secs_f64(wait_seconds).max(Duration::from_micros(1)))
     }
 
+    pub fn get_token_count(&mut self) -> f64 {
+        self.refill();
+        self.tokens
+    }
+
     pub fn take(&mut self, count: f64) {
         self.tokens -= count;
     }

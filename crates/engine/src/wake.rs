@@ -4,11 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use wakedisk_format::{AttachmentId, DiskName, Head, Holder, LogState};
-use wakedisk_store::{Class, Requester};
+use wakedisk_store::Class;
 
 use crate::error::{EngineError, Result};
 use crate::heads::{HeadWrite, StoredHead};
 use crate::manifest::Manifest;
+use crate::prefetch::WakePrefetch;
 use crate::{Disk, DiskInfo, Engine};
 
 /// How long a forced wake waits for the holder to put the disk to sleep.
@@ -104,9 +105,7 @@ impl Engine {
                 WakeMode::Normal | WakeMode::Force => context.environment.generate_id(),
             };
             let manifest = Manifest::new(stored.head.manifest.clone());
-            let requester = Requester { class: Class::DemandRead, owner: stored.head.id.into() };
-            let (task_context, task_manifest) = (context.clone(), manifest.clone());
-            context.spawn_background(async move { drop(task_manifest.load_top(&task_context.pages, requester).await) });
+            let prefetch = WakePrefetch::start(context, stored.head.id, manifest.clone());
 
             let log = context.logs.wait_for_active().await;
             let head = Head {
@@ -119,6 +118,7 @@ impl Engine {
             };
             if let HeadWrite::Written(stored) = context.swap_head(Class::Control.into(), &stored, head).await? {
                 let disk = Disk::open(context.clone(), stored, manifest, log);
+                disk.adopt_prefetch(prefetch);
                 self.register_disk(disk.clone());
                 return Ok(disk);
             }

@@ -4,6 +4,7 @@
 //! [`FORMAT_VERSION`].
 
 mod head;
+mod history;
 mod ids;
 pub mod keys;
 mod log;
@@ -12,6 +13,7 @@ mod pack;
 mod section;
 
 pub use head::{DiskState, FINAL_TOMBSTONE_SIZE, Head, Holder, Parent, Pin, Snapshot};
+pub use history::{AccessHistory, HistoryEntry};
 pub use ids::{
     AttachmentId, DiskId, DiskKey, DiskName, LogId, NameError, PackId, PackPosition, PinId, SnapshotId, SnapshotName,
 };

@@ -48,7 +48,7 @@ pub struct ManifestRef {
     pub usage: Option<Location>,
     /// [`ChangeSet`] pages that apply on top of the tree, oldest first.
     pub deltas: Vec<Location>,
-    /// A page that lists the chunks read after earlier wakes. It is only a hint.
+    /// An [`AccessHistory`](crate::AccessHistory) page. It is only a hint.
     pub history: Option<Location>,
 }
 

@@ -109,6 +109,18 @@ pub struct EngineSettings {
     #[arg(long, env = "WAKEDISK_READ_HEDGE_COUNT", value_name = "COUNT", value_parser = parse_count_in(1..=8))]
     #[arg(default_value_t = EngineConfig::default().read_hedge_count)]
     read_hedge_count: usize,
+    /// Maximum of data that a disk's access history lists, and that a wake prefetches. 0 disables the history
+    #[arg(long, env = "WAKEDISK_HISTORY_SIZE", value_name = "SIZE", value_parser = parse_size_in(0..=16 << 30))]
+    #[arg(default_value = format_exact_size(EngineConfig::default().history_size))]
+    history_size: u64,
+    /// Maximum of data prefetched on each side of a read that the history did not predict. 0 disables read-around
+    #[arg(long, env = "WAKEDISK_READ_AROUND_SIZE", value_name = "SIZE", value_parser = parse_size_in(0..=32 << 20))]
+    #[arg(default_value = format_exact_size(EngineConfig::default().read_around_size))]
+    read_around_size: u64,
+    /// Maximum of data prefetched ahead of a sequential reader. 0 disables readahead
+    #[arg(long, env = "WAKEDISK_READAHEAD_SIZE", value_name = "SIZE", value_parser = parse_size_in(0..=4 << 30))]
+    #[arg(default_value = format_exact_size(EngineConfig::default().readahead_size))]
+    readahead_size: u64,
     /// Compression of commit log records: none, lz4 or zstd
     #[arg(long, env = "WAKEDISK_LOG_CODEC", value_name = "CODEC", value_parser = parse_codec)]
     #[arg(default_value = format_codec(EngineConfig::default().log_codec))]
@@ -174,6 +186,9 @@ impl EngineSettings {
             inline_limit: self.inline_limit,
             pack_codec: self.pack_codec,
             read_hedge_count: self.read_hedge_count,
+            history_size: self.history_size,
+            read_around_size: self.read_around_size,
+            readahead_size: self.readahead_size,
             log_codec: self.log_codec,
             put_budget: self.put_budget,
             lane_count: self.lane_count,

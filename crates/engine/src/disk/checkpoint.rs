@@ -56,7 +56,8 @@ impl Disk {
             head.watermark = PackPosition { epoch: head.epoch + 1, sequence: 0 };
             Ok(())
         };
-        match self.write_checkpoint(&mut stored, Class::Control, CheckpointExtras::default(), release).await {
+        let extras = CheckpointExtras { history: self.take_final_history(), ..CheckpointExtras::default() };
+        match self.write_checkpoint(&mut stored, Class::Control, extras, release).await {
             Ok(()) => drop(self.close(reason)),
             // Another host has the disk already, with every write in it.
             Err(_) if self.progress.get_durable_generation() >= generation => {

@@ -40,21 +40,27 @@ pub(crate) struct PendingRewrite {
 }
 
 impl Disk {
-    /// Starts storing the checkpointed data of `chunks` next to each other, in ascending order. What is read does not
-    /// change. It costs three PUTs for each 64 MiB, and is abandoned if the disk sleeps first.
+    /// Runs `rewrite_chunks` in the background. It is abandoned if the disk sleeps first.
     pub fn request_rewrite(&self, chunks: BTreeSet<u32>) {
         let disk = self.to_arc();
         self.context.spawn_background(async move {
-            let chunks: Vec<u32> = chunks.into_iter().collect();
-            for batch in chunks.chunks((4 * disk.context.config.pack_size).div_ceil(CHUNK_SIZE) as usize) {
-                if let Err(error) = disk.rewrite_chunks(batch).await {
-                    return tracing::debug!(disk = %disk.name(), %error, "rewrite abandoned");
-                }
+            if let Err(error) = disk.rewrite_chunks(&chunks).await {
+                tracing::debug!(disk = %disk.name(), %error, "rewrite abandoned");
             }
         });
     }
 
-    async fn rewrite_chunks(&self, chunks: &[u32]) -> Result<()> {
+    /// Stores the checkpointed data of `chunks` next to each other, in ascending order. What is read does not change.
+    /// It costs three PUTs for each 64 MiB.
+    pub(super) async fn rewrite_chunks(&self, chunks: &BTreeSet<u32>) -> Result<()> {
+        let chunks: Vec<u32> = chunks.iter().copied().collect();
+        for batch in chunks.chunks((4 * self.context.config.pack_size).div_ceil(CHUNK_SIZE) as usize) {
+            self.rewrite_batch(batch).await?;
+        }
+        Ok(())
+    }
+
+    async fn rewrite_batch(&self, chunks: &[u32]) -> Result<()> {
         let mut views: Vec<ChunkView> = chunks.iter().map(|chunk| ChunkView::new(*chunk, BlockMask::MAX)).collect();
         let manifest = self.lock_open_state()?.manifest.clone();
         manifest.resolve_views(&self.context.pages, self.get_requester(Class::Prefetch), &mut views).await?;

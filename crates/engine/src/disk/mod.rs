@@ -4,7 +4,9 @@ mod checkpoint;
 mod compaction;
 mod edit;
 mod flush;
+mod history;
 mod layers;
+mod prefetch;
 mod progress;
 mod read;
 mod reattach;
@@ -32,6 +34,7 @@ use crate::heads::StoredHead;
 use crate::log::Log;
 use crate::manifest::Manifest;
 use crate::memory::MemoryAccount;
+use crate::prefetch::ReadTracker;
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct DiskStatus {
@@ -77,6 +80,7 @@ pub struct Disk {
     id: DiskId,
     attachment_id: AttachmentId,
     created_at: u64,
+    opened_at: Instant,
     size: AtomicU64,
     state: Mutex<State>,
     /// The last version that this host wrote. Locked for the whole of a checkpoint.
@@ -84,9 +88,11 @@ pub struct Disk {
     /// Serializes the writes that have to read part of a block first.
     partial_write_lock: AsyncMutex<()>,
     memory: Arc<MemoryAccount>,
+    tracker: Mutex<ReadTracker>,
     progress: Arc<Progress>,
     checkpoint_requested: Notify,
     generation_committed: Notify,
+    history_saved: Notify,
     /// Moved data that the next background checkpoint publishes.
     pending_rewrites: Mutex<Vec<compaction::PendingRewrite>>,
 }
@@ -104,6 +110,7 @@ impl Disk {
             id: head.id,
             attachment_id: head.attachment_id,
             created_at: head.created_at,
+            opened_at: Instant::now(),
             size: AtomicU64::new(head.size),
             state: Mutex::new(State {
                 layers: Layers::new(head.generation),
@@ -118,9 +125,11 @@ impl Disk {
             head: AsyncMutex::new(stored.clone()),
             partial_write_lock: AsyncMutex::new(()),
             memory: MemoryAccount::new(context.memory.clone()),
+            tracker: Mutex::new(ReadTracker::new(context.prefetcher.limits)),
             progress,
             checkpoint_requested: Notify::new(),
             generation_committed: Notify::new(),
+            history_saved: Notify::new(),
             pending_rewrites: Mutex::default(),
             context,
         });

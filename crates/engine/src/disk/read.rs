@@ -46,11 +46,12 @@ impl Disk {
             let output = remaining.split_off_mut(..(view_blocks.end - view_blocks.start) as usize * BLOCK_SIZE)?;
             try_read_view(self.context.fetcher.cache(), &view, view_blocks.start, output).then_some(())?;
         }
+        self.record_read(&blocks);
         Some(())
     }
 
     /// Resolves `blocks` in the layers, and returns them with the manifest beneath those layers.
-    fn capture_views(&self, blocks: &Range<u64>) -> Result<(Vec<ChunkView>, Arc<Manifest>)> {
+    pub(super) fn capture_views(&self, blocks: &Range<u64>) -> Result<(Vec<ChunkView>, Arc<Manifest>)> {
         let mut views: Vec<ChunkView> =
             get_chunk_range(blocks).map(|chunk| ChunkView::new(chunk, get_block_mask(chunk, blocks))).collect();
         let state = self.lock_open_state()?;
@@ -67,7 +68,8 @@ impl Disk {
                 manifest.resolve_views(&self.context.pages, requester, &mut views).await.map(|()| Vec::new());
             if result.is_ok() && is_data_needed {
                 let layout: Vec<_> = views.iter().map(|view| (view, clamp_to_chunk(&blocks, view.chunk))).collect();
-                result = read_views(&self.context, requester, &layout).await;
+                let neighbors = self.record_resolved_read(&views);
+                result = read_views(&self.context, requester, &layout, &neighbors).await;
             }
             match result {
                 // GC may have deleted a pack that a newer manifest of this holder no longer needs.
@@ -78,7 +80,9 @@ impl Disk {
     }
 
     pub(super) async fn read_bytes(&self, offset: u64, length: usize) -> Result<Bytes> {
-        let (_, data) = self.load_blocks(get_block_range(&(offset..offset + length as u64)), true).await?;
+        let blocks = get_block_range(&(offset..offset + length as u64));
+        self.record_read(&blocks);
+        let (_, data) = self.load_blocks(blocks, true).await?;
         let start = (offset % BLOCK_BYTES) as usize;
         Ok(Bytes::from(data).slice(start..start + length))
     }

@@ -42,10 +42,16 @@ impl Peers for NoPeers {
 #[derive(Default)]
 pub struct Cluster {
     pub store: MemoryStore,
+    /// Zero by default. Without a cache, every read shows whether its pack exists.
+    pub cache_capacity: u64,
     host_count: AtomicU64,
 }
 
 impl Cluster {
+    pub fn with_cache(cache_capacity: u64) -> Self {
+        Self { cache_capacity, ..Self::default() }
+    }
+
     /// Starts a host that collects only on request, with no grace period.
     pub async fn start_host(&self) -> Host {
         self.start_configured_host(|config| config.gc.is_enabled = false).await
@@ -66,12 +72,13 @@ impl Cluster {
             ..GcConfig::default()
         };
         let host_name = format!("host-{index}");
-        let mut config = EngineConfig { host_name, pack_size: 1 << 20, gc, ..EngineConfig::default() };
+        // Tests count and intercept requests, so each one is sent once.
+        let mut config =
+            EngineConfig { host_name, pack_size: 1 << 20, read_hedge_count: 1, gc, ..EngineConfig::default() };
         configure(&mut config);
-        // Without a cache, every read shows whether its pack exists.
         let dependencies = Dependencies {
             backend: connection.clone(),
-            cache: Arc::new(Cache::with_storage(Arc::new(MemoryStorage::new()), 0)),
+            cache: Arc::new(Cache::with_storage(Arc::new(MemoryStorage::new()), self.cache_capacity)),
             environment: Arc::new(process.clone()),
             peers: Arc::new(NoPeers),
         };

@@ -6,5 +6,6 @@ mod fixture;
 mod forks;
 mod fsck;
 mod known_bugs;
+mod prefetch;
 mod snapshots;
 mod transfers;

@@ -1,0 +1,111 @@
+//! Stores the access history, so that it survives a crash as well as a sleep.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use wakedisk_store::Class;
+
+use super::Disk;
+use super::checkpoint::CheckpointExtras;
+use crate::error::Result;
+use crate::fetcher::coalesce_ranges;
+
+/// Some stores allow only one write per second to a key.
+const MIN_SAVE_INTERVAL: Duration = Duration::from_secs(1);
+/// The interval between two saves is this fraction of the time since the wake, so that they become rare.
+const SAVE_INTERVAL_DIVISOR: u32 = 16;
+/// A rewrite waits this long after a wake or a save, so that the cold start has ended.
+const REWRITE_DELAY: Duration = Duration::from_secs(5);
+/// Each later rewrite of the same attachment waits for this many times as long as the one before.
+const REWRITE_BACKOFF_FACTOR: u32 = 4;
+/// A range of the history's prefetch is small if it has fewer stored bytes than this.
+const MIN_RANGE_BYTES: u64 = 1 << 20;
+/// A rewrite has to save more GETs than this on each wake.
+const MAX_SMALL_RANGE_COUNT: usize = 32;
+
+impl Disk {
+    /// Checkpoints the history until it is no longer stale.
+    pub(super) async fn save_history(self: Arc<Self>) {
+        loop {
+            tokio::select! {
+                biased;
+                _ = self.wait_until_closed() => return,
+                () = self.wait_until_save_is_due() => {}
+            }
+            let mut stored = self.head.lock().await;
+            if self.lock_open_state().is_err() {
+                return;
+            }
+            let extras = CheckpointExtras { history: Some(self.take_history_page()), ..CheckpointExtras::default() };
+            // Every error closes the disk, which reports it.
+            let result = self.write_checkpoint(&mut stored, Class::Checkpoint, extras, |_| Ok(())).await;
+            if result.is_err() || self.tracker.lock().finish_saving() {
+                return self.history_saved.notify_one();
+            }
+        }
+    }
+
+    async fn wait_until_save_is_due(&self) {
+        tokio::time::sleep((self.opened_at.elapsed() / SAVE_INTERVAL_DIVISOR).max(MIN_SAVE_INTERVAL)).await;
+        self.context.prefetcher.wait_for_history_save().await;
+    }
+
+    /// Rewrites the history's chunks whenever their prefetch would take many small GETs.
+    pub(super) async fn keep_history_contiguous(&self) {
+        let (prefetcher, mut delay) = (&self.context.prefetcher, REWRITE_DELAY);
+        loop {
+            tokio::time::sleep(delay).await;
+            let permit = prefetcher.rewrites.acquire().await;
+            if !prefetcher.is_idle() || self.tracker.lock().history.is_stale() {
+                continue;
+            }
+            match self.rewrite_scattered_chunks().await {
+                Ok(0) => {}
+                Ok(_) => delay = delay.saturating_mul(REWRITE_BACKOFF_FACTOR),
+                Err(error) => tracing::debug!(disk = %self.name(), %error, "rewrite abandoned"),
+            }
+            drop(permit);
+            self.history_saved.notified().await;
+        }
+    }
+
+    /// Returns the number of rewritten chunks. An ancestor's frames stay where its other forks find them cached.
+    async fn rewrite_scattered_chunks(&self) -> Result<usize> {
+        let history = self.tracker.lock().history.merge_histories();
+        let entries = history.entries.iter().take(self.context.prefetcher.limits.replayed_chunk_count);
+        let mut views = self.resolve_chunks(entries.map(|entry| entry.chunk).collect()).await?;
+        views.retain(|view| view.fragments.iter().all(|fragment| fragment.location.pack.disk_id == self.id));
+        let frames =
+            views.iter().flat_map(|view| view.fragments.iter().map(|fragment| (fragment.location, view.chunk)));
+        let mut ranges = coalesce_ranges(frames.collect());
+        ranges.retain(|range| {
+            range.iter().map(|(location, _)| u64::from(location.length)).sum::<u64>() < MIN_RANGE_BYTES
+        });
+        if ranges.len() <= MAX_SMALL_RANGE_COUNT {
+            return Ok(0);
+        }
+        let chunks: BTreeSet<u32> = ranges.into_iter().flatten().map(|(_, chunk)| chunk).collect();
+        self.rewrite_chunks(&chunks).await?;
+        self.context.counters.rewritten_chunk_count.fetch_add(chunks.len() as u64, Relaxed);
+        Ok(chunks.len())
+    }
+
+    fn take_history_page(&self) -> Vec<u8> {
+        let page = self.tracker.lock().history.take_history().encode();
+        self.context.counters.history_count.fetch_add(1, Relaxed);
+        self.context.counters.history_bytes.fetch_add(page.len() as u64, Relaxed);
+        page
+    }
+
+    /// Returns the page that the checkpoint of a sleep should store, if any.
+    pub(super) fn take_final_history(&self) -> Option<Vec<u8>> {
+        let has_pack = self.state.lock().layers.has_committed_changes();
+        let is_useful = {
+            let history = &self.tracker.lock().history;
+            history.is_stale() || (has_pack && history.is_representative())
+        };
+        is_useful.then(|| self.take_history_page())
+    }
+}

@@ -1,0 +1,118 @@
+//! Reports guest reads to the disk's tracker, and carries out its hints.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use wakedisk_format::{BLOCKS_PER_CHUNK, BlockMask, Location};
+use wakedisk_store::Class;
+
+use super::Disk;
+use crate::error::Result;
+use crate::layer::ChunkView;
+use crate::prefetch::{Hint, Plan, Purpose, REGION_CHUNKS, WakePrefetch, prefetch_leaves};
+
+/// A read that waits for the store extends its GET to the aligned window of this many chunks.
+const NEIGHBOR_WINDOW_CHUNKS: u32 = 8;
+
+impl Disk {
+    /// Lets the prefetch that the wake started run for as long as the disk is open.
+    pub(crate) fn adopt_prefetch(&self, WakePrefetch { history, guard }: WakePrefetch) {
+        self.spawn_until_closed(async move |disk| {
+            let _guard = guard;
+            if let Ok(history) = history.await {
+                disk.tracker.lock().set_history(history);
+            }
+            disk.keep_history_contiguous().await;
+        });
+    }
+
+    fn spawn_until_closed<F: Future + Send + 'static>(&self, create_task: impl FnOnce(Arc<Self>) -> F) {
+        let (task, progress) = (create_task(self.to_arc()), self.progress.clone());
+        self.context.spawn_background(async move {
+            tokio::select! {
+                biased;
+                _ = progress.wait_until_closed() => {}
+                _ = task => {}
+            }
+        });
+    }
+
+    pub(super) fn record_read(&self, blocks: &Range<u64>) {
+        let hints = self.tracker.lock().record_read(blocks, self.context.prefetcher.get_congestion());
+        hints.into_iter().for_each(|hint| self.apply_hint(hint));
+    }
+
+    /// Records whether the read of `views` misses. Returns uncached frames nearby that its GETs may include.
+    pub(super) fn record_resolved_read(&self, views: &[ChunkView]) -> Vec<Location> {
+        let (fetcher, congestion) = (&self.context.fetcher, self.context.prefetcher.get_congestion());
+        let is_missing =
+            |view: &&ChunkView| view.fragments.iter().any(|fragment| fetcher.is_missing(fragment.location));
+        let mut missing = views.iter().filter(is_missing);
+        if let Some(first) = missing.next() {
+            let chunk_count = 1 + missing.count();
+            let hints = self.tracker.lock().record_miss(first.chunk, chunk_count, congestion);
+            hints.into_iter().for_each(|hint| self.apply_hint(hint));
+        }
+        let is_uncached =
+            |view: &&ChunkView| view.fragments.iter().any(|fragment| !fetcher.is_cached(fragment.location));
+        match views.iter().find(is_uncached) {
+            Some(view) if self.tracker.lock().choose_radius(congestion) > Some(0) => self.find_neighbors(view.chunk),
+            _ => Vec::new(),
+        }
+    }
+
+    fn find_neighbors(&self, chunk: u32) -> Vec<Location> {
+        let first_block = u64::from(chunk / NEIGHBOR_WINDOW_CHUNKS * NEIGHBOR_WINDOW_CHUNKS) * BLOCKS_PER_CHUNK;
+        let blocks = first_block..first_block + u64::from(NEIGHBOR_WINDOW_CHUNKS) * BLOCKS_PER_CHUNK;
+        let Ok((mut views, manifest)) = self.capture_views(&blocks) else { return Vec::new() };
+        views.iter_mut().for_each(|view| _ = manifest.try_resolve_view(&self.context.pages, view));
+        let locations = views.iter().flat_map(|view| &view.fragments).map(|fragment| fragment.location);
+        locations.filter(|location| !self.context.fetcher.is_cached(*location)).collect()
+    }
+
+    fn apply_hint(&self, hint: Hint) {
+        // Errors are left to the reads that need the data.
+        match hint {
+            Hint::Readahead(chunks) => self.spawn_until_closed(async move |disk| {
+                if let Ok(plan) = disk.plan_prefetch(chunks.collect(), Purpose::Readahead).await {
+                    plan.send_requests().await;
+                }
+            }),
+            Hint::ReadAround(regions) => self.spawn_until_closed(async move |disk| {
+                let chunks = regions.iter().flat_map(|region| region * REGION_CHUNKS..(region + 1) * REGION_CHUNKS);
+                if let Ok(plan) = disk.plan_prefetch(chunks.collect(), Purpose::ReadAround).await {
+                    disk.tracker.lock().refund_credit(regions.len(), plan.get_byte_count());
+                    plan.send_requests().await;
+                }
+            }),
+            Hint::LeafGroup(group) => self.spawn_until_closed(async move |disk| {
+                let manifest = disk.state.lock().manifest.clone();
+                prefetch_leaves(&disk.context, disk.get_requester(Class::Prefetch), &manifest, group).await;
+            }),
+            Hint::SaveHistory => self.context.spawn_background(self.to_arc().save_history()),
+        }
+    }
+
+    /// Resolves whole `chunks` as a read would.
+    pub(super) async fn resolve_chunks(&self, chunks: Vec<u32>) -> Result<Vec<ChunkView>> {
+        let mut views: Vec<ChunkView> = chunks.into_iter().map(|chunk| ChunkView::new(chunk, BlockMask::MAX)).collect();
+        let mut manifest = None;
+        // Short batches keep guest requests from waiting for the lock. A checkpoint between two of them makes the
+        // views stale, which only makes the prefetch less useful.
+        for batch in views.chunks_mut(REGION_CHUNKS as usize) {
+            let state = self.lock_open_state()?;
+            batch.iter_mut().for_each(|view| state.layers.resolve_view(view));
+            manifest = Some(state.manifest.clone());
+        }
+        views.iter_mut().for_each(|view| view.memory.clear());
+        if let Some(manifest) = manifest {
+            manifest.resolve_views(&self.context.pages, self.get_requester(Class::Prefetch), &mut views).await?;
+        }
+        Ok(views)
+    }
+
+    async fn plan_prefetch(&self, chunks: Vec<u32>, purpose: Purpose) -> Result<Plan> {
+        let views = self.resolve_chunks(chunks).await?;
+        Ok(Plan::claim_frames(&self.context, self.id.into(), &views, purpose))
+    }
+}

@@ -1,0 +1,195 @@
+//! Observes the reads of one disk and decides what to prefetch. It does no I/O.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use rustc_hash::{FxHashMap, FxHashSet};
+use smallvec::SmallVec;
+use wakedisk_format::{AccessHistory, CHUNK_SIZE};
+
+use super::history::HistoryRecorder;
+use super::streams::Streams;
+use super::{PrefetchLimits, REGION_BYTES, REGION_CHUNKS, get_leaf_group};
+use crate::layer::get_chunk_range;
+
+/// Bounds the tracker's memory. Beyond it, all regions count as unread again.
+const MAX_REGION_COUNT: usize = 14_000;
+/// The credit that the first read of a chunk earns, unless it misses. Recorded cold starts read about one in twelve
+/// of the chunks around their reads.
+const CREDIT_PER_CHUNK: i64 = 16 * CHUNK_SIZE as i64;
+/// The credit that a miss earns, so that a disk that has none left can still find out that it has locality.
+const CREDIT_PER_MISS: i64 = CHUNK_SIZE as i64;
+/// The credit that each region of the read-around radius requires.
+const CREDIT_PER_RADIUS: i64 = 24 * REGION_BYTES as i64;
+/// After this many first reads without a miss, the disk counts as warm, and hits prefetch nothing.
+const COLD_CHUNK_COUNT: u32 = 4096;
+/// This many misses show that the guest is doing something that the history did not record.
+const HYDRATION_MISS_COUNT: u64 = 4;
+/// Streams longer than this, which is 32 MiB, stay out of the history, since readahead serves them.
+const MAX_RECORDED_STREAM_BLOCKS: u64 = 8192;
+
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum Hint {
+    Readahead(Range<u32>),
+    /// Regions, most useful first. Their whole size has been charged; see [`ReadTracker::refund_credit`].
+    ReadAround(Vec<u32>),
+    LeafGroup(u32),
+    /// Not repeated until [`ReadTracker::finish_saving`].
+    SaveHistory,
+}
+
+pub(crate) type Hints = SmallVec<[Hint; 1]>;
+
+/// Has one bit for each chunk.
+#[derive(Default)]
+struct Region {
+    read_chunks: u64,
+    predicted_chunks: u64,
+    has_read_around: bool,
+}
+
+pub(crate) struct ReadTracker {
+    limits: PrefetchLimits,
+    pub history: HistoryRecorder,
+    is_saving: bool,
+    regions: FxHashMap<u32, Region>,
+    streams: Streams,
+    leaf_groups: FxHashSet<u32>,
+    /// The bytes that read-around may still fetch. It bounds the amplification of reads that have no locality.
+    credit: i64,
+    miss_count: u64,
+    cold_chunk_count: u32,
+}
+
+fn get_chunk_bit(chunk: u32) -> u64 {
+    1 << (chunk % REGION_CHUNKS)
+}
+
+impl ReadTracker {
+    pub fn new(limits: PrefetchLimits) -> Self {
+        Self {
+            limits,
+            history: HistoryRecorder::new(limits.recorded_chunk_count),
+            is_saving: false,
+            regions: FxHashMap::default(),
+            streams: Streams::default(),
+            leaf_groups: FxHashSet::default(),
+            credit: limits.read_around_credit as i64,
+            miss_count: 0,
+            cold_chunk_count: 0,
+        }
+    }
+
+    /// Takes the history that the wake has prefetched. Until then, misses cause no read-around.
+    pub fn set_history(&mut self, history: Arc<AccessHistory>) {
+        for entry in &history.entries {
+            self.regions.entry(entry.chunk / REGION_CHUNKS).or_default().predicted_chunks |= get_chunk_bit(entry.chunk);
+        }
+        self.history.set_previous(history);
+    }
+
+    /// Records a read of `blocks`. `congestion` is the number of regions by which to narrow read-around.
+    pub fn record_read(&mut self, blocks: &Range<u64>, congestion: u32) -> Hints {
+        let mut hints = Hints::new();
+        let (stream_length, readahead) = self.streams.record_read(blocks, self.limits.readahead_chunk_count);
+        if !readahead.is_empty() {
+            self.visit_leaf_group(readahead.end + self.limits.readahead_chunk_count, &mut hints);
+            hints.push(Hint::Readahead(readahead));
+        }
+        if self.regions.len() > MAX_REGION_COUNT {
+            self.regions.clear();
+        }
+        for chunk in get_chunk_range(blocks) {
+            let region = self.regions.entry(chunk / REGION_CHUNKS).or_default();
+            if region.read_chunks & get_chunk_bit(chunk) != 0 {
+                continue;
+            }
+            region.read_chunks |= get_chunk_bit(chunk);
+            let is_predicted = region.predicted_chunks & get_chunk_bit(chunk) != 0;
+            // A hit shows that the guest is moving into prefetched data, so the window moves with it.
+            let is_window_moved = !is_predicted && !region.has_read_around && self.cold_chunk_count > 0;
+            self.cold_chunk_count = self.cold_chunk_count.saturating_sub(1);
+            if is_window_moved && stream_length == 0 {
+                self.read_around(chunk, congestion, &mut hints);
+            }
+            self.credit += CREDIT_PER_CHUNK;
+            if stream_length <= MAX_RECORDED_STREAM_BLOCKS {
+                self.history.record_chunk(chunk, is_predicted);
+            }
+            if !self.is_saving && self.history.is_stale() {
+                self.is_saving = true;
+                hints.push(Hint::SaveHistory);
+            }
+        }
+        hints
+    }
+
+    /// Records that a recorded read needs `chunk_count` chunks, from `chunk` on, that nothing had prefetched.
+    pub fn record_miss(&mut self, chunk: u32, chunk_count: usize, congestion: u32) -> Hints {
+        let mut hints = Hints::new();
+        let Some(history) = self.history.previous().cloned() else { return hints };
+        self.credit = (self.credit - CREDIT_PER_CHUNK * chunk_count as i64).max(0) + CREDIT_PER_MISS;
+        self.miss_count += 1;
+        self.cold_chunk_count = COLD_CHUNK_COUNT;
+        self.read_around(chunk, congestion, &mut hints);
+        if self.miss_count == HYDRATION_MISS_COUNT && self.choose_radius(congestion) >= Some(3) {
+            self.hydrate_hot_regions(&history, &mut hints);
+        }
+        hints
+    }
+
+    /// Returns the regions to prefetch on each side of a read, or `None` if the read should fetch only what it needs.
+    pub fn choose_radius(&self, congestion: u32) -> Option<u32> {
+        let affordable_radius = (self.credit >= REGION_BYTES as i64).then_some(self.credit / CREDIT_PER_RADIUS)?;
+        let radius = self.limits.read_around_radius?;
+        // A single miss is no sign that others will follow.
+        let justified_radius = affordable_radius.min(self.miss_count as i64 - 1).max(0) as u32;
+        (congestion <= radius + 4).then_some(radius.saturating_sub(congestion).min(justified_radius))
+    }
+
+    fn read_around(&mut self, chunk: u32, congestion: u32, hints: &mut Hints) {
+        self.credit = self.credit.min(self.limits.read_around_credit as i64);
+        let Some(radius) = self.choose_radius(congestion) else { return };
+        let center = chunk / REGION_CHUNKS;
+        self.regions.entry(center).or_default().has_read_around = true;
+        let sides = (1..=radius).flat_map(|distance| [Some(center + distance), center.checked_sub(distance)]);
+        self.request_regions([center].into_iter().chain(sides.flatten()).collect(), hints);
+        if radius > 0 {
+            self.visit_leaf_group(chunk, hints);
+        }
+    }
+
+    /// Completes the regions that earlier wakes read from, hottest first, with up to half of the credit.
+    fn hydrate_hot_regions(&mut self, history: &AccessHistory, hints: &mut Hints) {
+        let mut heats: FxHashMap<u32, u32> = FxHashMap::default();
+        for entry in &history.entries {
+            *heats.entry(entry.chunk / REGION_CHUNKS).or_default() += u32::from(entry.heat);
+        }
+        let mut regions: Vec<u32> = heats.keys().copied().collect();
+        regions.sort_by_key(|region| (u32::MAX - heats[region], *region));
+        regions.truncate((self.credit as u64 / 2 / REGION_BYTES) as usize);
+        self.request_regions(regions, hints);
+    }
+
+    fn request_regions(&mut self, regions: Vec<u32>, hints: &mut Hints) {
+        self.credit -= (regions.len() as u64 * REGION_BYTES) as i64;
+        hints.push(Hint::ReadAround(regions));
+    }
+
+    fn visit_leaf_group(&mut self, chunk: u32, hints: &mut Hints) {
+        if self.leaf_groups.insert(get_leaf_group(chunk)) {
+            hints.push(Hint::LeafGroup(get_leaf_group(chunk)));
+        }
+    }
+
+    /// Returns the credit for the part of `region_count` regions that did not have to be fetched.
+    pub fn refund_credit(&mut self, region_count: usize, fetched_bytes: u64) {
+        self.credit += (region_count as u64 * REGION_BYTES) as i64 - fetched_bytes as i64;
+    }
+
+    /// Ends the saving that [`Hint::SaveHistory`] started, unless the history is stale again.
+    pub fn finish_saving(&mut self) -> bool {
+        self.is_saving = self.history.is_stale();
+        !self.is_saving
+    }
+}

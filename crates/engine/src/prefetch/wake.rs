@@ -1,0 +1,70 @@
+//! The prefetch of a disk's access history, which starts while the wake's head swap is in flight.
+
+use std::sync::Arc;
+
+use tokio::sync::oneshot;
+use tokio_util::sync::{CancellationToken, DropGuard};
+use wakedisk_format::{AccessHistory, BlockMask, DiskId, MAX_DISK_SIZE};
+use wakedisk_store::{Class, Requester};
+
+use super::{CHUNK_SIZE, Plan, Purpose, prefetch_leaves};
+use crate::context::Context;
+use crate::layer::ChunkView;
+use crate::manifest::Manifest;
+
+pub(crate) struct WakePrefetch {
+    /// Receives the history once its frames are claimed. It is empty if the disk has none that is readable.
+    pub history: oneshot::Receiver<Arc<AccessHistory>>,
+    /// Dropping it cancels the requests that have not been sent.
+    pub guard: DropGuard,
+}
+
+impl WakePrefetch {
+    pub fn start(context: &Arc<Context>, disk_id: DiskId, manifest: Arc<Manifest>) -> Self {
+        let (sender, history) = oneshot::channel();
+        let cancellation = CancellationToken::new();
+        let prefetch = prefetch_history(context.clone(), disk_id, manifest, sender);
+        let guard = cancellation.clone().drop_guard();
+        context.spawn_background(async move { _ = cancellation.run_until_cancelled(prefetch).await });
+        Self { history, guard }
+    }
+}
+
+async fn prefetch_history(
+    context: Arc<Context>,
+    disk_id: DiskId,
+    manifest: Arc<Manifest>,
+    sender: oneshot::Sender<Arc<AccessHistory>>,
+) {
+    let (pages, limits) = (&context.pages, context.prefetcher.limits);
+    // The guest's first read needs these pages, so they are as urgent as that read.
+    let requester = Requester { class: Class::DemandRead, owner: disk_id.into() };
+    let location = manifest.reference.history.filter(|_| limits.recorded_chunk_count > 0);
+    let (_, history) =
+        futures::join!(manifest.load_top(pages, requester), pages.load_page::<AccessHistory>(requester, location));
+    let is_valid = |history: &Arc<AccessHistory>| {
+        history.entries.iter().all(|entry| u64::from(entry.chunk) < MAX_DISK_SIZE / CHUNK_SIZE)
+    };
+    let history = history.ok().filter(is_valid).unwrap_or_default();
+    let mut chunks: Vec<u32> = history.entries.iter().map(|entry| entry.chunk).collect();
+    if chunks.is_empty() {
+        // Every guest starts with the partition table or the superblock.
+        chunks.push(0);
+    }
+    chunks.truncate(limits.replayed_chunk_count);
+    let mut views: Vec<ChunkView> = chunks.into_iter().map(|chunk| ChunkView::new(chunk, BlockMask::MAX)).collect();
+    let is_unrecorded = history.entries.is_empty();
+    let fetch_frames = async {
+        // After an error, the views that remain unresolved have no frames.
+        drop(manifest.resolve_views(pages, requester, &mut views).await);
+        let plan = Plan::claim_frames(&context, requester.owner, &views, Purpose::History);
+        drop((views, sender.send(history)));
+        plan.send_requests().await;
+    };
+    let fetch_leaves = async {
+        if is_unrecorded {
+            prefetch_leaves(&context, requester, &manifest, 0).await;
+        }
+    };
+    futures::join!(fetch_leaves, fetch_frames);
+}

@@ -1,0 +1,201 @@
+//! The access history, read-around and readahead. Every duration is simulated time.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use tokio::time::Instant;
+use wakedisk_block::{BLOCK_SIZE, BlockDevice};
+use wakedisk_engine::{Disk, EngineConfig, WakeMode};
+use wakedisk_format::{CHUNK_SIZE, Head, keys};
+use wakedisk_sim::{Fault, Method};
+
+use crate::fixture::{BLOCK_BYTES, Cluster, Host, Image, parse_name, sleep_seconds};
+
+const LATENCY: Duration = Duration::from_millis(100);
+const CACHE_CAPACITY: u64 = 1 << 30;
+const SCATTERED_BLOCK_COUNT: u32 = 48;
+
+/// Starts a host on which every request takes `LATENCY`.
+async fn start_host(cluster: &Cluster, configure: impl FnOnce(&mut EngineConfig)) -> Host {
+    let configure = |config: &mut EngineConfig| {
+        config.gc.is_enabled = false;
+        configure(config);
+    };
+    let host = cluster.start_configured_host(configure).await;
+    host.connection.set_latency(100..101);
+    host
+}
+
+/// Returns blocks that are too far apart for read-around.
+fn list_scattered_blocks() -> impl Iterator<Item = u64> + Clone {
+    (0..u64::from(SCATTERED_BLOCK_COUNT)).map(|index| index * 5300)
+}
+
+/// Creates a sleeping disk that has each scattered block in a pack of its own.
+async fn create_scattered_disk(cluster: &Cluster) -> Image {
+    let host = start_host(cluster, |config| config.inline_limit = 0).await;
+    let (disk, mut image) = (host.create_awake_disk("disk").await, Image::default());
+    for block in list_scattered_blocks() {
+        image.write_blocks(&disk, [block]).await;
+        disk.flush().await.unwrap();
+    }
+    host.sleep_disk("disk").await;
+    image
+}
+
+/// Reads and verifies `blocks` one after another. Returns the time that it took.
+async fn read_blocks(disk: &Disk, image: &Image, blocks: impl IntoIterator<Item = u64>) -> Duration {
+    let start_time = Instant::now();
+    for block in blocks {
+        assert!(disk.read(block * BLOCK_BYTES, BLOCK_SIZE).await.unwrap() == image.get_block(block), "block={block}");
+    }
+    start_time.elapsed()
+}
+
+/// Returns the sum of the samples of `name` whose labels include all of `labels`.
+fn sum_metric(host: &Host, name: &str, labels: &[&str]) -> u64 {
+    let mut metrics = host.engine.get_metrics();
+    metrics.retain(|metric| {
+        metric.name == name && labels.iter().all(|label| metric.labels.iter().any(|(_, value)| value == label))
+    });
+    metrics.iter().map(|metric| metric.value as u64).sum()
+}
+
+/// Wakes `name` on a new host, reads the scattered blocks, and returns the host and the time that the reads took.
+async fn run_cold_start(cluster: &Cluster, name: &str, image: &Image) -> (Host, Duration) {
+    let host = start_host(cluster, |config| config.read_around_size = 0).await;
+    let disk = host.engine.wake_disk(&parse_name(name), WakeMode::Force).await.unwrap();
+    let duration = read_blocks(&disk, image, list_scattered_blocks()).await;
+    (host, duration)
+}
+
+#[tokio::test(start_paused = true)]
+async fn prefetches_history_after_sleep_and_in_fork() {
+    let cluster = Cluster::with_cache(CACHE_CAPACITY);
+    let image = create_scattered_disk(&cluster).await;
+    let (host, duration) = run_cold_start(&cluster, "disk", &image).await;
+    assert!(duration > LATENCY * (SCATTERED_BLOCK_COUNT - 2), "duration={duration:?}");
+    host.sleep_disk("disk").await;
+    host.create_snapshot("disk", "base").await;
+    host.create_fork("fork", "disk", "base").await;
+    for name in ["disk", "fork"] {
+        let (host, duration) = run_cold_start(&cluster, name, &image).await;
+        // The last chunks may have been too few for a save of their own.
+        assert!(duration < LATENCY * 4, "name={name} duration={duration:?}");
+        sleep_seconds(60).await;
+        let expected = if name == "fork" { 0 } else { SCATTERED_BLOCK_COUNT };
+        assert_eq!(sum_metric(&host, "history_rewritten_chunks", &[]), u64::from(expected), "name={name}");
+        assert_eq!(sum_metric(&host, "history_pages", &[]), 0, "name={name}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn keeps_contiguous_history_of_read_only_guest_after_crash() {
+    let cluster = Cluster::with_cache(CACHE_CAPACITY);
+    let image = create_scattered_disk(&cluster).await;
+    let (host, _) = run_cold_start(&cluster, "disk", &image).await;
+    sleep_seconds(30).await;
+    let requests = host.record_requests();
+    sleep_seconds(600).await;
+    assert!(requests.lock().iter().all(|(method, key)| *method != Method::Put || key.ends_with("/descriptor")));
+    host.process.crash();
+
+    let (host, duration) = run_cold_start(&cluster, "disk", &image).await;
+    assert!(duration < LATENCY * 4, "duration={duration:?}");
+    let get_count = ["prefetch", "demand_read"].map(|class| sum_metric(&host, "store_requests", &[class, "get"]));
+    assert!(get_count.iter().sum::<u64>() <= 6, "get_count={get_count:?}");
+    host.collect_garbage().await;
+    cluster.assert_content("disk", &image).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn ignores_damaged_history() {
+    let cluster = Cluster::with_cache(CACHE_CAPACITY);
+    let image = create_scattered_disk(&cluster).await;
+    run_cold_start(&cluster, "disk", &image).await.0.sleep_disk("disk").await;
+    let head_key = &cluster.store.list_keys(keys::HEADS_PREFIX)[0];
+    let head = Head::decode(head_key, &cluster.store.get_object(head_key).unwrap()).unwrap();
+    cluster.store.set_object(&keys::format_pack_key(head.manifest.history.unwrap().pack), Some("damaged".into()));
+
+    let (host, duration) = run_cold_start(&cluster, "disk", &image).await;
+    assert!(duration > LATENCY * (SCATTERED_BLOCK_COUNT - 2), "duration={duration:?}");
+    host.sleep_disk("disk").await;
+    assert!(run_cold_start(&cluster, "disk", &image).await.1 < LATENCY * 4);
+}
+
+#[tokio::test(start_paused = true)]
+async fn overtakes_stalled_prefetch_and_replaces_failed_one() {
+    let cluster = Cluster::with_cache(CACHE_CAPACITY);
+    let image = create_scattered_disk(&cluster).await;
+    run_cold_start(&cluster, "disk", &image).await.0.sleep_disk("disk").await;
+    for (hedge_count, max_duration) in [(2, LATENCY * 2), (1, Duration::from_secs(5))] {
+        let host = start_host(&cluster, |config| config.read_hedge_count = hedge_count).await;
+        let disk = host.wake_disk("disk").await;
+        // The leaves have been requested, and the frames have not.
+        let gate = host.hold_requests(Method::Get, "packs/");
+        gate.wait_until_reached().await;
+        sleep_seconds(1).await;
+        host.connection.clear_interceptor();
+        let duration = read_blocks(&disk, &image, list_scattered_blocks().take(1)).await;
+        assert!((LATENCY..max_duration).contains(&duration), "hedge_count={hedge_count} duration={duration:?}");
+        host.sleep_disk("disk").await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn shares_one_get_between_concurrent_misses() {
+    let cluster = Cluster::with_cache(CACHE_CAPACITY);
+    let image = start_host(&cluster, |_| {}).await.create_filled_disk("disk", 64).await;
+    let host = start_host(&cluster, |config| config.read_around_size = 0).await;
+    let disk = host.wake_disk("disk").await;
+    sleep_seconds(1).await;
+    let requests = host.record_requests();
+    join_all((32..48).map(|block| read_blocks(&disk, &image, [block]))).await;
+    assert_eq!(requests.lock().iter().filter(|(_, key)| key.starts_with("packs/")).count(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn reads_around_misses_and_ahead_of_streams() {
+    let (cluster, block_count) = (Cluster::with_cache(CACHE_CAPACITY), 16_384);
+    let image = start_host(&cluster, |_| {}).await.create_filled_disk("disk", block_count).await;
+    let strided_blocks: Vec<u64> = (0..200).map(|index| index * 7919 % block_count).collect();
+    for (blocks, read_around_size) in [(strided_blocks, 16 << 20), ((0..block_count).collect(), 0)] {
+        let configure =
+            |config: &mut EngineConfig| (config.history_size, config.read_around_size) = (0, read_around_size);
+        let host = start_host(&cluster, configure).await;
+        let duration = read_blocks(&*host.wake_disk("disk").await, &image, blocks).await;
+        // Without read-around, the first 128 of the stream's 1,024 chunks miss.
+        let max_duration = LATENCY * if read_around_size == 0 { 135 } else { 12 };
+        assert!(duration < max_duration, "read_around_size={read_around_size} duration={duration:?}");
+        host.sleep_disk("disk").await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn bounds_amplification_of_random_reads() {
+    let (cluster, block_count, read_count) = (Cluster::with_cache(16 << 20), 65_536, 4000);
+    let image = start_host(&cluster, |_| {}).await.create_filled_disk("disk", block_count).await;
+    let host = start_host(&cluster, |_| {}).await;
+    let blocks = (0..read_count).map(|index| index * 40_503 % block_count);
+    read_blocks(&*host.wake_disk("disk").await, &image, blocks).await;
+    // Unbounded read-around would fetch 64 chunks for each read.
+    let chunk_count = sum_metric(&host, "store_request_bytes", &["get"]) / (CHUNK_SIZE / 2);
+    assert!((read_count / 2..read_count * 6).contains(&chunk_count), "chunk_count={chunk_count}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn writes_ten_times_the_memory_limit_without_flush() {
+    let (cluster, memory_limit) = (Cluster::with_cache(1 << 20), 4 << 20);
+    let host = start_host(&cluster, |config| config.memory_limit = memory_limit).await;
+    let (disk, mut image) = (host.create_awake_disk("disk").await, Image::default());
+    host.inject_fault(Method::Put, "packs/", 3, Fault::DelayResponse(Duration::from_secs(3)));
+    for block in 0..10 * memory_limit / BLOCK_BYTES {
+        image.write_blocks(&disk, [block]).await;
+        assert!(disk.get_status().dirty_bytes <= memory_limit, "block={block}");
+    }
+    image.assert_equal(&disk).await;
+    assert_eq!(disk.get_status().generation, 0);
+    disk.flush().await.unwrap();
+    host.process.crash();
+    cluster.assert_content("disk", &image).await;
+}
