@@ -14,6 +14,7 @@ use crate::{Disk, DiskInfo, Engine};
 
 /// How long a forced wake waits for the holder to put the disk to sleep.
 const SLEEP_REQUEST_TIMEOUT: Duration = Duration::from_millis(1500);
+const HEAD_POLL_DELAY: Duration = Duration::from_millis(100);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum WakeMode {
@@ -69,8 +70,26 @@ impl Engine {
                 }
             }
             let evicted_attachment = is_forced.then_some(stored.head.attachment_id);
-            context.release_from_log(&stored.key, holder.log_id, Some(observed), evicted_attachment).await?;
-            recovered_log = Some(holder.log_id);
+            tokio::select! {
+                biased;
+                result = context.release_from_log(&stored.key, holder.log_id, Some(observed), evicted_attachment) => {
+                    result?;
+                    recovered_log = Some(holder.log_id);
+                }
+                () = self.wait_for_holder_change(&stored) => {}
+            }
+        }
+    }
+
+    /// A sealed host that is still alive releases the disk long before a recovery would.
+    async fn wait_for_holder_change(&self, stored: &StoredHead) {
+        let _permit = self.context.recoveries.head_polls.acquire().await;
+        loop {
+            tokio::time::sleep(HEAD_POLL_DELAY).await;
+            let current = self.context.read_existing_head(Class::Control.into(), &stored.key).await;
+            if current.is_ok_and(|current| current.head.holder != stored.head.holder) {
+                return;
+            }
         }
     }
 

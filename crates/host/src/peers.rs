@@ -3,12 +3,16 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
+use anyhow::Context;
 use async_trait::async_trait;
 use parking_lot::Mutex;
 use wakedisk_api::{ApiError, Client, ClientOptions, ErrorKind};
 use wakedisk_engine::{DiskName, Peers};
 
 use crate::settings::Settings;
+
+/// How long a forced wake waits for any sign of life from the holder.
+const HOLDER_RESPONSE_TIMEOUT: Duration = Duration::from_millis(300);
 
 /// Lets the other host's timeout error, which names the cause, arrive before ours.
 const FORWARDING_MARGIN: Duration = Duration::from_secs(5);
@@ -53,7 +57,16 @@ impl PeerClients {
 #[async_trait]
 impl Peers for PeerClients {
     async fn request_sleep(&self, api_url: &str, name: &DiskName) -> bool {
-        let result = async { self.get_client(api_url)?.sleep_disk(name.as_str()).await }.await;
+        let request = async {
+            let client = self.get_client(api_url)?;
+            // A holder that answers at all is given time to upload its writes.
+            let check_health = async {
+                let result = tokio::time::timeout(HOLDER_RESPONSE_TIMEOUT, client.check_health()).await;
+                anyhow::Ok(result.context("the holder is unresponsive")??)
+            };
+            tokio::try_join!(async { Ok(client.sleep_disk(name.as_str()).await?) }, check_health)
+        };
+        let result: anyhow::Result<_> = request.await;
         result.inspect_err(|error| tracing::info!(disk = %name, %error, "the holder did not release the disk")).is_ok()
     }
 }

@@ -102,7 +102,7 @@ impl Disk {
     }
 
     /// Returns false if another host has changed the head.
-    async fn attempt_checkpoint(
+    pub(super) async fn attempt_checkpoint(
         &self,
         stored: &mut StoredHead,
         requester: Requester,

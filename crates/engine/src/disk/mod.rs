@@ -252,7 +252,7 @@ impl Disk {
             tokio::select! {
                 biased;
                 _ = self.wait_until_closed() => {}
-                () = log.wait_until_sealed() => self.reattach_if_sealed().await,
+                () = log.wait_until_sealed() => drop(self.leave_sealed_log().await),
                 () = self.checkpoint_requested.notified() => self.run_requested_checkpoint().await,
             }
         }

@@ -1,7 +1,8 @@
 //! Re-attachment: carrying on under a new log after this host's log was sealed.
 //!
-//! Memory still has every change since this host's last checkpoint, including those that recovery put in a delta.
-//! Applying them again on the recovered manifest gives the same disk, so the guest sees only a stall.
+//! Memory still has every change since this host's last checkpoint, so the guest sees only a stall. If the head is
+//! unchanged, one checkpoint publishes those changes and moves the disk to the new log. If a recoverer was faster,
+//! applying the changes again on its manifest gives the same disk.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -10,18 +11,46 @@ use wakedisk_format::{Head, PackPosition, RecordId};
 use wakedisk_store::Class;
 
 use super::Disk;
+use super::checkpoint::CheckpointExtras;
 use crate::error::{EngineError, Result};
 use crate::heads::{HeadWrite, StoredHead};
 use crate::log::Log;
 use crate::manifest::Manifest;
 
 impl Disk {
-    pub(super) async fn reattach_if_sealed(&self) {
+    /// Leaves a sealed log. Every error closes the disk, which reports it.
+    pub(super) async fn leave_sealed_log(&self) -> Result<()> {
         let mut stored = self.head.lock().await;
-        if self.state.lock().log.is_sealed() {
-            // Every error closes the disk, which reports it.
-            drop(self.reattach(&mut stored).await);
+        let old_log = self.state.lock().log.clone();
+        if !old_log.is_sealed() {
+            return Ok(());
         }
+        let requester = self.get_requester(Class::Control);
+        let (evicted_attachment, log, current) = futures::join!(
+            old_log.read_evicted_attachment(),
+            self.context.logs.wait_for_active(),
+            self.context.read_existing_head(requester, &self.key)
+        );
+        if current.is_ok_and(|current| current.etag != stored.etag) {
+            return self.reattach(&mut stored).await;
+        }
+        let is_evicted = evicted_attachment == Some(self.attachment_id);
+        // The old log acknowledges nothing any more, so this checkpoint covers every record in it that counts.
+        let move_head = |head: &mut Head| {
+            if is_evicted {
+                (head.holder, head.attachment_id) = (None, self.context.environment.generate_id());
+            } else {
+                (head.holder, head.epoch) = (Some(log.get_holder()), head.epoch + 1);
+            }
+            Ok(())
+        };
+        if !self.attempt_checkpoint(&mut stored, requester, &mut CheckpointExtras::default(), &move_head).await? {
+            return self.reattach(&mut stored).await;
+        } else if is_evicted {
+            return Err(self.close_as_fenced());
+        }
+        self.begin_epoch(&stored.head, log);
+        Ok(())
     }
 
     /// Takes the head back in a new epoch, or closes the disk for good. `stored` is the locked [`Disk::head`].
@@ -35,7 +64,12 @@ impl Disk {
             Ok(None) => return Err(self.close_as_fenced()),
             Err(error) => return Err(self.close_as_damaged(&error)),
         };
-        let head = &stored.head;
+        self.begin_epoch(&stored.head, log);
+        Ok(())
+    }
+
+    /// Continues from `head`, which names `log` in a new epoch.
+    fn begin_epoch(&self, head: &Head, log: Arc<Log>) {
         {
             let mut state = self.state.lock();
             state.log.remove_disk(self.id, state.next_pack.epoch);
@@ -51,7 +85,6 @@ impl Disk {
         self.context.counters.reattachment_count.fetch_add(1, Relaxed);
         // Generations that missed the old log are in no log now, so only a checkpoint can make them durable.
         self.request_checkpoint();
-        Ok(())
     }
 
     /// Returns the log that the head now names, or `None` if the disk is no longer this host's to take back.

@@ -12,10 +12,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tokio::sync::{Notify, oneshot, watch};
+use tokio::sync::{Notify, OnceCell, oneshot, watch};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
-use wakedisk_format::{DiskId, DiskKey, Holder, LogDescriptor, LogId, LogState, RecordId};
+use wakedisk_format::{AttachmentId, DiskId, DiskKey, Holder, LogDescriptor, LogId, LogState, RecordId};
+use wakedisk_store::Class;
 
 pub(crate) use self::descriptor::{DescriptorWrite, StoredDescriptor};
 use self::queue::LogQueue;
@@ -44,6 +45,7 @@ pub(crate) struct Log {
     has_work: Notify,
     heartbeats: Mutex<Heartbeats>,
     sealed: CancellationToken,
+    evicted_attachment: OnceCell<Option<AttachmentId>>,
 }
 
 impl Log {
@@ -116,6 +118,13 @@ impl Log {
         self.sealed.cancelled().await;
     }
 
+    /// Returns the attachment that a forced wake sealed this log to end, if any.
+    pub async fn read_evicted_attachment(&self) -> Option<AttachmentId> {
+        let read =
+            async || self.context.read_descriptor(Class::Control, self.id).await.ok()?.descriptor.evicted_attachment;
+        *self.evicted_attachment.get_or_init(read).await
+    }
+
     /// Stops using the log and its lease, for good.
     pub fn mark_sealed(&self) {
         self.sealed.cancel();
@@ -162,7 +171,7 @@ impl OwnLogs {
     }
 }
 
-/// Keeps this host supplied with an active log: whenever one is sealed, recovers it and opens another.
+/// Keeps this host supplied with an active log: whenever one is sealed, opens another.
 pub(crate) async fn run_logs(engine: Arc<Engine>) {
     let (context, config) = (&engine.context, &engine.context.config);
     while !engine.is_retiring() {
@@ -187,6 +196,7 @@ pub(crate) async fn run_logs(engine: Arc<Engine>) {
             has_work: Notify::new(),
             heartbeats: Mutex::default(),
             sealed: CancellationToken::new(),
+            evicted_attachment: OnceCell::new(),
         });
         log.record_heartbeat(first_sent_at, config);
         context.logs.ids.lock().insert(log.id);
@@ -201,7 +211,6 @@ pub(crate) async fn run_logs(engine: Arc<Engine>) {
         if !engine.is_retiring() {
             tracing::warn!(log = %log.id, "this host's log was sealed; opening another");
             context.counters.sealed_log_count.fetch_add(1, Relaxed);
-            drop(context.start_recovery(log.id, None, None));
         }
     }
 }

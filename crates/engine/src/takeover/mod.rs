@@ -37,11 +37,17 @@ type Recovery = Shared<BoxFuture<'static, Result<LogDescriptor>>>;
 pub(crate) struct Recoveries {
     running: Mutex<BTreeMap<LogId, Recovery>>,
     replays: Semaphore,
+    /// Bounds the wakes that poll their head during a recovery.
+    pub head_polls: Semaphore,
 }
 
 impl Default for Recoveries {
     fn default() -> Self {
-        Self { running: Mutex::default(), replays: Semaphore::new(MAX_CONCURRENT_REPLAYS) }
+        Self {
+            running: Mutex::default(),
+            replays: Semaphore::new(MAX_CONCURRENT_REPLAYS),
+            head_polls: Semaphore::new(4),
+        }
     }
 }
 

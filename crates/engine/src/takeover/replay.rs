@@ -23,8 +23,8 @@ use crate::manifest_update::append_delta;
 use crate::pack_writer::PackWriter;
 
 const MAX_CONCURRENT_READS: usize = 768;
-/// Each delta that is being written holds one disk's uncompressed changes in memory.
-const MAX_CONCURRENT_DELTAS: usize = 64;
+/// Each delta that is being encoded holds one disk's uncompressed changes in memory.
+const MAX_CONCURRENT_DELTAS: usize = 12;
 
 /// One record of a disk.
 #[derive(Default)]
@@ -47,6 +47,7 @@ pub(super) async fn release_disks(
 ) -> Result<RecoveryOutcome> {
     let lanes = descriptor.floors.iter().enumerate().map(|(lane, floor)| seal_lane(context, log_id, lane, *floor));
     let (seals, lane_copies): (Vec<u64>, Vec<Vec<RecordCopy>>) = try_join_all(lanes).await?.into_iter().unzip();
+    tracing::debug!(log = %log_id, "sealed and indexed the lanes");
     let mut records_by_disk: BTreeMap<DiskKey, DiskRecords> = BTreeMap::new();
     for copy in lane_copies.into_iter().flatten() {
         let copies = &mut records_by_disk
@@ -67,12 +68,14 @@ pub(super) async fn release_disks(
     }
     let _permit = context.recoveries.replays.acquire().await;
     read_records(context, records_by_disk.values_mut().flat_map(BTreeMap::values_mut).collect()).await;
+    tracing::debug!(log = %log_id, disk_count = heads.len(), "read the records");
 
     let deltas = Semaphore::new(MAX_CONCURRENT_DELTAS);
     let replay = Replay { context, log_id, evicted_attachment: descriptor.evicted_attachment, lease_end, deltas };
     let release =
         async |(stored, records): (Result<StoredHead>, &DiskRecords)| replay.release_disk(stored?, records).await;
     let results = join_all(heads.into_iter().zip(records_by_disk.values()).map(release)).await;
+    tracing::debug!(log = %log_id, "swapped the heads");
     let mut damaged_disks = Vec::new();
     for (key, result) in records_by_disk.into_keys().zip(results) {
         if let Err(error) = result {
@@ -160,7 +163,7 @@ impl Replay<'_> {
         let Some(generation) = chain.last().map(|(id, _)| id.generation) else {
             return Ok((head.generation, head.manifest.clone()));
         };
-        let _permit = self.deltas.acquire().await;
+        let permit = self.deltas.acquire().await;
         let changes = loop {
             let job_chain = chain.clone();
             match self.context.environment.run_blocking(move || merge_records(&job_chain)).await {
@@ -174,7 +177,7 @@ impl Replay<'_> {
         };
         let writer = PackWriter { context: self.context, requester, is_cached: false };
         let (stored_changes, mut builder) = writer.store_layer(&changes, allocate_pack).await;
-        drop(changes);
+        drop((changes, permit));
         let manifest = append_delta(&head.manifest, &stored_changes, &mut builder);
         writer.upload_pack(builder).await;
         Ok((generation, manifest))

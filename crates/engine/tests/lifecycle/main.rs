@@ -1,6 +1,7 @@
 //! Snapshots, forks, transfers, GC and fsck, on an in-memory store and a paused clock.
 
 mod collection;
+mod commit_log;
 mod compaction;
 mod fixture;
 mod forks;

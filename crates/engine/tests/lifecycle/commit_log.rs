@@ -1,0 +1,189 @@
+//! The commit log and takeover.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use tokio::time::timeout;
+use wakedisk_block::BlockDevice;
+use wakedisk_engine::{EngineError, WakeMode};
+use wakedisk_format::CommitHeader;
+use wakedisk_sim::{Fault, Method};
+use wakedisk_store::StoreError;
+
+use crate::fixture::{Cluster, Host, Image, parse_name, sleep_seconds};
+
+fn get_metric(host: &Host, name: &str) -> f64 {
+    host.engine.get_metrics().iter().find(|metric| metric.name == name).unwrap().value
+}
+
+fn cut_off_store(host: &Host) {
+    host.connection.set_interceptor(|_| Some(Fault::Refuse(StoreError::Unavailable("outage".to_owned()))));
+}
+
+/// Creates an awake disk with one flushed block.
+async fn create_flushed_disk(host: &Host, name: &str) -> Image {
+    let (disk, mut image) = (host.create_awake_disk(name).await, Image::default());
+    image.write_blocks(&disk, [3]).await;
+    disk.flush().await.unwrap();
+    image
+}
+
+fn list_slots(cluster: &Cluster) -> Vec<String> {
+    cluster.store.list_keys("logs/").into_iter().filter(|key| !key.ends_with("descriptor")).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn flushes_of_many_disks_share_requests() {
+    let cluster = Cluster::default();
+    let host = cluster.start_host().await;
+    let disks = join_all((0..100).map(async |index| host.create_awake_disk(&format!("disk-{index}")).await)).await;
+    for disk in &disks {
+        Image::default().write_blocks(disk, [0]).await;
+    }
+    join_all(disks.iter().map(async |disk| disk.flush().await.unwrap())).await;
+    assert!((1..=12).contains(&list_slots(&cluster).len()), "slots={:?}", list_slots(&cluster));
+    assert_eq!(cluster.count_objects("packs/"), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn idle_host_truncates_its_log_and_then_writes_only_heartbeats() {
+    let cluster = Cluster::default();
+    let host = cluster.start_host().await;
+    create_flushed_disk(&host, "disk").await;
+    sleep_seconds(60).await;
+    assert_eq!(list_slots(&cluster), [""; 0]);
+    let requests = host.record_requests();
+    host.wake_disk("disk").await.flush().await.unwrap();
+    sleep_seconds(120).await;
+    let is_liveness_request = |(method, key): &(Method, String)| match method {
+        Method::List => key == "hosts/",
+        _ => key.ends_with("descriptor"),
+    };
+    assert!(requests.lock().iter().all(is_liveness_request), "requests={:?}", requests.lock());
+}
+
+#[tokio::test(start_paused = true)]
+async fn empty_flush_needs_the_store_only_without_a_lease() {
+    for (lease_seconds, idle_seconds, is_acknowledged) in [(3, 0, true), (3, 4, false), (0, 0, false)] {
+        let cluster = Cluster::default();
+        let host =
+            cluster.start_configured_host(|config| config.lease_duration = Duration::from_secs(lease_seconds)).await;
+        let disk = host.create_awake_disk("disk").await;
+        cut_off_store(&host);
+        sleep_seconds(idle_seconds).await;
+        let result = timeout(Duration::from_secs(60), disk.flush()).await;
+        assert_eq!(result.is_ok(), is_acknowledged, "lease_seconds={lease_seconds} idle_seconds={idle_seconds}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn long_outage_seals_nobody_and_keeps_memory_bounded() {
+    const MEMORY_LIMIT: u64 = 8 << 20;
+    let cluster = Cluster::default();
+    let hosts =
+        join_all((0..3).map(|_| cluster.start_configured_host(|config| config.memory_limit = MEMORY_LIMIT))).await;
+    let (disk, mut image) = (hosts[0].create_awake_disk("disk").await, Image::default());
+    sleep_seconds(30).await;
+    hosts.iter().for_each(cut_off_store);
+    let write = async {
+        image.write_blocks(&disk, 0..20_000).await;
+        disk.flush().await.unwrap();
+    };
+    let end_outage = async {
+        sleep_seconds(300).await;
+        assert!(disk.get_status().dirty_bytes <= MEMORY_LIMIT);
+        assert!(disk.get_status().stall_reason.unwrap().contains("outage"));
+        hosts.iter().for_each(|host| host.connection.clear_interceptor());
+    };
+    tokio::join!(write, end_outage);
+    sleep_seconds(60).await;
+    assert!(hosts.iter().all(|host| get_metric(host, "sealed_logs") == 0.0));
+    cluster.assert_content("disk", &image).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn forced_wake_fails_one_disk_and_reattaches_the_others_with_their_unflushed_writes() {
+    let cluster = Cluster::default();
+    let (old_host, new_host) = (cluster.start_host().await, cluster.start_host().await);
+    let (taken, kept) = (old_host.create_awake_disk("taken").await, old_host.create_awake_disk("kept").await);
+    let mut image = Image::default();
+    image.write_blocks(&kept, 0..10).await;
+    kept.flush().await.unwrap();
+    image.write_blocks(&kept, 5..1000).await;
+    new_host.engine.wake_disk(&parse_name("taken"), WakeMode::Force).await.unwrap();
+    assert!(taken.flush().await.is_err());
+    kept.flush().await.unwrap();
+    assert_eq!(get_metric(&old_host, "reattachments"), 1.0);
+    old_host.process.crash();
+    cluster.assert_content("kept", &image).await;
+}
+
+/// Flips a byte of every record of `name`, and returns the original objects.
+fn damage_records(cluster: &Cluster, name: &str) -> Vec<(String, bytes::Bytes)> {
+    let damage_slot = |key: String| {
+        let original = cluster.store.get_object(&key).unwrap();
+        let (CommitHeader::Records(entries), mut offset) = CommitHeader::decode(&key, &original).unwrap() else {
+            panic!("{key} is a seal");
+        };
+        let mut damaged = original.to_vec();
+        for entry in entries {
+            offset += entry.length as usize;
+            damaged[offset - 1] ^= u8::from(entry.disk_key.name.as_str() == name);
+        }
+        cluster.store.set_object(&key, Some(damaged.into()));
+        (key, original)
+    };
+    list_slots(cluster).into_iter().map(damage_slot).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn damaged_record_blocks_only_its_disk_until_one_copy_is_restored() {
+    let cluster = Cluster::default();
+    let host = cluster.start_host().await;
+    let damaged_image = create_flushed_disk(&host, "damaged").await;
+    let intact_image = create_flushed_disk(&host, "intact").await;
+    host.create_awake_disk("idle").await;
+    sleep_seconds(1).await;
+    host.process.crash();
+    let originals = damage_records(&cluster, "damaged");
+
+    let new_host = cluster.start_host().await;
+    let result = new_host.engine.wake_disk(&parse_name("damaged"), WakeMode::Force).await;
+    assert!(matches!(result, Err(EngineError::Damaged(_))));
+    intact_image.assert_equal(&*new_host.wake_disk("intact").await).await;
+    new_host.wake_disk("idle").await;
+
+    sleep_seconds(120).await;
+    let is_damaged = |(key, original): &&(String, bytes::Bytes)| cluster.store.get_object(key).unwrap() != original;
+    let (key, original) = originals.iter().rfind(is_damaged).unwrap();
+    cluster.store.set_object(key, Some(original.clone()));
+    damaged_image.assert_equal(&*new_host.wake_disk("damaged").await).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn disk_with_a_missing_manifest_fails_old_reads_but_does_not_pin_the_log() {
+    let cluster = Cluster::default();
+    cluster.start_host().await.create_filled_disk("disk", 16).await;
+    cluster.store.list_keys("packs/").iter().for_each(|key| cluster.store.set_object(key, None));
+    let host = cluster.start_host().await;
+    let disk = host.wake_disk("disk").await;
+    assert!(disk.read(0, 4096).await.is_err());
+    Image::default().write_blocks(&disk, [100]).await;
+    disk.flush().await.unwrap();
+    sleep_seconds(60).await;
+    assert_eq!((list_slots(&cluster), disk.get_status().checkpoint_generation), (vec![], 2));
+}
+
+#[tokio::test(start_paused = true)]
+async fn damaged_head_of_an_awake_disk_does_not_lose_its_records() {
+    let cluster = Cluster::default();
+    let host = cluster.start_host().await;
+    let image = create_flushed_disk(&host, "disk").await;
+    let key = cluster.store.list_keys("heads/").remove(0);
+    let original = cluster.store.get_object(&key);
+    cluster.store.set_object(&key, Some("damaged".into()));
+    sleep_seconds(120).await;
+    assert!(host.engine.get_open_disks().is_empty());
+    cluster.store.set_object(&key, original);
+    cluster.assert_content("disk", &image).await;
+}
