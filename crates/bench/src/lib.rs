@@ -1,6 +1,7 @@
 //! Benchmarks. Each prepares a [`Setup`], applies a load, verifies the data and returns a [`Report`].
 
 mod compaction;
+mod faults;
 pub mod flush;
 mod fork;
 mod gc;
@@ -52,6 +53,8 @@ enum Benchmark {
     Compaction(Box<compaction::CompactionArgs>),
     /// Latency of snapshots, concurrent forks and restores
     Fork(Box<fork::ForkArgs>),
+    /// Check the promises against a record of guests' requests while hosts and the store fail
+    Faults(Box<faults::FaultsArgs>),
     /// Combine the JSON reports of several load generators
     Merge(merge::MergeArgs),
 }
@@ -72,6 +75,7 @@ pub async fn run(args: BenchArgs) -> Result<()> {
         Benchmark::Gc(args) => gc::run(*args).await?,
         Benchmark::Compaction(args) => compaction::run(*args).await?,
         Benchmark::Fork(args) => fork::run(*args).await?,
+        Benchmark::Faults(args) => faults::run(*args).await?,
         Benchmark::Merge(args) => merge::run(args)?,
     };
     let text = if args.json { format!("{:#}", report.to_json()) } else { report.to_string() };

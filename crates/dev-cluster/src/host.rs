@@ -44,7 +44,7 @@ pub struct Host {
 
 impl Host {
     pub(crate) fn spawn(cluster: &Cluster, index: usize, extra_args: &[&str]) -> Result<Self> {
-        let name = format!("host-{index}");
+        let name = format!("{}-{index}", cluster.config.host_name_prefix);
         let directory = cluster.directory.join(&name);
         fs::create_dir_all(&directory).with_context(|| format!("cannot create {}", directory.display()))?;
         let port = ReservedPort::reserve()?;
@@ -56,8 +56,8 @@ impl Host {
         args.extend(["--socket-dir".into(), directory.join("sockets").into()]);
         args.extend(cluster.config.host_args.iter().map(OsString::from).chain(extra_args.iter().map(OsString::from)));
         let binary = cluster.config.host_binary.clone();
-        let command = HostCommand { name, binary, args, token: cluster.token.clone(), store, directory };
-        let client = Client::new(&port.get_url(), &cluster.token)?;
+        let command = HostCommand { name, binary, args, token: cluster.token().to_owned(), store, directory };
+        let client = Client::new(&port.get_url(), cluster.token())?;
         Ok(Self { process: Mutex::new(command.spawn()?), command, client, _port: port })
     }
 

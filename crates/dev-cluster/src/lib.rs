@@ -30,6 +30,10 @@ pub struct ClusterConfig {
     /// The `wakedisk` binary that runs the hosts.
     pub host_binary: PathBuf,
     pub host_count: usize,
+    /// A host is named `PREFIX-INDEX`.
+    pub host_name_prefix: String,
+    /// The bearer token of every host's API.
+    pub token: String,
     /// Appended to every host's command line.
     pub host_args: Vec<String>,
     pub store: StoreConfig,
@@ -45,6 +49,8 @@ impl ClusterConfig {
             store_binary: binary.clone(),
             host_binary: binary,
             host_count: 1,
+            host_name_prefix: "host".to_owned(),
+            token: format!("{:032x}", rand::random::<u128>()),
             host_args: Vec::new(),
             store: StoreConfig::InMemory(Settings::default()),
             directory: None,
@@ -56,7 +62,6 @@ impl ClusterConfig {
 pub struct Cluster {
     config: ClusterConfig,
     directory: PathBuf,
-    token: String,
     hosts: Mutex<Vec<Arc<Host>>>,
     store: Store,
     /// Declared last, so that it is deleted after the processes have exited.
@@ -80,7 +85,6 @@ impl Cluster {
             store: Store::start(&config.store, &config.store_binary, &directory).await?,
             config,
             directory,
-            token: format!("{:032x}", rand::random::<u128>()),
             hosts: Mutex::default(),
             _temporary_directory: temporary_directory,
         };
@@ -121,7 +125,7 @@ impl Cluster {
 
     /// The bearer token of every host's API.
     pub fn token(&self) -> &str {
-        &self.token
+        &self.config.token
     }
 
     /// The store's address, with credentials that no host uses.

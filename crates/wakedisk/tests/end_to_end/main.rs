@@ -5,6 +5,7 @@
 mod bad_input;
 mod cache;
 mod configuration;
+mod fault_campaign;
 mod fixture;
 mod http_api;
 mod lifecycle;

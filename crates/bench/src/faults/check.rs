@@ -1,0 +1,331 @@
+//! Checks a campaign's record against the promises.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+
+use anyhow::{Result, ensure};
+use rustc_hash::FxHashMap;
+use wakedisk_workload::{Event, EventKind, History, Outcome, SessionHistory, check_history};
+
+use super::record::{Call, CallOutcome, Content, DiskEntry, Entry, Request, read_batches};
+use crate::report::Report;
+
+const MAX_DESCRIBED_COUNT: usize = 40;
+/// A position after every batch.
+const NEVER: usize = usize::MAX;
+
+/// Where an entry stands in the record. Entries at a lower `position` were acknowledged first.
+#[derive(Debug, Clone, Copy)]
+struct Source {
+    position: usize,
+    stream_id: u64,
+}
+
+/// For each stream, the position of each batch and the stream's time after the acknowledgement of that batch.
+type Acknowledgements = FxHashMap<u64, Vec<(usize, u64)>>;
+
+#[derive(Default)]
+struct Findings {
+    counts: BTreeMap<String, u64>,
+    problems: Vec<String>,
+    longest_flush_nanoseconds: u64,
+}
+
+impl Findings {
+    fn add_count(&mut self, name: &str, count: u64) {
+        match self.counts.get_mut(name) {
+            Some(total) => *total += count,
+            None => drop(self.counts.insert(name.to_owned(), count)),
+        }
+    }
+}
+
+struct CallRecord<'a> {
+    call: Call,
+    epoch: u64,
+    source: Source,
+    id: u64,
+    end_position: usize,
+    outcome: Option<&'a CallOutcome>,
+}
+
+struct Session {
+    history: SessionHistory,
+    /// The position of the start of the first wake that returned this session.
+    wake_position: usize,
+    open_position: usize,
+}
+
+/// The sessions and calls of one disk.
+#[derive(Default)]
+struct DiskRecord<'a> {
+    /// By epoch and stream id.
+    sessions: BTreeMap<(u64, u64), Session>,
+    /// By stream id and id.
+    calls: BTreeMap<(u64, u64), CallRecord<'a>>,
+}
+
+fn build_event(kind: EventKind, outcome: Outcome, start_time: u64, end_time: u64) -> Event {
+    Event { kind: kind.into(), outcome: outcome.into(), start_time, end_time, ..Event::default() }
+}
+
+impl<'a> DiskRecord<'a> {
+    fn build(disk: u32, entries: &'a [(Source, DiskEntry)], findings: &mut Findings) -> Self {
+        let mut record = Self::default();
+        let mut requests = FxHashMap::default();
+        for &(source, ref entry) in entries {
+            let Source { position, stream_id } = source;
+            match *entry {
+                DiskEntry::CallStart { id, call, epoch } => {
+                    let call = CallRecord { call, epoch, source, id, end_position: NEVER, outcome: None };
+                    record.calls.insert((stream_id, id), call);
+                }
+                DiskEntry::CallEnd { id, ref outcome } => {
+                    let call = record.calls.get_mut(&(stream_id, id)).expect("a call ends after its start");
+                    (call.end_position, call.outcome) = (position, Some(outcome));
+                }
+                DiskEntry::Open { epoch, call_id, time } => {
+                    let history = SessionHistory {
+                        disk_id: disk.into(),
+                        epoch,
+                        clock_id: stream_id,
+                        open_time: time,
+                        events: vec![],
+                    };
+                    let wake_position = record.calls[&(stream_id, call_id)].source.position;
+                    let session = Session { history, wake_position, open_position: position };
+                    record.sessions.entry((epoch, stream_id)).or_insert(session);
+                }
+                DiskEntry::RequestStart { epoch, id, request } => {
+                    let (kind, first_block, block_count) = match request {
+                        Request::Write { first_block, block_count } => (EventKind::Write, first_block, block_count),
+                        Request::WriteZeroes { first_block, block_count } => {
+                            (EventKind::WriteZeroes, first_block, block_count)
+                        }
+                        Request::Flush | Request::EmptyFlush => (EventKind::Flush, 0, 0),
+                    };
+                    let events = record.get_events(epoch, stream_id);
+                    requests.insert((stream_id, id), (epoch, events.len(), request));
+                    events.push(Event { first_block, block_count, ..build_event(kind, Outcome::Pending, id, 0) });
+                }
+                DiskEntry::RequestEnd { id, start_time, end_time, is_success } => {
+                    let (epoch, index, request) = requests.remove(&(stream_id, id)).expect("a request ends once");
+                    let event = &mut record.get_events(epoch, stream_id)[index];
+                    event.end_time = end_time;
+                    event.set_outcome(if is_success { Outcome::Succeeded } else { Outcome::Failed });
+                    // A write keeps its earlier time, which is also its write number.
+                    if event.kind() == EventKind::Flush {
+                        event.start_time = start_time;
+                        findings.longest_flush_nanoseconds =
+                            findings.longest_flush_nanoseconds.max(end_time - start_time);
+                        let name = if request == Request::Flush { "flush_after_write" } else { "empty_flush" };
+                        findings.add_count(name, is_success.into());
+                    }
+                }
+                DiskEntry::Read { epoch, start_time, end_time, mut first_block, ref runs } => {
+                    for &(block_count, content) in runs {
+                        let (kind, write_number) = match content {
+                            Content::Zeroes => (EventKind::ReadZeroes, 0),
+                            Content::Written(write_number) => (EventKind::ReadWritten, write_number),
+                            Content::Invalid => (EventKind::ReadInvalid, 0),
+                        };
+                        let event = build_event(kind, Outcome::Succeeded, start_time, end_time);
+                        record.get_events(epoch, stream_id).push(Event {
+                            first_block,
+                            block_count,
+                            write_number,
+                            ..event
+                        });
+                        first_block += block_count;
+                    }
+                }
+                DiskEntry::Reconnect { epoch, start_time, end_time } => {
+                    let possible_cut = build_event(EventKind::Flush, Outcome::Failed, start_time, end_time);
+                    record.get_events(epoch, stream_id).push(possible_cut);
+                }
+                DiskEntry::Error { .. } | DiskEntry::SnapshotCreation { .. } | DiskEntry::SnapshotRead { .. } => {}
+            }
+        }
+        record
+    }
+
+    fn get_events(&mut self, epoch: u64, stream_id: u64) -> &mut Vec<Event> {
+        &mut self.sessions.get_mut(&(epoch, stream_id)).expect("a session is opened first").history.events
+    }
+
+    /// Returns whether a call of another machine may have taken the disk from the session with `epoch` before `source`.
+    fn may_have_lost_disk(&self, epoch: u64, source: Source) -> bool {
+        let session = &self.sessions[&(epoch, source.stream_id)];
+        self.calls.values().any(|call| {
+            let has_ended_earlier = match call.outcome {
+                Some(CallOutcome::Refused) => true,
+                Some(CallOutcome::Failed { message, .. }) if message.starts_with("Timeout") => false,
+                Some(_) => call.end_position < session.wake_position,
+                None => false,
+            };
+            call.source.stream_id != source.stream_id && call.source.position < source.position && !has_ended_earlier
+        })
+    }
+
+    /// Requires a cause for each error, and adds each sleep that must have made its session durable as a flush.
+    fn check_errors_and_calls(&mut self, disk: u32, entries: &[(Source, DiskEntry)], findings: &mut Findings) {
+        for (source, entry) in entries {
+            let DiskEntry::Error { epoch, message, has_host_stopped } = entry else { continue };
+            if *has_host_stopped {
+                findings.add_count("error_after_host_stop", 1);
+            } else if self.may_have_lost_disk(*epoch, *source) {
+                findings.add_count("error_after_takeover", 1);
+            } else {
+                findings.problems.push(format!("disk {disk}, epoch {epoch}: no stop or takeover explains: {message}"));
+            }
+        }
+        let mut durable_sleeps = Vec::new();
+        for call in self.calls.values() {
+            match call.outcome {
+                Some(CallOutcome::Succeeded { is_host_unchanged }) => {
+                    let name = ["normal_wake", "forced_wake", "sleep"][call.call as usize];
+                    findings.add_count(name, 1);
+                    // A sleep also succeeds if the disk was lost.
+                    let end = Source { position: call.end_position, ..call.source };
+                    if call.call == Call::Sleep && *is_host_unchanged && !self.may_have_lost_disk(call.epoch, end) {
+                        durable_sleeps.push((call.epoch, call.source.stream_id, call.id));
+                    }
+                }
+                Some(CallOutcome::Failed { message, is_expected: false }) => {
+                    findings.problems.push(format!("disk {disk}: {:?} failed: {message}", call.call));
+                }
+                Some(CallOutcome::Failed { message, .. }) => {
+                    let kind = message.split(':').next().unwrap_or_default().to_lowercase();
+                    findings.add_count(&format!("failed_call_{kind}"), 1);
+                }
+                Some(CallOutcome::Refused) | None => {}
+            }
+        }
+        findings.add_count("checked_sleep", durable_sleeps.len() as u64);
+        for (epoch, stream_id, time) in durable_sleeps {
+            self.get_events(epoch, stream_id).push(build_event(EventKind::Flush, Outcome::Succeeded, time, time + 1));
+        }
+    }
+
+    /// Marks in each session the first time that is known to follow the return of a later wake.
+    fn mark_superseded_sessions(&mut self, disk: u32, acknowledgements: &Acknowledgements, findings: &mut Findings) {
+        let mut later_open_position = NEVER;
+        let mut later_epoch = None;
+        for (&(epoch, stream_id), session) in self.sessions.iter_mut().rev() {
+            if later_epoch.replace(epoch) == Some(epoch) {
+                findings.problems.push(format!("disk {disk}: two machines opened epoch {epoch}"));
+            }
+            // The host returned an attachment that it had already lost. Any successful flush is then a violation.
+            findings.add_count("stale_wake", (later_open_position < session.wake_position).into());
+            let times = &acknowledgements[&stream_id];
+            if let Some(&(_, time)) = times.get(times.partition_point(|&(position, _)| position < later_open_position))
+            {
+                let events = &mut session.history.events;
+                let is_zombie_flush = |event: &&Event| event.kind() == EventKind::Flush && event.start_time > time;
+                let is_in_flight = |event: &Event| {
+                    event.kind() == EventKind::Flush && event.start_time < time && event.end_time > time
+                };
+                findings.add_count("zombie_flush", events.iter().filter(is_zombie_flush).count() as u64);
+                findings.add_count("zombie_session", events.iter().any(is_in_flight).into());
+                events.push(build_event(EventKind::Superseded, Outcome::Succeeded, time, time));
+            }
+            later_open_position = later_open_position.min(session.open_position);
+        }
+    }
+}
+
+fn check_snapshots(disk: u32, entries: &[(Source, DiskEntry)], findings: &mut Findings) {
+    let mut expected_digests = BTreeMap::new();
+    for (_, entry) in entries {
+        match entry {
+            DiskEntry::SnapshotCreation { name, digest } => drop(expected_digests.insert(name, digest)),
+            DiskEntry::SnapshotRead { name, digest } if expected_digests.get(name) == Some(&digest) => {
+                expected_digests.remove(name);
+                findings.add_count("verified_snapshot", 1);
+            }
+            _ => {}
+        }
+    }
+    let describe = |name| format!("disk {disk}: snapshot {name} is missing or has another content");
+    findings.problems.extend(expected_digests.keys().map(describe));
+}
+
+fn check_disk(
+    disk: u32,
+    entries: &[(Source, DiskEntry)],
+    acknowledgements: &Acknowledgements,
+    findings: &mut Findings,
+) {
+    let mut record = DiskRecord::build(disk, entries, findings);
+    record.check_errors_and_calls(disk, entries, findings);
+    check_snapshots(disk, entries, findings);
+    record.mark_superseded_sessions(disk, acknowledgements, findings);
+    let sessions = record.sessions.into_values().map(|session| session.history).collect();
+    let report = check_history(&History { sessions });
+    findings.add_count("session", report.session_count);
+    findings.add_count("write", report.write_count);
+    findings.add_count("verified_block", report.read_block_count);
+    findings.add_count("violation", report.violation_count);
+    let violations = report.violations.iter().take(2);
+    findings
+        .problems
+        .extend(violations.map(|violation| format!("disk {disk}: {:?}: {}", violation.kind, violation.description)));
+}
+
+/// Prints the entries of `disk`, each with its position and stream.
+pub fn print_disk_entries(path: &Path, disk: u32) -> Result<()> {
+    let mut position = 0;
+    read_batches(path, |batch| {
+        for entry in batch.entries.iter().filter(|entry| matches!(entry, Entry::Disk(index, _) if *index == disk)) {
+            println!("{position} {:016x} {entry:?}", batch.stream_id);
+        }
+        position += 1;
+    })
+}
+
+/// Fails with the report and the first problems if the record at `path` breaks a promise.
+pub fn check_record(path: &Path) -> Result<Report> {
+    let mut findings = Findings::default();
+    let mut disks: BTreeMap<u32, Vec<(Source, DiskEntry)>> = BTreeMap::new();
+    let mut acknowledgements = Acknowledgements::default();
+    let mut last_positions = FxHashMap::default();
+    let mut position = 0;
+    read_batches(path, |batch| {
+        let source = Source { position, stream_id: batch.stream_id };
+        let times = acknowledgements.entry(batch.stream_id).or_default();
+        times.extend(last_positions.insert(batch.stream_id, position).map(|last| (last, batch.acknowledgement_time)));
+        for entry in batch.entries {
+            match entry {
+                Entry::Disk(disk, entry) => disks.entry(disk).or_default().push((source, entry)),
+                Entry::Count(name) => findings.add_count(&name, 1),
+                Entry::Problem(description) => findings.problems.push(description),
+            }
+        }
+        position += 1;
+    })?;
+    findings.add_count("stream", acknowledgements.len() as u64);
+    findings.add_count("disk", disks.len() as u64);
+    for (disk, entries) in disks {
+        check_disk(disk, &entries, &acknowledgements, &mut findings);
+    }
+
+    let Findings { counts, mut problems, longest_flush_nanoseconds } = findings;
+    let sum_counts = |is_included: fn(&str) -> bool| {
+        counts.iter().filter(|(name, _)| is_included(name)).map(|(_, count)| count).sum::<u64>()
+    };
+    let flush_count = sum_counts(|name| matches!(name, "flush_after_write" | "empty_flush"));
+    if flush_count == 0 || counts.get("read_back_disk") < counts.get("disk") {
+        problems.push("the record has no acknowledged flush, or lacks the final read of a disk".to_owned());
+    }
+    let mut report = Report::new("faults");
+    report.add_value("acknowledged_flush_count", flush_count as f64);
+    report.add_value("fault_count", sum_counts(|name| name.starts_with("fault_")) as f64);
+    for (name, &count) in &counts {
+        report.add_value(&format!("{name}_count"), count as f64);
+    }
+    report.add_maximum("longest_flush_s", longest_flush_nanoseconds as f64 / 1e9);
+    let problem_count = problems.len();
+    problems.truncate(MAX_DESCRIBED_COUNT);
+    ensure!(problem_count == 0, "{problem_count} problems:\n{}\n\n{report}", problems.join("\n"));
+    Ok(report)
+}

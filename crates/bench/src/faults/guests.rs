@@ -1,0 +1,237 @@
+//! The guests of one machine. They compete with those of other machines for the campaign's disks.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::{Context, Result};
+use parking_lot::Mutex;
+use rand::{random_bool, random_range};
+use rustc_hash::{FxHashMap, FxHashSet};
+use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
+use wakedisk_api::{ApiError, Attachment, ErrorKind, WakeRequest};
+use wakedisk_block::BlockError;
+
+use super::machine::SupervisedHost;
+use super::record::{Call, CallOutcome, DiskEntry, Entry, RecordStream};
+use super::workload::Connection;
+
+const WAKE_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+const FORCE_PROBABILITY: f64 = 0.05;
+/// No guest forces a wake in every third period, so that peers recover failed hosts by themselves.
+const FORCE_PERIOD: Duration = Duration::from_secs(30);
+const SNAPSHOT_PROBABILITY: f64 = 0.06;
+const RECONNECT_ATTEMPT_COUNT: usize = 10;
+/// The time within which every guest must commit and sleep its disk once the faults have stopped.
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(90);
+
+pub fn format_disk_name(disk: u32) -> String {
+    format!("faults-{disk}")
+}
+
+/// The time from a wake to the loss or sleep of the disk. It can span several connections.
+#[derive(Clone)]
+struct Session {
+    epoch: u64,
+    uri: String,
+}
+
+pub struct Guests {
+    host: Arc<SupervisedHost>,
+    stream: Arc<RecordStream>,
+    claimed_disks: Mutex<FxHashSet<u32>>,
+    /// Epochs by URI. A repeated wake returns the same URI, possibly with the epoch of a re-attachment.
+    session_epochs: Mutex<FxHashMap<String, u64>>,
+}
+
+fn describe_failure(error: &ApiError) -> CallOutcome {
+    use ErrorKind::{Conflict, Fenced, HeldElsewhere, HostUnavailable, HostUnreachable, Store, Timeout};
+    let is_expected =
+        matches!(error.kind, Conflict | Fenced | HeldElsewhere | HostUnavailable | HostUnreachable | Store | Timeout);
+    CallOutcome::Failed { message: format!("{:?}: {error}", error.kind), is_expected }
+}
+
+impl Guests {
+    pub fn new(host: Arc<SupervisedHost>, stream: Arc<RecordStream>) -> Self {
+        Self { host, stream, claimed_disks: Mutex::default(), session_epochs: Mutex::default() }
+    }
+
+    fn append(&self, disk: u32, entry: DiskEntry) {
+        self.stream.append(Entry::Disk(disk, entry));
+    }
+
+    async fn start_call(&self, disk: u32, call: Call, epoch: u64) -> u64 {
+        let id = self.stream.get_time();
+        self.stream.append_and_wait(Entry::Disk(disk, DiskEntry::CallStart { id, call, epoch })).await;
+        id
+    }
+
+    async fn wake_disk(&self, disk: u32, force: bool) -> Result<Session, ApiError> {
+        let id = self.start_call(disk, if force { Call::ForcedWake } else { Call::Wake }, 0).await;
+        let request = WakeRequest { force, ..WakeRequest::default() };
+        let result = self.host.get_client().wake_disk(&format_disk_name(disk), &request).await;
+        let outcome = match &result {
+            Ok(_) => CallOutcome::Succeeded { is_host_unchanged: true },
+            Err(error) if error.kind == ErrorKind::HeldElsewhere && !force => CallOutcome::Refused,
+            Err(error) => describe_failure(error),
+        };
+        self.append(disk, DiskEntry::CallEnd { id, outcome });
+        let attachment = result?;
+        let epoch = *self.session_epochs.lock().entry(attachment.uri.clone()).or_insert(attachment.epoch);
+        self.append(disk, DiskEntry::Open { epoch, call_id: id, time: self.stream.get_time() });
+        Ok(Session { epoch, uri: attachment.uri })
+    }
+
+    async fn sleep_disk(&self, disk: u32, session: &Session, incarnation: u64) {
+        let id = self.start_call(disk, Call::Sleep, session.epoch).await;
+        let outcome = match self.host.get_client().sleep_disk(&format_disk_name(disk)).await {
+            Ok(_) => CallOutcome::Succeeded { is_host_unchanged: !self.host.has_stopped_since(incarnation) },
+            Err(error) => describe_failure(&error),
+        };
+        self.append(disk, DiskEntry::CallEnd { id, outcome });
+    }
+
+    async fn connect(&self, disk: u32, session: &Session) -> Result<Connection> {
+        let client = wakedisk_nbd::Client::connect(&session.uri).await?;
+        Ok(Connection { disk, epoch: session.epoch, client, stream: self.stream.clone() })
+    }
+
+    /// Connects to the same socket again once the host runs, as a VMM would.
+    async fn reconnect(&self, disk: u32, session: &Session, incarnation: u64) -> Option<Connection> {
+        for _ in 0..RECONNECT_ATTEMPT_COUNT {
+            self.host.wait_until_running().await;
+            if let Ok(connection) = self.connect(disk, session).await {
+                if self.host.was_killed(incarnation) {
+                    self.stream.report_problem(format!("{} accepted a client after its host was killed", session.uri));
+                }
+                return Some(connection);
+            }
+            sleep(WAKE_RETRY_INTERVAL).await;
+        }
+        None
+    }
+
+    async fn take_snapshot(&self, connection: &Connection) -> Result<(), BlockError> {
+        connection.read_all_blocks().await?;
+        let digest = connection.compute_digest().await?;
+        let (disk_name, name) = (format_disk_name(connection.disk), format!("s{}", self.stream.get_time()));
+        let client = self.host.get_client();
+        let is_created = client.create_snapshot(&disk_name, &name).await.is_ok();
+        // A successful flush shows that the snapshot is not one of another holder's content.
+        connection.commit_transaction().await?;
+        if is_created && random_bool(0.5) {
+            self.append(connection.disk, DiskEntry::SnapshotCreation { name, digest });
+        } else {
+            let _ = client.delete_snapshot(&disk_name, &name).await;
+        }
+        Ok(())
+    }
+
+    async fn use_connection(
+        &self,
+        connection: &Connection,
+        end: Instant,
+        stop: &CancellationToken,
+    ) -> Result<(), BlockError> {
+        connection.run_workload(end, stop).await?;
+        if random_bool(SNAPSHOT_PROBABILITY) {
+            self.take_snapshot(connection).await?;
+        }
+        // The sleep must make this write durable.
+        connection.write_without_flush().await
+    }
+
+    /// Wakes `disk`, and uses it until `duration` has passed or it is lost.
+    async fn run_session(&self, disk: u32, force: bool, duration: Duration, stop: &CancellationToken) {
+        let mut incarnation = self.host.wait_until_running().await;
+        let Ok(session) = self.wake_disk(disk, force).await else { return };
+        let report_error = |message: String, incarnation| {
+            let has_host_stopped = self.host.has_stopped_since(incarnation);
+            self.append(disk, DiskEntry::Error { epoch: session.epoch, message, has_host_stopped });
+        };
+        let mut connection = match self.connect(disk, &session).await {
+            Ok(connection) => connection,
+            Err(error) => return report_error(format!("{error:#}"), incarnation),
+        };
+        let end = Instant::now() + duration;
+        loop {
+            incarnation = self.host.get_incarnation();
+            let Err(error) = self.use_connection(&connection, end, stop).await else { break };
+            let start_time = self.stream.get_time();
+            report_error(error.to_string(), incarnation);
+            let has_host_stopped = self.host.has_stopped_since(incarnation);
+            connection.flush_as_zombie().await;
+            connection.client.disconnect().await;
+            let new_connection =
+                if has_host_stopped { self.reconnect(disk, &session, incarnation).await } else { None };
+            let end_time = self.stream.get_time();
+            self.append(disk, DiskEntry::Reconnect { epoch: session.epoch, start_time, end_time });
+            let Some(new_connection) = new_connection else { return };
+            self.stream.add_count("reconnection");
+            connection = new_connection;
+        }
+        connection.client.disconnect().await;
+        if stop.is_cancelled() {
+            self.stream.add_count("final_commit");
+        }
+        self.sleep_disk(disk, &session, incarnation).await;
+    }
+
+    /// Runs one session after another on random disks, until `stop`.
+    pub async fn run_guest(self: Arc<Self>, disk_count: u32, mean_duration: Duration, stop: CancellationToken) {
+        while !stop.is_cancelled() {
+            let disk = random_range(0..disk_count);
+            if self.claimed_disks.lock().insert(disk) {
+                // The wall clock only shapes the workload.
+                let period = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() / FORCE_PERIOD.as_secs();
+                let force = !period.is_multiple_of(3) && random_bool(FORCE_PROBABILITY);
+                let duration =
+                    mean_duration.mul_f64(rand_distr::Distribution::sample(&rand_distr::Exp1, &mut rand::rng()));
+                let wait_for_timeout = async {
+                    stop.cancelled().await;
+                    sleep(PROGRESS_TIMEOUT).await;
+                };
+                tokio::select! {
+                    () = self.run_session(disk, force, duration, &stop) => {}
+                    () = wait_for_timeout => self.stream.report_problem(format!(
+                        "disk {disk} on {} made no progress within {PROGRESS_TIMEOUT:?} after the faults stopped",
+                        self.host.name()
+                    )),
+                }
+                self.claimed_disks.lock().remove(&disk);
+            }
+            sleep(WAKE_RETRY_INTERVAL).await;
+        }
+    }
+
+    async fn read_back_snapshot(&self, disk: u32, name: String) -> Result<()> {
+        let (client, disk_name) = (self.host.get_client(), format_disk_name(disk));
+        let fork_name = format!("{disk_name}-{name}");
+        client.create_fork(&fork_name, &disk_name, &name).await?;
+        let Attachment { epoch, uri, .. } = client.wake_disk(&fork_name, &WakeRequest::default()).await?;
+        let connection = self.connect(disk, &Session { epoch, uri }).await?;
+        self.append(disk, DiskEntry::SnapshotRead { name, digest: connection.compute_digest().await? });
+        connection.client.disconnect().await;
+        client.sleep_disk(&fork_name).await?;
+        Ok(())
+    }
+
+    /// Reads all of `disk` after a forced wake, and all of a fork of each of its snapshots.
+    pub async fn read_back_disk(&self, disk: u32) {
+        let read_back = async {
+            let session = self.wake_disk(disk, true).await?;
+            let connection = self.connect(disk, &session).await?;
+            connection.read_all_blocks().await?;
+            connection.client.disconnect().await;
+            self.sleep_disk(disk, &session, self.host.get_incarnation()).await;
+            for snapshot in self.host.get_client().list_snapshots(&format_disk_name(disk)).await?.snapshots {
+                self.read_back_snapshot(disk, snapshot.name).await?;
+            }
+            anyhow::Ok(())
+        };
+        match timeout(PROGRESS_TIMEOUT, read_back).await.context("timeout").flatten() {
+            Ok(()) => self.stream.add_count("read_back_disk"),
+            Err(error) => self.stream.report_problem(format!("cannot read back disk {disk}: {error:#}")),
+        }
+    }
+}

@@ -1,0 +1,189 @@
+//! Faults of one host's process, cache and network.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::Result;
+use rand::rngs::StdRng;
+use rand::seq::SliceRandom;
+use rand::{Rng, SeedableRng};
+use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
+use wakedisk_api::GcRequest;
+
+use super::link::{Link, LinkState};
+use super::machine::SupervisedHost;
+use super::record::{Entry, RecordStream};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// The longest wait for the host to start a recovery.
+const TRIGGER_TIMEOUT: Duration = Duration::from_secs(15);
+const CORRUPTION_COUNT_PER_FILE: usize = 20_000;
+
+pub struct Links {
+    /// From other hosts to this host's API.
+    pub peers: Link,
+    pub store: Link,
+}
+
+#[derive(Debug, Clone, Copy)]
+enum HostFault {
+    Destroy,
+    Kill,
+    KillDuringRecovery,
+    KillDuringGc,
+    PauseDuringRecovery,
+    Pause,
+    GracefulRestart,
+    PeerPartition,
+    /// A partition from both the peers and the store. Nobody can ask the host to sleep a disk, so its guests become
+    /// zombies.
+    Isolation(LinkState),
+    CacheCorruption,
+    CacheDeletion,
+}
+
+/// Each round injects these in a random order.
+const ROUND: [(HostFault, &str); 13] = [
+    (HostFault::Destroy, "kill_and_delete_cache"),
+    (HostFault::Kill, "kill"),
+    (HostFault::KillDuringRecovery, "kill_during_recovery"),
+    (HostFault::KillDuringGc, "kill_during_gc"),
+    (HostFault::PauseDuringRecovery, "pause_during_recovery"),
+    (HostFault::Pause, "pause"),
+    (HostFault::Pause, "pause"),
+    (HostFault::GracefulRestart, "graceful_restart"),
+    (HostFault::PeerPartition, "peer_partition"),
+    (HostFault::Isolation(LinkState::Blocked), "isolation"),
+    (HostFault::Isolation(LinkState::Refusing), "isolation"),
+    (HostFault::CacheCorruption, "cache_corruption"),
+    (HostFault::CacheDeletion, "cache_deletion"),
+];
+
+/// Returns a duration around the default lease (2.5 s), or in one case of five beyond the failure timeout (10 s).
+pub fn choose_fault_duration(random: &mut StdRng) -> Duration {
+    let range = if random.random_bool(0.2) { 11_000..22_000 } else { 300..7_000 };
+    Duration::from_millis(random.random_range(range))
+}
+
+fn open_cache_files(directory: &Path) -> Vec<File> {
+    let entries = fs::read_dir(directory).into_iter().flatten().flatten();
+    entries.filter_map(|entry| File::options().read(true).write(true).open(entry.path()).ok()).collect()
+}
+
+/// Overwrites single bytes with random ones, and blocks with other blocks. Returns whether the cache had any data.
+fn corrupt_cache(directory: &Path) -> bool {
+    let mut has_corrupted = false;
+    for file in open_cache_files(directory) {
+        let block_count = file.metadata().map_or(0, |metadata| metadata.len() / 4096);
+        let choose_offset = || rand::random_range(0..block_count) * 4096;
+        let mut block = [0; 4096];
+        for _ in 0..CORRUPTION_COUNT_PER_FILE.min(block_count as usize / 4) {
+            let byte_result = file.write_all_at(&[rand::random()], choose_offset() + rand::random_range(0..4096));
+            let block_result = file
+                .read_exact_at(&mut block, choose_offset())
+                .and_then(|()| file.write_all_at(&block, choose_offset()));
+            has_corrupted |= byte_result.is_ok() && block_result.is_ok();
+        }
+    }
+    has_corrupted
+}
+
+/// Returns whether the host began to recover a log within `TRIGGER_TIMEOUT`.
+async fn wait_for_recovery(host: &SupervisedHost) -> bool {
+    let find_line = || {
+        let log = host.host.get_process().read_log_tail();
+        log.lines().rfind(|line| line.contains("recovering log")).map(str::to_owned)
+    };
+    let old_line = find_line();
+    let poll_log = async {
+        while find_line().is_none_or(|line| Some(&line) == old_line.as_ref()) {
+            sleep(POLL_INTERVAL).await;
+        }
+    };
+    timeout(TRIGGER_TIMEOUT, poll_log).await.is_ok()
+}
+
+/// Injects one fault at a time until `stop`, and leaves the host running.
+pub async fn inject_host_faults(
+    host: &SupervisedHost,
+    links: &Links,
+    stream: &RecordStream,
+    mean_interval: Duration,
+    seed: u64,
+    stop: &CancellationToken,
+) -> Result<()> {
+    let mut random = StdRng::seed_from_u64(seed);
+    let wait = async |duration| stop.run_until_cancelled(sleep(duration)).await.is_some();
+    let mut faults = Vec::new();
+    while wait(mean_interval.mul_f64(random.random_range(0.2..1.8))).await {
+        if let Some(status) = host.host.get_process().get_exit_status() {
+            let log = host.host.get_process().read_log_tail();
+            stream.report_problem(format!("{} exited by itself ({status}):\n{log}", host.name()));
+            host.restart().await?;
+        }
+        if faults.is_empty() {
+            faults = ROUND.to_vec();
+            faults.shuffle(&mut random);
+        }
+        let (fault, name) = faults.pop().expect("ROUND is not empty");
+        let duration = choose_fault_duration(&mut random);
+        let trigger_delay = Duration::from_millis(random.random_range(0..3000));
+        let cache_directory = host.host.get_cache_directory();
+        // Dropping this future would stop the pass.
+        let mut gc_pass = std::pin::pin!(host.get_client().collect_garbage(GcRequest::default(), drop));
+        let is_applicable = match fault {
+            HostFault::KillDuringGc => timeout(trigger_delay, &mut gc_pass).await.is_err(),
+            HostFault::KillDuringRecovery | HostFault::PauseDuringRecovery => {
+                stop.run_until_cancelled(wait_for_recovery(host)).await == Some(true) && wait(trigger_delay).await
+            }
+            HostFault::CacheCorruption => tokio::task::spawn_blocking(move || corrupt_cache(&cache_directory)).await?,
+            _ => true,
+        };
+        if !is_applicable {
+            continue;
+        }
+        tracing::info!(host = host.name(), name, ?duration, "fault");
+        stream.append_and_wait(Entry::Count(format!("fault_{name}"))).await;
+        match fault {
+            HostFault::Destroy | HostFault::Kill | HostFault::KillDuringRecovery | HostFault::KillDuringGc => {
+                host.kill();
+                if matches!(fault, HostFault::Destroy) {
+                    host.host.wipe_cache()?;
+                }
+                wait(duration / 4).await;
+                host.restart().await?;
+            }
+            HostFault::Pause | HostFault::PauseDuringRecovery => {
+                host.host.pause()?;
+                wait(duration).await;
+                host.host.resume()?;
+            }
+            HostFault::GracefulRestart => {
+                host.terminate(stream).await;
+                host.restart().await?;
+            }
+            HostFault::PeerPartition => {
+                links.peers.send_replace(LinkState::Blocked);
+                wait(duration).await;
+                links.peers.send_replace(LinkState::Connected);
+            }
+            HostFault::Isolation(state) => {
+                links.peers.send_replace(state);
+                links.store.send_replace(state);
+                wait(duration).await;
+                links.peers.send_replace(LinkState::Connected);
+                links.store.send_replace(LinkState::Connected);
+            }
+            HostFault::CacheCorruption => {}
+            HostFault::CacheDeletion => {
+                // Without truncation, the host would keep reading the deleted files through its descriptors.
+                open_cache_files(&host.host.get_cache_directory()).iter().try_for_each(|file| file.set_len(0))?;
+                host.host.wipe_cache()?;
+            }
+        }
+    }
+    Ok(())
+}

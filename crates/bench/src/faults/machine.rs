@@ -1,0 +1,175 @@
+//! One machine of a campaign: a host, its guests, and the faults that need no other machine.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use parking_lot::Mutex;
+use rustc_hash::FxHashSet;
+use tokio::net::TcpListener;
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+use tokio_util::sync::CancellationToken;
+use wakedisk_api::Client;
+use wakedisk_dev_cluster::{Cluster, ClusterConfig, Host, StoreAccess, StoreConfig};
+
+use super::guests::Guests;
+use super::host_faults::{Links, inject_host_faults};
+use super::link::{Link, LinkState, relay_connections};
+use super::record::RecordStream;
+
+const START_ATTEMPT_COUNT: usize = 60;
+const START_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Debug, Clone, Copy, clap::Args)]
+pub struct LoadArgs {
+    /// Number of guests on each machine. All machines together should have fewer guests than there are disks
+    #[arg(long, value_name = "COUNT", default_value_t = 24)]
+    pub guests: usize,
+    /// Mean time for which a guest uses a disk
+    #[arg(long, value_name = "DURATION", default_value = "30s", value_parser = humantime::parse_duration)]
+    pub session_duration: Duration,
+    /// Mean time between the faults of one host
+    #[arg(long, value_name = "DURATION", default_value = "12s", value_parser = humantime::parse_duration)]
+    pub host_fault_interval: Duration,
+}
+
+/// A host whose guests can tell whether it was stopped on purpose.
+pub struct SupervisedHost {
+    pub host: Arc<Host>,
+    /// Even while a process runs, and odd from just before its stop until the next one is ready.
+    incarnation: watch::Sender<u64>,
+    killed_incarnations: Mutex<FxHashSet<u64>>,
+    cluster: Cluster,
+}
+
+impl SupervisedHost {
+    pub async fn start(config: ClusterConfig, extra_args: &[&str]) -> Result<Arc<Self>> {
+        let cluster = Cluster::start(ClusterConfig { host_count: 0, ..config }).await?;
+        // A host that starts during a store fault may give up.
+        let result = cluster.add_host(extra_args).await;
+        let host =
+            cluster.get_hosts().pop().with_context(|| format!("cannot start a host: {:#?}", result.as_ref().err()))?;
+        let host =
+            Arc::new(Self { host, incarnation: watch::Sender::new(0), killed_incarnations: Mutex::default(), cluster });
+        if result.is_err() {
+            host.restart().await?;
+        }
+        Ok(host)
+    }
+
+    pub fn name(&self) -> &str {
+        self.host.name()
+    }
+
+    pub fn get_client(&self) -> &Client {
+        self.host.client()
+    }
+
+    pub fn get_incarnation(&self) -> u64 {
+        *self.incarnation.borrow()
+    }
+
+    /// Returns the running incarnation.
+    pub async fn wait_until_running(&self) -> u64 {
+        *self.incarnation.subscribe().wait_for(|number| number.is_multiple_of(2)).await.expect("self holds the sender")
+    }
+
+    pub fn has_stopped_since(&self, incarnation: u64) -> bool {
+        !incarnation.is_multiple_of(2) || self.get_incarnation() != incarnation
+    }
+
+    pub fn was_killed(&self, incarnation: u64) -> bool {
+        self.killed_incarnations.lock().contains(&incarnation)
+    }
+
+    fn mark_stopping(&self) {
+        self.incarnation.send_modify(|number| *number |= 1);
+    }
+
+    pub fn kill(&self) {
+        self.killed_incarnations.lock().insert(self.get_incarnation() & !1);
+        self.mark_stopping();
+        self.host.kill();
+    }
+
+    /// Sends SIGTERM, and reports a problem unless the host exits with status 0 or because it had lost disks.
+    pub async fn terminate(&self, stream: &RecordStream) {
+        self.mark_stopping();
+        let result = self.host.terminate().await;
+        let log = self.host.get_process().read_log_tail();
+        if log.lines().last().is_some_and(|line| line.contains("disks were not suspended")) {
+            stream.add_count("graceful_stop_with_lost_disks");
+        } else if !result.as_ref().is_ok_and(|status| status.success()) {
+            stream.report_problem(format!("{} did not stop gracefully: {result:?}\n{log}", self.name()));
+        }
+    }
+
+    pub async fn restart(&self) -> Result<()> {
+        self.mark_stopping();
+        let mut result = self.host.restart().await;
+        for _ in 1..START_ATTEMPT_COUNT {
+            let Err(error) = &result else { break };
+            tracing::warn!(host = self.name(), %error, "retrying the start");
+            tokio::time::sleep(START_RETRY_INTERVAL).await;
+            result = self.host.restart().await;
+        }
+        self.incarnation.send_modify(|number| *number += 1);
+        result
+    }
+
+    /// Stops the host gracefully, and reports a problem if any of its processes panicked.
+    pub async fn shut_down(&self, stream: &RecordStream) -> Result<()> {
+        self.terminate(stream).await;
+        let log = std::fs::read(self.cluster.directory().join(self.name()).join("host.log"))?;
+        if let Some(line) = String::from_utf8_lossy(&log).lines().find(|line| line.contains("panicked")) {
+            stream.report_problem(format!("{} logged: {line}", self.name()));
+        }
+        Ok(())
+    }
+}
+
+pub struct Machine {
+    pub cluster: ClusterConfig,
+    pub store: StoreAccess,
+    /// Accepts other hosts' connections to `advertise_url`.
+    pub listener: TcpListener,
+    pub advertise_url: String,
+    pub disk_count: u32,
+    pub load: LoadArgs,
+    pub seed: u64,
+}
+
+impl Machine {
+    /// Runs the guests and injects faults until `stop`. Every guest must then commit once more.
+    pub async fn run(self, stream: Arc<RecordStream>, stop: CancellationToken) -> Result<()> {
+        let Self { cluster, store, listener, advertise_url, disk_count, load, seed } = self;
+        let links = Links { peers: Link::new(LinkState::Connected), store: Link::new(LinkState::Connected) };
+        let store_listener = TcpListener::bind("127.0.0.1:0").await?;
+        let relayed_store =
+            StoreAccess { endpoint: format!("http://{}", store_listener.local_addr()?), ..store.clone() };
+        let run_host = async {
+            let config = ClusterConfig { store: StoreConfig::External(relayed_store), ..cluster };
+            let host = SupervisedHost::start(config, &["--advertise-url", &advertise_url]).await?;
+            let guests = Arc::new(Guests::new(host.clone(), stream.clone()));
+            let stop_guests = CancellationToken::new();
+            let tasks: JoinSet<()> = (0..load.guests)
+                .map(|_| guests.clone().run_guest(disk_count, load.session_duration, stop_guests.clone()))
+                .collect();
+            let run_campaign = async {
+                inject_host_faults(&host, &links, &stream, load.host_fault_interval, seed, &stop).await?;
+                stop_guests.cancel();
+                tasks.join_all().await;
+                host.shut_down(&stream).await
+            };
+            tokio::select! {
+                result = run_campaign => result,
+                result = relay_connections(listener, host.get_client().api_url(), &links.peers) => result,
+            }
+        };
+        tokio::select! {
+            result = run_host => result,
+            result = relay_connections(store_listener, &store.endpoint, &links.store) => result,
+        }
+    }
+}

@@ -1,0 +1,321 @@
+//! A fault campaign: guests on several machines use and take over disks while hosts and the store fail. Everything
+//! that they send and receive is recorded, and checked against the promises.
+
+mod check;
+mod guests;
+mod host_faults;
+mod link;
+mod machine;
+mod record;
+mod store_faults;
+#[cfg(test)]
+mod tests;
+mod workload;
+
+use std::hash::BuildHasher;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use futures::future::try_join_all;
+use futures::{StreamExt, stream};
+use rustc_hash::FxBuildHasher;
+use tokio::net::TcpListener;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio_util::sync::CancellationToken;
+use wakedisk_api::{FsckRequest, TOKEN_VARIABLE, read_token_variable};
+use wakedisk_dev_cluster::{Cluster, ClusterConfig, StoreAccess, StoreConfig};
+use wakedisk_dev_store::{ControlClient, DEFAULT_BUCKET, SECRET_ACCESS_KEY, Settings};
+
+use self::guests::{Guests, format_disk_name};
+use self::machine::{LoadArgs, Machine, SupervisedHost};
+use self::record::{RecordStream, Recorder};
+use crate::report::Report;
+use crate::setup::collect_concurrently;
+
+const RECORD_FILE_NAME: &str = "record";
+const READ_BACK_CONCURRENCY: usize = 128;
+
+#[derive(Debug, clap::Args)]
+#[command(args_conflicts_with_subcommands = true)]
+pub struct FaultsArgs {
+    #[command(subcommand)]
+    role: Option<Role>,
+    /// Number of hosts, each with its own guests
+    #[arg(long, value_name = "COUNT", default_value_t = 4, value_parser = clap::value_parser!(u16).range(2..=100))]
+    hosts: u16,
+    #[command(flatten)]
+    common: CommonArgs,
+    #[command(flatten)]
+    schedule: ScheduleArgs,
+    #[command(flatten)]
+    load: LoadArgs,
+    #[command(flatten, next_help_heading = "Store")]
+    store: Settings,
+}
+
+#[derive(Debug, Clone, clap::Args)]
+struct CommonArgs {
+    /// Number of disks in the whole campaign
+    #[arg(long, value_name = "COUNT", default_value_t = 128, value_parser = clap::value_parser!(u32).range(1..=100_000))]
+    disks: u32,
+    /// Selects the kinds, targets and durations of the faults
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    /// Run the hosts from another build of wakedisk
+    #[arg(long, value_name = "FILE")]
+    host_binary: Option<PathBuf>,
+    /// Extra argument for every host, such as --host-arg=--cache-size=1G; repeatable
+    #[arg(long = "host-arg", value_name = "ARG", allow_hyphen_values = true)]
+    host_args: Vec<String>,
+    /// Keep the record, logs and caches here [default: a temporary directory, which is kept after a failure]
+    #[arg(long)]
+    dir: Option<PathBuf>,
+}
+
+#[derive(Debug, Clone, Copy, clap::Args)]
+struct ScheduleArgs {
+    /// Time for which faults are injected
+    #[arg(long, default_value = "2m", value_parser = humantime::parse_duration)]
+    duration: Duration,
+    /// Mean time between faults of the store
+    #[arg(long, value_name = "DURATION", default_value = "5s", value_parser = humantime::parse_duration)]
+    store_fault_interval: Duration,
+}
+
+#[derive(Debug, clap::Subcommand)]
+enum Role {
+    /// For separate machines: create the disks, record, inject store faults, and check once every `machine` has ended
+    Record {
+        /// Address at which machines send their records
+        #[arg(long, value_name = "HOST:PORT")]
+        listen: String,
+        /// Endpoint of an empty dev-store
+        #[arg(long, value_name = "URL")]
+        store_endpoint: String,
+        /// The --name of every machine
+        #[arg(long, value_name = "NAME", value_delimiter = ',', required = true)]
+        machines: Vec<String>,
+        #[command(flatten)]
+        common: CommonArgs,
+        #[command(flatten)]
+        schedule: ScheduleArgs,
+    },
+    /// For separate machines: run one host with its guests and faults until SIGTERM. All need the same WAKEDISK_TOKEN
+    Machine {
+        /// Name of this machine, by which other machines reach it
+        #[arg(long)]
+        name: String,
+        /// Address at which other hosts reach this machine's host
+        #[arg(long, value_name = "HOST:PORT")]
+        listen: String,
+        /// The --listen address of `record`
+        #[arg(long, value_name = "HOST:PORT")]
+        recorder: String,
+        /// Endpoint of the dev-store
+        #[arg(long, value_name = "URL")]
+        store_endpoint: String,
+        #[command(flatten)]
+        common: CommonArgs,
+        #[command(flatten)]
+        load: LoadArgs,
+    },
+    /// Check the record of an earlier campaign again
+    Check {
+        file: PathBuf,
+        /// First print every entry of the disk with this number
+        #[arg(long, value_name = "NUMBER")]
+        print_disk: Option<u32>,
+    },
+}
+
+/// What the parts of a campaign have in common.
+struct Campaign {
+    args: CommonArgs,
+    directory: PathBuf,
+    store_endpoint: String,
+    token: String,
+}
+
+impl Campaign {
+    /// The `name` of a machine is also its access key id.
+    fn build_store_access(&self, name: &str) -> StoreAccess {
+        StoreAccess {
+            endpoint: self.store_endpoint.clone(),
+            url: format!("s3://{DEFAULT_BUCKET}/faults"),
+            access_key_id: name.to_owned(),
+            secret_access_key: SECRET_ACCESS_KEY.to_owned(),
+        }
+    }
+
+    fn build_cluster_config(&self, name: &str) -> Result<ClusterConfig> {
+        let defaults = ClusterConfig::new(std::env::current_exe()?);
+        Ok(ClusterConfig {
+            host_binary: self.args.host_binary.clone().unwrap_or(defaults.host_binary),
+            host_name_prefix: name.to_owned(),
+            token: self.token.clone(),
+            host_args: self.args.host_args.clone(),
+            store: StoreConfig::External(self.build_store_access(name)),
+            directory: Some(self.directory.clone()),
+            ..defaults
+        })
+    }
+
+    /// Other hosts reach the machine at `address_name` and the port of `listener`.
+    async fn run_machine(
+        &self,
+        (name, address_name): (&str, &str),
+        listener: TcpListener,
+        recorder: &str,
+        load: LoadArgs,
+        stop: CancellationToken,
+    ) -> Result<()> {
+        let machine = Machine {
+            cluster: self.build_cluster_config(name)?,
+            store: self.build_store_access(name),
+            advertise_url: format!("http://{address_name}:{}", listener.local_addr()?.port()),
+            listener,
+            disk_count: self.args.disks,
+            load,
+            seed: FxBuildHasher.hash_one((self.args.seed, name)),
+        };
+        RecordStream::run_with(recorder, async |stream| machine.run(stream, stop).await).await
+    }
+
+    async fn create_disks(&self) -> Result<()> {
+        let cluster = Cluster::start(self.build_cluster_config("creator")?).await?;
+        let host = cluster.get_host(0);
+        let create_disk =
+            async |disk| Ok(host.client().create_disk(&format_disk_name(disk), workload::DISK_SIZE).await?);
+        collect_concurrently((0..self.args.disks).map(create_disk)).await?;
+        cluster.shut_down().await
+    }
+
+    /// Reads every disk on a new host with an empty cache, and runs fsck.
+    async fn read_back_disks(&self, stream: std::sync::Arc<RecordStream>) -> Result<()> {
+        let host = SupervisedHost::start(self.build_cluster_config("reader")?, &[]).await?;
+        let guests = Guests::new(host.clone(), stream.clone());
+        let disks = stream::iter(0..self.args.disks);
+        disks.for_each_concurrent(READ_BACK_CONCURRENCY, |disk| guests.read_back_disk(disk)).await;
+        let request = FsckRequest { name: None, verify_data: true };
+        let report = host.get_client().check_disks(&request, drop).await?;
+        tracing::info!(?report, "fsck");
+        report.problems.into_iter().for_each(|problem| stream.report_problem(format!("fsck: {problem}")));
+        host.shut_down(&stream).await
+    }
+
+    /// Records `run_machines` and any remote machines under store faults, reads everything back and checks the record.
+    async fn record_and_check(
+        &self,
+        listener: TcpListener,
+        machine_names: &[String],
+        schedule: ScheduleArgs,
+        run_machines: impl AsyncFnOnce(&str, CancellationToken) -> Result<()>,
+    ) -> Result<Report> {
+        let path = self.directory.join(RECORD_FILE_NAME);
+        let address = listener.local_addr()?.to_string();
+        let recorder = Recorder::create(listener, &path)?;
+        self.create_disks().await?;
+        let stop = CancellationToken::new();
+        let inject_faults = RecordStream::run_with(&address, async |stream| {
+            let control = ControlClient::new(&self.store_endpoint);
+            let (interval, seed) = (schedule.store_fault_interval, self.args.seed);
+            store_faults::inject_store_faults(&control, &stream, machine_names, interval, seed, &stop).await
+        });
+        let wait_for_end = async {
+            tokio::time::sleep(schedule.duration).await;
+            stop.cancel();
+            Ok(())
+        };
+        let run_campaign =
+            async { tokio::try_join!(inject_faults, wait_for_end, run_machines(&address, stop.clone())) };
+        let read_back = RecordStream::run_with(&address, async |stream| self.read_back_disks(stream).await);
+        let result = async {
+            recorder.record_during(run_campaign).await??;
+            recorder.record_during(read_back).await?
+        };
+        let result = result.await;
+        recorder.finish()?;
+        result.and_then(|()| check::check_record(&path))
+    }
+}
+
+async fn bind_listener(address: &str) -> Result<TcpListener> {
+    TcpListener::bind(address).await.with_context(|| format!("cannot listen on {address}"))
+}
+
+/// Runs `action` in `directory`, or else in a temporary directory that is deleted unless `action` fails.
+async fn run_in_directory(
+    directory: Option<&Path>,
+    action: impl AsyncFnOnce(PathBuf) -> Result<Report>,
+) -> Result<Report> {
+    let path = match directory {
+        Some(path) => path.to_owned(),
+        None => tempfile::Builder::new().prefix("wakedisk-").tempdir()?.keep(),
+    };
+    std::fs::create_dir_all(&path).with_context(|| format!("cannot create {}", path.display()))?;
+    let report = action(path.clone()).await.with_context(|| format!("the campaign in {} failed", path.display()))?;
+    if directory.is_none() {
+        std::fs::remove_dir_all(path)?;
+    }
+    Ok(report)
+}
+
+async fn run_local_campaign(args: &FaultsArgs, directory: PathBuf) -> Result<Report> {
+    let store = Cluster::start(ClusterConfig {
+        host_count: 0,
+        store: StoreConfig::InMemory(args.store),
+        directory: Some(directory.clone()),
+        ..ClusterConfig::new(std::env::current_exe()?)
+    });
+    let store = store.await?;
+    let (store_endpoint, token) = (store.store_access().endpoint.clone(), store.token().to_owned());
+    let campaign = Campaign { args: args.common.clone(), directory, store_endpoint, token };
+    let names: Vec<String> = (0..args.hosts).map(|index| format!("m{index}")).collect();
+    let run_machines = async |recorder: &str, stop: CancellationToken| {
+        let machines = names.iter().map(async |name| {
+            let listener = bind_listener("127.0.0.1:0").await?;
+            campaign.run_machine((name, "127.0.0.1"), listener, recorder, args.load, stop.clone()).await
+        });
+        try_join_all(machines).await.map(drop)
+    };
+    campaign.record_and_check(bind_listener("127.0.0.1:0").await?, &names, args.schedule, run_machines).await
+}
+
+pub async fn run(args: FaultsArgs) -> Result<Report> {
+    let build_campaign = |common: &CommonArgs, store_endpoint: &str, directory| {
+        let token = read_token_variable()?.with_context(|| format!("{TOKEN_VARIABLE} is not set"))?;
+        anyhow::Ok(Campaign { args: common.clone(), directory, store_endpoint: store_endpoint.to_owned(), token })
+    };
+    match &args.role {
+        None => {
+            let run_campaign = async |directory| run_local_campaign(&args, directory).await;
+            run_in_directory(args.common.dir.as_deref(), run_campaign).await
+        }
+        Some(Role::Record { listen, store_endpoint, machines, common, schedule }) => {
+            let record = async |directory| {
+                let campaign = build_campaign(common, store_endpoint, directory)?;
+                campaign.record_and_check(bind_listener(listen).await?, machines, *schedule, async |_, _| Ok(())).await
+            };
+            run_in_directory(common.dir.as_deref(), record).await
+        }
+        Some(Role::Machine { name, listen, recorder, store_endpoint, common, load }) => {
+            let stop = CancellationToken::new();
+            let (mut termination, stop_guard) = (signal(SignalKind::terminate())?, stop.clone().drop_guard());
+            tokio::spawn(async move {
+                termination.recv().await;
+                drop(stop_guard);
+            });
+            let run_machine = async |directory| {
+                let campaign = build_campaign(common, store_endpoint, directory)?;
+                campaign.run_machine((name, name), bind_listener(listen).await?, recorder, *load, stop).await?;
+                Ok(Report::new(format!("machine {name} has finished")))
+            };
+            run_in_directory(common.dir.as_deref(), run_machine).await
+        }
+        Some(Role::Check { file, print_disk }) => {
+            print_disk.map(|disk| check::print_disk_entries(file, disk)).transpose()?;
+            check::check_record(file)
+        }
+    }
+}

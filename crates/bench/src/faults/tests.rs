@@ -1,0 +1,127 @@
+//! Records of two machines, sent through the recorder, that the check must accept or refuse.
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use tokio::net::TcpListener;
+
+use super::check::check_record;
+use super::record::{Call, CallOutcome, Content, DiskEntry, Entry, RecordStream, Recorder, Request};
+
+/// A scripted guest of disk 0.
+struct Guest {
+    stream: Arc<RecordStream>,
+    epoch: u64,
+}
+
+impl Guest {
+    async fn append(&self, entry: DiskEntry) {
+        self.stream.append_and_wait(Entry::Disk(0, entry)).await;
+    }
+
+    async fn wake_disk(&self) {
+        let id = self.stream.get_time();
+        self.append(DiskEntry::CallStart { id, call: Call::ForcedWake, epoch: 0 }).await;
+        self.append(DiskEntry::CallEnd { id, outcome: CallOutcome::Succeeded { is_host_unchanged: true } }).await;
+        self.append(DiskEntry::Open { epoch: self.epoch, call_id: id, time: self.stream.get_time() }).await;
+    }
+
+    /// Returns the id and start time.
+    async fn start_request(&self, request: Request) -> (u64, u64) {
+        let id = self.stream.get_time();
+        self.append(DiskEntry::RequestStart { epoch: self.epoch, id, request }).await;
+        (id, self.stream.get_time())
+    }
+
+    async fn complete_request(&self, (id, start_time): (u64, u64)) {
+        self.append(DiskEntry::RequestEnd { id, start_time, end_time: self.stream.get_time(), is_success: true }).await;
+    }
+
+    async fn read_block(&self, content: Content) {
+        let (start_time, end_time) = (self.stream.get_time(), self.stream.get_time());
+        let runs = vec![(1, content)];
+        self.append(DiskEntry::Read { epoch: self.epoch, start_time, end_time, first_block: 0, runs }).await;
+    }
+
+    async fn report_error(&self) {
+        self.append(DiskEntry::Error { epoch: self.epoch, message: "EIO".into(), has_host_stopped: false }).await;
+    }
+}
+
+/// Checks a record in which the first guest writes and flushes block 0. `script` continues it, given that content.
+async fn check_script(script: impl AsyncFnOnce(Guest, Guest, Content)) -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    let path = directory.path().join("record");
+    let listener = TcpListener::bind("127.0.0.1:0").await?;
+    let address = listener.local_addr()?.to_string();
+    let recorder = Recorder::create(listener, &path)?;
+    let run_guests = async |first: Guest, second| {
+        first.stream.add_count("read_back_disk");
+        first.wake_disk().await;
+        let write = first.start_request(Request::Write { first_block: 0, block_count: 1 }).await;
+        first.complete_request(write).await;
+        first.complete_request(first.start_request(Request::Flush).await).await;
+        script(first, second, Content::Written(write.0)).await;
+        Ok(())
+    };
+    let run_streams = RecordStream::run_with(&address, async |stream| {
+        let first = Guest { stream, epoch: 1 };
+        RecordStream::run_with(&address, async |stream| run_guests(first, Guest { stream, epoch: 2 }).await).await
+    });
+    recorder.record_during(run_streams).await??;
+    recorder.finish()?;
+    check_record(&path).map(drop)
+}
+
+fn assert_problem(result: Result<()>, expected: &str) {
+    let message = result.unwrap_err().to_string();
+    assert!(message.contains(expected), "{message}");
+}
+
+#[tokio::test]
+async fn accepts_a_flush_that_overlaps_a_takeover_and_an_error_after_it() {
+    let result = check_script(async |first, second, content| {
+        let flush = first.start_request(Request::EmptyFlush).await;
+        second.wake_disk().await;
+        second.read_block(content).await;
+        first.complete_request(flush).await;
+        first.report_error().await;
+    });
+    result.await.unwrap();
+}
+
+#[tokio::test]
+async fn refuses_a_flush_that_succeeds_after_a_takeover_on_another_machine() {
+    let result = check_script(async |first, second, _| {
+        second.wake_disk().await;
+        first.complete_request(first.start_request(Request::EmptyFlush).await).await;
+    });
+    assert_problem(result.await, "ZombieFlush");
+}
+
+#[tokio::test]
+async fn refuses_a_lost_flush() {
+    let result = check_script(async |_, second, _| {
+        second.wake_disk().await;
+        second.read_block(Content::Zeroes).await;
+    });
+    assert_problem(result.await, "LostFlush");
+}
+
+#[tokio::test]
+async fn refuses_an_error_before_any_takeover() {
+    let result = check_script(async |first, second, _| {
+        first.report_error().await;
+        second.wake_disk().await;
+    });
+    assert_problem(result.await, "no stop or takeover explains: EIO");
+}
+
+#[tokio::test]
+async fn refuses_a_changed_snapshot() {
+    let result = check_script(async |first, second, _| {
+        first.append(DiskEntry::SnapshotCreation { name: "s".into(), digest: 1 }).await;
+        second.append(DiskEntry::SnapshotRead { name: "s".into(), digest: 2 }).await;
+    });
+    assert_problem(result.await, "snapshot s is missing or has another content");
+}

@@ -1,0 +1,193 @@
+//! The requests that a guest sends over one connection.
+
+use std::hash::BuildHasher;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures::future::{join_all, try_join_all};
+use rand::{random_bool, random_range};
+use rustc_hash::FxBuildHasher;
+use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
+use wakedisk_block::{BLOCK_SIZE, BlockDevice, BlockError};
+use wakedisk_workload::{BlockContent, Compressibility, Payload};
+
+use super::record::{Content, DiskEntry, Entry, RecordStream, Request};
+
+pub const DISK_SIZE: u64 = 64 << 30;
+const BLOCK_BYTES: u64 = BLOCK_SIZE as u64;
+/// The blocks that small writes go to. They lie in different manifest pages, and one range ends the disk.
+const SMALL_REGIONS: [Range<u64>; 3] =
+    [0..128, 1_000_003..1_000_131, DISK_SIZE / BLOCK_BYTES - 64..DISK_SIZE / BLOCK_BYTES];
+/// Larger than a host's default `--inline-limit`.
+const BULK_REGION: Range<u64> = 4_000_000..4_001_280;
+/// One disk in this many receives bulk writes.
+const BULK_DISK_INTERVAL: u32 = 8;
+const IDLE_FLUSH_INTERVAL: Duration = Duration::from_millis(100);
+const ZOMBIE_FLUSH_COUNT: usize = 20;
+const ZOMBIE_FLUSH_INTERVAL: Duration = Duration::from_millis(50);
+
+/// A recorded NBD connection.
+pub struct Connection {
+    pub disk: u32,
+    pub epoch: u64,
+    pub client: wakedisk_nbd::Client,
+    pub stream: Arc<RecordStream>,
+}
+
+/// Returns a random subrange of `region` with up to `max_count` blocks. Low blocks are far more likely, so that high
+/// ones keep old data across many checkpoints and compactions.
+fn choose_blocks(region: &Range<u64>, max_count: u64) -> Range<u64> {
+    let start = region.start + ((region.end - region.start) as f64 * rand::random::<f64>().powi(4)) as u64;
+    start..region.end.min(start + random_range(1..=max_count))
+}
+
+fn choose_small_blocks(max_count: u64) -> Range<u64> {
+    choose_blocks(&SMALL_REGIONS[[0, 0, 0, 0, 0, 1, 1, 2][random_range(0..8)]], max_count)
+}
+
+impl Connection {
+    async fn send_request(&self, request: Request) -> Result<(), BlockError> {
+        let id = self.stream.get_time();
+        let entry = DiskEntry::RequestStart { epoch: self.epoch, id, request };
+        self.stream.append_and_wait(Entry::Disk(self.disk, entry)).await;
+        let start_time = self.stream.get_time();
+        let result = match request {
+            Request::Write { first_block, block_count } => {
+                let compressibility = Compressibility([3, 31, 31, 63, 63, 63, 127, 255][random_range(0..8)]);
+                let payload = Payload { disk_id: self.disk.into(), write_number: id, compressibility };
+                self.client.write(first_block * BLOCK_BYTES, payload.generate(first_block, block_count as usize)).await
+            }
+            Request::WriteZeroes { first_block, block_count } if random_bool(0.5) => {
+                self.client.trim(first_block * BLOCK_BYTES, block_count * BLOCK_BYTES).await
+            }
+            Request::WriteZeroes { first_block, block_count } => {
+                self.client.write_zeroes(first_block * BLOCK_BYTES, block_count * BLOCK_BYTES).await
+            }
+            Request::Flush | Request::EmptyFlush => self.client.flush().await,
+        };
+        let entry =
+            DiskEntry::RequestEnd { id, start_time, end_time: self.stream.get_time(), is_success: result.is_ok() };
+        self.stream.append(Entry::Disk(self.disk, entry));
+        result
+    }
+
+    async fn write_blocks(&self, blocks: Range<u64>) -> Result<(), BlockError> {
+        self.send_request(Request::Write { first_block: blocks.start, block_count: blocks.end - blocks.start }).await
+    }
+
+    async fn zero_blocks(&self, blocks: Range<u64>) -> Result<(), BlockError> {
+        let block_count = blocks.end - blocks.start;
+        self.send_request(Request::WriteZeroes { first_block: blocks.start, block_count }).await
+    }
+
+    async fn read_blocks(&self, blocks: Range<u64>) -> Result<(), BlockError> {
+        let start_time = self.stream.get_time();
+        let length = (blocks.end - blocks.start) as usize * BLOCK_SIZE;
+        let data = self.client.read(blocks.start * BLOCK_BYTES, length).await?;
+        let end_time = self.stream.get_time();
+        let mut runs: Vec<(u64, Content)> = Vec::new();
+        for (block_index, block) in blocks.clone().zip(data.chunks(BLOCK_SIZE)) {
+            let content = match BlockContent::identify(self.disk.into(), block_index, block) {
+                BlockContent::Zeroes => Content::Zeroes,
+                BlockContent::Written(write_number) => Content::Written(write_number),
+                BlockContent::Invalid => Content::Invalid,
+            };
+            match runs.last_mut() {
+                Some((count, last_content)) if *last_content == content => *count += 1,
+                _ => runs.push((1, content)),
+            }
+        }
+        let entry = DiskEntry::Read { epoch: self.epoch, start_time, end_time, first_block: blocks.start, runs };
+        self.stream.append(Entry::Disk(self.disk, entry));
+        Ok(())
+    }
+
+    fn has_bulk_region(&self) -> bool {
+        self.disk.is_multiple_of(BULK_DISK_INTERVAL)
+    }
+
+    fn list_regions(&self) -> impl Iterator<Item = Range<u64>> {
+        SMALL_REGIONS.into_iter().chain(self.has_bulk_region().then_some(BULK_REGION))
+    }
+
+    /// Reads every block that any guest may have written.
+    pub async fn read_all_blocks(&self) -> Result<(), BlockError> {
+        try_join_all(self.list_regions().map(|region| self.read_blocks(region))).await.map(drop)
+    }
+
+    /// Hashes the blocks that `read_all_blocks` reads, without recording them.
+    pub async fn compute_digest(&self) -> Result<u64, BlockError> {
+        let read_region = async |region: Range<u64>| {
+            self.client.read(region.start * BLOCK_BYTES, (region.end - region.start) as usize * BLOCK_SIZE).await
+        };
+        Ok(FxBuildHasher.hash_one(try_join_all(self.list_regions().map(read_region)).await?))
+    }
+
+    /// Sends one to three writes in series and a flush. A disk that shows only some of them shows part of a flush.
+    pub async fn commit_transaction(&self) -> Result<(), BlockError> {
+        for _ in 0..[1, 1, 1, 1, 1, 2, 2, 3][random_range(0..8)] {
+            match random_range(0..1000) {
+                0..2 if self.has_bulk_region() => self.write_blocks(BULK_REGION).await?,
+                2..6 if self.has_bulk_region() => self.write_blocks(choose_blocks(&BULK_REGION, 300)).await?,
+                6..10 if self.has_bulk_region() => self.zero_blocks(choose_blocks(&BULK_REGION, 600)).await?,
+                10..40 => self.zero_blocks(choose_small_blocks(20)).await?,
+                40..70 => self.write_blocks(choose_small_blocks(20)).await?,
+                _ => self.write_blocks(choose_small_blocks(1)).await?,
+            }
+        }
+        self.send_request(Request::Flush).await
+    }
+
+    async fn run_busy_step(&self) -> Result<(), BlockError> {
+        self.commit_transaction().await?;
+        match random_range(0..100) {
+            0..10 => self.send_request(Request::EmptyFlush).await,
+            10..25 => self.read_blocks(choose_small_blocks(8)).await,
+            25 if self.has_bulk_region() => self.read_blocks(choose_blocks(&BULK_REGION, 256)).await,
+            _ => Ok(()),
+        }
+    }
+
+    /// Only the host's lease keeps the empty flushes of a zombie from succeeding.
+    async fn run_idle_step(&self) -> Result<(), BlockError> {
+        sleep(IDLE_FLUSH_INTERVAL).await;
+        self.send_request(Request::EmptyFlush).await
+    }
+
+    /// Behaves as an idle, serial or parallel guest until `end`, `stop` or the first error.
+    pub async fn run_workload(&self, end: Instant, stop: &CancellationToken) -> Result<(), BlockError> {
+        // The other guests write to blocks that the host has not loaded.
+        if random_bool(0.8) {
+            self.read_all_blocks().await?;
+        }
+        let is_idle = random_bool(0.2);
+        let queue_count = if is_idle || random_bool(0.4) { 1 } else { random_range(2..=8) };
+        let stop = stop.child_token();
+        let run_queue = async |_| {
+            let _stop_other_queues = stop.drop_guard_ref();
+            while Instant::now() < end && !stop.is_cancelled() {
+                if is_idle { self.run_idle_step().await? } else { self.run_busy_step().await? }
+            }
+            Ok(())
+        };
+        join_all((0..queue_count).map(run_queue)).await.into_iter().collect::<Result<(), _>>()?;
+        self.commit_transaction().await
+    }
+
+    pub async fn write_without_flush(&self) -> Result<(), BlockError> {
+        self.write_blocks(choose_small_blocks(4)).await
+    }
+
+    /// Keeps flushing after an error, first with nothing new and then after writes.
+    pub async fn flush_as_zombie(&self) {
+        for index in 0..ZOMBIE_FLUSH_COUNT {
+            if index >= ZOMBIE_FLUSH_COUNT / 2 {
+                let _ = self.write_blocks(choose_small_blocks(1)).await;
+            }
+            let _ = self.send_request(Request::Flush).await;
+            sleep(ZOMBIE_FLUSH_INTERVAL).await;
+        }
+    }
+}

@@ -1,0 +1,19 @@
+//! A short run of `wakedisk bench faults`.
+
+use crate::local_cluster::{build_command, read_json};
+
+#[test]
+fn fault_campaign_finds_no_broken_promise() {
+    let directory = tempfile::tempdir().unwrap();
+    let command_line = "bench faults --duration 30s --hosts 3 --disks 32 --guests 8 --session-duration 5s \
+                        --host-fault-interval 3s --store-fault-interval 2s --latency 2ms..20ms \
+                        --host-arg=--cache-size=64M --host-arg=--commit-size-target=64K";
+    let report = read_json(&mut build_command(directory.path(), command_line));
+    let get_count = |name: &str| report["figures"][format!("{name}_count")].as_f64().unwrap_or(0.0);
+    for name in ["fault", "flush_after_write", "normal_wake", "verified_block"] {
+        assert!(get_count(name) > 0.0, "{name}: {report}");
+    }
+    assert_eq!(get_count("read_back_disk"), 32.0, "{report}");
+
+    assert_eq!(std::fs::read_dir(&directory).unwrap().count(), 0);
+}
