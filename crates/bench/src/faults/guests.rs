@@ -21,7 +21,10 @@ const FORCE_PROBABILITY: f64 = 0.05;
 /// No guest forces a wake in every third period, so that peers recover failed hosts by themselves.
 const FORCE_PERIOD: Duration = Duration::from_secs(30);
 const SNAPSHOT_PROBABILITY: f64 = 0.06;
-const RECONNECT_ATTEMPT_COUNT: usize = 10;
+/// How long a guest tries to reconnect to a host that was killed, which must refuse it.
+const REFUSAL_DURATION: Duration = Duration::from_secs(1);
+/// How long after a graceful restart the socket must be served again. It exceeds any one store fault.
+const RESUME_TIMEOUT: Duration = Duration::from_secs(30);
 /// The time within which every guest must commit and sleep its disk once the faults have stopped.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(90);
 
@@ -98,15 +101,21 @@ impl Guests {
 
     /// Connects to the same socket again once the host runs, as a VMM would.
     async fn reconnect(&self, disk: u32, session: &Session, incarnation: u64) -> Option<Connection> {
-        for _ in 0..RECONNECT_ATTEMPT_COUNT {
-            self.host.wait_until_running().await;
+        let was_killed = self.host.was_killed(incarnation);
+        let next_incarnation = self.host.wait_until_running().await;
+        let end = Instant::now() + if was_killed { REFUSAL_DURATION } else { RESUME_TIMEOUT };
+        while Instant::now() < end {
             if let Ok(connection) = self.connect(disk, session).await {
-                if self.host.was_killed(incarnation) {
+                if was_killed {
                     self.stream.report_problem(format!("{} accepted a client after its host was killed", session.uri));
                 }
                 return Some(connection);
             }
             sleep(WAKE_RETRY_INTERVAL).await;
+        }
+        if !was_killed && next_incarnation == incarnation + 2 && !self.host.has_stopped_since(next_incarnation) {
+            let message = "the disk was not resumed after a graceful restart".to_owned();
+            self.append(disk, DiskEntry::Error { epoch: session.epoch, message, has_host_stopped: false });
         }
         None
     }

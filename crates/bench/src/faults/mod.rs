@@ -101,7 +101,7 @@ enum Role {
         #[command(flatten)]
         schedule: ScheduleArgs,
     },
-    /// For separate machines: run one host with its guests and faults until SIGTERM. All need the same WAKEDISK_TOKEN
+    /// For separate machines: run one host with its guests and faults until SIGUSR1. All need the same WAKEDISK_TOKEN
     Machine {
         /// Name of this machine, by which other machines reach it
         #[arg(long)]
@@ -301,9 +301,9 @@ pub async fn run(args: FaultsArgs) -> Result<Report> {
         }
         Some(Role::Machine { name, listen, recorder, store_endpoint, common, load }) => {
             let stop = CancellationToken::new();
-            let (mut termination, stop_guard) = (signal(SignalKind::terminate())?, stop.clone().drop_guard());
+            let (mut stop_signal, stop_guard) = (signal(SignalKind::user_defined1())?, stop.clone().drop_guard());
             tokio::spawn(async move {
-                termination.recv().await;
+                stop_signal.recv().await;
                 drop(stop_guard);
             });
             let run_machine = async |directory| {

@@ -105,7 +105,7 @@ pub enum DiskEntry {
         name: String,
         digest: u64,
     },
-    /// The first error of a connection.
+    /// The first error of a connection, or a failed reconnection.
     Error {
         epoch: u64,
         message: String,
