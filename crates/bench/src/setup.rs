@@ -7,7 +7,7 @@ use std::time::Instant;
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use wakedisk_api::{Attachment, Client, ClientArgs, Protocol, WakeRequest};
-use wakedisk_dev_cluster::{Cluster, ClusterConfig, ResourceUsage, StoreConfig};
+use wakedisk_dev_cluster::{Cluster, ClusterConfig, ResourceUsage, StoreAccess, StoreConfig};
 use wakedisk_dev_store::{ControlClient, Settings};
 
 use crate::usage::UsageSample;
@@ -20,6 +20,9 @@ pub struct SetupArgs {
     /// Protocol by which the benchmark reaches the disks that it creates
     #[arg(long, value_enum, default_value_t, conflicts_with = "uris")]
     pub protocol: Protocol,
+    /// Endpoint of a running dev-store. New hosts use it; with --api or --uri, its requests are counted
+    #[arg(long, value_name = "URL", conflicts_with = "Settings")]
+    pub store_endpoint: Option<String>,
     #[command(flatten, next_help_heading = "New local cluster (the default)")]
     pub cluster: NewClusterArgs,
     #[command(flatten)]
@@ -53,9 +56,6 @@ pub struct RunningSystemArgs {
     /// NBD or vhost-user-blk URI of a disk of any product, whose content is OVERWRITTEN; repeat it for each disk
     #[arg(long = "uri", value_name = "URI", conflicts_with = "api_urls")]
     pub uris: Vec<String>,
-    /// Endpoint of the system's dev-store, to count its requests
-    #[arg(long, value_name = "URL")]
-    pub store_endpoint: Option<String>,
     /// Process whose CPU time and memory count as a host's; repeatable
     #[arg(long = "host-pid", value_name = "PID", value_delimiter = ',')]
     pub host_pids: Vec<u32>,
@@ -97,16 +97,14 @@ impl Setup {
     pub async fn start(args: &SetupArgs) -> Result<Self> {
         let running = &args.running;
         let cluster = if running.api_urls.is_empty() && running.uris.is_empty() {
-            ensure!(
-                running.store_endpoint.is_none() && running.host_pids.is_empty(),
-                "--store-endpoint and --host-pid require --api or --uri"
-            );
+            ensure!(running.host_pids.is_empty(), "--host-pid requires --api or --uri");
+            let running_store = args.store_endpoint.clone().map(StoreAccess::for_dev_store);
             let defaults = ClusterConfig::new(std::env::current_exe()?);
             let config = ClusterConfig {
                 host_binary: args.cluster.host_binary.clone().unwrap_or(defaults.host_binary),
                 host_count: args.cluster.hosts.into(),
                 host_args: args.cluster.host_args.clone(),
-                store: StoreConfig::InMemory(args.store),
+                store: running_store.map_or(StoreConfig::InMemory(args.store), StoreConfig::External),
                 directory: args.cluster.dir.clone(),
                 ..defaults
             };
@@ -119,7 +117,7 @@ impl Setup {
         Ok(Self {
             args: args.clone(),
             api_clients: running.api_urls.iter().map(create_client).collect::<Result<_, _>>()?,
-            store_control: cluster_control.or(running.store_endpoint.as_deref().map(ControlClient::new)),
+            store_control: cluster_control.or(args.store_endpoint.as_deref().map(ControlClient::new)),
             cluster,
             run_id: rand::random(),
             next_disk_number: AtomicUsize::new(0),

@@ -29,6 +29,11 @@ pub struct StoreAccess {
 }
 
 impl StoreAccess {
+    pub fn for_dev_store(endpoint: String) -> Self {
+        let (access_key_id, secret_access_key) = ("dev".to_owned(), SECRET_ACCESS_KEY.to_owned());
+        Self { endpoint, url: format!("s3://{DEFAULT_BUCKET}/dev"), access_key_id, secret_access_key }
+    }
+
     /// Returns a client of the bucket, for inspecting or preparing objects directly.
     pub fn connect(&self) -> Result<wakedisk_store::S3Backend> {
         let options =
@@ -78,12 +83,7 @@ impl Store {
         }
         let process = Process::spawn("dev-store", command, &directory.join("dev-store.log"))?;
         process.wait_until_ready(|| port.is_listening()).await?;
-        let access = StoreAccess {
-            endpoint: port.get_url(),
-            url: format!("s3://{DEFAULT_BUCKET}/dev"),
-            access_key_id: "dev".to_owned(),
-            secret_access_key: SECRET_ACCESS_KEY.to_owned(),
-        };
+        let access = StoreAccess::for_dev_store(port.get_url());
         Ok(Self { access, server: Some((process, port)) })
     }
 
