@@ -1,0 +1,57 @@
+//! Bugs that the simulator found too rarely to rely on it. A seed does not survive changes to the engine.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use tokio_util::sync::CancellationToken;
+use wakedisk_block::BlockDevice;
+use wakedisk_cache::{Cache, MemoryStorage};
+use wakedisk_engine::{Dependencies, DiskName, Engine, EngineConfig, Peers, WakeMode};
+use wakedisk_sim::{Connection, Fault, MemoryStore, Method, Process};
+
+/// The holder puts the disk to sleep, but its response is lost.
+struct UnansweredPeers(Option<Arc<Engine>>);
+
+#[async_trait]
+impl Peers for UnansweredPeers {
+    async fn request_sleep(&self, _api_url: &str, name: &DiskName) -> bool {
+        self.0.as_ref().unwrap().sleep_disk(name).await.unwrap();
+        false
+    }
+}
+
+async fn start_engine(seed: u64, backend: Arc<Connection>, peer: Option<Arc<Engine>>) -> Arc<Engine> {
+    let dependencies = Dependencies {
+        backend,
+        cache: Arc::new(Cache::with_storage(Arc::new(MemoryStorage::new()), 0)),
+        environment: Arc::new(Process::new(seed)),
+        peers: Arc::new(UnansweredPeers(peer)),
+    };
+    Engine::start(EngineConfig::default(), dependencies).await.unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn keeps_a_new_attachment_on_a_log_that_was_sealed_to_end_an_earlier_one() {
+    let (store, name) = (MemoryStore::new(), "disk".parse().unwrap());
+    let connection = store.connect(1);
+    let first = start_engine(1, connection.clone(), None).await;
+    let second = start_engine(2, store.connect(2), Some(first.clone())).await;
+    first.create_disk(&name, 1 << 20).await.unwrap();
+    first.wake_disk(&name, WakeMode::Normal).await.unwrap();
+
+    // While its heartbeats are held, the first host does not notice the seal.
+    let release = CancellationToken::new();
+    let hold = Fault::Hold(release.clone());
+    connection.set_interceptor(move |request| {
+        (request.method == Method::Put && request.key.ends_with("/descriptor")).then(|| hold.clone())
+    });
+    second.wake_disk(&name, WakeMode::Force).await.unwrap();
+    second.sleep_disk(&name).await.unwrap();
+    let disk = first.wake_disk(&name, WakeMode::Normal).await.unwrap();
+    let epoch = disk.get_status().epoch;
+    release.cancel();
+
+    disk.write(0, vec![1; 4096].into()).await.unwrap();
+    disk.flush().await.unwrap();
+    assert_eq!(disk.get_status().epoch, epoch + 1, "the disk was not re-attached");
+}

@@ -1,0 +1,133 @@
+# The simulator
+
+## Problem
+
+The model checks the protocol's rules, not the code. End-to-end tests run the code, but reach a few interleavings a
+minute and cannot repeat one. The simulator runs the production engine through many interleavings, repeatably.
+
+## Execution
+
+| Option | Result |
+|---|---|
+| madsim | Not built: it needs patched dependencies. |
+| turmoil | Not built: it simulates TCP, and the engine's boundary is the `Backend` trait above it. |
+| tokio's paused clock, with tasks wrapped by the injected `Environment` | Chosen. The wrapper pauses, crashes, delays and reorders a host's tasks. |
+
+`watch` receivers and `select!` draw from tokio's own generator, and seeding it needs `--cfg tokio_unstable`, which
+`.cargo/config.toml` sets. tokio's `UnhandledPanic::ShutdownRuntime` aborted the process on the first panicking task
+("RefCell already borrowed"), so a panic hook ends the seed instead.
+
+Each seed disables a random subset of the requests, commands and faults, and gives each host its own small thresholds.
+More than half of the pauses and crashes wait for the host's next request of a chosen kind, so that they fall between
+two steps of a protocol. Guests use at most 640 KiB of a disk of up to 2.6 GiB, across a boundary between manifest pages.
+
+## The oracle
+
+Every write stamps its cells, which are parts of a block at odd byte offsets. A stamp is allowed from the write's issue
+until a later write has completed. An image is a valid generation if the intervals of all its cells share a time that
+lies within a flush, a sleep or a snapshot, and is not before the newest acknowledged flush.
+
+- Reading the whole disk after every wake would be simpler, but would warm the cache and hide the cold paths. A new guest
+  usually reads only the cells that its predecessor left undetermined.
+- A false acknowledgement shows only if the host dies before it catches up. So 2% of the flushes, and some random
+  moments, copy the bucket and wake the disk in the copy. A quarter of these audits first damage a pack or a slot, and
+  accept an error but no other data.
+- An error is allowed only if a wake, resize, restore, delete or GC maintenance may have taken the disk. That checks that
+  re-attachment is invisible to guests.
+
+## Bugs found
+
+| Where | Bug | Frequency | Fix |
+|---|---|---|---|
+| Takeover | A sealed log named the *disk* that a forced wake had asked for. If the holder woke that disk again before noticing the seal, the new attachment was closed for good. No flushed data was lost. | 1 of 12,000 seeds | Name the attachment id. `crates/sim/tests/regressions.rs` |
+| Export | An export that expired while it began reported a damaged object. | 1 of 20,000 seeds | Report the expiry |
+| Engine | A log and its context referenced each other, so an engine dropped without a shutdown was never freed: 28 GB after 10,000 seeds. | Every seed | `Drop for Engine`; 0.4 GB after 100,000 |
+| Cache | A read that raced with eviction trusted its CRC. Found by reasoning from the first mistake below. | | [cache.md](cache.md) |
+
+Mistakes in the simulator itself:
+
+- The first ETag was a CRC64 of the body. Objects end in their own CRC64, so all heads of equal length had one ETag, and
+  15 of 35 seeds failed.
+- The oracle forgot a snapshot's cut if it happened before the guest had read the disk (22 of 3,000 seeds).
+- The leak check assumed that all disks were asleep, but a wake that nobody waits for can finish late (2 of 20,000).
+
+## Injected bugs
+
+Each was applied alone, and run from seed 0 until three seeds had failed or the stated count was reached. The rows come
+from three successive versions of the simulator, so their seeds cannot be repeated at one commit.
+
+| Bug | Failing seeds |
+|---|---|
+| A flush is acknowledged one generation early | 6 of 8 |
+| A record is acknowledged before its ancestors | 3 of 37 |
+| An empty flush does not confirm ownership | 3 of 36 |
+| The lease counts from the heartbeat's response | 3 of 2,156 |
+| Recovery does not wait for the lease | 3 of 1,071 |
+| Recovery does not wait for the lease of disks without records | 4 of 68 |
+| The lease has no margin for clock rates | 3 of 16,420 |
+| Truncation passes one uncheckpointed record | 6 of 8 |
+| Seals are deleted | 3 of 38 |
+| Recovery ignores slots written after its listing | 3 of 103 |
+| Recovery skips a head whose chain does not advance | 1 of 40,000 |
+| A new delta drops the earlier ones | 3 of 61 |
+| Re-attachment ignores the attachment id | 5 of 15 |
+| Re-attachment requests no checkpoint | **0 of 10,000** |
+| An attachment is resumed after a crash | 3 of 534 |
+| A 412 for the caller's own write counts as a conflict | 6 of 13 |
+| A 409 for an absent key counts as written | 3 of 17 |
+| A checkpoint includes unflushed packs | 3 of 248 |
+| A partial write ignores a concurrent overwrite | 4 of 24 |
+| The cache verifies no checksum | 4 of 72 |
+| GC ignores the watermark | 6 of 8 |
+| GC ignores snapshots | 4 of 10 |
+| GC ignores the packs that a delta names | 3 of 95 |
+| The watermark passes an unflushed pack | 4 of 31 |
+| A fork does not confirm its snapshot | 3 of 1,151 |
+| GC releases the pin of a deleted fork that still has snapshots | 3 of 174 |
+| GC releases a slow fork's pin without occupying its key | 1 of 10,000 |
+| Compaction moves blocks that were overwritten meanwhile | 3 of 44 |
+| A reader does not retry after a 404 | 3 of 69 |
+
+The one that survives appears to cost only latency, since the periodic checkpoint follows, and the simulator bounds only
+the time after the faults (180 s a step). Three others are so rare that CI's 10,000 seeds can miss them.
+
+Survivors and rare catches changed the simulator:
+
+| Change | Bug | Before | After |
+|---|---|---|---|
+| The old guest flushes the moment that another wake returns; forced wakes aim at isolated holders | Empty flush without confirmation | 3 of 414 | 3 of 36 |
+| | No lease wait for disks without records | 3 of 3,851 | 4 of 68 |
+| | Lease from the response | 2 of 10,000 | 3 of 2,156 |
+| Writes may overlap | Partial write race | 0 of 10,000 | 4 of 24 |
+| Every clock is at the limit of its rate | No margin | 0 of 10,000 | 3 of 16,420 |
+
+## 100,000 seeds
+
+At e71a3b3, seeds 0 to 99,999 all passed: 465 s on 12 threads of a loaded machine, 34 ms of CPU a seed.
+
+| Event | Seeds | Count |
+|---|---|---|
+| Store request | 100,000 | 104,424,103 |
+| Acknowledged flush that waited | 99,694 | 7,184,362 |
+| Flush acknowledged under the lease | 79,976 | 1,088,769 |
+| Flush by a superseded guest | 37,204 | 85,420 |
+| Crash | 45,641 | 128,541 |
+| Log sealed by a forced wake | 55,826 | 113,366 |
+| Delta written | 51,807 | 86,197 |
+| Re-attachment | 36,627 | 66,861 |
+| Truncation | 97,942 | 1,422,230 |
+| Graceful restart resumed | 13,133 | 21,390 |
+| Audit of a copy of the bucket | 74,535 | 225,820 |
+| Snapshot | 49,304 | 164,189 |
+| Fork | 17,339 | 30,583 |
+| Restore | 8,364 | 12,617 |
+| Pack deleted | 82,866 | 2,836,721 |
+| Maintenance of a sleeping disk | 13,652 | 19,154 |
+| Slow fork fenced by GC | 342 | 347 |
+
+## Limits
+
+- One thread: races between two statements without an `await` between them are not explored.
+- The data is too small for readahead and multi-page listings. The access history asked for a rewrite in 2 seeds, so
+  guests request rewrites directly.
+- Heads and descriptors are never damaged, and neither are the objects that running hosts use.
