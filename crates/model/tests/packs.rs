@@ -4,14 +4,26 @@ use wakedisk_model::check::assert_properties;
 use wakedisk_model::define_rule_tests;
 use wakedisk_model::packs::{PACK_IDS_ARE_UNIQUE, PACKS_ARE_FREED, PackModel, REACHABLE_PACKS_EXIST, Rule};
 
-const STREAMING: PackModel =
-    PackModel { write_count: 2, checkpoint_count: 3, snapshot_count: 0, max_epoch: 1, removed_rule: None };
+const STREAMING: PackModel = PackModel {
+    write_count: 2,
+    checkpoint_count: 3,
+    snapshot_count: 0,
+    has_compaction: false,
+    max_epoch: 1,
+    removed_rule: None,
+};
+const COMPACTION: PackModel = PackModel { write_count: 1, has_compaction: true, ..STREAMING };
 const MAINTENANCE: PackModel = PackModel { checkpoint_count: 2, max_epoch: 2, ..STREAMING };
 const SNAPSHOTS: PackModel = PackModel { write_count: 1, snapshot_count: 1, ..MAINTENANCE };
 
 #[test]
-fn verifies_streamed_packs_and_compaction() {
+fn verifies_streamed_packs() {
     assert_properties(STREAMING);
+}
+
+#[test]
+fn verifies_compaction() {
+    assert_properties(COMPACTION);
 }
 
 #[test]
@@ -38,12 +50,14 @@ define_rule_tests! {
     requires_protect_logged_packs: ProtectLoggedPacks, STREAMING, REACHABLE_PACKS_EXIST;
     requires_protect_overwritten_changes: ProtectOverwrittenChanges, STREAMING, REACHABLE_PACKS_EXIST;
     requires_protect_earlier_epochs: ProtectEarlierEpochs, STREAMING, REACHABLE_PACKS_EXIST;
+    requires_protect_moved_packs: ProtectMovedPacks, COMPACTION, REACHABLE_PACKS_EXIST;
     requires_keep_watermark_in_recovery: KeepWatermarkInRecovery, STREAMING, REACHABLE_PACKS_EXIST;
     requires_number_delta_above_watermark: NumberDeltaAboveWatermark, STREAMING, REACHABLE_PACKS_EXIST;
-    requires_rebase_on_reattach: RebaseOnReattach, STREAMING, REACHABLE_PACKS_EXIST;
+    requires_rebase_on_reattach: RebaseOnReattach, COMPACTION, REACHABLE_PACKS_EXIST;
     requires_compare_epoch_on_reattach: CompareEpochOnReattach, MAINTENANCE, REACHABLE_PACKS_EXIST;
     requires_replace_attachment_on_restore: ReplaceAttachmentOnRestore, SNAPSHOTS, REACHABLE_PACKS_EXIST;
-    requires_increment_epoch_for_maintenance: IncrementEpochForMaintenance, MAINTENANCE, PACK_IDS_ARE_UNIQUE;
+    requires_increment_epoch_for_maintenance: IncrementEpochForMaintenance, MAINTENANCE, REACHABLE_PACKS_EXIST;
+    requires_random_maintenance_packs: NumberMaintenancePacksRandomly, MAINTENANCE, PACK_IDS_ARE_UNIQUE;
     requires_abort_preempted_maintenance: AbortPreemptedMaintenance, MAINTENANCE, REACHABLE_PACKS_EXIST;
     requires_wake_to_collect_orphans: WakeToCollectOrphans, MAINTENANCE, PACKS_ARE_FREED;
 }

@@ -13,7 +13,9 @@ use stateright::{Model, Property};
 
 pub use self::rule::Rule;
 pub use self::state::State;
-use self::state::{BLOCK_COUNT, FIRST_SEQUENCE, Head, HeadStatus, Manifest, PackSet, Swap, build_pack_id};
+use self::state::{
+    BLOCK_COUNT, FIRST_SEQUENCE, Head, HeadStatus, MAINTENANCE_SEQUENCE, Manifest, PackSet, Swap, build_pack_id,
+};
 
 pub const REACHABLE_PACKS_EXIST: &str = "every reachable pack is uploaded, and no collector may delete it";
 pub const PACK_IDS_ARE_UNIQUE: &str = "promise 4: a pack id, and so a cache key, never names two contents";
@@ -27,6 +29,8 @@ pub struct PackModel {
     /// At most 3, including sleeps.
     pub checkpoint_count: u8,
     pub snapshot_count: u8,
+    /// Whether the holder compacts once.
+    pub has_compaction: bool,
     /// At most 3. Each wake, re-attachment and maintenance wake increments the epoch.
     pub max_epoch: u8,
     pub removed_rule: Option<Rule>,
@@ -41,6 +45,8 @@ pub enum Action {
     },
     FinishUpload(u8),
     CommitRecord,
+    /// Compaction starts copying both blocks to a pack of their own, which a later checkpoint publishes.
+    MoveBlocks,
     StartCheckpoint {
         generation: u8,
         is_compacting: bool,
@@ -95,14 +101,17 @@ impl PackModel {
                 actions.push(Action::CommitRecord);
             }
         }
+        let can_move = self.has_compaction && !holder.is_sleeping && !state.has_moved_blocks;
+        actions.extend(can_move.then_some(Action::MoveBlocks));
         match holder.checkpoint {
             Some(_) if holder.is_checkpoint_applied => actions.push(Action::ConfirmCheckpoint),
             Some(swap) => actions.extend(self.can_swap(state, swap).then_some(Action::ApplyCheckpoint)),
             None if state.checkpoint_count < self.checkpoint_count => {
                 actions.push(Action::StartSleep);
                 for generation in head.generation..=holder.change_count {
+                    actions.push(Action::StartCheckpoint { generation, is_compacting: false });
                     actions.extend(
-                        [false, true].map(|is_compacting| Action::StartCheckpoint { generation, is_compacting }),
+                        holder.moved_blocks.map(|_| Action::StartCheckpoint { generation, is_compacting: true }),
                     );
                 }
             }
@@ -117,7 +126,9 @@ impl PackModel {
             return;
         }
         actions.push(Action::Wake);
-        actions.extend(state.maintenance.is_none().then_some(Action::StartMaintenance));
+        let maintenance_pack = build_pack_id(head.epoch + 1, MAINTENANCE_SEQUENCE);
+        let is_first_attempt = (state.uploading_packs | state.uploaded_packs) & (1 << maintenance_pack) == 0;
+        actions.extend((state.maintenance.is_none() && is_first_attempt).then_some(Action::StartMaintenance));
         if !holder.is_sleeping
             && head.attachment_id == holder.attachment_id
             && (head.epoch == holder.epoch || !self.has_rule(Rule::CompareEpochOnReattach))
@@ -148,7 +159,7 @@ impl Model for PackModel {
         match state.head.status {
             HeadStatus::Awake => actions.push(Action::SealLog),
             HeadStatus::Sealed => actions.extend(state.recovery.is_none().then_some(Action::StartRecovery)),
-            HeadStatus::Asleep | HeadStatus::Maintenance => self.list_asleep_actions(state, actions),
+            HeadStatus::Asleep => self.list_asleep_actions(state, actions),
         }
         if state.head.is_held_in_epoch(state.holder.epoch) {
             self.list_holder_actions(state, actions);
@@ -168,6 +179,7 @@ impl Model for PackModel {
     fn next_state(&self, previous_state: &State, action: Action) -> Option<State> {
         let mut state = *previous_state;
         self.apply_action(&mut state, action)?;
+        state.is_maintenance_preempted |= state.maintenance.is_some() && state.head != previous_state.head;
         state.deletable_packs |= self.find_garbage(&state.head);
         if !self.has_rule(Rule::ReadRootsWithWatermark) {
             state.deletable_packs |=
@@ -195,7 +207,7 @@ impl Model for PackModel {
         ];
         if self.snapshot_count > 0 {
             properties.push(Property::<Self>::sometimes("only a snapshot retains a pack", |_, State { head, .. }| {
-                head.get_root_packs() != head.manifest.get_packs() && head.status == HeadStatus::Maintenance
+                head.get_root_packs() != head.manifest.get_packs() && head.status == HeadStatus::Asleep
             }));
         }
         properties

@@ -25,6 +25,8 @@ pub enum Rule {
     ProtectOverwrittenChanges,
     /// A change holds back the watermark even if its pack is of an earlier epoch.
     ProtectEarlierEpochs,
+    /// The watermark does not pass a pack of moved blocks that a later checkpoint will publish.
+    ProtectMovedPacks,
     /// Recovery does not move the watermark.
     KeepWatermarkInRecovery,
     /// A recoverer's pack has a sequence number above every sequence number of the holder.
@@ -35,8 +37,10 @@ pub enum Rule {
     CompareEpochOnReattach,
     /// A restore replaces the attachment id.
     ReplaceAttachmentOnRestore,
-    /// A maintenance wake increments the epoch.
+    /// A maintenance wake, which is one swap, increments the epoch and numbers its packs in the new one.
     IncrementEpochForMaintenance,
+    /// A maintenance wake's packs have sequence numbers that no holder uses.
+    NumberMaintenancePacksRandomly,
     /// A maintenance wake that was preempted does not swap the head.
     AbortPreemptedMaintenance,
     /// A sleeping disk with unreferenced packs at or above its watermark gets a maintenance wake.

@@ -6,6 +6,8 @@ pub(super) const MAX_CHANGE_COUNT: usize = 3;
 pub(super) const FIRST_SEQUENCE: u8 = 1;
 /// The sequence number of a recoverer's first pack, which stands for `2^63 | random`.
 pub(super) const FIRST_DELTA_SEQUENCE: u8 = 8;
+/// The sequence number of a maintenance wake's pack, which stands for another `2^63 | random`.
+pub(super) const MAINTENANCE_SEQUENCE: u8 = 11;
 pub(super) const SEQUENCE_COUNT: u8 = 12;
 
 /// Encodes `(epoch, sequence)` in lexicographic order, for epochs 0 to 4.
@@ -45,7 +47,6 @@ pub(super) enum HeadStatus {
     /// Awake, but the holder's log accepts no more records.
     Sealed,
     Asleep,
-    Maintenance,
 }
 
 #[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
@@ -103,6 +104,8 @@ pub(super) struct Holder {
     pub logged_generation: u8,
     pub needs_checkpoint: bool,
     pub checkpoint: Option<Swap>,
+    /// The pack to which compaction copies the blocks, and where it read them.
+    pub moved_blocks: Option<(PackId, [PackId; BLOCK_COUNT])>,
     pub is_sleeping: bool,
     pub is_checkpoint_applied: bool,
 }
@@ -131,6 +134,9 @@ pub struct State {
     pub(super) holder: Holder,
     pub(super) recovery: Option<Swap>,
     pub(super) maintenance: Option<Swap>,
+    /// Whether the head has been swapped since `maintenance` read it.
+    pub(super) is_maintenance_preempted: bool,
+    pub(super) has_moved_blocks: bool,
     /// Uploads in flight. Each may finish at any later time, even after its process died.
     pub(super) uploading_packs: PackSet,
     /// Uploads that finished, whether or not the pack was deleted since.

@@ -1,7 +1,7 @@
 //! The effect of each action.
 
-use super::state::{BLOCK_COUNT, Change, FIRST_DELTA_SEQUENCE, FIRST_SEQUENCE, Head, HeadStatus, Holder, Manifest};
-use super::state::{PackId, PackSet, State, Swap, build_pack_id};
+use super::state::{Change, FIRST_DELTA_SEQUENCE, FIRST_SEQUENCE, Head, HeadStatus, Holder, Manifest};
+use super::state::{MAINTENANCE_SEQUENCE, PackId, PackSet, State, Swap, build_pack_id};
 use super::{Action, PackModel, Rule};
 
 impl PackModel {
@@ -20,6 +20,10 @@ impl PackModel {
                 state.uploaded_packs |= 1 << pack;
             }
             Action::CommitRecord => holder.logged_generation += 1,
+            Action::MoveBlocks => {
+                state.holder.moved_blocks = Some((state.allocate_holder_pack(), state.holder.base_blocks));
+                state.has_moved_blocks = true;
+            }
             Action::StartCheckpoint { generation, is_compacting } => {
                 self.start_checkpoint(state, generation, is_compacting)
             }
@@ -74,19 +78,21 @@ impl PackModel {
                 }
             }
             Action::StartMaintenance => {
-                head.status = HeadStatus::Maintenance;
-                head.epoch += u8::from(self.has_rule(Rule::IncrementEpochForMaintenance));
-                let pack = build_pack_id(head.epoch, FIRST_SEQUENCE);
+                let epoch = head.epoch + u8::from(self.has_rule(Rule::IncrementEpochForMaintenance));
+                let is_random = self.has_rule(Rule::NumberMaintenancePacksRandomly);
+                let pack = build_pack_id(epoch, if is_random { MAINTENANCE_SEQUENCE } else { FIRST_SEQUENCE });
                 let mut blocks = head.manifest.blocks;
                 blocks[0] = pack;
-                state.maintenance = Some(build_swap(head, head.generation, pack, Manifest::new(blocks, pack)));
+                let swap = build_swap(&Head { epoch, ..*head }, head.generation, pack, Manifest::new(blocks, pack));
+                (state.maintenance, state.is_maintenance_preempted) = (Some(swap), false);
                 state.start_upload(pack);
             }
             Action::FinishMaintenance => {
                 let swap = state.maintenance.take()?;
-                let is_preempted = head.status != HeadStatus::Maintenance || head.epoch != swap.epoch;
+                let is_preempted = std::mem::take(&mut state.is_maintenance_preempted);
                 if !is_preempted || !self.has_rule(Rule::AbortPreemptedMaintenance) {
-                    (head.status, head.manifest, head.watermark) = (HeadStatus::Asleep, swap.manifest, swap.watermark);
+                    (head.status, head.epoch) = (HeadStatus::Asleep, swap.epoch.max(head.epoch));
+                    (head.manifest, head.watermark) = (swap.manifest, swap.watermark);
                 }
             }
             Action::CreateSnapshot | Action::DeleteSnapshot | Action::RestoreSnapshot => {
@@ -99,9 +105,6 @@ impl PackModel {
                     head.snapshot = (action == Action::CreateSnapshot).then_some(head.manifest);
                     state.snapshot_count += u8::from(head.snapshot.is_some());
                 }
-                if head.status == HeadStatus::Maintenance {
-                    head.status = HeadStatus::Asleep;
-                }
             }
             Action::FailUsageRead => {
                 state.deletable_packs |= self.find_garbage(&Head { manifest: Manifest::default(), ..*head })
@@ -110,10 +113,14 @@ impl PackModel {
         Some(())
     }
 
-    /// Compaction moves the base blocks to the checkpoint's own pack, beneath the new changes.
+    /// Compaction redirects the blocks that are still where it read them, beneath the new changes.
     fn start_checkpoint(&self, state: &mut State, generation: u8, is_compacting: bool) {
         let pack = state.allocate_holder_pack();
-        let mut blocks = if is_compacting { [pack; BLOCK_COUNT] } else { state.holder.base_blocks };
+        let mut blocks = state.holder.base_blocks;
+        if let Some((moved_pack, sources)) = state.holder.moved_blocks.take_if(|_| is_compacting) {
+            let unchanged = blocks.iter_mut().zip(sources).filter(|(current, source)| **current == *source);
+            unchanged.for_each(|(current, _)| *current = moved_pack);
+        }
         state.holder.apply_changes(&mut blocks, state.holder.base_generation, generation);
         let mut swap = build_swap(&state.head, generation, pack, Manifest::new(blocks, pack));
         if !state.holder.is_sleeping {
@@ -126,6 +133,9 @@ impl PackModel {
     fn compute_watermark(&self, state: &State, generation: u8) -> PackId {
         let holder = &state.holder;
         let mut watermark = build_pack_id(holder.epoch, holder.next_sequence);
+        if let Some((pack, _)) = holder.moved_blocks.filter(|_| self.has_rule(Rule::ProtectMovedPacks)) {
+            watermark = watermark.min(pack);
+        }
         for index in generation..holder.change_count {
             let Change { block, pack } = holder.changes[usize::from(index)];
             let is_uploading = state.uploading_packs & (1 << pack) != 0;
