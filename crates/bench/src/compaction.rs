@@ -41,7 +41,10 @@ async fn read_uploaded_bytes(setup: &Setup) -> Result<(f64, f64)> {
     }
     let sum_class = |class: &str| -> f64 {
         let prefix = format!("wakedisk_store_request_bytes_total{{class=\"{class}\",method=\"put\"}} ");
-        metrics.lines().filter_map(|line| line.strip_prefix(&prefix)?.parse::<f64>().ok()).sum()
+        metrics
+            .lines()
+            .filter_map(|line| line.strip_prefix(&prefix)?.parse::<f64>().ok())
+            .fold(0.0, |sum, value| sum + value)
     };
     Ok((sum_class("checkpoint") + sum_class("stream"), sum_class("gc")))
 }

@@ -51,7 +51,7 @@ impl CheckpointPacer {
             if self.credit < 1.0 && since.elapsed() < interval {
                 break;
             }
-            disk.request_checkpoint();
+            disk.request_due_checkpoint();
             self.credit = (self.credit - 1.0).max(0.0);
         }
     }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Weak;
+use std::time::Duration;
 
 use tokio::sync::oneshot;
 use tokio::time::Instant;
@@ -14,6 +15,8 @@ use crate::error::Result;
 use crate::gc::{MovedFragment, Rewrite, move_fragments, select_unchanged};
 use crate::layer::ChunkView;
 use crate::pack_writer::PackWriter;
+
+const MAX_CHECKPOINT_DELAY: Duration = Duration::from_secs(3);
 
 /// Keeps the watermark at or below a pack that is uploaded while other checkpoints run.
 struct PackReservation {
@@ -37,6 +40,14 @@ pub(crate) struct PendingRewrite {
     _reservation: PackReservation,
     /// Dropped when a checkpoint takes the rewrite.
     _taken: Option<oneshot::Sender<()>>,
+}
+
+/// What waits for the next background checkpoint.
+#[derive(Default)]
+pub(super) struct Rewrites {
+    pending: Vec<PendingRewrite>,
+    /// Tells compaction that the checkpoint is due. It is dropped if the checkpoint starts for another reason.
+    deferral: Option<oneshot::Sender<oneshot::Sender<()>>>,
 }
 
 impl Disk {
@@ -66,7 +77,7 @@ impl Disk {
         manifest.resolve_views(&self.context.pages, self.get_requester(Class::Prefetch), &mut views).await?;
         let fragments = views.iter().flat_map(|view| view.fragments.iter().map(|fragment| (view.chunk, *fragment)));
         let rewrite = Rewrite { fragments: fragments.collect(), ..Rewrite::default() };
-        self.publish_rewrite(self.upload_rewrite(Class::Prefetch, rewrite).await?, true).await;
+        self.publish_rewrite(self.upload_rewrite(Class::Prefetch, rewrite).await?).await;
         Ok(())
     }
 
@@ -89,28 +100,50 @@ impl Disk {
         })
     }
 
-    /// Hands `rewrite` to the next background checkpoint, and waits until that has ended. The checkpoint starts now if
-    /// `is_urgent`, and otherwise when it is due, so that it costs no request.
-    pub(crate) async fn publish_rewrite(&self, rewrite: PendingRewrite, is_urgent: bool) {
-        let (sender, mut taken) = oneshot::channel();
-        self.pending_rewrites.lock().push(PendingRewrite { _taken: Some(sender), ..rewrite });
-        if is_urgent {
-            self.request_checkpoint();
+    /// Publishes `rewrite` in a checkpoint now, and waits until that has ended.
+    pub(crate) async fn publish_rewrite(&self, rewrite: PendingRewrite) {
+        let (sender, taken) = oneshot::channel();
+        self.rewrites.lock().pending.push(PendingRewrite { _taken: Some(sender), ..rewrite });
+        self.request_checkpoint();
+        tokio::select! {
+            biased;
+            _ = self.wait_until_closed() => {}
+            _ = taken => drop(self.head.lock().await),
         }
-        // A snapshot's checkpoint takes no rewrite, but resets the timer.
-        while !self.is_closed() {
+    }
+
+    /// Waits until the next background checkpoint is due, and holds it back so that it can publish a rewrite too. It
+    /// starts when the result is dropped, or after `MAX_CHECKPOINT_DELAY`. Sending to the result cancels it instead.
+    pub(crate) async fn defer_next_checkpoint(&self) -> Option<oneshot::Sender<()>> {
+        let (sender, mut due) = oneshot::channel();
+        self.rewrites.lock().deferral = Some(sender);
+        loop {
+            // An idle disk has no checkpoint coming, and a snapshot's checkpoint resets the timer.
             self.state.lock().uncheckpointed_since.get_or_insert_with(Instant::now);
-            if tokio::time::timeout(self.context.config.checkpoint_interval, &mut taken).await.is_ok() {
-                break;
+            if let Ok(result) = tokio::time::timeout(self.context.config.checkpoint_interval, &mut due).await {
+                return result.ok();
             }
         }
-        drop(self.head.lock().await);
+    }
+
+    /// Starts a checkpoint that is due by age, once compaction has added to it.
+    pub(crate) fn request_due_checkpoint(&self) {
+        let Some(deferral) = self.rewrites.lock().deferral.take() else { return self.request_checkpoint() };
+        let (disk, (sender, released)) = (self.to_arc(), oneshot::channel());
+        self.state.lock().uncheckpointed_since = None;
+        drop(deferral.send(sender));
+        self.context.spawn_background(async move {
+            // A message means that the rewrite has requested the checkpoint itself.
+            if !matches!(tokio::time::timeout(MAX_CHECKPOINT_DELAY, released).await, Ok(Ok(()))) {
+                disk.request_checkpoint();
+            }
+        });
     }
 
     /// Returns the moved data that has not been overwritten since it was copied. The caller holds the head's lock
     /// until its checkpoint ends, which keeps the watermark below the packs whose reservations end here.
     pub(super) async fn take_rewrites(&self) -> Option<CheckpointExtras> {
-        let rewrites = std::mem::take(&mut *self.pending_rewrites.lock());
+        let rewrites = std::mem::take(&mut *self.rewrites.lock()).pending;
         let mut extras: Option<CheckpointExtras> = None;
         for PendingRewrite { moved, leaves, history, .. } in rewrites {
             let (manifest, requester) = (self.state.lock().manifest.clone(), self.get_requester(Class::Checkpoint));

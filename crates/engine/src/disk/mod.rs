@@ -93,8 +93,7 @@ pub struct Disk {
     checkpoint_requested: Notify,
     generation_committed: Notify,
     history_saved: Notify,
-    /// Moved data that the next background checkpoint publishes.
-    pending_rewrites: Mutex<Vec<compaction::PendingRewrite>>,
+    rewrites: Mutex<compaction::Rewrites>,
 }
 
 impl Disk {
@@ -130,7 +129,7 @@ impl Disk {
             checkpoint_requested: Notify::new(),
             generation_committed: Notify::new(),
             history_saved: Notify::new(),
-            pending_rewrites: Mutex::default(),
+            rewrites: Mutex::default(),
             context,
         });
         disk.context.spawn_background(disk.clone().run_background_work());

@@ -87,6 +87,8 @@ impl AwakeCollection<'_> {
             return Ok(());
         }
         let mut plan = collection.plan_compaction(head, victims).await?;
+        // The copies take space until they are published, so they are made just before a checkpoint that is due anyway.
+        let mut deferral = self.disk.defer_next_checkpoint().await;
         while let Some(victims) = plan.take_step(context.config.pack_size) {
             let permit = context.collector.awake_steps.acquire().await;
             *head = self.disk.get_head().await.head;
@@ -94,7 +96,10 @@ impl AwakeCollection<'_> {
             let moved_bytes: u64 = rewrite.fragments.iter().map(|(_, fragment)| fragment.get_live_bytes()).sum();
             let pending_rewrite = self.disk.upload_rewrite(Class::Gc, rewrite).await?;
             drop(permit);
-            self.disk.publish_rewrite(pending_rewrite, !plan.is_finished()).await;
+            if let Some(deferral) = deferral.take() {
+                _ = deferral.send(());
+            }
+            self.disk.publish_rewrite(pending_rewrite).await;
             collection.update_reports(|report| report.moved_bytes += moved_bytes);
             *head = self.disk.get_head().await.head;
             self.queue_garbage(head).await?;

@@ -17,8 +17,8 @@ use crate::pack_writer::PackWriter;
 use crate::scan::{decode_entry, decode_live_blocks, describe_damage, peek_pages, read_entries};
 
 /// Compaction starts when stored bytes exceed this multiple of live bytes, and aims for `TARGET_RATIO`.
-const TRIGGER_RATIO: f64 = 1.22;
-const TARGET_RATIO: f64 = 1.17;
+const TRIGGER_RATIO: f64 = 1.23;
+const TARGET_RATIO: f64 = 1.19;
 /// Bounds the memory of a plan.
 const MAX_VICTIM_COUNT: usize = 4096;
 /// Bounds the GETs of a step.
@@ -72,7 +72,7 @@ pub(super) fn choose_victims(context: &Context, head: &Head, roots: &Roots, inve
     // A young pack is still losing hot blocks, so at equal utilization an old one is the better victim.
     let score_pack = |(age, victim): (usize, Victim)| {
         let gain = (victim.size - victim.live_bytes) as f64 / victim.live_bytes.max(1) as f64;
-        (gain * ((age + 1) as f64).sqrt(), victim)
+        (gain * (age + 1) as f64, victim)
     };
     let mut scored: Vec<(f64, Victim)> = candidates.into_iter().rev().enumerate().map(score_pack).collect();
     scored.sort_by(|left, right| right.0.total_cmp(&left.0));
@@ -89,10 +89,6 @@ pub(super) fn choose_victims(context: &Context, head: &Head, roots: &Roots, inve
 pub(super) struct Plan(VecDeque<Victim>);
 
 impl Plan {
-    pub fn is_finished(&self) -> bool {
-        self.0.is_empty()
-    }
-
     /// Removes the victims of the next step, which has about `byte_count` live bytes at most.
     pub fn take_step(&mut self, byte_count: u64) -> Option<Vec<Victim>> {
         let mut victims = vec![self.0.pop_front()?];
