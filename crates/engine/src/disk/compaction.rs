@@ -38,14 +38,14 @@ pub(crate) struct PendingRewrite {
     leaves: BTreeSet<u32>,
     history: Option<(Location, Vec<u8>)>,
     _reservation: PackReservation,
-    /// Dropped when a checkpoint takes the rewrite.
-    _taken: Option<oneshot::Sender<()>>,
 }
 
 /// What waits for the next background checkpoint.
 #[derive(Default)]
 pub(super) struct Rewrites {
     pending: Vec<PendingRewrite>,
+    /// Dropped when a checkpoint takes `pending`.
+    waiters: Vec<oneshot::Sender<()>>,
     /// Tells compaction that the checkpoint is due. It is dropped if the checkpoint starts for another reason.
     deferral: Option<oneshot::Sender<oneshot::Sender<()>>>,
 }
@@ -77,7 +77,7 @@ impl Disk {
         manifest.resolve_views(&self.context.pages, self.get_requester(Class::Prefetch), &mut views).await?;
         let fragments = views.iter().flat_map(|view| view.fragments.iter().map(|fragment| (view.chunk, *fragment)));
         let rewrite = Rewrite { fragments: fragments.collect(), ..Rewrite::default() };
-        self.publish_rewrite(self.upload_rewrite(Class::Prefetch, rewrite).await?).await;
+        self.publish_rewrites(vec![self.upload_rewrite(Class::Prefetch, rewrite).await?]).await;
         Ok(())
     }
 
@@ -91,19 +91,17 @@ impl Disk {
         };
         let writer = PackWriter { context: &self.context, requester: self.get_requester(class), is_cached: true };
         let moved = move_fragments(writer, self.get_pack_id(reservation.position), rewrite.fragments).await?;
-        Ok(PendingRewrite {
-            moved,
-            leaves: rewrite.leaves,
-            history: rewrite.history,
-            _reservation: reservation,
-            _taken: None,
-        })
+        Ok(PendingRewrite { moved, leaves: rewrite.leaves, history: rewrite.history, _reservation: reservation })
     }
 
-    /// Publishes `rewrite` in a checkpoint now, and waits until that has ended.
-    pub(crate) async fn publish_rewrite(&self, rewrite: PendingRewrite) {
+    /// Publishes `rewrites` in a checkpoint now, and waits until that has ended.
+    pub(crate) async fn publish_rewrites(&self, rewrites: Vec<PendingRewrite>) {
         let (sender, taken) = oneshot::channel();
-        self.rewrites.lock().pending.push(PendingRewrite { _taken: Some(sender), ..rewrite });
+        {
+            let mut queue = self.rewrites.lock();
+            queue.pending.extend(rewrites);
+            queue.waiters.push(sender);
+        }
         self.request_checkpoint();
         tokio::select! {
             biased;

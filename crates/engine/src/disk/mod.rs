@@ -24,6 +24,7 @@ use wakedisk_block::{BlockDevice, BlockError, Extent, MAX_PAYLOAD_SIZE, check_ra
 use wakedisk_format::{AttachmentId, DiskId, DiskKey, DiskName, PackId, PackPosition, RecordId};
 use wakedisk_store::{Class, Requester};
 
+pub(crate) use self::compaction::PendingRewrite;
 use self::layers::Layers;
 pub(crate) use self::progress::Progress;
 use self::write::PartialWrite;

@@ -2,17 +2,22 @@
 
 use std::sync::Arc;
 
+use futures::future::try_join_all;
 use tokio::time::Instant;
-use wakedisk_format::{Head, SnapshotId};
+use wakedisk_format::{Head, ManifestRef, SnapshotId};
 use wakedisk_store::Class;
 
 use super::Collection;
-use super::compaction::choose_victims;
+use super::compaction::{Victim, choose_victims};
 use super::limiter::Lane;
 use super::roots::{Inventory, Roots};
 use crate::Disk;
 use crate::context::Context;
+use crate::disk::PendingRewrite;
 use crate::error::{EngineError, Result};
+
+/// The packs that a host moves at once, which bounds the memory of compaction. One disk may use them all.
+pub(super) const CONCURRENT_STEP_COUNT: usize = 6;
 
 struct AwakeCollection<'a> {
     collection: Collection<'a>,
@@ -89,22 +94,31 @@ impl AwakeCollection<'_> {
         let mut plan = collection.plan_compaction(head, victims).await?;
         // The copies take space until they are published, so they are made just before a checkpoint that is due anyway.
         let mut deferral = self.disk.defer_next_checkpoint().await;
-        while let Some(victims) = plan.take_step(context.config.pack_size) {
-            let permit = context.collector.awake_steps.acquire().await;
+        loop {
+            let steps: Vec<_> =
+                (0..CONCURRENT_STEP_COUNT).map_while(|_| plan.take_step(context.config.pack_size)).collect();
+            if steps.is_empty() {
+                return Ok(());
+            }
             *head = self.disk.get_head().await.head;
-            let rewrite = collection.prepare_rewrite(&head.manifest, &victims).await?;
-            let moved_bytes: u64 = rewrite.fragments.iter().map(|(_, fragment)| fragment.get_live_bytes()).sum();
-            let pending_rewrite = self.disk.upload_rewrite(Class::Gc, rewrite).await?;
-            drop(permit);
+            let uploads: Vec<_> = steps.iter().map(|victims| self.upload_step(&head.manifest, victims)).collect();
+            let rewrites = try_join_all(uploads).await?;
             if let Some(deferral) = deferral.take() {
                 _ = deferral.send(());
             }
-            self.disk.publish_rewrite(pending_rewrite).await;
-            collection.update_reports(|report| report.moved_bytes += moved_bytes);
+            self.disk.publish_rewrites(rewrites).await;
             *head = self.disk.get_head().await.head;
             self.queue_garbage(head).await?;
         }
-        Ok(())
+    }
+
+    async fn upload_step(&self, manifest: &ManifestRef, victims: &[Victim]) -> Result<PendingRewrite> {
+        let _permit = self.collection.context.collector.awake_steps.acquire().await;
+        let rewrite = self.collection.prepare_rewrite(manifest, victims).await?;
+        let moved_bytes: u64 = rewrite.fragments.iter().map(|(_, fragment)| fragment.get_live_bytes()).sum();
+        let pending_rewrite = self.disk.upload_rewrite(Class::Gc, rewrite).await?;
+        self.collection.update_reports(|report| report.moved_bytes += moved_bytes);
+        Ok(pending_rewrite)
     }
 
     fn with_inventory<T>(&self, access: impl FnOnce(&mut Inventory) -> T) -> T {

@@ -134,7 +134,7 @@ impl Collector {
             request_added: Notify::new(),
             inventories: Mutex::default(),
             pending_deletions: Mutex::default(),
-            awake_steps: Semaphore::new(6),
+            awake_steps: Semaphore::new(awake::CONCURRENT_STEP_COUNT),
             sleeping_steps: Semaphore::new(4),
         }
     }
