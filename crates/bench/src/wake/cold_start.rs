@@ -142,6 +142,7 @@ impl Plan {
             Condition::Aged => self.overwrite_at_random(&guest.session).await?,
             Condition::Clean | Condition::SmallCache => {}
         }
+        tokio::time::sleep(self.args.cold_start.sleep_after).await;
         disk.sleep(guest).await.map(|_| None)
     }
 }

@@ -82,6 +82,9 @@ struct ColdStartArgs {
     /// How long the guest keeps committing between its previous start and a crash
     #[arg(long, value_name = "DURATION", default_value = "20s", value_parser = humantime::parse_duration)]
     crash_after: Duration,
+    /// How long the disk stays awake between its previous start and its sleep. The host may rewrite hot chunks meanwhile
+    #[arg(long, value_name = "DURATION", default_value = "0s", value_parser = humantime::parse_duration)]
+    sleep_after: Duration,
     /// Checkpoints of an aged disk, each after 500 random overwrites
     #[arg(long, value_name = "COUNT", default_value_t = 50)]
     age: u32,

@@ -3,13 +3,15 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use wakedisk_format::{BLOCKS_PER_CHUNK, BlockMask, Location};
+use wakedisk_format::{BLOCKS_PER_CHUNK, BlockMask, Leaf, Location};
 use wakedisk_store::Class;
 
 use super::Disk;
 use crate::error::Result;
 use crate::layer::ChunkView;
-use crate::prefetch::{Hint, Plan, Purpose, REGION_CHUNKS, WakePrefetch, prefetch_leaves};
+use crate::prefetch::{
+    Hint, Plan, Purpose, REGION_BYTES, REGION_CHUNKS, WakePrefetch, prefetch_leaves, select_small_fragments,
+};
 
 /// A read that waits for the store extends its GET to the aligned window of this many chunks.
 const NEIGHBOR_WINDOW_CHUNKS: u32 = 8;
@@ -86,11 +88,24 @@ impl Disk {
                 }
             }),
             Hint::LeafGroup(group) => self.spawn_until_closed(async move |disk| {
-                let manifest = disk.state.lock().manifest.clone();
-                prefetch_leaves(&disk.context, disk.get_requester(Class::Prefetch), &manifest, group).await;
+                drop(disk.load_leaf_group(group).await);
+            }),
+            Hint::SmallFragments { group, region_count } => self.spawn_until_closed(async move |disk| {
+                let leaves = disk.load_leaf_group(group).await.unwrap_or_default();
+                let select = move || select_small_fragments(&leaves, region_count as u64 * REGION_BYTES);
+                let fragments = disk.context.environment.run_blocking(select).await;
+                let plan =
+                    Plan::claim_frames(&disk.context, disk.id.into(), fragments.into_iter(), Purpose::ReadAround);
+                disk.tracker.lock().refund_credit(region_count, plan.get_byte_count());
+                plan.send_requests().await;
             }),
             Hint::SaveHistory => self.context.spawn_background(self.to_arc().save_history()),
         }
+    }
+
+    async fn load_leaf_group(&self, group: u32) -> Result<Vec<Arc<Leaf>>> {
+        let manifest = self.lock_open_state()?.manifest.clone();
+        prefetch_leaves(&self.context, self.get_requester(Class::Prefetch), &manifest, group).await
     }
 
     /// Resolves whole `chunks` as a read would.
@@ -113,6 +128,11 @@ impl Disk {
 
     async fn plan_prefetch(&self, chunks: Vec<u32>, purpose: Purpose) -> Result<Plan> {
         let views = self.resolve_chunks(chunks).await?;
-        Ok(Plan::claim_frames(&self.context, self.id.into(), &views, purpose))
+        Ok(Plan::claim_frames(
+            &self.context,
+            self.id.into(),
+            views.into_iter().flat_map(|view| view.fragments),
+            purpose,
+        ))
     }
 }

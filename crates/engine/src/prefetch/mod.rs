@@ -5,30 +5,32 @@ mod streams;
 mod tracker;
 mod wake;
 
+use std::cmp::Reverse;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::sync::{Mutex, Notify, OwnedSemaphorePermit, Semaphore};
-use wakedisk_format::{BLOCK_SIZE, CHUNK_SIZE, CHUNKS_PER_LEAF, Leaf, Location};
+use wakedisk_format::{BLOCK_SIZE, CHUNK_SIZE, CHUNKS_PER_LEAF, Fragment, Leaf, Location};
 use wakedisk_store::{Class, Direction, Requester};
 
 pub(crate) use self::tracker::{Hint, ReadTracker};
 pub(crate) use self::wake::WakePrefetch;
 use crate::config::EngineConfig;
 use crate::context::Context;
+use crate::error::Result;
 use crate::fetcher::{Form, coalesce_ranges};
 use crate::in_flight::{ClaimedRange, Source};
-use crate::layer::ChunkView;
 use crate::manifest::Manifest;
 use crate::token_bucket::TokenBucket;
 
 /// Read-around and readahead fetch whole regions of this many chunks.
 pub(crate) const REGION_CHUNKS: u32 = u64::BITS;
-const REGION_BYTES: u64 = REGION_CHUNKS as u64 * CHUNK_SIZE;
+pub(crate) const REGION_BYTES: u64 = REGION_CHUNKS as u64 * CHUNK_SIZE;
 /// Leaves are prefetched in aligned groups of this many, or all at once if there are at most two groups' worth.
 const LEAVES_PER_GROUP: u32 = 32;
+const MAX_SMALL_FRAGMENT_BLOCKS: u32 = 8;
 const MAX_READ_AROUND_CREDIT: u64 = 1 << 30;
 /// Read-around narrows by one region for each step of the host's backlog above the threshold.
 const BACKLOG_THRESHOLD: u64 = 384 << 20;
@@ -143,14 +145,18 @@ pub(crate) struct Plan {
 }
 
 impl Plan {
-    /// Claims the frames of `views` that are neither cached nor claimed. Earlier views are fetched first.
-    pub fn claim_frames(context: &Arc<Context>, owner: u128, views: &[ChunkView], purpose: Purpose) -> Self {
+    /// Claims the frames of `fragments` that are neither cached nor claimed. Earlier ones are fetched first.
+    pub fn claim_frames(
+        context: &Arc<Context>,
+        owner: u128,
+        fragments: impl Iterator<Item = Fragment>,
+        purpose: Purpose,
+    ) -> Self {
         // A sequential reader keeps its window full for as long as it runs, which is no sign of congestion.
         let is_backlog = purpose != Purpose::Readahead;
         let form = if purpose == Purpose::ReadAround { Form::Encoded } else { Form::Decoded };
         let fetcher = &context.fetcher;
-        let fragments = views.iter().flat_map(|view| &view.fragments).enumerate();
-        let missing = fragments.filter(|(_, fragment)| fetcher.is_missing(fragment.location));
+        let missing = fragments.enumerate().filter(|(_, fragment)| fetcher.is_missing(fragment.location));
         let missing = missing.map(|(index, fragment)| (fragment.location, (index, fragment.masks.stored.count_ones())));
         let mut groups = coalesce_ranges(missing.collect());
         groups.sort_by_cached_key(|group| group.iter().map(|(_, (index, _))| *index).min());
@@ -224,11 +230,31 @@ pub(crate) fn get_leaf_group(chunk: u32) -> u32 {
 }
 
 /// Loads the leaves of `group`, so that later misses there take one round trip instead of two.
-pub(crate) async fn prefetch_leaves(context: &Context, requester: Requester, manifest: &Manifest, group: u32) {
-    let Ok(top) = manifest.load_top(&context.pages, requester).await else { return };
+pub(crate) async fn prefetch_leaves(
+    context: &Context,
+    requester: Requester,
+    manifest: &Manifest,
+    group: u32,
+) -> Result<Vec<Arc<Leaf>>> {
+    let top = manifest.load_top(&context.pages, requester).await?;
     let is_small = top.root.iter().nth(2 * LEAVES_PER_GROUP as usize).is_none();
     let indices = if is_small { 0..u32::MAX } else { group * LEAVES_PER_GROUP..(group + 1) * LEAVES_PER_GROUP };
     let locations: Vec<Location> = top.root.iter_range(indices).map(|(_, location, ())| location).collect();
-    // A damaged page is reported by the reads that need it.
-    drop(context.pages.load_pages::<Leaf>(requester, &locations).await);
+    context.pages.load_pages(requester, &locations).await
+}
+
+/// Returns the fragments that small overwrites have left in `leaves`, newest pack first, up to `max_bytes`.
+/// Fetched by pack they take few GETs, whereas each read-around window would send one to every such pack.
+pub(crate) fn select_small_fragments(leaves: &[Arc<Leaf>], max_bytes: u64) -> Vec<Fragment> {
+    let get_block_count = |fragment: &Fragment| fragment.masks.stored.count_ones();
+    let fragments = leaves.iter().flat_map(|leaf| leaf.iter_fragments(0..u32::MAX)).map(|(_, fragment)| fragment);
+    let mut fragments: Vec<Fragment> =
+        fragments.filter(|fragment| get_block_count(fragment) <= MAX_SMALL_FRAGMENT_BLOCKS).collect();
+    fragments.sort_unstable_by_key(|fragment| Reverse(fragment.location));
+    let mut byte_count = 0;
+    fragments.retain(|fragment| {
+        byte_count += u64::from(get_block_count(fragment)) * BLOCK_SIZE as u64;
+        byte_count <= max_bytes
+    });
+    fragments
 }

@@ -23,8 +23,8 @@ const CREDIT_PER_MISS: i64 = CHUNK_SIZE as i64;
 const CREDIT_PER_RADIUS: i64 = 24 * REGION_BYTES as i64;
 /// After this many first reads without a miss, the disk counts as warm, and hits prefetch nothing.
 const COLD_CHUNK_COUNT: u32 = 4096;
-/// This many misses show that the guest is doing something that the history did not record.
-const HYDRATION_MISS_COUNT: u64 = 4;
+/// Hydration starts at this read-around radius, which takes several misses, a large cache and spare capacity.
+const HYDRATION_RADIUS: u32 = 3;
 /// Streams longer than this, which is 32 MiB, stay out of the history, since readahead serves them.
 const MAX_RECORDED_STREAM_BLOCKS: u64 = 8192;
 
@@ -34,6 +34,11 @@ pub(crate) enum Hint {
     /// Regions, most useful first. Their whole size has been charged; see [`ReadTracker::refund_credit`].
     ReadAround(Vec<u32>),
     LeafGroup(u32),
+    /// The small fragments of a leaf group, up to the size of `region_count` regions, which has been charged.
+    SmallFragments {
+        group: u32,
+        region_count: usize,
+    },
     /// Not repeated until [`ReadTracker::finish_saving`].
     SaveHistory,
 }
@@ -55,6 +60,7 @@ pub(crate) struct ReadTracker {
     regions: FxHashMap<u32, Region>,
     streams: Streams,
     leaf_groups: FxHashSet<u32>,
+    hydrated_groups: FxHashSet<u32>,
     /// The bytes that read-around may still fetch. It bounds the amplification of reads that have no locality.
     credit: i64,
     miss_count: u64,
@@ -74,6 +80,7 @@ impl ReadTracker {
             regions: FxHashMap::default(),
             streams: Streams::default(),
             leaf_groups: FxHashSet::default(),
+            hydrated_groups: FxHashSet::default(),
             credit: limits.read_around_credit as i64,
             miss_count: 0,
             cold_chunk_count: 0,
@@ -132,8 +139,15 @@ impl ReadTracker {
         self.miss_count += 1;
         self.cold_chunk_count = COLD_CHUNK_COUNT;
         self.read_around(chunk, congestion, &mut hints);
-        if self.miss_count == HYDRATION_MISS_COUNT && self.choose_radius(congestion) >= Some(3) {
-            self.hydrate_hot_regions(&history, &mut hints);
+        if self.choose_radius(congestion) >= Some(HYDRATION_RADIUS)
+            && self.hydrated_groups.insert(get_leaf_group(chunk))
+        {
+            let region_count = (self.credit as u64 / 3 / REGION_BYTES) as usize;
+            self.credit -= (region_count as u64 * REGION_BYTES) as i64;
+            hints.push(Hint::SmallFragments { group: get_leaf_group(chunk), region_count });
+            if self.hydrated_groups.len() == 1 {
+                self.hydrate_hot_regions(&history, &mut hints);
+            }
         }
         hints
     }

@@ -57,13 +57,18 @@ async fn prefetch_history(
     let fetch_frames = async {
         // After an error, the views that remain unresolved have no frames.
         drop(manifest.resolve_views(pages, requester, &mut views).await);
-        let plan = Plan::claim_frames(&context, requester.owner, &views, Purpose::History);
-        drop((views, sender.send(history)));
+        let plan = Plan::claim_frames(
+            &context,
+            requester.owner,
+            views.into_iter().flat_map(|view| view.fragments),
+            Purpose::History,
+        );
+        drop(sender.send(history));
         plan.send_requests().await;
     };
     let fetch_leaves = async {
         if is_unrecorded {
-            prefetch_leaves(&context, requester, &manifest, 0).await;
+            drop(prefetch_leaves(&context, requester, &manifest, 0).await);
         }
     };
     futures::join!(fetch_leaves, fetch_frames);

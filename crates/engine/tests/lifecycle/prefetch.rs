@@ -199,3 +199,37 @@ async fn writes_ten_times_the_memory_limit_without_flush() {
     host.process.crash();
     cluster.assert_content("disk", &image).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn overwrites_part_of_cold_chunk_without_reading_it() {
+    let cluster = Cluster::with_cache(CACHE_CAPACITY);
+    let mut image = start_host(&cluster, |_| {}).await.create_filled_disk("disk", 1024).await;
+    let host = start_host(&cluster, |_| {}).await;
+    let disk = host.wake_disk("disk").await;
+    sleep_seconds(1).await;
+    let requests = host.record_requests();
+    image.write_blocks(&disk, (20..1024).step_by(16)).await;
+    disk.flush().await.unwrap();
+    host.sleep_disk("disk").await;
+    // The checkpoint reads the usage page.
+    assert_eq!(
+        requests.lock().iter().filter(|(method, key)| *method == Method::Get && key.starts_with("packs/")).count(),
+        1
+    );
+    cluster.assert_content("disk", &image).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn fetches_small_fragments_by_pack() {
+    let (cluster, block_count, pack_count) = (Cluster::with_cache(CACHE_CAPACITY), 262_144, 20);
+    let (host, mut image) = (start_host(&cluster, |_| {}).await, Image::default());
+    host.engine.create_disk(&parse_name("disk"), block_count * BLOCK_BYTES).await.unwrap();
+    for pack_index in 0..pack_count {
+        image = host.update_disk("disk", &image, (pack_index..block_count).step_by(1024)).await;
+    }
+    let host = start_host(&cluster, |_| {}).await;
+    read_blocks(&*host.wake_disk("disk").await, &image, (0..block_count).step_by(10_240)).await;
+    // Each of the 26 windows has fragments in every pack.
+    let get_count = sum_metric(&host, "store_requests", &["get"]);
+    assert!(get_count < 10 * pack_count, "get_count={get_count}");
+}
