@@ -8,13 +8,16 @@ const STREAMING: PackModel = PackModel {
     write_count: 2,
     checkpoint_count: 3,
     snapshot_count: 0,
+    maintenance_count: 1,
     has_compaction: false,
+    has_log_switches: false,
     max_epoch: 1,
     removed_rule: None,
 };
-const COMPACTION: PackModel = PackModel { write_count: 1, has_compaction: true, ..STREAMING };
-const MAINTENANCE: PackModel = PackModel { checkpoint_count: 2, max_epoch: 2, ..STREAMING };
-const SNAPSHOTS: PackModel = PackModel { write_count: 1, snapshot_count: 1, ..MAINTENANCE };
+const COMPACTION: PackModel = PackModel { write_count: 1, has_compaction: true, has_log_switches: true, ..STREAMING };
+const MAINTENANCE: PackModel = PackModel { checkpoint_count: 2, maintenance_count: 2, max_epoch: 2, ..STREAMING };
+const LOG_SWITCH: PackModel = PackModel { maintenance_count: 1, has_log_switches: true, ..MAINTENANCE };
+const SNAPSHOTS: PackModel = PackModel { write_count: 1, snapshot_count: 1, maintenance_count: 1, ..MAINTENANCE };
 
 #[test]
 fn verifies_streamed_packs() {
@@ -27,8 +30,13 @@ fn verifies_compaction() {
 }
 
 #[test]
-fn verifies_maintenance_wakes_and_reattachment() {
+fn verifies_maintenance_and_reattachment() {
     assert_properties(MAINTENANCE);
+}
+
+#[test]
+fn verifies_log_switches() {
+    assert_properties(LOG_SWITCH);
 }
 
 #[test]
@@ -51,13 +59,16 @@ define_rule_tests! {
     requires_protect_overwritten_changes: ProtectOverwrittenChanges, STREAMING, REACHABLE_PACKS_EXIST;
     requires_protect_earlier_epochs: ProtectEarlierEpochs, STREAMING, REACHABLE_PACKS_EXIST;
     requires_protect_moved_packs: ProtectMovedPacks, COMPACTION, REACHABLE_PACKS_EXIST;
+    requires_protect_packs_on_log_switch: ProtectPacksOnLogSwitch, LOG_SWITCH, REACHABLE_PACKS_EXIST;
     requires_keep_watermark_in_recovery: KeepWatermarkInRecovery, STREAMING, REACHABLE_PACKS_EXIST;
     requires_number_delta_above_watermark: NumberDeltaAboveWatermark, STREAMING, REACHABLE_PACKS_EXIST;
     requires_rebase_on_reattach: RebaseOnReattach, COMPACTION, REACHABLE_PACKS_EXIST;
-    requires_compare_epoch_on_reattach: CompareEpochOnReattach, MAINTENANCE, REACHABLE_PACKS_EXIST;
+    requires_compare_wake_nonce_on_reattach: CompareWakeNonceOnReattach, MAINTENANCE, REACHABLE_PACKS_EXIST;
     requires_replace_attachment_on_restore: ReplaceAttachmentOnRestore, SNAPSHOTS, REACHABLE_PACKS_EXIST;
     requires_increment_epoch_for_maintenance: IncrementEpochForMaintenance, MAINTENANCE, REACHABLE_PACKS_EXIST;
-    requires_random_maintenance_packs: NumberMaintenancePacksRandomly, MAINTENANCE, PACK_IDS_ARE_UNIQUE;
+    requires_replace_wake_nonce_in_maintenance: ReplaceWakeNonceInMaintenance, MAINTENANCE, REACHABLE_PACKS_EXIST;
+    requires_number_maintenance_in_next_epoch: NumberMaintenanceInNextEpoch, MAINTENANCE, REACHABLE_PACKS_EXIST;
+    requires_randomize_maintenance_sequence: RandomizeMaintenanceSequence, MAINTENANCE, PACK_IDS_ARE_UNIQUE;
     requires_abort_preempted_maintenance: AbortPreemptedMaintenance, MAINTENANCE, REACHABLE_PACKS_EXIST;
-    requires_wake_to_collect_orphans: WakeToCollectOrphans, MAINTENANCE, PACKS_ARE_FREED;
+    requires_maintain_to_collect_orphans: MaintainToCollectOrphans, MAINTENANCE, PACKS_ARE_FREED;
 }

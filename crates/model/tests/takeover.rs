@@ -125,6 +125,38 @@ const RESTART: TakeoverModel = TakeoverModel {
 
 const TWO_DISK_REATTACHMENT: TakeoverModel = TakeoverModel { disk_count: 2, recoverer_count: 1, ..REATTACHMENT };
 
+const LOG_SWITCH: TakeoverModel = TakeoverModel {
+    log_count: 3,
+    sealable_log_count: 2,
+    lane_count: 1,
+    max_epoch: 2,
+    features: &[Checkpoints, Reattachment, LogSwitch, ForcedWake],
+    witnesses: &[Witness::SwitchedBeforeSeal, Witness::ReattachedAfterUndecidedSwitch],
+    ..BASE
+};
+
+const LOG_SWITCH_WITH_LANES: TakeoverModel = TakeoverModel {
+    log_count: 2,
+    max_epoch: 1,
+    features: &[Checkpoints, Truncation, Reattachment, LogSwitch, ForcedWake],
+    witnesses: &[Witness::SwitchedBeforeSeal, Witness::CopyLanded],
+    ..BASE
+};
+
+const LOG_SWITCH_RACES_WAKE: TakeoverModel = TakeoverModel {
+    features: &[Checkpoints, EmptyFlushes, Reattachment, LogSwitch, ForcedWake],
+    witnesses: &[Witness::WokenBeforeSeal, Witness::StaleEmptyFlushWaits],
+    ..REATTACHMENT_RACES_WAKE
+};
+
+const OWN_RECOVERY: TakeoverModel = TakeoverModel {
+    recoverer_count: 2,
+    leased_logs: &[0],
+    features: &[Checkpoints, EmptyFlushes, Reattachment, OwnRecovery],
+    witnesses: &[Witness::RecoveredDuringLease],
+    ..REATTACHMENT_RACES_WAKE
+};
+
 const ALL_FEATURES: TakeoverModel = TakeoverModel {
     host_count: 2,
     log_count: 3,
@@ -132,7 +164,7 @@ const ALL_FEATURES: TakeoverModel = TakeoverModel {
     commit_count: 1,
     max_epoch: 2,
     waking_hosts: &[1],
-    features: &[Checkpoints, Truncation, Sleep, EmptyFlushes, ForcedWake, Reattachment, Restart],
+    features: &[Checkpoints, Truncation, Sleep, EmptyFlushes, ForcedWake, Reattachment, LogSwitch, Restart],
     witnesses: &[Witness::ReattachedWithLostWrite, Witness::ResumedAfterWrite],
     ..BASE
 };
@@ -188,6 +220,26 @@ fn verifies_reattachment_racing_with_wake() {
 }
 
 #[test]
+fn verifies_log_switch() {
+    assert_properties(LOG_SWITCH);
+}
+
+#[test]
+fn verifies_log_switch_with_lanes_and_truncation() {
+    assert_properties(LOG_SWITCH_WITH_LANES);
+}
+
+#[test]
+fn verifies_log_switch_racing_with_wake() {
+    assert_properties(LOG_SWITCH_RACES_WAKE);
+}
+
+#[test]
+fn verifies_own_recovery_without_lease_wait() {
+    assert_properties(OWN_RECOVERY);
+}
+
+#[test]
 fn verifies_restart_and_resume() {
     assert_properties(RESTART);
 }
@@ -220,9 +272,19 @@ define_rule_tests! {
     requires_flush_through_own_log: FlushThroughOwnLog, REATTACHMENT_RACES_WAKE, OLD_HOLDER_IS_FENCED;
     requires_replace_forced_attachment: ReplaceForcedAttachment, REATTACHMENT, FORCED_DISK_IS_RELEASED;
     requires_compare_attachment_on_reattach: CompareAttachmentOnReattach, REATTACHMENT, FORCED_DISK_IS_RELEASED;
+    requires_check_eviction_on_reattach: CheckEvictionOnReattach, REATTACHMENT, FORCED_DISK_IS_RELEASED;
     requires_skip_sleeping_disk_on_reattach: SkipSleepingDiskOnReattach, ALL_FEATURES, FORCED_DISK_IS_RELEASED;
     requires_checkpoint_after_reattach: CheckpointAfterReattach, REATTACHMENT, NO_FALSE_SUCCESS;
     requires_discard_checkpoint_on_reattach: DiscardCheckpointOnReattach, REATTACHMENT, NO_FALSE_SUCCESS;
+    requires_ignore_abandoned_records: IgnoreAbandonedRecords, LOG_SWITCH, NO_FALSE_SUCCESS;
+    requires_ignore_abandoned_slots: IgnoreAbandonedSlots, LOG_SWITCH_RACES_WAKE, OLD_HOLDER_IS_FENCED;
+    requires_revoke_abandoned_lease: RevokeAbandonedLease, LOG_SWITCH_RACES_WAKE, OLD_HOLDER_IS_FENCED;
+    requires_ignore_abandoned_heartbeats: IgnoreAbandonedHeartbeats, OWN_RECOVERY, OLD_HOLDER_IS_FENCED;
+    requires_abandon_before_own_recovery: AbandonBeforeOwnRecovery, OWN_RECOVERY, OLD_HOLDER_IS_FENCED;
+    requires_publish_all_on_log_switch: PublishAllOnLogSwitch, LOG_SWITCH, NO_FALSE_SUCCESS;
+    requires_release_evicted_on_log_switch: ReleaseEvictedOnLogSwitch, LOG_SWITCH, FORCED_DISK_IS_RELEASED;
+    requires_replace_evicted_on_log_switch: ReplaceEvictedOnLogSwitch, LOG_SWITCH, FORCED_DISK_IS_RELEASED;
+    requires_recheck_changed_holder: RecheckChangedHolder, LOG_SWITCH_RACES_WAKE, OLD_HOLDER_IS_FENCED;
     requires_compare_attachment_on_resume: CompareAttachmentOnResume, RESTART, RESUME_PRESERVES_CONTENT;
     requires_resume_only_after_sleep: ResumeOnlyAfterSleep, RESTART, RESUME_PRESERVES_CONTENT;
 }

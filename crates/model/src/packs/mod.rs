@@ -1,5 +1,5 @@
-//! The GC watermark of one disk: streamed packs, checkpoints, compaction, deltas, re-attachment, maintenance wakes,
-//! one snapshot and restore.
+//! The GC watermark of one disk: streamed packs, checkpoints, compaction, deltas, log switches, re-attachment,
+//! maintenance, one snapshot and restore.
 //!
 //! The log is reduced to what [`crate::takeover`] establishes: a growing prefix of generations that ends at a seal.
 //! Collectors are not processes. Instead every version of the head adds its garbage to `deletable_packs`, which is
@@ -12,10 +12,8 @@ mod step;
 use stateright::{Model, Property};
 
 pub use self::rule::Rule;
-pub use self::state::State;
-use self::state::{
-    BLOCK_COUNT, FIRST_SEQUENCE, Head, HeadStatus, MAINTENANCE_SEQUENCE, Manifest, PackSet, Swap, build_pack_id,
-};
+use self::state::{BLOCK_COUNT, FIRST_SEQUENCE, Head, HeadStatus, Manifest, PackSet, Swap, build_pack_id};
+pub use self::state::{CheckpointKind, State};
 
 pub const REACHABLE_PACKS_EXIST: &str = "every reachable pack is uploaded, and no collector may delete it";
 pub const PACK_IDS_ARE_UNIQUE: &str = "promise 4: a pack id, and so a cache key, never names two contents";
@@ -29,9 +27,12 @@ pub struct PackModel {
     /// At most 3, including sleeps.
     pub checkpoint_count: u8,
     pub snapshot_count: u8,
+    /// Attempts, including preempted ones.
+    pub maintenance_count: u8,
     /// Whether the holder compacts once.
     pub has_compaction: bool,
-    /// At most 3. Each wake, re-attachment and maintenance wake increments the epoch.
+    pub has_log_switches: bool,
+    /// At most 3. Each wake, log switch, re-attachment and maintenance increments the epoch.
     pub max_epoch: u8,
     pub removed_rule: Option<Rule>,
 }
@@ -50,8 +51,8 @@ pub enum Action {
     StartCheckpoint {
         generation: u8,
         is_compacting: bool,
+        kind: CheckpointKind,
     },
-    StartSleep,
     ApplyCheckpoint,
     /// The holder learns that its swap succeeded. Until then, the swap is undecided.
     ConfirmCheckpoint,
@@ -80,7 +81,7 @@ impl PackModel {
 
     fn list_holder_actions(&self, state: &State, actions: &mut Vec<Action>) {
         let State { head, holder, .. } = state;
-        if !holder.is_sleeping && state.write_count < self.write_count {
+        if !holder.is_sleeping() && state.write_count < self.write_count {
             let last_change = holder.get_changes(0, holder.change_count).last();
             for block in 0..BLOCK_COUNT as u8 {
                 actions.push(Action::Write { block, is_new_pack: true });
@@ -93,6 +94,7 @@ impl PackModel {
             }
         }
         if head.status == HeadStatus::Awake
+            && head.epoch == holder.epoch
             && !holder.needs_checkpoint
             && holder.logged_generation < holder.change_count
         {
@@ -101,18 +103,27 @@ impl PackModel {
                 actions.push(Action::CommitRecord);
             }
         }
-        let can_move = self.has_compaction && !holder.is_sleeping && !state.has_moved_blocks;
+        let can_move = self.has_compaction && !holder.is_sleeping() && !state.has_moved_blocks;
         actions.extend(can_move.then_some(Action::MoveBlocks));
         match holder.checkpoint {
             Some(_) if holder.is_checkpoint_applied => actions.push(Action::ConfirmCheckpoint),
             Some(swap) => actions.extend(self.can_swap(state, swap).then_some(Action::ApplyCheckpoint)),
             None if state.checkpoint_count < self.checkpoint_count => {
-                actions.push(Action::StartSleep);
+                let mut add_checkpoint = |generation, is_compacting, kind| {
+                    actions.push(Action::StartCheckpoint { generation, is_compacting, kind });
+                };
+                add_checkpoint(holder.change_count, false, CheckpointKind::Sleep);
                 for generation in head.generation..=holder.change_count {
-                    actions.push(Action::StartCheckpoint { generation, is_compacting: false });
-                    actions.extend(
-                        holder.moved_blocks.map(|_| Action::StartCheckpoint { generation, is_compacting: true }),
-                    );
+                    add_checkpoint(generation, false, CheckpointKind::Ordinary);
+                    if holder.moved_blocks.is_some() {
+                        add_checkpoint(generation, true, CheckpointKind::Ordinary);
+                    }
+                }
+                if self.has_log_switches && head.status == HeadStatus::Sealed && head.epoch < self.max_epoch {
+                    for generation in holder.logged_generation..=holder.change_count {
+                        add_checkpoint(generation, false, CheckpointKind::LogSwitch);
+                        add_checkpoint(generation, false, CheckpointKind::Eviction);
+                    }
                 }
             }
             None => {}
@@ -126,12 +137,12 @@ impl PackModel {
             return;
         }
         actions.push(Action::Wake);
-        let maintenance_pack = build_pack_id(head.epoch + 1, MAINTENANCE_SEQUENCE);
-        let is_first_attempt = (state.uploading_packs | state.uploaded_packs) & (1 << maintenance_pack) == 0;
-        actions.extend((state.maintenance.is_none() && is_first_attempt).then_some(Action::StartMaintenance));
-        if !holder.is_sleeping
+        if state.maintenance.is_none() && state.maintenance_count < self.maintenance_count {
+            actions.push(Action::StartMaintenance);
+        }
+        if !holder.is_sleeping()
             && head.attachment_id == holder.attachment_id
-            && (head.epoch == holder.epoch || !self.has_rule(Rule::CompareEpochOnReattach))
+            && (!head.is_wake_nonce_replaced || !self.has_rule(Rule::CompareWakeNonceOnReattach))
         {
             actions.push(Action::Reattach);
         }
@@ -161,7 +172,7 @@ impl Model for PackModel {
             HeadStatus::Sealed => actions.extend(state.recovery.is_none().then_some(Action::StartRecovery)),
             HeadStatus::Asleep => self.list_asleep_actions(state, actions),
         }
-        if state.head.is_held_in_epoch(state.holder.epoch) {
+        if state.head.is_held() {
             self.list_holder_actions(state, actions);
         }
         for (swap, action) in [(state.recovery, Action::FinishRecovery), (state.maintenance, Action::FinishMaintenance)]
@@ -179,7 +190,9 @@ impl Model for PackModel {
     fn next_state(&self, previous_state: &State, action: Action) -> Option<State> {
         let mut state = *previous_state;
         self.apply_action(&mut state, action)?;
-        state.is_maintenance_preempted |= state.maintenance.is_some() && state.head != previous_state.head;
+        if state.head != previous_state.head && self.has_rule(Rule::AbortPreemptedMaintenance) {
+            state.maintenance = None;
+        }
         state.deletable_packs |= self.find_garbage(&state.head);
         if !self.has_rule(Rule::ReadRootsWithWatermark) {
             state.deletable_packs |=
@@ -200,14 +213,20 @@ impl Model for PackModel {
                 holder.is_checkpoint_applied && holder.epoch > 0 && head.watermark < build_pack_id(holder.epoch, 0)
             }),
             Property::<Self>::sometimes("a folded delta is collected", |_, state| {
-                let first_delta = build_pack_id(0, state::FIRST_DELTA_SEQUENCE);
+                let first_delta = build_pack_id(0, state::FIRST_RANDOM_SEQUENCE);
                 state.head.status == HeadStatus::Awake
                     && state.uploaded_packs & state.deletable_packs & (1 << first_delta) != 0
             }),
         ];
         if self.snapshot_count > 0 {
             properties.push(Property::<Self>::sometimes("only a snapshot retains a pack", |_, State { head, .. }| {
-                head.get_root_packs() != head.manifest.get_packs() && head.status == HeadStatus::Asleep
+                head.get_root_packs() != head.manifest.get_packs() && head.is_wake_nonce_replaced
+            }));
+        }
+        if self.has_log_switches {
+            properties.push(Property::<Self>::sometimes("a write overlaps a log switch", |_, state| {
+                let State { head, holder, .. } = state;
+                head.is_held() && head.epoch > holder.epoch && holder.change_count > head.generation
             }));
         }
         properties

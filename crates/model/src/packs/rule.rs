@@ -27,22 +27,28 @@ pub enum Rule {
     ProtectEarlierEpochs,
     /// The watermark does not pass a pack of moved blocks that a later checkpoint will publish.
     ProtectMovedPacks,
+    /// A log switch computes its watermark like any checkpoint, although it increments the epoch.
+    ProtectPacksOnLogSwitch,
     /// Recovery does not move the watermark.
     KeepWatermarkInRecovery,
     /// A recoverer's pack has a sequence number above every sequence number of the holder.
     NumberDeltaAboveWatermark,
     /// Re-attachment rebases on the head's manifest.
     RebaseOnReattach,
-    /// Re-attachment requires an unchanged epoch.
-    CompareEpochOnReattach,
+    /// Re-attachment requires an unchanged wake nonce.
+    CompareWakeNonceOnReattach,
     /// A restore replaces the attachment id.
     ReplaceAttachmentOnRestore,
-    /// A maintenance wake, which is one swap, increments the epoch and numbers its packs in the new one.
+    /// Maintenance increments the epoch.
     IncrementEpochForMaintenance,
-    /// A maintenance wake's packs have sequence numbers that no holder uses.
-    NumberMaintenancePacksRandomly,
-    /// A maintenance wake that was preempted does not swap the head.
+    /// Maintenance replaces the wake nonce.
+    ReplaceWakeNonceInMaintenance,
+    /// The packs of maintenance belong to the epoch after the head's.
+    NumberMaintenanceInNextEpoch,
+    /// The packs of maintenance have random sequence numbers, above those of any holder.
+    RandomizeMaintenanceSequence,
+    /// Maintenance swaps only the version of the head that it read.
     AbortPreemptedMaintenance,
-    /// A sleeping disk with unreferenced packs at or above its watermark gets a maintenance wake.
-    WakeToCollectOrphans,
+    /// A sleeping disk with unreferenced packs at or above its watermark gets maintenance.
+    MaintainToCollectOrphans,
 }

@@ -4,10 +4,8 @@ pub(super) const BLOCK_COUNT: usize = 2;
 pub(super) const MAX_CHANGE_COUNT: usize = 3;
 /// The sequence number of a holder's first pack. Sequence number 0 is free for a removed rule to use.
 pub(super) const FIRST_SEQUENCE: u8 = 1;
-/// The sequence number of a recoverer's first pack, which stands for `2^63 | random`.
-pub(super) const FIRST_DELTA_SEQUENCE: u8 = 8;
-/// The sequence number of a maintenance wake's pack, which stands for another `2^63 | random`.
-pub(super) const MAINTENANCE_SEQUENCE: u8 = 11;
+/// This and higher sequence numbers stand for `2^63 | random`, which recovery and maintenance use.
+pub(super) const FIRST_RANDOM_SEQUENCE: u8 = 8;
 pub(super) const SEQUENCE_COUNT: u8 = 12;
 
 /// Encodes `(epoch, sequence)` in lexicographic order, for epochs 0 to 4.
@@ -54,6 +52,8 @@ pub(super) struct Head {
     pub status: HeadStatus,
     pub epoch: u8,
     pub attachment_id: u8,
+    /// Whether the wake nonce differs from the newest holder's.
+    pub is_wake_nonce_replaced: bool,
     /// Count of the holder's changes that the manifest includes.
     pub generation: u8,
     pub manifest: Manifest,
@@ -66,8 +66,8 @@ impl Head {
         self.manifest.get_packs() | self.snapshot.map_or(0, |snapshot| snapshot.get_packs())
     }
 
-    pub(super) fn is_held_in_epoch(&self, epoch: u8) -> bool {
-        matches!(self.status, HeadStatus::Awake | HeadStatus::Sealed) && self.epoch == epoch
+    pub(super) fn is_held(&self) -> bool {
+        self.status != HeadStatus::Asleep
     }
 }
 
@@ -78,7 +78,7 @@ pub(super) struct Change {
     pub pack: PackId,
 }
 
-/// A head swap that a holder, a recoverer or a maintenance wake has prepared.
+/// A head swap that a holder, a recoverer or maintenance has prepared.
 #[derive(Clone, Copy, Debug, Hash, PartialEq)]
 pub(super) struct Swap {
     pub epoch: u8,
@@ -88,6 +88,18 @@ pub(super) struct Swap {
     pub watermark: PackId,
     /// For a recoverer, only `delta_packs` is set.
     pub manifest: Manifest,
+}
+
+/// What a checkpoint does to the holder in the head.
+#[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
+pub enum CheckpointKind {
+    #[default]
+    Ordinary,
+    Sleep,
+    /// Names a new log, in the next epoch.
+    LogSwitch,
+    /// Clears the holder and replaces the attachment id.
+    Eviction,
 }
 
 #[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
@@ -106,11 +118,23 @@ pub(super) struct Holder {
     pub checkpoint: Option<Swap>,
     /// The pack to which compaction copies the blocks, and where it read them.
     pub moved_blocks: Option<(PackId, [PackId; BLOCK_COUNT])>,
-    pub is_sleeping: bool,
+    pub checkpoint_kind: CheckpointKind,
     pub is_checkpoint_applied: bool,
 }
 
 impl Holder {
+    pub(super) fn is_sleeping(&self) -> bool {
+        self.checkpoint_kind == CheckpointKind::Sleep
+    }
+
+    pub(super) fn begin_epoch(&mut self, epoch: u8) {
+        (self.epoch, self.next_sequence, self.needs_checkpoint) = (epoch, FIRST_SEQUENCE, true);
+    }
+
+    pub(super) fn clear_checkpoint(&mut self) {
+        (self.checkpoint, self.checkpoint_kind, self.is_checkpoint_applied) = (None, CheckpointKind::Ordinary, false);
+    }
+
     pub(super) fn get_changes(&self, base_generation: u8, generation: u8) -> &[Change] {
         &self.changes[usize::from(base_generation.min(generation))..usize::from(generation)]
     }
@@ -134,8 +158,6 @@ pub struct State {
     pub(super) holder: Holder,
     pub(super) recovery: Option<Swap>,
     pub(super) maintenance: Option<Swap>,
-    /// Whether the head has been swapped since `maintenance` read it.
-    pub(super) is_maintenance_preempted: bool,
     pub(super) has_moved_blocks: bool,
     /// Uploads in flight. Each may finish at any later time, even after its process died.
     pub(super) uploading_packs: PackSet,
@@ -146,7 +168,7 @@ pub struct State {
     pub(super) has_reused_pack_id: bool,
     pub(super) write_count: u8,
     pub(super) checkpoint_count: u8,
-    pub(super) delta_count: u8,
+    pub(super) maintenance_count: u8,
     pub(super) snapshot_count: u8,
 }
 
@@ -163,10 +185,16 @@ impl State {
         pack
     }
 
+    /// Returns an unused pack id of `epoch` with a random sequence number.
+    pub(super) fn choose_random_pack(&self, epoch: u8) -> PackId {
+        let used_packs = self.uploading_packs | self.uploaded_packs;
+        let mut packs = build_pack_id(epoch, FIRST_RANDOM_SEQUENCE)..build_pack_id(epoch + 1, 0);
+        packs.find(|pack| used_packs & (1 << pack) == 0).expect("the scenario needs a larger SEQUENCE_COUNT")
+    }
+
     /// Returns the packs that the head names, and those of the records that a recovery would publish.
     pub(super) fn get_reachable_packs(&self) -> PackSet {
-        let is_held = self.head.is_held_in_epoch(self.holder.epoch);
         let logged_packs = self.holder.get_packs(self.head.generation, self.holder.logged_generation);
-        self.head.get_root_packs() | if is_held { logged_packs } else { 0 }
+        self.head.get_root_packs() | if self.head.is_held() { logged_packs } else { 0 }
     }
 }

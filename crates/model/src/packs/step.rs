@@ -1,7 +1,7 @@
 //! The effect of each action.
 
-use super::state::{Change, FIRST_DELTA_SEQUENCE, FIRST_SEQUENCE, Head, HeadStatus, Holder, Manifest};
-use super::state::{MAINTENANCE_SEQUENCE, PackId, PackSet, State, Swap, build_pack_id};
+use super::state::{Change, CheckpointKind, FIRST_SEQUENCE, Head, HeadStatus, Holder, Manifest};
+use super::state::{PackId, PackSet, State, Swap, build_pack_id};
 use super::{Action, PackModel, Rule};
 
 impl PackModel {
@@ -24,32 +24,39 @@ impl PackModel {
                 state.holder.moved_blocks = Some((state.allocate_holder_pack(), state.holder.base_blocks));
                 state.has_moved_blocks = true;
             }
-            Action::StartCheckpoint { generation, is_compacting } => {
-                self.start_checkpoint(state, generation, is_compacting)
-            }
-            Action::StartSleep => {
-                holder.is_sleeping = true;
-                self.start_checkpoint(state, state.holder.change_count, false);
+            Action::StartCheckpoint { generation, is_compacting, kind } => {
+                holder.checkpoint_kind = kind;
+                self.start_checkpoint(state, generation, is_compacting);
             }
             Action::ApplyCheckpoint => {
                 let swap = holder.checkpoint?;
                 (head.manifest, head.generation, head.watermark) = (swap.manifest, swap.generation, swap.watermark);
                 holder.logged_generation = holder.logged_generation.max(swap.generation);
                 holder.is_checkpoint_applied = true;
-                if holder.is_sleeping {
-                    head.status = HeadStatus::Asleep;
+                match holder.checkpoint_kind {
+                    CheckpointKind::Ordinary => {}
+                    CheckpointKind::Sleep => head.status = HeadStatus::Asleep,
+                    CheckpointKind::LogSwitch => (head.status, head.epoch) = (HeadStatus::Awake, head.epoch + 1),
+                    CheckpointKind::Eviction => {
+                        (head.status, head.attachment_id) = (HeadStatus::Asleep, head.attachment_id + 1)
+                    }
                 }
             }
             Action::ConfirmCheckpoint => {
-                let swap = holder.checkpoint.take()?;
+                let swap = holder.checkpoint?;
                 (holder.base_blocks, holder.base_generation) = (swap.manifest.blocks, swap.generation);
-                (holder.needs_checkpoint, holder.is_checkpoint_applied) = (false, false);
+                if holder.checkpoint_kind == CheckpointKind::LogSwitch {
+                    holder.begin_epoch(head.epoch);
+                }
+                holder.needs_checkpoint &=
+                    holder.checkpoint_kind == CheckpointKind::LogSwitch && holder.change_count > swap.generation;
+                holder.clear_checkpoint();
             }
             Action::SealLog => head.status = HeadStatus::Sealed,
             Action::StartRecovery => self.start_recovery(state),
             Action::FinishRecovery => {
                 let swap = state.recovery.take()?;
-                if head.is_held_in_epoch(swap.epoch) && head.generation == swap.base_generation {
+                if head.is_held() && (head.epoch, head.generation) == (swap.epoch, swap.base_generation) {
                     holder.apply_changes(&mut head.manifest.blocks, swap.base_generation, swap.generation);
                     head.manifest.delta_packs |= swap.manifest.delta_packs;
                     (head.status, head.generation) = (HeadStatus::Asleep, swap.generation);
@@ -60,7 +67,7 @@ impl PackModel {
             }
             Action::Wake => {
                 (head.status, head.epoch, head.generation) = (HeadStatus::Awake, head.epoch + 1, 0);
-                head.attachment_id += 1;
+                (head.attachment_id, head.is_wake_nonce_replaced) = (head.attachment_id + 1, false);
                 *holder = Holder {
                     epoch: head.epoch,
                     attachment_id: head.attachment_id,
@@ -71,29 +78,18 @@ impl PackModel {
             }
             Action::Reattach => {
                 (head.status, head.epoch) = (HeadStatus::Awake, head.epoch + 1);
-                (holder.epoch, holder.next_sequence) = (head.epoch, FIRST_SEQUENCE);
-                (holder.checkpoint, holder.is_checkpoint_applied, holder.needs_checkpoint) = (None, false, true);
+                holder.begin_epoch(head.epoch);
+                holder.clear_checkpoint();
                 if self.has_rule(Rule::RebaseOnReattach) {
                     holder.base_blocks = head.manifest.blocks;
                 }
             }
-            Action::StartMaintenance => {
-                let epoch = head.epoch + u8::from(self.has_rule(Rule::IncrementEpochForMaintenance));
-                let is_random = self.has_rule(Rule::NumberMaintenancePacksRandomly);
-                let pack = build_pack_id(epoch, if is_random { MAINTENANCE_SEQUENCE } else { FIRST_SEQUENCE });
-                let mut blocks = head.manifest.blocks;
-                blocks[0] = pack;
-                let swap = build_swap(&Head { epoch, ..*head }, head.generation, pack, Manifest::new(blocks, pack));
-                (state.maintenance, state.is_maintenance_preempted) = (Some(swap), false);
-                state.start_upload(pack);
-            }
+            Action::StartMaintenance => self.start_maintenance(state),
             Action::FinishMaintenance => {
                 let swap = state.maintenance.take()?;
-                let is_preempted = std::mem::take(&mut state.is_maintenance_preempted);
-                if !is_preempted || !self.has_rule(Rule::AbortPreemptedMaintenance) {
-                    (head.status, head.epoch) = (HeadStatus::Asleep, swap.epoch.max(head.epoch));
-                    (head.manifest, head.watermark) = (swap.manifest, swap.watermark);
-                }
+                (head.status, head.manifest, head.watermark) = (HeadStatus::Asleep, swap.manifest, swap.watermark);
+                head.epoch = swap.epoch + u8::from(self.has_rule(Rule::IncrementEpochForMaintenance));
+                head.is_wake_nonce_replaced |= self.has_rule(Rule::ReplaceWakeNonceInMaintenance);
             }
             Action::CreateSnapshot | Action::DeleteSnapshot | Action::RestoreSnapshot => {
                 if action == Action::RestoreSnapshot {
@@ -123,7 +119,12 @@ impl PackModel {
         }
         state.holder.apply_changes(&mut blocks, state.holder.base_generation, generation);
         let mut swap = build_swap(&state.head, generation, pack, Manifest::new(blocks, pack));
-        if !state.holder.is_sleeping {
+        let has_sleep_watermark = match state.holder.checkpoint_kind {
+            CheckpointKind::Ordinary | CheckpointKind::Eviction => false,
+            CheckpointKind::Sleep => true,
+            CheckpointKind::LogSwitch => !self.has_rule(Rule::ProtectPacksOnLogSwitch),
+        };
+        if !has_sleep_watermark {
             swap.watermark = self.compute_watermark(state, generation);
         }
         state.holder.checkpoint = Some(swap);
@@ -156,16 +157,28 @@ impl PackModel {
         watermark.max(state.head.watermark)
     }
 
+    /// Maintenance moves one block, and changes the head only in its final swap.
+    fn start_maintenance(&self, state: &mut State) {
+        let head = state.head;
+        let epoch = head.epoch + u8::from(self.has_rule(Rule::NumberMaintenanceInNextEpoch));
+        let is_random = self.has_rule(Rule::RandomizeMaintenanceSequence);
+        let pack = if is_random { state.choose_random_pack(epoch) } else { build_pack_id(epoch, FIRST_SEQUENCE) };
+        let mut blocks = head.manifest.blocks;
+        blocks[0] = pack;
+        let swap = build_swap(&head, head.generation, pack, Manifest::new(blocks, pack));
+        state.maintenance = Some(Swap { watermark: build_pack_id(head.epoch + 2, 0), ..swap });
+        state.maintenance_count += 1;
+        state.start_upload(pack);
+    }
+
     fn start_recovery(&self, state: &mut State) {
         let State { head, holder, .. } = *state;
-        let sequence =
-            if self.has_rule(Rule::NumberDeltaAboveWatermark) { FIRST_DELTA_SEQUENCE + state.delta_count } else { 0 };
-        let pack = build_pack_id(head.epoch, sequence);
+        let is_random = self.has_rule(Rule::NumberDeltaAboveWatermark);
+        let pack = if is_random { state.choose_random_pack(head.epoch) } else { build_pack_id(head.epoch, 0) };
         let mut manifest = Manifest::default();
         if holder.logged_generation > head.generation {
             manifest.delta_packs = 1 << pack | holder.get_packs(head.generation, holder.logged_generation);
             state.start_upload(pack);
-            state.delta_count += 1;
         }
         state.recovery = Some(build_swap(&head, holder.logged_generation, pack, manifest));
     }
@@ -186,7 +199,7 @@ impl PackModel {
     /// Continues from `state` without faults: the holder's log is recovered, all uploads finish, and one collector
     /// pass runs. Returns the unreferenced packs that remain.
     pub(super) fn find_leaked_packs(&self, mut state: State) -> PackSet {
-        if state.head.is_held_in_epoch(state.holder.epoch) {
+        if state.head.is_held() {
             self.apply_action(&mut state, Action::StartRecovery);
             self.apply_action(&mut state, Action::FinishRecovery);
         }
@@ -195,7 +208,7 @@ impl PackModel {
                 & !self.find_garbage(&state.head)
                 & !state.head.get_root_packs()
         };
-        if find_remaining(&state) != 0 && self.has_rule(Rule::WakeToCollectOrphans) {
+        if find_remaining(&state) != 0 && self.has_rule(Rule::MaintainToCollectOrphans) {
             self.apply_action(&mut state, Action::StartMaintenance);
             self.apply_action(&mut state, Action::FinishMaintenance);
         }

@@ -1,6 +1,8 @@
-//! The steps of one host on one disk: flushes, checkpoints, sleep, wake, resume and re-attachment.
+//! The steps of one host on one disk: flushes, checkpoints, sleep, wake, resume, log switches and re-attachment.
 
-use super::state::{Checkpoint, EmptyFlush, Export, ExportStatus, LogStatus, State};
+use super::state::{
+    Checkpoint, CheckpointKind, EmptyFlush, Export, ExportStatus, LogStatus, State, UNUSED_ATTACHMENT_ID, WriteSet,
+};
 use super::{Feature, Rule, TakeoverModel};
 
 /// A step of one host on one disk.
@@ -10,6 +12,8 @@ pub enum ExportStep {
     FlushEmpty,
     SendCheckpoint,
     SendSleep,
+    /// The checkpoint that leaves an abandoned log.
+    SendLogSwitch,
     /// The store applies the head swap, after any delay.
     ApplyCheckpoint,
     /// The host learns the outcome of the head swap, after any delay, from the response or a read-back.
@@ -34,6 +38,12 @@ impl TakeoverModel {
                 let has_changes = export.content != head.content || export.needs_checkpoint;
                 add_if(self.has_feature(Feature::Checkpoints) && has_changes, ExportStep::SendCheckpoint);
                 add_if(self.has_feature(Feature::Sleep) && export.empty_flush.is_none(), ExportStep::SendSleep);
+                add_if(
+                    self.has_feature(Feature::LogSwitch)
+                        && state.get_log(export.log).is_abandoned
+                        && export.epoch < self.max_epoch,
+                    ExportStep::SendLogSwitch,
+                );
             }
         }
         if let Some(checkpoint) = export.checkpoint {
@@ -44,11 +54,15 @@ impl TakeoverModel {
         }
 
         let is_sealing = head.holder_log.is_some_and(|log| state.get_log(log).status == LogStatus::Sealing);
-        let can_open = state.is_released(disk) || is_sealing && !self.has_rule(Rule::OpenOnlyAfterRecovery);
+        let has_switched_log = head.epoch != head.wake_nonce;
+        let can_open = state.is_released(disk)
+            || is_sealing && !self.has_rule(Rule::OpenOnlyAfterRecovery)
+            || has_switched_log && !self.has_rule(Rule::RecheckChangedHolder);
         if !can_open || head.epoch == self.max_epoch {
             return;
         }
         let is_same_attachment = head.attachment_id == export.attachment_id;
+        let is_evicted = head.holder_log.is_some_and(|log| state.get_log(log).has_evicted(disk, export.attachment_id));
         add_if(self.waking_hosts.contains(&host), ExportStep::Wake);
         add_if(
             self.has_feature(Feature::Restart)
@@ -61,7 +75,8 @@ impl TakeoverModel {
             self.has_feature(Feature::Reattachment)
                 && export.is_open()
                 && export.log != state.host_logs[host]
-                && export.epoch == head.epoch
+                && export.wake_nonce == head.wake_nonce
+                && (!is_evicted || !self.has_rule(Rule::CheckEvictionOnReattach))
                 && (!head.is_resumable || !self.has_rule(Rule::SkipSleepingDiskOnReattach))
                 && (is_same_attachment || !self.has_rule(Rule::CompareAttachmentOnReattach)),
             ExportStep::Reattach,
@@ -77,8 +92,9 @@ impl TakeoverModel {
     ) -> Option<()> {
         let write_id = state.get_write_count();
         let host_log = state.host_logs[host];
+        let is_epoch_forced = state.is_epoch_forced(disk);
         let (export, head) = (&mut state.exports[host][disk], &mut state.heads[disk]);
-        let is_stale = head.epoch != export.epoch;
+        let is_stale = head.wake_nonce != export.wake_nonce;
         match step {
             ExportStep::WriteAndFlush => {
                 export.content |= 1 << write_id;
@@ -96,24 +112,47 @@ impl TakeoverModel {
                 });
             }
             ExportStep::SendCheckpoint | ExportStep::SendSleep => {
-                let is_sleep = step == ExportStep::SendSleep;
-                export.checkpoint = Some(Checkpoint { content: export.content, is_sleep, is_applied: false });
+                let kind = if step == ExportStep::SendSleep { CheckpointKind::Sleep } else { CheckpointKind::Ordinary };
+                export.checkpoint = Some(Checkpoint { content: export.content, kind, is_applied: false });
+            }
+            ExportStep::SendLogSwitch => {
+                let is_evicted = state.logs[usize::from(export.log)].has_evicted(disk, export.attachment_id);
+                let kind = if is_evicted && self.has_rule(Rule::ReleaseEvictedOnLogSwitch) {
+                    CheckpointKind::Eviction
+                } else {
+                    state.history.has_forced_disk_reattached |= is_epoch_forced && head.epoch == export.epoch;
+                    CheckpointKind::LogSwitch(host_log)
+                };
+                let content = if self.has_rule(Rule::PublishAllOnLogSwitch) { export.content } else { head.content };
+                export.checkpoint = Some(Checkpoint { content, kind, is_applied: false });
             }
             ExportStep::ApplyCheckpoint => {
                 let checkpoint = export.checkpoint.as_mut()?;
                 checkpoint.is_applied = true;
                 head.content = checkpoint.content;
                 head.generation = checkpoint.content.count_ones() as u8;
-                head.holder_log = (!checkpoint.is_sleep).then_some(export.log);
-                head.is_resumable = checkpoint.is_sleep;
+                head.is_resumable = checkpoint.kind == CheckpointKind::Sleep;
+                head.holder_log = match checkpoint.kind {
+                    CheckpointKind::Ordinary => Some(export.log),
+                    CheckpointKind::LogSwitch(log) => Some(log),
+                    CheckpointKind::Sleep | CheckpointKind::Eviction => None,
+                };
+                head.epoch += u8::from(matches!(checkpoint.kind, CheckpointKind::LogSwitch(_)));
+                if checkpoint.kind == CheckpointKind::Eviction && self.has_rule(Rule::ReplaceEvictedOnLogSwitch) {
+                    head.attachment_id = UNUSED_ATTACHMENT_ID;
+                }
             }
             ExportStep::ConfirmCheckpoint => {
                 let checkpoint = export.checkpoint.take()?;
                 export.durable_writes |= checkpoint.content;
                 export.needs_checkpoint = false;
-                if checkpoint.is_sleep {
-                    state.history.acknowledged_writes |= checkpoint.content;
-                    export.disconnect();
+                state.history.acknowledged_writes |= checkpoint.content;
+                match checkpoint.kind {
+                    CheckpointKind::Ordinary => {}
+                    CheckpointKind::Sleep | CheckpointKind::Eviction => export.disconnect(),
+                    CheckpointKind::LogSwitch(log) => {
+                        self.begin_epoch(export, export.epoch + 1, log, checkpoint.content)
+                    }
                 }
             }
             ExportStep::Wake | ExportStep::Resume => {
@@ -123,34 +162,38 @@ impl TakeoverModel {
                     state.history.has_resume_changed_content |= export.content != head.content;
                 }
                 (head.epoch, head.holder_log, head.is_resumable) = (head.epoch + 1, Some(host_log), false);
+                head.wake_nonce = head.epoch;
                 *export = Export {
                     status: ExportStatus::Open,
                     epoch: head.epoch,
                     log: host_log,
                     attachment_id: head.attachment_id,
+                    wake_nonce: head.wake_nonce,
                     content: head.content,
                     durable_writes: head.content,
                     ..Export::default()
                 };
             }
             ExportStep::Reattach => {
-                let log = &state.logs[usize::from(export.log)];
-                let is_forced = log.forced_disk == Some(disk as u8) && log.forced_epoch == export.epoch;
-                state.history.has_forced_disk_reattached |= is_forced;
+                state.history.has_forced_disk_reattached |= is_epoch_forced;
                 (head.epoch, head.holder_log, head.is_resumable) = (head.epoch + 1, Some(host_log), false);
-                (export.epoch, export.log) = (head.epoch, host_log);
-                export.durable_writes |= head.content;
-                export.needs_checkpoint =
-                    self.has_rule(Rule::CheckpointAfterReattach) && export.content != head.content;
+                self.begin_epoch(export, head.epoch, host_log, head.content);
                 if self.has_rule(Rule::DiscardCheckpointOnReattach) {
                     export.checkpoint = None;
-                }
-                if let Some(flush) = &mut export.empty_flush {
-                    (flush.barrier_log, flush.eligible_lanes) = (flush.barrier_log.map(|_| host_log), 0);
                 }
             }
         }
         Some(())
+    }
+
+    /// Continues from a head that names `log` in `epoch` and holds `head_content`.
+    fn begin_epoch(&self, export: &mut Export, epoch: u8, log: u8, head_content: WriteSet) {
+        (export.epoch, export.log) = (epoch, log);
+        export.durable_writes |= head_content;
+        export.needs_checkpoint = self.has_rule(Rule::CheckpointAfterReattach) && export.content != head_content;
+        if let Some(flush) = &mut export.empty_flush {
+            (flush.barrier_log, flush.eligible_lanes) = (flush.barrier_log.map(|_| log), 0);
+        }
     }
 
     /// Acknowledges every flush that the protocol permits. Acknowledging later cannot violate an additional property.

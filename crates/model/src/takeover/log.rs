@@ -1,6 +1,6 @@
 //! The steps on one log: commits, truncation, deletion of slots, and heartbeats.
 
-use super::state::{Heartbeat, LogStatus, NEW_TIMER, RecordSet, SLOT_COUNT, Slot, State};
+use super::state::{Heartbeat, Log, LogStatus, NEW_TIMER, RecordSet, SLOT_COUNT, Slot, State};
 use super::{Feature, Rule, TakeoverModel};
 
 /// A step on one lane of a log.
@@ -28,6 +28,13 @@ pub enum HeartbeatStep {
 }
 
 impl TakeoverModel {
+    pub(super) fn abandon_log(&self, log: &mut Log) {
+        log.is_abandoned = true;
+        if self.has_rule(Rule::RevokeAbandonedLease) {
+            log.lease_timer = 0;
+        }
+    }
+
     pub(super) fn list_lane_steps(
         &self,
         state: &State,
@@ -38,17 +45,20 @@ impl TakeoverModel {
         let log = &state.logs[log_index];
         let lane = &log.lanes[lane_index];
         let has_free_slot = usize::from(lane.next_index) < SLOT_COUNT - 1;
+        let accepts_records = !log.is_abandoned || !self.has_rule(Rule::IgnoreAbandonedRecords);
+        let accepts_barriers = !log.is_abandoned || !self.has_rule(Rule::IgnoreAbandonedSlots);
         if lane.pending_records.is_some() {
             match lane.slots[usize::from(lane.next_index)] {
                 Slot::Empty if self.has_rule(Rule::RetryUndecidedSlot) => add(LaneStep::ApplyCommit),
                 Slot::Empty => [LaneStep::ApplyCommit, LaneStep::SkipSlot].into_iter().for_each(&mut add),
                 Slot::Seal if self.has_rule(Rule::ReadBackSlot) => {}
+                _ if !accepts_records && !accepts_barriers => {}
                 Slot::Seal | Slot::Commit(_) | Slot::Deleted(_) => add(LaneStep::ConfirmCommit),
             }
         } else if has_free_slot && count_commits(state) < self.commit_count {
             let mut available_records = 0;
             for (_, export) in state.get_open_exports() {
-                if usize::from(export.log) == log_index {
+                if accepts_records && usize::from(export.log) == log_index {
                     let writes = export.content & !export.durable_writes & !export.landed_writes;
                     available_records |= RecordSet::new(export.epoch, writes).0;
                 }
@@ -59,7 +69,7 @@ impl TakeoverModel {
                 subset = (subset - 1) & available_records;
             }
             let mut flushes = state.get_open_exports().filter_map(|(_, export)| export.empty_flush);
-            if flushes.any(|flush| flush.barrier_log == Some(log_index as u8)) {
+            if accepts_barriers && flushes.any(|flush| flush.barrier_log == Some(log_index as u8)) {
                 add(LaneStep::SendCommit(RecordSet(0)));
             }
         }
@@ -95,7 +105,8 @@ impl TakeoverModel {
         lane_index: usize,
         step: LaneStep,
     ) -> Option<()> {
-        let lane = &mut state.logs[log_index].lanes[lane_index];
+        let Log { lanes, is_abandoned, .. } = &mut state.logs[log_index];
+        let lane = &mut lanes[lane_index];
         let log_id = log_index as u8;
         let exports = state.exports.iter_mut().flatten().filter(|export| export.is_open());
         match step {
@@ -110,11 +121,12 @@ impl TakeoverModel {
                 let records = lane.pending_records.take()?;
                 lane.next_index += 1;
                 for export in exports {
-                    if export.log == log_id {
+                    if export.log == log_id && !(*is_abandoned && self.has_rule(Rule::IgnoreAbandonedRecords)) {
                         export.landed_writes |= records.get_writes(export.epoch) & export.content;
                     }
                     if let Some(flush) = &mut export.empty_flush
                         && flush.eligible_lanes & (1 << lane_index) != 0
+                        && !(*is_abandoned && self.has_rule(Rule::IgnoreAbandonedSlots))
                     {
                         flush.barrier_log.take_if(|log| *log == log_id);
                     }
@@ -141,7 +153,7 @@ impl TakeoverModel {
         let can_renew = log.status == LogStatus::Active || !self.has_rule(Rule::RenewLeaseOnlyActive);
         match log.heartbeat {
             _ if !self.leased_logs.contains(&log_index) => None,
-            Heartbeat::Idle => Some(HeartbeatStep::Send),
+            Heartbeat::Idle => (!log.is_abandoned).then_some(HeartbeatStep::Send),
             Heartbeat::Sent => can_renew.then_some(HeartbeatStep::Apply),
             Heartbeat::Applied => Some(HeartbeatStep::Confirm),
         }
@@ -158,8 +170,10 @@ impl TakeoverModel {
                 }
             }
             HeartbeatStep::Confirm => {
-                log.lease_timer =
-                    if self.has_rule(Rule::StartLeaseAtFirstSend) { log.heartbeat_timer } else { NEW_TIMER };
+                if !log.is_abandoned || !self.has_rule(Rule::IgnoreAbandonedHeartbeats) {
+                    log.lease_timer =
+                        if self.has_rule(Rule::StartLeaseAtFirstSend) { log.heartbeat_timer } else { NEW_TIMER };
+                }
                 (log.heartbeat, log.heartbeat_timer) = (Heartbeat::Idle, 0);
             }
         }

@@ -1,4 +1,4 @@
-//! The commit log, checkpoints, the empty-flush lease, takeover, re-attachment and resume.
+//! The commit log, checkpoints, the empty-flush lease, takeover, log switches, re-attachment and resume.
 //!
 //! Every process may pause forever between two steps, which subsumes crashes, partitions and lost requests.
 //! Commits, checkpoints and heartbeats take three steps (send, apply, confirm), so their requests and responses
@@ -32,6 +32,10 @@ pub enum Feature {
     EmptyFlushes,
     ForcedWake,
     Reattachment,
+    /// Host 0 abandons its log at any time, and moves or releases each disk with one checkpoint.
+    LogSwitch,
+    /// Host 0 recovers a log that it has abandoned, without waiting for the lease.
+    OwnRecovery,
     /// The daemon of host 0 crashes or restarts, and guests resume.
     Restart,
 }
@@ -83,7 +87,7 @@ pub enum Action {
         recoverer: usize,
         step: RecoveryStep,
     },
-    /// Host 0 opens a new log. With `is_restart`, it also loses its memory.
+    /// Host 0 abandons its log and opens a new one. With `is_restart`, it loses its memory instead of abandoning.
     OpenLog {
         log: usize,
         is_restart: bool,
@@ -129,9 +133,8 @@ impl Model for TakeoverModel {
                 if self.has_feature(Feature::Restart) {
                     actions.push(Action::OpenLog { log, is_restart: true });
                 }
-                if self.has_feature(Feature::Reattachment)
-                    && state.get_log(state.host_logs[0]).status != LogStatus::Active
-                {
+                let is_sealed = state.get_log(state.host_logs[0]).status != LogStatus::Active;
+                if self.has_feature(Feature::Reattachment) && is_sealed || self.has_feature(Feature::LogSwitch) {
                     actions.push(Action::OpenLog { log, is_restart: false });
                 }
                 break;
@@ -157,6 +160,9 @@ impl Model for TakeoverModel {
             Action::Heartbeat { log, step } => self.apply_heartbeat_step(&mut state, log, step),
             Action::Recovery { recoverer, step } => self.apply_recovery_step(&mut state, recoverer, step)?,
             Action::OpenLog { log, is_restart } => {
+                if !is_restart {
+                    self.abandon_log(&mut state.logs[usize::from(state.host_logs[0])]);
+                }
                 state.logs[log].status = LogStatus::Active;
                 state.host_logs[0] = log as u8;
                 for export in state.exports[0].iter_mut().filter(|export| is_restart && export.is_open()) {

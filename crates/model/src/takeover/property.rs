@@ -3,7 +3,7 @@
 use stateright::Property;
 
 use super::TakeoverModel;
-use super::state::{LogStatus, RecordSet, RecovererStatus, Slot, State, WriteSet};
+use super::state::{Heartbeat, LogStatus, RecordSet, RecovererStatus, Slot, State, WriteSet};
 
 pub const FLUSHED_WRITES_SURVIVE: &str = "promise 1: every later open contains every acknowledged write";
 pub const HEAD_IS_ONE_GENERATION: &str = "promise 2: a head holds exactly one generation that a flush cut";
@@ -21,7 +21,8 @@ pub(super) fn list_invariants() -> Vec<Property<TakeoverModel>> {
                 .enumerate()
                 .all(|(disk, head)| !state.is_released(disk) || contains_acknowledged(state, disk, head.content))
                 && state.get_open_exports().all(|(disk, export)| {
-                    export.epoch != state.heads[disk].epoch || contains_acknowledged(state, disk, export.content)
+                    export.wake_nonce != state.heads[disk].wake_nonce
+                        || contains_acknowledged(state, disk, export.content)
                 })
         }),
         Property::always(HEAD_IS_ONE_GENERATION, |_, state: &State| {
@@ -73,6 +74,10 @@ pub enum Witness {
     StaleEmptyFlushWaits,
     ReattachedWithLostWrite,
     ResumedAfterWrite,
+    SwitchedBeforeSeal,
+    ReattachedAfterUndecidedSwitch,
+    WokenBeforeSeal,
+    RecoveredDuringLease,
 }
 
 impl Witness {
@@ -130,6 +135,36 @@ impl Witness {
                 let export = &state.exports[0][0];
                 export.is_open() && export.epoch == 2 && export.attachment_id == 0 && export.content != 0
             }),
+            Self::SwitchedBeforeSeal => {
+                Property::sometimes("a new log acknowledges before a seal", |_, state: &State| {
+                    state.exports[0][0].epoch == 1
+                        && state.history.acknowledged_writes & !state.heads[0].content != 0
+                        && !state.logs[0].lanes[0].slots.contains(&Slot::Seal)
+                })
+            }
+            Self::ReattachedAfterUndecidedSwitch => {
+                Property::sometimes("the log of an undecided switch is recovered", |_, state: &State| {
+                    let (export, head) = (&state.exports[0][0], &state.heads[0]);
+                    export.checkpoint.is_some_and(|checkpoint| checkpoint.is_applied)
+                        && (export.epoch, head.epoch, head.wake_nonce) == (0, 1, 0)
+                        && state.is_released(0)
+                })
+            }
+            Self::WokenBeforeSeal => {
+                Property::sometimes("an evicted disk wakes during the lease", |_, state: &State| {
+                    state.exports[1][0].is_open()
+                        && !state.logs[0].lanes[0].slots.contains(&Slot::Seal)
+                        && state.recoverers[0].timer != 0
+                })
+            }
+            Self::RecoveredDuringLease => {
+                Property::sometimes("a log is recovered during its lease", |_, state: &State| {
+                    let log = &state.logs[0];
+                    log.status == LogStatus::Recovered
+                        && log.heartbeat == Heartbeat::Applied
+                        && log.heartbeat_timer != 0
+                })
+            }
         }
     }
 }

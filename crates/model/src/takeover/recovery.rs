@@ -1,6 +1,8 @@
 //! The steps of a recoverer. Any delay may separate two steps, so a recoverer can outlive the recovery of its log.
 
-use super::state::{Delta, LogStatus, NEW_TIMER, Recoverer, RecovererStatus, Slot, State, UNUSED_ATTACHMENT_ID};
+use super::state::{
+    Delta, Eviction, LogStatus, NEW_TIMER, Recoverer, RecovererStatus, Slot, State, UNUSED_ATTACHMENT_ID,
+};
 use super::{Feature, Rule, TakeoverModel};
 
 /// A step of one recoverer.
@@ -56,7 +58,10 @@ impl TakeoverModel {
                     is_sealed = false;
                     add(RecoveryStep::SealSlot { lane });
                 }
-                let is_lease_expired = recoverer.timer == 0 || !self.has_rule(Rule::WaitForLeaseExpiry);
+                // Any recoverer may be the log's own host.
+                let skips_lease = self.has_feature(Feature::OwnRecovery)
+                    && (state.get_log(recoverer.log).is_abandoned || !self.has_rule(Rule::AbandonBeforeOwnRecovery));
+                let is_lease_expired = recoverer.timer == 0 || skips_lease || !self.has_rule(Rule::WaitForLeaseExpiry);
                 if recoverer.delta.is_none() && usize::from(recoverer.disk) < self.disk_count {
                     if is_sealed || !self.has_rule(Rule::SealBeforeReadingHeads) {
                         add(RecoveryStep::ReadHead);
@@ -80,8 +85,11 @@ impl TakeoverModel {
                 recoverer.timer = if self.leased_logs.is_empty() { 0 } else { NEW_TIMER };
             }
             RecoveryStep::MarkSealing { forced_disk } => {
-                (log.status, log.forced_disk) = (LogStatus::Sealing, forced_disk);
-                log.forced_epoch = forced_disk.map_or(0, |disk| state.heads[usize::from(disk)].epoch);
+                log.status = LogStatus::Sealing;
+                log.eviction = forced_disk.map(|disk| {
+                    let head = &state.heads[usize::from(disk)];
+                    Eviction { disk, attachment_id: head.attachment_id, epoch: head.epoch }
+                });
                 recoverer.status = RecovererStatus::Recovering;
                 state.invalidate_observations(recoverer.log);
             }
@@ -109,7 +117,9 @@ impl TakeoverModel {
                     head.content |= delta.writes;
                     head.generation = delta.base_generation + delta.writes.count_ones() as u8;
                     head.holder_log = None;
-                    if log.forced_disk == Some(recoverer.disk) && self.has_rule(Rule::ReplaceForcedAttachment) {
+                    if log.has_evicted(recoverer.disk.into(), head.attachment_id)
+                        && self.has_rule(Rule::ReplaceForcedAttachment)
+                    {
                         head.attachment_id = UNUSED_ATTACHMENT_ID;
                     }
                     recoverer.disk += 1;
@@ -144,9 +154,8 @@ impl TakeoverModel {
         let newer_writes = state.filter_uncheckpointed(logged_writes, disk);
         let writes =
             if self.has_rule(Rule::RecoverUnbrokenChain) { state.find_chain(newer_writes, disk) } else { newer_writes };
-        let needs_swap = writes != 0
-            || newer_writes != 0 && self.has_rule(Rule::SwapHeadWithBrokenChain)
-            || state.get_log(recoverer.log).forced_disk == Some(recoverer.disk);
+        let has_records = recoverer.records.get_all_writes() & state.disk_writes[disk] != 0;
+        let needs_swap = writes != 0 || has_records && self.has_rule(Rule::SwapHeadWithBrokenChain);
         needs_swap.then_some(Delta { base_epoch: head.epoch, base_generation: head.generation, writes })
     }
 }

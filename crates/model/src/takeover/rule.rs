@@ -31,7 +31,7 @@ pub enum Rule {
     RecheckHolder,
     /// A recoverer recomputes its delta if the head's generation or epoch changed.
     RecomputeDelta,
-    /// A recoverer swaps a head that has any record above its generation, even if the chain does not advance.
+    /// A recoverer swaps the head of every disk that has a record, even if the chain does not advance.
     SwapHeadWithBrokenChain,
     /// A wake or re-attachment requires that the head names no log, or a `Recovered` one.
     OpenOnlyAfterRecovery,
@@ -53,12 +53,32 @@ pub enum Rule {
     ReplaceForcedAttachment,
     /// Re-attachment requires an unchanged attachment id.
     CompareAttachmentOnReattach,
+    /// Re-attachment requires that the descriptor of the head's log does not name the attachment as evicted.
+    CheckEvictionOnReattach,
     /// A host does not re-attach a disk that its own undecided sleep has released.
     SkipSleepingDiskOnReattach,
     /// After re-attachment, only a checkpoint acknowledges generations newer than the recovered one.
     CheckpointAfterReattach,
     /// Re-attachment discards the checkpoint in flight.
     DiscardCheckpointOnReattach,
+    /// A record that lands in an abandoned log acknowledges no flush.
+    IgnoreAbandonedRecords,
+    /// A slot of an abandoned log acknowledges no empty flush.
+    IgnoreAbandonedSlots,
+    /// Abandoning a log ends its lease.
+    RevokeAbandonedLease,
+    /// A late heartbeat response does not renew the lease of an abandoned log.
+    IgnoreAbandonedHeartbeats,
+    /// A host skips the lease wait only for a log that it has abandoned.
+    AbandonBeforeOwnRecovery,
+    /// A log switch publishes every generation that has a record.
+    PublishAllOnLogSwitch,
+    /// For the evicted attachment, a log switch clears the holder instead of naming the new log.
+    ReleaseEvictedOnLogSwitch,
+    /// For the evicted attachment, a log switch replaces the attachment id.
+    ReplaceEvictedOnLogSwitch,
+    /// A forced wake that sees the holder change proceeds only if the head is now released.
+    RecheckChangedHolder,
     /// A resume requires an unchanged attachment id.
     CompareAttachmentOnResume,
     /// A resume requires that the last holder released the head by sleeping, not through recovery.

@@ -8,7 +8,7 @@ pub(super) const MAX_RECOVERER_COUNT: usize = 2;
 pub(super) const MAX_WRITE_COUNT: usize = 4;
 /// Slots in each lane. The writer never uses the last one, so a seal always fits.
 pub(super) const SLOT_COUNT: usize = 4;
-/// The attachment id that recovery assigns for a forced wake. No export has it.
+/// The attachment id that replaces an evicted one. No export has it.
 pub(super) const UNUSED_ATTACHMENT_ID: u8 = u8::MAX;
 
 /// Bit mask of write ids. Each write is one generation, so the content of a disk is a `WriteSet`.
@@ -43,6 +43,8 @@ pub(super) struct Head {
     pub epoch: u8,
     pub holder_log: Option<u8>,
     pub attachment_id: u8,
+    /// Changes with each wake and resume, but not with a re-attachment or a log switch.
+    pub wake_nonce: u8,
     pub generation: u8,
     pub content: WriteSet,
     pub is_resumable: bool,
@@ -85,13 +87,22 @@ pub(super) enum Heartbeat {
     Applied,
 }
 
+/// The attachment that a forced wake sealed a log to end.
+#[derive(Clone, Copy, Debug, Hash, PartialEq)]
+pub(super) struct Eviction {
+    pub disk: u8,
+    pub attachment_id: u8,
+    /// History: the epoch of `disk` when the descriptor became `Sealing`.
+    pub epoch: u8,
+}
+
 /// A log's descriptor and slots, together with its writer's memory, which outlives the sealing of the log.
 #[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
 pub(super) struct Log {
     pub status: LogStatus,
-    pub forced_disk: Option<u8>,
-    /// History: the epoch of `forced_disk` when the descriptor became `Sealing`.
-    pub forced_epoch: u8,
+    pub eviction: Option<Eviction>,
+    /// Writer memory: the writer has stopped using the log and its lease, and has opened another log.
+    pub is_abandoned: bool,
     pub lanes: [Lane; MAX_LANE_COUNT],
     pub heartbeat: Heartbeat,
     pub heartbeat_timer: Timer,
@@ -107,10 +118,21 @@ pub(super) enum ExportStatus {
     Disconnected,
 }
 
+/// What a checkpoint does to the holder in the head.
+#[derive(Clone, Copy, Debug, Hash, PartialEq)]
+pub(super) enum CheckpointKind {
+    Ordinary,
+    Sleep,
+    /// Names the log with this index, in the next epoch.
+    LogSwitch(u8),
+    /// Clears the holder and replaces the attachment id.
+    Eviction,
+}
+
 #[derive(Clone, Copy, Debug, Hash, PartialEq)]
 pub(super) struct Checkpoint {
     pub content: WriteSet,
-    pub is_sleep: bool,
+    pub kind: CheckpointKind,
     pub is_applied: bool,
 }
 
@@ -131,6 +153,7 @@ pub(super) struct Export {
     pub epoch: u8,
     pub log: u8,
     pub attachment_id: u8,
+    pub wake_nonce: u8,
     pub content: WriteSet,
     pub landed_writes: WriteSet,
     pub durable_writes: WriteSet,
@@ -233,6 +256,12 @@ impl State {
         self.heads[disk].holder_log.is_none_or(|log| self.get_log(log).status == LogStatus::Recovered)
     }
 
+    /// Returns whether a forced wake has ended the current epoch of `disk`.
+    pub(super) fn is_epoch_forced(&self, disk: usize) -> bool {
+        let mut evictions = self.logs.iter().filter_map(|log| log.eviction);
+        evictions.any(|eviction| usize::from(eviction.disk) == disk && eviction.epoch == self.heads[disk].epoch)
+    }
+
     pub(super) fn get_timers(&mut self) -> impl Iterator<Item = &mut Timer> {
         let log_timers = self.logs.iter_mut().flat_map(|log| [&mut log.heartbeat_timer, &mut log.lease_timer]);
         log_timers.chain(self.recoverers.iter_mut().map(|recoverer| &mut recoverer.timer))
@@ -248,13 +277,20 @@ impl State {
     }
 }
 
+impl Log {
+    pub(super) fn has_evicted(&self, disk: usize, attachment_id: u8) -> bool {
+        self.eviction
+            .is_some_and(|eviction| (usize::from(eviction.disk), eviction.attachment_id) == (disk, attachment_id))
+    }
+}
+
 impl Export {
     pub(super) fn is_open(&self) -> bool {
         self.status == ExportStatus::Open
     }
 
     pub(super) fn accepts_requests(&self) -> bool {
-        self.is_open() && !self.checkpoint.is_some_and(|checkpoint| checkpoint.is_sleep)
+        self.is_open() && !self.checkpoint.is_some_and(|checkpoint| checkpoint.kind == CheckpointKind::Sleep)
     }
 
     pub(super) fn disconnect(&mut self) {
