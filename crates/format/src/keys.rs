@@ -3,7 +3,7 @@
 use crate::{DiskId, DiskKey, DiskName, LogId, PackId, PackPosition, PinId, SnapshotId};
 
 pub const HEADS_PREFIX: &str = "heads/";
-/// Holds one empty object for each log that has not been recovered and cleaned up.
+/// Holds one marker for each log that has not been recovered and cleaned up.
 pub const LOG_MARKERS_PREFIX: &str = "hosts/";
 
 pub fn format_incarnations_prefix(name: &DiskName) -> String {

@@ -44,7 +44,8 @@ pub struct Cluster {
     pub store: MemoryStore,
     /// Zero by default. Without a cache, every read shows whether its pack exists.
     pub cache_capacity: u64,
-    host_count: AtomicU64,
+    /// Also the random seed of the next host.
+    pub host_count: AtomicU64,
 }
 
 impl Cluster {

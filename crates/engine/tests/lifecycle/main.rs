@@ -3,6 +3,7 @@
 mod collection;
 mod commit_log;
 mod compaction;
+mod compatibility;
 mod fixture;
 mod forks;
 mod fsck;

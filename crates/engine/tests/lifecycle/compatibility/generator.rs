@@ -1,0 +1,190 @@
+//! Writes the bucket of the current format version.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use sha2::{Digest, Sha256};
+use wakedisk_block::{BLOCK_SIZE, BlockDevice};
+use wakedisk_engine::{Codec, Disk, WakeMode};
+use wakedisk_format::{BLOCKS_PER_CHUNK, CHUNK_SIZE, CHUNKS_PER_LEAF, FORMAT_VERSION};
+use wakedisk_sim::Method;
+
+use super::{format_digest, get_data_directory};
+use crate::fixture::{BLOCK_BYTES, Cluster, Host, generate_block, parse_name, sleep_seconds};
+
+/// The chunks that the disk `sleeping` reads, in order.
+pub const HISTORY_CHUNKS: [u32; 3] = [CHUNKS_PER_LEAF, 0, 1];
+/// Keeps the ids in the bucket distinct from those that the hosts of a test generate.
+const FIRST_SEED: u64 = 1 << 32;
+const SMALL_DISK_SIZE: u64 = 1 << 20;
+const BLOCKS_PER_LEAF: u64 = CHUNKS_PER_LEAF as u64 * BLOCKS_PER_CHUNK;
+const INLINE_BLOCK_COUNT: u64 = 4;
+
+/// Tracks the expected content of each `DISK` and `DISK@SNAPSHOT` without reading from the engine.
+#[derive(Default)]
+struct Generator {
+    cluster: Cluster,
+    contents: BTreeMap<String, Vec<u8>>,
+    write_count: u64,
+}
+
+impl Generator {
+    async fn start_host(&self, codec: Codec) -> Host {
+        let host = self.cluster.start_configured_host(|config| {
+            (config.pack_codec, config.log_codec, config.gc.is_enabled) = (codec, codec, false);
+            (config.lane_count, config.flush_hedge_count) = (2, 2);
+            config.inline_limit = (INLINE_BLOCK_COUNT + 1) * BLOCK_BYTES;
+            // With a small capacity, a few reads are enough for a history to be stored.
+            config.history_size = 16 << 20;
+        });
+        host.await
+    }
+
+    async fn create_awake_disk(&mut self, host: &Host, name: &str, size: u64) -> Arc<Disk> {
+        host.engine.create_disk(&parse_name(name), size).await.unwrap();
+        self.contents.insert(name.to_owned(), vec![0; size as usize]);
+        host.wake_disk(name).await
+    }
+
+    fn get_content(&mut self, disk: &Disk) -> &mut [u8] {
+        self.contents.get_mut(disk.name().as_str()).unwrap()
+    }
+
+    /// Writes `blocks`, as far as they are within the disk, and flushes.
+    async fn write_blocks(&mut self, disk: &Disk, blocks: Range<u64>) {
+        for offset in blocks.map(|block| block * BLOCK_BYTES) {
+            self.write_count += 1;
+            // A repeated pattern keeps the compressed objects small.
+            let mut data = generate_block(self.write_count)[..128].repeat(BLOCK_SIZE / 128);
+            data.truncate((disk.size() - offset) as usize);
+            self.get_content(disk)[offset as usize..][..data.len()].copy_from_slice(&data);
+            disk.write(offset, data.into()).await.unwrap();
+        }
+        disk.flush().await.unwrap();
+    }
+
+    /// Zeroes `blocks` without flushing.
+    async fn zero_blocks(&mut self, disk: &Disk, blocks: Range<u64>) {
+        let (offset, length) = (blocks.start * BLOCK_BYTES, (blocks.end - blocks.start) * BLOCK_BYTES);
+        self.get_content(disk)[offset as usize..][..length as usize].fill(0);
+        disk.write_zeroes(offset, length).await.unwrap();
+    }
+
+    async fn create_snapshot(&mut self, host: &Host, disk_name: &str, name: &str) {
+        host.create_snapshot(disk_name, name).await;
+        self.contents.insert(format!("{disk_name}@{name}"), self.contents[disk_name].clone());
+    }
+
+    async fn delete_disk(&mut self, host: &Host, name: &str) {
+        host.delete_disk(name).await;
+        self.contents.retain(|source, _| source.split('@').next() != Some(name));
+    }
+
+    /// A final tombstone, and the next incarnation of its name.
+    async fn add_reused_name(&mut self, host: &Host) {
+        let disk = self.create_awake_disk(host, "reused", SMALL_DISK_SIZE).await;
+        self.write_blocks(&disk, 0..1).await;
+        host.sleep_disk("reused").await;
+        self.delete_disk(host, "reused").await;
+        host.collect_garbage().await;
+        self.create_awake_disk(host, "reused", SMALL_DISK_SIZE / 2).await;
+        host.sleep_disk("reused").await;
+    }
+
+    /// Two leaves, a partial last block, chunks of several fragments, snapshots, a history and an export's pin.
+    async fn add_sleeping_disk(&mut self, host: &Host) {
+        let disk = self.create_awake_disk(host, "sleeping", (BLOCKS_PER_LEAF + 2) * BLOCK_BYTES + 512).await;
+        self.write_blocks(&disk, 0..40).await;
+        self.create_snapshot(host, "sleeping", "first").await;
+        self.zero_blocks(&disk, 20..36).await;
+        self.write_blocks(&disk, 3..5).await;
+        self.create_snapshot(host, "sleeping", "second").await;
+        self.write_blocks(&disk, BLOCKS_PER_LEAF - 1..BLOCKS_PER_LEAF + 3).await;
+        host.sleep_disk("sleeping").await;
+        let disk = host.wake_disk("sleeping").await;
+        for chunk in HISTORY_CHUNKS {
+            disk.read(u64::from(chunk) * CHUNK_SIZE, BLOCK_SIZE).await.unwrap();
+        }
+        self.write_blocks(&disk, 4..6).await;
+        host.sleep_disk("sleeping").await;
+        host.engine.begin_export(&parse_name("sleeping"), None).await.unwrap();
+    }
+
+    /// A fork with uncompressed frames, which also reads the LZ4 frames of its deleted ancestor.
+    async fn add_fork(&mut self) {
+        let host = self.start_host(Codec::Lz4).await;
+        let disk = self.create_awake_disk(&host, "ancestor", SMALL_DISK_SIZE).await;
+        self.write_blocks(&disk, 10..30).await;
+        self.create_snapshot(&host, "ancestor", "base").await;
+        host.create_fork("fork", "ancestor", "base").await;
+        self.contents.insert("fork".to_owned(), self.contents["ancestor"].clone());
+        host.sleep_disk("ancestor").await;
+        self.delete_disk(&host, "ancestor").await;
+        host.engine.shut_down().await.unwrap();
+
+        let host = self.start_host(Codec::None).await;
+        self.write_blocks(&*host.wake_disk("fork").await, 15..17).await;
+        host.engine.shut_down().await.unwrap();
+    }
+
+    /// Leaves a disk awake with a checkpoint, followed by records that have packs, blocks and a zeroed range.
+    async fn add_logged_disk(&mut self, host: &Host, name: &str) {
+        let disk = self.create_awake_disk(host, name, SMALL_DISK_SIZE).await;
+        self.write_blocks(&disk, 0..INLINE_BLOCK_COUNT).await;
+        self.create_snapshot(host, name, "checkpoint").await;
+        // A heartbeat raises the floor.
+        sleep_seconds(2).await;
+        host.connection.set_latency(20..21);
+        self.write_blocks(&disk, 2..20).await;
+        self.zero_blocks(&disk, 1..10).await;
+        self.write_blocks(&disk, 5..7).await;
+    }
+
+    fn write_files(&self) {
+        let directory = get_data_directory(FORMAT_VERSION);
+        assert!(!directory.exists(), "{directory:?} exists; delete it only if no release has this format version");
+        for key in self.cluster.store.list_keys("") {
+            let path = directory.join("bucket").join(&key);
+            fs::create_dir_all(path.parent().unwrap()).unwrap();
+            fs::write(path, self.cluster.store.get_object(&key).unwrap()).unwrap();
+        }
+        let format_line =
+            |(source, content)| format!("{}  {source}\n", format_digest(Sha256::new_with_prefix(content)));
+        fs::write(directory.join("SHA256SUMS"), self.contents.iter().map(format_line).collect::<String>()).unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "writes into the source tree"]
+async fn generate_bucket() {
+    let mut generator = Generator::default();
+    generator.cluster.host_count.store(FIRST_SEED, Relaxed);
+    let host = generator.start_host(Codec::Zstd).await;
+    generator.add_reused_name(&host).await;
+    generator.add_sleeping_disk(&host).await;
+    generator.add_fork().await;
+    let import = host.engine.begin_import(&parse_name("importing"), SMALL_DISK_SIZE).await.unwrap();
+    import.write_extents(&[(0, generate_block(1))]).await.unwrap();
+
+    // `host` recovers this log after the failure timeout, which leaves a delta.
+    let recovered_host = generator.start_host(Codec::Zstd).await;
+    generator.add_logged_disk(&recovered_host, "recovered").await;
+    recovered_host.process.crash();
+    sleep_seconds(60).await;
+    host.engine.shut_down().await.unwrap();
+
+    // One host crashes, and another crashes while it takes over the first one's log.
+    let (sealed_host, crashed_host) = (generator.start_host(Codec::Lz4).await, generator.start_host(Codec::Zstd).await);
+    generator.add_logged_disk(&sealed_host, "sealed").await;
+    sealed_host.process.crash();
+    generator.add_logged_disk(&crashed_host, "crashed").await;
+    let (gate, engine) = (crashed_host.hold_requests(Method::Put, "heads/sealed/"), crashed_host.engine.clone());
+    let wake = crashed_host.process.run(async move { engine.wake_disk(&parse_name("sealed"), WakeMode::Force).await });
+    gate.wait_until_reached().await;
+    crashed_host.process.crash();
+    assert!(wake.await.is_none());
+    generator.write_files();
+}

@@ -1,0 +1,192 @@
+//! Opens the checked-in bucket of each format version. A failure here means that stored data no longer opens.
+
+mod generator;
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use sha2::{Digest, Sha256};
+use wakedisk_block::{BlockDevice, MAX_PAYLOAD_SIZE};
+use wakedisk_engine::WakeMode;
+use wakedisk_format::{
+    AccessHistory, CommitHeader, DiskState, Head, LogDescriptor, LogState, Pin, Record, decode_object,
+    decode_pack_entry, deserialize_value, keys,
+};
+use wakedisk_sim::MemoryStore;
+
+use crate::fixture::{Cluster, parse_name};
+
+/// The directory holds `bucket/`, with one file for each object, and `SHA256SUMS`, with one line for each `DISK` and
+/// `DISK@SNAPSHOT`.
+fn get_data_directory(version: u8) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/data/format-{version}"))
+}
+
+fn format_digest(hasher: Sha256) -> String {
+    hasher.finalize().iter().map(|byte| format!("{byte:02x}")).collect()
+}
+
+fn load_objects(store: &MemoryStore, directory: &Path, prefix: &str) {
+    for entry in fs::read_dir(directory).unwrap().map(Result::unwrap) {
+        let key = format!("{prefix}{}", entry.file_name().display());
+        if entry.path().is_dir() {
+            load_objects(store, &entry.path(), &format!("{key}/"));
+        } else {
+            store.set_object(&key, Some(fs::read(entry.path()).unwrap().into()));
+        }
+    }
+}
+
+fn load_cluster(version: u8) -> Cluster {
+    let cluster = Cluster::default();
+    load_objects(&cluster.store, &get_data_directory(version).join("bucket"), "");
+    cluster
+}
+
+/// Asserts that a new host reads the content in each line of `digests`, and that fsck finds nothing before or after.
+async fn assert_digests(cluster: &Cluster, digests: &str) {
+    let host = cluster.start_host().await;
+    assert_eq!(host.check_disks().await.problems, [""; 0]);
+    for line in digests.lines() {
+        let (expected_digest, source) = line.split_once("  ").unwrap();
+        let name = source.replace('@', ".");
+        if let Some((disk_name, snapshot_name)) = source.split_once('@') {
+            host.create_fork(&name, disk_name, snapshot_name).await;
+        }
+        let disk = host.engine.wake_disk(&parse_name(&name), WakeMode::Force).await.unwrap();
+        let mut hasher = Sha256::new();
+        for offset in (0..disk.size()).step_by(MAX_PAYLOAD_SIZE) {
+            hasher.update(disk.read(offset, MAX_PAYLOAD_SIZE.min((disk.size() - offset) as usize)).await.unwrap());
+        }
+        assert_eq!(format_digest(hasher), expected_digest, "source={source}");
+        host.sleep_disk(&name).await;
+        if name != source {
+            host.delete_disk(&name).await;
+        }
+    }
+    let disks = host.engine.list_disks(None, 100).await.unwrap().disks;
+    assert_eq!(disks.len(), digests.lines().filter(|line| !line.contains('@')).count());
+    assert_eq!(host.check_disks().await.problems, [""; 0]);
+    host.engine.shut_down().await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn reads_version_1_before_and_after_collection() {
+    let cluster = load_cluster(1);
+    let digests = fs::read_to_string(get_data_directory(1).join("SHA256SUMS")).unwrap();
+    assert_digests(&cluster, &digests).await;
+    assert!(cluster.start_host().await.collect_garbage().await.deleted_object_count > 0);
+    assert_digests(&cluster, &digests).await;
+}
+
+/// Returns the codec of each section in `bytes`, using only the layout in `docs/formats.md`.
+fn list_codecs(mut bytes: &[u8]) -> Vec<&'static str> {
+    let mut codecs = Vec::new();
+    while !bytes.is_empty() {
+        codecs.push(["uncompressed", "lz4", "zstd"][usize::from(bytes[1])]);
+        bytes = &bytes[18 + u32::from_le_bytes(bytes[6..10].try_into().unwrap()) as usize..];
+    }
+    codecs
+}
+
+/// Decodes the object at `key`, and returns the names of the format features that it uses.
+fn list_features(store: &MemoryStore, key: &str) -> Vec<&'static str> {
+    let bytes = store.get_object(key).unwrap();
+    let features = match key.split_once('/').unwrap().0 {
+        "heads" => {
+            let head = Head::decode(key, &bytes).unwrap();
+            let history = head.manifest.history.map(|location| {
+                let pack = store.get_object(&keys::format_pack_key(location.pack)).unwrap();
+                let page = decode_pack_entry(location, &pack[location.offset as usize..]).unwrap();
+                deserialize_value::<AccessHistory>(&page).unwrap()
+            });
+            let history_chunks = history.iter().flat_map(|history| &history.entries).map(|entry| entry.chunk);
+            vec![
+                ("held head", head.holder.is_some()),
+                ("resumable head", head.is_resumable),
+                ("importing head", head.state == DiskState::Importing),
+                ("later incarnation", keys::parse_head_key(key).unwrap().incarnation > 0),
+                ("tombstone with a snapshot", head.state == DiskState::Deleted && !head.snapshots.is_empty()),
+                ("final tombstone", head.is_final_tombstone()),
+                ("named snapshot", head.snapshots.iter().any(|snapshot| snapshot.name.is_some())),
+                ("parent", head.parent.is_some()),
+                ("delta on a tree", head.manifest.root.is_some() && !head.manifest.deltas.is_empty()),
+                ("history", history_chunks.eq(generator::HISTORY_CHUNKS)),
+            ]
+        }
+        "packs" => list_codecs(&bytes).into_iter().map(|codec| (codec, true)).collect(),
+        "pins" => match decode_object(key, &bytes).unwrap() {
+            Pin::Fork(_) => vec![("fork pin", true)],
+            Pin::Export { .. } => vec![("export pin", true)],
+        },
+        "hosts" => vec![("marker", decode_object::<()>(key, &bytes).is_ok())],
+        "logs" if key.ends_with("/descriptor") => {
+            let descriptor: LogDescriptor = decode_object(key, &bytes).unwrap();
+            vec![
+                ("active log", descriptor.state == LogState::Active),
+                ("sealing log", descriptor.state == LogState::Sealing),
+                ("recovered log", matches!(descriptor.state, LogState::Recovered(_))),
+                ("evicted attachment", descriptor.evicted_attachment.is_some()),
+                (
+                    "raised floor",
+                    descriptor.state == LogState::Active && descriptor.floors.iter().any(|floor| *floor > 0),
+                ),
+            ]
+        }
+        "logs" => match CommitHeader::decode(key, &bytes).unwrap() {
+            (CommitHeader::Seal, _) => vec![("seal", bytes.len() == 19)],
+            (CommitHeader::Records(entries), mut offset) => {
+                let mut features = Vec::new();
+                for entry in entries {
+                    let Record { changes, blocks } = Record::decode(entry.id, &bytes[offset..]).unwrap();
+                    offset += entry.length as usize;
+                    features.extend([
+                        ("record copy", entry.is_copy),
+                        ("record with blocks", !blocks.is_empty()),
+                        ("record with packs", !changes.fragments.is_empty()),
+                        ("record with zeroed ranges", !changes.zeroed.is_empty()),
+                    ]);
+                }
+                features
+            }
+        },
+        _ => panic!("unexpected key {key}"),
+    };
+    features.into_iter().filter_map(|(name, is_used)| is_used.then_some(name)).collect()
+}
+
+#[test]
+fn decodes_every_kind_of_object_in_version_1() {
+    let store = load_cluster(1).store;
+    let features: BTreeSet<_> = store.list_keys("").iter().flat_map(|key| list_features(&store, key)).collect();
+    let expected_features = BTreeSet::from([
+        "held head",
+        "resumable head",
+        "importing head",
+        "later incarnation",
+        "tombstone with a snapshot",
+        "final tombstone",
+        "named snapshot",
+        "parent",
+        "delta on a tree",
+        "history",
+        "uncompressed",
+        "lz4",
+        "zstd",
+        "fork pin",
+        "export pin",
+        "marker",
+        "active log",
+        "sealing log",
+        "recovered log",
+        "evicted attachment",
+        "raised floor",
+        "seal",
+        "record copy",
+        "record with blocks",
+        "record with packs",
+        "record with zeroed ranges",
+    ]);
+    assert_eq!(features, expected_features);
+}
