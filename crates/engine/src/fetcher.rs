@@ -314,6 +314,6 @@ impl Fetcher {
     ) -> T {
         let permit = limit.clone().acquire_owned().await;
         let cache = self.cache.clone();
-        self.environment.run_blocking(move || (job(&cache), permit).0).await
+        self.environment.run_io(move || (job(&cache), permit).0).await
     }
 }

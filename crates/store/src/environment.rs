@@ -17,8 +17,13 @@ pub trait Environment: Send + Sync + 'static {
 
     fn spawn_task(&self, task: Pin<Box<dyn Future<Output = ()> + Send>>);
 
-    /// Runs CPU-bound work or file I/O without blocking other tasks.
+    /// Runs CPU-bound work without blocking other tasks.
     fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>);
+
+    /// Runs file I/O, which may hang for any length of time, without holding up CPU-bound work.
+    fn spawn_io(&self, job: Box<dyn FnOnce() + Send>) {
+        self.spawn_blocking(job);
+    }
 }
 
 impl dyn Environment {
@@ -46,7 +51,18 @@ impl dyn Environment {
         receive_result(receiver)
     }
 
-    /// Starts `job` now, on a thread that may block.
+    /// Starts `job` with [`Environment::spawn_io`].
+    pub fn run_io<T, F>(&self, job: F) -> impl Future<Output = T> + Send + use<T, F>
+    where
+        T: Send + 'static,
+        F: FnOnce() -> T + Send + 'static,
+    {
+        let (sender, receiver) = oneshot::channel();
+        self.spawn_io(Box::new(move || drop(sender.send(job()))));
+        receive_result(receiver)
+    }
+
+    /// Starts `job` with [`Environment::spawn_blocking`].
     pub fn run_blocking<T, F>(&self, job: F) -> impl Future<Output = T> + Send + use<T, F>
     where
         T: Send + 'static,
@@ -69,13 +85,17 @@ async fn receive_result<T>(receiver: oneshot::Receiver<T>) -> T {
 /// The production environment: the system's clocks and the current tokio runtime.
 pub struct SystemEnvironment {
     runtime: tokio::runtime::Handle,
+    /// A fixed pool: every thread keeps an allocator heap, so threads beyond the cores only cost memory.
+    workers: rayon_core::ThreadPool,
 }
 
 impl SystemEnvironment {
     /// Must be called within a tokio runtime.
     #[expect(clippy::new_without_default, reason = "it depends on the ambient runtime")]
     pub fn new() -> Self {
-        Self { runtime: tokio::runtime::Handle::current() }
+        let thread_count = std::thread::available_parallelism().map_or(1, usize::from).clamp(4, 16);
+        let workers = rayon_core::ThreadPoolBuilder::new().num_threads(thread_count).build();
+        Self { runtime: tokio::runtime::Handle::current(), workers: workers.expect("threads can be created at start") }
     }
 }
 
@@ -98,6 +118,14 @@ impl Environment for SystemEnvironment {
     }
 
     fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>) {
+        let runtime = self.runtime.clone();
+        self.workers.spawn_fifo(move || {
+            let _context = runtime.enter();
+            job();
+        });
+    }
+
+    fn spawn_io(&self, job: Box<dyn FnOnce() + Send>) {
         self.runtime.spawn_blocking(job);
     }
 }

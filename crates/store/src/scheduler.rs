@@ -115,8 +115,9 @@ pub enum Direction {
     Write,
 }
 
-/// Estimates by what factor this host should slow down. It settles where about one request in six is throttled,
-/// so sporadic 503s slow nothing.
+/// Estimates by what factor this host should slow down. It settles where about one request in eight is throttled,
+/// so sporadic 503s slow nothing. Most of the recovery comes with time rather than with successes, which helps the
+/// slowest hosts most, so hosts that share a limit converge on equal rates.
 struct Throttle {
     factor: f64,
     updated_at: Instant,
@@ -124,9 +125,9 @@ struct Throttle {
 
 impl Throttle {
     const INCREASE: f64 = 1.05;
-    const DECREASE: f64 = 0.99;
+    const DECREASE: f64 = 0.997;
     const MAX_FACTOR: f64 = 16.0;
-    const HALF_LIFE_SECONDS: f64 = 10.0;
+    const HALF_LIFE_SECONDS: f64 = 2.0;
 
     fn scale_factor(&mut self, multiplier: f64) -> f64 {
         let now = Instant::now();
