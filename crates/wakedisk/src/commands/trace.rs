@@ -67,6 +67,9 @@ struct ReplayArgs {
     /// Erase the whole disk first; needed if it holds data that the history does not describe
     #[arg(long)]
     erase: bool,
+    /// Trust that the disk is empty, for servers that report every block as allocated
+    #[arg(long, conflicts_with = "erase")]
+    assume_empty: bool,
     /// Skip the guest's recorded pauses between requests
     #[arg(long)]
     no_think_time: bool,
@@ -225,7 +228,7 @@ async fn replay_onto_disk(args: ReplayArgs) -> anyhow::Result<Output> {
     let (size, required_size) = (client.size(), trace.get_required_size());
     ensure!(size >= required_size, "trace {} needs {required_size} bytes, but the disk has {size}", args.trace);
     let is_new_disk = args.identity.find_written_blocks(&history).ranges().is_empty();
-    if is_new_disk && !args.erase && !is_blank(&client).await? {
+    if is_new_disk && !args.erase && !args.assume_empty && !is_blank(&client).await? {
         bail!("the disk holds data that a replay would destroy; pass --erase, or the --history that describes it");
     }
 

@@ -41,6 +41,7 @@ async fn records_replays_and_detects_a_lost_flush() {
     assert_fails_with(&mut build_trace_command("replay proxy.log"), "not a valid trace");
     assert_eq!(device.read(4096, 1).await.unwrap(), [1].as_slice());
 
+    read_stdout(&mut build_trace_command("replay job.trace --assume-empty"));
     read_stdout(&mut build_trace_command("replay job.trace --history history --erase"));
     let old_block = device.read(4096, 4096).await.unwrap();
     read_stdout(&mut build_trace_command("replay job.trace --history history"));
