@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use futures::StreamExt;
 use parking_lot::Mutex;
+use tokio::sync::{OnceCell, Semaphore};
 use wakedisk_format::{
     ChangeSet, DiskId, DiskKey, DiskName, DiskState, FINAL_TOMBSTONE_SIZE, Fragment, Head, Leaf, Location, ManifestRef,
     PackId, PackUsage, PinId, Root, keys,
@@ -95,9 +96,9 @@ impl References {
 struct Checker<'a> {
     context: &'a Context,
     is_data_verified: bool,
-    read_permits: tokio::sync::Semaphore,
-    /// Leaves that have been checked. Snapshots, forks and repeated attempts share most of theirs.
-    leaves: BoundedMap<Location, Arc<References>>,
+    read_permits: Semaphore,
+    /// Leaves that are checked or being checked. Snapshots, forks and repeated attempts share most of theirs.
+    leaves: BoundedMap<Location, Arc<OnceCell<References>>>,
     ancestor_inventories: BoundedMap<DiskId, Arc<Inventory>>,
 }
 
@@ -213,7 +214,7 @@ impl Checker<'_> {
         let mut references = References::default();
         let mut unchecked = Vec::new();
         for (_, location, ()) in root.pop().unwrap_or_default().iter() {
-            match self.leaves.lock().get(&location) {
+            match self.leaves.lock().get(&location).and_then(|cell| cell.get()) {
                 Some(leaf_references) => references.add_references(leaf_references),
                 None => unchecked.push(location),
             }
@@ -222,7 +223,8 @@ impl Checker<'_> {
             let leaves = read_pages::<Leaf>(context, REQUESTER, batch).await?;
             let checks: Vec<_> =
                 batch.iter().zip(&leaves).map(|(location, leaf)| self.check_leaf(*location, leaf)).collect();
-            futures::future::try_join_all(checks).await?.iter().for_each(|leaf| references.add_references(leaf));
+            let cells = futures::future::try_join_all(checks).await?;
+            cells.iter().filter_map(|cell| cell.get()).for_each(|leaf| references.add_references(leaf));
         }
         // GC trusts the usage page, and never reads a leaf.
         if references.usage != usage.pop().unwrap_or_default() {
@@ -235,16 +237,25 @@ impl Checker<'_> {
         Ok(References { usage: get_manifest_usage(manifest, references.usage, deltas.iter()), ..references })
     }
 
-    async fn check_leaf(&self, location: Location, leaf: &Leaf) -> Result<Arc<References>> {
-        self.verify_frames(leaf).await?;
-        let mut references = References::default();
-        for (location, live_bytes) in iter_leaf_usage(Some(location), leaf) {
-            *references.usage.entry(location.pack).or_default() += live_bytes;
-            references.add_end(location.pack, location.get_end());
-        }
-        let references = Arc::new(references);
-        self.leaves.lock().insert(location, references.clone());
-        Ok(references)
+    /// Returns an initialized cell.
+    async fn check_leaf(&self, location: Location, leaf: &Leaf) -> Result<Arc<OnceCell<References>>> {
+        let cell = {
+            let mut leaves = self.leaves.lock();
+            let cell = leaves.get(&location).cloned().unwrap_or_default();
+            leaves.insert(location, cell.clone());
+            cell
+        };
+        let check = || async move {
+            self.verify_frames(leaf).await?;
+            let mut references = References::default();
+            for (location, live_bytes) in iter_leaf_usage(Some(location), leaf) {
+                *references.usage.entry(location.pack).or_default() += live_bytes;
+                references.add_end(location.pack, location.get_end());
+            }
+            Ok::<_, EngineError>(references)
+        };
+        cell.get_or_try_init(check).await?;
+        Ok(cell)
     }
 
     async fn verify_frames(&self, table: &Leaf) -> Result<()> {
@@ -324,7 +335,7 @@ impl Engine {
         let checker = &Checker {
             context,
             is_data_verified: options.is_data_verified,
-            read_permits: tokio::sync::Semaphore::new(MAX_CONCURRENT_READS),
+            read_permits: Semaphore::new(MAX_CONCURRENT_READS),
             leaves: create_bounded_map(MAX_REMEMBERED_LEAF_COUNT),
             ancestor_inventories: create_bounded_map(MAX_REMEMBERED_ANCESTOR_COUNT),
         };

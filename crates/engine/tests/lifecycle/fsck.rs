@@ -47,3 +47,21 @@ async fn names_each_missing_truncated_or_corrupted_object() {
     }
     assert_eq!(host.check_disks().await.problem_count, 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn verifies_data_that_forks_share_only_once() {
+    let cluster = Cluster::default();
+    let host = cluster.start_host().await;
+    host.create_filled_disk("parent", 600).await;
+    host.create_snapshot("parent", "base").await;
+    let (data_pack, mut read_counts) = (cluster.store.list_keys("packs/").remove(0), Vec::new());
+    for fork_count in [0, 20] {
+        for index in 0..fork_count {
+            host.create_fork(&format!("fork-{index}"), "parent", "base").await;
+        }
+        let requests = host.record_requests();
+        assert_eq!(host.check_disks().await.problem_count, 0);
+        read_counts.push(requests.lock().iter().filter(|(_, key)| *key == data_pack).count());
+    }
+    assert!(read_counts[0] > 0 && read_counts[0] == read_counts[1], "read_counts={read_counts:?}");
+}
