@@ -48,6 +48,9 @@ impl PackWriter<'_> {
     pub async fn upload_pack(self, builder: PackBuilder) {
         let (id, bytes) = (builder.id(), builder.into_bytes());
         let size = bytes.len() as u64;
+        if size == 0 {
+            return;
+        }
         self.context.store.put_immutable(self.requester, &keys::format_pack_key(id), bytes).await;
         self.context.collector.record_upload(id, size);
     }

@@ -282,7 +282,8 @@ impl Store {
     /// batch could use up seconds of the capacity that flushes need.
     pub async fn delete(&self, requester: Requester, mut keys: &[String]) {
         while !keys.is_empty() {
-            let batch_size = MAX_KEYS_PER_REQUEST as f64 / self.get_throttle_factor(Direction::Write).powi(8);
+            let batch_size =
+                MAX_KEYS_PER_REQUEST as f64 / self.scheduler.get_peak_throttle_factor(Direction::Write).powi(8);
             let batch;
             (batch, keys) = keys.split_at((batch_size as usize).max(MIN_DELETE_BATCH_SIZE).min(keys.len()));
             self.retry_until_success(requester, Method::Delete, 0, || self.backend.delete(batch)).await;

@@ -55,7 +55,7 @@ impl Class {
             Self::Heartbeat | Self::Commit | Self::Control | Self::DemandRead => 0,
             Self::Stream => 50,
             Self::Checkpoint | Self::Prefetch => 300,
-            Self::Gc => 5000,
+            Self::Gc => 2000,
         })
     }
 }
@@ -120,6 +120,8 @@ pub enum Direction {
 /// slowest hosts most, so hosts that share a limit converge on equal rates.
 struct Throttle {
     factor: f64,
+    /// The recent maximum of `factor`. GC follows this, so that it does not burst whenever `factor` dips.
+    peak_factor: f64,
     updated_at: Instant,
 }
 
@@ -128,11 +130,13 @@ impl Throttle {
     const DECREASE: f64 = 0.997;
     const MAX_FACTOR: f64 = 16.0;
     const HALF_LIFE_SECONDS: f64 = 2.0;
+    const PEAK_HALF_LIFE_SECONDS: f64 = 30.0;
 
     fn scale_factor(&mut self, multiplier: f64) -> f64 {
         let now = Instant::now();
-        let decay = 0.5_f64.powf((now - self.updated_at).as_secs_f64() / Self::HALF_LIFE_SECONDS);
-        self.factor = (self.factor * decay * multiplier).clamp(1.0, Self::MAX_FACTOR);
+        let get_decay = |half_life: f64| 0.5_f64.powf((now - self.updated_at).as_secs_f64() / half_life);
+        self.factor = (self.factor * get_decay(Self::HALF_LIFE_SECONDS) * multiplier).clamp(1.0, Self::MAX_FACTOR);
+        self.peak_factor = (self.peak_factor * get_decay(Self::PEAK_HALF_LIFE_SECONDS)).max(self.factor);
         self.updated_at = now;
         self.factor
     }
@@ -145,12 +149,19 @@ pub(crate) struct Scheduler {
 
 impl Scheduler {
     pub fn new() -> Self {
-        let throttles = std::array::from_fn(|_| Mutex::new(Throttle { factor: 1.0, updated_at: Instant::now() }));
+        let throttles =
+            std::array::from_fn(|_| Mutex::new(Throttle { factor: 1.0, peak_factor: 1.0, updated_at: Instant::now() }));
         Self { queues: Default::default(), throttles }
     }
 
     pub fn get_throttle_factor(&self, direction: Direction) -> f64 {
         self.throttles[direction as usize].lock().scale_factor(1.0)
+    }
+
+    pub fn get_peak_throttle_factor(&self, direction: Direction) -> f64 {
+        let mut throttle = self.throttles[direction as usize].lock();
+        throttle.scale_factor(1.0);
+        throttle.peak_factor
     }
 
     pub fn record_response(&self, direction: Direction, is_throttled: bool) {
@@ -176,7 +187,12 @@ impl Scheduler {
         }
         let permit = receiver.await.expect("the queue outlives its waiters");
         // Holding the permit during the delay lowers the class's request rate, not only its latency.
-        let delay = class.get_throttle_delay().mul_f64(self.get_throttle_factor(direction) - 1.0);
+        let factor = if class == Class::Gc {
+            self.get_peak_throttle_factor(direction)
+        } else {
+            self.get_throttle_factor(direction)
+        };
+        let delay = class.get_throttle_delay().mul_f64(factor - 1.0);
         if !delay.is_zero() {
             tokio::time::sleep(delay).await;
         }

@@ -191,9 +191,10 @@ async fn run_plan(plan: &Arc<Plan>, totals: &mut Totals) -> Result<()> {
     let host_bytes = disk_bytes * fleet.disks.len().div_ceil(fleet.setup.get_host_count()) as u64;
     let cache_flag = (plan.condition == Condition::SmallCache).then(|| format!("--cache-size={}", host_bytes / 10));
     let is_crash = plan.condition == Condition::Crash;
+    // Hosts that were lost earlier would already have been taken over by their peers.
+    wait_for_start(args.cold_start.start_at).await?;
     fleet.move_to_empty_caches(is_crash, cache_flag.as_deref().as_slice()).await?;
     sessions.into_iter().flatten().for_each(|session| session.mark_host_killed());
-    wait_for_start(args.cold_start.start_at).await?;
 
     let start_sample = fleet.setup.take_sample().await?;
     let starts = fleet.run_on_disks(|disk| {

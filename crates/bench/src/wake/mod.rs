@@ -91,7 +91,7 @@ struct ColdStartArgs {
     /// Keep the guest's recorded pauses, during which prefetching gains time
     #[arg(long)]
     think_time: bool,
-    /// Send the measured wakes at this time, in Unix seconds or RFC 3339 in UTC, so that several generators run together
+    /// Replace the hosts and wake the disks at this time, in Unix seconds or RFC 3339 in UTC, so that several generators run together
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
     start_at: Option<SystemTime>,
 }

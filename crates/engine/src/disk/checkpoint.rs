@@ -167,7 +167,7 @@ impl Disk {
             (result, builder) = fold_changes(&self.context, requester, update, builder).await;
             reference = result.unwrap_or_else(|error| {
                 // New data must still leave memory and the log, even though old metadata is unreadable.
-                tracing::error!(disk = %self.name(), %error, "cannot update the manifest; writing a delta");
+                tracing::warn!(disk = %self.name(), %error, "cannot update the manifest; writing a delta");
                 append_delta(&base.reference, &changes, &mut builder)
             });
         }

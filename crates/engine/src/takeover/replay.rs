@@ -79,7 +79,8 @@ pub(super) async fn release_disks(
     let mut damaged_disks = Vec::new();
     for (key, result) in records_by_disk.into_keys().zip(results) {
         if let Err(error) = result {
-            tracing::error!(disk = %key.name, log = %log_id, %error, "cannot recover disk");
+            // Slots are also missing if another host has finished the recovery meanwhile.
+            tracing::warn!(disk = %key.name, log = %log_id, %error, "cannot replay the disk's records");
             damaged_disks.push(key);
         }
     }
