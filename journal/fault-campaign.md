@@ -1,0 +1,113 @@
+# Fault campaign
+
+The model and the simulator cannot show what real sockets, processes, kernels and networks do. `wakedisk bench faults`
+checks the promises from the outside, with only the HTTP API and NBD. It was written from the requirements and the
+documents, independently of the engine.
+
+## What is promised, and how it is checked
+
+| Promise | Check |
+|---|---|
+| 1, 5. An acknowledged flush survives its host; no false success while the store fails | `LostFlush`. Four wakes in five first read every block ever written, and a new host reads everything at the end |
+| 2. One generation, nothing unwritten, no part of a flush | `MixedGeneration`, `UnwrittenData`. Blocks identify their disk, offset and write |
+| 3. No flush succeeds after another host's wake returned | `ZombieFlush`; also that no two machines open one epoch |
+| 4. The cache never changes a read | `StaleRead`, `UnwrittenData`, with corrupt, deleted, full and slow caches |
+| Trimmed ranges read as zeros | Trims are writes of zeros in the history |
+| `sleep` and SIGTERM make completed writes durable | Each session ends with an unflushed write. A sleep counts as a flush unless the disk may have been lost |
+| A client is refused after SIGKILL, and continues after a graceful restart | Guests reconnect after every stop. A refusal after a graceful one needs another machine's call |
+| Faults cost time, not errors; a sealed host's other guests only stall | Every error needs a stop of its host, or another machine's wake or sleep of that disk |
+| Guests resume once faults stop | Every guest must commit and sleep within 90 s |
+| GC deletes nothing live; snapshots do not change | The final read, a fork of each snapshot, and `fsck` of all data |
+| Wall clocks do not matter | Clocks jump by up to 17 days |
+
+Not checked here: vhost-user-blk, FUA, partial blocks, `--request-deadline`, `--no-lease`, restore, resize, delete,
+import, export, writes to forks, damaged objects in the store, clock *rates*, and any store but `dev-store`.
+
+## Design
+
+| Problem | Rejected | Chosen |
+|---|---|---|
+| The history must hold every write, even of a destroyed machine | Periodic uploads lose the last writes, which the checker then reports as unwritten data | A request waits until the recorder has acknowledged its entry. Entries go in batches, 1 ms apart |
+| Promise 3 compares events on two machines | Wall clocks, which the campaign changes. Lamport times, since the checker reads a lower time as "happened before" | Each batch carries the local time at which the previous acknowledgement arrived. A flush that starts after the acknowledgement of a batch behind the wake in the record follows that wake |
+| Forced wakes come before automatic recovery, which then never runs | | Nobody forces a wake in every third period of 30 s |
+
+The audit of `wakedisk-workload`'s checker found no unsound rule, but three things that its user must supply: a mark
+for takeovers on other machines, a possible cut at each graceful restart, and a condition on sleeps, because `sleep`
+also succeeds on a disk that the host has lost.
+
+## Does it find bugs?
+
+Hosts with one deliberate defect each; 4 hosts, 2 minutes, about 70 faults. The same build without a defect passed.
+
+| Defect | Result |
+|---|---|
+| A flush succeeds after 1 s, durable or not | 250 violations, `LostFlush` |
+| Recovery drops one block of the last record | 153, `MixedGeneration` and `LostFlush` |
+| Re-attachment ignores the attachment id | 906, `ZombieFlush` and `LostFlush`; a changed snapshot |
+| The cache ignores its checksums | 665, `UnwrittenData` and `StaleRead` |
+| GC ignores the watermark | Disks cannot be read back; `fsck` problems |
+| No re-attachment | 50 unexplained guest errors |
+| An empty flush skips the ownership check | **Missed** at first; then 1 `ZombieFlush` |
+| Recovery does not wait for the lease | **Missed** in three runs; then 2 `ZombieFlush` in 4 minutes with the churn settings below |
+
+The wrong guess was that partitions from the store make zombies. A forced wake first asks the holder to sleep the
+disk, and that disconnects the guest. Only a host that is cut off from *both* its peers and the store keeps serving,
+so `isolation` was added, and a fifth of the guests send only empty flushes. The lease's window is about a second
+wide and also needs frequent wakes and a fast store. The campaign is weakest at that rule.
+
+## Runs
+
+No run had a violation, an unexplained guest error, a panic or an `fsck` problem. A zombie flush is one issued after
+another machine's wake had returned, including those to a dead host; none succeeded.
+
+| Run | Commit | Hosts, disks | Minutes | Faults | Acknowledged flushes (empty) | Zombie flushes | Blocks read | Snapshots |
+|---|---|---|---|---|---|---|---|---|
+| One machine, before GC, two runs | 3a827f8 | 4, 128 | 1 + 6 | 224 | 607,618 (71,341) | 2,990 | 1.4 M | |
+| One machine, two runs | 85ce9eb, 0839c3a | 4, 128 | 5 + 5 | 335 | 626,437 (95,917) | 3,118 | 1.6 M | 46 |
+| One machine, small limits | 0839c3a | 4, 64 | 5 | 174 | 318,146 (37,558) | 1,549 | 0.6 M | 18 |
+| One machine, churn | 0839c3a | 4, 80 | 4 | 108 | 511,557 (57,062) | 4,453 | 2.0 M | 85 |
+| 12 machines, A | 54395c6 | 8, 1,200 | 13 | 538 | 9,778,752 (1,196,307) | 67,219 | 21.1 M | 425 |
+| 12 machines, B | 0839c3a | 8, 1,500 | 12 | 495 | 9,990,697 (1,644,206) | 83,460 | 22.6 M | 534 |
+
+"Small limits" has 16 MiB of memory and of cache, 4 lanes, packs of 256 KiB, and checkpoints and GC every 2 s. "Churn"
+has `--session-duration 2s --host-fault-interval 3s --latency 2ms..20ms`. A and B had 8 hosts of 4 cores, the standard
+store on 3 shards, a recorder, and `--commit-size-target=192K --cache-size=512M --gc-interval=20s --gc-rate=1000`.
+Their longest flushes took 56 and 54 s; single faults lasted up to 45 s, and overlapped.
+
+| Fault | A | B |
+|---|---|---|
+| SIGKILL, with the cache kept or deleted | 60 | 46 |
+| SIGKILL during a recovery; during a GC pass | 15; 31 | 10; 26 |
+| SIGSTOP; during a recovery | 54; 11 | 49; 8 |
+| Graceful restart | 28 | 23 |
+| Cache corrupted; deleted | 29; 28 | 23; 24 |
+| API unreachable for peers | 31 | 24 |
+| Host cut off from peers and store | | 50 |
+| Host's store requests dropped or refused; responses dropped | 47; 31 | 42; 29 |
+| Store outage | 15 | 15 |
+| 500, 503, 409, error after a write, lost response | 78 | 70 |
+| Late writes | 30 | 30 |
+| *Machine:* power loss (in B, once of all 8 hosts) | 10 | 4 |
+| *Machine:* destroyed | 2 | 2 |
+| *Machine:* paused for 12 to 45 s (in B, once a store shard) | 3 | 4 |
+| *Machine:* two-way; one-way network partition | 10; 10 | 4; 4 |
+| *Machine:* packet loss, duplication and reordering | 5 | 1 |
+| *Machine:* clock jump (in B, of all 8 hosts) | 5 | 3 |
+| *Machine:* cache disk full; slow | 2; 3 | 2; 2 |
+
+Two failures were the campaign's own. Run A lacks the progress check, because the signal meant to start it killed the
+machines' drivers; in B, all guests finished within 20 s. The 6-minute run reported a host that exited with status 1
+after SIGTERM: it had lost two disks while it stopped, and that status is intended, so it is now counted instead.
+
+## Findings
+
+None breaks a promise.
+
+- **Memory.** In A, hosts with 110 disks, 2,300 flushes/s and 50 to 70 MB of dirty data reached 2.3 to 2.6 GB resident,
+  with 104 to 143 threads and 1.4 to 1.8 GB of huge pages. One with 60 threads had 1.0 GB. Per-thread allocator heaps
+  on the blocking pool are the suspect; this was not confirmed.
+- **False alarms in the log.** A slow recoverer logs `cannot recover disk ... is damaged` for each disk (88 in one
+  case) after another has finished and deleted the slots. A zombie logs `cannot update the manifest ... is missing`
+  just before it learns that it is fenced. Both are at level ERROR.
+- A host that starts during a store outage exits instead of waiting, so it needs a supervisor that restarts it.
+- A successful `sleep` proves durability only if the host still held the disk. Only a flush always does.
