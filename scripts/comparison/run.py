@@ -31,6 +31,7 @@ Figures = dict[str, Any]
 
 TIMEOUT_SECONDS = 180
 OPEN_LOOP_TIMEOUT_SECONDS = 90
+JOBS_TIMEOUT_SECONDS = 360
 FILL_TIMEOUT_SECONDS = 480
 COLD_START_TRACE = "python-plot"
 JOB_TRACES = ["git", "git-fsync", "sqlite-wal", "sqlite-rollback", "dpkg", "pip"]
@@ -80,7 +81,8 @@ class Measurement:
         self.run_benchmark("flush", "--rate=50", timeout=OPEN_LOOP_TIMEOUT_SECONDS)
 
     def measure_jobs(self) -> None:
-        self.run_benchmark("jobs", f"--trace={','.join(JOB_TRACES)}")
+        traces = f"--trace={','.join(JOB_TRACES)}"
+        self.run_benchmark("jobs", traces, timeout=JOBS_TIMEOUT_SECONDS)
 
     def measure_sqlite_jobs(self) -> None:
         self.run_benchmark("jobs", "--trace=sqlite-wal")
