@@ -91,9 +91,12 @@ impl AwakeCollection<'_> {
         if victims.is_empty() {
             return Ok(());
         }
+        let freed_bytes: u64 = victims.iter().map(|victim| victim.size - victim.live_bytes).sum();
         let mut plan = collection.plan_compaction(head, victims).await?;
         // The copies take space until they are published, so they are made just before a checkpoint that is due anyway.
-        let mut deferral = self.disk.defer_next_checkpoint().await;
+        // Freeing several packs is worth a checkpoint of its own.
+        let is_urgent = freed_bytes > 2 * context.config.pack_size;
+        let mut deferral = if is_urgent { None } else { self.disk.defer_next_checkpoint().await };
         loop {
             let steps: Vec<_> =
                 (0..CONCURRENT_STEP_COUNT).map_while(|_| plan.take_step(context.config.pack_size)).collect();
