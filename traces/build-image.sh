@@ -15,21 +15,21 @@ packages=(
 mmdebstrap --variant=important --include="${packages[*]}" bookworm "$root" http://deb.debian.org/debian
 
 # Packages that the dpkg and pip jobs install.
-mkdir -p "$root"/work/{debs,wheels,analysis,web}
-(cd "$root/work/debs" && apt-get download cowsay figlet time)
-pip download --quiet --dest "$root/work/wheels" --python-version 3.11 --only-binary :all: flask requests rich
+mkdir -p "$root"/srv/{debs,wheels,analysis,web}
+(cd "$root/srv/debs" && apt-get download cowsay figlet time)
+pip download --quiet --dest "$root/srv/wheels" --python-version 3.11 --only-binary :all: flask requests rich
 
-chroot "$root" python3 -m venv /work/venv
-pip install --quiet --target "$root/work/venv/lib/python3.11/site-packages" --python-version 3.11 \
+chroot "$root" python3 -m venv /srv/venv
+pip install --quiet --target "$root/srv/venv/lib/python3.11/site-packages" --python-version 3.11 \
     --only-binary :all: --no-compile matplotlib networkx pandas pytest scikit-learn scipy statsmodels sympy
-chroot "$root" /work/venv/bin/python -m compileall -q -j 8 /work/venv >/dev/null
+chroot "$root" /srv/venv/bin/python -m compileall -q -j 8 /srv/venv >/dev/null
 
 # A Python repository with a real test suite.
-cp -r "$root/work/venv/lib/python3.11/site-packages/networkx" "$root/work/analysis"
-echo __pycache__ >"$root/work/analysis/.gitignore"
+cp -r "$root/srv/venv/lib/python3.11/site-packages/networkx" "$root/srv/analysis"
+echo __pycache__ >"$root/srv/analysis/.gitignore"
 
 # A TypeScript and React application.
-cd "$root/work/web"
+cd "$root/srv/web"
 echo '{"name": "web", "private": true}' >package.json
 npm install --silent --no-audit --no-fund --ignore-scripts @types/lodash @types/react@18 @types/react-dom@18 \
     date-fns@3 eslint@9 jest@29 lodash react@18 react-dom@18 ts-loader@9 typescript@5 typescript-eslint@8 \
@@ -54,8 +54,8 @@ echo node_modules >.gitignore
 cd - >/dev/null
 
 # A C++ program.
-mkdir "$root/work/native"
-cat >"$root/work/native/main.cpp" <<'END'
+mkdir "$root/srv/native"
+cat >"$root/srv/native/main.cpp" <<'END'
 #include <boost/algorithm/string.hpp>
 #include <iostream>
 int main() { std::cout << boost::to_upper_copy(std::string("built")); }
@@ -77,5 +77,5 @@ trap 'umount "$mount_directory"; rmdir "$mount_directory"; rm -rf --one-file-sys
 cp -a "$root/." "$mount_directory"
 for project in analysis web native; do
     HOME=/root chroot "$mount_directory" /bin/sh -ec \
-        "cd /work/$project; /usr/bin/git init -q; /usr/bin/git add .; /usr/bin/git commit -qm 'Initial commit'"
+        "cd /srv/$project; /usr/bin/git init -q; /usr/bin/git add .; /usr/bin/git commit -qm 'Initial commit'"
 done

@@ -11,9 +11,9 @@ scratch=$(mktemp -d)
 
 # A job runs its setup unrecorded, which also warms the page cache, and is then recorded up to a final sync.
 declare -A job_setups jobs cold_starts
-git_setup='cd /work/analysis; git status -s; git commit -q --allow-empty -m start
+git_setup='cd /srv/analysis; git status -s; git commit -q --allow-empty -m start
     find .git networkx -type f -exec cat {} +'
-git_job='cd /work/analysis; ls networkx/algorithms/[a-e]*.py | head -15 | while read -r file; do
+git_job='cd /srv/analysis; ls networkx/algorithms/[a-e]*.py | head -15 | while read -r file; do
     echo "# edit" >>"$file"; git add "$file"; git commit -qm "Edit $file"; done'
 job_setups[git]=$git_setup
 jobs[git]=$git_job
@@ -23,25 +23,25 @@ insert='INSERT INTO log(body) VALUES (hex(randomblob(100)));'
 for mode in wal:100 delete:50; do
     name=sqlite-${mode%:*}
     name=${name/delete/rollback}
-    job_setups[$name]="sqlite3 /work/app.db 'PRAGMA journal_mode=${mode%:*};
+    job_setups[$name]="sqlite3 /srv/app.db 'PRAGMA journal_mode=${mode%:*};
         CREATE TABLE log(id INTEGER PRIMARY KEY, body TEXT); CREATE INDEX by_body ON log(body);
         INSERT INTO log(body) SELECT hex(randomblob(100)) FROM generate_series(1, 10000)'"
     jobs[$name]="(echo 'PRAGMA synchronous=FULL;'; for _ in \$(seq ${mode#*:}); do echo '$insert'; done) |
-        sqlite3 /work/app.db"
+        sqlite3 /srv/app.db"
 done
-job_setups[dpkg]='cd /work/debs; cat ./*; dpkg -i time_*.deb'
-jobs[dpkg]='cd /work/debs; dpkg -i cowsay_*.deb figlet_*.deb'
-job_setups[pip]='cat /work/wheels/*; python3 -m venv /work/app'
-jobs[pip]='/work/app/bin/pip install --no-index --find-links /work/wheels flask requests rich'
+job_setups[dpkg]='cd /srv/debs; cat ./*; dpkg -i time_*.deb'
+jobs[dpkg]='cd /srv/debs; dpkg -i cowsay_*.deb figlet_*.deb'
+job_setups[pip]='cat /srv/wheels/*; python3 -m venv /srv/app'
+jobs[pip]='/srv/app/bin/pip install --no-index --find-links /srv/wheels flask requests rich'
 
 # A cold start is recorded from the mount to the end of its command.
 cold_starts[python-import]='python -c "import pandas"'
 cold_starts[python-solve]='python -c "import scipy.optimize; scipy.optimize.minimize(abs, 1)"'
 cold_starts[python-plot]='python -c "import matplotlib.pyplot as plot; plot.plot(range(9)); plot.savefig(\"/tmp/a.png\")"'
-cold_starts[git-test]='cd /work/analysis; git status; python -m pytest --noconftest networkx/classes/tests/test_graph.py'
-cold_starts[node-check]='cd /work/web; git status; node_modules/.bin/tsc --noEmit'
-cold_starts[node-build]='cd /work/web; node_modules/.bin/webpack'
-cold_starts[native-build]='cd /work/native; git status; clang++ main.cpp; ./a.out'
+cold_starts[git-test]='cd /srv/analysis; git status; python -m pytest --noconftest networkx/classes/tests/test_graph.py'
+cold_starts[node-check]='cd /srv/web; git status; node_modules/.bin/tsc --noEmit'
+cold_starts[node-build]='cd /srv/web; node_modules/.bin/webpack'
+cold_starts[native-build]='cd /srv/native; git status; clang++ main.cpp; ./a.out'
 
 wait_until() {
     for _ in $(seq 600); do
@@ -85,7 +85,7 @@ toggle_recording() {
 }
 
 run_in_guest() {
-    env -i HOME=/root PATH=/work/venv/bin:/usr/sbin:/usr/bin /usr/sbin/chroot "$scratch/root" bash -ec "$1" >/dev/null
+    env -i HOME=/root PATH=/srv/venv/bin:/usr/sbin:/usr/bin /usr/sbin/chroot "$scratch/root" bash -ec "$1" >/dev/null
 }
 
 stop_all() {
