@@ -86,7 +86,6 @@ pub async fn run(args: CompactionArgs) -> Result<Report> {
     report.add_maximum("write_amplification", 1.0 + moved_bytes / written_bytes.max(1.0));
     report.add_usage(start, end, "flush");
     eprintln!("verifying");
-    let check = verify_after_move(&setup, &recorder, &guests).await?;
-    report.add_value("verified_block_count", check.read_block_count as f64);
+    verify_after_move(&setup, &recorder, &guests, &mut report).await?;
     Ok(report)
 }

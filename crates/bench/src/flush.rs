@@ -10,7 +10,7 @@ use wakedisk_api::{format_size, parse_bandwidth};
 use wakedisk_block::BLOCK_SIZE;
 use wakedisk_workload::Recorder;
 
-use crate::guest::{Guest, verify_after_move};
+use crate::guest::{Guest, release_guests, verify_after_move};
 use crate::load::{FlushSample, Load, LoadArgs, collect_samples, parse_aligned_size};
 use crate::report::Report;
 use crate::setup::{Setup, SetupArgs};
@@ -141,11 +141,9 @@ pub async fn run(args: FlushArgs) -> Result<Report> {
     }
     report.add_usage(&start_sample, &end_sample, "flush");
     if args.no_verify {
-        Guest::disconnect_all(&guests).await;
-        setup.release_disks(&disks).await?;
+        release_guests(&setup, &guests).await?;
     } else {
-        let check = verify_after_move(&setup, &recorder, &guests).await?;
-        report.add_value("verified_block_count", check.read_block_count as f64);
+        verify_after_move(&setup, &recorder, &guests, &mut report).await?;
     }
     Ok(report)
 }

@@ -10,6 +10,7 @@ use rustc_hash::FxBuildHasher;
 use wakedisk_block::BlockDevice;
 use wakedisk_workload::{CheckReport, Recorder, Session, check_history};
 
+use crate::report::Report;
 use crate::setup::{AwakeDisk, Setup, collect_concurrently};
 
 /// The most disks that are read back at once.
@@ -72,11 +73,21 @@ pub async fn move_guests(setup: &Setup, recorder: &Recorder, guests: &[Guest]) -
     Guest::connect_all(recorder, &setup.move_disks(&list_disks(guests)).await?).await
 }
 
-/// Moves the disks of `guests`, verifies them and releases them.
-pub async fn verify_after_move(setup: &Setup, recorder: &Recorder, guests: &[Guest]) -> Result<CheckReport> {
+/// Disconnects `guests` and releases their disks.
+pub async fn release_guests(setup: &Setup, guests: &[Guest]) -> Result<()> {
+    Guest::disconnect_all(guests).await;
+    setup.release_disks(&list_disks(guests)).await
+}
+
+/// Moves the disks of `guests`, verifies them and releases them. Adds `verified_block_count` to `report`.
+pub async fn verify_after_move(
+    setup: &Setup,
+    recorder: &Recorder,
+    guests: &[Guest],
+    report: &mut Report,
+) -> Result<()> {
     let guests = move_guests(setup, recorder, guests).await?;
-    let report = verify_disks(recorder, &guests).await?;
-    Guest::disconnect_all(&guests).await;
-    setup.release_disks(&list_disks(&guests)).await?;
-    Ok(report)
+    let check = verify_disks(recorder, &guests).await?;
+    report.add_value("verified_block_count", check.read_block_count as f64);
+    release_guests(setup, &guests).await
 }

@@ -223,7 +223,6 @@ pub async fn run(mut args: IoArgs) -> Result<Report> {
     if args.rounds > 0 {
         measure_random_io(&args, &recorder, &guests[0], &mut report).await?;
     }
-    let check = verify_after_move(&setup, &recorder, &guests).await?;
-    report.add_value("verified_block_count", check.read_block_count as f64);
+    verify_after_move(&setup, &recorder, &guests, &mut report).await?;
     Ok(report)
 }

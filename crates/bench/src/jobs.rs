@@ -10,7 +10,7 @@ use tokio::time::sleep;
 use wakedisk_workload::{BuiltInTrace, Recorder, ReplayReport, RequestKind, Trace, TraceRole, fill_disk, replay_trace};
 
 use crate::flush::{parse_time, wait_for_start};
-use crate::guest::{Guest, verify_after_move};
+use crate::guest::{Guest, release_guests, verify_after_move};
 use crate::load::{parse_aligned_size, parse_number};
 use crate::report::Report;
 use crate::setup::{Setup, SetupArgs, collect_concurrently};
@@ -168,11 +168,9 @@ pub async fn run(args: JobsArgs) -> Result<Report> {
     report.add_value("flushes_per_second", flush_count / (end_sample.time - start_sample.time).as_secs_f64());
     report.add_usage(&start_sample, &end_sample, "flush");
     if args.no_verify {
-        Guest::disconnect_all(&guests).await;
-        setup.release_disks(&disks).await?;
+        release_guests(&setup, &guests).await?;
     } else {
-        let check = verify_after_move(&setup, &recorder, &guests).await?;
-        report.add_value("verified_block_count", check.read_block_count as f64);
+        verify_after_move(&setup, &recorder, &guests, &mut report).await?;
     }
     Ok(report)
 }

@@ -209,7 +209,6 @@ pub async fn run(args: TakeoverArgs) -> Result<Report> {
     let Experiment { setup, recorder, guests, mut report, .. } = experiment;
     report.add_value("reattached_disk_count", reattached_count as f64);
     report.add_phase_usage("", &start_sample, &end_sample);
-    let check = verify_after_move(&setup, &recorder, &guests).await?;
-    report.add_value("verified_block_count", check.read_block_count as f64);
+    verify_after_move(&setup, &recorder, &guests, &mut report).await?;
     Ok(report)
 }
