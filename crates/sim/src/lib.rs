@@ -24,8 +24,9 @@ mod simulation;
 mod store_observer;
 mod world;
 
-pub use memory_store::{Connection, Fault, FaultRates, MemoryStore, Method, Request};
+pub use memory_store::{Connection, Fault, FaultRates, MemoryStore, Request};
 pub use process::{Process, ProcessOptions};
 pub use random::Random;
 pub use recorder::Outcome;
 pub use runner::{Summary, run_seed, run_seeds};
+pub use wakedisk_store::Method;

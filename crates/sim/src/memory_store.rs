@@ -14,20 +14,14 @@ use tokio::sync::oneshot;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 use tracing::Instrument;
-use wakedisk_store::{Backend, ETag, ListPage, ListedObject, MAX_KEYS_PER_REQUEST, Object, PutCondition, StoreError};
+use wakedisk_store::{
+    Backend, ETag, ListPage, ListedObject, MAX_KEYS_PER_REQUEST, Method, Object, PutCondition, StoreError,
+};
 
 use crate::Random;
 
 /// The longest that [`FaultRates`] delays a request, a response or a duplicate.
 pub(crate) const MAX_DELAY_MILLISECONDS: u64 = 30_000;
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Method {
-    Get,
-    Put,
-    List,
-    Delete,
-}
 
 #[derive(Debug, Clone, Copy)]
 pub struct Request<'a> {
