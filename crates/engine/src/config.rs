@@ -19,8 +19,8 @@ pub struct EngineConfig {
     pub memory_limit: u64,
     /// Bounds the decoded manifest pages kept in memory.
     pub page_cache_size: u64,
-    /// Fails guest requests that take longer. `None` stalls them instead, because one flush error makes ext4
-    /// read-only.
+    /// Fails guest requests that take longer, which bounds a stall during a store outage. Off by default, because one
+    /// flush error makes ext4 read-only; set it for clients that handle I/O errors. See `journal/safe-defaults.md`.
     pub request_deadline: Option<Duration>,
     /// The uncompressed bytes of a full pack. Unflushed writes are uploaded in units of this size.
     pub pack_size: u64,
@@ -53,6 +53,7 @@ pub struct EngineConfig {
     pub heartbeat_interval: Duration,
     /// How long after a heartbeat an empty flush needs no request. This assumes that the clocks of any two hosts run
     /// within 10% of the same rate. Zero removes the assumption, and makes an empty flush as slow as any other.
+    /// Use it where a host's clock can stop, as in a suspended VM. See `journal/safe-defaults.md`.
     pub lease_duration: Duration,
     /// A host whose heartbeat stands still for this long is taken over.
     pub failure_timeout: Duration,

@@ -37,13 +37,17 @@ pub struct Settings {
     /// URL at which other hosts reach this one [default: the --listen address, with the hostname for a wildcard]
     #[arg(long, env = "WAKEDISK_ADVERTISE_URL", value_name = "URL", value_parser = parse_api_url)]
     pub advertise_url: Option<String>,
-    /// Take S3 credentials from the instance metadata service
+    // Avoids static keys. Off, so that a host with missing keys fails at once instead of probing the metadata service
+    // or using an unintended role. Turn it on where the machine has a role. See journal/safe-defaults.md.
+    /// Without static keys, take S3 credentials from web identity, the container or the instance metadata service
     #[arg(long, env = "WAKEDISK_INSTANCE_CREDENTIALS", value_parser = BoolishValueParser::new())]
     pub instance_credentials: bool,
 
     /// File that holds the cluster's API token [default: the value of WAKEDISK_TOKEN]
     #[arg(long, env = "WAKEDISK_TOKEN_FILE", value_name = "FILE", help_heading = "API")]
     pub token_file: Option<PathBuf>,
+    // Protects the token. Off, because it needs a certificate; turn it on unless the network is trusted. See
+    // journal/safe-defaults.md.
     /// PEM certificate chain. With --tls-key, the API is served over https
     #[arg(long, env = "WAKEDISK_TLS_CERT", value_name = "FILE", requires = "tls_key", help_heading = "API")]
     pub tls_cert: Option<PathBuf>,
@@ -67,6 +71,8 @@ pub struct Settings {
         help_heading = "Limits"
     )]
     pub max_awake_disks: usize,
+    // These two keep one guest from taking a host's capacity. Off, because no one value suits every machine. Set them
+    // on hosts that run several tenants' guests. See journal/safe-defaults.md.
     /// Requests per second of a disk whose wake gives no --iops [default: unlimited]
     #[arg(long, env = "WAKEDISK_DISK_IOPS", value_name = "COUNT", help_heading = "Limits")]
     pub disk_iops: Option<NonZeroU64>,
@@ -86,6 +92,7 @@ pub struct EngineSettings {
     #[arg(long, env = "WAKEDISK_MEMORY_LIMIT", value_name = "SIZE", value_parser = parse_size_in(1 << 20..=1 << 40))]
     #[arg(default_value = format_exact_size(EngineConfig::default().memory_limit))]
     memory_limit: u64,
+    // Off by default: see `EngineConfig::request_deadline` and journal/safe-defaults.md.
     /// Fail a guest request that has waited this long. One failed flush makes ext4 read-only [default: wait]
     #[arg(long, env = "WAKEDISK_REQUEST_DEADLINE", value_name = "DURATION", value_parser = parse_duration)]
     request_deadline: Option<Duration>,
@@ -157,6 +164,8 @@ pub struct EngineSettings {
     #[arg(long, env = "WAKEDISK_FAILURE_TIMEOUT", value_name = "DURATION", value_parser = parse_failure_timeout)]
     #[arg(default_value = humantime::format_duration(EngineConfig::default().failure_timeout).to_string())]
     failure_timeout: Duration,
+    // Removes the assumption about clock rates. Off, because each empty flush would wait for a PUT. Turn it on where a
+    // host's clock can stop, as in a suspended VM. See journal/safe-defaults.md.
     /// Confirm empty flushes with the store instead of a lease. Safe however clocks drift, but as slow as other flushes
     #[arg(long, env = "WAKEDISK_NO_LEASE", value_parser = BoolishValueParser::new())]
     no_lease: bool,
