@@ -31,7 +31,7 @@ oversubscribed by other work: its load average was 37 to 51.
 
 The serial mean is two requests of 110 ms. In the open loop a flush also waits for the rest of the checkpoint in
 progress, which makes about 3.2 requests. In the first two runs of the last column the store often answered late, so
-they overstate the design's latency; compare against the third.
+they overstate this build's latency; compare against the third.
 
 `bench jobs`, 100 disks with one job each; mean time waiting on the disk, in seconds:
 

@@ -1,8 +1,8 @@
 # Fault campaign
 
 The model and the simulator cannot show what real sockets, processes, kernels and networks do. `wakedisk bench faults`
-checks the promises from the outside, with only the HTTP API and NBD. It was written from the requirements and the
-documents, independently of the engine.
+checks the promises from the outside, with only the HTTP API and NBD. It was written from the promises and the
+documentation, independently of the engine.
 
 ## What is promised, and how it is checked
 

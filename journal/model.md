@@ -21,7 +21,7 @@ The checker found one case that reasoning had missed, in the scenario that enabl
 
 Two checks that looked redundant are not. Re-attachment needs the epoch (now the wake nonce) as well as the attachment id, because maintenance keeps the id and raises the watermark over the old holder's streamed packs. It needs the id as well as the epoch, because a restore can drop packs that the holder's retained changes name.
 
-The design had no rule for the pin of a fork that crashed before it created its head. Releasing the pin by age is unsafe, because the fork may only be paused (`FenceAbsentOwner`). Keeping it leaks the snapshot (`ReleaseAbandonedPins`). The collector therefore creates a tombstone at the owner's head key, which makes the late creation fail. That consumes an incarnation of the name, so the fork's retry needs a new disk id, pin and confirmation (`PinEachAttempt`).
+The protocol at first had no rule for the pin of a fork that crashed before it created its head. Releasing the pin by age is unsafe, because the fork may only be paused (`FenceAbsentOwner`). Keeping it leaks the snapshot (`ReleaseAbandonedPins`). The collector therefore creates a tombstone at the owner's head key, which makes the late creation fail. That consumes an incarnation of the name, so the fork's retry needs a new disk id, pin and confirmation (`PinEachAttempt`).
 
 Reasoned but not checked: a recoverer compares the epoch as well as the generation before it reuses a delta (the switch removes both comparisons together), a restore never lowers the generation, and maintenance leaves the resumable flag unchanged.
 

@@ -20,7 +20,7 @@ wakedisk keeps that order: seal every lane, then swap the heads. In both systems
 
 ## Second-hand
 
-These statements come from a survey made before the design. Their sources were not reopened for this entry.
+These statements come from a survey made before wakedisk was designed. Their sources were not reopened for this entry.
 
 | System | Commit and fence | What wakedisk takes |
 |---|---|---|
