@@ -3,6 +3,7 @@
 //! The same work runs three times on new hosts: without GC, with GC until the backlog is gone, and without GC again.
 
 use std::cell::Cell;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -17,7 +18,7 @@ use wakedisk_workload::Recorder;
 
 use crate::fork::{check_disks, import_disk, use_fork};
 use crate::guest::{Guest, verify_disks};
-use crate::load::{Load, LoadArgs, collect_samples};
+use crate::load::{FlushSample, Load, LoadArgs, collect_samples};
 use crate::report::Report;
 use crate::setup::{Setup, SetupArgs, collect_concurrently};
 
@@ -33,14 +34,17 @@ const VICTIM_DISK_COUNT: usize = 4;
 /// The progress of a phase at which a host is killed.
 const KILL_POINTS: [f64; 2] = [0.2, 0.5];
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
+const WINDOW_SECONDS: u64 = 10;
 const WARM_UP: Duration = Duration::from_secs(3);
-const REPORTED_FIGURES: [&str; 10] = [
+const REPORTED_FIGURES: [&str; 12] = [
     "seconds",
     "flush_latency_ms",
+    "median_window_p99_ms",
     "flushes_per_second",
     "fork_and_wake_count",
     "puts_per_second",
     "store_error_count",
+    "store_late_response_count",
     "host_cores",
     "host_peak_rss_mib",
     "verified_block_count",
@@ -76,6 +80,21 @@ struct Benchmark {
     store: Arc<S3Backend>,
     recorder: Recorder,
     fork_count: Cell<usize>,
+}
+
+/// Returns the median over the windows after `start_time` of each window's p99. Where the overall p99 is far above
+/// it, the cause was brief, whereas GC runs throughout.
+fn compute_median_p99(samples: &[FlushSample], start_time: Instant) -> Duration {
+    let mut windows: BTreeMap<u64, Vec<Duration>> = BTreeMap::new();
+    for sample in samples.iter().filter(|sample| sample.scheduled_time >= start_time) {
+        let index = (sample.scheduled_time - start_time).as_secs() / WINDOW_SECONDS;
+        windows.entry(index).or_default().push(sample.get_latency());
+    }
+    let select_percentile = |mut values: Vec<Duration>, percent: usize| {
+        values.sort_unstable();
+        values.get(values.len() * percent / 100).copied().unwrap_or_default()
+    };
+    select_percentile(windows.into_values().map(|latencies| select_percentile(latencies, 99)).collect(), 50)
 }
 
 impl Benchmark {
@@ -256,6 +275,7 @@ impl Benchmark {
         let mut report = Report::new("");
         report.add_value("seconds", (end_sample.time - start_time).as_secs_f64());
         report.add_flushes(&samples, &(start_sample.time..end_sample.time));
+        report.add_maximum("median_window_p99_ms", compute_median_p99(&samples, start_sample.time).as_secs_f64() * 1e3);
         report.add_value("fork_and_wake_count", (self.fork_count.get() - first_fork) as f64);
         report.add_usage(&start_sample, &end_sample, "flush");
         // The disks are read back on other hosts than wrote them.
