@@ -81,7 +81,8 @@ WAKE_METRICS = [
 def format_value(value: float) -> str:
     if math.isinf(value):
         return "over"
-    return f"{value:,.0f}" if value >= 99.5 else f"{value:#.{3 if value >= 1 else 2}g}"
+    decimal_count = sum(value < limit for limit in [100, 10, 0.1])
+    return f"{value:,.{decimal_count}f}"
 
 
 def format_table(

@@ -1,0 +1,100 @@
+# Comparing with other products
+
+**Problem.** A ratio to a peer means nothing if the peer is misconfigured, or is not durable. The results are in
+[docs/comparison.md](../docs/comparison.md). Every run mentioned here and not there is in
+[other-runs.jsonl](../docs/comparison/other-runs.jsonl). Tuning figures are single runs, up to ten at once on 8 cores.
+
+## One path for every system
+
+`bench flush --uri`, `bench jobs --uri` and `trace replay` drive every system, wakedisk included. `bench wake` needs
+wakedisk's API, so the script times wakes itself, from the launch of the process. That charges wakedisk for starting a
+host, which in service is already running, but needs no judgement about which part of a peer's start is the wake.
+
+`trace replay` refused the peers' empty disks, because they report every block as allocated. It gained `--assume-empty`.
+
+## s3backer: the version matters
+
+Debian's 1.5.4 has no NBD interface and had been measured write-through, at one round trip for each block. Version 2 is
+an nbdkit plugin whose flush uploads dirty blocks in parallel. It turned out to be the strongest peer in most rows, so it
+replaced 1.5.4.
+
+By its source, a flush collects only blocks whose upload has not begun. With the default write delay of 250 ms, it could
+return while an earlier block is still in flight. We set the delay to an hour, so that only flushes start uploads. That
+does not cover concurrent flushes, so the open loop runs write-through.
+
+| Block size | sqlite-wal, s | dpkg, s | pip, s | PUTs per flush | With `listBlocks`: sqlite-wal, s |
+|---|---|---|---|---|---|
+| 4 KiB | 31.7 | 14.6 | 24.4 | 13.4 | 32.8 |
+| 16 KiB | 54.9 | 25.4 | 30.1 | 4.6 | 30.8 |
+| 64 KiB | 38.1 | 20.2 | 27.5 | 2.3 | 29; another run failed verification |
+| 256 KiB | timeout | | | | 29; another run failed verification |
+| **1 MiB** | 29.7 | 15.5 | 19.3 | 1.5 | 31.8 |
+
+`listBlocks` spares the GET before a partial write to an absent block, and with 256 KiB blocks was the fastest setting
+(dpkg 12.9 s, pip 14.4 s, git 1.7 s). But in 2 of 10 runs with it, the disk returned zeros for blocks that it had been
+given, so it is off. We did not find the cause of that or of the timeout; the build is a development snapshot. On 100 disks,
+sqlite-wal took 32.4 s with 4 KiB or 256 KiB blocks, and 35.2 s with 1 MiB.
+
+## nbdkit: the cache filter halves job times
+
+The S3 plugin reads and writes a request's objects one after another, and a partial write costs a GET and a PUT.
+
+| Object size | sqlite-wal, s | With the write-back cache filter | Cold start on a sparse disk, s | With the filter |
+|---|---|---|---|---|
+| 16 KiB | timeout | | timeout | |
+| 64 KiB | 103 | 65 | timeout | 145 |
+| 256 KiB | 106 | 46 | timeout | 54 |
+| 1 MiB | 121 | 47 | 177 | 26 |
+| 4 MiB | timeout | 59 | 171 | 19 |
+
+On the full image, 4 MiB took 19.5 s and 16 MiB took 23.5 s.
+
+## ZeroFS: one file system shares one flush
+
+With six disks in one file system, ZeroFS 1 had a flush p50 of 211 ms and ran sqlite-wal in 46 s: a flush waits for the
+one in progress. With a process for each disk it had 97 ms and 24 s, the best of any peer, so the six jobs use that.
+The 100-disk rows keep one file system, which gives the fewest PUTs of any system.
+
+ZeroFS 2's six jobs exceeded the first timeout of 3 minutes three times, which hid the short jobs too. With 6 minutes,
+the longest took 205 s.
+
+## Cold starts: two wrong guesses
+
+**We expected every peer to pay a round trip for each of 1,444 dependent reads, about 160 s.** They do with small
+blocks. But the store does not limit a client's bandwidth, and large readahead turns that into speed:
+
+| s3backer, full image | Seconds | Downloaded MiB |
+|---|---|---|
+| 1 MiB blocks, 16 ahead | 7.9 | 291 |
+| 4 MiB, 4 ahead | 12.2 | 198 |
+| **4 MiB, 16 ahead** | 4.4 | 542 |
+| 16 MiB, 4 ahead | 5.3 | 573 |
+
+Wakedisk's read-around makes the same trade, 4.2 s for 512 MiB, so a new cold start is a tie. Only the access history
+separates them. More readahead might be faster still; it tends towards downloading the disk.
+
+**We first wrote only the blocks that the start reads.** On such a disk, readahead fetches almost nothing unneeded, and
+ZeroFS 1 took 16.7 s instead of 46 s. The published runs write the whole 3.1 GiB image.
+
+## Are the open loop's timeouts only the read-back?
+
+No. With `--no-verify` and 150 s, nbdkit carried 1,976 of 5,000 flushes/s at a p50 of 35 s, and both ZeroFS versions timed
+out again. s3backer carries the load on 4.0 to 4.6 cores, against wakedisk's 0.9 to 1.2. In one of its runs the store sent
+4,222 of about 150,000 responses late; that run is its worst, not its median.
+
+## Wakedisk twice
+
+The runs that alternated with the peers used `8eab9d3`, and `977d280` for cold starts. The engine then moved compression to
+a fixed pool, so all rows were measured again at `2535d75`, and those are published.
+
+| Three runs | Alternating | Published |
+|---|---|---|
+| 1 disk, p50 ms | 48, 49, 53 | 47, 48, 51 |
+| 100 disks, p50 ms | 59, 60, 63 | 58, 59, 59 |
+| Open loop, p99 ms | 199, 205, 265 | 185, 190, 191 |
+| sqlite-wal, s | 14.0, 14.1, 14.3 | 13.1, 13.6, 13.6 |
+| First cold start, s | 4.6, 4.9, 5.7 | 3.8, 4.2, 4.5 |
+| Second cold start, s | 1.4, 1.4, 1.8 | 1.3, 1.5, 1.6 |
+| First read after a crash, s | 3.8, 3.9, 4.0 | 3.7, 3.9, 4.0 |
+
+The last row is the price of the commit log and its lease: the baseline, which has neither, takes 1.2 s.
