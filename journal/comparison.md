@@ -32,7 +32,7 @@ does not cover concurrent flushes, so the open loop runs write-through.
 
 `listBlocks` spares the GET before a partial write to an absent block, and with 256 KiB blocks was the fastest setting
 (dpkg 12.9 s, pip 14.4 s, git 1.7 s). But in 2 of 10 runs with it, the disk returned zeros for blocks that it had been
-given, so it is off. We did not find the cause of that or of the timeout; the build is a development snapshot. On 100 disks,
+given, and a third timed out, so it is off. We did not find the cause of these or of the other timeout; the build is a development snapshot. On 100 disks,
 sqlite-wal took 32.4 s with 4 KiB or 256 KiB blocks, and 35.2 s with 1 MiB.
 
 ## nbdkit: the cache filter halves job times
