@@ -16,6 +16,6 @@ pub use dev_file::DevFile;
 pub use error::{ApiError, ErrorKind};
 pub use lifecycle::*;
 pub use maintenance::*;
-pub use size::{format_size, parse_bandwidth, parse_size};
+pub use size::{format_size, parse_bandwidth, parse_iops, parse_size};
 pub use transfer::*;
 pub use types::*;

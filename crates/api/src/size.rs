@@ -43,6 +43,11 @@ pub fn parse_bandwidth(text: &str) -> Result<NonZeroU64, String> {
     NonZeroU64::new(size).ok_or_else(|| format!("bandwidth {text:?} must be above zero; omit it for no limit"))
 }
 
+/// Parses requests per second.
+pub fn parse_iops(text: &str) -> Result<NonZeroU64, String> {
+    text.trim().parse().map_err(|_| format!("IOPS {text:?} must be an integer above zero; omit it for no limit"))
+}
+
 fn parse_unit(unit: &str) -> Option<u128> {
     let unit = unit.to_ascii_uppercase();
     if matches!(unit.as_str(), "" | "B" | "BYTE" | "BYTES") {
@@ -93,6 +98,14 @@ mod tests {
         {
             let message = parse_size(text).unwrap_err();
             assert!(message.contains(&format!("{text:?}")), "{message}");
+        }
+    }
+
+    #[test]
+    fn explains_how_to_remove_a_limit() {
+        assert_eq!(parse_iops("500").map(NonZeroU64::get), Ok(500));
+        for result in [parse_iops("0"), parse_bandwidth("0M")] {
+            assert!(result.unwrap_err().contains("omit it for no limit"));
         }
     }
 

@@ -9,8 +9,8 @@ use std::time::Duration;
 use anyhow::Context;
 use clap::builder::{BoolishValueParser, RangedU64ValueParser};
 use wakedisk_api::{
-    AUTO_HOST, Limits, TOKEN_VARIABLE, format_size, parse_api_url, parse_bandwidth, parse_size, read_token_variable,
-    validate_token,
+    AUTO_HOST, Limits, TOKEN_VARIABLE, format_size, parse_api_url, parse_bandwidth, parse_iops, parse_size,
+    read_token_variable, validate_token,
 };
 use wakedisk_engine::{Codec, EngineConfig, GcConfig};
 
@@ -74,7 +74,7 @@ pub struct Settings {
     // These two keep one guest from taking a host's capacity. Off, because no one value suits every machine. Set them
     // on hosts that run several tenants' guests. See journal/safe-defaults.md.
     /// Requests per second of a disk whose wake gives no --iops [default: unlimited]
-    #[arg(long, env = "WAKEDISK_DISK_IOPS", value_name = "COUNT", help_heading = "Limits")]
+    #[arg(long, env = "WAKEDISK_DISK_IOPS", value_name = "COUNT", value_parser = parse_iops, help_heading = "Limits")]
     pub disk_iops: Option<NonZeroU64>,
     /// Bytes per second of a disk whose wake gives no --bandwidth [default: unlimited]
     #[arg(long, env = "WAKEDISK_DISK_BANDWIDTH", value_name = "SIZE", value_parser = parse_bandwidth)]

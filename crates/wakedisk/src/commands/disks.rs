@@ -4,7 +4,7 @@ use std::num::NonZeroU64;
 
 use wakedisk_api::{
     Attachment, Client, Disk, DiskPage, DiskStatus, Limits, ListQuery, Protocol, WakeRequest, format_size,
-    parse_bandwidth, parse_size,
+    parse_bandwidth, parse_iops, parse_size,
 };
 
 use super::Action;
@@ -41,7 +41,7 @@ impl Action for CreateArgs {
 #[derive(clap::Args)]
 struct LimitFlags {
     /// Maximum requests per second
-    #[arg(long, value_name = "COUNT")]
+    #[arg(long, value_name = "COUNT", value_parser = parse_iops)]
     iops: Option<NonZeroU64>,
     /// Maximum bytes read and written per second, such as 200M
     #[arg(long, value_name = "SIZE", value_parser = parse_bandwidth)]

@@ -108,7 +108,9 @@ impl Action for ImportArgs {
 }
 
 #[derive(clap::Args)]
-#[command(after_help = "An awake disk is exported as of the start. The file appears only when it is complete.")]
+#[command(
+    after_help = "An awake disk is exported as of the start. The file appears only when it is complete, with mode 0600."
+)]
 pub struct ExportArgs {
     /// A disk, or one of its snapshots
     #[arg(value_name = "DISK[@SNAPSHOT]")]
@@ -130,6 +132,7 @@ pub struct ExportedImage {
 
 impl ExportArgs {
     fn create_partial_file(&self) -> Result<tempfile::NamedTempFile> {
+        ensure!(self.file != Path::new("-"), "a sparse image cannot go to standard output; name a file");
         if let Ok(metadata) = self.file.symlink_metadata() {
             ensure!(metadata.is_file(), "it exists and is not a regular file");
             ensure!(self.force, "it exists; pass --force to replace it");

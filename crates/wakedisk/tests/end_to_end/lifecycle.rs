@@ -136,6 +136,7 @@ async fn refuses_unusable_files_and_names_the_conversion_of_qcow2() {
         (["import", "disk", to_text(&empty)], "it is empty"),
         (["import", "disk", to_text(&missing)], "No such file"),
         (["import", "disk", to_text(directory.path())], "neither a regular file"),
+        (["export", "disk", "-"], "standard output"),
         (["export", "disk", to_text(&missing)], "disk does not exist"),
         (["export", "disk", to_text(directory.path())], "not a regular file"),
     ] {
