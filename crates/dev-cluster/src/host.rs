@@ -120,6 +120,13 @@ impl Host {
         self.wait_until_ready().await
     }
 
+    /// Opens the cache's non-empty files for reading and writing, so that a caller can damage them.
+    pub fn open_cache_files(&self) -> Vec<fs::File> {
+        let entries = fs::read_dir(self.get_cache_directory()).into_iter().flatten().flatten();
+        let files = entries.filter_map(|entry| fs::File::options().read(true).write(true).open(entry.path()).ok());
+        files.filter(|file| file.metadata().is_ok_and(|metadata| metadata.len() > 0)).collect()
+    }
+
     /// Deletes the cache directory, whether or not the host runs.
     pub fn wipe_cache(&self) -> Result<()> {
         let directory = self.get_cache_directory();

@@ -1,8 +1,7 @@
 //! Faults of one host's process, cache and network.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::os::unix::fs::FileExt;
-use std::path::Path;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -68,15 +67,10 @@ pub fn choose_fault_duration(random: &mut StdRng) -> Duration {
     Duration::from_millis(random.random_range(range))
 }
 
-fn open_cache_files(directory: &Path) -> Vec<File> {
-    let entries = fs::read_dir(directory).into_iter().flatten().flatten();
-    entries.filter_map(|entry| File::options().read(true).write(true).open(entry.path()).ok()).collect()
-}
-
 /// Overwrites single bytes with random ones, and blocks with other blocks. Returns whether the cache had any data.
-fn corrupt_cache(directory: &Path) -> bool {
+fn corrupt_cache(files: Vec<File>) -> bool {
     let mut has_corrupted = false;
-    for file in open_cache_files(directory) {
+    for file in files {
         let block_count = file.metadata().map_or(0, |metadata| metadata.len() / 4096);
         let choose_offset = || rand::random_range(0..block_count) * 4096;
         let mut block = [0; 4096];
@@ -131,7 +125,6 @@ pub async fn inject_host_faults(
         let (fault, name) = faults.pop().expect("ROUND is not empty");
         let duration = choose_fault_duration(&mut random);
         let trigger_delay = Duration::from_millis(random.random_range(0..3000));
-        let cache_directory = host.host.get_cache_directory();
         // Dropping this future would stop the pass.
         let mut gc_pass = std::pin::pin!(host.get_client().collect_garbage(GcRequest::default(), drop));
         let is_applicable = match fault {
@@ -139,7 +132,10 @@ pub async fn inject_host_faults(
             HostFault::KillDuringRecovery | HostFault::PauseDuringRecovery => {
                 stop.run_until_cancelled(wait_for_recovery(host)).await == Some(true) && wait(trigger_delay).await
             }
-            HostFault::CacheCorruption => tokio::task::spawn_blocking(move || corrupt_cache(&cache_directory)).await?,
+            HostFault::CacheCorruption => {
+                let files = host.host.open_cache_files();
+                tokio::task::spawn_blocking(move || corrupt_cache(files)).await?
+            }
             _ => true,
         };
         if !is_applicable {
@@ -180,7 +176,7 @@ pub async fn inject_host_faults(
             HostFault::CacheCorruption => {}
             HostFault::CacheDeletion => {
                 // Without truncation, the host would keep reading the deleted files through its descriptors.
-                open_cache_files(&host.host.get_cache_directory()).iter().try_for_each(|file| file.set_len(0))?;
+                host.host.open_cache_files().iter().try_for_each(|file| file.set_len(0))?;
                 host.host.wipe_cache()?;
             }
         }

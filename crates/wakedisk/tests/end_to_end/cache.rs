@@ -1,11 +1,10 @@
 //! Promise 4: the state of the local cache never changes what is read.
 
-use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
-use std::path::Path;
 
 use wakedisk_bench::Guest;
 use wakedisk_bench::load::{Load, LoadArgs, collect_samples};
+use wakedisk_dev_cluster::Host;
 
 use crate::fixture::*;
 
@@ -20,29 +19,18 @@ async fn read_into_cache(fixture: &Fixture) -> Vec<Guest> {
     fixture.take_over(&guests, 1).await
 }
 
-/// Opens the non-empty files of a cache.
-fn open_cache_files(directory: &Path) -> Vec<(File, u64)> {
-    let paths = fs::read_dir(directory).into_iter().flatten().map(|entry| entry.unwrap().path());
-    let files = paths.filter_map(|path| File::options().write(true).open(path).ok());
-    files
-        .map(|file| (file.metadata().unwrap().len(), file))
-        .filter(|(size, _)| *size > 0)
-        .map(|(size, file)| (file, size))
-        .collect()
-}
-
 /// Applies `damage` to the filled cache of host 1, first while the disk is idle and then under load.
-async fn verify_with_damage(fixture: &Fixture, damage: impl Fn(&Path)) {
+async fn verify_with_damage(fixture: &Fixture, damage: impl Fn(&Host)) {
     let guests = read_into_cache(fixture).await;
-    let directory = fixture.get_host(1).get_cache_directory();
-    wait_until("a cache fill", async || !open_cache_files(&directory).is_empty()).await;
-    damage(&directory);
+    let host = fixture.get_host(1);
+    wait_until("a cache fill", async || !host.open_cache_files().is_empty()).await;
+    damage(&host);
     fixture.verify_disks(&guests).await;
 
     let load = Load::start(&LoadArgs { working_set: 16 << 20, ..LoadArgs::default() }, &guests).unwrap();
     for _ in 0..5 {
         wait_for_flushes(&load, 5).await;
-        damage(&directory);
+        damage(&host);
         guests[0].session.read(0, DATA_BLOCK_COUNT).await.unwrap();
     }
     collect_samples(&guests, load.stop().await).unwrap();
@@ -53,18 +41,19 @@ async fn verify_with_damage(fixture: &Fixture, damage: impl Fn(&Path)) {
 
 async fn deleting_the_cache_changes_no_read(store_kind: StoreKind) {
     let fixture = Fixture::start(store_kind, 2).await;
-    verify_with_damage(&fixture, |directory| {
+    verify_with_damage(&fixture, |host| {
         // Without truncation, the host would keep reading the deleted files through its descriptors.
-        open_cache_files(directory).iter().for_each(|(file, _)| file.set_len(0).unwrap());
-        fixture.get_host(1).wipe_cache().unwrap();
+        host.open_cache_files().iter().for_each(|file| file.set_len(0).unwrap());
+        host.wipe_cache().unwrap();
     })
     .await;
 }
 
 async fn corrupting_the_cache_changes_no_read(store_kind: StoreKind) {
     let fixture = Fixture::start(store_kind, 2).await;
-    verify_with_damage(&fixture, |directory| {
-        for (file, size) in open_cache_files(directory) {
+    verify_with_damage(&fixture, |host| {
+        for file in host.open_cache_files() {
+            let size = file.metadata().unwrap().len();
             (0..size).step_by(10_007).for_each(|offset| file.write_all_at(b"corrupt", offset).unwrap());
         }
     })
@@ -82,8 +71,8 @@ mod privileged {
         assert!(host.terminate().await.unwrap().success());
         let _mount = Mount::create(&[&"--types=tmpfs", &"--options=size=8m", &"tmpfs"], &host.get_cache_directory());
         host.restart().await.unwrap();
-        verify_with_damage(&fixture, |directory| {
-            let error = fs::write(directory.join("filler"), vec![1; 8 << 20]).unwrap_err();
+        verify_with_damage(&fixture, |host| {
+            let error = std::fs::write(host.get_cache_directory().join("filler"), vec![1; 8 << 20]).unwrap_err();
             assert_eq!(error.kind(), std::io::ErrorKind::StorageFull);
         })
         .await;
