@@ -88,4 +88,5 @@ same runs gave 93-103 ms (log-normal), so all figures use that warm-up.
 A host with 60 MB of dirty data reached 2.5 GB RSS with 140 threads. Compression ran on tokio's blocking pool, which
 grows with each burst, and every thread keeps an allocator heap. A fixed pool cut the peak of `bench jobs` from
 1,295-1,360 to 781-783 MiB, and that of a store outage from 1,939-2,130 to 1,521-1,596 MiB. Turning off transparent
-huge pages on top gained under 50 MiB, and was dropped.
+huge pages on top gained under 50 MiB under load. They are off for the sake of idle hosts: see
+[data-path.md](data-path.md).

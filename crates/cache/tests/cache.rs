@@ -1,3 +1,5 @@
+//! The cache through its public interface, with damaged and missing storage.
+
 use std::fs;
 use std::io::{self, IoSlice};
 use std::ops::Range;

@@ -1,7 +1,7 @@
 //! The one envelope around everything stored: version, codec, lengths, payload and checksum.
 //!
 //! The checksum also covers a *context* that is not stored: the object's key, or the entry's location in a pack.
-//! Intact bytes that are read from the wrong place therefore fail verification too.
+//! Intact bytes that are read from the wrong location therefore fail verification too.
 
 use std::cell::RefCell;
 

@@ -1,3 +1,5 @@
+//! The simulator's command line.
+
 use std::num::NonZeroUsize;
 use std::process::ExitCode;
 use std::sync::OnceLock;

@@ -1,3 +1,5 @@
+//! Objects that are kept on disk with `--dir`.
+
 use wakedisk_dev_store::{DevStore, DevStoreArgs};
 use wakedisk_store::Backend;
 

@@ -1,3 +1,5 @@
+//! Injected faults and the control endpoint.
+
 use std::time::Duration;
 
 use bytes::Bytes;

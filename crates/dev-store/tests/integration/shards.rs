@@ -1,3 +1,5 @@
+//! Routers in front of several shards.
+
 use wakedisk_store::{Backend, StoreError};
 
 use crate::{Fixture, create_backend, create_object, read_object, start_router, wait_until};

@@ -1,3 +1,5 @@
+//! Garbage collection.
+
 use std::time::Duration;
 
 use futures::future::join_all;

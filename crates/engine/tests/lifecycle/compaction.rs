@@ -1,3 +1,5 @@
+//! Compaction of awake and sleeping disks.
+
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rand_distr::Zipf;

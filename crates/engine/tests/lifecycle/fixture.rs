@@ -1,3 +1,5 @@
+//! Engines on a shared in-memory store, whose requests a test can hold, fail or record.
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};

@@ -1,3 +1,5 @@
+//! Forks and their pins.
+
 use std::time::Duration;
 
 use futures::future::join_all;

@@ -1,3 +1,5 @@
+//! fsck's findings and its accounting.
+
 use parking_lot::Mutex;
 use wakedisk_engine::FsckOptions;
 

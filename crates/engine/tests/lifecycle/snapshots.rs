@@ -1,3 +1,5 @@
+//! Snapshots, restores, resizing and deletion.
+
 use wakedisk_block::BlockDevice;
 use wakedisk_engine::{EngineError, WakeMode};
 

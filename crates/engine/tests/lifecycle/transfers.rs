@@ -1,3 +1,5 @@
+//! Imports and exports.
+
 use std::collections::BTreeMap;
 
 use bytes::Bytes;

@@ -1,3 +1,5 @@
+//! The rules of forks and pins.
+
 /// A protocol rule that [`super::ForkModel::removed_rule`] can disable.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Rule {

@@ -1,3 +1,5 @@
+//! The rules of pack collection.
+
 /// A protocol rule that [`super::PackModel::removed_rule`] can disable.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Rule {

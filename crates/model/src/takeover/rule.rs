@@ -1,3 +1,5 @@
+//! The rules of the commit log and takeover.
+
 /// A protocol rule that [`super::TakeoverModel::removed_rule`] can disable.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Rule {
