@@ -1,4 +1,5 @@
-//! Snapshots, forks, transfers, GC and fsck, on an in-memory store and a paused clock.
+//! The engine on an in-memory store and a paused clock: the commit log, prefetch, the disk lifecycle, GC, fsck and
+//! format compatibility.
 
 mod collection;
 mod commit_log;
