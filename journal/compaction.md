@@ -46,7 +46,7 @@ disk for it.
 | Option | Stored per live byte, mean and worst |
 |---|---|
 | Copy at once, and let the next ordinary checkpoint publish it | 1.34 and 1.36, with thresholds of 1.22 and 1.17 (100 disks of 40 to 55 MiB live; amplification 2.36) |
-| Wait until a checkpoint is due, delay it by up to 3 s, and copy then (chosen) | 1.26 and 1.27 on the same load, with thresholds of 1.23 and 1.19 and age instead of √age (amplification 2.21) |
+| Wait until a checkpoint is due, delay it by up to 3 s, and copy then (chosen) | 1.26 and 1.26 on the same load, with thresholds of 1.23 and 1.19 and age instead of √age (amplification 2.21) |
 
 The first version missed the target because original and copy both existed for a whole interval, and a step is a tenth
 of a small disk. Neither version adds a checkpoint.
