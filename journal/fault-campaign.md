@@ -20,8 +20,20 @@ documentation, independently of the engine.
 | GC deletes nothing live; snapshots do not change | The final read, a fork of each snapshot, and `fsck` of all data |
 | Wall clocks do not matter | Clocks jump by up to 17 days |
 
-Not checked here: vhost-user-blk, FUA, partial blocks, `--request-deadline`, `--no-lease`, restore, resize, delete,
-import, export, writes to forks, damaged objects in the store, clock *rates*, and any store but `dev-store`.
+A second comparison of this list with [guarantees.md](../docs/guarantees.md), at 754ed2b, found a check for each of the
+five promises. The campaign does not cover the following:
+
+| Not covered | Covered by |
+|---|---|
+| vhost-user-blk, FUA, partial blocks, any store but `dev-store` | Guest, protocol and end-to-end tests; MinIO is the only other store |
+| `--request-deadline` (the second half of promise 5), `--no-lease`, clock *rates* | The simulator, at the engine's level; no test passes either flag to the daemon |
+| Restore, resize, delete, import, export, writes to forks | The simulator and engine tests |
+| Damaged packs, records and heads; `--memory-limit` as a bound | Engine tests |
+| A damaged header of a commit object | The simulator checks that no wrong data is read, but not that a restored object unblocks the wakes |
+| A snapshot includes unflushed writes. The campaign's guests flush before each one | An engine test |
+| Durations: 13 s to a wake after a crash, a stall of a second after a seal, latency with a slow cache. Progress is required only after the last fault | Benchmarks measure takeovers; no test bounds a duration |
+| A host refuses a store that ignores `If-None-Match` or `If-Match` | **No test.** Checked once for each header against a mock store: the host exits with status 1 and names the header |
+| Writes fail after 4 million unflushed extents | **No test** |
 
 ## Design
 
@@ -66,6 +78,9 @@ another machine's wake had returned, including those to a dead host; none succee
 | One machine, two runs | 85ce9eb, 0839c3a | 4, 128 | 5 + 5 | 335 | 626,437 (95,917) | 3,118 | 1.6 M | 46 |
 | One machine, small limits | 0839c3a | 4, 64 | 5 | 174 | 318,146 (37,558) | 1,549 | 0.6 M | 18 |
 | One machine, churn | 0839c3a | 4, 80 | 4 | 108 | 511,557 (57,062) | 4,453 | 2.0 M | 85 |
+| One machine | 754ed2b | 4, 128 | 5 | 166 | 340,209 (54,339) | 1,441 | 0.7 M | 17 |
+| One machine, small limits | 754ed2b | 4, 64 | 5 | 182 | 418,685 (48,168) | 1,158 | 0.7 M | 13 |
+| One machine, churn | 754ed2b | 4, 80 | 4 | 126 | 702,945 (74,288) | 3,993 | 2.0 M | 100 |
 | 12 machines, A | 54395c6 | 8, 1,200 | 13 | 538 | 9,778,752 (1,196,307) | 67,219 | 21.1 M | 425 |
 | 12 machines, B | 0839c3a | 8, 1,500 | 12 | 495 | 9,990,697 (1,644,206) | 83,460 | 22.6 M | 534 |
 
