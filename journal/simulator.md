@@ -104,7 +104,7 @@ Survivors and rare catches changed the simulator:
 ## 100,000 seeds
 
 At e71a3b3, seeds 0 to 99,999 all passed: 465 s on 12 threads of a loaded machine, 34 ms of CPU a seed. At 67ee057, after
-re-attachment was changed to use one checkpoint, seeds 100,000 to 199,999 all passed too. The counts are from the first run.
+re-attachment was changed to use one checkpoint, seeds 100,000 to 199,999 all passed too. So did seeds 2,000,000 to 2,099,999 at 754ed2b. The counts are from the first run.
 
 | Event | Seeds | Count |
 |---|---|---|

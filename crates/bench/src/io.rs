@@ -20,6 +20,7 @@ use crate::histogram::LatencyHistogram;
 use crate::load::parse_aligned_size;
 use crate::report::Report;
 use crate::setup::{AwakeDisk, Setup, SetupArgs};
+use crate::usage::UsageSample;
 
 const BLOCK_BYTES: u64 = BLOCK_SIZE as u64;
 /// 1 MiB.
@@ -191,15 +192,17 @@ async fn measure_random_io(args: &IoArgs, recorder: &Recorder, guest: &Guest, re
     Ok(())
 }
 
+/// Requests are counted from `origin`, since a wake already prefetches the start of the disk.
 async fn measure_sequential_io(
     args: &IoArgs,
     setup: &Setup,
     guest: &Guest,
     operation: Operation,
+    origin: UsageSample,
     report: &mut Report,
 ) -> Result<()> {
     let name = format!("sequential_{}", operation.name());
-    let start = setup.take_sample().await?;
+    let start = UsageSample { counters: origin.counters, ..setup.take_sample().await? };
     run_sequentially(&guest.session, operation, args.size, args.queue_depth).await.context(name.clone())?;
     let end = setup.take_sample().await?;
     let seconds = (end.time - start.time).as_secs_f64();
@@ -217,9 +220,11 @@ pub async fn run(mut args: IoArgs) -> Result<Report> {
         Report::new(format!("io: {size} at {ratio:.1}:1, depth {}; {}", args.queue_depth, setup.describe()));
     let recorder = Recorder::new()?;
     let guests = Guest::connect_all(&recorder, &setup.open_disks(1, args.size).await?).await?;
-    measure_sequential_io(&args, &setup, &guests[0], Operation::Write(args.compressibility), &mut report).await?;
+    let (write, origin) = (Operation::Write(args.compressibility), setup.take_sample().await?);
+    measure_sequential_io(&args, &setup, &guests[0], write, origin, &mut report).await?;
+    let origin = setup.take_sample().await?;
     let guests = move_guests(&setup, &recorder, &guests).await?;
-    measure_sequential_io(&args, &setup, &guests[0], Operation::Read, &mut report).await?;
+    measure_sequential_io(&args, &setup, &guests[0], Operation::Read, origin, &mut report).await?;
     if args.rounds > 0 {
         measure_random_io(&args, &recorder, &guests[0], &mut report).await?;
     }
