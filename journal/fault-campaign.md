@@ -31,7 +31,7 @@ five promises. The campaign does not cover the following:
 | Damaged packs, records and heads; `--memory-limit` as a bound | Engine tests |
 | A damaged header of a commit object | The simulator checks that no wrong data is read, but not that a restored object unblocks the wakes |
 | A snapshot includes unflushed writes. The campaign's guests flush before each one | An engine test |
-| Durations: 13 s to a wake after a crash, a stall of a second after a seal, latency with a slow cache. Progress is required only after the last fault | Benchmarks measure takeovers; no test bounds a duration |
+| Durations: 13 s to a wake after a crash, a stall of a second after a seal, latency with a slow cache. Progress is required only after the last fault | Benchmarks measure takeovers |
 | A host refuses a store that ignores `If-None-Match` or `If-Match` | **No test.** Checked once for each header against a mock store: the host exits with status 1 and names the header |
 | Writes fail after 4 million unflushed extents | **No test** |
 
@@ -83,32 +83,37 @@ another machine's wake had returned, including those to a dead host; none succee
 | One machine, churn | 754ed2b | 4, 80 | 4 | 126 | 702,945 (74,288) | 3,993 | 2.0 M | 100 |
 | 12 machines, A | 54395c6 | 8, 1,200 | 13 | 538 | 9,778,752 (1,196,307) | 67,219 | 21.1 M | 425 |
 | 12 machines, B | 0839c3a | 8, 1,500 | 12 | 495 | 9,990,697 (1,644,206) | 83,460 | 22.6 M | 534 |
+| 12 machines, C | 754ed2b | 8, 1,500 | 13 | 510 | 9,923,786 (1,635,814) | 59,490 | 22.2 M | 568 |
 
 "Small limits" has 16 MiB of memory and of cache, 4 lanes, packs of 256 KiB, and checkpoints and GC every 2 s. "Churn"
-has `--session-duration 2s --host-fault-interval 3s --latency 2ms..20ms`. A and B had 8 hosts of 4 cores, the standard
+has `--session-duration 2s --host-fault-interval 3s --latency 2ms..20ms`. A to C had 8 hosts of 4 cores, the standard
 store on 3 shards, a recorder, and `--commit-size-target=192K --cache-size=512M --gc-interval=20s --gc-rate=1000`.
-Their longest flushes took 56 and 54 s; single faults lasted up to 45 s, and overlapped.
+Their longest flushes took 56, 54 and 54 s; single faults lasted up to 45 s, and overlapped.
 
-| Fault | A | B |
-|---|---|---|
-| SIGKILL, with the cache kept or deleted | 60 | 46 |
-| SIGKILL during a recovery; during a GC pass | 15; 31 | 10; 26 |
-| SIGSTOP; during a recovery | 54; 11 | 49; 8 |
-| Graceful restart | 28 | 23 |
-| Cache corrupted; deleted | 29; 28 | 23; 24 |
-| API unreachable for peers | 31 | 24 |
-| Host cut off from peers and store | | 50 |
-| Host's store requests dropped or refused; responses dropped | 47; 31 | 42; 29 |
-| Store outage | 15 | 15 |
-| 500, 503, 409, error after a write, lost response | 78 | 70 |
-| Late writes | 30 | 30 |
-| *Machine:* power loss (in B, once of all 8 hosts) | 10 | 4 |
-| *Machine:* destroyed | 2 | 2 |
-| *Machine:* paused for 12 to 45 s (in B, once a store shard) | 3 | 4 |
-| *Machine:* two-way; one-way network partition | 10; 10 | 4; 4 |
-| *Machine:* packet loss, duplication and reordering | 5 | 1 |
-| *Machine:* clock jump (in B, of all 8 hosts) | 5 | 3 |
-| *Machine:* cache disk full; slow | 2; 3 | 2; 2 |
+The four runs at 754ed2b repeat those at 0839c3a, once each; C ran 40 s longer than B.
+The goal was 500 faults and 10 million flushes. No single run has both: C is 0.8% short of the flushes. The four
+together have 984 faults and 11,385,625 flushes.
+
+| Fault | A | B | C |
+|---|---|---|---|
+| SIGKILL, with the cache kept or deleted | 60 | 46 | 44 |
+| SIGKILL during a recovery; during a GC pass | 15; 31 | 10; 26 | 13; 27 |
+| SIGSTOP; during a recovery | 54; 11 | 49; 8 | 50; 11 |
+| Graceful restart | 28 | 23 | 23 |
+| Cache corrupted; deleted | 29; 28 | 23; 24 | 25; 24 |
+| API unreachable for peers | 31 | 24 | 26 |
+| Host cut off from peers and store | | 50 | 49 |
+| Host's store requests dropped or refused; responses dropped | 47; 31 | 42; 29 | 45; 29 |
+| Store outage | 15 | 15 | 15 |
+| 500, 503, 409, error after a write, lost response | 78 | 70 | 73 |
+| Late writes | 30 | 30 | 30 |
+| *Machine:* power loss (in B and C, once of all 8 hosts) | 10 | 4 | 4 |
+| *Machine:* destroyed | 2 | 2 | 2 |
+| *Machine:* paused for 12 to 45 s (in B and C, once a store shard) | 3 | 4 | 4 |
+| *Machine:* two-way; one-way network partition | 10; 10 | 4; 4 | 4; 4 |
+| *Machine:* packet loss, duplication and reordering | 5 | 1 | 1 |
+| *Machine:* clock jump (in B and C, of all 8 hosts) | 5 | 3 | 3 |
+| *Machine:* cache disk full; slow | 2; 3 | 2; 2 | 2; 2 |
 
 Two failures were the campaign's own. Run A lacks the progress check, because the signal meant to start it killed the
 machines' drivers; in B, all guests finished within 20 s. The 6-minute run reported a host that exited with status 1
@@ -118,11 +123,19 @@ after SIGTERM: it had lost two disks while it stopped, and that status is intend
 
 None breaks a promise.
 
+- **Slow shutdown after throttling.** At 754ed2b, a host with every disk asleep took 15 to 60 s to exit after SIGTERM
+  four times in C, and 35 to 90 s four times in the standard run on one machine. On a restart, its guests stall for that
+  long. Where the times could be compared, the stop came during 503 responses or within a minute of them.
+  `Engine::shut_down` waits for the deletion of its log's slots, in serial batches that shrink to 4 keys after
+  throttling and recover with a half-life of 30 s. That cause comes from the logs and the code, not from an experiment.
+  The campaign passes, because its timeout for a graceful stop is 120 s.
 - **Memory.** In A, hosts with 110 disks, 2,300 flushes/s and 50 to 70 MB of dirty data reached 2.3 to 2.6 GB resident,
   with 104 to 143 threads and 1.4 to 1.8 GB of huge pages. One with 60 threads had 1.0 GB. Per-thread allocator heaps
-  on the blocking pool are the suspect; this was not confirmed.
+  on the blocking pool are the suspect; this was not confirmed. In C, with transparent huge pages off, one sample of
+  the 8 hosts showed peaks of 0.25 to 0.6 GB and 23 to 42 threads; the processes were 4 to 62 s old.
 - **False alarms in the log.** A slow recoverer logs `cannot recover disk ... is damaged` for each disk (88 in one
   case) after another has finished and deleted the slots. A zombie logs `cannot update the manifest ... is missing`
-  just before it learns that it is fenced. Both are at level ERROR.
+  just before it learns that it is fenced. Both were at level ERROR. At 754ed2b the first did not appear, and the
+  second appeared twice, at level WARN.
 - A host that starts during a store outage exits instead of waiting, so it needs a supervisor that restarts it.
 - A successful `sleep` proves durability only if the host still held the disk. Only a flush always does.
