@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use wakedisk_format::DiskName;
@@ -13,6 +14,8 @@ use crate::context::Context;
 use crate::error::{EngineError, Result};
 use crate::name_locks::NameLocks;
 use crate::{Disk, catalog, gc, log, maintenance, takeover};
+
+const CLEAN_UP_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Every operation is cancel-safe, and retries store failures without end.
 pub struct Engine {
@@ -56,7 +59,9 @@ impl Engine {
         let log_id = self.context.logs.wait_for_active().await.id;
         self.is_retiring.store(true, Relaxed);
         let descriptor = self.context.start_recovery(log_id, None, None).await?;
-        self.context.clean_up_log(Class::Control, log_id, &descriptor).await;
+        // Deleting is slow after throttling, and guests wait for a restart. The log's watchers finish what is left.
+        let clean_up = self.context.clean_up_log(Class::Control, log_id, &descriptor);
+        _ = tokio::time::timeout(CLEAN_UP_TIMEOUT, clean_up).await;
         self.context.shutdown.cancel();
         results.into_iter().try_for_each(|result| result.map(drop))
     }

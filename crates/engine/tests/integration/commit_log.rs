@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use tokio::time::timeout;
 use wakedisk_block::BlockDevice;
-use wakedisk_engine::{EngineError, WakeMode};
+use wakedisk_engine::{EngineConfig, EngineError, WakeMode};
 use wakedisk_format::CommitHeader;
 use wakedisk_sim::{Fault, Method};
 use wakedisk_store::StoreError;
@@ -185,5 +185,20 @@ async fn damaged_head_of_an_awake_disk_does_not_lose_its_records() {
     sleep_seconds(120).await;
     assert!(host.engine.get_open_disks().is_empty());
     cluster.store.set_object(&key, original);
+    cluster.assert_content("disk", &image).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn shutdown_leaves_slow_deletions_to_a_peer() {
+    let cluster = Cluster::default();
+    let (host, _peer) = (cluster.start_host().await, cluster.start_host().await);
+    let image = create_flushed_disk(&host, "disk").await;
+    host.hold_requests(Method::Delete, "logs/");
+    timeout(Duration::from_secs(10), host.engine.shut_down()).await.unwrap().unwrap();
+    host.process.crash();
+    assert_eq!(cluster.count_objects("hosts/"), 2);
+    sleep_seconds(60).await;
+    let seal_count = EngineConfig::default().lane_count;
+    assert_eq!((cluster.count_objects("hosts/"), list_slots(&cluster).len()), (1, seal_count));
     cluster.assert_content("disk", &image).await;
 }
