@@ -202,3 +202,18 @@ async fn shutdown_leaves_slow_deletions_to_a_peer() {
     assert_eq!((cluster.count_objects("hosts/"), list_slots(&cluster).len()), (1, seal_count));
     cluster.assert_content("disk", &image).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn damaged_commit_header_blocks_wakes_until_it_is_restored() {
+    let cluster = Cluster::default();
+    let host = cluster.start_host().await;
+    let image = create_flushed_disk(&host, "disk").await;
+    host.process.crash();
+    let key = list_slots(&cluster).remove(0);
+    let original = cluster.store.get_object(&key).unwrap();
+    cluster.store.set_object(&key, Some(vec![0xff; original.len()].into()));
+    let result = cluster.start_host().await.engine.wake_disk(&parse_name("disk"), WakeMode::Force).await;
+    assert!(matches!(result, Err(EngineError::Damaged(_))));
+    cluster.store.set_object(&key, Some(original));
+    cluster.assert_content("disk", &image).await;
+}
