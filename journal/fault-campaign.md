@@ -69,7 +69,8 @@ wide and also needs frequent wakes and a fast store. The campaign is weakest at 
 
 ## Runs
 
-No run had a violation, an unexplained guest error, a panic or an `fsck` problem. A zombie flush is one issued after
+No run had a violation, a panic or an `fsck` problem. **One run failed**, with one unexplained guest error: see the
+delayed sleep request under [Findings](#findings). It was not repeated. A zombie flush is one issued after
 another machine's wake had returned, including those to a dead host; none succeeded.
 
 | Run | Commit | Hosts, disks | Minutes | Faults | Acknowledged flushes (empty) | Zombie flushes | Blocks read | Snapshots |
@@ -81,6 +82,9 @@ another machine's wake had returned, including those to a dead host; none succee
 | One machine | 754ed2b | 4, 128 | 5 | 166 | 340,209 (54,339) | 1,441 | 0.7 M | 17 |
 | One machine, small limits | 754ed2b | 4, 64 | 5 | 182 | 418,685 (48,168) | 1,158 | 0.7 M | 13 |
 | One machine, churn | 754ed2b | 4, 80 | 4 | 126 | 702,945 (74,288) | 3,993 | 2.0 M | 100 |
+| One machine | 0a00115 | 4, 128 | 5 | 177 | 428,690 (57,827) | 1,380 | 0.9 M | 15 |
+| One machine, small limits: **failed** | 0a00115 | 4, 64 | 5 | 181 | 405,472 (47,337) | 1,249 | 0.7 M | 14 |
+| One machine, churn | 0a00115 | 4, 80 | 4 | 129 | 679,693 (72,287) | 4,211 | 2.1 M | 98 |
 | 12 machines, A | 54395c6 | 8, 1,200 | 13 | 538 | 9,778,752 (1,196,307) | 67,219 | 21.1 M | 425 |
 | 12 machines, B | 0839c3a | 8, 1,500 | 12 | 495 | 9,990,697 (1,644,206) | 83,460 | 22.6 M | 534 |
 | 12 machines, C | 754ed2b | 8, 1,500 | 13 | 510 | 9,923,786 (1,635,814) | 59,490 | 22.2 M | 568 |
@@ -121,14 +125,25 @@ after SIGTERM: it had lost two disks while it stopped, and that status is intend
 
 ## Findings
 
-None breaks a promise.
+None breaks one of the five promises. The first breaks the rule that faults cost time, not errors.
 
-- **Slow shutdown after throttling.** At 754ed2b, a host with every disk asleep took 15 to 60 s to exit after SIGTERM
+- **A delayed sleep request disconnects a later guest (open).** A forced wake asks the holder to sleep the disk, and
+  the request names only the disk. In the small-limits run at 0a00115, host m3 sent it to m1 during a partition, timed
+  out after 300 ms and took the disk by sealing. Five seconds later m1 woke the disk again, in epoch 18. The partition
+  ended after another 10 s, and 36 ms later m1 put the disk to sleep and closed its guest's connection, with no other
+  sleep or forced wake in progress. No data was lost. The cause comes from the record, the logs and the code; no test
+  reproduces it yet. The request should name the holder's attachment, and the holder should refuse any other.
+- **Slow shutdown after throttling (fixed in 0a00115).**
+  At 754ed2b, a host with every disk asleep took 15 to 60 s to exit after SIGTERM
   four times in C, and 35 to 90 s four times in the standard run on one machine. On a restart, its guests stall for that
   long. Where the times could be compared, the stop came during 503 responses or within a minute of them.
-  `Engine::shut_down` waits for the deletion of its log's slots, in serial batches that shrink to 4 keys after
+  `Engine::shut_down` waited for the deletion of its log's slots, in serial batches that shrink to 4 keys after
   throttling and recover with a half-life of 30 s. That cause comes from the logs and the code, not from an experiment.
-  The campaign passes, because its timeout for a graceful stop is 120 s.
+  The campaign passed, because its timeout for a graceful stop is 120 s. The deletion now has a timeout of 3 s. That is
+  safe: the log is already `Recovered`, and its marker is deleted last, so a watcher finishes the deletion.
+  In the three runs on one machine at 0a00115, 31 of 34 stops took under 5 s. The others took 10 to 15 s, 20 to 25 s and
+  about 34 s, during store faults; in the longest, 32 s went to putting the disks to sleep. None continued for 10 s
+  after its last disk was asleep. The logs have no line for the exit, only a progress message every 5 s.
 - **Memory.** In A, hosts with 110 disks, 2,300 flushes/s and 50 to 70 MB of dirty data reached 2.3 to 2.6 GB resident,
   with 104 to 143 threads and 1.4 to 1.8 GB of huge pages. One with 60 threads had 1.0 GB. Per-thread allocator heaps
   on the blocking pool are the suspect; this was not confirmed. In C, with transparent huge pages off, one sample of
