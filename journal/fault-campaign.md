@@ -88,15 +88,16 @@ another machine's wake had returned, including those to a dead host; none succee
 | 12 machines, A | 54395c6 | 8, 1,200 | 13 | 538 | 9,778,752 (1,196,307) | 67,219 | 21.1 M | 425 |
 | 12 machines, B | 0839c3a | 8, 1,500 | 12 | 495 | 9,990,697 (1,644,206) | 83,460 | 22.6 M | 534 |
 | 12 machines, C | 754ed2b | 8, 1,500 | 13 | 510 | 9,923,786 (1,635,814) | 59,490 | 22.2 M | 568 |
+| 12 machines, D | 0a00115 | 8, 1,500 | 13 | 504 | 10,300,642 (1,691,126) | 57,230 | 22.6 M | 560 |
 
 "Small limits" has 16 MiB of memory and of cache, 4 lanes, packs of 256 KiB, and checkpoints and GC every 2 s. "Churn"
-has `--session-duration 2s --host-fault-interval 3s --latency 2ms..20ms`. A to C had 8 hosts of 4 cores, the standard
+has `--session-duration 2s --host-fault-interval 3s --latency 2ms..20ms`. A to D had 8 hosts of 4 cores, the standard
 store on 3 shards, a recorder, and `--commit-size-target=192K --cache-size=512M --gc-interval=20s --gc-rate=1000`.
-Their longest flushes took 56, 54 and 54 s; single faults lasted up to 45 s, and overlapped.
+Their longest flushes took 56, 54, 54 and 52 s; single faults lasted up to 45 s, and overlapped.
 
 The four runs at 754ed2b repeat those at 0839c3a, once each; C ran 40 s longer than B.
-The goal was 500 faults and 10 million flushes. No single run has both: C is 0.8% short of the flushes. The four
-together have 984 faults and 11,385,625 flushes.
+The goal was 500 faults and 10 million flushes. C is 0.8% short of the flushes; D has both. The four runs at 0a00115
+repeat those at 754ed2b, once each, and D has the same machine faults as C.
 
 | Fault | A | B | C |
 |---|---|---|---|
@@ -144,6 +145,8 @@ None breaks one of the five promises. The first breaks the rule that faults cost
   In the three runs on one machine at 0a00115, 31 of 34 stops took under 5 s. The others took 10 to 15 s, 20 to 25 s and
   about 34 s, during store faults; in the longest, 32 s went to putting the disks to sleep. None continued for 10 s
   after its last disk was asleep. The logs have no line for the exit, only a progress message every 5 s.
+  In D, the longest of the 32 stops in the surviving logs took 47 to 48 s, of which 46 s went to putting the disks to
+  sleep. There too, none continued for 10 s after its last disk was asleep.
 - **Memory.** In A, hosts with 110 disks, 2,300 flushes/s and 50 to 70 MB of dirty data reached 2.3 to 2.6 GB resident,
   with 104 to 143 threads and 1.4 to 1.8 GB of huge pages. One with 60 threads had 1.0 GB. Per-thread allocator heaps
   on the blocking pool are the suspect; this was not confirmed. In C, with transparent huge pages off, one sample of
