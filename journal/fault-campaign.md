@@ -128,12 +128,13 @@ after SIGTERM: it had lost two disks while it stopped, and that status is intend
 
 None breaks one of the five promises. The first breaks the rule that faults cost time, not errors.
 
-- **A delayed sleep request disconnects a later guest (open).** A forced wake asks the holder to sleep the disk, and
+- **A delayed sleep request disconnects a later guest (fixed).** A forced wake asks the holder to sleep the disk, and
   the request names only the disk. In the small-limits run at 0a00115, host m3 sent it to m1 during a partition, timed
   out after 300 ms and took the disk by sealing. Five seconds later m1 woke the disk again, in epoch 18. The partition
   ended after another 10 s, and 36 ms later m1 put the disk to sleep and closed its guest's connection, with no other
-  sleep or forced wake in progress. No data was lost. The cause comes from the record, the logs and the code; no test
-  reproduces it yet. The request should name the holder's attachment, and the holder should refuse any other.
+  sleep or forced wake in progress. No data was lost. An end-to-end test that holds the request in a socket's
+  backlog reproduced it. The request now names the attachment. For any other, the holder answers with success and does
+  nothing: an error would make the forced wake seal a healthy log.
 - **Slow shutdown after throttling (fixed in 0a00115).**
   At 754ed2b, a host with every disk asleep took 15 to 60 s to exit after SIGTERM
   four times in C, and 35 to 90 s four times in the standard run on one machine. On a restart, its guests stall for that

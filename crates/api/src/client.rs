@@ -10,7 +10,7 @@ use serde::de::DeserializeOwned;
 
 use crate::{
     ApiError, Attachment, CreateRequest, Disk, DiskPage, DiskStatus, DrainReport, ErrorKind, Host, HostList, Limits,
-    ListQuery, WakeRequest,
+    ListQuery, SleepQuery, WakeRequest,
 };
 
 /// Marks a request that one host sends to another, which must not forward it again.
@@ -136,7 +136,12 @@ impl Client {
 
     /// Works on any host, and succeeds too if the disk is asleep.
     pub async fn sleep_disk(&self, name: &str) -> Result<Disk, ApiError> {
-        self.send_request(self.build_disk_request(Method::POST, name, "/sleep")?).await
+        self.sleep_attachment(name, &SleepQuery::default()).await
+    }
+
+    /// Like [`Self::sleep_disk`], but leaves the disk awake if its attachment is not the one in `query`.
+    pub async fn sleep_attachment(&self, name: &str, query: &SleepQuery) -> Result<Disk, ApiError> {
+        self.send_request(self.build_disk_request(Method::POST, name, "/sleep")?.query(query)).await
     }
 
     pub async fn get_disk_status(&self, name: &str) -> Result<DiskStatus, ApiError> {

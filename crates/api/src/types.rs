@@ -67,6 +67,14 @@ pub struct ListQuery {
     pub limit: Option<usize>,
 }
 
+#[derive(Debug, Clone, Default, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct SleepQuery {
+    /// The `id` of the attachment to end. If the disk was woken again since, the request succeeds and leaves it awake.
+    pub attachment: Option<String>,
+}
+
 /// A disk with the live state that its holder reports.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct DiskStatus {
@@ -142,6 +150,9 @@ pub struct WakeRequest {
 /// An awake disk and the socket that serves it.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Attachment {
+    /// Lasts from a wake to the next sleep or forced wake, also across a graceful restart of the host.
+    #[serde(default)]
+    pub id: String,
     /// The name of the disk.
     pub disk: String,
     /// The name of the host.

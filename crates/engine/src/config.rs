@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use wakedisk_cache::Cache;
-use wakedisk_format::{Codec, DiskName};
+use wakedisk_format::{AttachmentId, Codec, DiskName};
 use wakedisk_store::{Backend, Environment};
 
 use crate::gc::GcConfig;
@@ -94,8 +94,9 @@ impl Default for EngineConfig {
 /// The other hosts.
 #[async_trait]
 pub trait Peers: Send + Sync + 'static {
-    /// Asks the host at `api_url` to put the disk to sleep, and returns whether it did.
-    async fn request_sleep(&self, api_url: &str, name: &DiskName) -> bool;
+    /// Asks the host at `api_url` to end `attachment_id` by putting the disk to sleep, and returns whether it has ended.
+    /// The request may arrive at any later time, so it must not affect another attachment.
+    async fn request_sleep(&self, api_url: &str, name: &DiskName, attachment_id: AttachmentId) -> bool;
 }
 
 pub struct Dependencies {

@@ -65,7 +65,7 @@ impl Engine {
                     return Err(refuse_held_disk(name, holder));
                 } else if !is_forced {
                     return Err(EngineError::Conflict(format!("disk {name} is awake on this host")));
-                } else if !is_own && self.request_sleep(holder, name).await {
+                } else if !is_own && self.request_sleep(holder, name, stored.head.attachment_id).await {
                     continue;
                 }
             }
@@ -93,15 +93,17 @@ impl Engine {
         }
     }
 
-    /// Returns whether the holder gave the disk up promptly.
-    async fn request_sleep(&self, holder: &Holder, name: &DiskName) -> bool {
-        let request = self.context.peers.request_sleep(&holder.api_url, name);
+    /// Returns whether the holder ended the attachment promptly.
+    async fn request_sleep(&self, holder: &Holder, name: &DiskName, attachment_id: AttachmentId) -> bool {
+        let request = self.context.peers.request_sleep(&holder.api_url, name, attachment_id);
         if tokio::time::timeout(SLEEP_REQUEST_TIMEOUT, request).await != Ok(true) {
             return false;
         }
         // The answer may come from a later process at the holder's address, so only the head counts.
         let stored = self.context.read_live_head(Class::Control.into(), name).await;
-        stored.map_or(true, |stored| stored.head.holder.as_ref() != Some(holder))
+        stored.map_or(true, |StoredHead { head, .. }| {
+            head.holder.as_ref() != Some(holder) || head.attachment_id != attachment_id
+        })
     }
 
     async fn open_disk(&self, name: &DiskName, mode: WakeMode) -> Result<Arc<Disk>> {

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use wakedisk_api::{Attachment, ErrorKind, Host, HostState, Limits, Protocol, WakeRequest};
-use wakedisk_engine::{Disk, DiskInfo, DiskName, Engine, WakeMode};
+use wakedisk_engine::{AttachmentId, Disk, DiskInfo, DiskName, Engine, WakeMode};
 
 use crate::error::{HostError, HostResult};
 use crate::export::Export;
@@ -226,6 +226,7 @@ impl Daemon {
     fn describe_attachment(&self, export: &Export) -> Attachment {
         let status = export.disk().get_status();
         Attachment {
+            id: export.disk().attachment_id().to_string(),
             disk: export.disk().name().to_string(),
             host: self.name.clone(),
             api_url: self.api_url.clone(),
@@ -238,8 +239,16 @@ impl Daemon {
         }
     }
 
-    pub async fn sleep_disk(self: &Arc<Self>, name: &DiskName) -> HostResult<DiskInfo> {
-        let sleep = self.run_exclusively(name, async |daemon, name| match daemon.get_export(&name) {
+    /// With `attachment_id`, leaves any other attachment of the disk awake.
+    pub async fn sleep_disk(
+        self: &Arc<Self>,
+        name: &DiskName,
+        attachment_id: Option<AttachmentId>,
+    ) -> HostResult<DiskInfo> {
+        let sleep = self.run_exclusively(name, async move |daemon, name| match daemon.get_export(&name) {
+            Some(export) if attachment_id.is_some_and(|id| id != export.disk().attachment_id()) => {
+                Ok(daemon.engine.get_disk_info(&name).await?)
+            }
             Some(export) => daemon.sleep_export(&export).await,
             None => Ok(daemon.engine.sleep_disk(&name).await?),
         });

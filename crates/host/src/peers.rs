@@ -6,8 +6,8 @@ use std::time::Duration;
 use anyhow::Context;
 use async_trait::async_trait;
 use parking_lot::Mutex;
-use wakedisk_api::{ApiError, Client, ClientOptions, ErrorKind};
-use wakedisk_engine::{DiskName, Peers};
+use wakedisk_api::{ApiError, Client, ClientOptions, ErrorKind, SleepQuery};
+use wakedisk_engine::{AttachmentId, DiskName, Peers};
 
 use crate::settings::Settings;
 
@@ -56,7 +56,8 @@ impl PeerClients {
 
 #[async_trait]
 impl Peers for PeerClients {
-    async fn request_sleep(&self, api_url: &str, name: &DiskName) -> bool {
+    async fn request_sleep(&self, api_url: &str, name: &DiskName, attachment_id: AttachmentId) -> bool {
+        let query = SleepQuery { attachment: Some(attachment_id.to_string()) };
         let request = async {
             let client = self.get_client(api_url)?;
             // A holder that answers at all is given time to upload its writes.
@@ -64,7 +65,7 @@ impl Peers for PeerClients {
                 let result = tokio::time::timeout(HOLDER_RESPONSE_TIMEOUT, client.check_health()).await;
                 anyhow::Ok(result.context("the holder is unresponsive")??)
             };
-            tokio::try_join!(async { Ok(client.sleep_disk(name.as_str()).await?) }, check_health)
+            tokio::try_join!(async { Ok(client.sleep_attachment(name.as_str(), &query).await?) }, check_health)
         };
         let result: anyhow::Result<_> = request.await;
         result.inspect_err(|error| tracing::info!(disk = %name, %error, "the holder did not release the disk")).is_ok()

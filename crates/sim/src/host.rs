@@ -291,7 +291,7 @@ struct SimulatedPeers {
 
 #[async_trait]
 impl Peers for SimulatedPeers {
-    async fn request_sleep(&self, api_url: &str, name: &DiskName) -> bool {
+    async fn request_sleep(&self, api_url: &str, name: &DiskName, attachment_id: AttachmentId) -> bool {
         let world = self.world.upgrade().expect("the world outlives its tasks");
         sleep(world.random.draw_duration(1..20)).await;
         let (Some(host), Some(record)) = (world.find_host(api_url), world.find_disk(name)) else { return false };
@@ -299,6 +299,7 @@ impl Peers for SimulatedPeers {
         if self.network.is_partitioned() || host.network.is_partitioned() || world.random.draw_bool(0.4) {
             return world.random.draw_bool(0.5) && std::future::pending().await;
         }
-        matches!(host.sleep_disk(&record).await, Some(Ok(())))
+        host.get_open_disk(&record).is_some_and(|disk| disk.attachment_id() != attachment_id)
+            || matches!(host.sleep_disk(&record).await, Some(Ok(())))
     }
 }

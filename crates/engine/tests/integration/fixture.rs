@@ -14,8 +14,8 @@ use tokio_util::sync::CancellationToken;
 use wakedisk_block::{BLOCK_SIZE, BlockDevice};
 use wakedisk_cache::{Cache, MemoryStorage};
 use wakedisk_engine::{
-    Dependencies, Disk, DiskName, Engine, EngineConfig, FsckOptions, FsckReport, GcConfig, GcOptions, GcReport, Peers,
-    WakeMode,
+    AttachmentId, Dependencies, Disk, DiskName, Engine, EngineConfig, FsckOptions, FsckReport, GcConfig, GcOptions,
+    GcReport, Peers, WakeMode,
 };
 use wakedisk_sim::{Connection, Fault, MemoryStore, Method, Process};
 
@@ -36,7 +36,7 @@ struct NoPeers;
 
 #[async_trait]
 impl Peers for NoPeers {
-    async fn request_sleep(&self, _: &str, _: &DiskName) -> bool {
+    async fn request_sleep(&self, _: &str, _: &DiskName, _: AttachmentId) -> bool {
         false
     }
 }

@@ -7,9 +7,9 @@ use axum::extract::State;
 use utoipa_axum::routes;
 use wakedisk_api::{
     AUTO_HOST, ApiError, Attachment, CreateRequest, Disk, DiskPage, DiskState, DiskStatus, ErrorKind, Limits,
-    ListQuery, MAX_PAGE_SIZE, WakeRequest,
+    ListQuery, MAX_PAGE_SIZE, SleepQuery, WakeRequest,
 };
-use wakedisk_engine::{DiskInfo, DiskName};
+use wakedisk_engine::{AttachmentId, DiskInfo, DiskName};
 
 use super::Routes;
 use super::extract::{JsonBody, NamePath, Origin, QueryParameters, parse_name};
@@ -129,15 +129,22 @@ async fn wake_disk(
 /// Close a disk's export, make its completed writes durable and release it
 ///
 /// Succeeds too if the disk is asleep.
-#[utoipa::path(post, path = "/v1/disks/{name}/sleep", tag = "disks", params(("name" = String, Path)),
+#[utoipa::path(post, path = "/v1/disks/{name}/sleep", tag = "disks", params(("name" = String, Path), SleepQuery),
     responses((status = OK, body = Disk), (status = "default", body = ApiError)))]
 async fn sleep_disk(
     State(daemon): State<Arc<Daemon>>,
     NamePath(name): NamePath,
     origin: Origin,
+    QueryParameters(query): QueryParameters<SleepQuery>,
 ) -> HostResult<Json<Disk>> {
-    let result = daemon.sleep_disk(&name).await.map(describe_disk);
-    origin.forward_to_holder(&daemon, result, async |client| client.sleep_disk(name.as_str()).await).await.map(Json)
+    let attachment_id = query.attachment.as_deref().map(str::parse::<AttachmentId>).transpose();
+    let attachment_id =
+        attachment_id.map_err(|error| HostError::invalid_argument(format!("invalid attachment: {error}")))?;
+    let result = daemon.sleep_disk(&name, attachment_id).await.map(describe_disk);
+    origin
+        .forward_to_holder(&daemon, result, async |client| client.sleep_attachment(name.as_str(), &query).await)
+        .await
+        .map(Json)
 }
 
 /// Replace the limits of an awake disk until it sleeps
