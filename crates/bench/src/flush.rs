@@ -1,8 +1,9 @@
 //! `bench flush`: the latency and cost of durable writes.
 
+use std::collections::BTreeMap;
 use std::num::NonZeroU64;
 use std::ops::Range;
-use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use tokio::time::{sleep, sleep_until};
@@ -10,9 +11,11 @@ use wakedisk_api::{format_size, parse_bandwidth};
 use wakedisk_block::BLOCK_SIZE;
 use wakedisk_workload::Recorder;
 
-use crate::guest::{Guest, release_guests, verify_after_move};
-use crate::load::{FlushSample, Load, LoadArgs, collect_samples, parse_aligned_size};
+use crate::guest::Guest;
+use crate::histogram::LatencyHistogram;
+use crate::load::{FlushSample, Load, LoadArgs, collect_samples};
 use crate::report::Report;
+use crate::run::{RunArgs, wait_for_start};
 use crate::setup::{Setup, SetupArgs};
 
 const BULK_WRITE_SIZE: u64 = 1 << 20;
@@ -20,47 +23,24 @@ const BULK_WRITES_PER_FLUSH: u64 = 256;
 
 #[derive(Debug, Clone, clap::Args)]
 pub struct FlushArgs {
-    /// Number of disks [default: 100, or one for each --uri]
-    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u32).range(1..=100_000))]
-    disks: Option<u32>,
-    /// Size of each new disk
-    #[arg(long, value_name = "SIZE", default_value = "30G", value_parser = parse_aligned_size)]
-    disk_size: u64,
+    #[command(flatten)]
+    run: RunArgs,
     /// Length of the measurement
     #[arg(long, default_value = "30s", value_parser = humantime::parse_duration)]
     duration: Duration,
     /// Length of the load before the measurement
     #[arg(long, value_name = "DURATION", default_value = "5s", value_parser = humantime::parse_duration)]
     warm_up: Duration,
-    /// Begin the warm-up at this time, in Unix seconds or RFC 3339 in UTC, so that several generators run together
-    #[arg(long, value_name = "TIME", value_parser = parse_time)]
-    start_at: Option<SystemTime>,
+    /// Also report the latency of each interval of this length, as flush_latency_at_Ns_ms
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    interval: Option<Duration>,
     #[command(flatten)]
     load: LoadArgs,
     /// Write sequentially to one more disk on the first host, at this many bytes per second, flushing every 256 MiB
     #[arg(long, value_name = "RATE", value_parser = parse_bandwidth)]
     bulk_rate: Option<NonZeroU64>,
-    /// Skip reading the data back. A new cluster reads it on new hosts, after destroying the old ones
-    #[arg(long)]
-    no_verify: bool,
     #[command(flatten)]
     setup: SetupArgs,
-}
-
-pub(crate) fn parse_time(text: &str) -> Result<SystemTime, String> {
-    let unix_time =
-        text.parse().ok().and_then(|seconds| UNIX_EPOCH.checked_add(Duration::try_from_secs_f64(seconds).ok()?));
-    unix_time
-        .or_else(|| humantime::parse_rfc3339_weak(text).ok())
-        .ok_or_else(|| "expected Unix seconds, or a UTC time such as 2030-01-31T12:00:00Z".to_owned())
-}
-
-pub(crate) async fn wait_for_start(start_at: Option<SystemTime>) -> Result<()> {
-    if let Some(start_at) = start_at {
-        let delay = start_at.duration_since(SystemTime::now());
-        sleep(delay.context("--start-at passed before the disks were ready")?).await;
-    }
-    Ok(())
 }
 
 /// Writes `rate` bytes per second until `window` ends, and returns the number of bytes written within it.
@@ -99,22 +79,31 @@ impl Report {
         self.add_value("flush_count", flush_count);
         self.add_value("flushes_per_second", flush_count / (window.end - window.start).as_secs_f64());
     }
+
+    /// Adds the latencies of the flushes scheduled in each `interval` of `window`, named by its offset in seconds.
+    fn add_flush_intervals(&mut self, samples: &[FlushSample], window: &Range<Instant>, interval: Duration) {
+        let mut histograms: BTreeMap<u32, LatencyHistogram> = BTreeMap::new();
+        for sample in samples.iter().filter(|sample| !sample.is_empty && window.contains(&sample.scheduled_time)) {
+            let index = (sample.scheduled_time - window.start).div_duration_f64(interval) as u32;
+            histograms.entry(index).or_default().record(sample.get_latency());
+        }
+        for (index, histogram) in histograms {
+            self.add_latency(&format!("flush_latency_at_{}s_ms", (interval * index).as_secs()), histogram);
+        }
+    }
 }
 
 pub async fn run(args: FlushArgs) -> Result<Report> {
     args.load.validate()?;
     ensure!(!args.duration.is_zero(), "--duration must be above zero");
-    let disk_count = match (args.disks, args.setup.running.uris.len()) {
-        (Some(count), _) => count as usize,
-        (None, 0) => 100,
-        (None, uri_count) => (uri_count - usize::from(args.bulk_rate.is_some())).max(1),
-    };
+    ensure!(args.interval.is_none_or(|interval| interval.as_secs() > 0), "--interval must be at least 1s");
+    let disk_count = args.setup.resolve_disk_count(args.run.disks, args.bulk_rate.iter().len());
     let setup = Setup::start(&args.setup).await?;
     let recorder = Recorder::new()?;
-    let mut disks = setup.open_disks(disk_count, args.disk_size).await?;
-    disks.extend(setup.open_disks(args.bulk_rate.iter().len(), args.disk_size).await?);
+    let mut disks = setup.open_disks(disk_count, args.run.disk_size).await?;
+    disks.extend(setup.open_disks(args.bulk_rate.iter().len(), args.run.disk_size).await?);
     let guests = Guest::connect_all(&recorder, &disks).await?;
-    wait_for_start(args.start_at).await?;
+    wait_for_start(args.run.start_at).await?;
 
     let load = Load::start(&args.load, &guests[..disk_count])?;
     let start_time = Instant::now() + args.warm_up;
@@ -135,15 +124,14 @@ pub async fn run(args: FlushArgs) -> Result<Report> {
     let mut report = Report::new(format!("flush: {load_description}; {}", setup.describe()));
     report.add_value("disk_count", disk_count as f64);
     report.add_flushes(&samples, &window);
+    if let Some(interval) = args.interval {
+        report.add_flush_intervals(&samples, &window, interval);
+    }
     if let Some(bulk_writer) = bulk_writer {
         let written_bytes = bulk_writer.await?.context("the bulk writer failed")?;
         report.add_value("bulk_mb_per_second", written_bytes as f64 / 1e6 / args.duration.as_secs_f64());
     }
     report.add_usage(&start_sample, &end_sample, "flush");
-    if args.no_verify {
-        release_guests(&setup, &guests).await?;
-    } else {
-        verify_after_move(&setup, &recorder, &guests, &mut report).await?;
-    }
+    args.run.finish_run(&setup, &recorder, &guests, &mut report).await?;
     Ok(report)
 }

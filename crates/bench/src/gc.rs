@@ -9,26 +9,23 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
-use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::sleep;
 use wakedisk_dev_store::Settings;
-use wakedisk_format::{PackId, PackPosition, keys};
-use wakedisk_store::{Backend, MAX_KEYS_PER_REQUEST, PutCondition, S3Backend};
+use wakedisk_format::keys;
+use wakedisk_store::{Backend, MAX_KEYS_PER_REQUEST, S3Backend};
 use wakedisk_workload::Recorder;
 
 use crate::fork::{check_disks, import_disk, use_fork};
 use crate::guest::{Guest, verify_disks};
 use crate::load::{FlushSample, Load, LoadArgs, collect_samples};
+use crate::populate::{FIRST_DEAD_SEQUENCE, Population};
 use crate::report::Report;
 use crate::setup::{Setup, SetupArgs, collect_concurrently};
 
 const DISK_SIZE: u64 = 30 << 30;
 const BASE_DISK: &str = "base";
-/// Dead packs are numbered from here, in the epoch of the import, which the watermark has passed.
-const FIRST_DEAD_SEQUENCE: u64 = 1 << 32;
 /// One sleeping disk in this many is deleted.
 const DELETED_DISK_INTERVAL: usize = 10;
-const PREPARATION_CONCURRENCY: usize = 48;
 const FORK_CONCURRENCY: usize = 8;
 const VICTIM_DISK_COUNT: usize = 4;
 /// The progress of a phase at which a host is killed.
@@ -133,23 +130,13 @@ impl Benchmark {
         import_disk(client, BASE_DISK, DISK_SIZE, 16 << 20).await?;
         client.create_snapshot(BASE_DISK, BASE_DISK).await?;
 
-        let create_disk = |index: usize| {
-            let (client, store, dead_count) = (client.clone(), self.store.clone(), self.args.dead_per_disk);
-            tokio::spawn(async move {
-                let name = format!("sleeping-{index}");
-                let disk_id = import_disk(&client, &name, DISK_SIZE, 4096).await?.id.parse()?;
-                for sequence in (FIRST_DEAD_SEQUENCE..).take(dead_count as usize) {
-                    let key = keys::format_pack_key(PackId { disk_id, position: PackPosition { epoch: 0, sequence } });
-                    store.put(&key, vec!["dead".into()], PutCondition::None).await?;
-                }
-                if index.is_multiple_of(DELETED_DISK_INTERVAL) {
-                    client.delete_disk(&name).await?;
-                }
-                anyhow::Ok(())
-            })
-        };
-        let tasks = stream::iter(0..self.args.sleeping_disks as usize).map(create_disk);
-        tasks.buffer_unordered(PREPARATION_CONCURRENCY).map(|result| result?).try_collect::<()>().await?;
+        let names = self.setup.generate_disk_names(self.args.sleeping_disks as usize);
+        let (store, dead_per_disk) = (self.store.clone(), self.args.dead_per_disk);
+        Population { client: client.clone(), store, data_size: 4096, dead_per_disk }
+            .create_disks(names.clone())
+            .await?;
+        let deleted_names = names.iter().step_by(DELETED_DISK_INTERVAL);
+        collect_concurrently(deleted_names.map(async |name| Ok(client.delete_disk(name).await?))).await?;
         self.stop_hosts([host_index]).await?;
         control.set_settings(&settings).await?;
         Ok(())

@@ -10,6 +10,7 @@ use rustc_hash::FxBuildHasher;
 use wakedisk_block::BlockDevice;
 use wakedisk_workload::{CheckReport, Recorder, Session, check_history};
 
+use crate::relay;
 use crate::report::Report;
 use crate::setup::{AwakeDisk, Setup, collect_concurrently};
 
@@ -30,7 +31,10 @@ impl Guest {
         let (device, nbd_client): (Arc<dyn BlockDevice>, _) = if disk.uri.starts_with("vhost-user-blk") {
             (Arc::new(wakedisk_vhost::Client::connect(&disk.uri).await?), None)
         } else {
-            let client = wakedisk_nbd::Client::connect(&disk.uri).await?;
+            let client = match disk.uri.strip_prefix(relay::URI_PREFIX) {
+                Some(location) => relay::connect_client(location, &disk.name).await?,
+                None => wakedisk_nbd::Client::connect(&disk.uri).await?,
+            };
             (Arc::new(client.clone()), Some(client))
         };
         let session = recorder.open_session(FxBuildHasher.hash_one(&disk.name), disk.epoch, device);
@@ -87,7 +91,17 @@ pub async fn verify_after_move(
     report: &mut Report,
 ) -> Result<()> {
     let guests = move_guests(setup, recorder, guests).await?;
-    let check = verify_disks(recorder, &guests).await?;
+    verify_and_release(setup, recorder, &guests, report).await
+}
+
+/// Like [`verify_after_move`], on the hosts that have the disks now.
+pub async fn verify_and_release(
+    setup: &Setup,
+    recorder: &Recorder,
+    guests: &[Guest],
+    report: &mut Report,
+) -> Result<()> {
+    let check = verify_disks(recorder, guests).await?;
     report.add_value("verified_block_count", check.read_block_count as f64);
-    release_guests(setup, &guests).await
+    release_guests(setup, guests).await
 }

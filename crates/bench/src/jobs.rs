@@ -2,17 +2,17 @@
 
 use std::path::Path;
 use std::sync::Arc;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
 use tokio::time::sleep;
 use wakedisk_workload::{BuiltInTrace, Recorder, ReplayReport, RequestKind, Trace, TraceRole, fill_disk, replay_trace};
 
-use crate::flush::{parse_time, wait_for_start};
-use crate::guest::{Guest, release_guests, verify_after_move};
-use crate::load::{parse_aligned_size, parse_number};
+use crate::guest::Guest;
+use crate::load::parse_number;
 use crate::report::Report;
+use crate::run::{RunArgs, wait_for_start};
 use crate::setup::{Setup, SetupArgs, collect_concurrently};
 
 /// The disks start at random times within this period, so that their flushes are not synchronized.
@@ -26,12 +26,8 @@ pub struct JobsArgs {
     /// Built-in name or file of a job; repeatable. The disks take the jobs in turn [default: every built-in job]
     #[arg(long = "trace", value_name = "TRACE", value_delimiter = ',')]
     traces: Vec<String>,
-    /// Number of disks [default: 100, or one for each --uri]
-    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u32).range(1..=100_000))]
-    disks: Option<u32>,
-    /// Size of each new disk
-    #[arg(long, value_name = "SIZE", default_value = "30G", value_parser = parse_aligned_size)]
-    disk_size: u64,
+    #[command(flatten)]
+    run: RunArgs,
     /// Keep starting jobs for this long, and let them finish [default: one job for each disk]
     #[arg(long, value_parser = humantime::parse_duration)]
     duration: Option<Duration>,
@@ -42,12 +38,6 @@ pub struct JobsArgs {
     /// Skip the guest's recorded pauses between requests
     #[arg(long)]
     no_think_time: bool,
-    /// Begin at this time, in Unix seconds or RFC 3339 in UTC, so that several generators run together
-    #[arg(long, value_name = "TIME", value_parser = parse_time)]
-    start_at: Option<SystemTime>,
-    /// Skip reading the data back. A new cluster reads it on new hosts, after destroying the old ones
-    #[arg(long)]
-    no_verify: bool,
     #[command(flatten)]
     setup: SetupArgs,
 }
@@ -117,14 +107,10 @@ impl Schedule {
 
 pub async fn run(args: JobsArgs) -> Result<Report> {
     let jobs = NamedTrace::load_all(&args.traces, TraceRole::Job)?;
-    let disk_count = match (args.disks, args.setup.running.uris.len()) {
-        (Some(count), _) => count as usize,
-        (None, 0) => 100,
-        (None, uri_count) => uri_count,
-    };
+    let disk_count = args.setup.resolve_disk_count(args.run.disks, 0);
     let setup = Setup::start(&args.setup).await?;
     let recorder = Recorder::new()?;
-    let disks = setup.open_disks(disk_count, args.disk_size).await?;
+    let disks = setup.open_disks(disk_count, args.run.disk_size).await?;
     let guests = Guest::connect_all(&recorder, &disks).await?;
     let all_requests = Trace { requests: jobs.iter().flat_map(|job| job.trace.requests.clone()).collect() };
     collect_concurrently(guests.iter().map(async |guest| {
@@ -132,7 +118,7 @@ pub async fn run(args: JobsArgs) -> Result<Report> {
         result.with_context(|| format!("cannot write the data that the jobs read to {}", guest.disk.name))
     }))
     .await?;
-    wait_for_start(args.start_at).await?;
+    wait_for_start(args.run.start_at).await?;
 
     let start_sample = setup.take_sample().await?;
     let schedule = Arc::new(Schedule { args, jobs, start_time: Instant::now() });
@@ -167,10 +153,6 @@ pub async fn run(args: JobsArgs) -> Result<Report> {
     report.add_value("flush_count", flush_count);
     report.add_value("flushes_per_second", flush_count / (end_sample.time - start_sample.time).as_secs_f64());
     report.add_usage(&start_sample, &end_sample, "flush");
-    if args.no_verify {
-        release_guests(&setup, &guests).await?;
-    } else {
-        verify_after_move(&setup, &recorder, &guests, &mut report).await?;
-    }
+    args.run.finish_run(&setup, &recorder, &guests, &mut report).await?;
     Ok(report)
 }

@@ -11,7 +11,10 @@ mod io;
 mod jobs;
 pub mod load;
 mod merge;
+mod populate;
+mod relay;
 pub mod report;
+mod run;
 pub mod setup;
 mod takeover;
 pub mod usage;
@@ -55,6 +58,10 @@ enum Benchmark {
     Fork(Box<fork::ForkArgs>),
     /// Check the promises against a record of guests' requests while hosts and the store fail
     Faults(Box<faults::FaultsArgs>),
+    /// Fill a running dev-store with sleeping disks and their dead objects
+    Populate(Box<populate::PopulateArgs>),
+    /// Serve the NBD sockets of this machine's host to load generators on other machines
+    Relay(relay::RelayArgs),
     /// Combine the JSON reports of several load generators
     Merge(merge::MergeArgs),
 }
@@ -76,6 +83,8 @@ pub async fn run(args: BenchArgs) -> Result<()> {
         Benchmark::Compaction(args) => compaction::run(*args).await?,
         Benchmark::Fork(args) => fork::run(*args).await?,
         Benchmark::Faults(args) => faults::run(*args).await?,
+        Benchmark::Populate(args) => populate::run(*args).await?,
+        Benchmark::Relay(args) => return relay::run(args).await,
         Benchmark::Merge(args) => merge::run(args)?,
     };
     let text = if args.json { format!("{:#}", report.to_json()) } else { report.to_string() };

@@ -2,18 +2,22 @@
 
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
-use wakedisk_api::{Attachment, Client, ClientArgs, Protocol, WakeRequest};
+use wakedisk_api::{Client, ClientArgs, Protocol, WakeRequest};
 use wakedisk_dev_cluster::{Cluster, ClusterConfig, ResourceUsage, StoreAccess, StoreConfig};
 use wakedisk_dev_store::{ControlClient, Settings};
 
+use crate::relay;
 use crate::usage::UsageSample;
 
 /// The most API requests that a benchmark has in flight while it prepares or releases disks.
 const API_CONCURRENCY: usize = 256;
+/// A running host counts as lost once it takes this long to answer a health check.
+const HEALTH_TIMEOUT: Duration = Duration::from_secs(1);
+const HEALTH_INTERVAL: Duration = Duration::from_millis(20);
 
 #[derive(Debug, Clone, clap::Args)]
 pub struct SetupArgs {
@@ -50,9 +54,18 @@ pub struct NewClusterArgs {
 #[derive(Debug, Clone, clap::Args)]
 #[group(conflicts_with_all = ["NewClusterArgs", "Settings"])]
 pub struct RunningSystemArgs {
-    /// API URL of a host on this machine, with its token in WAKEDISK_TOKEN; repeatable
+    /// API URL of a host, with its token in WAKEDISK_TOKEN; repeatable
     #[arg(long = "api", value_name = "URL", value_delimiter = ',')]
     pub api_urls: Vec<String>,
+    /// API URL of a host that receives the disks for the read-back, or after a failure; repeatable
+    #[arg(long = "standby-api", value_name = "URL", value_delimiter = ',', requires = "api_urls")]
+    pub standby_urls: Vec<String>,
+    /// Pass --on to the wakes that go to --standby-api
+    #[arg(long, value_name = "HOST|auto", requires = "standby_urls")]
+    pub standby_on: Option<String>,
+    /// Port of `bench relay` on the other machines, through which their hosts' disks are reached
+    #[arg(long, value_name = "PORT", requires = "api_urls", conflicts_with = "protocol")]
+    pub relay_port: Option<u16>,
     /// NBD or vhost-user-blk URI of a disk of any product, whose content is OVERWRITTEN; repeat it for each disk
     #[arg(long = "uri", value_name = "URI", conflicts_with = "api_urls")]
     pub uris: Vec<String>,
@@ -82,6 +95,7 @@ impl AwakeDisk {
 pub struct Setup {
     args: SetupArgs,
     cluster: Option<Cluster>,
+    /// Those of `--api`, then those of `--standby-api`.
     api_clients: Vec<Client>,
     store_control: Option<ControlClient>,
     run_id: u32,
@@ -91,6 +105,27 @@ pub struct Setup {
 /// Awaits `futures` with bounded concurrency, and returns their outputs in order or the first error.
 pub async fn collect_concurrently<T>(futures: impl IntoIterator<Item: Future<Output = Result<T>>>) -> Result<Vec<T>> {
     stream::iter(futures).buffered(API_CONCURRENCY).try_collect().await
+}
+
+impl SetupArgs {
+    /// Returns `disks`, or by default one disk for each `--uri` beyond `reserved_uri_count`, or 100.
+    pub fn resolve_disk_count(&self, disks: Option<u32>, reserved_uri_count: usize) -> usize {
+        match (disks, self.running.uris.len()) {
+            (Some(count), _) => count as usize,
+            (None, 0) => 100,
+            (None, uri_count) => (uri_count - reserved_uri_count).max(1),
+        }
+    }
+
+    /// Fails if there are running hosts, unless one of them is to fail and others can take over.
+    pub fn validate_failover(&self) -> Result<()> {
+        let RunningSystemArgs { api_urls, standby_urls, .. } = &self.running;
+        ensure!(
+            api_urls.is_empty() || (api_urls.len() == 1 && !standby_urls.is_empty()),
+            "a failure of running hosts needs one --api, the host that fails, and a --standby-api"
+        );
+        Ok(())
+    }
 }
 
 impl Setup {
@@ -116,7 +151,12 @@ impl Setup {
         let cluster_control = cluster.as_ref().and_then(Cluster::get_store_control);
         Ok(Self {
             args: args.clone(),
-            api_clients: running.api_urls.iter().map(create_client).collect::<Result<_, _>>()?,
+            api_clients: running
+                .api_urls
+                .iter()
+                .chain(&running.standby_urls)
+                .map(create_client)
+                .collect::<Result<_, _>>()?,
             store_control: cluster_control.or(args.store_endpoint.as_deref().map(ControlClient::new)),
             cluster,
             run_id: rand::random(),
@@ -143,9 +183,41 @@ impl Setup {
         self.store_control.as_ref().context("this benchmark requires --store-endpoint")
     }
 
-    /// The number of hosts at the start; zero for `--uri`.
+    /// The number of hosts at the start, without standby hosts; zero for `--uri`.
     pub fn get_host_count(&self) -> usize {
-        if self.cluster.is_some() { self.args.cluster.hosts.into() } else { self.api_clients.len() }
+        if self.cluster.is_some() { self.args.cluster.hosts.into() } else { self.args.running.api_urls.len() }
+    }
+
+    pub fn has_standby_hosts(&self) -> bool {
+        !self.args.running.standby_urls.is_empty()
+    }
+
+    /// Returns the index of the standby host that receives the disk with `disk_index`, if there are standby hosts.
+    pub fn choose_standby_host(&self, disk_index: usize) -> Option<usize> {
+        Some(self.get_host_count() + disk_index.checked_rem(self.args.running.standby_urls.len())?)
+    }
+
+    /// Returns once someone has stopped the only `--api` host or its machine, with the time of its last answer.
+    pub async fn wait_for_host_failure(&self) -> Result<Instant> {
+        let client = self.get_client(0)?.with_timeout(HEALTH_TIMEOUT);
+        client.check_health().await.context("the --api host failed before the benchmark was ready")?;
+        eprintln!("waiting for the failure of {}", client.api_url());
+        loop {
+            let answer_time = Instant::now();
+            tokio::time::sleep(HEALTH_INTERVAL).await;
+            if let Err(error) = client.check_health().await {
+                tracing::info!("{} failed: {error}", client.api_url());
+                return Ok(answer_time);
+            }
+        }
+    }
+
+    /// Stops the hosts of a new cluster gracefully, so that they leave no log in a store that outlives them.
+    pub async fn shut_down(self) -> Result<()> {
+        match self.cluster {
+            Some(cluster) => cluster.shut_down().await,
+            None => Ok(()),
+        }
     }
 
     /// `host_index` may be that of a host that was added to the cluster later.
@@ -158,23 +230,32 @@ impl Setup {
         }
     }
 
+    pub fn generate_disk_names(&self, count: usize) -> Vec<String> {
+        let first_number = self.next_disk_number.fetch_add(count, Ordering::Relaxed);
+        (first_number..first_number + count).map(|number| format!("bench-{:08x}-{number}", self.run_id)).collect()
+    }
+
     /// Creates `count` sleeping disks with unique names.
     pub async fn create_disks(&self, count: usize, size: u64) -> Result<Vec<String>> {
-        let first_number = self.next_disk_number.fetch_add(count, Ordering::Relaxed);
-        collect_concurrently((first_number..first_number + count).map(async |number| {
-            let name = format!("bench-{:08x}-{number}", self.run_id);
-            self.get_client(number % self.get_host_count().max(1))?.create_disk(&name, size).await?;
+        collect_concurrently(self.generate_disk_names(count).into_iter().enumerate().map(async |(index, name)| {
+            self.get_client(index % self.get_host_count().max(1))?.create_disk(&name, size).await?;
             Ok(name)
         }))
         .await
     }
 
     pub async fn wake_disk(&self, name: &str, host_index: usize, force: bool) -> Result<AwakeDisk> {
-        let request = WakeRequest { force, protocol: self.args.protocol, ..Default::default() };
+        let running = &self.args.running;
+        let on = running.standby_on.clone().filter(|_| host_index >= self.get_host_count());
+        let request = WakeRequest { force, on, protocol: self.args.protocol, ..Default::default() };
         let attachment = self.get_client(host_index)?.wake_disk(name, &request).await;
-        let Attachment { epoch, uri, .. } =
-            attachment.with_context(|| format!("cannot wake {name} on host {host_index}"))?;
-        Ok(AwakeDisk { name: name.to_owned(), host_index, epoch, uri })
+        let attachment = attachment.with_context(|| format!("cannot wake {name} on host {host_index}"))?;
+        tracing::debug!(disk = name, host = attachment.host, "woke a disk");
+        let uri = match running.relay_port {
+            Some(port) if !attachment.socket_path.exists() => relay::format_uri(&attachment, port)?,
+            _ => attachment.uri,
+        };
+        Ok(AwakeDisk { name: name.to_owned(), host_index, epoch: attachment.epoch, uri })
     }
 
     /// Creates `count` disks and wakes them evenly over the hosts. For `--uri`, returns the next `count` URIs.
@@ -196,7 +277,7 @@ impl Setup {
     /// Reopens `disks`, whose clients must have disconnected, as far from their hosts as the system allows.
     ///
     /// In a new cluster, their hosts are destroyed and new ones take over by force. With `--api`, each disk sleeps
-    /// and wakes on the next host. With `--uri`, the disks stay where they are.
+    /// and wakes on a standby host, or else the next host. With `--uri`, the disks stay where they are.
     pub async fn move_disks(&self, disks: &[AwakeDisk]) -> Result<Vec<AwakeDisk>> {
         let host_count = self.get_host_count();
         if let Some(cluster) = &self.cluster {
@@ -212,9 +293,10 @@ impl Setup {
             return Ok(disks.to_vec());
         }
         self.sleep_disks(disks).await?;
-        collect_concurrently(
-            disks.iter().map(|disk| self.wake_disk(&disk.name, (disk.host_index + 1) % host_count, false)),
-        )
+        collect_concurrently(disks.iter().enumerate().map(|(index, disk)| {
+            let host_index = self.choose_standby_host(index).unwrap_or((disk.host_index + 1) % host_count);
+            self.wake_disk(&disk.name, host_index, false)
+        }))
         .await
     }
 

@@ -1,7 +1,6 @@
 //! `bench takeover`: what guests see when a host or the store fails under load.
 
 use std::net::{Ipv4Addr, TcpListener};
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -12,7 +11,7 @@ use wakedisk_dev_cluster::Host;
 use wakedisk_dev_store::{Fault, FaultKind};
 use wakedisk_workload::Recorder;
 
-use crate::guest::{Guest, verify_after_move};
+use crate::guest::{Guest, verify_after_move, verify_and_release};
 use crate::load::{DiskResult, FlushSample, Load, LoadArgs, collect_samples};
 use crate::report::Report;
 use crate::setup::{Setup, SetupArgs, collect_concurrently};
@@ -46,9 +45,12 @@ pub struct TakeoverArgs {
     /// Number of disks on the failing host
     #[arg(long, value_name = "COUNT", default_value_t = 100, value_parser = clap::value_parser!(u32).range(2..=100_000))]
     disks: u32,
-    /// Length of the load before the failure
+    /// Length of the load before the failure. With --api, the load runs until you stop that host
     #[arg(long, value_name = "DURATION", default_value = "20s", value_parser = humantime::parse_duration)]
     warm_up: Duration,
+    /// With --api, the time between the takeover and the read-back, which would disturb other measurements
+    #[arg(long, value_name = "DURATION", default_value = "0s", value_parser = humantime::parse_duration, requires = "api_urls")]
+    verify_after: Duration,
     /// Length of the store's outage
     #[arg(long, value_name = "DURATION", default_value = "5m", value_parser = humantime::parse_duration)]
     outage_duration: Duration,
@@ -61,8 +63,7 @@ pub struct TakeoverArgs {
 struct Experiment {
     setup: Setup,
     recorder: Recorder,
-    /// The host that fails, on which all `guests` start.
-    host: Arc<Host>,
+    /// They all start on the host that fails.
     guests: Vec<Guest>,
     report: Report,
 }
@@ -91,7 +92,8 @@ impl Experiment {
     /// Wakes the first `count` disks by force on the other hosts, and reports the time from `start_time` to a read.
     async fn take_over(&mut self, count: usize, start_time: Instant) -> Result<Vec<Guest>> {
         let take_over_disk = async |(index, guest): (usize, &Guest)| {
-            let disk = self.setup.wake_disk(&guest.disk.name, index % self.setup.get_host_count(), true).await?;
+            let host_index = self.setup.choose_standby_host(index).unwrap_or(index % self.setup.get_host_count());
+            let disk = self.setup.wake_disk(&guest.disk.name, host_index, true).await?;
             let guest = Guest::connect(&self.recorder, &disk).await?;
             guest.session.read(0, 1).await?;
             anyhow::Ok((guest, start_time.elapsed()))
@@ -102,27 +104,41 @@ impl Experiment {
         Ok(guests)
     }
 
-    async fn kill_host(&mut self, load: Load) -> Result<()> {
+    async fn kill_host(&mut self, host: &Host, load: Load) -> Result<()> {
         let start_time = Instant::now();
-        self.host.kill();
+        host.kill();
         self.guests.iter().for_each(|guest| guest.session.mark_host_killed());
         self.guests = self.take_over(self.guests.len(), start_time).await?;
         load.cancel().await;
         Ok(())
     }
 
-    async fn force_one_disk(&mut self, load: Load, scenario: Scenario) -> Result<()> {
+    /// Waits for the failure of the running host, and takes over all its disks.
+    async fn replace_running_host(&mut self, load: Load, verify_after: Duration) -> Result<()> {
+        let answer_time = self.setup.wait_for_host_failure().await?;
+        self.report.add_maximum("failure_detection_ms", answer_time.elapsed().as_secs_f64() * 1e3);
+        let flush_count: usize = load.get_progress().iter().map(|disk| disk.flush_count).sum();
+        self.report.add_value("acknowledged_flush_count", flush_count as f64);
+        // Requests to a lost machine never complete, so the load is not awaited.
+        drop(load);
+        self.guests.iter().for_each(|guest| guest.session.mark_host_killed());
+        self.guests = self.take_over(self.guests.len(), Instant::now()).await?;
+        sleep(verify_after).await;
+        verify_and_release(&self.setup, &self.recorder, &self.guests, &mut self.report).await
+    }
+
+    async fn force_one_disk(&mut self, host: &Host, load: Load, scenario: Scenario) -> Result<()> {
         let control = self.setup.get_store_control()?.clone();
         let start_time = Instant::now();
         match scenario {
-            Scenario::Pause => self.host.pause()?,
+            Scenario::Pause => host.pause()?,
             Scenario::Partition => {
-                control.add_fault(&Fault::new(FaultKind::DropRequest).with_client(self.host.access_key_id())).await?;
+                control.add_fault(&Fault::new(FaultKind::DropRequest).with_client(host.access_key_id())).await?;
             }
             _ => {}
         }
         let new_guest = self.take_over(1, start_time).await?.remove(0);
-        self.host.resume()?;
+        host.resume()?;
         control.clear_faults().await?;
         wait_for_resumption(&load, 1).await?;
         let results = load.stop().await.split_off(1);
@@ -133,22 +149,18 @@ impl Experiment {
         self.report.add_latency("other_disk_stall_ms", results.iter().map(get_stall).collect());
         collect_samples(&self.guests[1..], results)?;
         let zombie = std::mem::replace(&mut self.guests[0], new_guest);
-        ensure!(
-            zombie.session.flush().await.is_err(),
-            "{} acknowledged a flush after it lost the disk",
-            self.host.name()
-        );
+        ensure!(zombie.session.flush().await.is_err(), "{} acknowledged a flush after it lost the disk", host.name());
         Ok(())
     }
 
-    async fn interrupt_store(&mut self, load: Load, duration: Duration) -> Result<()> {
+    async fn interrupt_store(&mut self, host: &Host, load: Load, duration: Duration) -> Result<()> {
         let control = self.setup.get_store_control()?.clone();
         control.add_fault(&Fault::new(FaultKind::DropRequest)).await?;
         for name in ["start", "middle", "end"] {
             if name != "start" {
                 sleep(duration / 2).await;
             }
-            let usage = self.host.get_process().get_usage().context("the host exited")?;
+            let usage = host.get_process().get_usage().context("the host exited")?;
             self.report.add_maximum(&format!("rss_at_outage_{name}_mib"), usage.resident_bytes as f64 / BYTES_PER_MIB);
         }
         let end_time = Instant::now();
@@ -178,15 +190,18 @@ impl Experiment {
 
 pub async fn run(args: TakeoverArgs) -> Result<Report> {
     args.load.validate()?;
+    args.setup.validate_failover()?;
+    let is_running = !args.setup.running.api_urls.is_empty();
+    ensure!(!is_running || args.scenario == Scenario::Kill, "--api allows only --scenario kill");
     let setup = Setup::start(&args.setup).await?;
     // Connections to this socket are never accepted, so requests to it get no response.
     let silent_socket = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
     let advertise_flag = format!("--advertise-url=http://{}", silent_socket.local_addr()?);
     let extra_args = if args.scenario == Scenario::Unreachable { vec![advertise_flag.as_str()] } else { Vec::new() };
-    let host = setup.get_cluster()?.add_host(&extra_args).await?;
+    let host = if is_running { None } else { Some(setup.get_cluster()?.add_host(&extra_args).await?) };
+    let host_index = if is_running { 0 } else { setup.get_host_count() };
     let names = setup.create_disks(args.disks as usize, DISK_SIZE).await?;
-    let disks =
-        collect_concurrently(names.iter().map(|name| setup.wake_disk(name, setup.get_host_count(), false))).await?;
+    let disks = collect_concurrently(names.iter().map(|name| setup.wake_disk(name, host_index, false))).await?;
     let recorder = Recorder::new()?;
     let guests = Guest::connect_all(&recorder, &disks).await?;
     // The first read after a takeover is of this block, so it must come from the store.
@@ -196,17 +211,21 @@ pub async fn run(args: TakeoverArgs) -> Result<Report> {
     report.add_value("disk_count", args.disks.into());
 
     let load = Load::start(&args.load, &guests)?;
+    let mut experiment = Experiment { setup, recorder, guests, report };
+    let Some(host) = host else {
+        experiment.replace_running_host(load, args.verify_after).await?;
+        return Ok(experiment.report);
+    };
     sleep(args.warm_up).await;
-    let start_sample = setup.take_sample().await?;
-    let mut experiment = Experiment { setup, recorder, host, guests, report };
+    let start_sample = experiment.setup.take_sample().await?;
     match args.scenario {
-        Scenario::Kill => experiment.kill_host(load).await?,
-        Scenario::Outage => experiment.interrupt_store(load, args.outage_duration).await?,
-        scenario => experiment.force_one_disk(load, scenario).await?,
+        Scenario::Kill => experiment.kill_host(&host, load).await?,
+        Scenario::Outage => experiment.interrupt_store(&host, load, args.outage_duration).await?,
+        scenario => experiment.force_one_disk(&host, load, scenario).await?,
     }
     let end_sample = experiment.setup.take_sample().await?;
     let reattached_count = experiment.count_reattached_disks().await?;
-    let Experiment { setup, recorder, guests, mut report, .. } = experiment;
+    let Experiment { setup, recorder, guests, mut report } = experiment;
     report.add_value("reattached_disk_count", reattached_count as f64);
     report.add_phase_usage("", &start_sample, &end_sample);
     verify_after_move(&setup, &recorder, &guests, &mut report).await?;

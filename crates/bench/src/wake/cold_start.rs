@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use futures::future::try_join_all;
+use tokio::time::timeout;
 use wakedisk_dev_store::RequestKind as StoreRequestKind;
 use wakedisk_workload::{
     BuiltInTrace, Compressibility, RangeSet, RequestKind, Session, Trace, TraceRole, fill_disk, replay_trace,
@@ -14,16 +15,18 @@ use wakedisk_workload::{
 use super::fleet::{Fleet, PlacedDisk};
 use super::lifecycle::commit_at_random_offset;
 use super::{WakeArgs, get_label};
-use crate::flush::wait_for_start;
 use crate::histogram::LatencyHistogram;
 use crate::jobs::NamedTrace;
 use crate::report::Report;
+use crate::run::wait_for_start;
 use crate::usage::{BYTES_PER_MIB, UsageSample};
 
 /// Two cold starts are compared by the 64 KiB chunks that they read.
 const CHUNK_BLOCK_COUNT: u64 = 16;
 const OVERWRITES_PER_CHECKPOINT: usize = 500;
 const COMMIT_INTERVAL: Duration = Duration::from_millis(500);
+/// A failed commit is an error unless its host is found to have failed within this time.
+const FAILURE_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
 pub enum Previous {
@@ -131,20 +134,34 @@ impl Plan {
         let guest = disk.wake(false).await?;
         replay_trace(&guest.session, &self.previous_trace, self.args.cold_start.think_time).await?;
         match self.condition {
-            Condition::Crash => {
-                let start_time = Instant::now();
-                while start_time.elapsed() < self.args.cold_start.crash_after {
-                    tokio::time::sleep(COMMIT_INTERVAL).await;
-                    commit_at_random_offset(&guest.session).await?;
-                }
-                return Ok(Some(guest.session));
-            }
+            Condition::Crash => return Ok(Some(guest.session)),
             Condition::Aged => self.overwrite_at_random(&guest.session).await?,
             Condition::Clean | Condition::SmallCache => {}
         }
         tokio::time::sleep(self.args.cold_start.sleep_after).await;
         disk.sleep(guest).await.map(|_| None)
     }
+}
+
+/// Returns only if a commit fails.
+async fn keep_committing(session: &Session) -> Result<()> {
+    loop {
+        tokio::time::sleep(COMMIT_INTERVAL).await;
+        commit_at_random_offset(session).await?;
+    }
+}
+
+/// Commits on all `sessions` until their hosts are due to be destroyed, or until a running host has failed.
+async fn commit_until_crash(args: &WakeArgs, fleet: &Fleet, sessions: &[Session]) -> Result<()> {
+    let commits = try_join_all(sessions.iter().map(keep_committing));
+    if fleet.setup.has_standby_hosts() {
+        let mut failure = std::pin::pin!(fleet.setup.wait_for_host_failure());
+        return tokio::select! {
+            result = &mut failure => result.map(drop),
+            Err(error) = commits => timeout(FAILURE_TIMEOUT, failure).await.map_err(|_| error)?.map(drop),
+        };
+    }
+    timeout(args.cold_start.crash_after, commits).await.unwrap_or(Ok(Vec::new())).map(drop)
 }
 
 /// The results of one kind of cold start, over all traces and repeats.
@@ -180,6 +197,11 @@ async fn run_plan(plan: &Arc<Plan>, totals: &mut Totals) -> Result<()> {
     fleet.run_on_disks(|disk| plan.clone().prepare_disk(disk)).await?;
     let start_sample = fleet.setup.take_sample().await?;
     let sessions = fleet.run_on_disks(|disk| plan.clone().run_previous_start(disk)).await?;
+    let sessions: Vec<Session> = sessions.into_iter().flatten().collect();
+    let is_crash = plan.condition == Condition::Crash;
+    if is_crash {
+        commit_until_crash(args, &fleet, &sessions).await?;
+    }
     let end_sample = fleet.setup.take_sample().await?;
     totals.add_requests(["previous_puts", "previous_uploaded_mib"], StoreRequestKind::Put, &start_sample, &end_sample);
     if let (Some(start), Some(end)) = (&start_sample.counters, &end_sample.counters) {
@@ -190,11 +212,10 @@ async fn run_plan(plan: &Arc<Plan>, totals: &mut Totals) -> Result<()> {
     let disk_bytes = plan.fill_trace.find_blocks(plan.fill_kind).count_elements() * wakedisk_block::BLOCK_SIZE as u64;
     let host_bytes = disk_bytes * fleet.disks.len().div_ceil(fleet.setup.get_host_count()) as u64;
     let cache_flag = (plan.condition == Condition::SmallCache).then(|| format!("--cache-size={}", host_bytes / 10));
-    let is_crash = plan.condition == Condition::Crash;
     // Hosts that were lost earlier would already have been taken over by their peers.
     wait_for_start(args.cold_start.start_at).await?;
     fleet.move_to_empty_caches(is_crash, cache_flag.as_deref().as_slice()).await?;
-    sessions.into_iter().flatten().for_each(|session| session.mark_host_killed());
+    sessions.iter().for_each(Session::mark_host_killed);
 
     let start_sample = fleet.setup.take_sample().await?;
     let starts = fleet.run_on_disks(|disk| {

@@ -11,10 +11,10 @@ use clap::ValueEnum;
 use wakedisk_workload::TraceRole;
 
 use self::cold_start::{Condition, Fill, Previous};
-use crate::flush::parse_time;
 use crate::jobs::NamedTrace;
 use crate::load::parse_aligned_size;
 use crate::report::Report;
+use crate::run::parse_time;
 use crate::setup::SetupArgs;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, ValueEnum)]
@@ -79,7 +79,7 @@ struct ColdStartArgs {
     /// The data on each disk
     #[arg(long, default_value = "image")]
     fill: Fill,
-    /// How long the guest keeps committing between its previous start and a crash
+    /// How long the guest keeps committing between its previous start and a crash. With --api, it commits until the host fails
     #[arg(long, value_name = "DURATION", default_value = "20s", value_parser = humantime::parse_duration)]
     crash_after: Duration,
     /// How long the disk stays awake between its previous start and its sleep. The host may rewrite hot chunks meanwhile
@@ -115,6 +115,9 @@ fn select_variants<T: ValueEnum + PartialEq + Copy + 'static>(selected: &[T]) ->
 pub async fn run(args: WakeArgs) -> Result<Report> {
     ensure!(args.setup.running.uris.is_empty(), "`bench wake` needs hosts, so it cannot use --uri");
     let cold_start = &args.cold_start;
+    if args.cases.contains(&Case::ColdStart) && cold_start.conditions.contains(&Condition::Crash) {
+        args.setup.validate_failover()?;
+    }
     let role = if cold_start.tuning { TraceRole::Tuning } else { TraceRole::HeldOut };
     let traces = NamedTrace::load_all(&cold_start.traces, role)?;
     let system = if args.setup.running.api_urls.is_empty() {

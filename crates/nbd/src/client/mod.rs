@@ -49,19 +49,26 @@ impl Client {
     }
 
     async fn open_connection(uri: Uri) -> io::Result<Self> {
-        let socket = match uri.address {
+        match uri.address {
             Address::Unix(path) => {
                 let socket = Socket::new(UnixStream::connect(path).await?.into_std()?)?;
                 socket.enlarge_send_buffer()?;
-                socket
+                Self::from_socket(socket, &uri.export_name).await
             }
             Address::Tcp(host, port) => {
-                let stream = TcpStream::connect((host, port)).await?;
-                stream.set_nodelay(true)?;
-                Socket::new(stream.into_std()?)?
+                Self::from_tcp_stream(TcpStream::connect((host, port)).await?, &uri.export_name).await
             }
-        };
-        let export = handshake::negotiate(&socket, &uri.export_name).await?;
+        }
+    }
+
+    /// Negotiates on an established connection, without a timeout.
+    pub async fn from_tcp_stream(stream: TcpStream, export_name: &[u8]) -> io::Result<Self> {
+        stream.set_nodelay(true)?;
+        Self::from_socket(Socket::new(stream.into_std()?)?, export_name).await
+    }
+
+    async fn from_socket(socket: Socket, export_name: &[u8]) -> io::Result<Self> {
+        let export = handshake::negotiate(&socket, export_name).await?;
         let (messages, receiver) = mpsc::unbounded_channel();
         tokio::spawn(driver::run_connection(socket, receiver));
         Ok(Self { export, messages })

@@ -14,6 +14,7 @@ mod operation;
 mod promises;
 mod recovery;
 mod restart;
+mod running_hosts;
 mod sqlite;
 mod store_faults;
 mod traces;
