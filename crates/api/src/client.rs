@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use bytes::Bytes;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use reqwest::header::{AUTHORIZATION, HeaderMap, HeaderValue};
 use reqwest::{Certificate, Method, RequestBuilder, Response, Url};
@@ -188,6 +189,12 @@ impl Client {
     /// Makes a drained host accept wakes again.
     pub async fn cancel_drain(&self) -> Result<Host, ApiError> {
         self.send_request(self.build_request(Method::DELETE, "/v1/host/drain")).await
+    }
+
+    /// Makes the host do a share of another host's takeover. The engine encodes `request` and the result.
+    pub async fn repack_share(&self, request: Bytes) -> Result<Bytes, ApiError> {
+        let response = self.get_response(self.build_request(Method::POST, "/v1/host/repack").body(request)).await?;
+        response.bytes().await.map_err(|error| self.convert_transport_error(&error))
     }
 
     /// Returns the host's metrics in the OpenMetrics text format.

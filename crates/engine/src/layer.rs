@@ -132,8 +132,13 @@ impl Layer {
         let live = fragment.masks.live;
         self.blocks.extract_if(get_chunk_blocks(chunk), |block, _| live & get_block_bit(*block) != 0).for_each(drop);
         self.remove_from_fragments(chunk, live);
-        self.fragments.entry(chunk).or_default().push(fragment);
-        self.fragment_count += 1;
+        let fragments = self.fragments.entry(chunk).or_default();
+        if let Some(same_frame) = fragments.iter_mut().find(|other| other.location == fragment.location) {
+            same_frame.masks.live |= live;
+        } else {
+            fragments.push(fragment);
+            self.fragment_count += 1;
+        }
         self.include_pack(Some(fragment.location.pack.position));
     }
 

@@ -56,6 +56,7 @@ define_counters! {
     commit_record_count => "commit_object_records", "Records in commit objects, copies included";
     sealed_log_count => "sealed_logs", "Times that another host sealed this host's log";
     recovery_count => "recoveries", "Logs that this host recovered";
+    peer_share_count => "repacked_shares", "Shares of sealed logs that this host repacked for other hosts";
     reattachment_count => "reattachments", "Disks re-attached after a seal";
     checkpoint_count => "checkpoints", "Checkpoints published";
     history_count => "history_pages", "Access histories stored";

@@ -5,14 +5,15 @@ use std::time::Duration;
 
 use anyhow::Context;
 use async_trait::async_trait;
+use axum::body::Bytes;
 use parking_lot::Mutex;
 use wakedisk_api::{ApiError, Client, ClientOptions, ErrorKind, SleepQuery};
 use wakedisk_engine::{AttachmentId, DiskName, Peers};
 
 use crate::settings::Settings;
 
-/// How long a forced wake waits for any sign of life from the holder.
-const HOLDER_RESPONSE_TIMEOUT: Duration = Duration::from_millis(300);
+/// How long a takeover waits for any sign of life from another host.
+const HEALTH_CHECK_TIMEOUT: Duration = Duration::from_millis(300);
 
 /// Lets the other host's timeout error, which names the cause, arrive before ours.
 const FORWARDING_MARGIN: Duration = Duration::from_secs(5);
@@ -52,22 +53,33 @@ impl PeerClients {
         clients.insert(api_url.to_owned(), client.clone());
         Ok(client)
     }
+
+    /// Fails quickly if the host is unresponsive. One that answers at all is given time for the request.
+    async fn send_if_responsive<T, F: Future<Output = Result<T, ApiError>>>(
+        &self,
+        api_url: &str,
+        send_request: impl FnOnce(Client) -> F,
+    ) -> anyhow::Result<T> {
+        let client = self.get_client(api_url)?;
+        let check_health = async {
+            let result = tokio::time::timeout(HEALTH_CHECK_TIMEOUT, client.check_health()).await;
+            anyhow::Ok(result.context("the host is unresponsive")??)
+        };
+        Ok(tokio::try_join!(async { Ok(send_request(client.clone()).await?) }, check_health)?.0)
+    }
 }
 
 #[async_trait]
 impl Peers for PeerClients {
     async fn request_sleep(&self, api_url: &str, name: &DiskName, attachment_id: AttachmentId) -> bool {
         let query = SleepQuery { attachment: Some(attachment_id.to_string()) };
-        let request = async {
-            let client = self.get_client(api_url)?;
-            // A holder that answers at all is given time to upload its writes.
-            let check_health = async {
-                let result = tokio::time::timeout(HOLDER_RESPONSE_TIMEOUT, client.check_health()).await;
-                anyhow::Ok(result.context("the holder is unresponsive")??)
-            };
-            tokio::try_join!(async { Ok(client.sleep_attachment(name.as_str(), &query).await?) }, check_health)
-        };
-        let result: anyhow::Result<_> = request.await;
+        let send_request = async |client: Client| client.sleep_attachment(name.as_str(), &query).await;
+        let result = self.send_if_responsive(api_url, send_request).await;
         result.inspect_err(|error| tracing::info!(disk = %name, %error, "the holder did not release the disk")).is_ok()
+    }
+
+    async fn request_repack(&self, api_url: &str, request: Bytes) -> Option<Bytes> {
+        let result = self.send_if_responsive(api_url, async |client| client.repack_share(request).await).await;
+        result.inspect_err(|error| tracing::info!(api_url, %error, "a peer did not repack its share of a log")).ok()
     }
 }

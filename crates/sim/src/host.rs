@@ -5,6 +5,7 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use async_trait::async_trait;
+use bytes::Bytes;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::Mutex as AsyncMutex;
@@ -301,5 +302,15 @@ impl Peers for SimulatedPeers {
         }
         host.get_open_disk(&record).is_some_and(|disk| disk.attachment_id() != attachment_id)
             || matches!(host.sleep_disk(&record).await, Some(Ok(())))
+    }
+
+    /// The peer carries on when the recoverer stops waiting or crashes.
+    async fn request_repack(&self, api_url: &str, request: Bytes) -> Option<Bytes> {
+        let world = self.world.upgrade().expect("the world outlives its tasks");
+        sleep(world.random.draw_duration(1..world.random.choose(&[20, 20, 3000]))).await;
+        let host = world.find_host(api_url).filter(|host| !host.network.is_partitioned())?;
+        let engine = host.get_engine().clone();
+        let response = host.process.run(async move { engine.repack_share(&request).await }).await?.ok()?;
+        (!self.network.is_partitioned()).then_some(response)
     }
 }

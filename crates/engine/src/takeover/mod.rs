@@ -3,6 +3,8 @@
 //! Any number of hosts may recover one log at once, at any speed. A recoverer that keeps swapping the `Sealing`
 //! descriptor thereby claims the work, but that only saves the others from repeating it.
 
+mod delegate;
+mod repack;
 mod replay;
 mod seal;
 mod watcher;
@@ -29,14 +31,18 @@ const LEASE_MARGIN: f64 = 1.1;
 /// A claim that has not been renewed for this many heartbeat intervals is taken over.
 const CLAIM_INTERVAL_COUNT: u32 = 4;
 const CLAIM_POLL_DELAY: Duration = Duration::from_millis(50);
-/// Each replay holds a log's records in memory.
-const MAX_CONCURRENT_REPLAYS: usize = 3;
+/// Each share that is being repacked is in memory.
+const MAX_CONCURRENT_SHARES: usize = 10;
+/// Bounds the disks whose records of one share are in memory uncompressed.
+const MAX_DECODED_DISKS: usize = 16;
 
 type Recovery = Shared<BoxFuture<'static, Result<LogDescriptor>>>;
 
 pub(crate) struct Recoveries {
     running: Mutex<BTreeMap<LogId, Recovery>>,
-    replays: Semaphore,
+    shares: Semaphore,
+    peer_shares: Semaphore,
+    decoded_disks: Semaphore,
     /// Bounds the wakes that poll their head during a recovery.
     pub head_polls: Semaphore,
 }
@@ -45,7 +51,9 @@ impl Default for Recoveries {
     fn default() -> Self {
         Self {
             running: Mutex::default(),
-            replays: Semaphore::new(MAX_CONCURRENT_REPLAYS),
+            shares: Semaphore::new(MAX_CONCURRENT_SHARES),
+            peer_shares: Semaphore::new(delegate::MAX_SHARES_PER_PEER),
+            decoded_disks: Semaphore::new(MAX_DECODED_DISKS),
             head_polls: Semaphore::new(4),
         }
     }

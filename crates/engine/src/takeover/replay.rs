@@ -4,36 +4,21 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
-use futures::{StreamExt, stream};
-use tokio::sync::Semaphore;
 use wakedisk_format::{
-    AttachmentId, DiskKey, Head, LogDescriptor, LogId, ManifestRef, PackId, PackPosition, Record, RecordId,
-    RecoveryOutcome,
+    AttachmentId, ChangeSet, DiskKey, Head, LogDescriptor, LogId, ManifestRef, PackBuilder, RecordId, RecoveryOutcome,
 };
 use wakedisk_store::{Class, Requester};
 
-use super::seal::{RecordCopy, seal_lane};
+use super::delegate::{find_peers, repack_records};
+use super::repack::{LoggedRecord, Share, allocate_pack};
+use super::seal::{RecordCopy, SlotId, seal_lane};
 use crate::context::Context;
-use crate::error::{EngineError, Result};
+use crate::error::Result;
 use crate::heads::{HeadWrite, StoredHead};
 use crate::layer::Layer;
 use crate::manifest_update::append_delta;
 use crate::pack_writer::PackWriter;
-
-const MAX_CONCURRENT_READS: usize = 768;
-/// Each delta that is being encoded holds one disk's uncompressed changes in memory.
-const MAX_CONCURRENT_DELTAS: usize = 12;
-
-/// One record of a disk.
-#[derive(Default)]
-struct LoggedRecord {
-    /// The original first, if it landed.
-    copies: Vec<RecordCopy>,
-    /// The bytes of the first copy.
-    bytes: Bytes,
-}
 
 type DiskRecords = BTreeMap<RecordId, LoggedRecord>;
 
@@ -46,32 +31,27 @@ pub(super) async fn release_disks(
     lease_end: Duration,
 ) -> Result<RecoveryOutcome> {
     let lanes = descriptor.floors.iter().enumerate().map(|(lane, floor)| seal_lane(context, log_id, lane, *floor));
-    let (seals, lane_copies): (Vec<u64>, Vec<Vec<RecordCopy>>) = try_join_all(lanes).await?.into_iter().unzip();
+    // A host that retires its own log has checkpointed its disks.
+    let peers = async { if context.logs.contains(log_id) { Vec::new() } else { find_peers(context, log_id).await } };
+    let (lanes, peers) = futures::join!(try_join_all(lanes), peers);
+    let (seals, lane_copies): (Vec<u64>, Vec<Vec<RecordCopy>>) = lanes?.into_iter().unzip();
     tracing::debug!(log = %log_id, "sealed and indexed the lanes");
-    let mut records_by_disk: BTreeMap<DiskKey, DiskRecords> = BTreeMap::new();
-    for copy in lane_copies.into_iter().flatten() {
-        let copies = &mut records_by_disk
-            .entry(copy.entry.disk_key.clone())
-            .or_default()
-            .entry(copy.entry.id)
-            .or_default()
-            .copies;
-        copies.insert(if copy.entry.is_copy { copies.len() } else { 0 }, copy);
-    }
+    let records_by_disk = group_by_disk(lane_copies.into_iter().flatten());
 
     // Heads are read only now that no record can be added, so each has the newest epoch that the log knows.
     let heads =
         join_all(records_by_disk.keys().map(|key| context.read_existing_head(Class::Control.into(), key))).await;
-    for (stored, records) in heads.iter().zip(records_by_disk.values_mut()) {
-        let held_head = stored.as_ref().ok().map(|stored| &stored.head).filter(|head| is_held_by(head, log_id));
-        records.retain(|id, _| held_head.is_some_and(|head| id.epoch == head.epoch && id.generation > head.generation));
+    let mut chains = Vec::new();
+    for (stored, records) in heads.iter().zip(records_by_disk.values()) {
+        let held = stored.iter().filter(|stored| is_held_by(&stored.head, log_id));
+        chains.extend(held.flat_map(|stored| iter_chain(&stored.head, records)).cloned());
     }
-    let _permit = context.recoveries.replays.acquire().await;
-    read_records(context, records_by_disk.values_mut().flat_map(BTreeMap::values_mut).collect()).await;
-    tracing::debug!(log = %log_id, disk_count = heads.len(), "read the records");
+    tracing::debug!(log = %log_id, disk_count = heads.len(), record_count = chains.len(), "read the heads");
+    let get_age = |SlotId { lane, slot }| seals[lane] - slot;
+    let repacked = repack_records(context, log_id, &chains, &peers, get_age).await;
+    tracing::debug!(log = %log_id, peer_count = peers.len(), "repacked the records");
 
-    let deltas = Semaphore::new(MAX_CONCURRENT_DELTAS);
-    let replay = Replay { context, log_id, evicted_attachment: descriptor.evicted_attachment, lease_end, deltas };
+    let replay = Replay { context, log_id, evicted_attachment: descriptor.evicted_attachment, lease_end, repacked };
     let release =
         async |(stored, records): (Result<StoredHead>, &DiskRecords)| replay.release_disk(stored?, records).await;
     let results = join_all(heads.into_iter().zip(records_by_disk.values()).map(release)).await;
@@ -89,29 +69,29 @@ pub(super) async fn release_disks(
     Ok(RecoveryOutcome { seals, damaged_disks })
 }
 
+fn group_by_disk(copies: impl Iterator<Item = RecordCopy>) -> BTreeMap<DiskKey, DiskRecords> {
+    let mut records_by_disk: BTreeMap<DiskKey, DiskRecords> = BTreeMap::new();
+    for RecordCopy { entry, mut location } in copies {
+        let add_copy = |record: &mut LoggedRecord| {
+            if !entry.is_copy {
+                std::mem::swap(&mut record.location, &mut location);
+            }
+            record.other_copies.push(location);
+        };
+        let record = records_by_disk.entry(entry.disk_key).or_default().entry(entry.id).and_modify(add_copy);
+        record.or_insert(LoggedRecord { id: entry.id, location, other_copies: Vec::new() });
+    }
+    records_by_disk
+}
+
 fn is_held_by(head: &Head, log_id: LogId) -> bool {
     head.holder.as_ref().is_some_and(|holder| holder.log_id == log_id)
 }
 
-/// Reads the first copy of each record, with one GET per slot. Originals lie together at the start of their slot.
-async fn read_records(context: &Context, records: Vec<&mut LoggedRecord>) {
-    let mut records_by_slot: BTreeMap<Arc<str>, Vec<&mut LoggedRecord>> = BTreeMap::new();
-    for record in records {
-        records_by_slot.entry(record.copies[0].slot_key.clone()).or_default().push(record);
-    }
-    let reads: Vec<_> = records_by_slot.into_iter().map(|(key, records)| read_slot(context, key, records)).collect();
-    stream::iter(reads).buffer_unordered(MAX_CONCURRENT_READS).collect().await
-}
-
-async fn read_slot(context: &Context, key: Arc<str>, records: Vec<&mut LoggedRecord>) {
-    let start = records.iter().map(|record| record.copies[0].bytes.start).min().unwrap_or_default();
-    let end = records.iter().map(|record| record.copies[0].bytes.end).max().unwrap_or_default();
-    let Some(object) = context.store.get(Class::Control.into(), &key, Some(start..end)).await else { return };
-    for record in records {
-        let range = (record.copies[0].bytes.start - start) as usize..(record.copies[0].bytes.end - start) as usize;
-        // Missing bytes fail verification later, like damaged ones.
-        record.bytes = object.bytes.get(range).map(|bytes| object.bytes.slice_ref(bytes)).unwrap_or_default();
-    }
+/// Iterates over the unbroken chain of records after the head's generation.
+fn iter_chain<'a>(head: &Head, records: &'a DiskRecords) -> impl Iterator<Item = &'a LoggedRecord> {
+    (head.generation + 1..)
+        .map_while(|generation| records.get(&RecordId { disk_id: head.id, epoch: head.epoch, generation }))
 }
 
 struct Replay<'a> {
@@ -119,7 +99,7 @@ struct Replay<'a> {
     log_id: LogId,
     evicted_attachment: Option<AttachmentId>,
     lease_end: Duration,
-    deltas: Semaphore,
+    repacked: BTreeMap<RecordId, ChangeSet>,
 }
 
 impl Replay<'_> {
@@ -149,62 +129,35 @@ impl Replay<'_> {
         Ok(())
     }
 
-    /// Copies the unbroken chain of records after the head's generation into new packs. Returns the chain's last
-    /// generation with its manifest.
+    /// Stores the changes of the head's chain as a delta. Returns the chain's last generation with its manifest.
+    ///
+    /// If the head has changed since the records were repacked, its chain is either the end of the repacked one or has
+    /// no record in common with it, so no record is applied without the later ones of its share.
     async fn write_delta(
         &self,
         requester: Requester,
         head: &Head,
         records: &DiskRecords,
     ) -> Result<(u64, ManifestRef)> {
-        let ids =
-            (head.generation + 1..).map(|generation| RecordId { disk_id: head.id, epoch: head.epoch, generation });
-        let mut chain: Vec<(RecordId, Bytes)> =
-            ids.map_while(|id| Some((id, records.get(&id)?.bytes.clone()))).collect();
-        let Some(generation) = chain.last().map(|(id, _)| id.generation) else {
+        let context = self.context;
+        let Some(last) = iter_chain(head, records).last() else {
             return Ok((head.generation, head.manifest.clone()));
         };
-        let permit = self.deltas.acquire().await;
-        let changes = loop {
-            let job_chain = chain.clone();
-            match self.context.environment.run_blocking(move || merge_records(&job_chain)).await {
-                Ok(changes) => break changes,
-                Err(index) => chain[index].1 = self.read_intact_copy(requester, &records[&chain[index].0]).await?,
-            }
-        };
-        let allocate_pack = || {
-            let sequence = self.context.environment.generate_random() | PackPosition::FIRST_RECOVERY_SEQUENCE;
-            PackId { disk_id: head.id, position: PackPosition { epoch: head.epoch, sequence } }
-        };
-        let writer = PackWriter { context: self.context, requester, is_cached: false };
-        let (stored_changes, mut builder) = writer.store_layer(&changes, allocate_pack).await;
-        drop((changes, permit));
-        let manifest = append_delta(&head.manifest, &stored_changes, &mut builder);
-        writer.upload_pack(builder).await;
-        Ok((generation, manifest))
-    }
-
-    async fn read_intact_copy(&self, requester: Requester, record: &LoggedRecord) -> Result<Bytes> {
-        for copy in &record.copies {
-            if let Some(object) = self.context.store.get(requester, &copy.slot_key, Some(copy.bytes.clone())).await
-                && Record::decode(copy.entry.id, &object.bytes).is_ok()
-            {
-                return Ok(object.bytes);
+        let remaining = iter_chain(head, records).filter(|record| !self.repacked.contains_key(&record.id));
+        let share = Share { log_id: self.log_id, records: remaining.cloned().collect() };
+        let mut remainder = BTreeMap::new();
+        if !share.records.is_empty() {
+            for result in share.repack(context).await {
+                remainder.extend(result?);
             }
         }
-        let RecordCopy { entry, slot_key, .. } = &record.copies[0];
-        let cause = format!("no copy of generation {} of disk {} is intact", entry.id.generation, entry.disk_key.name);
-        Err(EngineError::from_damaged_object(slot_key, cause))
+        let mut changes = Layer::default();
+        for LoggedRecord { id, .. } in iter_chain(head, records) {
+            changes.apply_change_set(self.repacked.get(id).unwrap_or_else(|| &remainder[id]));
+        }
+        let mut builder = PackBuilder::new(allocate_pack(context, head.id, head.epoch), context.config.pack_codec, 0);
+        let manifest = append_delta(&head.manifest, &changes, &mut builder);
+        PackWriter { context, requester, is_cached: false }.upload_pack(builder).await;
+        Ok((last.id.generation, manifest))
     }
-}
-
-/// Returns the combined changes, or the index of a record that fails verification.
-fn merge_records(chain: &[(RecordId, Bytes)]) -> Result<Layer, usize> {
-    let mut changes = Layer::default();
-    for (index, (id, bytes)) in chain.iter().enumerate() {
-        let record = Record::decode(*id, bytes).map_err(|_| index)?;
-        changes.apply_change_set(&record.changes);
-        record.blocks.into_iter().for_each(|(block, data)| changes.write_block(block, data));
-    }
-    Ok(changes)
 }

@@ -1,9 +1,9 @@
 //! Seals the lanes of a log, and indexes the records below the seals.
 
 use std::ops::Range;
-use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
+use serde::{Deserialize, Serialize};
 use wakedisk_format::{CommitEntry, CommitHeader, FormatError, LogId, encode_object, keys};
 use wakedisk_store::{Class, WriteOutcome};
 
@@ -14,12 +14,35 @@ use crate::error::{EngineError, Result};
 const HEADER_READ_SIZE: u64 = 16 << 10;
 const HEADER_READS_PER_LANE: usize = 24;
 
-/// Where one copy of a record is stored.
-#[derive(Clone)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct SlotId {
+    pub lane: usize,
+    pub slot: u64,
+}
+
+impl SlotId {
+    pub fn format_key(self, log_id: LogId) -> String {
+        keys::format_slot_key(log_id, self.lane, self.slot)
+    }
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct RecordLocation {
+    pub slot: SlotId,
+    offset: u64,
+    length: u32,
+}
+
+impl RecordLocation {
+    pub fn get_range(&self) -> Range<u64> {
+        self.offset..self.offset.saturating_add(self.length.into())
+    }
+}
+
+/// One copy of a record.
 pub(super) struct RecordCopy {
     pub entry: CommitEntry,
-    pub slot_key: Arc<str>,
-    pub bytes: Range<u64>,
+    pub location: RecordLocation,
 }
 
 /// Puts a seal in the lane's first free slot. Returns that slot, and the records between `floor` and it.
@@ -51,7 +74,7 @@ pub(super) async fn seal_lane(
     };
     let index_slots = |slots: Range<u64>| {
         stream::iter(slots)
-            .map(|slot| index_slot(context, get_key(slot)))
+            .map(|slot| index_slot(context, log_id, SlotId { lane, slot }))
             .buffer_unordered(HEADER_READS_PER_LANE)
             .try_concat()
     };
@@ -60,8 +83,8 @@ pub(super) async fn seal_lane(
     Ok((seal_slot, copies))
 }
 
-async fn index_slot(context: &Context, key: String) -> Result<Vec<RecordCopy>> {
-    let mut read_size = HEADER_READ_SIZE;
+async fn index_slot(context: &Context, log_id: LogId, slot: SlotId) -> Result<Vec<RecordCopy>> {
+    let (key, mut read_size) = (slot.format_key(log_id), HEADER_READ_SIZE);
     let (entries, header_size) = loop {
         let object = context.store.get(Class::Control.into(), &key, Some(0..read_size)).await;
         match CommitHeader::decode(&key, &object.ok_or_else(|| EngineError::from_missing_object(&key))?.bytes) {
@@ -71,11 +94,11 @@ async fn index_slot(context: &Context, key: String) -> Result<Vec<RecordCopy>> {
             Err(error) => return Err(EngineError::from_damaged_object(&key, error)),
         }
     };
-    let (slot_key, mut offset) = (Arc::<str>::from(key), header_size as u64);
+    let mut offset = header_size as u64;
     let locate_record = |entry: CommitEntry| {
-        let bytes = offset..offset + u64::from(entry.length);
-        offset = bytes.end;
-        RecordCopy { entry, slot_key: slot_key.clone(), bytes }
+        let location = RecordLocation { slot, offset, length: entry.length };
+        offset = location.get_range().end;
+        RecordCopy { entry, location }
     };
     Ok(entries.into_iter().map(locate_record).collect())
 }

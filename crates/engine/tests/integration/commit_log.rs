@@ -7,18 +7,9 @@ use tokio::time::timeout;
 use wakedisk_block::BlockDevice;
 use wakedisk_engine::{EngineConfig, EngineError, WakeMode};
 use wakedisk_format::CommitHeader;
-use wakedisk_sim::{Fault, Method};
-use wakedisk_store::StoreError;
+use wakedisk_sim::Method;
 
 use crate::fixture::{Cluster, Host, Image, parse_name, sleep_seconds};
-
-fn get_metric(host: &Host, name: &str) -> f64 {
-    host.engine.get_metrics().iter().find(|metric| metric.name == name).unwrap().value
-}
-
-fn cut_off_store(host: &Host) {
-    host.connection.set_interceptor(|_| Some(Fault::Refuse(StoreError::Unavailable("outage".to_owned()))));
-}
 
 /// Creates an awake disk with one flushed block.
 async fn create_flushed_disk(host: &Host, name: &str) -> Image {
@@ -69,7 +60,7 @@ async fn empty_flush_needs_the_store_only_without_a_lease() {
         let host =
             cluster.start_configured_host(|config| config.lease_duration = Duration::from_secs(lease_seconds)).await;
         let disk = host.create_awake_disk("disk").await;
-        cut_off_store(&host);
+        host.cut_off_store();
         sleep_seconds(idle_seconds).await;
         let result = timeout(Duration::from_secs(60), disk.flush()).await;
         assert_eq!(result.is_ok(), is_acknowledged, "lease_seconds={lease_seconds} idle_seconds={idle_seconds}");
@@ -84,7 +75,7 @@ async fn long_outage_seals_nobody_and_keeps_memory_bounded() {
         join_all((0..3).map(|_| cluster.start_configured_host(|config| config.memory_limit = MEMORY_LIMIT))).await;
     let (disk, mut image) = (hosts[0].create_awake_disk("disk").await, Image::default());
     sleep_seconds(30).await;
-    hosts.iter().for_each(cut_off_store);
+    hosts.iter().for_each(Host::cut_off_store);
     let write = async {
         image.write_blocks(&disk, 0..20_000).await;
         disk.flush().await.unwrap();
@@ -97,7 +88,7 @@ async fn long_outage_seals_nobody_and_keeps_memory_bounded() {
     };
     tokio::join!(write, end_outage);
     sleep_seconds(60).await;
-    assert!(hosts.iter().all(|host| get_metric(host, "sealed_logs") == 0.0));
+    assert!(hosts.iter().all(|host| host.get_metric("sealed_logs") == 0.0));
     cluster.assert_content("disk", &image).await;
 }
 
@@ -113,7 +104,7 @@ async fn forced_wake_fails_one_disk_and_reattaches_the_others_with_their_unflush
     new_host.engine.wake_disk(&parse_name("taken"), WakeMode::Force).await.unwrap();
     assert!(taken.flush().await.is_err());
     kept.flush().await.unwrap();
-    assert_eq!(get_metric(&old_host, "reattachments"), 1.0);
+    assert_eq!(old_host.get_metric("reattachments"), 1.0);
     old_host.process.crash();
     cluster.assert_content("kept", &image).await;
 }

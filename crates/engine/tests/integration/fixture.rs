@@ -1,8 +1,8 @@
 //! Engines on a shared in-memory store, whose requests a test can hold, fail or record.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -18,6 +18,7 @@ use wakedisk_engine::{
     GcReport, Peers, WakeMode,
 };
 use wakedisk_sim::{Connection, Fault, MemoryStore, Method, Process};
+use wakedisk_store::StoreError;
 
 pub const DISK_SIZE: u64 = 1 << 30;
 pub const BLOCK_BYTES: u64 = BLOCK_SIZE as u64;
@@ -32,12 +33,20 @@ pub async fn sleep_seconds(seconds: u64) {
     tokio::time::sleep(Duration::from_secs(seconds)).await;
 }
 
-struct NoPeers;
+/// The hosts by API URL. None of them gives up a disk on request.
+#[derive(Default)]
+pub struct HostRegistry(Mutex<BTreeMap<String, (Weak<Engine>, Process)>>);
 
 #[async_trait]
-impl Peers for NoPeers {
+impl Peers for HostRegistry {
     async fn request_sleep(&self, _: &str, _: &DiskName, _: AttachmentId) -> bool {
         false
+    }
+
+    async fn request_repack(&self, api_url: &str, request: Bytes) -> Option<Bytes> {
+        let (engine, process) = self.0.lock().get(api_url)?.clone();
+        let engine = engine.upgrade()?;
+        process.run(async move { engine.repack_share(&request).await }).await?.ok()
     }
 }
 
@@ -48,6 +57,7 @@ pub struct Cluster {
     pub cache_capacity: u64,
     /// Also the random seed of the next host.
     pub host_count: AtomicU64,
+    pub hosts: Arc<HostRegistry>,
 }
 
 impl Cluster {
@@ -76,16 +86,24 @@ impl Cluster {
         };
         let host_name = format!("host-{index}");
         // Tests count and intercept requests, so each one is sent once.
-        let mut config =
-            EngineConfig { host_name, pack_size: 1 << 20, read_hedge_count: 1, gc, ..EngineConfig::default() };
+        let mut config = EngineConfig {
+            api_url: host_name.clone(),
+            host_name: host_name.clone(),
+            pack_size: 1 << 20,
+            read_hedge_count: 1,
+            gc,
+            ..EngineConfig::default()
+        };
         configure(&mut config);
         let dependencies = Dependencies {
             backend: connection.clone(),
             cache: Arc::new(Cache::with_storage(Arc::new(MemoryStorage::new()), self.cache_capacity)),
             environment: Arc::new(process.clone()),
-            peers: Arc::new(NoPeers),
+            peers: self.hosts.clone(),
         };
-        Host { engine: Engine::start(config, dependencies).await.unwrap(), connection, process }
+        let engine = Engine::start(config, dependencies).await.unwrap();
+        self.hosts.0.lock().insert(host_name, (Arc::downgrade(&engine), process.clone()));
+        Host { engine, connection, process }
     }
 
     pub fn count_objects(&self, prefix: &str) -> usize {
@@ -116,6 +134,14 @@ pub struct Host {
 }
 
 impl Host {
+    pub fn get_metric(&self, name: &str) -> f64 {
+        self.engine.get_metrics().iter().find(|metric| metric.name == name).unwrap().value
+    }
+
+    pub fn cut_off_store(&self) {
+        self.connection.set_interceptor(|_| Some(Fault::Refuse(StoreError::Unavailable("outage".to_owned()))));
+    }
+
     pub async fn wake_disk(&self, name: &str) -> Arc<Disk> {
         self.engine.wake_disk(&parse_name(name), WakeMode::Normal).await.unwrap()
     }

@@ -10,5 +10,6 @@ mod forks;
 mod fsck;
 mod known_bugs;
 mod prefetch;
+mod shared_takeover;
 mod snapshots;
 mod transfers;

@@ -5,6 +5,7 @@ mod extract;
 mod hosts;
 mod lifecycle;
 mod maintenance;
+mod repack;
 mod transfers;
 
 use std::sync::Arc;
@@ -43,6 +44,7 @@ pub fn build_router(daemon: Arc<Daemon>, token: String) -> Router {
         .merge(hosts::build_routes())
         .merge(lifecycle::build_routes())
         .merge(maintenance::build_routes())
+        .merge(repack::build_routes())
         .merge(transfers::build_routes())
         .split_for_parts();
     let bearer_scheme = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));

@@ -6,7 +6,7 @@ use std::process::{Command, Output};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use wakedisk_api::{TOKEN_VARIABLE, WakeRequest};
+use wakedisk_api::{Client, TOKEN_VARIABLE, WakeRequest};
 use wakedisk_bench::guest::verify_disks;
 use wakedisk_bench::load::Load;
 use wakedisk_bench::{AwakeDisk, Guest};
@@ -153,6 +153,12 @@ pub async fn wait_for_flushes(load: &Load, count: usize) {
         load.get_progress().iter().zip(&initial).all(|(now, initial)| now.flush_count >= initial.flush_count + count)
     };
     wait_until("progress on every disk", has_progressed).await;
+}
+
+pub async fn read_metric(client: &Client, name: &str) -> f64 {
+    let text = client.get_metrics().await.unwrap();
+    let value = text.lines().find_map(|line| line.strip_prefix(&format!("wakedisk_{name} ")));
+    value.unwrap_or_else(|| panic!("no metric {name} in:\n{text}")).parse().unwrap()
 }
 
 pub fn run_command(command: &mut Command) -> Output {

@@ -8,18 +8,13 @@ use wakedisk_block::BlockDevice;
 use wakedisk_dev_store::{Fault, FaultKind};
 
 use crate::fixture::{
-    DISK_SIZE, Fixture, StoreKind, await_with_timeout, read_stdout, wait_until, write_and_flush, write_blocks,
+    DISK_SIZE, Fixture, StoreKind, await_with_timeout, read_metric, read_stdout, wait_until, write_and_flush,
+    write_blocks,
 };
 
 async fn create_and_wake(client: &Client, name: &str, host_name: &str) -> Result<Attachment, ApiError> {
     client.create_disk(name, DISK_SIZE).await?;
     client.wake_disk(name, &WakeRequest { on: Some(host_name.into()), ..Default::default() }).await
-}
-
-async fn read_metric(client: &Client, name: &str) -> f64 {
-    let text = client.get_metrics().await.unwrap();
-    let value = text.lines().find_map(|line| line.strip_prefix(&format!("wakedisk_{name} ")));
-    value.unwrap_or_else(|| panic!("no metric {name} in:\n{text}")).parse().unwrap()
 }
 
 #[tokio::test]

@@ -146,3 +146,19 @@ async fn delayed_sleep_request_of_a_forced_wake_spares_a_later_attachment() {
     write_and_flush(&guest, 2, 4).await;
     fixture.verify_disks(&[guest]).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn peers_share_the_takeover_of_a_large_log() {
+    let fixture = Fixture::start(StoreKind::DevStore, 4).await;
+    fixture.cluster.add_host(&["--log-size-target=1M"]).await.unwrap();
+    let guests = fixture.create_guests(4, 0).await;
+    let load = start_load(&guests).await;
+    fixture.destroy_host(&guests);
+    load.stop().await;
+    fixture.take_over(&guests, 4).await;
+    let mut share_count = 0.0;
+    for host_index in 1..4 {
+        share_count += read_metric(fixture.get_host(host_index).client(), "repacked_shares_total").await;
+    }
+    assert!(share_count > 0.0);
+}

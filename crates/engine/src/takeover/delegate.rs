@@ -1,0 +1,113 @@
+//! Divides the records of a sealed log among hosts, so that no one network link has to carry them all.
+//!
+//! Peers only save time: whatever one fails to repack, the recoverer repacks itself.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use wakedisk_format::{ChangeSet, LogId, LogState, RecordId, decode_object, encode_object};
+use wakedisk_store::Class;
+
+use super::repack::{LoggedRecord, RepackedRecords, Share, get_span, group_by_slot};
+use super::seal::SlotId;
+use crate::Engine;
+use crate::context::Context;
+use crate::error::{EngineError, Result};
+
+/// Checksum contexts of the messages. A release that changes a message must change its context.
+const REQUEST_CONTEXT: &str = "repack request 1";
+const RESPONSE_CONTEXT: &str = "repack response 1";
+
+/// A log at its size target makes up to this many shares. Each costs one PUT per disk.
+const SHARES_PER_LOG: usize = 20;
+const MAX_SHARE_SIZE: u64 = 32 << 20;
+/// Records count as at least this many bytes, which bounds the size of a message.
+const MIN_RECORD_WEIGHT: u64 = 1 << 10;
+/// A host repacks this many shares for others at once, and refuses more: its own flushes use the same link.
+pub(super) const MAX_SHARES_PER_PEER: usize = 2;
+const PEER_SEARCH_TIMEOUT: Duration = Duration::from_secs(1);
+/// After this long, the recoverer races the peer.
+const PEER_HEDGE_DELAY: Duration = Duration::from_millis(1500);
+
+/// Returns the API URLs of some random other hosts.
+pub(super) async fn find_peers(context: &Context, log_id: LogId) -> Vec<String> {
+    let search = async {
+        let mut log_ids = context.list_logs(Class::Control).await;
+        log_ids.retain(|id| *id != log_id && !context.logs.contains(*id));
+        log_ids.sort_by_cached_key(|_| context.environment.generate_random());
+        let reads = log_ids.iter().take(SHARES_PER_LOG).map(|id| context.read_descriptor(Class::Control, *id));
+        let descriptors = join_all(reads).await.into_iter().flatten().map(|stored| stored.descriptor);
+        descriptors.filter(|peer| peer.state == LogState::Active).map(|peer| peer.api_url).collect()
+    };
+    tokio::time::timeout(PEER_SEARCH_TIMEOUT, search).await.unwrap_or_default()
+}
+
+/// Repacks `records` on `peers` and on this host. Damaged records are left out, with others of their disk.
+///
+/// `get_age` estimates the order in which the slots were written. Slots of similar age share a host, so that blocks
+/// which were written together stay together.
+pub(super) async fn repack_records(
+    context: &Context,
+    log_id: LogId,
+    records: &[LoggedRecord],
+    peers: &[String],
+    get_age: impl Fn(SlotId) -> u64,
+) -> BTreeMap<RecordId, ChangeSet> {
+    let share_size = (context.config.log_size_target / SHARES_PER_LOG as u64).min(MAX_SHARE_SIZE);
+    let mut slots = Vec::from_iter(group_by_slot(records));
+    slots.sort_by_key(|(slot, _)| get_age(*slot));
+    let (mut shares, mut last_size) = (Vec::new(), u64::MAX);
+    for (_, records) in slots {
+        if last_size >= share_size {
+            shares.push(Share { log_id, records: Vec::new() });
+            last_size = 0;
+        }
+        let span = get_span(&records);
+        last_size += (span.end - span.start).max(records.len() as u64 * MIN_RECORD_WEIGHT);
+        shares.last_mut().expect("a share was pushed").records.extend(records.into_iter().cloned());
+    }
+
+    let delegated_count = if shares.len() > 1 { peers.len() * MAX_SHARES_PER_PEER } else { 0 };
+    let repack_share = async |(index, share): (usize, &Share)| {
+        let repack_locally = || async { share.repack(context).await.into_iter().flatten().flatten().collect() };
+        if index >= delegated_count {
+            return repack_locally().await;
+        }
+        let mut request = std::pin::pin!(request_repack(context, &peers[index % peers.len()], share));
+        match tokio::time::timeout(PEER_HEDGE_DELAY, &mut request).await {
+            Ok(Some(repacked)) => repacked,
+            Ok(None) => repack_locally().await,
+            Err(_) => tokio::select! {
+                biased;
+                Some(repacked) = request => repacked,
+                repacked = repack_locally() => repacked,
+            },
+        }
+    };
+    join_all(shares.iter().enumerate().map(repack_share)).await.into_iter().flatten().collect()
+}
+
+/// Returns `None` unless the peer has repacked the whole share.
+async fn request_repack(context: &Context, api_url: &str, share: &Share) -> Option<RepackedRecords> {
+    let response = context.peers.request_repack(api_url, encode_object(REQUEST_CONTEXT, share)).await?;
+    let repacked: RepackedRecords = decode_object(RESPONSE_CONTEXT, &response).ok()?;
+    (repacked.len() == share.records.len()).then_some(repacked)
+}
+
+impl Engine {
+    /// Answers the `request` of [`Peers::request_repack`](crate::Peers::request_repack).
+    pub async fn repack_share(&self, request: &[u8]) -> Result<Bytes> {
+        let context = &self.context;
+        let _permit = context.recoveries.peer_shares.try_acquire().map_err(|_| {
+            EngineError::Conflict(format!("this host is at its limit of {MAX_SHARES_PER_PEER} concurrent shares"))
+        })?;
+        let share: Share = decode_object(REQUEST_CONTEXT, request)
+            .map_err(|error| EngineError::InvalidArgument(format!("invalid repack request: {error}")))?;
+        let repacked = share.repack(context).await.into_iter().collect::<Result<Vec<_>>>()?.concat();
+        context.counters.peer_share_count.fetch_add(1, Relaxed);
+        Ok(encode_object(RESPONSE_CONTEXT, &repacked))
+    }
+}
