@@ -1,17 +1,17 @@
 //! The HTTP client. A new call is one method built on `build_request` and `send_request`.
 
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use reqwest::header::{AUTHORIZATION, HeaderMap, HeaderValue};
-use reqwest::{Certificate, Method, RequestBuilder, Response, Url};
+use reqwest::{Certificate, Method, Request, RequestBuilder, Response, Url};
 use serde::de::DeserializeOwned;
 
 use crate::{
-    ApiError, Attachment, CreateRequest, Disk, DiskPage, DiskStatus, DrainReport, ErrorKind, Host, HostList, Limits,
-    ListQuery, SleepQuery, WakeRequest,
+    ApiError, Attachment, CLOCK_HEADER, CreateRequest, DEADLINE_HEADER, Disk, DiskPage, DiskStatus, DrainReport,
+    ErrorKind, Host, HostList, HostTime, Limits, ListQuery, SleepQuery, WakeRequest,
 };
 
 /// Marks a request that one host sends to another, which must not forward it again.
@@ -113,7 +113,7 @@ impl Client {
         Ok(Self { api_url: parse_api_url(api_url)?, ..self.clone() })
     }
 
-    pub(crate) fn timeout(&self) -> Duration {
+    pub fn timeout(&self) -> Duration {
         self.timeout
     }
 
@@ -230,7 +230,33 @@ impl Client {
 
     /// Returns the response if its status is a success, and otherwise the error in its body.
     pub(crate) async fn get_response(&self, request: RequestBuilder) -> Result<Response, ApiError> {
-        let response = request.send().await.map_err(|error| self.convert_transport_error(&error))?;
+        let mut request = request.build().map_err(|error| self.convert_transport_error(&error))?;
+        if request.method() != Method::GET {
+            self.add_deadline(&mut request).await?;
+        }
+        self.execute_request(request).await
+    }
+
+    /// Reads the host's clock, and makes `request` expire there before it times out here.
+    async fn add_deadline(&self, request: &mut Request) -> Result<(), ApiError> {
+        let (start, timeout) = (Instant::now(), request.timeout().copied().unwrap_or(self.timeout));
+        let probe = self.build_request(Method::GET, "/v1/host").build();
+        let response = self.execute_request(probe.map_err(|error| self.convert_transport_error(&error))?).await?;
+        let now = response.headers().get(CLOCK_HEADER).and_then(|value| value.to_str().ok()?.parse::<HostTime>().ok());
+        // The connection is reused only once the body has been read.
+        response.bytes().await.map_err(|error| self.convert_transport_error(&error))?;
+        let remaining = timeout.saturating_sub(start.elapsed());
+        *request.timeout_mut() = Some(remaining);
+        // A host of an earlier release has no clock header.
+        if let Some(now) = now {
+            let deadline = HeaderValue::try_from(now.compute_deadline(remaining).to_string());
+            request.headers_mut().insert(DEADLINE_HEADER, deadline.expect("a HostTime is ASCII"));
+        }
+        Ok(())
+    }
+
+    async fn execute_request(&self, request: Request) -> Result<Response, ApiError> {
+        let response = self.http.execute(request).await.map_err(|error| self.convert_transport_error(&error))?;
         let status = response.status();
         if status.is_success() {
             return Ok(response);

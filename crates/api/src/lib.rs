@@ -2,6 +2,7 @@
 
 mod client;
 mod client_args;
+mod deadline;
 mod dev_file;
 mod error;
 mod lifecycle;
@@ -12,6 +13,7 @@ mod types;
 
 pub use client::{Client, ClientOptions, FORWARDED_HEADER, parse_api_url, validate_token};
 pub use client_args::{ClientArgs, TOKEN_VARIABLE, read_token_variable};
+pub use deadline::{CLOCK_HEADER, DEADLINE_HEADER, HostTime};
 pub use dev_file::DevFile;
 pub use error::{ApiError, ErrorKind};
 pub use lifecycle::*;

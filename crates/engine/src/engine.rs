@@ -13,7 +13,7 @@ use crate::config::{Dependencies, EngineConfig};
 use crate::context::Context;
 use crate::error::{EngineError, Result};
 use crate::name_locks::NameLocks;
-use crate::{Disk, catalog, gc, log, maintenance, takeover};
+use crate::{Disk, RequestScope, catalog, gc, log, maintenance, takeover};
 
 const CLEAN_UP_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -99,7 +99,7 @@ impl Engine {
     }
 
     /// Runs `operation` after this host's earlier operations on `name`. Once it has started, it runs to completion
-    /// even if the caller stops waiting.
+    /// even if the caller stops waiting, but in the caller's [`RequestScope`].
     pub(crate) async fn run_exclusively<T, F>(
         &self,
         name: &DiskName,
@@ -111,7 +111,10 @@ impl Engine {
     {
         let guard = self.name_locks.lock_name(name).await;
         let operation = operation(self.this.upgrade().expect("an Engine is only ever inside its Arc"), name.clone());
-        self.context.environment.run_detached(async move { (operation.await, guard).0 }).await
+        self.context
+            .environment
+            .run_detached(RequestScope::propagate_to(async move { (operation.await, guard).0 }))
+            .await
     }
 }
 

@@ -24,6 +24,9 @@ pub enum EngineError {
     /// An object is missing or fails verification.
     #[error("{0}")]
     Damaged(String),
+    /// The operation's [`crate::RequestScope`] has ended. It may have taken effect.
+    #[error("the request's deadline has passed, and it may have taken effect")]
+    Expired,
     /// The store is unusable at start.
     #[error("{0}")]
     Store(String),

@@ -43,7 +43,13 @@ impl Context {
     }
 
     /// Reads the newest incarnation of `name`, which may be a tombstone. All older ones are tombstones.
+    /// Fails if the request's scope has ended by then, because the head may be newer than the request.
     pub async fn read_newest_head(&self, requester: Requester, name: &DiskName) -> Result<Option<StoredHead>> {
+        let stored = self.find_newest_head(requester, name).await?;
+        self.check_request_scope().map(|()| stored)
+    }
+
+    async fn find_newest_head(&self, requester: Requester, name: &DiskName) -> Result<Option<StoredHead>> {
         let first = self.read_head(requester, &DiskKey { name: name.clone(), incarnation: 0 }).await?;
         if first.as_ref().is_none_or(|stored| stored.head.state != DiskState::Deleted) {
             return Ok(first);

@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use parking_lot::Mutex;
-use wakedisk_api::{Attachment, ErrorKind, Host, HostState, Limits, Protocol, WakeRequest};
-use wakedisk_engine::{AttachmentId, Disk, DiskInfo, DiskName, Engine, WakeMode};
+use wakedisk_api::{ApiError, Attachment, Client, ErrorKind, Host, HostState, HostTime, Limits, Protocol, WakeRequest};
+use wakedisk_engine::{AttachmentId, Disk, DiskInfo, DiskName, Engine, RequestScope, WakeMode};
 
 use crate::error::{HostError, HostResult};
 use crate::export::Export;
@@ -27,6 +27,8 @@ const QUERY_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 pub struct Daemon {
     pub name: String,
     pub api_url: String,
+    /// Tells this process's clock from any other.
+    pub clock_id: u64,
     pub settings: Settings,
     pub engine: Arc<Engine>,
     pub peers: Arc<PeerClients>,
@@ -58,12 +60,28 @@ impl<F: FnMut()> Drop for DropGuard<F> {
 }
 
 impl Daemon {
-    /// Fails after the API timeout, with an error that names the store's current failure.
+    pub fn read_clock(&self) -> HostTime {
+        HostTime { clock_id: self.clock_id, time: self.engine.get_boot_time() }
+    }
+
+    /// Shortens `timeout` to end by the deadline of the current request, in whole milliseconds.
+    fn limit_timeout(&self, timeout: Duration) -> Duration {
+        let round_down = |remaining: Duration| Duration::from_millis(remaining.as_millis() as u64);
+        self.engine.get_remaining_request_time().map_or(timeout, |remaining| timeout.min(round_down(remaining)))
+    }
+
+    /// Returns a client of another host whose next call expires before the current request does.
+    pub fn get_forwarding_client(&self, api_url: &str) -> Result<Client, ApiError> {
+        let client = self.peers.get_client(api_url)?;
+        Ok(client.with_timeout(self.limit_timeout(client.timeout())))
+    }
+
+    /// Fails after the API timeout or at the request's deadline, with an error that names the store's current failure.
     pub async fn run_with_timeout<T, E: Into<HostError>>(
         &self,
         operation: impl Future<Output = Result<T, E>>,
     ) -> HostResult<T> {
-        let timeout = self.settings.api_timeout;
+        let timeout = self.limit_timeout(self.settings.api_timeout);
         let result = tokio::time::timeout(timeout, operation).await.map_err(|_| {
             let cause = self.engine.get_store_error().map_or(String::new(), |error| format!(": {error}"));
             let (name, timeout) = (&self.name, humantime::format_duration(timeout));
@@ -110,11 +128,12 @@ impl Daemon {
         });
         let lock = self.state.lock().disk_locks.entry(name.clone()).or_default().clone();
         let lock_guard = lock.lock_owned().await;
-        let operation = operation(self.clone(), name.clone());
-        tokio::spawn(async move {
+        let (engine, operation) = (self.engine.clone(), operation(self.clone(), name.clone()));
+        tokio::spawn(RequestScope::propagate_to(async move {
             let _guards = (lock_guard, entry_guard);
+            engine.check_request_scope()?;
             operation.await
-        })
+        }))
         .await?
     }
 
@@ -147,6 +166,7 @@ impl Daemon {
             let disk = daemon.engine.wake_disk(&name, if force { WakeMode::Force } else { WakeMode::Normal }).await?;
             let export = match daemon.get_export(&name) {
                 Some(export) if Arc::ptr_eq(export.disk(), &disk) && !export.is_closed() => {
+                    daemon.engine.check_request_scope()?;
                     update_export(&export, protocol, limits)?;
                     export
                 }

@@ -59,6 +59,7 @@ impl From<EngineError> for HostError {
             EngineError::Conflict(_) => ErrorKind::Conflict,
             EngineError::Fenced(_) => ErrorKind::Fenced,
             EngineError::Damaged(_) => ErrorKind::Damaged,
+            EngineError::Expired => ErrorKind::Timeout,
             EngineError::Store(_) => ErrorKind::Store,
         };
         Self::new(kind, error.to_string())

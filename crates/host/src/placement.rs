@@ -86,8 +86,7 @@ impl Daemon {
             return self.wake_disk(name, request).await;
         }
         Ok(self
-            .peers
-            .get_client(api_url)?
+            .get_forwarding_client(api_url)?
             .wake_disk(name.as_str(), &WakeRequest { on: None, ..request.clone() })
             .await?)
     }

@@ -86,7 +86,19 @@ async fn start_daemon(settings: Settings, address: SocketAddr, token: &str) -> a
     let engine = Engine::start(config, dependencies).await.with_context(|| format!("cannot use {}", settings.store))?;
     let (hosts, transfers, state, metrics) =
         (Default::default(), Default::default(), Default::default(), Metrics::new());
-    Ok(Arc::new(Daemon { name, api_url, settings, engine, peers, sockets, hosts, metrics, transfers, state }))
+    Ok(Arc::new(Daemon {
+        name,
+        api_url,
+        clock_id: rand::random(),
+        settings,
+        engine,
+        peers,
+        sockets,
+        hosts,
+        metrics,
+        transfers,
+        state,
+    }))
 }
 
 async fn load_tls_config(settings: &Settings) -> anyhow::Result<Option<RustlsConfig>> {

@@ -98,10 +98,9 @@ impl Origin {
             result => return result,
         };
         let forwarding = async {
-            let client = daemon.peers.get_client(&api_url)?;
             // A paused host accepts connections, and would otherwise use up the whole API timeout.
-            client.with_timeout(PROBE_TIMEOUT).check_health().await?;
-            send_request(client).await
+            daemon.peers.get_client(&api_url)?.with_timeout(PROBE_TIMEOUT).check_health().await?;
+            send_request(daemon.get_forwarding_client(&api_url)?).await
         };
         forwarding.await.map_err(|error| match error.kind {
             ErrorKind::HostUnreachable => {

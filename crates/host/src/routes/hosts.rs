@@ -7,12 +7,13 @@ use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use utoipa_axum::routes;
-use wakedisk_api::{ApiError, DrainReport, Host, HostList, HostState};
-use wakedisk_engine::{Metric, MetricKind};
+use wakedisk_api::{ApiError, CLOCK_HEADER, DrainReport, ErrorKind, Host, HostList, HostState};
+use wakedisk_engine::{DiskInfo, Metric, MetricKind};
 
 use super::Routes;
 use crate::daemon::Daemon;
 use crate::error::{HostError, HostResult};
+use crate::export::Export;
 
 pub fn build_routes() -> Routes {
     Routes::new()
@@ -58,10 +59,12 @@ async fn get_metrics(State(daemon): State<Arc<Daemon>>) -> impl IntoResponse {
 }
 
 /// Describe this host
+///
+/// The `wakedisk-clock` header has the host's time, from which a caller computes a `wakedisk-deadline` header.
 #[utoipa::path(get, path = "/v1/host", tag = "hosts",
     responses((status = OK, body = Host), (status = "default", body = ApiError)))]
-async fn get_host(State(daemon): State<Arc<Daemon>>) -> Json<Host> {
-    Json(daemon.get_host())
+async fn get_host(State(daemon): State<Arc<Daemon>>) -> impl IntoResponse {
+    ([(CLOCK_HEADER, daemon.read_clock().to_string())], Json(daemon.get_host()))
 }
 
 /// List and probe every host
@@ -77,9 +80,7 @@ async fn list_hosts(State(daemon): State<Arc<Daemon>>) -> HostResult<Json<HostLi
 async fn drain_host(State(daemon): State<Arc<Daemon>>) -> HostResult<Json<DrainReport>> {
     daemon.set_draining(true);
     let draining_daemon = daemon.clone();
-    let drain = tokio::spawn(async move {
-        draining_daemon.run_on_exports(async |daemon, export| daemon.sleep_export(&export).await).await
-    });
+    let drain = tokio::spawn(async move { draining_daemon.run_on_exports(drain_export).await });
     let mut slept_disks = Vec::new();
     for (name, result) in daemon.run_with_timeout(drain).await? {
         match result {
@@ -91,6 +92,14 @@ async fn drain_host(State(daemon): State<Arc<Daemon>>) -> HostResult<Json<DrainR
         }
     }
     Ok(Json(DrainReport { host: daemon.name.clone(), slept_disks }))
+}
+
+async fn drain_export(daemon: Arc<Daemon>, export: Arc<Export>) -> HostResult<DiskInfo> {
+    // The drain may have waited for an earlier operation on the disk.
+    if !daemon.engine.is_draining() {
+        return Err(HostError::new(ErrorKind::Conflict, "the drain was undone"));
+    }
+    daemon.sleep_export(&export).await
 }
 
 /// Make this host accept wakes again

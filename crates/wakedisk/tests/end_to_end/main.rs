@@ -8,6 +8,7 @@ mod configuration;
 mod fault_campaign;
 mod fixture;
 mod http_api;
+mod late_requests;
 mod lifecycle;
 mod local_cluster;
 mod operation;

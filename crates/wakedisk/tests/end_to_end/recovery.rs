@@ -2,8 +2,6 @@
 
 use std::time::Duration;
 
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::{TcpListener, TcpStream};
 use wakedisk_api::{ErrorKind, WakeRequest};
 use wakedisk_bench::Guest;
 use wakedisk_bench::load::{Load, LoadArgs, collect_samples};
@@ -118,33 +116,6 @@ async fn store_outage_seals_nobody() {
         assert_eq!(get_epoch(&fixture, guest).await, guest.disk.epoch, "{} was re-attached", guest.disk.name);
     }
     fixture.verify_disks(&guests).await;
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn delayed_sleep_request_of_a_forced_wake_spares_a_later_attachment() {
-    let fixture = Fixture::start(StoreKind::DevStore, 1).await;
-    // Requests to host-1 wait in this socket's backlog, as they would in a partition.
-    let backlog = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let advertise_flag = format!("--advertise-url=http://{}", backlog.local_addr().unwrap());
-    let holder = fixture.cluster.add_host(&[&advertise_flag]).await.unwrap();
-    let first_guest = fixture.create_guest("disk", 1).await;
-    write_and_flush(&first_guest, 0, 4).await;
-    fixture.wake_disk("disk", 0, true).await;
-    fixture.get_host(0).client().sleep_disk("disk").await.unwrap();
-    let guest = fixture.connect_guest("disk", 1, false).await;
-
-    let mut request = Vec::new();
-    while !request.starts_with(b"POST") {
-        request.clear();
-        let (mut connection, _) = await_with_timeout("the sleep request", backlog.accept()).await.unwrap();
-        connection.read_to_end(&mut request).await.unwrap();
-    }
-    let mut connection = TcpStream::connect(holder.client().api_url().trim_start_matches("http://")).await.unwrap();
-    connection.write_all(&request).await.unwrap();
-    await_with_timeout("the response", connection.read_u8()).await.unwrap();
-
-    write_and_flush(&guest, 2, 4).await;
-    fixture.verify_disks(&[guest]).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

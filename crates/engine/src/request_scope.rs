@@ -1,0 +1,70 @@
+//! Keeps an operation whose caller has given up from acting on what happened afterwards.
+//!
+//! Operations are detached from their callers, and wait out a store outage. By then the caller may have repeated the
+//! operation on another host, and gone on to use the disk or to reuse its name. So once its scope has ended, an
+//! operation no longer resolves a name to a head. A swap that it has already sent can still land, but only on the
+//! version that it read in time. See `journal/late-requests.md`.
+
+use std::time::Duration;
+
+use tokio_util::sync::CancellationToken;
+
+use crate::Engine;
+use crate::context::Context;
+use crate::error::{EngineError, Result};
+
+tokio::task_local! {
+    static CURRENT_SCOPE: RequestScope;
+}
+
+/// The time for which a caller waits for an operation. The default scope never ends.
+#[derive(Clone, Default)]
+pub struct RequestScope {
+    ended: CancellationToken,
+    /// A boot time. Unlike a timer, it also holds in a process that has just been resumed.
+    deadline: Option<Duration>,
+}
+
+impl RequestScope {
+    /// Runs `request` in a new scope, which ends at the boot time `deadline`, or when this future ends or is dropped.
+    pub async fn run_request<T>(deadline: Option<Duration>, request: impl Future<Output = T>) -> T {
+        let ended = CancellationToken::new();
+        let _guard = ended.clone().drop_guard();
+        CURRENT_SCOPE.scope(Self { ended, deadline }, request).await
+    }
+
+    /// Makes `task` keep the current scope when it is spawned.
+    pub fn propagate_to<F: Future>(task: F) -> impl Future<Output = F::Output> {
+        CURRENT_SCOPE.scope(Self::get_current(), task)
+    }
+
+    fn get_current() -> Self {
+        CURRENT_SCOPE.try_with(Self::clone).unwrap_or_default()
+    }
+}
+
+impl Context {
+    pub fn check_request_scope(&self) -> Result<()> {
+        let RequestScope { ended, deadline } = RequestScope::get_current();
+        if ended.is_cancelled() || deadline.is_some_and(|deadline| self.environment.get_boot_time() >= deadline) {
+            return Err(EngineError::Expired);
+        }
+        Ok(())
+    }
+}
+
+impl Engine {
+    /// Fails if the current scope has ended.
+    pub fn check_request_scope(&self) -> Result<()> {
+        self.context.check_request_scope()
+    }
+
+    /// Returns the time left until the current scope's deadline.
+    pub fn get_remaining_request_time(&self) -> Option<Duration> {
+        Some(RequestScope::get_current().deadline?.saturating_sub(self.get_boot_time()))
+    }
+
+    pub fn get_boot_time(&self) -> Duration {
+        self.context.environment.get_boot_time()
+    }
+}
