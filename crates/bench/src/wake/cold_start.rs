@@ -194,9 +194,9 @@ impl Totals {
 async fn run_plan(plan: &Arc<Plan>, totals: &mut Totals) -> Result<()> {
     let args = &plan.args;
     let mut fleet = Fleet::start(&args.setup, args.get_disk_count(1), args.disk_size).await?;
-    fleet.run_on_disks(|disk| plan.clone().prepare_disk(disk)).await?;
+    fleet.prepare_disks(|disk| plan.clone().prepare_disk(disk)).await?;
     let start_sample = fleet.setup.take_sample().await?;
-    let sessions = fleet.run_on_disks(|disk| plan.clone().run_previous_start(disk)).await?;
+    let sessions = fleet.prepare_disks(|disk| plan.clone().run_previous_start(disk)).await?;
     let sessions: Vec<Session> = sessions.into_iter().flatten().collect();
     let is_crash = plan.condition == Condition::Crash;
     if is_crash {

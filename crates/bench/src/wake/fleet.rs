@@ -5,11 +5,14 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
+use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use wakedisk_workload::{Recorder, check_history};
 
 use crate::guest::Guest;
 use crate::setup::{Setup, SetupArgs};
+
+const REMOTE_CONCURRENCY: usize = 12;
 
 /// One disk and the host that it wakes on.
 #[derive(Clone)]
@@ -71,6 +74,25 @@ impl Fleet {
             outputs.push(output??);
         }
         Ok(outputs)
+    }
+
+    /// Like `run_on_disks`. With standby hosts it runs few at a time, because some of many connections that saturate a
+    /// lossy network back off for minutes.
+    pub async fn prepare_disks<T, F>(&self, operation: impl Fn(PlacedDisk) -> F) -> Result<Vec<T>>
+    where
+        T: Send + 'static,
+        F: Future<Output = Result<T>> + Send + 'static,
+    {
+        let concurrency = if self.setup.has_standby_hosts() { REMOTE_CONCURRENCY } else { self.disks.len() };
+        let permits = Arc::new(Semaphore::new(concurrency));
+        self.run_on_disks(|disk| {
+            let (permit, future) = (permits.clone().acquire_owned(), operation(disk));
+            async move {
+                let _permit = permit.await?;
+                future.await
+            }
+        })
+        .await
     }
 
     /// Assigns every disk to a host that has never seen it. A new cluster starts hosts with `extra_args`, and then
