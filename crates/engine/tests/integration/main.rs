@@ -9,6 +9,7 @@ mod fixture;
 mod forks;
 mod fsck;
 mod known_bugs;
+mod limits;
 mod prefetch;
 mod shared_takeover;
 mod snapshots;

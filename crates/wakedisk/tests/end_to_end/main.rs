@@ -7,6 +7,7 @@ mod cache;
 mod configuration;
 mod fault_campaign;
 mod fixture;
+mod host_options;
 mod http_api;
 mod late_requests;
 mod lifecycle;

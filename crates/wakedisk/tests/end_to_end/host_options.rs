@@ -1,0 +1,61 @@
+//! The options that change what a guest sees while its host has no store: `--request-deadline` and `--no-lease`.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use wakedisk_bench::Guest;
+use wakedisk_dev_store::{Fault, FaultKind, RequestKind};
+
+use crate::fixture::*;
+
+/// Returns a guest on host 1, which is started with `host_args`.
+async fn start_guest(host_args: &[&str]) -> (Fixture, Guest) {
+    let fixture = Fixture::start(StoreKind::DevStore, 1).await;
+    fixture.cluster.add_host(host_args).await.unwrap();
+    let guest = fixture.create_guest("disk", 1).await;
+    (fixture, guest)
+}
+
+/// Makes the commit objects of host 1 fail. Its heartbeats still succeed, so it keeps its lease.
+async fn fail_commits(fixture: &Fixture) {
+    let fault = Fault::new(FaultKind::InternalError).with_client(fixture.get_host(1).access_key_id());
+    // Slot numbers have leading zeros, and no other key of a host that only flushes has.
+    let fault = fault.with_request_kind(RequestKind::Put).with_key_containing("/000000000000");
+    fixture.get_store_control().add_fault(&fault).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn request_deadline_fails_a_stalled_flush_and_a_later_flush_saves_its_writes() {
+    let (fixture, guest) = start_guest(&["--request-deadline", "1s"]).await;
+    let control = fixture.get_store_control();
+    let fault = Fault::new(FaultKind::InternalError).with_client(fixture.get_host(1).access_key_id());
+    control.add_fault(&fault).await.unwrap();
+    write_blocks(&guest, 0, 4).await;
+    // The second flush has nothing new to publish, and must not vouch for the first.
+    for _ in 0..2 {
+        await_with_timeout("the flush's error", guest.session.flush()).await.unwrap_err();
+    }
+
+    control.clear_faults().await.unwrap();
+    wait_until("a successful flush", async || guest.session.flush().await.is_ok()).await;
+    let guests = [guest];
+    fixture.destroy_host(&guests);
+    fixture.take_over(&guests, 0).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn empty_flush_needs_a_commit_object_only_with_no_lease() {
+    let (fixture, guest) = start_guest(&["--no-lease"]).await;
+    fail_commits(&fixture).await;
+    let mut flush = pin!(guest.session.flush());
+    tokio::time::timeout(Duration::from_secs(2), &mut flush).await.expect_err("the flush did not wait for the store");
+    fixture.get_store_control().clear_faults().await.unwrap();
+    await_with_timeout("the stalled flush", flush).await.unwrap();
+
+    let (fixture, guest) = start_guest(&[]).await;
+    fail_commits(&fixture).await;
+    // On a loaded machine, the lease can run out between two heartbeats.
+    let is_flushed =
+        async || matches!(tokio::time::timeout(Duration::from_secs(1), guest.session.flush()).await, Ok(Ok(())));
+    wait_until("a flush under the lease", is_flushed).await;
+}
