@@ -21,6 +21,7 @@ use tokio::sync::Semaphore;
 use wakedisk_format::{AttachmentId, DiskKey, LogDescriptor, LogId, LogState, RecoveryOutcome, keys};
 use wakedisk_store::Class;
 
+pub(crate) use self::seal::{SlotId, get_seal_size, index_slot};
 pub(crate) use self::watcher::run_watcher;
 use crate::context::Context;
 use crate::error::{EngineError, Result};

@@ -15,7 +15,7 @@ const HEADER_READ_SIZE: u64 = 16 << 10;
 const HEADER_READS_PER_LANE: usize = 24;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(super) struct SlotId {
+pub(crate) struct SlotId {
     pub lane: usize,
     pub slot: u64,
 }
@@ -27,7 +27,7 @@ impl SlotId {
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(super) struct RecordLocation {
+pub(crate) struct RecordLocation {
     pub slot: SlotId,
     offset: u64,
     length: u32,
@@ -40,7 +40,7 @@ impl RecordLocation {
 }
 
 /// One copy of a record.
-pub(super) struct RecordCopy {
+pub(crate) struct RecordCopy {
     pub entry: CommitEntry,
     pub location: RecordLocation,
 }
@@ -56,8 +56,8 @@ pub(super) async fn seal_lane(
     let (prefix, below_floor) = (keys::format_lane_prefix(log_id, lane), floor.checked_sub(1).map(get_key));
     let objects = context.store.list_all(Class::Control.into(), &prefix, below_floor.as_deref()).await;
 
-    // A lane never skips a slot, so the listing tells where to start. A seal is shorter than any commit object.
-    let seal_size = encode_object(&prefix, &CommitHeader::Seal).len() as u64;
+    // A lane never skips a slot, so the listing tells where to start.
+    let seal_size = get_seal_size();
     let commits = objects.iter().take_while(|object| object.size != seal_size);
     let listed_end =
         commits.filter_map(|object| keys::parse_slot_key(&object.key)).last().map_or(floor, |slot| slot + 1);
@@ -74,7 +74,7 @@ pub(super) async fn seal_lane(
     };
     let index_slots = |slots: Range<u64>| {
         stream::iter(slots)
-            .map(|slot| index_slot(context, log_id, SlotId { lane, slot }))
+            .map(|slot| index_slot(context, Class::Control, log_id, SlotId { lane, slot }))
             .buffer_unordered(HEADER_READS_PER_LANE)
             .try_concat()
     };
@@ -83,10 +83,20 @@ pub(super) async fn seal_lane(
     Ok((seal_slot, copies))
 }
 
-async fn index_slot(context: &Context, log_id: LogId, slot: SlotId) -> Result<Vec<RecordCopy>> {
+/// A seal is shorter than any commit object.
+pub(crate) fn get_seal_size() -> u64 {
+    encode_object("", &CommitHeader::Seal).len() as u64
+}
+
+pub(crate) async fn index_slot(
+    context: &Context,
+    class: Class,
+    log_id: LogId,
+    slot: SlotId,
+) -> Result<Vec<RecordCopy>> {
     let (key, mut read_size) = (slot.format_key(log_id), HEADER_READ_SIZE);
     let (entries, header_size) = loop {
-        let object = context.store.get(Class::Control.into(), &key, Some(0..read_size)).await;
+        let object = context.store.get(class.into(), &key, Some(0..read_size)).await;
         match CommitHeader::decode(&key, &object.ok_or_else(|| EngineError::from_missing_object(&key))?.bytes) {
             Ok((CommitHeader::Records(entries), header_size)) => break (entries, header_size),
             Ok((CommitHeader::Seal, _)) => return Err(EngineError::from_damaged_object(&key, "unexpected seal")),

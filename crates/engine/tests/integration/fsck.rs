@@ -1,9 +1,14 @@
 //! fsck's findings and its accounting.
 
-use parking_lot::Mutex;
-use wakedisk_engine::FsckOptions;
+use std::time::Duration;
 
-use crate::fixture::{Cluster, parse_name};
+use bytes::Bytes;
+use parking_lot::Mutex;
+use wakedisk_block::BlockDevice;
+use wakedisk_engine::{FsckOptions, WakeMode};
+use wakedisk_sim::Method;
+
+use crate::fixture::{Cluster, Host, Image, parse_name, sleep_seconds};
 
 #[tokio::test(start_paused = true)]
 async fn accounts_for_live_snapshot_garbage_and_shared_bytes() {
@@ -66,4 +71,93 @@ async fn verifies_data_that_forks_share_only_once() {
         read_counts.push(requests.lock().iter().filter(|(_, key)| *key == data_pack).count());
     }
     assert!(read_counts[0] > 0 && read_counts[0] == read_counts[1], "read_counts={read_counts:?}");
+}
+
+/// Starts a host with one lane and an awake disk `disk`, and returns the keys of the slots of its three flushes.
+async fn start_flushing_host(cluster: &Cluster) -> (Host, Vec<String>) {
+    let host = cluster.start_configured_host(|config| (config.lane_count, config.flush_hedge_count) = (1, 1)).await;
+    let disk = host.create_awake_disk("disk").await;
+    for block in 0..3 {
+        Image::default().write_blocks(&disk, [block]).await;
+        disk.flush().await.unwrap();
+    }
+    let slot_keys: Vec<String> =
+        cluster.store.list_keys("logs/").into_iter().filter(|key| !key.ends_with("descriptor")).collect();
+    assert_eq!(slot_keys.len(), 3);
+    (host, slot_keys)
+}
+
+async fn find_problems(host: &Host, name: &str, is_data_verified: bool) -> Vec<String> {
+    let (options, report) = (FsckOptions { name: Some(parse_name(name)), is_data_verified }, Mutex::default());
+    host.engine.check_disks(&options, &report).await.unwrap();
+    report.into_inner().problems
+}
+
+fn flip_bit(bytes: &Bytes, index: usize) -> Option<Bytes> {
+    let mut corrupted = bytes.to_vec();
+    corrupted[index] ^= 1;
+    Some(corrupted.into())
+}
+
+#[tokio::test(start_paused = true)]
+async fn names_each_missing_or_damaged_object_of_the_holders_log() {
+    let cluster = Cluster::default();
+    let (host, slot_keys) = start_flushing_host(&cluster).await;
+    host.create_filled_disk("sleeping", 1).await;
+    let descriptor_key = cluster.store.list_keys("logs/").pop().unwrap();
+    host.process.crash();
+    let checker = cluster.start_configured_host(|config| config.failure_timeout = Duration::from_secs(3600)).await;
+    let slot = cluster.store.get_object(&slot_keys[1]).unwrap();
+    for (key, damaged, is_data_verified) in [
+        (&descriptor_key, None, false),
+        (&slot_keys[0], None, false),
+        (&slot_keys[1], None, false),
+        (&slot_keys[1], flip_bit(&slot, 20), true),
+        (&slot_keys[1], flip_bit(&slot, slot.len() - 20), true),
+        (&slot_keys[2], cluster.store.get_object(&slot_keys[2]).map(|bytes| bytes.slice(..bytes.len() - 1)), true),
+    ] {
+        let original = cluster.store.get_object(key);
+        cluster.store.set_object(key, damaged);
+        let problems = find_problems(&checker, "disk", is_data_verified).await;
+        assert!(problems.len() == 1 && problems[0].contains(key), "key={key} problems={problems:?}");
+        assert_eq!(find_problems(&checker, "sleeping", true).await, [""; 0]);
+        cluster.store.set_object(key, original);
+    }
+    assert_eq!(checker.check_disks().await.problems, [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn names_the_record_that_blocks_a_wake_until_it_is_restored() {
+    let cluster = Cluster::default();
+    let (host, slot_keys) = start_flushing_host(&cluster).await;
+    host.process.crash();
+    let (key, slot) = (&slot_keys[2], cluster.store.get_object(&slot_keys[2]).unwrap());
+    cluster.store.set_object(key, flip_bit(&slot, slot.len() - 20));
+    let checker = cluster.start_host().await;
+    assert!(checker.engine.wake_disk(&parse_name("disk"), WakeMode::Force).await.is_err());
+    let problems = find_problems(&checker, "disk", false).await;
+    assert!(problems.len() == 1 && problems[0].contains(key), "problems={problems:?}");
+    cluster.store.set_object(key, Some(slot));
+    assert_eq!(find_problems(&checker, "disk", false).await, [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn slots_that_are_truncated_or_recovered_during_the_check_are_no_problem() {
+    for is_crashed in [false, true] {
+        let cluster = Cluster::default();
+        let (host, slot_keys) = start_flushing_host(&cluster).await;
+        let checker = cluster.start_host().await;
+        let gate = checker.hold_requests(Method::Get, &slot_keys[0]);
+        let delete_slots = async {
+            gate.wait_until_reached().await;
+            checker.connection.set_interceptor(|_| None);
+            if is_crashed {
+                host.process.crash();
+            }
+            sleep_seconds(60).await;
+            assert_eq!(cluster.store.get_object(&slot_keys[0]), None);
+            gate.open();
+        };
+        assert_eq!(tokio::join!(checker.check_disks(), delete_slots).0.problems, [""; 0]);
+    }
 }

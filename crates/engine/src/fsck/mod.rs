@@ -1,5 +1,7 @@
 //! Checks that everything a head references exists, and accounts for the stored bytes. It changes nothing.
 
+mod logs;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -7,8 +9,8 @@ use futures::StreamExt;
 use parking_lot::Mutex;
 use tokio::sync::{OnceCell, Semaphore};
 use wakedisk_format::{
-    ChangeSet, DiskId, DiskKey, DiskName, DiskState, FINAL_TOMBSTONE_SIZE, Fragment, Head, Leaf, Location, ManifestRef,
-    PackId, PackUsage, PinId, Root, keys,
+    ChangeSet, DiskId, DiskKey, DiskName, DiskState, FINAL_TOMBSTONE_SIZE, Fragment, Head, Leaf, Location, LogId,
+    ManifestRef, PackId, PackUsage, PinId, Root, keys,
 };
 use wakedisk_store::{Class, Requester};
 
@@ -20,6 +22,7 @@ use crate::manifest_update::iter_leaf_usage;
 use crate::scan::{decode_entry, decode_live_blocks, read_entries, read_pages};
 
 const CONCURRENT_DISK_COUNT: usize = 128;
+const CONCURRENT_LOG_COUNT: usize = 4;
 const LEAVES_PER_BATCH: usize = 64;
 /// With `MAX_CONCURRENT_READS`, bounds the memory of verifying checksums.
 const FRAMES_PER_READ: usize = 128;
@@ -100,6 +103,8 @@ struct Checker<'a> {
     /// Leaves that are checked or being checked. Snapshots, forks and repeated attempts share most of theirs.
     leaves: BoundedMap<Location, Arc<OnceCell<References>>>,
     ancestor_inventories: BoundedMap<DiskId, Arc<Inventory>>,
+    /// The disks whose heads name each log.
+    held_disks: Mutex<BTreeMap<LogId, BTreeSet<DiskKey>>>,
 }
 
 const REQUESTER: Requester = Requester { class: Class::Prefetch, owner: 0 };
@@ -117,6 +122,9 @@ impl Checker<'_> {
     /// A problem counts only if the head that showed it is still current, or a newer head shows it too.
     async fn check_stable_head(&self, key: &DiskKey) -> Result<FsckReport> {
         let mut stored = self.context.read_existing_head(REQUESTER, key).await?;
+        if let Some(holder) = &stored.head.holder {
+            self.held_disks.lock().entry(holder.log_id).or_default().insert(key.clone());
+        }
         let mut previous_problems = Vec::new();
         for _ in 0..MAX_ATTEMPT_COUNT {
             let report = self.check_head(&stored.head).await;
@@ -323,7 +331,7 @@ impl Checker<'_> {
 }
 
 impl Engine {
-    /// Checks the checkpointed state of the disks, and keeps `report` up to date. Damage is reported there.
+    /// Checks the disks and their holders' logs, and keeps `report` up to date. Damage is reported there.
     pub async fn check_disks(&self, options: &FsckOptions, report: &Mutex<FsckReport>) -> Result<()> {
         let context = &*self.context;
         let keys = match &options.name {
@@ -338,12 +346,19 @@ impl Engine {
             read_permits: Semaphore::new(MAX_CONCURRENT_READS),
             leaves: create_bounded_map(MAX_REMEMBERED_LEAF_COUNT),
             ancestor_inventories: create_bounded_map(MAX_REMEMBERED_ANCESTOR_COUNT),
+            held_disks: Mutex::default(),
         };
         let check_disk = |key| async move {
             let disk_report = checker.check_disk(&key).await;
             report.lock().add_report(disk_report);
         };
         keys.for_each_concurrent(CONCURRENT_DISK_COUNT, check_disk).await;
+        let check_log = |(log_id, disks)| async move {
+            let problems = logs::check_log(context, log_id, &disks, options.is_data_verified).await;
+            report.lock().add_report(FsckReport { problems, ..FsckReport::default() });
+        };
+        let held_disks = std::mem::take(&mut *checker.held_disks.lock());
+        futures::stream::iter(held_disks).for_each_concurrent(CONCURRENT_LOG_COUNT, check_log).await;
         Ok(())
     }
 }
