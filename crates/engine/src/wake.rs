@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use wakedisk_format::{AttachmentId, DiskName, Head, Holder, LogState};
+use wakedisk_format::{AttachmentId, DiskKey, DiskName, Head, Holder, LogState};
 use wakedisk_store::Class;
 
 use crate::error::{EngineError, Result};
@@ -76,9 +76,15 @@ impl Engine {
                     result?;
                     recovered_log = Some(holder.log_id);
                 }
+                () = self.wait_for_local_release(&stored.key) => {}
                 () = self.wait_for_holder_change(&stored) => {}
             }
         }
+    }
+
+    async fn wait_for_local_release(&self, key: &DiskKey) {
+        let mut released_disks = self.context.recoveries.released_disks.subscribe();
+        while released_disks.recv().await.as_ref() != Ok(key) {}
     }
 
     /// A sealed host that is still alive releases the disk long before a recovery would.

@@ -17,7 +17,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, broadcast};
 use wakedisk_format::{AttachmentId, DiskKey, LogDescriptor, LogId, LogState, RecoveryOutcome, keys};
 use wakedisk_store::Class;
 
@@ -46,6 +46,8 @@ pub(crate) struct Recoveries {
     decoded_disks: Semaphore,
     /// Bounds the wakes that poll their head during a recovery.
     pub head_polls: Semaphore,
+    /// Lets a wake go ahead before the other disks of the log are released.
+    pub released_disks: broadcast::Sender<DiskKey>,
 }
 
 impl Default for Recoveries {
@@ -56,6 +58,7 @@ impl Default for Recoveries {
             peer_shares: Semaphore::new(delegate::MAX_SHARES_PER_PEER),
             decoded_disks: Semaphore::new(MAX_DECODED_DISKS),
             head_polls: Semaphore::new(4),
+            released_disks: broadcast::Sender::new(256),
         }
     }
 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
+use rustc_hash::FxHashSet;
 use wakedisk_format::{
     AttachmentId, ChangeSet, DiskKey, Head, LogDescriptor, LogId, ManifestRef, PackBuilder, RecordId, RecoveryOutcome,
 };
@@ -36,11 +37,14 @@ pub(super) async fn release_disks(
     let (lanes, peers) = futures::join!(try_join_all(lanes), peers);
     let (seals, lane_copies): (Vec<u64>, Vec<Vec<RecordCopy>>) = lanes?.into_iter().unzip();
     tracing::debug!(log = %log_id, "sealed and indexed the lanes");
-    let records_by_disk = group_by_disk(lane_copies.into_iter().flatten());
+    let copy_keys = lane_copies.iter().flatten().map(|copy| &copy.entry.disk_key);
+    let mut keys: Vec<DiskKey> = copy_keys.collect::<FxHashSet<_>>().into_iter().cloned().collect();
+    keys.sort_unstable();
+    let records_by_disk = context.environment.run_blocking(|| group_by_disk(lane_copies.into_iter().flatten()));
 
     // Heads are read only now that no record can be added, so each has the newest epoch that the log knows.
-    let heads =
-        join_all(records_by_disk.keys().map(|key| context.read_existing_head(Class::Control.into(), key))).await;
+    let heads = join_all(keys.iter().map(|key| context.read_existing_head(Class::Control.into(), key))).await;
+    let records_by_disk = records_by_disk.await;
     let mut chains = Vec::new();
     for (stored, records) in heads.iter().zip(records_by_disk.values()) {
         let held = stored.iter().filter(|stored| is_held_by(&stored.head, log_id));
@@ -57,7 +61,7 @@ pub(super) async fn release_disks(
     let results = join_all(heads.into_iter().zip(records_by_disk.values()).map(release)).await;
     tracing::debug!(log = %log_id, "swapped the heads");
     let mut damaged_disks = Vec::new();
-    for (key, result) in records_by_disk.into_keys().zip(results) {
+    for (key, result) in keys.into_iter().zip(results) {
         if let Err(error) = result {
             // Slots are also missing if another host has finished the recovery meanwhile.
             tracing::warn!(disk = %key.name, log = %log_id, %error, "cannot replay the disk's records");
@@ -126,6 +130,7 @@ impl Replay<'_> {
                 self.context.swap_head(requester, &stored, head).await?;
             stored = current;
         }
+        _ = self.context.recoveries.released_disks.send(stored.key);
         Ok(())
     }
 
