@@ -9,13 +9,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
-use wakedisk_cache::{Cache, FrameKey};
+use wakedisk_cache::{Cache, FrameKey, Lookup};
 use wakedisk_format::{BLOCK_SIZE, CHUNK_SIZE, Location};
-use wakedisk_store::{Class, Environment, Requester, Store};
+use wakedisk_store::{Class, Environment, Pool, Requester, Store};
 
 use crate::config::EngineConfig;
 use crate::error::{EngineError, Result};
 use crate::in_flight::{ClaimedRange, EntryData, InFlight, Source};
+use crate::prefetch::Window;
 use crate::scan::decode_entry;
 use crate::token_bucket::TokenBucket;
 
@@ -27,6 +28,12 @@ const MAX_HEDGED_BYTES: u64 = 512 << 10;
 /// Bounds the additional requests of a whole host, so that hedging cannot overload a busy store.
 const HEDGES_PER_SECOND: f64 = 150.0;
 const MAX_HEDGE_BURST: f64 = 600.0;
+/// A smaller prefetch window shows that the link is nearly full, and reduces the hedging budget in proportion.
+const MIN_UNCONGESTED_WINDOW: f64 = (48 << 20) as f64;
+/// Decoding this many frames takes about as long as handing them to another thread.
+const MAX_INLINE_DECODE_COUNT: usize = 4;
+/// An encoded frame is also cached decoded after this many reads on average. Most frames are read only once or twice.
+const MEAN_DECODE_COUNT: u64 = 16;
 /// These bound the threads that a hung cache device can block. Reads never queue behind writes.
 const MAX_CACHE_READS: usize = 64;
 const MAX_CACHE_WRITES: usize = 16;
@@ -43,7 +50,7 @@ pub(crate) enum EntryKind {
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Form {
     Decoded,
-    /// As stored, which saves space and CPU time for frames that will probably not be read.
+    /// As stored, which saves space and memory traffic, and leaves the decoding to each read.
     Encoded,
 }
 
@@ -99,6 +106,19 @@ pub(crate) fn coalesce_ranges<T>(mut items: Vec<(Location, T)>) -> Vec<Vec<(Loca
     ranges
 }
 
+/// Returns the frames at `locations` that `read_frame` finds in encoded form, unless they are damaged.
+fn decode_frames(
+    locations: &BTreeSet<Location>,
+    read_frame: impl Fn(&FrameKey, &mut [u8]) -> bool,
+) -> BTreeMap<Location, Bytes> {
+    let decode_frame = |&location: &Location| {
+        let mut encoded = vec![0; get_padded_length(location)];
+        read_frame(&get_encoded_key(location), &mut encoded).then_some(())?;
+        Some((location, decode_entry(location, &encoded).ok()?))
+    };
+    locations.iter().filter_map(decode_frame).collect()
+}
+
 fn is_urgent(class: Class) -> bool {
     matches!(class, Class::DemandRead | Class::Control)
 }
@@ -113,6 +133,7 @@ pub(crate) struct Fetcher {
     environment: Arc<dyn Environment>,
     /// A frame stays here until it is in the cache.
     pub in_flight: Arc<InFlight>,
+    pub window: Arc<Window>,
     cache_reads: Arc<Semaphore>,
     cache_writes: Arc<Semaphore>,
     /// Bounds the bytes waiting to be written to the cache.
@@ -128,6 +149,7 @@ impl Fetcher {
             cache,
             environment,
             in_flight: Arc::default(),
+            window: Window::new(),
             cache_reads: Arc::new(Semaphore::new(MAX_CACHE_READS)),
             cache_writes: Arc::new(Semaphore::new(MAX_CACHE_WRITES)),
             insert_bytes: Arc::new(Semaphore::new((config.memory_limit / 4) as usize)),
@@ -146,10 +168,11 @@ impl Fetcher {
         if !is_urgent(class) || byte_count > MAX_HEDGED_BYTES {
             return 1;
         }
+        let copy_cost = (MIN_UNCONGESTED_WINDOW / self.window.get_limit() as f64).max(1.0);
         let mut hedges = self.hedges.lock();
         let share = (hedges.get_token_count() / (MAX_HEDGE_BURST / 2.0)).clamp(0.0, 1.0);
         let extra_count = (self.hedge_count.saturating_sub(1) as f64 * share).round();
-        hedges.take(extra_count);
+        hedges.take(extra_count * copy_cost);
         1 + extra_count as usize
     }
 
@@ -218,9 +241,15 @@ impl Fetcher {
 
     async fn fetch_range(self: Arc<Self>, requester: Requester, kind: EntryKind, range: ClaimedRange) {
         let bytes = range.get_bytes();
-        let copy_count = self.choose_copy_count(requester.class, bytes.end - bytes.start);
+        let byte_count = bytes.end - bytes.start;
+        // A frame that is fetched although it is cached may be damaged there. Its decoded form then takes precedence.
+        let is_encoded = kind == EntryKind::Frame
+            && byte_count <= MAX_HEDGED_BYTES
+            && !range.entries.iter().any(|(location, _)| self.is_cached(*location));
+        let form = if is_encoded { Form::Encoded } else { Form::Decoded };
+        let copy_count = self.choose_copy_count(requester.class, byte_count);
         let object = self.store.get_hedged(requester, &range.get_key(), Some(bytes), copy_count).await;
-        let (frames, _range) = self.complete_range(range, object.map(|object| object.bytes), Form::Decoded).await;
+        let (frames, _range) = self.complete_range(range, object.map(|object| object.bytes), form).await;
         if kind == EntryKind::Frame {
             self.insert_frames(requester.owner, frames).await;
         }
@@ -259,32 +288,35 @@ impl Fetcher {
             }
             (frames, range)
         };
-        self.environment.run_blocking(complete_entries).await
+        match form {
+            Form::Decoded => self.environment.run_blocking(complete_entries).await,
+            Form::Encoded => complete_entries(),
+        }
     }
 
-    /// Returns those of the frames at `locations` that the cache has in encoded form, and caches them decoded.
+    /// Returns those of the frames at `locations` that the cache has in encoded form.
     pub async fn decode_cached_frames(
         self: &Arc<Self>,
         owner: u128,
         locations: &[Location],
     ) -> BTreeMap<Location, Bytes> {
         let is_cached = |location: &Location| self.cache.contains(&get_encoded_key(*location));
-        let locations: BTreeSet<Location> = locations.iter().copied().filter(is_cached).collect();
-        if locations.is_empty() {
-            return BTreeMap::new();
+        let mut locations: BTreeSet<Location> = locations.iter().copied().filter(is_cached).collect();
+        let mut decoded = BTreeMap::new();
+        if locations.len() <= MAX_INLINE_DECODE_COUNT {
+            decoded = decode_frames(&locations, |key, buffer| self.cache.try_read(key, 0, buffer) == Lookup::Hit);
+            locations.retain(|location| !decoded.contains_key(location));
         }
-        let decode_frames = move |cache: &Cache| -> BTreeMap<Location, Bytes> {
-            let decode_frame = |location| {
-                let mut encoded = vec![0; get_padded_length(location)];
-                cache.read(&get_encoded_key(location), 0, &mut encoded).then_some(())?;
-                Some((location, decode_entry(location, &encoded).ok()?))
-            };
-            locations.into_iter().filter_map(decode_frame).collect()
-        };
-        let decoded = self.read_cache(decode_frames).await.unwrap_or_default();
-        let frames = decoded.iter().map(|(location, data)| (get_frame_key(*location), vec![data.clone()])).collect();
-        let fetcher = self.clone();
-        self.environment.spawn(async move { fetcher.insert_frames(owner, frames).await });
+        if !locations.is_empty() {
+            let job = move |cache: &Cache| decode_frames(&locations, |key, buffer| cache.read(key, 0, buffer));
+            decoded.extend(self.read_cache(job).await.unwrap_or_default());
+        }
+        if !decoded.is_empty() && self.environment.generate_random().is_multiple_of(MEAN_DECODE_COUNT) {
+            let frames =
+                decoded.iter().map(|(location, data)| (get_frame_key(*location), vec![data.clone()])).collect();
+            let fetcher = self.clone();
+            self.environment.spawn(async move { fetcher.insert_frames(owner, frames).await });
+        }
         decoded
     }
 
@@ -314,6 +346,6 @@ impl Fetcher {
     ) -> T {
         let permit = limit.clone().acquire_owned().await;
         let cache = self.cache.clone();
-        self.environment.run_io(move || (job(&cache), permit).0).await
+        self.environment.run_job(Pool::Io, move || (job(&cache), permit).0).await
     }
 }

@@ -70,6 +70,7 @@ impl Engine {
         let context = &self.context;
         let cache = context.fetcher.cache().get_statistics();
         let log_bytes = context.logs.get_newest().map_or(0, |log| log.get_retained_bytes());
+        let window_bytes = context.fetcher.window.get_limit() as f64;
         let mut metrics = context.counters.get_metrics();
         metrics.extend([
             Metric::from_gauge("awake_disks", "Disks awake on this host", self.get_open_disks().len() as f64),
@@ -80,6 +81,7 @@ impl Engine {
             Metric::from_count("cache_corruptions", "Cached blocks that failed verification", cache.corruption_count),
             Metric::from_count("cache_write_errors", "Failed writes to the local cache", cache.write_error_count),
             Metric::from_gauge("cache_bytes", "Data in the local cache", cache.used_bytes as f64),
+            Metric::from_gauge("prefetch_window_bytes", "The most prefetched data that may be in flight", window_bytes),
         ]);
         metrics.extend(context.collector.get_metrics());
         for (direction, label) in [(Direction::Read, "read"), (Direction::Write, "write")] {

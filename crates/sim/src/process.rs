@@ -168,7 +168,7 @@ impl Environment for Process {
         tokio::spawn(gated_task.instrument(self.0.span.clone()));
     }
 
-    fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>) {
+    fn spawn_job(&self, _: wakedisk_store::Pool, job: Box<dyn FnOnce() + Send>) {
         self.spawn_task(Box::pin(async move { job() }));
     }
 }

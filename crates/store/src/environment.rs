@@ -5,6 +5,15 @@ use std::time::Duration;
 
 use tokio::sync::oneshot;
 
+/// The threads that run a blocking job.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Pool {
+    /// CPU-bound work.
+    Compute,
+    /// File I/O, which may hang for any length of time, and so must not hold up CPU-bound work.
+    Io,
+}
+
 /// Clock, randomness and task execution. Timers are `tokio::time`, which the simulator pauses.
 pub trait Environment: Send + Sync + 'static {
     /// Monotonic time that keeps running while the process or machine is suspended. Leases use this clock.
@@ -17,13 +26,8 @@ pub trait Environment: Send + Sync + 'static {
 
     fn spawn_task(&self, task: Pin<Box<dyn Future<Output = ()> + Send>>);
 
-    /// Runs CPU-bound work without blocking other tasks.
-    fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>);
-
-    /// Runs file I/O, which may hang for any length of time, without holding up CPU-bound work.
-    fn spawn_io(&self, job: Box<dyn FnOnce() + Send>) {
-        self.spawn_blocking(job);
-    }
+    /// Runs work that would block other tasks.
+    fn spawn_job(&self, pool: Pool, job: Box<dyn FnOnce() + Send>);
 }
 
 impl dyn Environment {
@@ -51,26 +55,19 @@ impl dyn Environment {
         receive_result(receiver)
     }
 
-    /// Starts `job` with [`Environment::spawn_io`].
-    pub fn run_io<T, F>(&self, job: F) -> impl Future<Output = T> + Send + use<T, F>
+    /// Starts `job` now. It runs to completion even if the returned future is dropped.
+    pub fn run_job<T, F>(&self, pool: Pool, job: F) -> impl Future<Output = T> + Send + use<T, F>
     where
         T: Send + 'static,
         F: FnOnce() -> T + Send + 'static,
     {
         let (sender, receiver) = oneshot::channel();
-        self.spawn_io(Box::new(move || drop(sender.send(job()))));
+        self.spawn_job(pool, Box::new(move || drop(sender.send(job()))));
         receive_result(receiver)
     }
 
-    /// Starts `job` with [`Environment::spawn_blocking`].
-    pub fn run_blocking<T, F>(&self, job: F) -> impl Future<Output = T> + Send + use<T, F>
-    where
-        T: Send + 'static,
-        F: FnOnce() -> T + Send + 'static,
-    {
-        let (sender, receiver) = oneshot::channel();
-        self.spawn_blocking(Box::new(move || drop(sender.send(job()))));
-        receive_result(receiver)
+    pub async fn run_blocking<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
+        self.run_job(Pool::Compute, job).await
     }
 }
 
@@ -117,15 +114,14 @@ impl Environment for SystemEnvironment {
         self.runtime.spawn(task);
     }
 
-    fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>) {
+    fn spawn_job(&self, pool: Pool, job: Box<dyn FnOnce() + Send>) {
         let runtime = self.runtime.clone();
-        self.workers.spawn_fifo(move || {
-            let _context = runtime.enter();
-            job();
-        });
-    }
-
-    fn spawn_io(&self, job: Box<dyn FnOnce() + Send>) {
-        self.runtime.spawn_blocking(job);
+        match pool {
+            Pool::Compute => self.workers.spawn_fifo(move || {
+                let _context = runtime.enter();
+                job();
+            }),
+            Pool::Io => drop(runtime.spawn_blocking(job)),
+        }
     }
 }

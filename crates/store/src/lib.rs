@@ -9,7 +9,7 @@ mod scheduler;
 
 pub use backend::{Backend, ETag, ListPage, ListedObject, MAX_KEYS_PER_REQUEST, Object, PutCondition, StoreError};
 pub use client::{Method, RequestCounters, Store, WriteOutcome};
-pub use environment::{Environment, SystemEnvironment};
+pub use environment::{Environment, Pool, SystemEnvironment};
 pub use probe::{ProbeError, probe_store};
 pub use s3::{S3Backend, S3ConfigError, S3Options};
 pub use scheduler::{Class, Direction, Permit, Requester};

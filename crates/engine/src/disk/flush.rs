@@ -6,6 +6,7 @@ use parking_lot::MutexGuard;
 use smallvec::SmallVec;
 use tokio::time::Instant;
 use wakedisk_format::{Record, RecordId};
+use wakedisk_store::Pool;
 
 use super::{Disk, State};
 use crate::error::Result;
@@ -46,7 +47,11 @@ impl Disk {
         for (id, record, is_small) in records {
             let (log, memory, codec) = (log.clone(), self.memory.clone(), self.context.config.log_codec);
             let append_record = move || log.append_record(id, memory.charge_buffer(record.encode(id, codec)));
-            if is_small { append_record() } else { self.context.environment.spawn_blocking(Box::new(append_record)) }
+            if is_small {
+                append_record()
+            } else {
+                self.context.environment.spawn_job(Pool::Compute, Box::new(append_record))
+            }
         }
     }
 

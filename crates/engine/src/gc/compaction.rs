@@ -182,7 +182,7 @@ pub(crate) async fn move_fragments(
         let (mut moved, mut frames) = (Vec::new(), Frames::new());
         for ((chunk, old), entry) in fragments.into_iter().zip(entries) {
             let (source, live) = (old.location, old.masks.live);
-            let is_cached = is_cached && fetcher.cache().contains(&get_frame_key(source));
+            let is_cached = is_cached && fetcher.is_cached(source);
             let blocks: Vec<Bytes> = match is_cached || live != old.masks.stored {
                 true => decode_live_blocks(old, &entry)?.map(|(_, data)| data).collect(),
                 false => Vec::new(),

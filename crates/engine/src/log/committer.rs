@@ -118,6 +118,7 @@ async fn write_slot(context: Arc<Context>, log: Arc<Log>, mut batch: Batch, cong
             let landed = log.queue.lock().complete_batch(batch, Instant::now());
             landed.into_iter().for_each(|(progress, id)| progress.record_landed(id.epoch, id.generation));
             congestion.lock().record_latency(started_at.elapsed());
+            context.fetcher.window.record_commit(started_at.elapsed());
             log.has_work.notify_one();
         }
         _ => log.mark_sealed(),

@@ -4,19 +4,23 @@ mod history;
 mod streams;
 mod tracker;
 mod wake;
+mod window;
 
 use std::cmp::Reverse;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use tokio::sync::{Mutex, Notify, OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{Mutex, Notify, Semaphore};
+use tokio::time::Instant;
 use wakedisk_format::{BLOCK_SIZE, CHUNK_SIZE, CHUNKS_PER_LEAF, Fragment, Leaf, Location};
 use wakedisk_store::{Class, Direction, Requester};
 
 pub(crate) use self::tracker::{Hint, ReadTracker};
 pub(crate) use self::wake::WakePrefetch;
+pub(crate) use self::window::Window;
 use crate::config::EngineConfig;
 use crate::context::Context;
 use crate::error::Result;
@@ -37,7 +41,14 @@ const BACKLOG_THRESHOLD: u64 = 384 << 20;
 const BACKLOG_STEP: u64 = 64 << 20;
 /// A request counts as at least this much backlog, since the store limits requests as well as bytes.
 const MIN_REQUEST_BACKLOG: u64 = 256 << 10;
-const MAX_CONCURRENT_REWRITES: usize = 4;
+/// A backlog above this is a mass wake. Rewrites wait for `MASS_WAKE_COOLDOWN` after it, since other hosts are probably
+/// in one too, and the guests are still starting.
+const MASS_WAKE_BACKLOG: u64 = 1 << 30;
+const MASS_WAKE_COOLDOWN: Duration = Duration::from_secs(30);
+/// A history is cached encoded if the backlog with it exceeds this fraction of the cache.
+const DECODED_BACKLOG_DIVISOR: u64 = 16;
+/// Rewrites are not in the window, so they are kept to a small part of any link.
+const MAX_CONCURRENT_REWRITES: usize = 1;
 const HISTORY_SAVES_PER_SECOND: f64 = 5.0;
 
 /// The configured sizes, reduced to what the cache can hold.
@@ -74,8 +85,14 @@ pub(crate) struct Prefetcher {
     /// One permit for each uncompressed block between its request and the cache.
     memory: Arc<Semaphore>,
     memory_block_count: u32,
+    /// One permit for each stored block of the histories that are being fetched, up to half of the cache. Any more
+    /// would evict one another before they are read.
+    history_space: Semaphore,
+    history_block_count: u32,
     /// The uncompressed bytes that history and read-around have planned and not yet cached.
     backlog_bytes: Arc<AtomicU64>,
+    /// When the cooldown of the last mass wake ends.
+    idle_from: parking_lot::Mutex<Instant>,
     /// Bounds the checkpoints that only save a history.
     history_saves: Mutex<TokenBucket>,
     /// Bounds the disks whose hot chunks are being rewritten.
@@ -85,11 +102,15 @@ pub(crate) struct Prefetcher {
 impl Prefetcher {
     pub fn new(config: &EngineConfig, cache_capacity: u64) -> Self {
         let memory_block_count = (config.memory_limit / 2 / BLOCK_SIZE as u64).clamp(1, 1 << 18) as u32;
+        let history_block_count = (cache_capacity / 2 / BLOCK_SIZE as u64).min(u32::MAX.into()) as u32;
         Self {
+            history_space: Semaphore::new(history_block_count as usize),
+            history_block_count,
             limits: PrefetchLimits::new(config, cache_capacity),
             memory: Arc::new(Semaphore::new(memory_block_count as usize)),
             memory_block_count,
             backlog_bytes: Arc::default(),
+            idle_from: Instant::now().into(),
             rewrites: Semaphore::new(MAX_CONCURRENT_REWRITES),
             history_saves: Mutex::new(TokenBucket::new(HISTORY_SAVES_PER_SECOND, 4.0 * HISTORY_SAVES_PER_SECOND)),
         }
@@ -103,7 +124,14 @@ impl Prefetcher {
     }
 
     pub fn is_idle(&self) -> bool {
-        self.backlog_bytes.load(Relaxed) == 0
+        self.backlog_bytes.load(Relaxed) == 0 && Instant::now() >= *self.idle_from.lock()
+    }
+
+    fn charge_backlog(&self, byte_count: u64) -> BacklogCharge {
+        if self.backlog_bytes.fetch_add(byte_count, Relaxed) > MASS_WAKE_BACKLOG {
+            *self.idle_from.lock() = Instant::now() + MASS_WAKE_COOLDOWN;
+        }
+        BacklogCharge(self.backlog_bytes.clone(), byte_count)
     }
 
     /// Returns by how many regions read-around should narrow, so that it uses only capacity that is spare.
@@ -154,7 +182,6 @@ impl Plan {
     ) -> Self {
         // A sequential reader keeps its window full for as long as it runs, which is no sign of congestion.
         let is_backlog = purpose != Purpose::Readahead;
-        let form = if purpose == Purpose::ReadAround { Form::Encoded } else { Form::Decoded };
         let fetcher = &context.fetcher;
         let missing = fragments.enumerate().filter(|(_, fragment)| fetcher.is_missing(fragment.location));
         let missing = missing.map(|(index, fragment)| (fragment.location, (index, fragment.masks.stored.count_ones())));
@@ -168,11 +195,18 @@ impl Plan {
             let block_count: u32 = group.iter().map(|(_, (_, block_count))| block_count).sum();
             let backlog_bytes =
                 if is_backlog { (u64::from(block_count) * BLOCK_SIZE as u64).max(MIN_REQUEST_BACKLOG) } else { 0 };
-            context.prefetcher.backlog_bytes.fetch_add(backlog_bytes, Relaxed);
-            let backlog = BacklogCharge(context.prefetcher.backlog_bytes.clone(), backlog_bytes);
+            let backlog = context.prefetcher.charge_backlog(backlog_bytes);
             Some(PlannedRange { range, block_count, demanded, _backlog: backlog })
         };
-        Self { context: context.clone(), owner, form, ranges: groups.into_iter().filter_map(claim_group).collect() }
+        let ranges = groups.into_iter().filter_map(claim_group).collect();
+        let is_scarce =
+            context.prefetcher.backlog_bytes.load(Relaxed) > fetcher.cache().capacity() / DECODED_BACKLOG_DIVISOR;
+        let form = match purpose {
+            Purpose::ReadAround => Form::Encoded,
+            Purpose::History if is_scarce => Form::Encoded,
+            Purpose::History | Purpose::Readahead => Form::Decoded,
+        };
+        Self { context: context.clone(), owner, form, ranges }
     }
 
     /// Returns the uncompressed size of the claimed frames.
@@ -196,26 +230,31 @@ impl Plan {
     async fn admit_range(&self, turn: &Mutex<()>, planned: PlannedRange) {
         let (context, owner, form) = (&self.context, self.owner, self.form);
         let (prefetcher, store) = (&context.prefetcher, &context.store);
+        let bytes = planned.range.get_bytes();
+        let acquire_permits = async |class| {
+            let window =
+                context.fetcher.window.acquire_permit(bytes.end - bytes.start, class == Class::DemandRead).await;
+            (window, store.acquire_permit(Requester { class, owner }, Direction::Read).await)
+        };
         let wait_for_capacity = async {
             let memory = {
                 let _turn = turn.lock().await;
                 let block_count = planned.block_count.min(prefetcher.memory_block_count);
                 prefetcher.memory.clone().acquire_many_owned(block_count).await.ok()
             };
-            (store.acquire_permit(Requester { class: Class::Prefetch, owner }, Direction::Read).await, memory)
+            (acquire_permits(Class::Prefetch).await, memory)
         };
-        let (permit, memory): (_, Option<OwnedSemaphorePermit>) = tokio::select! {
+        let ((window, permit), memory) = tokio::select! {
             biased;
             capacity = wait_for_capacity => capacity,
-            () = planned.demanded.notified() => {
-                (store.acquire_permit(Requester { class: Class::DemandRead, owner }, Direction::Read).await, None)
-            }
+            () = planned.demanded.notified() => (acquire_permits(Class::DemandRead).await, None),
         };
         let (store, fetcher) = (store.clone(), context.fetcher.clone());
         context.environment.spawn(async move {
             let PlannedRange { range, _backlog, .. } = planned;
             // After a failure, the reads that wait for the range send their own requests.
-            let Ok(bytes) = store.try_get_range(permit, &range.get_key(), range.get_bytes()).await else { return };
+            let Ok(bytes) = store.try_get_range(permit, &range.get_key(), bytes).await else { return };
+            drop(window);
             let (frames, _range) = fetcher.complete_range(range, Some(bytes), form).await;
             match memory {
                 Some(_memory) => fetcher.insert_reserved_frames(owner, frames).await,
@@ -257,4 +296,17 @@ pub(crate) fn select_small_fragments(leaves: &[Arc<Leaf>], max_bytes: u64) -> Ve
         byte_count <= max_bytes
     });
     fragments
+}
+
+#[tokio::test(start_paused = true)]
+async fn stays_busy_for_the_cooldown_of_a_mass_wake_only() {
+    let prefetcher = Prefetcher::new(&EngineConfig::default(), 0);
+    for (disk_count, is_idle_afterwards) in [(2, true), (100, false)] {
+        let charges: Vec<_> = (0..disk_count).map(|_| prefetcher.charge_backlog(100 << 20)).collect();
+        assert!(!prefetcher.is_idle());
+        drop(charges);
+        assert_eq!(prefetcher.is_idle(), is_idle_afterwards, "disk_count={disk_count}");
+    }
+    tokio::time::advance(MASS_WAKE_COOLDOWN).await;
+    assert!(prefetcher.is_idle());
 }

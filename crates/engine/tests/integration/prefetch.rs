@@ -95,6 +95,8 @@ async fn keeps_contiguous_history_of_read_only_guest_after_crash() {
     let image = create_scattered_disk(&cluster).await;
     let (host, _) = run_cold_start(&cluster, "disk", &image).await;
     sleep_seconds(30).await;
+    let disk = host.wake_disk("disk").await;
+    assert_eq!(read_blocks(&disk, &image, list_scattered_blocks()).await, Duration::ZERO, "a copy left the cache");
     let requests = host.record_requests();
     sleep_seconds(600).await;
     assert!(requests.lock().iter().all(|(method, key)| *method != Method::Put || key.ends_with("/descriptor")));
@@ -232,4 +234,94 @@ async fn fetches_small_fragments_by_pack() {
     // Each of the 26 windows has fragments in every pack.
     let get_count = sum_metric(&host, "store_requests", &["get"]);
     assert!(get_count < 10 * pack_count, "get_count={get_count}");
+}
+
+/// Returns the first block of each chunk, in an order that is no stream.
+fn list_chunks_backward(block_count: u64) -> impl Iterator<Item = u64> {
+    (0..block_count / 16).rev().map(|chunk| chunk * 16)
+}
+
+/// Creates a sleeping disk whose history lists all of its `block_count` blocks.
+async fn create_recorded_disk(cluster: &Cluster, name: &str, block_count: u64) -> Image {
+    let host = start_host(cluster, |_| {}).await;
+    let image = host.create_filled_disk(name, block_count).await;
+    read_blocks(&*host.wake_disk(name).await, &image, list_chunks_backward(block_count)).await;
+    host.sleep_disk(name).await;
+    image
+}
+
+#[tokio::test(start_paused = true)]
+async fn limits_prefetch_in_flight_only_while_guests_flush() {
+    let (cluster, block_count) = (Cluster::with_cache(CACHE_CAPACITY), 32_768);
+    let image = create_recorded_disk(&cluster, "disk", block_count).await;
+    for (flush_count, expected_mebibytes) in [(0, 64..70), (30, 24..33)] {
+        let host = start_host(&cluster, |_| {}).await;
+        let busy_disk = host.create_awake_disk(&format!("busy-{flush_count}")).await;
+        for block in 0..flush_count {
+            Image::default().write_blocks(&busy_disk, [block]).await;
+            busy_disk.flush().await.unwrap();
+        }
+        let disk = host.wake_disk("disk").await;
+        let get_requested_bytes = || sum_metric(&host, "store_request_bytes", &["prefetch", "get"]);
+        while get_requested_bytes() == 0 {
+            tokio::time::sleep(LATENCY / 4).await;
+        }
+        let mebibytes = get_requested_bytes() >> 20;
+        assert!(expected_mebibytes.contains(&mebibytes), "flush_count={flush_count} mebibytes={mebibytes}");
+        assert!(read_blocks(&disk, &image, list_chunks_backward(block_count)).await < LATENCY * 4);
+        host.sleep_disk("disk").await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn keeps_history_compressed_in_small_cache_until_a_frame_is_hot() {
+    let (mut cluster, block_count) = (Cluster::default(), 2048);
+    let image = create_recorded_disk(&cluster, "disk", block_count).await;
+    // A compressed chunk takes nine blocks.
+    for (cache_capacity, expected_range, expected_growth) in [(1 << 30, 1950..2100, 0), (32 << 20, 1090..1200, 16)] {
+        cluster.cache_capacity = cache_capacity;
+        let host = start_host(&cluster, |_| {}).await;
+        let disk = host.wake_disk("disk").await;
+        sleep_seconds(1).await;
+        let count_cached_blocks = || sum_metric(&host, "cache_bytes", &[]) / BLOCK_BYTES;
+        let cached_count = count_cached_blocks();
+        assert!(expected_range.contains(&cached_count), "cache_capacity={cache_capacity} cached_count={cached_count}");
+        assert_eq!(read_blocks(&disk, &image, [100; 500]).await, Duration::ZERO);
+        sleep_seconds(1).await;
+        assert_eq!(count_cached_blocks() - cached_count, expected_growth, "cache_capacity={cache_capacity}");
+        host.sleep_disk("disk").await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn caches_frame_again_after_damaged_response() {
+    let cluster = Cluster::with_cache(CACHE_CAPACITY);
+    let image = start_host(&cluster, |_| {}).await.create_filled_disk("disk", 64).await;
+    let host = start_host(&cluster, |config| config.read_around_size = 0).await;
+    let disk = host.wake_disk("disk").await;
+    sleep_seconds(1).await;
+    let key = &cluster.store.list_keys("packs/")[0];
+    let pack = cluster.store.get_object(key).unwrap();
+    cluster.store.set_object(key, Some(vec![1; pack.len()].into()));
+    assert!(disk.read(32 * BLOCK_BYTES, BLOCK_SIZE).await.is_err());
+    sleep_seconds(1).await;
+    cluster.store.set_object(key, Some(pack));
+    assert!(read_blocks(&disk, &image, [32]).await >= LATENCY);
+    sleep_seconds(1).await;
+    assert_eq!(read_blocks(&disk, &image, [32]).await, Duration::ZERO);
+}
+
+#[tokio::test(start_paused = true)]
+async fn fetches_histories_in_turn_if_they_exceed_the_cache() {
+    let (cluster, block_count, mut disks) = (Cluster::with_cache(32 << 20), 2048, Vec::new());
+    for name in (0..16).map(|index| format!("disk-{index}")) {
+        disks.push((create_recorded_disk(&cluster, &name, block_count).await, name));
+    }
+    let host = start_host(&cluster, |_| {}).await;
+    let durations = join_all(disks.iter().map(async |(image, name)| {
+        read_blocks(&*host.wake_disk(name).await, image, list_chunks_backward(block_count)).await
+    }));
+    let durations = durations.await;
+    let mebibytes = sum_metric(&host, "store_request_bytes", &["get"]) >> 20;
+    assert!(mebibytes < 72 && durations.iter().all(|duration| *duration < LATENCY * 12), "{mebibytes} {durations:?}");
 }
