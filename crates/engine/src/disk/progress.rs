@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use tokio::sync::watch;
+use tokio_util::sync::CancellationToken;
 
 use crate::error::{EngineError, Result};
 
@@ -25,34 +26,39 @@ impl ProgressState {
     }
 }
 
-pub(crate) struct Progress(watch::Sender<ProgressState>);
+pub(crate) struct Progress {
+    state: watch::Sender<ProgressState>,
+    /// Separate from `state`, so that a flush does not wake the disk's background tasks.
+    closed: CancellationToken,
+}
 
 impl Progress {
     pub fn new(epoch: u64, durable_generation: u64) -> Self {
         let landed_generations = BTreeSet::new();
-        Self(watch::Sender::new(ProgressState { epoch, durable_generation, landed_generations, close_reason: None }))
+        let state = ProgressState { epoch, durable_generation, landed_generations, close_reason: None };
+        Self { state: watch::Sender::new(state), closed: CancellationToken::new() }
     }
 
     pub fn get_durable_generation(&self) -> u64 {
-        self.0.borrow().durable_generation
+        self.state.borrow().durable_generation
     }
 
     pub fn get_close_reason(&self) -> Option<String> {
-        self.0.borrow().close_reason.clone()
+        self.state.borrow().close_reason.clone()
     }
 
     pub fn is_closed(&self) -> bool {
-        self.0.borrow().close_reason.is_some()
+        self.state.borrow().close_reason.is_some()
     }
 
     /// Records that the head has `generation`.
     pub fn record_checkpoint(&self, generation: u64) {
-        self.0.send_modify(|state| state.advance_to(generation));
+        self.state.send_modify(|state| state.advance_to(generation));
     }
 
     /// Records that a slot which this host owns has the record of `generation`.
     pub fn record_landed(&self, epoch: u64, generation: u64) {
-        self.0.send_if_modified(|state| {
+        self.state.send_if_modified(|state| {
             let is_next = epoch == state.epoch && generation == state.durable_generation + 1;
             if is_next {
                 state.advance_to(generation);
@@ -65,7 +71,7 @@ impl Progress {
 
     /// Records a re-attachment whose head has `generation`. Records of earlier epochs no longer count.
     pub fn begin_epoch(&self, epoch: u64, generation: u64) {
-        self.0.send_modify(|state| {
+        self.state.send_modify(|state| {
             state.epoch = epoch;
             state.landed_generations.clear();
             state.advance_to(generation);
@@ -73,12 +79,13 @@ impl Progress {
     }
 
     pub fn close(&self, reason: String) {
-        self.0.send_modify(|state| state.close_reason = state.close_reason.take().or(Some(reason)));
+        self.state.send_modify(|state| state.close_reason = state.close_reason.take().or(Some(reason)));
+        self.closed.cancel();
     }
 
     /// Waits until `is_reached`. Fails if the disk is closed first.
     async fn wait_until(&self, is_reached: impl Fn(&ProgressState) -> bool) -> Result<()> {
-        let mut receiver = self.0.subscribe();
+        let mut receiver = self.state.subscribe();
         let state = receiver.wait_for(|state| is_reached(state) || state.close_reason.is_some()).await;
         let state = state.expect("self holds the sender");
         match &state.close_reason {
@@ -96,6 +103,7 @@ impl Progress {
     }
 
     pub async fn wait_until_closed(&self) -> String {
+        self.closed.cancelled().await;
         self.wait_until(|_| false).await.expect_err("only closing ends the wait").to_string()
     }
 }
