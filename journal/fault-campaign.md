@@ -47,6 +47,9 @@ The audit of `wakedisk-workload`'s checker found no unsound rule, but three thin
 for takeovers on other machines, a possible cut at each graceful restart, and a condition on sleeps, because `sleep`
 also succeeds on a disk that the host has lost.
 
+The default `--inline-limit` rose from 4M to 16M, which would have kept the workload's 5 MiB writes out of packs. The
+campaign therefore starts its hosts with `--inline-limit=4M`. Its workload, and the paths that it reaches, are unchanged.
+
 ## Does it find bugs?
 
 Hosts with one deliberate defect each; 4 hosts, 2 minutes, about 70 faults. The same build without a defect passed.

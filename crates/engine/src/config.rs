@@ -25,7 +25,8 @@ pub struct EngineConfig {
     pub request_deadline: Option<Duration>,
     /// The uncompressed bytes of a full pack. Unflushed writes are uploaded in units of this size.
     pub pack_size: u64,
-    /// A flush with more uncompressed bytes than this uploads them as a pack of their own.
+    /// A flush with more uncompressed bytes than this uploads them as a pack of their own. So does one of more than
+    /// 4 MiB, unless the commit log has bandwidth to spare.
     pub inline_limit: u64,
     pub pack_codec: Codec,
     /// The most identical requests sent for one small read that a guest waits for. A busy host sends fewer.
@@ -41,7 +42,8 @@ pub struct EngineConfig {
     pub put_budget: usize,
     /// The commit objects that may be in flight at once.
     pub lane_count: usize,
-    /// The commit objects that carry a flush when the budget has requests to spare. 1 is cheapest.
+    /// The commit objects that carry a flush when the budget has requests to spare. Flushes that share their objects
+    /// get up to twice as many. 1 is cheapest.
     pub flush_hedge_count: usize,
     /// Copies of unacknowledged records fill each commit object up to this many bytes.
     pub commit_size_target: u64,
@@ -70,7 +72,7 @@ impl Default for EngineConfig {
             page_cache_size: 256 << 20,
             request_deadline: None,
             pack_size: 16 << 20,
-            inline_limit: 4 << 20,
+            inline_limit: 16 << 20,
             pack_codec: Codec::Zstd,
             read_hedge_count: 6,
             history_size: 256 << 20,

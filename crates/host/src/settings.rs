@@ -104,7 +104,7 @@ pub struct EngineSettings {
     #[arg(long, env = "WAKEDISK_PACK_SIZE", value_name = "SIZE", value_parser = parse_size_in(64 << 10..=256 << 20))]
     #[arg(default_value = format_exact_size(EngineConfig::default().pack_size))]
     pack_size: u64,
-    /// A flush of more bytes than this uploads them as a pack of their own
+    /// A flush of more bytes than this uploads them as a pack of their own. Above 4M, so does any on a busy host
     #[arg(long, env = "WAKEDISK_INLINE_LIMIT", value_name = "SIZE", value_parser = parse_size_in(0..=256 << 20))]
     #[arg(default_value = format_exact_size(EngineConfig::default().inline_limit))]
     inline_limit: u64,
@@ -140,7 +140,8 @@ pub struct EngineSettings {
     #[arg(long, env = "WAKEDISK_LANE_COUNT", value_name = "COUNT", value_parser = parse_count_in(1..=256))]
     #[arg(default_value_t = EngineConfig::default().lane_count)]
     lane_count: usize,
-    /// Commit objects that carry one flush while the PUT budget has requests to spare. 1 is cheapest
+    /// Commit objects that carry one flush while the PUT budget has requests to spare; up to twice as many if
+    /// flushes share them. 1 is cheapest
     #[arg(long, env = "WAKEDISK_FLUSH_HEDGE_COUNT", value_name = "COUNT", value_parser = parse_count_in(1..=16))]
     #[arg(default_value_t = EngineConfig::default().flush_hedge_count)]
     flush_hedge_count: usize,

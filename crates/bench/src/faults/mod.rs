@@ -154,7 +154,7 @@ impl Campaign {
             host_binary: self.args.host_binary.clone().unwrap_or(defaults.host_binary),
             host_name_prefix: name.to_owned(),
             token: self.token.clone(),
-            host_args: self.args.host_args.clone(),
+            host_args: workload::complete_host_args(&self.args.host_args),
             store: StoreConfig::External(self.build_store_access(name)),
             directory: Some(self.directory.clone()),
             ..defaults

@@ -20,13 +20,19 @@ const BLOCK_BYTES: u64 = BLOCK_SIZE as u64;
 /// The blocks that small writes go to. They lie in different manifest pages, and one range ends the disk.
 const SMALL_REGIONS: [Range<u64>; 3] =
     [0..128, 1_000_003..1_000_131, DISK_SIZE / BLOCK_BYTES - 64..DISK_SIZE / BLOCK_BYTES];
-/// Larger than a host's default `--inline-limit`.
+/// Larger than the `--inline-limit` of [`complete_host_args`].
 const BULK_REGION: Range<u64> = 4_000_000..4_001_280;
 /// One disk in this many receives bulk writes.
 const BULK_DISK_INTERVAL: u32 = 8;
 const IDLE_FLUSH_INTERVAL: Duration = Duration::from_millis(100);
 const ZOMBIE_FLUSH_COUNT: usize = 20;
 const ZOMBIE_FLUSH_INTERVAL: Duration = Duration::from_millis(50);
+
+/// Adds an `--inline-limit` that sends bulk writes to packs, unless `host_args` has one.
+pub fn complete_host_args(host_args: &[String]) -> Vec<String> {
+    let has_limit = host_args.iter().any(|argument| argument.starts_with("--inline-limit"));
+    host_args.iter().cloned().chain((!has_limit).then(|| "--inline-limit=4M".to_owned())).collect()
+}
 
 /// A recorded NBD connection.
 pub struct Connection {

@@ -13,14 +13,25 @@ use crate::error::Result;
 
 /// Records with more blocks and extents than this are encoded on a blocking thread.
 const MAX_INLINE_ENCODE_COUNT: usize = 64;
+/// A larger flush goes into its record only while the log has bandwidth to spare: a checkpoint uploads it again.
+const LARGE_FLUSH_SIZE: u64 = 4 << 20;
 
 impl Disk {
+    /// Returns whether the open layer's blocks go into the record. A pack of their own adds a round trip, except
+    /// while other packs are uploading, which the record may have to wait for anyway.
+    fn try_admit_inline(&self, state: &State) -> bool {
+        let byte_count = state.layers.open.get_memory_bytes();
+        byte_count <= self.context.config.inline_limit
+            && (byte_count <= LARGE_FLUSH_SIZE
+                || state.layers.get_uploading_bytes() == 0 && state.log.try_admit_large_record(byte_count))
+    }
+
     /// Ends the current generation if it has any changes. Returns the newest generation.
     pub(super) fn cut_generation(&self, mut state: MutexGuard<'_, State>) -> u64 {
         if !state.layers.has_unflushed_changes() {
             return state.layers.generation;
         }
-        if state.layers.open.get_memory_bytes() > self.context.config.inline_limit {
+        if !self.try_admit_inline(&state) {
             self.start_upload(&mut state);
         }
         state.layers.cut_generation();

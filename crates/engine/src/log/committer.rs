@@ -17,10 +17,25 @@ use crate::token_bucket::TokenBucket;
 
 /// Commits keep this share of the PUT budget however many checkpoints there are.
 const MIN_BUDGET_SHARE: f64 = 0.6;
+const BUDGET_WARNING_INTERVAL: Duration = Duration::from_secs(600);
 
-/// The further hedges of an object that is shared by at least `SHARED_HEDGE_MIN_RECORDS` flushes.
-const SHARED_HEDGE_COUNT: usize = 2;
-const SHARED_HEDGE_MIN_RECORDS: usize = 8;
+/// An object that gains this much needs no saved requests. See `journal/commit-pacing.md`.
+const FULL_GAIN: f64 = 100.0;
+/// The further saved requests that an object needs for each factor of e by which it gains less.
+const RESERVE_SLOPE: f64 = 4.0;
+const MAX_RESERVE: f64 = 28.0;
+/// A record's first send waits this long at most for requests to be saved.
+const MAX_RESERVE_WAIT: Duration = Duration::from_millis(50);
+
+/// A selection examines every pending record, so with this many it is repeated on a timer instead of on each arrival.
+const POLLING_MIN_RECORDS: usize = 160;
+const POLLING_INTERVAL: Duration = Duration::from_millis(2);
+
+/// Returns how many requests must be unspent before an object with `gain` is sent. Scarce requests thus go to the
+/// objects that many flushes share, and the balance settles wherever the load spends exactly the budget.
+fn get_required_requests(gain: f64) -> f64 {
+    (RESERVE_SLOPE * (FULL_GAIN / gain).ln()).clamp(1.0, MAX_RESERVE + 1.0)
+}
 
 /// Scales copies down when they fill the host's network link. A queue on the link delays every request, so it
 /// shows in the *fastest* of several, which the store's own tail latency does not.
@@ -63,41 +78,58 @@ pub(super) async fn run_committer(context: &Arc<Context>, log: &Arc<Log>) {
     let put_budget = config.put_budget as f64;
     let congestion = Arc::new(Mutex::new(CongestionControl::new()));
     let mut background_puts = RateMeter::new(Duration::from_secs(3), count_background_puts(context));
-    // Objects with nothing new leave this many requests unspent, so that the next flush and its hedges go out at once.
-    let reserve = config.flush_hedge_count as f64;
-    let mut requests = TokenBucket::new(put_budget, 2.0 * reserve + SHARED_HEDGE_COUNT as f64);
+    let mut requests = TokenBucket::new(put_budget, MAX_RESERVE + config.flush_hedge_count as f64);
+    let mut next_warning_at = Instant::now();
     loop {
         let spare_rate = put_budget - background_puts.update_rate(count_background_puts(context));
+        if spare_rate < 0.0 && Instant::now() >= next_warning_at {
+            next_warning_at = Instant::now() + BUDGET_WARNING_INTERVAL;
+            tracing::warn!(
+                put_budget,
+                "checkpoints alone exceed --put-budget; a larger --log-size-target and --memory-limit make them rarer"
+            );
+        }
         let throttle_factor = context.store.get_throttle_factor(Direction::Write);
-        requests.set_rate(spare_rate.max(put_budget * MIN_BUDGET_SHARE) / throttle_factor);
+        let request_rate = spare_rate.max(put_budget * MIN_BUDGET_SHARE) / throttle_factor;
+        requests.set_rate(request_rate);
         if let Some(wait) = requests.get_wait(1.0) {
             tokio::time::sleep(wait).await;
             continue;
         }
-        let (now, hedge_wait) = (Instant::now(), requests.get_wait(1.0 + reserve));
         // Fewer, larger objects carry the same copies per second.
-        let copy_scale = congestion.lock().copy_scale * throttle_factor.min(2.0);
+        let target_bytes = config.commit_size_target as f64 * congestion.lock().copy_scale * throttle_factor.min(2.0);
+        let is_polling;
         let wake_at = {
-            let mut queue = log.queue.lock();
-            let shared_hedge_count =
-                if queue.get_pending_count() >= SHARED_HEDGE_MIN_RECORDS { SHARED_HEDGE_COUNT } else { 0 };
+            let (mut queue, mut spare_bytes, now) = (log.queue.lock(), log.spare_bytes.lock(), Instant::now());
+            is_polling = queue.get_pending_count() >= POLLING_MIN_RECORDS && queue.has_free_lane();
+            spare_bytes.set_rate(request_rate * target_bytes);
             let policy = CopyPolicy {
-                target_bytes: (config.commit_size_target as f64 * copy_scale) as usize,
-                min_send_count: if hedge_wait.is_some() { 1 } else { config.flush_hedge_count + shared_hedge_count },
+                target_bytes: target_bytes as usize,
+                spare_bytes: spare_bytes.get_token_count() as usize,
+                hedge_count: config.flush_hedge_count,
                 max_send_count: config.max_record_copies,
             };
-            let linger_end = queue.get_linger_end(now);
-            if linger_end.is_none()
-                && let Some(batch) = queue.take_batch(policy, now)
-            {
-                requests.take(1.0);
-                context.spawn_background(write_slot(context.clone(), log.clone(), batch, congestion.clone()));
-                continue;
+            if let Some(linger_end) = queue.get_linger_end(now) {
+                Some(linger_end)
+            } else if let Some(selection) = queue.select_records(policy, now) {
+                let reserve_wait = requests.get_wait(get_required_requests(selection.gain)).unwrap_or_default();
+                let send_at = (now + reserve_wait).min(queue.get_unsent_since().unwrap_or(now) + MAX_RESERVE_WAIT);
+                if send_at <= now {
+                    requests.take(1.0);
+                    spare_bytes.take(selection.total_bytes.min(policy.spare_bytes) as f64);
+                    let batch = queue.take_batch(selection, now);
+                    context.spawn_background(write_slot(context.clone(), log.clone(), batch, congestion.clone()));
+                    continue;
+                }
+                Some(send_at)
+            } else {
+                (queue.get_pending_count() > 0).then_some(now + RESEND_DELAY / 4)
             }
-            let recheck_at = now + hedge_wait.unwrap_or(Duration::MAX).min(RESEND_DELAY / 4);
-            linger_end.or((queue.get_pending_count() > 0).then_some(recheck_at))
         };
         match wake_at {
+            Some(wake_at) if is_polling => {
+                tokio::time::sleep_until(wake_at.min(Instant::now() + POLLING_INTERVAL)).await
+            }
             Some(wake_at) => drop(tokio::time::timeout_at(wake_at, log.has_work.notified()).await),
             None => log.has_work.notified().await,
         }

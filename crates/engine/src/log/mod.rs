@@ -22,10 +22,13 @@ pub(crate) use self::descriptor::{DescriptorWrite, StoredDescriptor};
 use self::queue::LogQueue;
 use crate::context::Context;
 use crate::disk::Progress;
+use crate::token_bucket::TokenBucket;
 use crate::{Engine, EngineConfig};
 
 /// New records wait while the log holds this many times its size target.
 const MAX_LOG_SIZE_FACTOR: u64 = 4;
+/// The most upload bandwidth that small commit objects can save for large records, in bytes.
+const MAX_SPARE_BYTES: f64 = (96 << 20) as f64;
 /// Heartbeats that are further apart than this many intervals do not count as an unbroken run.
 const MAX_HEARTBEAT_GAP: u32 = 4;
 
@@ -42,6 +45,8 @@ pub(crate) struct Log {
     pub id: LogId,
     context: Arc<Context>,
     queue: Mutex<LogQueue>,
+    /// Bytes by which commit objects have stayed below their size target at the full request rate.
+    spare_bytes: Mutex<TokenBucket>,
     has_work: Notify,
     heartbeats: Mutex<Heartbeats>,
     sealed: CancellationToken,
@@ -73,6 +78,12 @@ impl Log {
         self.context.counters.record_bytes.fetch_add(bytes.len() as u64, Relaxed);
         self.queue.lock().push_record(id, bytes, Instant::now());
         self.has_work.notify_one();
+    }
+
+    /// Charges the spare bandwidth for a large record, unless too little would remain to hedge it.
+    pub fn try_admit_large_record(&self, byte_count: u64) -> bool {
+        let mut spare_bytes = self.spare_bytes.lock();
+        spare_bytes.get_token_count() >= MAX_SPARE_BYTES / 2.0 && spare_bytes.try_take(byte_count as f64).is_ok()
     }
 
     pub fn get_retained_bytes(&self) -> u64 {
@@ -189,10 +200,13 @@ pub(crate) async fn run_logs(engine: Arc<Engine>) {
         };
         let first_sent_at = context.environment.get_boot_time();
         let stored = context.create_descriptor(descriptor).await;
+        let mut spare_bytes = TokenBucket::new(0.0, MAX_SPARE_BYTES);
+        spare_bytes.take(MAX_SPARE_BYTES);
         let log = Arc::new(Log {
             id: stored.log_id,
             context: context.clone(),
             queue: Mutex::new(LogQueue::new(config.lane_count, config.log_size_target * MAX_LOG_SIZE_FACTOR)),
+            spare_bytes: Mutex::new(spare_bytes),
             has_work: Notify::new(),
             heartbeats: Mutex::default(),
             sealed: CancellationToken::new(),

@@ -21,7 +21,11 @@ const MAX_RESENT_BYTES: usize = 1 << 20;
 
 /// Guests that are acknowledged together tend to flush again together. Waiting this long for all of them lets them
 /// share one object, which leaves requests to hedge it with. See `journal/commit-pacing.md`.
-const MAX_LINGER: Duration = Duration::from_millis(5);
+const MAX_LINGER: Duration = Duration::from_millis(12);
+/// With more pending records, every object is shared anyway, and waiting only makes their cadence uneven.
+const MAX_LINGER_RECORDS: usize = 320;
+/// A record justifies further requests only this long after it was first sent. A later copy rarely lands first.
+const HEDGE_WINDOW: Duration = Duration::from_millis(4);
 
 /// Numbers the records of a log in order of submission.
 type Sequence = u64;
@@ -33,7 +37,20 @@ struct PendingRecord {
     bytes: Bytes,
     progress: Arc<Progress>,
     send_count: usize,
+    first_sent_at: Instant,
     sent_at: Instant,
+}
+
+impl PendingRecord {
+    fn is_in_hedge_window(&self, now: Instant) -> bool {
+        self.send_count == 0 || now < self.first_sent_at + HEDGE_WINDOW
+    }
+
+    /// Returns the gain of one more send, relative to the first. The fastest of `n` uniformly distributed latencies
+    /// has a mean of `1 / (n + 1)` of their range.
+    fn get_send_gain(&self) -> f64 {
+        2.0 / ((self.send_count + 1) * (self.send_count + 2)) as f64
+    }
 }
 
 /// A disk in one epoch.
@@ -63,9 +80,28 @@ struct Lane {
 pub(super) struct CopyPolicy {
     /// Copies fill the object up to this size.
     pub target_bytes: usize,
-    /// A record is sent this many times even if that takes objects with nothing new in them.
-    pub min_send_count: usize,
+    /// An object that hedges records too large for `target_bytes` may have up to this size.
+    pub spare_bytes: usize,
+    /// A lone record is sent this many times even if that takes objects with nothing new in them.
+    pub hedge_count: usize,
     pub max_send_count: usize,
+}
+
+/// The records chosen for the next object.
+#[derive(Default)]
+pub(super) struct Selection {
+    sequences: Vec<Sequence>,
+    pub total_bytes: usize,
+    /// The latency that the object is expected to save, in units of one record's first send.
+    pub gain: f64,
+}
+
+impl Selection {
+    fn add_record(&mut self, sequence: Sequence, record: &PendingRecord, gain: f64) {
+        self.sequences.push(sequence);
+        self.total_bytes += record.bytes.len();
+        self.gain += gain;
+    }
 }
 
 /// The content of one slot.
@@ -125,8 +161,17 @@ impl LogQueue {
 
     /// Returns until when the next object should wait for further records, if at all.
     pub fn get_linger_end(&self, now: Instant) -> Option<Instant> {
-        let (_, landed_at) = self.expected_arrivals.filter(|(count, _)| *count > 0)?;
+        let expected_arrivals = self.expected_arrivals.filter(|_| self.pending.len() <= MAX_LINGER_RECORDS);
+        let (_, landed_at) = expected_arrivals.filter(|(count, _)| *count > 0)?;
         Some(self.unsent_since?.min(landed_at) + MAX_LINGER).filter(|end| *end > now)
+    }
+
+    pub fn has_free_lane(&self) -> bool {
+        !self.free_lanes.is_empty()
+    }
+
+    pub fn get_unsent_since(&self) -> Option<Instant> {
+        self.unsent_since
     }
 
     /// `id` names the generation that the disk's head has.
@@ -165,7 +210,8 @@ impl LogQueue {
         member.sequence_by_generation.insert(id.generation, sequence);
         self.uncheckpointed.insert(sequence);
         let (disk_key, progress) = (member.disk_key.clone(), member.progress.clone());
-        self.pending.insert(sequence, PendingRecord { disk_key, id, bytes, progress, send_count: 0, sent_at: now });
+        let record = PendingRecord { disk_key, id, bytes, progress, send_count: 0, first_sent_at: now, sent_at: now };
+        self.pending.insert(sequence, record);
     }
 
     pub fn push_barrier(&mut self, barrier: oneshot::Sender<()>) {
@@ -182,46 +228,53 @@ impl LogQueue {
         self.barriers.clear();
     }
 
-    /// Chooses the records of the next object, new ones first. Returns `None` if it is not worth a request.
-    fn select_records(&self, policy: CopyPolicy, now: Instant) -> Option<Vec<Sequence>> {
-        let (mut selected, mut total_bytes, mut candidates) = (Vec::new(), 0, Vec::new());
+    /// Chooses the records of the next object, new ones first. Returns `None` if no lane is free, or if the object
+    /// would gain nothing.
+    pub fn select_records(&self, policy: CopyPolicy, now: Instant) -> Option<Selection> {
+        self.free_lanes.front()?;
+        let (mut selection, mut candidates) = (Selection::default(), Vec::new());
         let accepts_new_records = self.retained_bytes <= self.max_retained_bytes;
         for (sequence, record) in &self.pending {
             if record.send_count > 0 {
-                candidates.push((
-                    now < record.sent_at + RESEND_DELAY,
-                    record.send_count,
-                    *sequence,
-                    record.bytes.len(),
-                ));
-            } else if accepts_new_records && total_bytes < MAX_NEW_BYTES {
-                selected.push(*sequence);
-                total_bytes += record.bytes.len();
+                candidates.push((now < record.sent_at + RESEND_DELAY, *sequence, record));
+            } else if accepts_new_records && selection.total_bytes < MAX_NEW_BYTES {
+                selection.add_record(*sequence, record, 1.0);
             }
         }
-        let mut is_needed = !selected.is_empty() || !self.barriers.is_empty();
-        let resend_limit = total_bytes + MAX_RESENT_BYTES;
-        candidates.sort_unstable();
-        for (is_recent, send_count, sequence, length) in candidates {
-            let is_copied = if is_recent {
-                send_count < policy.max_send_count && total_bytes + length <= policy.target_bytes
-            } else {
-                total_bytes + length <= resend_limit
-            };
-            if is_copied {
-                selected.push(sequence);
-                total_bytes += length;
-                is_needed |= !is_recent || send_count < policy.min_send_count;
+        selection.gain += self.barriers.len() as f64;
+
+        // Records that share their requests get more of them.
+        let group_size = candidates.iter().filter(|(.., record)| record.is_in_hedge_window(now)).count();
+        let hedge_count = policy.hedge_count + (group_size.saturating_sub(1) / 2).min(policy.hedge_count);
+        let resend_limit = selection.total_bytes + MAX_RESENT_BYTES;
+        let mut oversized_hedges = Vec::new();
+        candidates.sort_unstable_by_key(|(is_recent, sequence, record)| (*is_recent, record.send_count, *sequence));
+        for (is_recent, sequence, record) in candidates {
+            let total_bytes = selection.total_bytes + record.bytes.len();
+            let is_hedged = record.is_in_hedge_window(now) && record.send_count < hedge_count;
+            if !is_recent && total_bytes <= resend_limit {
+                selection.add_record(sequence, record, f64::INFINITY);
+            } else if is_recent && record.send_count < policy.max_send_count {
+                if total_bytes <= policy.target_bytes {
+                    selection.add_record(sequence, record, if is_hedged { record.get_send_gain() } else { 0.0 });
+                } else if is_hedged {
+                    oversized_hedges.push((sequence, record));
+                }
             }
         }
-        is_needed.then_some(selected)
+        // A large object is slow, so it hedges only once the small records have had their own objects.
+        if selection.gain == 0.0
+            && let Some((sequence, record)) = oversized_hedges.first()
+            && selection.total_bytes + record.bytes.len() <= policy.spare_bytes
+        {
+            selection.add_record(*sequence, record, record.get_send_gain());
+        }
+        (selection.gain > 0.0).then_some(selection)
     }
 
-    /// Assigns the next object to a free lane, if there is anything worth sending.
-    pub fn take_batch(&mut self, policy: CopyPolicy, now: Instant) -> Option<Batch> {
-        self.free_lanes.front()?;
-        let sequences = self.select_records(policy, now)?;
-        let lane = self.free_lanes.pop_front()?;
+    /// Assigns a free lane to `selection`. The queue must not have changed since [`Self::select_records`].
+    pub fn take_batch(&mut self, Selection { sequences, .. }: Selection, now: Instant) -> Batch {
+        let lane = self.free_lanes.pop_front().expect("select_records found a free lane");
         let (mut entries, mut records, mut new_bytes) = (Vec::new(), Vec::new(), 0);
         for sequence in &sequences {
             let record = self.pending.get_mut(sequence).expect("selected records are pending");
@@ -229,13 +282,16 @@ impl LogQueue {
             entries.push(CommitEntry { disk_key: record.disk_key.clone(), id: record.id, length, is_copy });
             records.push(record.bytes.clone());
             new_bytes += if is_copy { 0 } else { u64::from(length) };
+            if !is_copy {
+                record.first_sent_at = now;
+            }
             record.send_count += 1;
             record.sent_at = now;
         }
         self.retained_bytes += new_bytes;
         self.unsent_since = None;
         let slot = self.lanes[lane].floor + self.lanes[lane].landed.len() as u64;
-        Some(Batch { lane, slot, entries, records, new_bytes, sequences, barriers: std::mem::take(&mut self.barriers) })
+        Batch { lane, slot, entries, records, new_bytes, sequences, barriers: std::mem::take(&mut self.barriers) }
     }
 
     /// Notes that this host owns the batch's slot. Returns the records that are in a confirmed slot for the first time.
@@ -270,22 +326,35 @@ impl LogQueue {
 mod tests {
     use super::*;
 
-    const POLICY: CopyPolicy = CopyPolicy { target_bytes: 250, min_send_count: 1, max_send_count: 8 };
+    const POLICY: CopyPolicy = CopyPolicy { target_bytes: 250, spare_bytes: 0, hedge_count: 1, max_send_count: 8 };
 
     fn get_record_id(generation: u64) -> RecordId {
         RecordId { disk_id: 7.into(), epoch: 1, generation }
     }
 
-    fn create_queue() -> LogQueue {
-        let mut queue = LogQueue::new(4, 1000);
+    fn create_queue(lane_count: usize) -> LogQueue {
+        let mut queue = LogQueue::new(lane_count, 1000);
         let disk_key = DiskKey { name: "disk".parse().unwrap(), incarnation: 0 };
         queue.add_member(disk_key, get_record_id(0), Arc::new(Progress::new(1, 0)));
         queue
     }
 
+    fn take_next_batch(queue: &mut LogQueue, policy: CopyPolicy, now: Instant) -> Option<Batch> {
+        queue.select_records(policy, now).map(|selection| queue.take_batch(selection, now))
+    }
+
+    /// Queues records of `lengths`, and returns the generations of every object that is then worth sending.
+    fn list_objects(lengths: &[usize], policy: CopyPolicy) -> Vec<Vec<u64>> {
+        let (mut queue, now) = (create_queue(16), Instant::now());
+        for (generation, length) in (1..).zip(lengths) {
+            queue.push_record(get_record_id(generation), vec![0; *length].into(), now);
+        }
+        std::iter::from_fn(|| take_next_batch(&mut queue, policy, now)).map(|batch| get_generations(&batch)).collect()
+    }
+
     fn send_record(queue: &mut LogQueue, generation: u64, now: Instant) -> Batch {
         queue.push_record(get_record_id(generation), vec![0; 100].into(), now);
-        queue.take_batch(POLICY, now).unwrap()
+        take_next_batch(queue, POLICY, now).unwrap()
     }
 
     fn get_generations(batch: &Batch) -> Vec<u64> {
@@ -294,16 +363,30 @@ mod tests {
 
     #[test]
     fn copies_least_sent_records_within_the_budget_and_resends_overdue_ones() {
-        let (mut queue, now) = (create_queue(), Instant::now());
+        let (mut queue, now) = (create_queue(4), Instant::now());
         let batches = [1, 2, 3].map(|generation| send_record(&mut queue, generation, now));
         assert_eq!(batches.each_ref().map(get_generations), [vec![1], vec![2, 1], vec![3, 2]]);
-        assert!(queue.take_batch(POLICY, now).is_none());
-        assert_eq!(get_generations(&queue.take_batch(POLICY, now + RESEND_DELAY).unwrap()), [3, 1, 2]);
+        assert!(queue.select_records(POLICY, now + HEDGE_WINDOW).is_none());
+        assert_eq!(get_generations(&take_next_batch(&mut queue, POLICY, now + RESEND_DELAY).unwrap()), [3, 1, 2]);
+    }
+
+    #[test]
+    fn sends_larger_groups_up_to_twice_as_often() {
+        let policy = CopyPolicy { hedge_count: 3, ..POLICY };
+        assert_eq!([1, 2, 3, 5, 20].map(|count| list_objects(&vec![10; count], policy).len()), [3, 3, 4, 5, 6]);
+    }
+
+    #[test]
+    fn hedges_a_large_record_after_the_small_ones_and_only_with_spare_bytes() {
+        let policy = CopyPolicy { hedge_count: 2, ..POLICY };
+        assert_eq!(list_objects(&[500, 10], policy), [vec![1, 2], vec![2]]);
+        let policy = CopyPolicy { spare_bytes: 510, ..policy };
+        assert_eq!(list_objects(&[500, 10], policy), [vec![1, 2], vec![2], vec![2, 1]]);
     }
 
     #[test]
     fn raises_floors_only_over_checkpointed_slots() {
-        let (mut queue, now) = (create_queue(), Instant::now());
+        let (mut queue, now) = (create_queue(4), Instant::now());
         let [first, second] = [1, 2].map(|generation| send_record(&mut queue, generation, now));
         assert_eq!(queue.complete_batch(second, now).len(), 2);
         assert!(queue.complete_batch(first, now).is_empty());

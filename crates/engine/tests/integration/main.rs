@@ -3,6 +3,7 @@
 
 mod collection;
 mod commit_log;
+mod commit_pacing;
 mod compaction;
 mod compatibility;
 mod fixture;
