@@ -63,6 +63,13 @@ pub enum StoreError {
     Rejected(String),
 }
 
+impl StoreError {
+    /// Rejections count as transient: guests should stall, not fail, while an operator repairs credentials.
+    pub(crate) fn is_transient(&self) -> bool {
+        matches!(self, Self::Throttled | Self::Unavailable(_) | Self::Rejected(_))
+    }
+}
+
 /// One call is one request: an implementation never retries. Keys are relative to the store's prefix.
 #[async_trait]
 pub trait Backend: Send + Sync + 'static {

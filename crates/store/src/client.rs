@@ -8,6 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 
+use crate::resend::Resender;
 use crate::scheduler::Scheduler;
 use crate::{
     Backend, Class, Direction, ETag, Environment, ListPage, ListedObject, MAX_KEYS_PER_REQUEST, Object, Permit,
@@ -17,7 +18,6 @@ use crate::{
 const BASE_TIMEOUT: Duration = Duration::from_secs(4);
 /// A request is given one second for each of these bytes, on top of `BASE_TIMEOUT`.
 const MIN_BYTES_PER_SECOND: u64 = 1 << 20;
-const MIN_DELETE_BATCH_SIZE: usize = 4;
 const FIRST_BACKOFF: Duration = Duration::from_millis(20);
 const MAX_BACKOFF: Duration = Duration::from_secs(2);
 
@@ -65,17 +65,33 @@ pub struct Store {
     environment: Arc<dyn Environment>,
     scheduler: Scheduler,
     counters: [[RequestCounters; Method::ALL.len()]; Class::ALL.len()],
+    resenders: [Resender; Class::ALL.len()],
+    created_object_count: AtomicU64,
     last_error: Mutex<Option<StoreError>>,
 }
 
 impl Store {
     pub fn new(backend: Arc<dyn Backend>, environment: Arc<dyn Environment>) -> Self {
-        let (counters, last_error) = Default::default();
-        Self { backend, environment, scheduler: Scheduler::new(), counters, last_error }
+        let (counters, created_object_count, last_error) = Default::default();
+        let resenders = Class::ALL.map(|_| Resender::new());
+        Self {
+            backend,
+            environment,
+            scheduler: Scheduler::new(),
+            counters,
+            resenders,
+            created_object_count,
+            last_error,
+        }
     }
 
     pub fn get_counters(&self, class: Class, method: Method) -> &RequestCounters {
         &self.counters[class as usize][method as usize]
+    }
+
+    /// Returns how many objects this host has written, not counting swaps.
+    pub fn get_created_object_count(&self) -> u64 {
+        self.created_object_count.load(Relaxed)
     }
 
     /// Returns the failure of the most recently finished request, if it failed.
@@ -110,7 +126,7 @@ impl Store {
         let result = tokio::time::timeout(timeout, request)
             .await
             .unwrap_or_else(|_| Err(StoreError::Unavailable(format!("no response within {timeout:?}"))));
-        let error = result.as_ref().err().filter(|error| is_transient(error));
+        let error = result.as_ref().err().filter(|error| error.is_transient());
         match error {
             Some(StoreError::Throttled) => {
                 counters.throttled_count.fetch_add(1, Relaxed);
@@ -144,8 +160,14 @@ impl Store {
         let mut attempt = 0;
         loop {
             let permit = self.acquire_permit(requester, method.get_direction()).await;
-            match self.send_request(&permit, method, byte_count, attempt, create_request()).await {
-                Err(error) if is_transient(&error) => drop(permit),
+            let send_request = || self.send_request(&permit, method, byte_count, attempt, create_request());
+            let result = if method == Method::Put && requester.class.is_resent_early() {
+                self.resenders[requester.class as usize].send_with_duplicates(byte_count, send_request).await
+            } else {
+                send_request().await
+            };
+            match result {
+                Err(error) if error.is_transient() => drop(permit),
                 result => return result,
             }
             self.back_off(attempt).await;
@@ -204,7 +226,7 @@ impl Store {
                 }
                 let request = store.backend.get(&key, range);
                 let result = store.send_request(&permit, Method::Get, byte_count, 0, request).await;
-                if !result.as_ref().is_err_and(is_transient) {
+                if !result.as_ref().is_err_and(StoreError::is_transient) {
                     drop(sender.try_send(result.ok()));
                 }
             });
@@ -220,11 +242,14 @@ impl Store {
     pub async fn put_immutable(&self, requester: Requester, key: &str, body: Bytes) {
         let create_request = || self.backend.put(key, vec![body.clone()], PutCondition::None);
         self.retry_until_success(requester, Method::Put, body.len() as u64, create_request).await;
+        self.created_object_count.fetch_add(1, Relaxed);
     }
 
     /// Creates `key` if it is absent. Finding `body` there counts as having written it.
     pub async fn create(&self, requester: Requester, key: &str, body: Vec<Bytes>) -> WriteOutcome {
-        self.put_conditionally(requester, key, body, PutCondition::Absent).await
+        let outcome = self.put_conditionally(requester, key, body, PutCondition::Absent).await;
+        self.created_object_count.fetch_add(u64::from(matches!(outcome, WriteOutcome::Written(_))), Relaxed);
+        outcome
     }
 
     /// Replaces the version `etag` of `key`. `body` must differ from every other body that the key ever has.
@@ -278,20 +303,10 @@ impl Store {
         }
     }
 
-    /// Each deleted key counts against the store's write limit, so batches shrink while the store throttles: one full
-    /// batch could use up seconds of the capacity that flushes need.
-    pub async fn delete(&self, requester: Requester, mut keys: &[String]) {
-        while !keys.is_empty() {
-            let batch_size =
-                MAX_KEYS_PER_REQUEST as f64 / self.scheduler.get_peak_throttle_factor(Direction::Write).powi(8);
-            let batch;
-            (batch, keys) = keys.split_at((batch_size as usize).max(MIN_DELETE_BATCH_SIZE).min(keys.len()));
+    /// Deletes `keys` without pacing, although each one counts against the store's write limit.
+    pub async fn delete(&self, requester: Requester, keys: &[String]) {
+        for batch in keys.chunks(MAX_KEYS_PER_REQUEST) {
             self.retry_until_success(requester, Method::Delete, 0, || self.backend.delete(batch)).await;
         }
     }
-}
-
-/// Rejections count as transient: guests should stall, not fail, while an operator repairs credentials.
-fn is_transient(error: &StoreError) -> bool {
-    matches!(error, StoreError::Throttled | StoreError::Unavailable(_) | StoreError::Rejected(_))
 }

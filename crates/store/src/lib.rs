@@ -4,8 +4,10 @@ mod backend;
 mod client;
 mod environment;
 mod probe;
+mod resend;
 mod s3;
 mod scheduler;
+mod throttle;
 
 pub use backend::{Backend, ETag, ListPage, ListedObject, MAX_KEYS_PER_REQUEST, Object, PutCondition, StoreError};
 pub use client::{Method, RequestCounters, Store, WriteOutcome};

@@ -7,7 +7,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
-use tokio::time::Instant;
+
+use crate::throttle::Throttle;
 
 /// What a request is for. Each class has its own concurrency limit, so no class queues behind another.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -49,13 +50,18 @@ impl Class {
         }
     }
 
+    /// Whether an overdue PUT is duplicated. Until it is answered it blocks the lease, a lane, or the log's
+    /// truncation. Bulk uploads are left alone: they are slow whenever they fill the network link.
+    pub(crate) fn is_resent_early(self) -> bool {
+        matches!(self, Self::Heartbeat | Self::Commit | Self::Checkpoint | Self::Gc)
+    }
+
     /// The delay before each request, per unit of throttle factor above one.
     fn get_throttle_delay(self) -> Duration {
         Duration::from_millis(match self {
             Self::Heartbeat | Self::Commit | Self::Control | Self::DemandRead => 0,
-            Self::Stream => 50,
-            Self::Checkpoint | Self::Prefetch => 300,
-            Self::Gc => 2000,
+            Self::Stream | Self::Checkpoint | Self::Gc => 50,
+            Self::Prefetch => 300,
         })
     }
 }
@@ -115,33 +121,6 @@ pub enum Direction {
     Write,
 }
 
-/// Estimates by what factor this host should slow down. It settles where about one request in eight is throttled,
-/// so sporadic 503s slow nothing. Most of the recovery comes with time rather than with successes, which helps the
-/// slowest hosts most, so hosts that share a limit converge on equal rates.
-struct Throttle {
-    factor: f64,
-    /// The recent maximum of `factor`. GC follows this, so that it does not burst whenever `factor` dips.
-    peak_factor: f64,
-    updated_at: Instant,
-}
-
-impl Throttle {
-    const INCREASE: f64 = 1.05;
-    const DECREASE: f64 = 0.997;
-    const MAX_FACTOR: f64 = 16.0;
-    const HALF_LIFE_SECONDS: f64 = 2.0;
-    const PEAK_HALF_LIFE_SECONDS: f64 = 30.0;
-
-    fn scale_factor(&mut self, multiplier: f64) -> f64 {
-        let now = Instant::now();
-        let get_decay = |half_life: f64| 0.5_f64.powf((now - self.updated_at).as_secs_f64() / half_life);
-        self.factor = (self.factor * get_decay(Self::HALF_LIFE_SECONDS) * multiplier).clamp(1.0, Self::MAX_FACTOR);
-        self.peak_factor = (self.peak_factor * get_decay(Self::PEAK_HALF_LIFE_SECONDS)).max(self.factor);
-        self.updated_at = now;
-        self.factor
-    }
-}
-
 pub(crate) struct Scheduler {
     queues: [Arc<Mutex<ClassQueue>>; Class::ALL.len()],
     throttles: [Mutex<Throttle>; 2],
@@ -149,24 +128,16 @@ pub(crate) struct Scheduler {
 
 impl Scheduler {
     pub fn new() -> Self {
-        let throttles =
-            std::array::from_fn(|_| Mutex::new(Throttle { factor: 1.0, peak_factor: 1.0, updated_at: Instant::now() }));
+        let throttles = std::array::from_fn(|_| Mutex::new(Throttle::new()));
         Self { queues: Default::default(), throttles }
     }
 
     pub fn get_throttle_factor(&self, direction: Direction) -> f64 {
-        self.throttles[direction as usize].lock().scale_factor(1.0)
-    }
-
-    pub fn get_peak_throttle_factor(&self, direction: Direction) -> f64 {
-        let mut throttle = self.throttles[direction as usize].lock();
-        throttle.scale_factor(1.0);
-        throttle.peak_factor
+        self.throttles[direction as usize].lock().update_factor()
     }
 
     pub fn record_response(&self, direction: Direction, is_throttled: bool) {
-        let multiplier = if is_throttled { Throttle::INCREASE } else { Throttle::DECREASE };
-        self.throttles[direction as usize].lock().scale_factor(multiplier);
+        self.throttles[direction as usize].lock().record_response(is_throttled);
     }
 
     pub async fn acquire_permit(&self, Requester { class, owner }: Requester, direction: Direction) -> Permit {
@@ -187,11 +158,7 @@ impl Scheduler {
         }
         let permit = receiver.await.expect("the queue outlives its waiters");
         // Holding the permit during the delay lowers the class's request rate, not only its latency.
-        let factor = if class == Class::Gc {
-            self.get_peak_throttle_factor(direction)
-        } else {
-            self.get_throttle_factor(direction)
-        };
+        let factor = self.get_throttle_factor(direction);
         let delay = class.get_throttle_delay().mul_f64(factor - 1.0);
         if !delay.is_zero() {
             tokio::time::sleep(delay).await;
@@ -223,10 +190,8 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn slows_down_for_sustained_throttling_only() {
+    async fn throttles_reads_and_writes_separately() {
         let scheduler = Scheduler::new();
-        (1..=1000).for_each(|index| scheduler.record_response(Direction::Write, index % 20 == 1));
-        assert_eq!(scheduler.get_throttle_factor(Direction::Write), 1.0);
         (0..100).for_each(|index| scheduler.record_response(Direction::Write, index % 2 == 0));
         assert!(scheduler.get_throttle_factor(Direction::Write) > 2.0);
         assert_eq!(scheduler.get_throttle_factor(Direction::Read), 1.0);

@@ -1,11 +1,12 @@
 //! The holder's collection of its awake disks. It knows their heads and uploads, so it rarely has to read or list.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::try_join_all;
 use tokio::time::Instant;
 use wakedisk_format::{Head, ManifestRef, SnapshotId};
-use wakedisk_store::Class;
+use wakedisk_store::{Class, Direction};
 
 use super::Collection;
 use super::compaction::{Victim, choose_victims};
@@ -19,6 +20,10 @@ use crate::error::{EngineError, Result};
 /// The packs that a host moves at once, which bounds the memory of compaction. One disk may use them all.
 pub(super) const CONCURRENT_STEP_COUNT: usize = 6;
 
+/// The least time between two compactions of a disk, per unit of throttle factor above one.
+const COMPACTION_PAUSE: Duration = Duration::from_secs(20);
+const MAX_COMPACTION_PAUSE_FACTOR: f64 = 3.0;
+
 struct AwakeCollection<'a> {
     collection: Collection<'a>,
     disk: &'a Arc<Disk>,
@@ -29,6 +34,7 @@ struct AwakeCollection<'a> {
     listing: Option<(Instant, u64)>,
     /// When pins were last checked, and for which marked snapshots.
     pin_check: Option<(Instant, Vec<SnapshotId>)>,
+    compacted_at: Instant,
 }
 
 /// Collects `disk` after each of its checkpoints, until it is closed.
@@ -38,7 +44,15 @@ pub(crate) async fn run_awake_collection(context: Arc<Context>, disk: Arc<Disk>)
     }
     let collection = Collection::new(&context, Lane::Awake);
     let (roots, snapshot_ids) = Default::default();
-    let mut state = AwakeCollection { collection, disk: &disk, roots, snapshot_ids, listing: None, pin_check: None };
+    let mut state = AwakeCollection {
+        collection,
+        disk: &disk,
+        roots,
+        snapshot_ids,
+        listing: None,
+        pin_check: None,
+        compacted_at: Instant::now(),
+    };
     tokio::select! {
         biased;
         _ = disk.wait_until_closed() => {}
@@ -87,10 +101,14 @@ impl AwakeCollection<'_> {
         if !head.manifest.deltas.is_empty() {
             return Ok(());
         }
+        if self.is_compaction_postponed() {
+            return Ok(());
+        }
         let victims = self.with_inventory(|inventory| choose_victims(context, head, &self.roots, inventory));
         if victims.is_empty() {
             return Ok(());
         }
+        self.compacted_at = Instant::now();
         let freed_bytes: u64 = victims.iter().map(|victim| victim.size - victim.live_bytes).sum();
         let mut plan = collection.plan_compaction(head, victims).await?;
         // The copies take space until they are published, so they are made just before a checkpoint that is due anyway.
@@ -113,6 +131,12 @@ impl AwakeCollection<'_> {
             *head = self.disk.get_head().await.head;
             self.queue_garbage(head).await?;
         }
+    }
+
+    /// While the store throttles, compaction runs less often and moves more each time, which takes fewer requests.
+    fn is_compaction_postponed(&self) -> bool {
+        let excess = self.collection.context.store.get_throttle_factor(Direction::Write) - 1.0;
+        self.compacted_at.elapsed() < COMPACTION_PAUSE.mul_f64(excess.min(MAX_COMPACTION_PAUSE_FACTOR))
     }
 
     async fn upload_step(&self, manifest: &ManifestRef, victims: &[Victim]) -> Result<PendingRewrite> {

@@ -5,11 +5,13 @@
 
 mod awake;
 mod compaction;
+mod deletion;
 mod limiter;
 mod pass;
 mod pins;
 mod roots;
 mod sleeping;
+mod slots;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, Hash};
@@ -23,14 +25,16 @@ use rustc_hash::FxBuildHasher;
 use tokio::sync::{Notify, Semaphore};
 use tokio::time::Instant;
 use wakedisk_format::{DiskId, DiskKey, PackId};
-use wakedisk_store::{Class, ListedObject, MAX_KEYS_PER_REQUEST, Requester};
+use wakedisk_store::{Class, Direction, ListedObject, MAX_KEYS_PER_REQUEST, Requester};
 
 pub(crate) use self::awake::run_awake_collection;
 pub(crate) use self::compaction::{MovedFragment, Rewrite, move_fragments, select_unchanged};
+use self::deletion::DeletionPacer;
 use self::limiter::{Lane, RateLimiter};
 pub use self::pass::GcOptions;
 pub(crate) use self::pass::{start_collector, stream_heads};
 pub(crate) use self::roots::{Inventory, add_to_inventory, get_manifest_usage};
+pub(crate) use self::slots::delete_truncated_slots;
 use crate::Metric;
 use crate::context::Context;
 
@@ -40,6 +44,8 @@ const MAX_OBSERVATION_COUNT: u64 = 1 << 17;
 /// Requests beyond this are left to the next pass.
 const MAX_REQUEST_COUNT: usize = 1 << 16;
 const MAX_REPORTED_ERROR_COUNT: usize = 100;
+/// The most by which throttling divides the rate limit for sleeping disks.
+const MAX_THROTTLED_COST: f64 = 16.0;
 
 #[derive(Debug, Clone)]
 pub struct GcConfig {
@@ -107,6 +113,7 @@ pub(crate) fn create_bounded_map<K: Eq + Hash, T>(capacity: u64) -> BoundedMap<K
 /// A host's GC state. Losing it costs only requests.
 pub(crate) struct Collector {
     limiter: RateLimiter,
+    deletions: DeletionPacer,
     totals: Mutex<GcReport>,
     /// The hashes of head versions that have no garbage.
     settled: BoundedMap<u64, ()>,
@@ -127,6 +134,7 @@ impl Collector {
     pub fn new(config: &GcConfig) -> Self {
         Self {
             limiter: RateLimiter::new(config.rate),
+            deletions: DeletionPacer::new(),
             totals: Mutex::default(),
             settled: create_bounded_map(MAX_SETTLED_COUNT),
             observations: create_bounded_map(MAX_OBSERVATION_COUNT),
@@ -205,7 +213,10 @@ impl<'a> Collection<'a> {
     }
 
     async fn charge_operations(self, count: usize) {
-        self.context.collector.limiter.take_tokens(self.lane, count).await;
+        // Sleeping disks make no new garbage, so they are the first to give way when the store throttles.
+        let factor = self.context.store.get_throttle_factor(Direction::Write);
+        let multiplier = if self.lane == Lane::Sleeping { factor.powi(3).min(MAX_THROTTLED_COST) as usize } else { 1 };
+        self.context.collector.limiter.take_tokens(self.lane, count * multiplier).await;
     }
 
     /// Returns whether the object version `version` was first seen at least the grace period ago.
@@ -237,7 +248,7 @@ impl<'a> Collection<'a> {
             if !self.is_dry_run {
                 self.charge_operations(batch.len()).await;
                 let keys: Vec<String> = batch.iter().map(|(key, _)| key.clone()).collect();
-                self.context.store.delete(self.get_requester(), &keys).await;
+                self.context.delete_keys_in_lane(self.get_requester(), self.lane, &keys).await;
             }
             self.update_reports(|report| {
                 report.deleted_object_count += batch.len() as u64;

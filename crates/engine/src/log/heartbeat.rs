@@ -2,15 +2,13 @@
 
 use tokio::sync::watch;
 use tokio::time::Instant;
-use wakedisk_format::{LogDescriptor, keys};
+use wakedisk_format::LogDescriptor;
 use wakedisk_store::Class;
 
 use super::Log;
 use super::descriptor::{DescriptorWrite, StoredDescriptor};
 use crate::Engine;
-
-/// Truncated slots are collected for this many heartbeats, so that one request deletes many.
-const HEARTBEATS_PER_DELETE: u32 = 4;
+use crate::gc::delete_truncated_slots;
 
 /// Returns when the log has been sealed.
 pub(super) async fn run_heartbeats(engine: &Engine, log: &Log, stored: StoredDescriptor) {
@@ -18,7 +16,7 @@ pub(super) async fn run_heartbeats(engine: &Engine, log: &Log, stored: StoredDes
     tokio::select! {
         biased;
         () = send_heartbeats(engine, log, stored, floor_sender) => {}
-        () = delete_truncated_slots(engine, log, floor_receiver) => {}
+        () = delete_truncated_slots(&engine.context, log.id, floor_receiver) => {}
     }
 }
 
@@ -44,22 +42,5 @@ async fn send_heartbeats(engine: &Engine, log: &Log, mut stored: StoredDescripto
         floors.send_replace(stored.descriptor.floors.clone());
         // Even on a slow store there is a gap in which another host can swap the descriptor.
         delay = interval.saturating_sub(started_at.elapsed()).max(interval / 2);
-    }
-}
-
-/// Deletes the slots below the floors that an `Active` descriptor has published.
-async fn delete_truncated_slots(engine: &Engine, log: &Log, published_floors: watch::Receiver<Vec<u64>>) {
-    let context = &engine.context;
-    let mut deleted_floors = published_floors.borrow().clone();
-    loop {
-        tokio::time::sleep(context.config.heartbeat_interval * HEARTBEATS_PER_DELETE).await;
-        let floors = published_floors.borrow().clone();
-        let slot_keys: Vec<String> = (0..floors.len())
-            .flat_map(|lane| {
-                (deleted_floors[lane]..floors[lane]).map(move |slot| keys::format_slot_key(log.id, lane, slot))
-            })
-            .collect();
-        context.store.delete(Class::Gc.into(), &slot_keys).await;
-        deleted_floors = floors;
     }
 }

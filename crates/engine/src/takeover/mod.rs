@@ -122,7 +122,7 @@ impl Context {
             let objects = self.store.list_all(class.into(), &keys::format_log_prefix(log_id), None).await;
             let garbage: Vec<String> =
                 objects.into_iter().map(|object| object.key).filter(|key| !kept_keys.contains(key)).collect();
-            self.store.delete(class.into(), &garbage).await;
+            self.delete_keys(class.into(), &garbage).await;
         }
         self.store.delete(class.into(), &[keys::format_log_marker_key(log_id)]).await;
     }

@@ -18,7 +18,7 @@ use wakedisk_engine::{
     GcReport, Peers, WakeMode,
 };
 use wakedisk_sim::{Connection, Fault, MemoryStore, Method, Process};
-use wakedisk_store::StoreError;
+use wakedisk_store::{Backend, StoreError};
 
 pub const DISK_SIZE: u64 = 1 << 30;
 pub const BLOCK_BYTES: u64 = BLOCK_SIZE as u64;
@@ -76,6 +76,14 @@ impl Cluster {
     }
 
     pub async fn start_configured_host(&self, configure: impl FnOnce(&mut EngineConfig)) -> Host {
+        self.start_host_with_backend(|connection| connection, configure).await
+    }
+
+    pub async fn start_host_with_backend(
+        &self,
+        wrap_connection: impl FnOnce(Arc<Connection>) -> Arc<dyn Backend>,
+        configure: impl FnOnce(&mut EngineConfig),
+    ) -> Host {
         let index = self.host_count.fetch_add(1, Relaxed);
         let (connection, process) = (self.store.connect(index), Process::new(index));
         let gc = GcConfig {
@@ -96,7 +104,7 @@ impl Cluster {
         };
         configure(&mut config);
         let dependencies = Dependencies {
-            backend: connection.clone(),
+            backend: wrap_connection(connection.clone()),
             cache: Arc::new(Cache::with_storage(Arc::new(MemoryStorage::new()), self.cache_capacity)),
             environment: Arc::new(process.clone()),
             peers: self.hosts.clone(),

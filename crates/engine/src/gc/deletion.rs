@@ -1,0 +1,116 @@
+//! Paces all deletions of a host. See `journal/throttling.md`.
+//!
+//! Every deleted key counts against the store's write limit. While the store throttles, deletions follow the rate at
+//! which this host creates objects: any slower and garbage grows without bound, any faster and flushes lose requests that they need.
+//! A backlog uses only the *spare rate*, which grows while the store does not throttle.
+
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use parking_lot::Mutex;
+use tokio::sync::Mutex as AsyncMutex;
+use tokio::time::Instant;
+use wakedisk_store::{Direction, MAX_KEYS_PER_REQUEST, Requester, Store};
+
+use super::limiter::Lane;
+use crate::context::Context;
+use crate::rate_meter::RateMeter;
+use crate::token_bucket::TokenBucket;
+
+/// The excess over one lets deletions catch up.
+const KEYS_PER_CREATED_OBJECT: f64 = 1.02;
+const MIN_SPARE_RATE: f64 = 2.0;
+const MAX_SPARE_RATE: f64 = 100_000.0;
+/// The spare rate drops to this as soon as the store throttles.
+const MAX_THROTTLED_SPARE_RATE: f64 = 200.0;
+const SPARE_RATE_DOUBLING_SECONDS: f64 = 2.0;
+const SPARE_RATE_HALVING_SECONDS: f64 = 0.5;
+/// Sporadic 503s leave the throttle factor below this.
+const MIN_THROTTLE_FACTOR: f64 = 1.15;
+/// One request deletes the keys of this interval. The store refuses all writes until it has absorbed them.
+const BATCH_INTERVAL: Duration = Duration::from_millis(50);
+const CONCURRENT_BATCH_COUNT: usize = 32;
+
+struct DeletionRate {
+    creations: RateMeter,
+    spare_rate: f64,
+    updated_at: Instant,
+    /// Counts requests, whose size follows the rate.
+    batches: TokenBucket,
+}
+
+impl DeletionRate {
+    /// Returns how many keys one request may delete.
+    fn update_batch_size(&mut self, store: &Store) -> usize {
+        let now = Instant::now();
+        let seconds = (now - std::mem::replace(&mut self.updated_at, now)).as_secs_f64();
+        let spare_rate = if store.get_throttle_factor(Direction::Write) > MIN_THROTTLE_FACTOR {
+            self.spare_rate.min(MAX_THROTTLED_SPARE_RATE) / (seconds / SPARE_RATE_HALVING_SECONDS).exp2()
+        } else {
+            self.spare_rate * (seconds / SPARE_RATE_DOUBLING_SECONDS).exp2()
+        };
+        self.spare_rate = spare_rate.clamp(MIN_SPARE_RATE, MAX_SPARE_RATE);
+        let rate =
+            KEYS_PER_CREATED_OBJECT * self.creations.update_rate(store.get_created_object_count()) + self.spare_rate;
+        let batch_size = ((rate * BATCH_INTERVAL.as_secs_f64()) as usize).clamp(1, MAX_KEYS_PER_REQUEST);
+        self.batches.set_rate(rate / batch_size as f64);
+        batch_size
+    }
+}
+
+pub(super) struct DeletionPacer {
+    rate: Mutex<DeletionRate>,
+    queues: [AsyncMutex<()>; 2],
+}
+
+impl DeletionPacer {
+    pub fn new() -> Self {
+        let rate = DeletionRate {
+            creations: RateMeter::new(Duration::from_secs(2), 0),
+            spare_rate: MAX_SPARE_RATE,
+            updated_at: Instant::now(),
+            batches: TokenBucket::new(1.0, 2.0),
+        };
+        Self { rate: Mutex::new(rate), queues: Default::default() }
+    }
+
+    /// Waits until some of `key_count` keys may be deleted, and returns how many.
+    async fn admit_batch(&self, store: &Store, lane: Lane, key_count: usize) -> usize {
+        // Sleeping disks wait for a fuller bucket, so they get only what the garbage of awake disks leaves unused.
+        let required_tokens = if lane == Lane::Sleeping { 1.5 } else { 1.0 };
+        let _turn = self.queues[lane as usize].lock().await;
+        loop {
+            let wait = {
+                let mut rate = self.rate.lock();
+                let batch_size = rate.update_batch_size(store);
+                let Some(wait) = rate.batches.get_wait(required_tokens) else {
+                    let admitted_count = key_count.min(batch_size);
+                    rate.batches.take(admitted_count as f64 / batch_size as f64);
+                    return admitted_count;
+                };
+                wait
+            };
+            tokio::time::sleep(wait).await;
+        }
+    }
+}
+
+impl Context {
+    /// Deletes `keys` at the pace that the store allows, ahead of the garbage of sleeping disks.
+    pub async fn delete_keys(&self, requester: Requester, keys: &[String]) {
+        self.delete_keys_in_lane(requester, Lane::Awake, keys).await;
+    }
+
+    pub(super) async fn delete_keys_in_lane(&self, requester: Requester, lane: Lane, keys: &[String]) {
+        let admit_batch = |start: usize| async move {
+            if start == keys.len() {
+                return None;
+            }
+            let end = start + self.collector.deletions.admit_batch(&self.store, lane, keys.len() - start).await;
+            Some((start..end, end))
+        };
+        stream::unfold(0, admit_batch)
+            .for_each_concurrent(CONCURRENT_BATCH_COUNT, |batch| self.store.delete(requester, &keys[batch]))
+            .await;
+    }
+}

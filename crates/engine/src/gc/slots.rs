@@ -1,0 +1,74 @@
+//! Deletes the slots below the floors that this host's `Active` descriptor has published.
+
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use tokio::sync::watch;
+use tokio::time::sleep;
+use wakedisk_format::{LogId, keys};
+use wakedisk_store::Class;
+
+use crate::context::Context;
+
+const ROUND_INTERVAL: Duration = Duration::from_millis(500);
+/// Floors rise in steps. Each round deletes only this share of the backlog, so that the store sees an even rate.
+const BACKLOG_DIVISOR: u64 = 16;
+const MIN_ROUND_SIZE: u64 = 8;
+/// Bounds the keys of a round that are held in memory.
+const MAX_ROUND_SIZE: u64 = 1000;
+/// Rounds overlap, so that one slow request does not hold up the others.
+const CONCURRENT_ROUND_COUNT: usize = 8;
+const SWEEP_INTERVAL: Duration = Duration::from_secs(600);
+
+pub(crate) async fn delete_truncated_slots(context: &Context, log_id: LogId, floors: watch::Receiver<Vec<u64>>) {
+    tokio::join!(follow_floors(context, log_id, &floors), sweep_recreated_slots(context, log_id, &floors));
+}
+
+/// A duplicate of a commit's PUT can land after the slot was deleted. Nothing reads it there, but it takes space.
+async fn sweep_recreated_slots(context: &Context, log_id: LogId, floors: &watch::Receiver<Vec<u64>>) {
+    let mut previous_floors = floors.borrow().clone();
+    let mut swept_floors = previous_floors.clone();
+    loop {
+        sleep(SWEEP_INTERVAL).await;
+        let current_floors = floors.borrow().clone();
+        if previous_floors != swept_floors {
+            let get_truncated_range = |(lane, floor): (usize, &u64)| {
+                keys::format_slot_key(log_id, lane, 0)..keys::format_slot_key(log_id, lane, *floor)
+            };
+            let ranges: Vec<_> = previous_floors.iter().enumerate().map(get_truncated_range).collect();
+            let objects = context.store.list_all(Class::Gc.into(), &keys::format_log_prefix(log_id), None).await;
+            let mut slot_keys: Vec<_> = objects.into_iter().map(|object| object.key).collect();
+            slot_keys.retain(|key| ranges.iter().any(|range| range.contains(key)));
+            context.delete_keys(Class::Gc.into(), &slot_keys).await;
+        }
+        swept_floors = std::mem::replace(&mut previous_floors, current_floors);
+    }
+}
+
+async fn follow_floors(context: &Context, log_id: LogId, floors: &watch::Receiver<Vec<u64>>) {
+    let select_round = |mut next_slots: Vec<u64>| async move {
+        sleep(context.environment.add_jitter(ROUND_INTERVAL * 4 / 3)).await;
+        let slots = select_slots(&mut next_slots, &floors.borrow());
+        let slot_keys: Vec<_> =
+            slots.into_iter().map(|(lane, slot)| keys::format_slot_key(log_id, lane, slot)).collect();
+        Some((slot_keys, next_slots))
+    };
+    let first_slots = floors.borrow().clone();
+    stream::unfold(first_slots, select_round)
+        .for_each_concurrent(CONCURRENT_ROUND_COUNT, |slot_keys| async move {
+            context.delete_keys(Class::Gc.into(), &slot_keys).await;
+        })
+        .await;
+}
+
+/// Returns the lane and number of each slot that this round deletes, and advances `next_slots` over them.
+fn select_slots(next_slots: &mut [u64], floors: &[u64]) -> Vec<(usize, u64)> {
+    let backlog = floors.iter().sum::<u64>() - next_slots.iter().sum::<u64>();
+    let round_size = (backlog / BACKLOG_DIVISOR).clamp(MIN_ROUND_SIZE, MAX_ROUND_SIZE);
+    let take_slot = |_| {
+        let lane = (0..floors.len()).max_by_key(|lane| floors[*lane] - next_slots[*lane])?;
+        next_slots[lane] += 1;
+        Some((lane, next_slots[lane] - 1))
+    };
+    (0..round_size.min(backlog)).filter_map(take_slot).collect()
+}

@@ -1,0 +1,125 @@
+//! Loaded hosts on a store that throttles, or leaves requests unanswered. All times are simulated.
+
+use std::time::Duration;
+
+use wakedisk_block::BlockDevice;
+use wakedisk_sim::{Fault, Method};
+use wakedisk_store::StoreError;
+
+use crate::fixture::{Cluster, Image, sleep_seconds};
+use crate::loaded_fleet::{Conditions, LoadedFleet};
+
+/// A host's share of one partition's 3,500 writes/s in a fleet of 30.
+const WRITE_RATE_PER_HOST: f64 = 117.0;
+
+async fn start_loaded_host(conditions: Conditions) -> LoadedFleet {
+    let mut fleet = LoadedFleet::new();
+    fleet.add_loaded_host().await;
+    fleet.set_conditions(conditions);
+    fleet
+}
+
+#[tokio::test(start_paused = true)]
+async fn throttled_hosts_share_the_limit_and_delete_as_fast_as_they_create() {
+    let conditions = Conditions { write_rate: Some(2.0 * WRITE_RATE_PER_HOST), ..Conditions::default() };
+    let mut fleet = start_loaded_host(conditions).await;
+    // The first host has the whole limit before the second one starts.
+    sleep_seconds(20).await;
+    fleet.add_loaded_host().await;
+    sleep_seconds(80).await;
+    let (object_count, activities) = (fleet.cluster.count_objects(""), fleet.measure_activity(100).await);
+    for activity in &activities {
+        let (p99, deleted_key_count) = (activity.get_latency_milliseconds(0.99), activity.deleted_key_count);
+        let write_count = activity.put_count + deleted_key_count - activity.throttled_count;
+        let share = write_count as f64 / (100.0 * WRITE_RATE_PER_HOST);
+        assert!(p99 <= 400 && (0.7..1.3).contains(&share), "p99={p99} share={share}");
+    }
+    // The hosts created about 11,000 objects meanwhile.
+    let growth = fleet.cluster.count_objects("").saturating_sub(object_count);
+    assert!(growth < 1000, "growth={growth}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn backlog_of_a_short_episode_drains_without_delaying_flushes() {
+    let conditions = Conditions { write_rate: Some(300.0), ..Conditions::default() };
+    let fleet = start_loaded_host(conditions).await;
+    sleep_seconds(20).await;
+    fleet.set_conditions(Conditions { are_deletes_throttled: true, ..conditions });
+    sleep_seconds(20).await;
+    fleet.set_conditions(conditions);
+    sleep_seconds(10).await;
+    let p99 = fleet.measure_activity(40).await[0].get_latency_milliseconds(0.99);
+    // Without throttling, the log has up to 2,100 slots.
+    let slot_count = fleet.cluster.count_objects("logs/");
+    assert!(p99 <= 250 && slot_count < 2300, "p99={p99} slot_count={slot_count}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn sporadic_throttling_does_not_slow_a_host() {
+    let fleet = start_loaded_host(Conditions { throttled_fraction: 0.02, ..Conditions::default() }).await;
+    let activity = fleet.measure_activity(40).await.remove(0);
+    let (p99, put_count) = (activity.get_latency_milliseconds(0.99), activity.put_count);
+    assert!(p99 <= 220 && put_count > 40 * 100, "p99={p99} put_count={put_count}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn hanging_requests_do_not_block_the_lanes() {
+    let fleet = start_loaded_host(Conditions { hanging_fraction: 0.1, ..Conditions::default() }).await;
+    let p99 = fleet.measure_activity(60).await[0].get_latency_milliseconds(0.99);
+    assert!(p99 <= 250, "p99={p99}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn healthy_store_gets_no_duplicates_and_a_slow_one_few() {
+    let fleet = start_loaded_host(Conditions::default()).await;
+    assert_eq!(fleet.measure_activity(20).await[0].duplicate_count, 0);
+    fleet.set_conditions(Conditions { added_latency: Duration::from_secs(1), ..Conditions::default() });
+    let duplicate_count = fleet.measure_activity(20).await[0].duplicate_count;
+    assert!((1..=100).contains(&duplicate_count), "duplicate_count={duplicate_count}");
+    assert_eq!(fleet.measure_activity(20).await[0].duplicate_count, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn conflict_between_a_commit_and_its_duplicate_does_not_seal_the_log() {
+    // The original takes effect before or after its duplicate is refused, or never.
+    for original_fault in
+        [Fault::DelayResponse(Duration::from_secs(3)), Fault::DelayRequest(Duration::from_secs(1)), Fault::LoseRequest]
+    {
+        let cluster = Cluster::default();
+        let host = cluster.start_configured_host(|config| config.lane_count = 1).await;
+        let (disk, mut image) = (host.create_awake_disk("disk").await, Image::default());
+        let mut faults = [original_fault, Fault::Refuse(StoreError::PreconditionFailed)].into_iter();
+        host.connection.set_interceptor(move |request| {
+            (request.method == Method::Put && request.key.contains("/00/")).then(|| faults.next())?
+        });
+        image.write_blocks(&disk, [0]).await;
+        tokio::time::timeout(Duration::from_secs(2), disk.flush()).await.unwrap().unwrap();
+        sleep_seconds(5).await;
+        assert_eq!(cluster.count_objects("hosts/"), 1);
+        host.process.crash();
+        cluster.assert_content("disk", &image).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn slot_that_a_late_request_recreates_is_ignored_and_deleted() {
+    for is_crashed in [true, false] {
+        let cluster = Cluster::default();
+        let host = cluster.start_configured_host(|config| config.lane_count = 1).await;
+        let (disk, mut image) = (host.create_awake_disk("disk").await, Image::default());
+        let mut delay = Some(Fault::DelayRequest(Duration::from_secs(100)));
+        host.connection.set_interceptor(move |request| delay.take_if(|_| request.key.contains("/00/")));
+        for expected_slot_count in [0, 1] {
+            image.write_blocks(&disk, [0]).await;
+            disk.flush().await.unwrap();
+            sleep_seconds(60).await;
+            assert_eq!(cluster.count_objects("logs/"), 1 + expected_slot_count);
+        }
+        if !is_crashed {
+            sleep_seconds(1200).await;
+            assert_eq!(cluster.count_objects("logs/"), 1);
+        }
+        host.process.crash();
+        cluster.assert_content("disk", &image).await;
+    }
+}

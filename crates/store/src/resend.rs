@@ -1,0 +1,98 @@
+//! Duplicates a write that is overdue, long before its timeout. See `journal/hanging-requests.md`.
+
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+use crate::StoreError;
+
+/// Above the tail latency of a healthy store, which therefore gets no duplicates.
+const MIN_DELAY: Duration = Duration::from_millis(500);
+/// A write that is larger than most is not overdue before it could have been sent at this rate.
+const MIN_BYTES_PER_SECOND: f64 = 20e6;
+/// Duplicates may cost this share of what the successful writes cost, which bounds the load that they add to an
+/// overloaded store or link. A store that answers nothing gets only what `MAX_CREDIT` pays for.
+const CREDIT_SHARE: f64 = 0.2;
+const MAX_CREDIT: f64 = 48.0;
+
+/// A request costs one credit, and so does each MiB.
+fn compute_cost(byte_count: u64) -> f64 {
+    1.0 + byte_count as f64 / f64::from(1 << 20)
+}
+
+/// Moving averages in seconds, with the weights of TCP's retransmission timer (RFC 6298).
+struct State {
+    mean_latency: f64,
+    mean_deviation: f64,
+    credit: f64,
+}
+
+/// Decides when to duplicate the writes of one class.
+pub(crate) struct Resender(Mutex<State>);
+
+impl Resender {
+    pub fn new() -> Self {
+        Self(Mutex::new(State { mean_latency: 0.0, mean_deviation: 0.0, credit: MAX_CREDIT }))
+    }
+
+    fn get_delay(&self, byte_count: u64) -> Duration {
+        let state = self.0.lock();
+        let usual_limit = state.mean_latency + 4.0 * state.mean_deviation;
+        Duration::from_secs_f64((1.5 * usual_limit).max(byte_count as f64 / MIN_BYTES_PER_SECOND)).max(MIN_DELAY)
+    }
+
+    fn record_success(&self, latency: Duration, cost: f64) {
+        let mut state = self.0.lock();
+        let difference = latency.as_secs_f64() - state.mean_latency;
+        state.mean_deviation += (difference.abs() - state.mean_deviation) / 4.0;
+        state.mean_latency += difference / 8.0;
+        state.credit = (state.credit + CREDIT_SHARE * cost).min(MAX_CREDIT);
+    }
+
+    fn try_take_credit(&self, cost: f64) -> bool {
+        let mut state = self.0.lock();
+        let has_credit = state.credit >= cost;
+        state.credit -= if has_credit { cost } else { 0.0 };
+        has_credit
+    }
+
+    /// Calls `send_request`, and again at doubling intervals while there is no answer. Returns the first definite
+    /// answer to any of the requests, or else the transient error of the original. Unanswered requests are dropped and
+    /// may still take effect, exactly as after a timeout.
+    pub async fn send_with_duplicates<T, F: Future<Output = Result<T, StoreError>>>(
+        &self,
+        byte_count: u64,
+        send_request: impl Fn() -> F,
+    ) -> Result<T, StoreError> {
+        let time_request = async |is_original| {
+            let sent_at = Instant::now();
+            (send_request().await, is_original, sent_at.elapsed())
+        };
+        let mut requests = FuturesUnordered::from_iter([time_request(true)]);
+        let (cost, mut delay) = (compute_cost(byte_count), self.get_delay(byte_count));
+        let mut timer = std::pin::pin!(sleep(delay));
+        loop {
+            tokio::select! {
+                biased;
+                Some((result, is_original, latency)) = requests.next() => {
+                    if result.is_ok() {
+                        self.record_success(latency, cost);
+                    }
+                    if is_original || !result.as_ref().is_err_and(StoreError::is_transient) {
+                        return result;
+                    }
+                }
+                () = &mut timer => {
+                    if self.try_take_credit(cost) {
+                        requests.push(time_request(false));
+                        delay *= 2;
+                    }
+                    timer.set(sleep(delay));
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,91 @@
+//! Estimates by what factor this host should slow down. See `journal/throttling.md`.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+const MAX_FACTOR: f64 = 16.0;
+/// A 503 raises the factor by this times the fraction of recent responses that were 503 too. A store at its limit
+/// refuses requests in runs, so sporadic 503s count for little.
+const INCREASE_GAIN: f64 = 0.25;
+const MAX_INCREASE: f64 = 0.08;
+/// The weight of one response in that fraction.
+const RESPONSE_WEIGHT: f64 = 0.25;
+const HALF_LIFE_SECONDS: f64 = 15.0;
+/// Once there has been no 503 for half as long as the episode lasted, within these bounds, recovery speeds up.
+const MIN_RECOVERY_SECONDS: f64 = 2.0;
+const MAX_RECOVERY_SECONDS: f64 = 30.0;
+/// A 503 that follows the previous one by this much starts a new episode.
+const EPISODE_GAP: Duration = Duration::from_secs(15);
+
+/// 503s raise the factor, and only time lowers it. Every host recovers equally fast, and the busiest gets the most
+/// 503s, so hosts that share a limit converge on equal request rates.
+pub(crate) struct Throttle {
+    factor: f64,
+    throttled_fraction: f64,
+    updated_at: Instant,
+    /// When the first and the last 503 of the latest episode arrived.
+    episode: Option<(Instant, Instant)>,
+}
+
+impl Throttle {
+    pub fn new() -> Self {
+        Self { factor: 1.0, throttled_fraction: 0.0, updated_at: Instant::now(), episode: None }
+    }
+
+    /// Returns how many times the factor halves between the last 503 and `time`.
+    fn count_halvings(&self, time: Instant) -> f64 {
+        let Some((first_at, last_at)) = self.episode else { return 0.0 };
+        let recovery_seconds =
+            ((last_at - first_at).as_secs_f64() / 2.0).clamp(MIN_RECOVERY_SECONDS, MAX_RECOVERY_SECONDS);
+        let seconds = (time - last_at).as_secs_f64();
+        seconds / HALF_LIFE_SECONDS + (seconds / recovery_seconds).powi(3)
+    }
+
+    pub fn update_factor(&mut self) -> f64 {
+        let now = Instant::now();
+        let halving_count = self.count_halvings(now) - self.count_halvings(self.updated_at);
+        (self.factor, self.updated_at) = ((self.factor / halving_count.exp2()).max(1.0), now);
+        self.factor
+    }
+
+    pub fn record_response(&mut self, is_throttled: bool) {
+        if is_throttled {
+            let increase = (INCREASE_GAIN * self.throttled_fraction).min(MAX_INCREASE);
+            self.factor = (self.update_factor() * (1.0 + increase)).min(MAX_FACTOR);
+            let now = self.updated_at;
+            let current_episode = self.episode.filter(|(_, last_at)| now - *last_at < EPISODE_GAP);
+            self.episode = Some((current_episode.map_or(now, |(first_at, _)| first_at), now));
+        }
+        self.throttled_fraction += RESPONSE_WEIGHT * (f64::from(is_throttled) - self.throttled_fraction);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Records 100 responses per second, of which one in `period` is a 503, and returns the factor.
+    async fn record_responses(throttle: &mut Throttle, seconds: u32, period: u32) -> f64 {
+        for index in 1..=seconds * 100 {
+            tokio::time::advance(Duration::from_millis(10)).await;
+            throttle.record_response(index % period == 0);
+        }
+        throttle.update_factor()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn ignores_sporadic_throttling() {
+        assert!(record_responses(&mut Throttle::new(), 60, 20).await < 1.01);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn recovers_sooner_after_a_short_episode() {
+        for (episode_seconds, is_recovered) in [(2, true), (60, false)] {
+            let mut throttle = Throttle::new();
+            assert_eq!(record_responses(&mut throttle, episode_seconds, 2).await, MAX_FACTOR);
+            assert_eq!(record_responses(&mut throttle, 4, u32::MAX).await == 1.0, is_recovered);
+            assert_eq!(record_responses(&mut throttle, 40, u32::MAX).await, 1.0);
+        }
+    }
+}
