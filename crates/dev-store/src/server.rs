@@ -17,7 +17,7 @@ use hyper_util::rt::TokioIo;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::JoinSet;
-use tokio_util::sync::{CancellationToken, DropGuard};
+use tokio_util::sync::CancellationToken;
 
 use crate::operations::{Store, parse_bucket_name};
 use crate::response::Body;
@@ -70,7 +70,7 @@ fn parse_shard_address(text: &str) -> Result<Authority, String> {
 /// A store or router in this process. Dropping it stops it.
 pub struct DevStore {
     address: SocketAddr,
-    _stop_guard: DropGuard,
+    _acceptor: Acceptor,
 }
 
 impl DevStore {
@@ -79,7 +79,7 @@ impl DevStore {
         let listener =
             bind_listener(&args.listen).await.with_context(|| format!("cannot listen on {:?}", args.listen))?;
         let address = listener.local_addr()?;
-        let stop_guard = if args.shards.is_empty() {
+        let acceptor = if args.shards.is_empty() {
             let store = Store::open(args.directory.as_deref(), &args.buckets).with_context(|| {
                 format!("cannot open the store in {:?}", args.directory.clone().unwrap_or("memory".into()))
             })?;
@@ -87,7 +87,7 @@ impl DevStore {
         } else {
             spawn_acceptor(serve_connections(listener, Router::new(args.shards.clone())?, Router::handle_request))
         };
-        Ok(Self { address, _stop_guard: stop_guard })
+        Ok(Self { address, _acceptor: acceptor })
     }
 
     pub fn address(&self) -> SocketAddr {
@@ -135,13 +135,25 @@ async fn bind_listener(address: &str) -> Result<TcpListener> {
     Ok(socket.listen(LISTEN_BACKLOG)?)
 }
 
-/// Runs `accept_loop` on its own thread until the guard is dropped. As a task it would queue behind thousands of
+/// Runs `accept_loop` on its own thread until the result is dropped. As a task it would queue behind thousands of
 /// connections, while clients that wait for it open even more.
-fn spawn_acceptor(accept_loop: impl Future<Output = ()> + Send + 'static) -> DropGuard {
+fn spawn_acceptor(accept_loop: impl Future<Output = ()> + Send + 'static) -> Acceptor {
     let (runtime, stop) = (tokio::runtime::Handle::current(), CancellationToken::new());
-    let guard = stop.clone().drop_guard();
-    std::thread::spawn(move || runtime.block_on(stop.run_until_cancelled(accept_loop)));
-    guard
+    let accept_until_stopped = stop.clone().run_until_cancelled_owned(accept_loop);
+    Acceptor { stop, thread: Some(std::thread::spawn(move || _ = runtime.block_on(accept_until_stopped))) }
+}
+
+struct Acceptor {
+    stop: CancellationToken,
+    thread: Option<std::thread::JoinHandle<()>>,
+}
+
+impl Drop for Acceptor {
+    /// Waits for the thread, which would panic if it outlived the runtime.
+    fn drop(&mut self) {
+        self.stop.cancel();
+        drop(self.thread.take().map(std::thread::JoinHandle::join));
+    }
 }
 
 async fn serve_connections<S, F>(listener: TcpListener, state: S, handle_request: fn(Arc<S>, Request<Incoming>) -> F)
