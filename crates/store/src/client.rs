@@ -20,6 +20,8 @@ const BASE_TIMEOUT: Duration = Duration::from_secs(4);
 const MIN_BYTES_PER_SECOND: u64 = 1 << 20;
 const FIRST_BACKOFF: Duration = Duration::from_millis(20);
 const MAX_BACKOFF: Duration = Duration::from_secs(2);
+/// Peers declare a host dead unless one of its heartbeats gets through in time, so their backoff soon stops doubling.
+const MAX_HEARTBEAT_BACKOFF_EXPONENT: u32 = 2;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Method {
@@ -170,7 +172,8 @@ impl Store {
                 Err(error) if error.is_transient() => drop(permit),
                 result => return result,
             }
-            self.back_off(attempt).await;
+            let is_heartbeat = requester.class == Class::Heartbeat && method == Method::Put;
+            self.back_off(if is_heartbeat { attempt.min(MAX_HEARTBEAT_BACKOFF_EXPONENT) } else { attempt }).await;
             attempt = attempt.saturating_add(1);
         }
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use wakedisk_block::BlockDevice;
-use wakedisk_sim::{Fault, Method};
+use wakedisk_sim::{Fault, FaultRates, Method};
 use wakedisk_store::StoreError;
 
 use crate::fixture::{Cluster, Image, sleep_seconds};
@@ -60,6 +60,16 @@ async fn sporadic_throttling_does_not_slow_a_host() {
     let activity = fleet.measure_activity(40).await.remove(0);
     let (p99, put_count) = (activity.get_latency_milliseconds(0.99), activity.put_count);
     assert!(p99 <= 220 && put_count > 40 * 100, "p99={p99} put_count={put_count}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn throttled_heartbeats_do_not_get_a_host_sealed() {
+    let cluster = Cluster::default();
+    let (host, _peer) = (cluster.start_host().await, cluster.start_host().await);
+    let markers = cluster.store.list_keys("hosts/");
+    host.connection.set_fault_rates(FaultRates { throttled: 0.7, ..FaultRates::default() });
+    sleep_seconds(3600).await;
+    assert_eq!(cluster.store.list_keys("hosts/"), markers);
 }
 
 #[tokio::test(start_paused = true)]
