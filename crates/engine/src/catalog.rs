@@ -1,6 +1,6 @@
 //! Creating and listing disks, and listing hosts.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::try_join_all;
 use rustc_hash::FxBuildHasher;
@@ -220,8 +220,17 @@ impl Engine {
     }
 
     /// Lists the registered hosts. One that was killed stays listed until it is taken over.
-    pub async fn list_hosts(&self) -> Result<Vec<HostInfo>> {
-        let log_ids = self.context.list_logs(Class::Control).await;
+    ///
+    /// A host in `known_hosts` costs no GET: it is returned unchanged for as long as its log is listed.
+    pub async fn list_hosts(&self, known_hosts: &[HostInfo]) -> Result<Vec<HostInfo>> {
+        let known_by_id: BTreeMap<&str, &HostInfo> = known_hosts.iter().map(|host| (&*host.log_id, host)).collect();
+        let (mut log_ids, mut reused_hosts) = (Vec::new(), Vec::new());
+        for log_id in self.context.list_logs(Class::Control).await {
+            match known_by_id.get(&*log_id.to_string()) {
+                Some(&host) => reused_hosts.push(host.clone()),
+                None => log_ids.push(log_id),
+            }
+        }
         let descriptors =
             try_join_all(log_ids.iter().map(|id| self.context.read_descriptor(Class::Control, *id))).await?;
         let active = descriptors.into_iter().filter(|stored| stored.descriptor.state == LogState::Active);
@@ -233,6 +242,7 @@ impl Engine {
                 awake_disk_count: stored.descriptor.awake_disk_count,
                 is_draining: stored.descriptor.is_draining,
             })
+            .chain(reused_hosts)
             .collect();
         hosts.sort_by(|left, right| left.name.cmp(&right.name));
         Ok(hosts)

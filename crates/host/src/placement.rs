@@ -34,7 +34,9 @@ impl Daemon {
                 return HostResult::Ok(hosts.clone());
             }
             let start = Instant::now();
-            let mut hosts = self.engine.list_hosts().await?;
+            // A log's name and URL never change, so placement need not read the descriptor of every host again.
+            let known_hosts = listing.as_ref().filter(|_| !max_age.is_zero()).map_or(&[][..], |(_, hosts)| hosts);
+            let mut hosts = self.engine.list_hosts(known_hosts).await?;
             hosts.sort_by(|left, right| (&left.name, &left.api_url).cmp(&(&right.name, &right.api_url)));
             hosts.dedup_by(|left, right| left.name == right.name && left.api_url == right.api_url);
             *listing = Some((start, hosts.clone()));

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use futures::future::join_all;
 use wakedisk_api::{ApiError, Attachment, Client, DiskState, ErrorKind, HostState, Limits, WakeRequest};
 use wakedisk_block::BlockDevice;
-use wakedisk_dev_store::{Fault, FaultKind};
+use wakedisk_dev_store::{Fault, FaultKind, RequestKind};
 
 use crate::fixture::{
     DISK_SIZE, Fixture, StoreKind, await_with_timeout, read_metric, read_stdout, wait_until, write_and_flush,
@@ -78,6 +78,20 @@ async fn auto_placement_avoids_dead_draining_and_full_hosts() {
     assert_eq!(create_and_wake(&client, "fourth", "auto").await.unwrap_err().kind, ErrorKind::HostUnavailable);
     assert_eq!(create_and_wake(&client, "named", "auto").await.unwrap(), named);
     assert!(create_and_wake(&client, "fourth", "host-1").await.unwrap_err().message.contains("host-1"));
+}
+
+#[tokio::test]
+async fn auto_placement_reads_each_descriptor_once() {
+    let fixture = Fixture::start(StoreKind::DevStore, 2).await;
+    let client = fixture.get_host(0).client().clone();
+    client.drain_host().await.unwrap();
+    create_and_wake(&client, "disk", "auto").await.unwrap();
+    let fault = Fault::new(FaultKind::InternalError).with_client(fixture.get_host(0).access_key_id());
+    fixture.get_store_control().add_fault(&fault.with_request_kind(RequestKind::Get)).await.unwrap();
+    // The listing of hosts expires after 2 s.
+    tokio::time::sleep(Duration::from_millis(2100)).await;
+    let request = WakeRequest { on: Some("auto".into()), ..Default::default() };
+    assert_eq!(client.wake_disk("disk", &request).await.unwrap().host, "host-1");
 }
 
 #[tokio::test]
