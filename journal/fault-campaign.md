@@ -26,14 +26,14 @@ five promises. The campaign does not cover the following:
 | Not covered | Covered by |
 |---|---|
 | vhost-user-blk, FUA, partial blocks, any store but `dev-store` | Guest, protocol and end-to-end tests; MinIO is the only other store |
-| `--request-deadline` (the second half of promise 5), `--no-lease`, clock *rates* | The simulator, at the engine's level; no test passes either flag to the daemon |
+| `--request-deadline` (the second half of promise 5), `--no-lease`, clock *rates* | The simulator; end-to-end tests pass both flags to the daemon |
 | Restore, resize, delete, import, export, writes to forks | The simulator and engine tests |
 | Damaged packs, records and heads; `--memory-limit` as a bound | Engine tests |
 | A damaged header of a commit object | The simulator checks that no wrong data is read, but not that a restored object unblocks the wakes |
 | A snapshot includes unflushed writes. The campaign's guests flush before each one | An engine test |
 | Durations: 13 s to a wake after a crash, a stall of a second after a seal, latency with a slow cache. Progress is required only after the last fault | Benchmarks measure takeovers |
 | A host refuses a store that ignores `If-None-Match` or `If-Match` | **No test.** Checked once for each header against a mock store: the host exits with status 1 and names the header |
-| Writes fail after 4 million unflushed extents | **No test** |
+| Writes fail after 4 million unflushed extents | An engine test |
 
 ## Design
 

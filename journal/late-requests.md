@@ -48,7 +48,12 @@ client repeats no request. Requests with an import or export id name something t
 A request's scope ends at its deadline, at its response, or when its connection closes. The one function that resolves
 a name to a head checks the scope *after* its read. Every swap is conditional on a version read in that way, so a late
 swap lands only if nobody has changed the disk since the caller gave up. A conflict reads again, and then fails.
-Operations on an awake disk check the scope once they have the disk's lock, and are then bound to that attachment.
+Operations on an awake disk check the scope once they have the disk's lock.
+
+The first version stopped there, on the wrong guess that the attachment protects an awake disk. But snapshots of a
+recovered disk can change without ending its attachment, and a re-attachment brings those changes into the holder's
+head. A test showed a stalled deletion removing the later snapshot of that name, and a stalled creation bringing a
+deleted one back. An edit now also checks the scope when it first sees the head, and again in any later epoch.
 
 The scope is a task-local value. A parameter would have changed every operation's signature, and a forgotten one would
 be silent. It holds a boot time, not a timer: in a process that has just been resumed, a timer races with the operation.

@@ -24,8 +24,18 @@ impl Disk {
     /// Checkpoints every completed write, and applies `edit` in the same swap. Must not be cancelled.
     pub(crate) async fn edit_head(&self, edit: impl HeadEdit) -> Result<StoredHead> {
         drop(self.lock_open_state()?);
+        let mut head = self.get_head().await.head;
+        self.context.check_request_scope()?;
         // An edit that is refused from the start publishes nothing.
-        edit(&mut self.get_head().await.head)?;
+        edit(&mut head)?;
+        let epoch = head.epoch;
+        let edit = |head: &mut Head| {
+            // Before a re-attachment, other hosts may have changed the snapshots.
+            if head.epoch != epoch {
+                self.context.check_request_scope()?;
+            }
+            edit(head)
+        };
         self.commit_completed_writes().await?;
         let mut stored = self.head.lock().await;
         self.write_checkpoint(&mut stored, Class::Control, CheckpointExtras::default(), edit).await?;

@@ -136,6 +136,39 @@ async fn stalled_drain_spares_a_guest_once_it_is_undone() {
     write_and_flush(&guest, 0, 8).await;
 }
 
+/// A snapshot does not end an attachment, so the holder re-attaches the disk and finds the later snapshots in its head.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn requests_that_stalled_on_the_holder_spare_later_changes_to_snapshots() {
+    let fixture = Fixture::start(StoreKind::DevStore, 0).await;
+    let healthy = fixture.cluster.add_host(&["--failure-timeout=2s"]).await.unwrap().client().clone();
+    let holder = fixture.cluster.add_host(&["--checkpoint-interval=1s"]).await.unwrap();
+    let (guests, control) = (fixture.create_guests(2, 1).await, fixture.get_store_control());
+    healthy.create_snapshot("disk-0", "daily").await.unwrap();
+    control.add_fault(&Fault::new(FaultKind::InternalError).with_client(holder.access_key_id())).await.unwrap();
+    // The deletion will wait behind the checkpoint that follows this flush.
+    write_blocks(&guests[0], 0, 8).await;
+    tokio::time::timeout(CALLER_TIMEOUT, guests[0].session.flush()).await.unwrap_err();
+    let stalled = holder.client().with_timeout(CALLER_TIMEOUT);
+    let results = tokio::join!(stalled.delete_snapshot("disk-0", "daily"), stalled.create_snapshot("disk-1", "daily"));
+    assert_outcome_unknown(results.0);
+    assert_outcome_unknown(results.1);
+
+    let is_recovered = async || healthy.list_all_disks().await.unwrap().iter().all(|disk| disk.host.is_none());
+    wait_until("the recovery", is_recovered).await;
+    healthy.delete_snapshot("disk-0", "daily").await.unwrap();
+    healthy.create_snapshot("disk-0", "daily").await.unwrap();
+    healthy.create_snapshot("disk-1", "daily").await.unwrap();
+    healthy.delete_snapshot("disk-1", "daily").await.unwrap();
+    control.clear_faults().await.unwrap();
+    let mut snapshot_counts = Vec::new();
+    for guest in &guests {
+        write_and_flush(guest, 8, 8).await;
+        holder.client().sleep_disk(&guest.disk.name).await.unwrap();
+        snapshot_counts.push(healthy.list_snapshots(&guest.disk.name).await.unwrap().snapshots.len());
+    }
+    assert_eq!(snapshot_counts, [1, 0]);
+}
+
 /// A TCP proxy that can keep back one request other than a GET, as a partition does, and deliver it later.
 #[derive(Default)]
 struct Proxy {
