@@ -22,6 +22,44 @@ originals above the checkpoints: 394 MiB of a log of about 3 GB.
 Below 512M the lease hides any gain, and checkpoints take requests from commits. The interval follows from the byte
 rate, up to 30 s, because bytes and not seconds decide the length of a takeover.
 
+## Dividing the work
+
+Over a real network one host was the limit: it downloaded 400 MB and uploaded 300 MB, beside its own commit objects
+([fleet.md](fleet.md)).
+
+| Option | Why not, or why |
+|---|---|
+| A delta that names records in the log instead of copying them | Nothing to copy, but a new format, and the log's lifetime would depend on every disk's next checkpoint |
+| Each host recovers the disks that it wakes | A disk's records are in about 300 slots: 30,000 GETs in all, against 5,500/s for the log's partition |
+| Divide the disks among hosts | Every host reads a part of every slot: 1,500 GETs per host |
+| **Divide the slots among hosts** | Each slot is read once. It costs a pack for each disk and share: about 1,400 PUTs instead of 100 |
+
+I first thought that a share had to be a contiguous run of each disk's generations, which needs the order of slots across
+lanes. It does not. A host keeps the newest data of each block within its share, and returns a change set for every
+record. The recoverer applies them in order, so the last writer of a block wins, and that one is exact.
+
+Ten hosts on 6-core machines, nine of them busy with 5,000 flushes/s, and nine store shards. Links carried 230-480 MB/s.
+The victim was killed and its API dropped packets. All 100 disks woke on one busy host, and were read back. The builds
+alternated.
+
+| Build | Last disk readable, s | The taker's flush p99 in those 10 s, ms (185-208 before) |
+|---|---|---|
+| One host copies everything | 6.1, 6.4, 8.0 | 1,338, 1,470, 2,210 |
+| Shares | 3.9, 3.8, 4.2 | 199, 201, 253 |
+| Shares; each wake proceeds when its own head is swapped; indexing overlaps the head reads | 4.1, 3.7; 4.1 with `--on auto` | 206, 196 |
+
+The other hosts' p99 stayed within 2%. Sealing and indexing take 0.6-0.8 s, the heads 0.2-0.5 s and the shares 0.8-1.1 s, which
+just fits in the lease. So the last row gains nothing here, and I had begun to remove it. It does gain without peers, on
+an idle taker:
+
+| Build | Last disk readable, s |
+|---|---|
+| One host copies everything | 5.7, 6.5, 9.3 |
+| Shares, all on that host | 5.1, 6.5, 6.5 |
+| With the two smaller changes | 5.0, 5.6 |
+
+With two busy peers and a busy taker on links of 230-310 MB/s, one run took 7.1 s. A log of 16 shares needs eight peers.
+
 ## A live host that is sealed
 
 | Design | Other disks stall | Forced disk readable |
@@ -48,3 +86,8 @@ If the old host is paused or cut off from the store, its other disks stall for a
 | Reading the code against the model's rules | A disk that closed because its head was unreadable let the log truncate its acknowledged records. It now gives up the log |
 | The same | One damaged record kept a log `Sealing`, and so blocked all its idle disks. `Recovered` now lists damaged disks |
 | Simulator | A forced wake's seal also evicted a later attachment of the same disk |
+| Fault campaign | `sleep` on another host found a recovered head and reported success, and then the old holder re-attached the disk. Such a sleep now clears the attachment id |
+
+In that state a snapshot lacks the cut-off guest's unflushed writes. Ending the attachment would not put them in the
+snapshot, and would make a scheduled backup fail every guest of a briefly partitioned host. Refusing would also refuse
+every disk of a crashed host, which looks the same. So the snapshot has the flushed writes, and the manual says so.

@@ -270,7 +270,7 @@ impl Daemon {
                 Ok(daemon.engine.get_disk_info(&name).await?)
             }
             Some(export) => daemon.sleep_export(&export).await,
-            None => Ok(daemon.engine.sleep_disk(&name).await?),
+            None => Ok(daemon.engine.end_attachment(&name, attachment_id).await?),
         });
         self.run_with_timeout(sleep).await
     }

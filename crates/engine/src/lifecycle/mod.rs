@@ -5,7 +5,7 @@ mod fork;
 mod import;
 mod snapshots;
 
-use wakedisk_format::{DiskName, DiskState, Head, ManifestRef, PackPosition};
+use wakedisk_format::{AttachmentId, DiskName, DiskState, Head, ManifestRef, PackPosition};
 use wakedisk_store::{Class, Requester};
 
 pub use self::export::{Export, ExportId};
@@ -98,6 +98,19 @@ impl Engine {
             None => engine.edit_released_head(&name, move |head| resize(head, false)).await,
         });
         Ok(DiskInfo::from(&stored.await?))
+    }
+
+    /// Keeps a released disk asleep until the next wake. Otherwise a holder that was taken over could re-attach it, and one
+    /// that is restarting could resume it. With `attachment_id`, has no effect on any other attachment.
+    pub async fn end_attachment(&self, name: &DiskName, attachment_id: Option<AttachmentId>) -> Result<DiskInfo> {
+        let end = move |head: &mut Head| {
+            if attachment_id.is_none_or(|id| id == head.attachment_id) {
+                (head.attachment_id, head.is_resumable) = (0.into(), false);
+            }
+            Ok(())
+        };
+        let stored = self.run_exclusively(name, async move |engine, name| engine.edit_released_head(&name, end).await);
+        self.describe_disk(&stored.await?).await
     }
 
     /// Edits a disk that sleeps or is awake on this host. The edit sees every write that completed before the call.

@@ -5,6 +5,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use wakedisk_block::BlockDevice;
 use wakedisk_engine::{EngineError, WakeMode};
+use wakedisk_format::{PackPosition, keys};
 use wakedisk_sim::Method;
 
 use crate::fixture::{Cluster, Host, Image, parse_name, sleep_seconds};
@@ -47,8 +48,12 @@ async fn peers_copy_all_data_of_a_large_log() {
     let requests = recoverer.record_requests();
     take_over(&recoverer, &disks).await;
     assert!(peers.iter().all(|peer| peer.get_metric("repacked_shares") >= 1.0));
-    let is_pack_upload = |(method, key): &&(Method, String)| *method == Method::Put && key.starts_with("packs/");
-    assert_eq!(requests.lock().iter().filter(is_pack_upload).count(), disks.len(), "expected only the delta pages");
+    // The recoverer may also have compacted a disk that it woke.
+    let is_recovery_upload = |(method, key): &&(Method, String)| {
+        let sequence = keys::parse_pack_key(key).map(|pack| pack.position.sequence);
+        *method == Method::Put && sequence >= Some(PackPosition::FIRST_RECOVERY_SEQUENCE)
+    };
+    assert_eq!(requests.lock().iter().filter(is_recovery_upload).count(), disks.len(), "expected only the delta pages");
 
     for (name, image) in &disks {
         recoverer.sleep_disk(name).await;

@@ -12,7 +12,7 @@ use crate::fixture::*;
 test_on_both_stores!(
     peers_recover_a_killed_host,
     forcing_one_disk_off_a_paused_host_only_stalls_the_others,
-    recovered_host_reattaches_only_disks_that_nobody_opened,
+    recovered_host_reattaches_only_disks_that_nobody_opened_or_slept,
 );
 
 /// Twice the default of `--failure-timeout`.
@@ -74,9 +74,9 @@ async fn forcing_one_disk_off_a_paused_host_only_stalls_the_others(store_kind: S
     fixture.take_over(other_guests, 1).await;
 }
 
-async fn recovered_host_reattaches_only_disks_that_nobody_opened(store_kind: StoreKind) {
+async fn recovered_host_reattaches_only_disks_that_nobody_opened_or_slept(store_kind: StoreKind) {
     let fixture = Fixture::start(store_kind, 2).await;
-    let guests = fixture.create_guests(2, 0).await;
+    let guests = fixture.create_guests(3, 0).await;
     for guest in &guests {
         write_and_flush(guest, 0, 8).await;
         write_blocks(guest, 4, 8).await;
@@ -85,8 +85,10 @@ async fn recovered_host_reattaches_only_disks_that_nobody_opened(store_kind: Sto
     wait_for_recovery(&fixture, 1).await;
     fixture.wake_disk("disk-0", 1, false).await;
     fixture.get_host(1).client().sleep_disk("disk-0").await.unwrap();
+    fixture.get_host(1).client().sleep_disk("disk-2").await.unwrap();
     fixture.get_host(0).resume().unwrap();
 
+    assert!(await_with_timeout("the flush of disk-2", guests[2].session.flush()).await.is_err());
     // Although disk-0 is asleep again, its guest must not continue.
     assert!(await_with_timeout("the flush of disk-0", guests[0].session.flush()).await.is_err());
     // This flush covers a write from before the pause, which only host-0 has.

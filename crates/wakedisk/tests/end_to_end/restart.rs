@@ -106,6 +106,18 @@ async fn sigkill_after_a_resumption_never_resumes_even_with_the_old_record() {
 }
 
 #[tokio::test]
+async fn disk_put_to_sleep_during_the_restart_is_not_resumed() {
+    let fixture = Fixture::start(StoreKind::DevStore, 2).await;
+    let (attachment, _client) = write_unflushed(&fixture, Protocol::Nbd).await;
+    assert!(fixture.get_host(0).terminate().await.unwrap().success());
+    fixture.get_host(1).client().sleep_disk(&attachment.disk).await.unwrap();
+    fixture.get_host(0).restart().await.unwrap();
+    assert_refused(&attachment);
+    let guest = fixture.wake_disk(&attachment.disk, 1, false).await;
+    assert_eq!(wakedisk_nbd::Client::connect(&guest.uri).await.unwrap().read(0, DATA.len()).await.unwrap(), DATA);
+}
+
+#[tokio::test]
 async fn disk_woken_elsewhere_during_the_restart_is_not_resumed() {
     let fixture = Fixture::start(StoreKind::DevStore, 2).await;
     let host = fixture.get_host(0);
