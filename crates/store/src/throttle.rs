@@ -15,8 +15,10 @@ const HALF_LIFE_SECONDS: f64 = 15.0;
 /// Once there has been no 503 for half as long as the episode lasted, within these bounds, recovery speeds up.
 const MIN_RECOVERY_SECONDS: f64 = 2.0;
 const MAX_RECOVERY_SECONDS: f64 = 30.0;
-/// A 503 that follows the previous one by this much starts a new episode.
-const EPISODE_GAP: Duration = Duration::from_secs(15);
+/// An episode consists of runs of 503s. The gap that ends it is longer than a throttled host takes to overrun the limit
+/// again, or that host would recover too fast and oscillate.
+const EPISODE_GAP: Duration = Duration::from_secs(60);
+const MIN_RUN_FRACTION: f64 = 0.1;
 
 /// 503s raise the factor, and only time lowers it. Every host recovers equally fast, and the busiest gets the most
 /// 503s, so hosts that share a limit converge on equal request rates.
@@ -33,7 +35,7 @@ impl Throttle {
         Self { factor: 1.0, throttled_fraction: 0.0, updated_at: Instant::now(), episode: None }
     }
 
-    /// Returns how many times the factor halves between the last 503 and `time`.
+    /// Returns how many times the factor halves between the episode's last 503 and `time`.
     fn count_halvings(&self, time: Instant) -> f64 {
         let Some((first_at, last_at)) = self.episode else { return 0.0 };
         let recovery_seconds =
@@ -53,6 +55,8 @@ impl Throttle {
         if is_throttled {
             let increase = (INCREASE_GAIN * self.throttled_fraction).min(MAX_INCREASE);
             self.factor = (self.update_factor() * (1.0 + increase)).min(MAX_FACTOR);
+        }
+        if is_throttled && self.throttled_fraction > MIN_RUN_FRACTION {
             let now = self.updated_at;
             let current_episode = self.episode.filter(|(_, last_at)| now - *last_at < EPISODE_GAP);
             self.episode = Some((current_episode.map_or(now, |(first_at, _)| first_at), now));

@@ -40,6 +40,16 @@ async fn throttled_hosts_share_the_limit_and_delete_as_fast_as_they_create() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn half_of_the_put_budget_at_most_doubles_the_p99() {
+    let fleet = start_loaded_host(Conditions { write_rate: Some(57.0), ..Conditions::default() }).await;
+    sleep_seconds(100).await;
+    let p99 = fleet.measure_activity(200).await[0].get_latency_milliseconds(0.99);
+    // The host created about 7,000 objects.
+    let slot_count = fleet.cluster.count_objects("logs/");
+    assert!(p99 <= 2 * 190 && slot_count < 600, "p99={p99} slot_count={slot_count}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn backlog_of_a_short_episode_drains_without_delaying_flushes() {
     let conditions = Conditions { write_rate: Some(300.0), ..Conditions::default() };
     let fleet = start_loaded_host(conditions).await;
