@@ -68,3 +68,15 @@ request. A host that is already paused or cut off now never receives the request
 - A client without the header is protected on the host, but not against its own request being delayed in the network.
 - A request whose sender is killed during a partition stays valid until its deadline: 81 s for the CLI.
 - A forced wake that has begun to evict a holder finishes the eviction, without waking the disk.
+
+## Fault campaign
+
+The [campaign](fault-campaign.md) with small limits, whose seed 3 had failed, on one machine that was shared with builds
+(load average 30 to 90 on 32 cores). Each run took 5 minutes, and all passed. These are all the runs that were made. The
+campaign neither deletes nor restores, so they show that nothing regressed, and the tests above show the fix.
+
+| Build | Seed | Faults | Acknowledged flushes |
+|---|---|---|---|
+| 4d2d43e with scopes and deadlines | 3; 11 | 178; 179 | 379,191; 348,596 |
+| With the shared takeover and fsck's check of logs | 3; 21; 22 | 181; 178; 177 | 301,186; 237,124; 352,541 |
+| With the check after a re-attachment | 23; 3 | 174; 181 | 334,992; 369,862 |

@@ -49,3 +49,22 @@ impl FromStr for HostTime {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn deadline_precedes_the_callers_timeout() {
+        let now: HostTime = "7:5000".parse().unwrap();
+        assert_eq!(now.compute_deadline(Duration::from_secs(90)).to_string(), "7:86000");
+        assert_eq!(now.compute_deadline(Duration::MAX).to_string(), format!("7:{}", u64::MAX));
+    }
+
+    #[test]
+    fn rejects_malformed_times() {
+        for text in ["", "5000", "7:", "7:-1", "7:1.5", "host:5000", "7:5000:1"] {
+            assert!(text.parse::<HostTime>().is_err_and(|error| error.message.contains(DEADLINE_HEADER)), "{text:?}");
+        }
+    }
+}
