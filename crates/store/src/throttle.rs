@@ -35,18 +35,18 @@ impl Throttle {
         Self { factor: 1.0, throttled_fraction: 0.0, updated_at: Instant::now(), episode: None }
     }
 
-    /// Returns how many times the factor halves between the episode's last 503 and `time`.
-    fn count_halvings(&self, time: Instant) -> f64 {
+    /// Returns the halvings, beyond those of the half-life, between the episode's last 503 and `time`.
+    fn count_extra_halvings(&self, time: Instant) -> f64 {
         let Some((first_at, last_at)) = self.episode else { return 0.0 };
         let recovery_seconds =
             ((last_at - first_at).as_secs_f64() / 2.0).clamp(MIN_RECOVERY_SECONDS, MAX_RECOVERY_SECONDS);
-        let seconds = (time - last_at).as_secs_f64();
-        seconds / HALF_LIFE_SECONDS + (seconds / recovery_seconds).powi(3)
+        ((time - last_at).as_secs_f64() / recovery_seconds).powi(3)
     }
 
     pub fn update_factor(&mut self) -> f64 {
         let now = Instant::now();
-        let halving_count = self.count_halvings(now) - self.count_halvings(self.updated_at);
+        let halving_count = (now - self.updated_at).as_secs_f64() / HALF_LIFE_SECONDS + self.count_extra_halvings(now)
+            - self.count_extra_halvings(self.updated_at);
         (self.factor, self.updated_at) = ((self.factor / halving_count.exp2()).max(1.0), now);
         self.factor
     }
