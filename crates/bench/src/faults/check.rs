@@ -272,11 +272,16 @@ fn check_disk(
         .extend(violations.map(|violation| format!("disk {disk}: {:?}: {}", violation.kind, violation.description)));
 }
 
-/// Prints the entries of `disk`, each with its position and stream.
-pub fn print_disk_entries(path: &Path, disk: u32) -> Result<()> {
+/// Prints the entries of `disk` and of `operator`, each with its position and stream.
+pub fn print_entries(path: &Path, disk: Option<u32>, operator: Option<u32>) -> Result<()> {
+    let is_selected = |entry: &&Entry| match entry {
+        Entry::Disk(number, _) => Some(*number) == disk,
+        Entry::Operator(number, _) => Some(*number) == operator,
+        Entry::Count(_) | Entry::Problem(_) => false,
+    };
     let mut position = 0;
     read_batches(path, |batch| {
-        for entry in batch.entries.iter().filter(|entry| matches!(entry, Entry::Disk(index, _) if *index == disk)) {
+        for entry in batch.entries.iter().filter(is_selected) {
             println!("{position} {:016x} {entry:?}", batch.stream_id);
         }
         position += 1;
@@ -299,6 +304,7 @@ pub fn check_record(path: &Path) -> Result<Report> {
                 Entry::Disk(disk, entry) => disks.entry(disk).or_default().push((source, entry)),
                 Entry::Count(name) => findings.add_count(&name, 1),
                 Entry::Problem(description) => findings.problems.push(description),
+                Entry::Operator(..) => {}
             }
         }
         position += 1;

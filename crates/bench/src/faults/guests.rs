@@ -26,10 +26,16 @@ const REFUSAL_DURATION: Duration = Duration::from_secs(1);
 /// How long after a graceful restart the socket must be served again. It exceeds any one store fault.
 const RESUME_TIMEOUT: Duration = Duration::from_secs(30);
 /// The time within which every guest must commit and sleep its disk once the faults have stopped.
-const PROGRESS_TIMEOUT: Duration = Duration::from_secs(90);
+pub const PROGRESS_TIMEOUT: Duration = Duration::from_secs(90);
 
 pub fn format_disk_name(disk: u32) -> String {
     format!("faults-{disk}")
+}
+
+pub fn is_force_allowed() -> bool {
+    // The wall clock only shapes the workload.
+    let period = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() / FORCE_PERIOD.as_secs();
+    !period.is_multiple_of(3)
 }
 
 /// The time from a wake to the loss or sleep of the disk. It can span several connections.
@@ -191,9 +197,7 @@ impl Guests {
         while !stop.is_cancelled() {
             let disk = random_range(0..disk_count);
             if self.claimed_disks.lock().insert(disk) {
-                // The wall clock only shapes the workload.
-                let period = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() / FORCE_PERIOD.as_secs();
-                let force = !period.is_multiple_of(3) && random_bool(FORCE_PROBABILITY);
+                let force = is_force_allowed() && random_bool(FORCE_PROBABILITY);
                 let duration =
                     mean_duration.mul_f64(rand_distr::Distribution::sample(&rand_distr::Exp1, &mut rand::rng()));
                 let wait_for_timeout = async {

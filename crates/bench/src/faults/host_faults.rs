@@ -2,18 +2,20 @@
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
-use tokio::time::{sleep, timeout};
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tokio_util::sync::CancellationToken;
 use wakedisk_api::GcRequest;
 
 use super::link::{Link, LinkState};
-use super::machine::SupervisedHost;
+use super::machine::{LoadArgs, SupervisedHost};
 use super::record::{Entry, RecordStream};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -25,6 +27,8 @@ pub struct Links {
     /// From other hosts to this host's API.
     pub peers: Link,
     pub store: Link,
+    /// Notified when `peers` carries a request for a share of another host's takeover.
+    pub share_requests: Arc<Notify>,
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -60,6 +64,15 @@ const ROUND: [(HostFault, &str); 13] = [
     (HostFault::CacheCorruption, "cache_corruption"),
     (HostFault::CacheDeletion, "cache_deletion"),
 ];
+
+const SHARE_FAULTS: [(HostFault, &str); 4] = [
+    (HostFault::Kill, "kill_during_share"),
+    (HostFault::Pause, "pause_during_share"),
+    (HostFault::PeerPartition, "peer_partition_during_share"),
+    (HostFault::Isolation(LinkState::Blocked), "isolation_during_share"),
+];
+/// A share takes a GET and then a PUT, or about 220 ms on the standard store.
+const MAX_SHARE_FAULT_DELAY_MS: u64 = 200;
 
 /// Returns a duration around the default lease (2.5 s), or in one case of five beyond the failure timeout (10 s).
 pub fn choose_fault_duration(random: &mut StdRng) -> Duration {
@@ -105,14 +118,18 @@ pub async fn inject_host_faults(
     host: &SupervisedHost,
     links: &Links,
     stream: &RecordStream,
-    mean_interval: Duration,
+    load: LoadArgs,
     seed: u64,
     stop: &CancellationToken,
 ) -> Result<()> {
     let mut random = StdRng::seed_from_u64(seed);
     let wait = async |duration| stop.run_until_cancelled(sleep(duration)).await.is_some();
     let mut faults = Vec::new();
-    while wait(mean_interval.mul_f64(random.random_range(0.2..1.8))).await {
+    loop {
+        let interval = load.host_fault_interval.mul_f64(random.random_range(0.2..1.8));
+        if !inject_share_faults(host, links, stream, load.share_fault_percent, interval, stop).await? {
+            break;
+        }
         if let Some(status) = host.host.get_process().get_exit_status() {
             let log = host.host.get_process().read_log_tail();
             stream.report_problem(format!("{} exited by itself ({status}):\n{log}", host.name()));
@@ -141,45 +158,80 @@ pub async fn inject_host_faults(
         if !is_applicable {
             continue;
         }
-        tracing::info!(host = host.name(), name, ?duration, "fault");
-        stream.append_and_wait(Entry::Count(format!("fault_{name}"))).await;
-        match fault {
-            HostFault::Destroy | HostFault::Kill | HostFault::KillDuringRecovery | HostFault::KillDuringGc => {
-                host.kill();
-                if matches!(fault, HostFault::Destroy) {
-                    host.host.wipe_cache()?;
-                }
-                wait(duration / 4).await;
-                host.restart().await?;
-            }
-            HostFault::Pause | HostFault::PauseDuringRecovery => {
-                host.host.pause()?;
-                wait(duration).await;
-                host.host.resume()?;
-            }
-            HostFault::GracefulRestart => {
-                host.terminate(stream).await;
-                host.restart().await?;
-            }
-            HostFault::PeerPartition => {
-                links.peers.send_replace(LinkState::Blocked);
-                wait(duration).await;
-                links.peers.send_replace(LinkState::Connected);
-            }
-            HostFault::Isolation(state) => {
-                links.peers.send_replace(state);
-                links.store.send_replace(state);
-                wait(duration).await;
-                links.peers.send_replace(LinkState::Connected);
-                links.store.send_replace(LinkState::Connected);
-            }
-            HostFault::CacheCorruption => {}
-            HostFault::CacheDeletion => {
-                // Without truncation, the host would keep reading the deleted files through its descriptors.
-                host.host.open_cache_files().iter().try_for_each(|file| file.set_len(0))?;
+        apply_fault(host, links, stream, (fault, name), duration, stop).await?;
+    }
+    Ok(())
+}
+
+async fn apply_fault(
+    host: &SupervisedHost,
+    links: &Links,
+    stream: &RecordStream,
+    (fault, name): (HostFault, &str),
+    duration: Duration,
+    stop: &CancellationToken,
+) -> Result<()> {
+    let wait = async |duration| stop.run_until_cancelled(sleep(duration)).await;
+    tracing::info!(host = host.name(), name, ?duration, "fault");
+    stream.append_and_wait(Entry::Count(format!("fault_{name}"))).await;
+    match fault {
+        HostFault::Destroy | HostFault::Kill | HostFault::KillDuringRecovery | HostFault::KillDuringGc => {
+            host.kill();
+            if matches!(fault, HostFault::Destroy) {
                 host.host.wipe_cache()?;
             }
+            wait(duration / 4).await;
+            host.restart().await?;
+        }
+        HostFault::Pause | HostFault::PauseDuringRecovery => {
+            host.host.pause()?;
+            wait(duration).await;
+            host.host.resume()?;
+        }
+        HostFault::GracefulRestart => {
+            host.terminate(stream).await;
+            host.restart().await?;
+        }
+        HostFault::PeerPartition => {
+            links.peers.send_replace(LinkState::Blocked);
+            wait(duration).await;
+            links.peers.send_replace(LinkState::Connected);
+        }
+        HostFault::Isolation(state) => {
+            links.peers.send_replace(state);
+            links.store.send_replace(state);
+            wait(duration).await;
+            links.peers.send_replace(LinkState::Connected);
+            links.store.send_replace(LinkState::Connected);
+        }
+        HostFault::CacheCorruption => {}
+        HostFault::CacheDeletion => {
+            // Without truncation, the host would keep reading the deleted files through its descriptors.
+            host.host.open_cache_files().iter().try_for_each(|file| file.set_len(0))?;
+            host.host.wipe_cache()?;
         }
     }
     Ok(())
+}
+
+/// Waits for `interval`, and injects a fault after `percent` of the requests for a share meanwhile. It does not use
+/// the seed, so the sequence of the other faults does not depend on `percent`. Returns false after `stop`.
+async fn inject_share_faults(
+    host: &SupervisedHost,
+    links: &Links,
+    stream: &RecordStream,
+    percent: u32,
+    interval: Duration,
+    stop: &CancellationToken,
+) -> Result<bool> {
+    let end = Instant::now() + interval;
+    while let Some(Ok(())) = stop.run_until_cancelled(timeout_at(end, links.share_requests.notified())).await {
+        if rand::random_ratio(percent, 100) && host.host.get_process().get_exit_status().is_none() {
+            sleep(Duration::from_millis(rand::random_range(0..MAX_SHARE_FAULT_DELAY_MS))).await;
+            let fault = SHARE_FAULTS[rand::random_range(0..SHARE_FAULTS.len())];
+            let duration = choose_fault_duration(&mut StdRng::from_rng(&mut rand::rng()));
+            apply_fault(host, links, stream, fault, duration, stop).await?;
+        }
+    }
+    Ok(!stop.is_cancelled())
 }

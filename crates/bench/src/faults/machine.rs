@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use futures::future::join_all;
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 use tokio::net::TcpListener;
@@ -16,10 +17,12 @@ use wakedisk_dev_cluster::{Cluster, ClusterConfig, Host, StoreAccess, StoreConfi
 use super::guests::Guests;
 use super::host_faults::{Links, inject_host_faults};
 use super::link::{Link, LinkState, relay_connections};
+use super::operator::{ApiUrls, Operator, collect_api_urls};
 use super::record::RecordStream;
 
 const START_ATTEMPT_COUNT: usize = 60;
 const START_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+const METRICS_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Debug, Clone, Copy, clap::Args)]
 pub struct LoadArgs {
@@ -32,6 +35,12 @@ pub struct LoadArgs {
     /// Mean time between the faults of one host
     #[arg(long, value_name = "DURATION", default_value = "12s", value_parser = humantime::parse_duration)]
     pub host_fault_interval: Duration,
+    /// Number of operators on each machine, who delete, restore and fork disks of their own through any host
+    #[arg(long, value_name = "COUNT", default_value_t = 0)]
+    pub operators: usize,
+    /// Chance of an extra kill, pause or partition of a host that receives a share of another host's takeover
+    #[arg(long, value_name = "PERCENT", default_value_t = 0, value_parser = clap::value_parser!(u32).range(0..=100))]
+    pub share_fault_percent: u32,
 }
 
 /// A host whose guests can tell whether it was stopped on purpose.
@@ -129,6 +138,22 @@ impl SupervisedHost {
     }
 }
 
+/// Counts the shares of takeovers that `host` finishes for other hosts, but for those just before it stops.
+async fn count_shares(host: &SupervisedHost, stream: &RecordStream) -> Result<()> {
+    let (mut last_incarnation, mut last_count) = (0, 0);
+    loop {
+        tokio::time::sleep(METRICS_INTERVAL).await;
+        let incarnation = host.wait_until_running().await;
+        let metrics = host.get_client().get_metrics().await.unwrap_or_default();
+        let value = metrics.lines().find_map(|line| line.strip_prefix("wakedisk_repacked_shares_total "));
+        let Some(value) = value.filter(|_| !host.has_stopped_since(incarnation)) else { continue };
+        let count = value.parse::<f64>()? as u64;
+        let counted = if incarnation == last_incarnation { last_count } else { 0 };
+        (counted..count).for_each(|_| stream.add_count("repacked_share"));
+        (last_incarnation, last_count) = (incarnation, count);
+    }
+}
+
 pub struct Machine {
     pub cluster: ClusterConfig,
     pub store: StoreAccess,
@@ -144,7 +169,11 @@ impl Machine {
     /// Runs the guests and injects faults until `stop`. Every guest must then commit once more.
     pub async fn run(self, stream: Arc<RecordStream>, stop: CancellationToken) -> Result<()> {
         let Self { cluster, store, listener, advertise_url, disk_count, load, seed } = self;
-        let links = Links { peers: Link::new(LinkState::Connected), store: Link::new(LinkState::Connected) };
+        let links = Links {
+            peers: Link::new(LinkState::Connected),
+            store: Link::new(LinkState::Connected),
+            share_requests: Arc::default(),
+        };
         let store_listener = TcpListener::bind("127.0.0.1:0").await?;
         let relayed_store =
             StoreAccess { endpoint: format!("http://{}", store_listener.local_addr()?), ..store.clone() };
@@ -156,20 +185,35 @@ impl Machine {
             let tasks: JoinSet<()> = (0..load.guests)
                 .map(|_| guests.clone().run_guest(disk_count, load.session_duration, stop_guests.clone()))
                 .collect();
+            let api_urls = ApiUrls::default();
+            let run_operator = |_| Operator::run(host.clone(), stream.clone(), api_urls.clone(), stop_guests.clone());
+            let run_operators = async {
+                if load.operators > 0 {
+                    tokio::select! {
+                        _ = join_all((0..load.operators).map(run_operator)) => {}
+                        () = collect_api_urls(host.clone(), api_urls.clone()) => {}
+                    }
+                }
+                Ok(())
+            };
+            let inject_faults = async {
+                let _stop_guests = stop_guests.drop_guard_ref();
+                inject_host_faults(&host, &links, &stream, load, seed, &stop).await
+            };
             let run_campaign = async {
-                inject_host_faults(&host, &links, &stream, load.host_fault_interval, seed, &stop).await?;
-                stop_guests.cancel();
+                tokio::try_join!(inject_faults, run_operators)?;
                 tasks.join_all().await;
                 host.shut_down(&stream).await
             };
             tokio::select! {
-                result = run_campaign => result,
-                result = relay_connections(listener, host.get_client().api_url(), &links.peers) => result,
-            }
+                           result = run_campaign => result,
+                           result = relay_connections(listener, host.get_client().api_url(), &links.peers, links.share_requests.clone()) => result,
+            result = count_shares(&host, &stream) => result,
+                       }
         };
         tokio::select! {
             result = run_host => result,
-            result = relay_connections(store_listener, &store.endpoint, &links.store) => result,
+            result = relay_connections(store_listener, &store.endpoint, &links.store, Arc::default()) => result,
         }
     }
 }

@@ -6,6 +6,7 @@ mod guests;
 mod host_faults;
 mod link;
 mod machine;
+mod operator;
 mod record;
 mod store_faults;
 #[cfg(test)]
@@ -126,6 +127,9 @@ enum Role {
         /// First print every entry of the disk with this number
         #[arg(long, value_name = "NUMBER")]
         print_disk: Option<u32>,
+        /// First print the requests and responses of the operator with this number
+        #[arg(long, value_name = "NUMBER")]
+        print_operator: Option<u32>,
     },
 }
 
@@ -313,8 +317,10 @@ pub async fn run(args: FaultsArgs) -> Result<Report> {
             };
             run_in_directory(common.dir.as_deref(), run_machine).await
         }
-        Some(Role::Check { file, print_disk }) => {
-            print_disk.map(|disk| check::print_disk_entries(file, disk)).transpose()?;
+        Some(Role::Check { file, print_disk, print_operator }) => {
+            if print_disk.or(*print_operator).is_some() {
+                check::print_entries(file, *print_disk, *print_operator)?;
+            }
             check::check_record(file)
         }
     }

@@ -126,6 +126,8 @@ pub enum Entry {
     Count(String),
     /// A broken promise that the machine itself can tell.
     Problem(String),
+    /// A request or response of the operator with this number, who checks them itself.
+    Operator(u32, String),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

@@ -17,3 +17,15 @@ fn fault_campaign_finds_no_broken_promise() {
 
     assert_eq!(std::fs::read_dir(&directory).unwrap().count(), 0);
 }
+
+#[test]
+fn operators_find_no_request_that_takes_effect_late() {
+    let directory = tempfile::tempdir().unwrap();
+    let command_line = "bench faults --duration 30s --hosts 3 --disks 8 --guests 2 --operators 8 \
+                        --host-fault-interval 3s --store-fault-interval 2s --latency 2ms..20ms \
+                        --host-arg=--cache-size=64M --host-arg=--commit-size-target=64K";
+    let report = read_json(&mut build_command(directory.path(), command_line));
+    for name in ["operator_delete_count", "operator_timeout_count", "operator_verified_read_count"] {
+        assert!(report["figures"][name].as_f64() > Some(0.0), "{name}: {report}");
+    }
+}

@@ -1,0 +1,377 @@
+//! An operator who deletes, recreates, snapshots, restores, resizes and forks one disk, through any host.
+//!
+//! Its timeouts are short, and it repeats a failed request on another host, as `docs/cli.md` advises. Nobody else uses
+//! its disk, so every response and read must agree with a sequential model. A request that takes effect late does not.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt::Debug;
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::{Context, Result, bail, ensure};
+use parking_lot::Mutex;
+use rand::seq::IteratorRandom;
+use rand::{random_bool, random_range};
+use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
+use wakedisk_api::{AUTO_HOST, ApiError, Attachment, Client, DiskState, ErrorKind, WakeRequest};
+use wakedisk_block::{BLOCK_SIZE, BlockDevice, BlockError};
+use wakedisk_workload::{BlockContent, Compressibility, Payload};
+
+use super::guests::{PROGRESS_TIMEOUT, is_force_allowed};
+use super::machine::SupervisedHost;
+use super::record::{Entry, RecordStream};
+
+const INITIAL_SIZE: u64 = 1 << 30;
+const BLOCK_COUNT: usize = 4;
+const SNAPSHOT_NAMES: [&str; 2] = ["a", "b"];
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+const MAX_TIMEOUT: Duration = Duration::from_secs(10);
+const HOST_LISTING_INTERVAL: Duration = Duration::from_secs(5);
+
+/// The API URLs of all hosts that were ever listed.
+pub type ApiUrls = Arc<Mutex<BTreeSet<String>>>;
+
+pub async fn collect_api_urls(host: Arc<SupervisedHost>, api_urls: ApiUrls) {
+    loop {
+        let hosts = host.get_client().list_hosts().await.unwrap_or_default();
+        // The host that creates the disks is reachable on its own machine only.
+        api_urls
+            .lock()
+            .extend(hosts.into_iter().filter(|host| !host.name.starts_with("creator")).map(|host| host.api_url));
+        sleep(HOST_LISTING_INTERVAL).await;
+    }
+}
+
+/// What a disk or snapshot must hold.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+struct State {
+    size: u64,
+    content: BlockContent,
+}
+
+const EMPTY_STATE: State = State { size: INITIAL_SIZE, content: BlockContent::Zeroes };
+
+pub struct Operator {
+    host: Arc<SupervisedHost>,
+    stream: Arc<RecordStream>,
+    api_urls: ApiUrls,
+    /// Part of the disk's name, and the disk id in its blocks.
+    id: u32,
+    /// A fork replaces its parent under the other one of two names.
+    has_second_name: bool,
+    state: State,
+    /// What the disk may hold instead of `state`, such as writes since the last successful flush.
+    possible_contents: Vec<BlockContent>,
+    snapshots: BTreeMap<&'static str, State>,
+    /// What a guest had flushed before its snapshot, if its host was taken over during that session.
+    flushed_snapshot_content: Option<BlockContent>,
+}
+
+impl Operator {
+    /// Works until `stop`. After a problem, it continues with a new disk.
+    pub async fn run(host: Arc<SupervisedHost>, stream: Arc<RecordStream>, api_urls: ApiUrls, stop: CancellationToken) {
+        while !stop.is_cancelled() {
+            let id = rand::random();
+            let mut operator = Self {
+                host: host.clone(),
+                stream: stream.clone(),
+                api_urls: api_urls.clone(),
+                id,
+                has_second_name: false,
+                state: EMPTY_STATE,
+                possible_contents: Vec::new(),
+                snapshots: BTreeMap::new(),
+                flushed_snapshot_content: None,
+            };
+            let wait_for_timeout = async {
+                stop.cancelled().await;
+                sleep(PROGRESS_TIMEOUT).await;
+                bail!("no progress within {PROGRESS_TIMEOUT:?} after the faults stopped")
+            };
+            let result = tokio::select! {
+                result = operator.run_steps(&stop) => result,
+                result = wait_for_timeout => result,
+            };
+            if let Err(error) = result {
+                operator.append(format!("problem: {error:#}"));
+                stream.report_problem(format!("operator {id} on {}: {error:#}", host.name()));
+            }
+        }
+    }
+
+    async fn run_steps(&mut self, stop: &CancellationToken) -> Result<()> {
+        self.create_disk().await?;
+        while !stop.is_cancelled() {
+            let snapshot = SNAPSHOT_NAMES[random_range(0..SNAPSHOT_NAMES.len())];
+            let has_snapshot = self.snapshots.contains_key(snapshot);
+            match random_range(0..16) {
+                0 => self.recreate_disk().await?,
+                1 => self.resize_disk().await?,
+                2..4 => self.wake_disk(random_bool(0.3).then_some(AUTO_HOST)).await.map(drop)?,
+                4..10 if !has_snapshot => self.create_snapshot(snapshot).await?,
+                4..6 => self.delete_snapshot(snapshot).await?,
+                6..9 => self.restore_snapshot(snapshot).await?,
+                9 => self.replace_by_fork(snapshot).await?,
+                10..13 if !has_snapshot => self.check_snapshot_of_guest(snapshot).await?,
+                _ => self.run_guest(None).await?,
+            }
+            self.check_snapshot_list().await?;
+        }
+        self.run_guest(None).await?;
+        self.sleep_disk().await
+    }
+
+    fn get_name(&self) -> String {
+        format!("operator-{}-{}", self.id, u8::from(self.has_second_name))
+    }
+
+    fn append(&self, description: String) {
+        let time = humantime::format_rfc3339_millis(SystemTime::now());
+        self.stream.append(Entry::Operator(self.id, format!("{time} {description}")));
+    }
+
+    /// Sends a request to random hosts until one gives a definite answer. Returns `None` for an error of
+    /// `repetition_kind`, which shows that an earlier attempt took effect.
+    async fn repeat_request<T: Debug>(
+        &self,
+        verb: &str,
+        repetition_kind: Option<ErrorKind>,
+        send_request: impl AsyncFn(&Client) -> Result<T, ApiError>,
+    ) -> Result<Option<T>> {
+        use ErrorKind::{Conflict, Fenced, HeldElsewhere, HostUnavailable, HostUnreachable, Store, Timeout};
+        let mut timeout = Duration::from_millis(random_range(200..2000));
+        let mut is_repetition = false;
+        loop {
+            let api_url = self.api_urls.lock().iter().choose(&mut rand::rng()).cloned();
+            let client = self.host.get_client().with_timeout(timeout);
+            let client = api_url.map_or(Ok(client.clone()), |api_url| client.with_api_url(&api_url))?;
+            self.append(format!("{verb} {} at {} within {timeout:?}", self.get_name(), client.api_url()));
+            let result = send_request(&client).await;
+            self.append(format!("{verb}: {result:?}"));
+            match result {
+                Ok(response) => {
+                    self.stream.add_count(format!("operator_{verb}"));
+                    return Ok(Some(response));
+                }
+                Err(error) if is_repetition && Some(error.kind) == repetition_kind => {
+                    self.stream.add_count("operator_effect_after_error");
+                    return Ok(None);
+                }
+                Err(ApiError { kind: Timeout | HostUnreachable, .. }) => self.stream.add_count("operator_timeout"),
+                Err(ApiError { kind: Conflict | Fenced | HeldElsewhere | HostUnavailable | Store, .. }) => {}
+                Err(error) => bail!("{verb} failed with {:?}: {error}", error.kind),
+            }
+            is_repetition = true;
+            timeout = timeout.mul_f64(1.25).min(MAX_TIMEOUT);
+            sleep(RETRY_INTERVAL).await;
+        }
+    }
+
+    /// Sends a request that an awake disk refuses. Each refusal is followed by a sleep.
+    async fn send_while_asleep<T: Debug>(
+        &self,
+        verb: &str,
+        repetition_kind: Option<ErrorKind>,
+        send_request: impl AsyncFn(&Client) -> Result<T, ApiError>,
+    ) -> Result<Option<T>> {
+        let send_or_sleep = async |client: &Client| {
+            let result = send_request(client).await;
+            if result.as_ref().is_err_and(|error| matches!(error.kind, ErrorKind::Conflict | ErrorKind::HeldElsewhere))
+            {
+                let result = client.sleep_disk(&self.get_name()).await;
+                self.append(format!("sleep after a refusal: {result:?}"));
+            }
+            result
+        };
+        self.repeat_request(verb, repetition_kind, send_or_sleep).await
+    }
+
+    async fn create_disk(&mut self) -> Result<()> {
+        let name = self.get_name();
+        self.repeat_request("create", None, async |client| client.create_disk(&name, INITIAL_SIZE).await).await?;
+        (self.state, self.snapshots) = (EMPTY_STATE, BTreeMap::new());
+        Ok(())
+    }
+
+    async fn delete_disk(&self) -> Result<()> {
+        let delete = async |client: &Client| client.delete_disk(&self.get_name()).await;
+        self.send_while_asleep("delete", Some(ErrorKind::NotFound), delete).await.map(drop)
+    }
+
+    async fn recreate_disk(&mut self) -> Result<()> {
+        self.delete_disk().await?;
+        self.create_disk().await
+    }
+
+    async fn resize_disk(&mut self) -> Result<()> {
+        let (name, size) = (self.get_name(), self.state.size + (1 << 20));
+        self.repeat_request("resize", None, async |client| client.resize_disk(&name, size).await).await?;
+        self.state.size = size;
+        Ok(())
+    }
+
+    async fn create_snapshot(&mut self, snapshot: &'static str) -> Result<()> {
+        let create = async |client: &Client| client.create_snapshot(&self.get_name(), snapshot).await;
+        self.repeat_request("snapshot_create", Some(ErrorKind::AlreadyExists), create).await?;
+        self.snapshots.insert(snapshot, self.state);
+        Ok(())
+    }
+
+    async fn delete_snapshot(&mut self, snapshot: &str) -> Result<()> {
+        let delete = async |client: &Client| client.delete_snapshot(&self.get_name(), snapshot).await;
+        self.repeat_request("snapshot_delete", Some(ErrorKind::NotFound), delete).await?;
+        self.snapshots.remove(snapshot);
+        Ok(())
+    }
+
+    async fn restore_snapshot(&mut self, snapshot: &str) -> Result<()> {
+        let restore = async |client: &Client| client.restore_snapshot(&self.get_name(), snapshot).await;
+        self.send_while_asleep("restore", None, restore).await?;
+        self.state = self.snapshots[snapshot];
+        Ok(())
+    }
+
+    /// Forks the disk, and deletes the parent.
+    async fn replace_by_fork(&mut self, snapshot: &str) -> Result<()> {
+        let (parent, fork) = (self.get_name(), format!("operator-{}-{}", self.id, u8::from(!self.has_second_name)));
+        self.repeat_request("fork", None, async |client| client.create_fork(&fork, &parent, snapshot).await).await?;
+        self.delete_disk().await?;
+        self.has_second_name = !self.has_second_name;
+        self.state = std::mem::take(&mut self.snapshots)[snapshot];
+        Ok(())
+    }
+
+    /// A snapshot must have a guest's unflushed write, unless the guest's host was taken over.
+    async fn check_snapshot_of_guest(&mut self, snapshot: &'static str) -> Result<()> {
+        self.run_guest(Some(snapshot)).await?;
+        self.restore_snapshot(snapshot).await?;
+        let flushed_content = self.flushed_snapshot_content.take();
+        self.possible_contents.extend(flushed_content);
+        self.run_guest(None).await?;
+        if flushed_content.is_some() {
+            self.stream.add_count("operator_snapshot_during_takeover");
+            return self.delete_snapshot(snapshot).await;
+        }
+        self.stream.add_count("operator_snapshot_with_unflushed_write");
+        Ok(())
+    }
+
+    async fn check_snapshot_list(&self) -> Result<()> {
+        let list = async |client: &Client| client.list_snapshots(&self.get_name()).await;
+        let list = self.repeat_request("snapshot_list", None, list).await?.context("no response")?;
+        let actual = BTreeMap::from_iter(list.snapshots.iter().map(|snapshot| (&*snapshot.name, snapshot.size)));
+        let expected = BTreeMap::from_iter(self.snapshots.iter().map(|(name, state)| (*name, state.size)));
+        ensure!(actual == expected, "the snapshots and their sizes are {actual:?}, expected {expected:?}");
+        Ok(())
+    }
+
+    /// Wakes the disk on the host `on`, or else on any host.
+    async fn wake_disk(&self, on: Option<&str>) -> Result<Attachment> {
+        let wake = async |client: &Client| {
+            let force = is_force_allowed() && random_bool(0.3);
+            let request = WakeRequest { force, on: on.map(str::to_owned), ..WakeRequest::default() };
+            client.wake_disk(&self.get_name(), &request).await.map_err(|error| match error.kind {
+                // A host is not registered while it restarts.
+                ErrorKind::NotFound if error.message.starts_with("no host") => {
+                    ApiError::new(ErrorKind::HostUnavailable, error.message)
+                }
+                _ => error,
+            })
+        };
+        self.send_while_asleep("wake", None, wake).await?.context("no response")
+    }
+
+    async fn sleep_disk(&self) -> Result<()> {
+        let sleep = async |client: &Client| client.sleep_disk(&self.get_name()).await;
+        while self.repeat_request("sleep", None, sleep).await?.is_none_or(|disk| disk.state == DiskState::Awake) {}
+        Ok(())
+    }
+
+    async fn write_blocks(&mut self, guest: &wakedisk_nbd::Client) -> Result<BlockContent, BlockError> {
+        let write_number = self.stream.get_time();
+        let payload = Payload { disk_id: self.id.into(), write_number, compressibility: Compressibility(31) };
+        self.possible_contents.push(BlockContent::Written(write_number));
+        self.append(format!("write {write_number}"));
+        guest.write(0, payload.generate(0, BLOCK_COUNT)).await.map(|()| BlockContent::Written(write_number))
+    }
+
+    async fn commit_write(&mut self, guest: &wakedisk_nbd::Client) -> Result<(), BlockError> {
+        let content = self.write_blocks(guest).await?;
+        guest.flush().await?;
+        self.append("flushed".to_owned());
+        (self.state.content, self.possible_contents) = (content, Vec::new());
+        Ok(())
+    }
+
+    async fn check_content(&self, guest: &wakedisk_nbd::Client) -> Result<()> {
+        let data = guest.read(0, BLOCK_COUNT * BLOCK_SIZE).await?;
+        let identify_block = |(index, block)| BlockContent::identify(self.id.into(), index, block);
+        let contents = Vec::from_iter((0..).zip(data.chunks(BLOCK_SIZE)).map(identify_block));
+        let (actual, expected) = (State { size: guest.size(), content: contents[0] }, self.state);
+        self.append(format!("read {actual:?}"));
+        let is_possible = actual.size == expected.size && self.possible_contents.contains(&actual.content);
+        ensure!(contents.iter().all(|content| *content == actual.content), "the blocks differ: {contents:?}");
+        ensure!(actual == expected || is_possible, "the disk has {actual:?}, expected {expected:?}");
+        self.stream.add_count("operator_verified_read");
+        Ok(())
+    }
+
+    /// Fails with a `BlockError` if the guest gets one.
+    async fn use_disk(
+        &mut self,
+        guest: &wakedisk_nbd::Client,
+        epoch: u64,
+        snapshot: Option<&'static str>,
+    ) -> Result<()> {
+        self.check_content(guest).await?;
+        let end = Instant::now() + Duration::from_millis(random_range(0..4000));
+        self.commit_write(guest).await?;
+        if let Some(snapshot) = snapshot {
+            let flushed_content = self.state.content;
+            let content = self.write_blocks(guest).await?;
+            sleep(Duration::from_millis(random_range(0..3000))).await;
+            self.create_snapshot(snapshot).await?;
+            self.snapshots.insert(snapshot, State { content, ..self.state });
+            self.commit_write(guest).await?;
+            // A re-attachment raises the epoch.
+            let status = self.host.get_client().get_disk_status(&self.get_name()).await;
+            let is_same_epoch = status.is_ok_and(|status| status.disk.epoch == epoch);
+            self.flushed_snapshot_content = (!is_same_epoch).then_some(flushed_content);
+        }
+        while Instant::now() < end {
+            sleep(RETRY_INTERVAL).await;
+            self.commit_write(guest).await?;
+        }
+        if random_bool(0.3) {
+            self.sleep_disk().await?;
+            ensure!(self.commit_write(guest).await.is_err(), "a write and flush succeeded after the disk's sleep");
+            self.possible_contents.clear();
+        }
+        Ok(())
+    }
+
+    /// Verifies and overwrites the disk on this machine. Begins again whenever the host was stopped.
+    async fn run_guest(&mut self, snapshot: Option<&'static str>) -> Result<()> {
+        loop {
+            let incarnation = self.host.wait_until_running().await;
+            let attachment = self.wake_disk(Some(self.host.name())).await?;
+            let guest = match wakedisk_nbd::Client::connect(&attachment.uri).await {
+                _ if self.host.has_stopped_since(incarnation) => continue,
+                result => result.context("the guest cannot connect")?,
+            };
+            let result = self.use_disk(&guest, attachment.epoch, snapshot).await;
+            guest.disconnect().await;
+            match result {
+                Err(error) if error.is::<BlockError>() && self.host.has_stopped_since(incarnation) => {
+                    self.append(format!("the host stopped: {error}"));
+                }
+                Err(error) if error.is::<BlockError>() => bail!("no stop of the host explains: {error}"),
+                result => return result,
+            }
+            if let Some(snapshot) = snapshot.filter(|snapshot| self.snapshots.contains_key(snapshot)) {
+                self.delete_snapshot(snapshot).await?;
+            }
+        }
+    }
+}
