@@ -1,0 +1,59 @@
+# Large flushes
+
+## Problem
+
+The `git` job was only 2.1x faster than `baseline`, for a target of 2.7x. Flush latency also had two steps: a record
+above 1.75 MiB was sent once, and a flush above 4 MiB took a pack and then a record.
+
+## Where `git` waits
+
+My first guess, that its large record is too large to be copied, was wrong. It flushes 3 MiB once, which compresses to
+1.17 MB and fits, and then 4 to 16 KiB three times. Its other 168 requests add 25-70 ms.
+
+| Mean wait, ms | Roofline | Before | After |
+|---|---|---|---|
+| Alone | 4 x 56, + 17 to encode and transfer, + 30 = 271 | 275-299 | 267-310 |
+| Among 100 mixed jobs, 8 cores | 318 (model) + 30 = 348 | 327-400 | 302-363 |
+| The same on 32 cores, beside other benchmarks | 348 | 354-594 | 334-436 |
+| 100 at once | 127 + 3 x 83 + 30 = 406 | 383-451 | 394-428 |
+
+`baseline` waits 920-1,020 ms, so 2.7x is 350 ms: the roofline of the mixed load. The gain there comes from
+[pacing](commit-pacing.md). With 100 at once, every object carries a new large record, which leaves no room for a copy of
+another and adds 12 ms to the small ones. By calculation, separate objects would halve the request rate of both kinds
+and cost more than that, and copies would slow the small flushes by more than the large one gains. Neither was built.
+
+## Choice
+
+- Bytes by which commit objects stay below their target, at the full request rate, are saved in a bucket of 96 MiB. The
+  open loop saves none, and congestion lowers the rate.
+- A record too large for a copy is hedged from that bucket, after the small records have had their own objects.
+- `--inline-limit` is 16 MiB. A flush above 4 MiB goes into its record only while the bucket is half full and the disk
+  has no upload running, since a checkpoint uploads those bytes again.
+
+`bench flush --disks 1 --write-size SIZE --working-set 256M`, at 2:1, on an 8-core machine: two or three alternating runs,
+all read back. The roofline is 56 ms and 100 MB/s for a record, and 110 ms more through a pack; it omits writing and
+encoding, about 3 ms per MiB.
+
+| Size | Roofline | Mean before, ms | Mean after, ms | MiB uploaded before, after |
+|---|---|---|---|---|
+| 256 KiB | 57 | 59-62 | 60-62 | 0.5, 0.5 |
+| 1 MiB | 61 | 62-70 | 68-70 | 2, 2 |
+| 4 MiB | 77 | 142-147 | 86-92 | 2, 8 |
+| 5 MiB | 82 | 196-223 | 92-102 | 2.5, 10 |
+| 8 MiB | 98 | 210-247 | 118-125 | 4, 16 |
+| 12 MiB | 119 | 261 | 171-174 | 6, 20-23 |
+| 15 MiB | 135 | 296-298 | 198 | 8, 26 |
+| 16 MiB | 250 | 273-310 | 291 | 8, 8 |
+| 32 MiB | 280 | 400-415 | 378-407 | 16, 17 |
+
+From 12 MiB, a serial guest empties the bucket, and some flushes go to packs. A step of about 90 ms remains at 16 MiB,
+where a full pack is uploaded before the flush arrives. The second round trip is inherent, because a record may name only
+finished packs.
+
+## Rejected
+
+- **Parallel encoding**, as zstd frames of up to 512 KiB. In three alternating runs, 3 MiB went from 79-90 to 74-83 ms,
+  8 MiB from 129-131 to 115-126, and 15 MiB from 193-218 to 194-212. The released decoder reads concatenated frames, but
+  the format specifies one frame. zstd's own threads would write one, and were not tried.
+- **Hedging the packs that a flush waits for** was not built. By calculation it saves about 40 of 290 ms. It would write
+  one key several times in a second, or else double the encoding and leave garbage for every bulk writer.
