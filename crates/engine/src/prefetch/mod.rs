@@ -85,10 +85,6 @@ pub(crate) struct Prefetcher {
     /// One permit for each uncompressed block between its request and the cache.
     memory: Arc<Semaphore>,
     memory_block_count: u32,
-    /// One permit for each stored block of the histories that are being fetched, up to half of the cache. Any more
-    /// would evict one another before they are read.
-    history_space: Semaphore,
-    history_block_count: u32,
     /// The uncompressed bytes that history and read-around have planned and not yet cached.
     backlog_bytes: Arc<AtomicU64>,
     /// When the cooldown of the last mass wake ends.
@@ -102,10 +98,7 @@ pub(crate) struct Prefetcher {
 impl Prefetcher {
     pub fn new(config: &EngineConfig, cache_capacity: u64) -> Self {
         let memory_block_count = (config.memory_limit / 2 / BLOCK_SIZE as u64).clamp(1, 1 << 18) as u32;
-        let history_block_count = (cache_capacity / 2 / BLOCK_SIZE as u64).min(u32::MAX.into()) as u32;
         Self {
-            history_space: Semaphore::new(history_block_count as usize),
-            history_block_count,
             limits: PrefetchLimits::new(config, cache_capacity),
             memory: Arc::new(Semaphore::new(memory_block_count as usize)),
             memory_block_count,

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tokio::sync::oneshot;
 use tokio_util::sync::{CancellationToken, DropGuard};
-use wakedisk_format::{AccessHistory, BLOCK_SIZE, BlockMask, DiskId, Fragment, MAX_DISK_SIZE};
+use wakedisk_format::{AccessHistory, BlockMask, DiskId, MAX_DISK_SIZE};
 use wakedisk_store::{Class, Requester};
 
 use super::{CHUNK_SIZE, Plan, Purpose, prefetch_leaves};
@@ -57,13 +57,12 @@ async fn prefetch_history(
     let fetch_frames = async {
         // After an error, the views that remain unresolved have no frames.
         drop(manifest.resolve_views(pages, requester, &mut views).await);
-        let fragments: Vec<Fragment> = views.into_iter().flat_map(|view| view.fragments).collect();
-        let block_count: u32 =
-            fragments.iter().map(|fragment| fragment.location.length.div_ceil(BLOCK_SIZE as u32)).sum();
-        let prefetcher = &context.prefetcher;
-        // Meanwhile the guest reads on demand.
-        let _space = prefetcher.history_space.acquire_many(block_count.min(prefetcher.history_block_count)).await;
-        let plan = Plan::claim_frames(&context, requester.owner, fragments.into_iter(), Purpose::History);
+        let plan = Plan::claim_frames(
+            &context,
+            requester.owner,
+            views.into_iter().flat_map(|view| view.fragments),
+            Purpose::History,
+        );
         drop(sender.send(history));
         plan.send_requests().await;
     };

@@ -23,6 +23,8 @@ const GAIN: f64 = 0.1;
 const BASE_SAMPLE_COUNT: f64 = 1024.0;
 /// The limit applies while the host commits at this rate. Fewer commits are too weak a signal.
 const MIN_COMMITS_PER_SECOND: f64 = 16.0;
+/// That rate must have lasted this long. The guests of a mass wake flush as they mount, and would limit themselves.
+const MIN_BUSY_DURATION: Duration = Duration::from_secs(10);
 
 struct State {
     in_flight_bytes: u64,
@@ -32,6 +34,8 @@ struct State {
     /// Decays with a time constant of one second from `last_commit_at`.
     commits_per_second: f64,
     last_commit_at: Instant,
+    /// The last commit that found the rate below `MIN_COMMITS_PER_SECOND`.
+    busy_since: Instant,
 }
 
 impl State {
@@ -39,8 +43,12 @@ impl State {
         self.commits_per_second * (-self.last_commit_at.elapsed().as_secs_f64()).exp()
     }
 
+    fn is_busy(&self) -> bool {
+        self.get_commit_rate() >= MIN_COMMITS_PER_SECOND && self.last_commit_at - self.busy_since >= MIN_BUSY_DURATION
+    }
+
     fn get_limit(&self) -> u64 {
-        (if self.get_commit_rate() >= MIN_COMMITS_PER_SECOND { self.limit } else { MAX_LIMIT }) as u64
+        (if self.is_busy() { self.limit } else { MAX_LIMIT }) as u64
     }
 
     fn try_admit(&mut self, byte_count: u64) -> bool {
@@ -51,10 +59,13 @@ impl State {
 
     fn record_commit(&mut self, mut seconds: f64) {
         (self.commits_per_second, self.last_commit_at) = (self.get_commit_rate() + 1.0, Instant::now());
+        if self.commits_per_second < MIN_COMMITS_PER_SECOND {
+            self.busy_since = self.last_commit_at;
+        }
         if self.base_seconds > 0.0 {
             seconds = seconds.min(self.base_seconds * MAX_LATENCY_RATIO);
             // Latency says nothing about a limit that is not used, or not applied.
-            if self.in_flight_bytes > self.get_limit() / 4 && self.commits_per_second >= MIN_COMMITS_PER_SECOND {
+            if self.in_flight_bytes > self.get_limit() / 4 && self.is_busy() {
                 let error = TARGET_LATENCY_RATIO - seconds / self.base_seconds;
                 self.limit = (self.limit * (GAIN * error).exp()).clamp(MIN_LIMIT, MAX_LIMIT);
             }
@@ -95,6 +106,7 @@ impl Window {
             base_sample_count: 0.0,
             commits_per_second: 0.0,
             last_commit_at: Instant::now(),
+            busy_since: Instant::now(),
         };
         let (released, queue, speculative_queue) = Default::default();
         Arc::new(Self { state: Mutex::new(state), released, queue, speculative_queue })
@@ -126,17 +138,17 @@ impl Window {
 #[cfg(test)]
 mod tests {
     use futures::FutureExt;
-    use tokio::task::unconstrained;
 
     use super::*;
 
     const MIB: u64 = 1 << 20;
 
     /// Records commits that take 20 to 200 ms, plus `get_delay_ms` of the MiB in flight. Returns the final limit in MiB.
-    fn run_commits(window: &Arc<Window>, is_prefetching: bool, get_delay_ms: impl Fn(u64) -> u64) -> u64 {
+    async fn run_commits(window: &Arc<Window>, is_prefetching: bool, get_delay_ms: impl Fn(u64) -> u64) -> u64 {
         for index in 0..6000 {
             let byte_count = if is_prefetching { window.get_limit() } else { 0 };
-            let _permit = unconstrained(window.acquire_permit(byte_count, false)).now_or_never().unwrap();
+            let _permit = window.acquire_permit(byte_count, false).await;
+            tokio::time::advance(Duration::from_millis(10)).await;
             window.record_commit(Duration::from_millis(20 + index * 71 % 181 + get_delay_ms(byte_count / MIB)));
         }
         window.get_limit() / MIB
@@ -146,8 +158,9 @@ mod tests {
     async fn settles_at_the_spare_capacity() {
         for capacity in [16, 100, 400] {
             let window = Window::new();
-            assert_eq!(run_commits(&window, false, |_| 0), 32);
-            let limit = run_commits(&window, true, |mebibytes| mebibytes.saturating_sub(capacity) * 110 / capacity);
+            assert_eq!(run_commits(&window, false, |_| 0).await, 32);
+            let limit =
+                run_commits(&window, true, |mebibytes| mebibytes.saturating_sub(capacity) * 110 / capacity).await;
             assert!((capacity * 8 / 10..capacity * 13 / 10).contains(&limit), "capacity={capacity} limit={limit}");
         }
     }
@@ -155,15 +168,16 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn recovers_from_delay_that_prefetch_does_not_cause() {
         let window = Window::new();
-        run_commits(&window, false, |_| 0);
-        let limit = (0..3).map(|_| run_commits(&window, true, |_| 50)).max().unwrap();
+        run_commits(&window, false, |_| 0).await;
+        run_commits(&window, true, |_| 50).await;
+        let limit = run_commits(&window, true, |_| 50).await;
         assert!(limit > 64, "limit={limit}");
     }
 
     #[tokio::test(start_paused = true)]
     async fn admits_demanded_requests_first_and_limits_only_while_guests_flush() {
         let window = Window::new();
-        run_commits(&window, false, |_| 0);
+        run_commits(&window, false, |_| 0).await;
         let acquire = |is_demanded| Box::pin(window.acquire_permit(16 * MIB, is_demanded));
         let running = futures::join!(acquire(false), acquire(false));
         let mut waiting = [acquire(false), acquire(false), acquire(true)];
