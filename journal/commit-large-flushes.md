@@ -30,7 +30,7 @@ and cost more than that, and copies would slow the small flushes by more than th
 - `--inline-limit` is 16 MiB. A flush above 4 MiB goes into its record only while the bucket is half full and the disk
   has no upload running, since a checkpoint uploads those bytes again.
 
-`bench flush --disks 1 --write-size SIZE --working-set 256M`, at 2:1, on an 8-core machine: two or three alternating runs,
+`bench flush --disks 1 --write-size SIZE --working-set 256M`, at 2:1, on an 8-core machine: three alternating runs,
 all read back. The roofline is 56 ms and 100 MB/s for a record, and 110 ms more through a pack; it omits writing and
 encoding, about 3 ms per MiB.
 
@@ -41,10 +41,11 @@ encoding, about 3 ms per MiB.
 | 4 MiB | 77 | 142-147 | 86-92 | 2, 8 |
 | 5 MiB | 82 | 196-223 | 92-102 | 2.5, 10 |
 | 8 MiB | 98 | 210-247 | 118-125 | 4, 16 |
-| 12 MiB | 119 | 261 | 171-174 | 6, 20-23 |
-| 15 MiB | 135 | 296-298 | 198 | 8, 26 |
-| 16 MiB | 250 | 273-310 | 291 | 8, 8 |
+| 12 MiB | 119 | 248-261 | 166-174 | 6, 20-23 |
+| 15 MiB | 135 | 294-298 | 198-203 | 8, 26 |
+| 16 MiB | 250 | 269-310 | 291-292 | 8, 8 |
 | 32 MiB | 280 | 400-415 | 378-407 | 16, 17 |
+| 64 MiB (`bench io --size 64M`, one flush per run) | 304 | 329-353 | 249-472 | |
 
 From 12 MiB, a serial guest empties the bucket, and some flushes go to packs. A step of about 90 ms remains at 16 MiB,
 where a full pack is uploaded before the flush arrives. The second round trip is inherent, because a record may name only
@@ -55,5 +56,7 @@ finished packs.
 - **Parallel encoding**, as zstd frames of up to 512 KiB. In three alternating runs, 3 MiB went from 79-90 to 74-83 ms,
   8 MiB from 129-131 to 115-126, and 15 MiB from 193-218 to 194-212. The released decoder reads concatenated frames, but
   the format specifies one frame. zstd's own threads would write one, and were not tried.
+- **Other pack sizes**, two runs each at 16 MiB. Packs of 8 MiB took 298-309 ms. Packs and an inline limit of 32 MiB took
+  216-223 ms, but only move the step, and upload 3.5 times the bytes.
 - **Hedging the packs that a flush waits for** was not built. By calculation it saves about 40 of 290 ms. It would write
   one key several times in a second, or else double the encoding and leave garbage for every bulk writer.

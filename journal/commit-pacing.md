@@ -102,23 +102,23 @@ the serial load at the same time, and six runs of 100 jobs.
 | Six jobs, mean flush, PUT/s | 53-56, 97-98 | 49-50, 91-94 |
 | Seconds waiting: `sqlite-wal`, `git-fsync`, `dpkg` | 12.8-13.6, 15.2-15.7, 5.7-6.3 | 11.4-11.9, 13.7-14.2, 5.4-5.6 |
 
-On 8-core machines, two or three runs each:
+On 8-core machines, three or four runs each:
 
 | | Before | After |
 |---|---|---|
 | 100 serial disks, p50 | 56-59 | 52-55 |
-| The same, log-normal, mean / p99 | 50-54 / 85-92 | 42-48 / 62-67 |
-| 300 serial disks, mean | 94-99 | 83-85 |
+| The same, log-normal, mean / p99 | 50-54 / 85-92 | 42-48 / 62-69 |
+| 300 serial disks, mean | 94-99 | 80-85 |
 | Six jobs, log-normal, mean flush | 34-36 | 31-33 |
-| One serial disk, mean, PUT/s | 55-61, 66-73 | 54-59, 68-74 |
+| One serial disk, mean, PUT/s | 55-61, 66-73 | 54-61, 66-74 |
 | 20 flushes/s in all, mean, PUT/s | 58-65, 73-82 | 57-64, 68-74 |
-| Four serial disks, mean, PUT/s | 57-59, 69-71 | 52-54, **93-94** |
-| Open loop, log-normal, p50 / p99 | 63-64 / 96-97 | 63-64 / 97-99 |
-| Open loop beside a bulk writer, p99 | 184-187 | 182-184 |
+| Four serial disks, mean, PUT/s | 57-59, 69-71 | 51-54, **93-96** |
+| Open loop, log-normal, p50 / p99 | 63-64 / 92-97 | 63-64 / 96-99 |
+| Open loop beside a bulk writer, p99 | 184-191 | 182-187 |
 
 The bucket lets a short run exceed the budget by 32 requests: 13 s of jobs on the log-normal store averaged 115.9 PUT/s,
 against 115.1 before.
 
 A job's time includes its pauses, so 2x the peer's time needs 54-55 ms per flush for `sqlite-wal` and `git-fsync`, with the
-time of their writes. They now have 55-58 ms, against 48 ms for perfect lockstep without pauses. `pip` would need 33 ms and
+time of their writes. They now have 55-59 ms, against 48 ms for perfect lockstep without pauses. `pip` would need 33 ms and
 `git` 30 ms, which takes 13 to 17 sends per flush, or over 350 PUT/s. A job that runs alone keeps its 4 sends and 56 ms.
