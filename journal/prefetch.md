@@ -76,4 +76,4 @@ that whole range at once. 100 simultaneous seen starts took 32 to 36 GETs each. 
 `native-build` (2,337 dependent reads, 118 MiB, 11% seen) takes 6.8 s in a cache of 323 MiB: its chunks alone need
 half of that, so windows are evicted before they are read. It is held out, and nothing was tuned to it. Every miss is
 a round trip of about 46 ms, so only fewer misses help: a cache that also keeps read frames compressed, or a history
-shared between the disks of one image.
+shared between the disks of one image. The first was built later: see [prefetch-isolation.md](prefetch-isolation.md).
