@@ -143,3 +143,16 @@ async fn slot_that_a_late_request_recreates_is_ignored_and_deleted() {
         cluster.assert_content("disk", &image).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn throttled_host_recovers_from_an_outage() {
+    let conditions = Conditions { write_rate: Some(WRITE_RATE_PER_HOST), ..Conditions::default() };
+    let fleet = start_loaded_host(conditions).await;
+    sleep_seconds(30).await;
+    fleet.set_conditions(Conditions { hanging_fraction: 1.0, ..conditions });
+    sleep_seconds(40).await;
+    fleet.set_conditions(conditions);
+    sleep_seconds(60).await;
+    let p99 = fleet.measure_activity(60).await[0].get_latency_milliseconds(0.99);
+    assert!(p99 <= 400, "p99={p99}");
+}
