@@ -129,8 +129,22 @@ Unseen `native-build` in 323 MiB, in seconds including a wake of about 0.15 s:
 | That, with a read-around radius of 16 MiB instead of 8 | 5.1, 5.6, 5.3 |
 | That, with half as much credit again | 4.9, 5.4, 5.1 |
 
-The final build took 5.6, 5.2, 5.1, 5.2 and 5.1 s, alternating with 6.1, 6.0, 6.3, 6.2 and 6.2 s. The price is that the
+The chosen option took 5.6, 5.2, 5.1, 5.2 and 5.1 s, alternating with 6.1, 6.0, 6.3, 6.2 and 6.2 s. The price is that the
 seen start in that cache takes 0.78-0.90 s instead of 0.71-0.84 s.
+
+## The final build
+
+Alternating with the released build, three runs each, four unseen starts on a busy host:
+
+| Machines | Build | Flush p99 before | During | Starts, s |
+|---|---|---|---|---|
+| One | Old | 181, 187, 181 | 274, 325, 266 | 7.5, 7.4, 6.7 |
+| One | New | 178, 188, 186 | 203, 185, 207 | 7.4, 6.5, 6.7 |
+| Network | Old | 190, 182, 191 | 314, 273, 347 | 9.9, 10.0, 10.0 |
+| Network | New | 202, 201, 192 | 217, 211, 206 | 15.7, 9.2, 12.6 |
+
+On an idle host, `bench io` and the first read stayed within their spread over three runs, and so did `native-build`
+after a sleep (two runs), after a crash and on an aged disk (one run each).
 
 ## Idle memory
 
