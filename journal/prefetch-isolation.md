@@ -143,8 +143,11 @@ Alternating with the released build, three runs each, four unseen starts on a bu
 | Network | Old | 190, 182, 191 | 314, 273, 347 | 9.9, 10.0, 10.0 |
 | Network | New | 202, 201, 192 | 217, 211, 206 | 15.7, 9.2, 12.6 |
 
-On an idle host, `bench io` and the first read stayed within their spread over three runs, and so did `native-build`
-after a sleep (two runs), after a crash and on an aged disk (one run each).
+On an idle host, three alternating runs of 8497572 showed no change in sequential rates, idle memory or the first read's
+p50. Two figures were worse in all three, and were not investigated: warm reads at depth 32 (105, 108 and 87 thousand/s
+against 117, 111 and 117, one round each), and the slowest of 50 first reads of a full disk (380, 361 and 407 ms against
+328, 328 and 338). Unseen `native-build` took 3.3 and 3.4 s against 3.5 and 3.6 s; in single runs, 4.1 against 4.7 s
+after a crash, and 4.7 against 4.2 s on an aged disk.
 
 ## Idle memory
 
