@@ -107,7 +107,10 @@ impl SupervisedHost {
         self.mark_stopping();
         let result = self.host.terminate().await;
         let log = self.host.get_process().read_log_tail();
-        if log.lines().last().is_some_and(|line| line.contains("disks were not suspended")) {
+        // Background tasks can log after the error that ends the process.
+        let last_error = log.lines().rfind(|line| line.starts_with("error: "));
+        let has_failed = result.as_ref().is_ok_and(|status| status.code() == Some(1));
+        if has_failed && last_error.is_some_and(|line| line.contains("disks were not suspended")) {
             stream.add_count("graceful_stop_with_lost_disks");
         } else if !result.as_ref().is_ok_and(|status| status.success()) {
             stream.report_problem(format!("{} did not stop gracefully: {result:?}\n{log}", self.name()));
