@@ -97,12 +97,12 @@ impl Default for EngineConfig {
 /// The other hosts.
 #[async_trait]
 pub trait Peers: Send + Sync + 'static {
-    /// Asks the host at `api_url` to end `attachment_id` by putting the disk to sleep, and returns whether it has ended.
-    /// The request may arrive at any later time, so it must not affect another attachment.
+    /// Asks the host at `api_url` to end `attachment_id` by putting the disk to sleep, and returns whether it has
+    /// ended. The request may arrive at any later time, so it must not affect another attachment.
     async fn request_sleep(&self, api_url: &str, name: &DiskName, attachment_id: AttachmentId) -> bool;
 
-    /// Returns the result of [`Engine::repack_share`](crate::Engine::repack_share) on the host at `api_url`, or `None` if
-    /// that fails or is not available.
+    /// Returns the result of [`Engine::repack_share`](crate::Engine::repack_share) on the host at `api_url`, or `None`
+    /// if that fails or is not available.
     async fn request_repack(&self, _api_url: &str, _request: Bytes) -> Option<Bytes> {
         None
     }

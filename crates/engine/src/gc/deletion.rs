@@ -1,8 +1,8 @@
 //! Paces all deletions of a host. See `journal/throttling.md`.
 //!
 //! Every deleted key counts against the store's write limit. While the store throttles, deletions follow the rate at
-//! which this host creates objects: any slower and garbage grows without bound, any faster and flushes lose requests that they need.
-//! A backlog uses only the *spare rate*, which grows while the store does not throttle.
+//! which this host creates objects: any slower and garbage grows without bound, any faster and flushes lose requests
+//! that they need. A backlog uses only the *spare rate*, which grows while the store does not throttle.
 
 use std::time::Duration;
 
