@@ -55,6 +55,14 @@ recovered disk can change without ending its attachment, and a re-attachment bri
 head. A test showed a stalled deletion removing the later snapshot of that name, and a stalled creation bringing a
 deleted one back. An edit now also checks the scope when it first sees the head, and again in any later epoch.
 
+Two more gaps were found later, each with a failing test first (`stale_requests`). A forced wake that stalled on the
+holder's descriptor began its eviction after its caller had given up, so the scope is checked after that read too. And
+the repeated request could reach a holder that had been taken over without knowing it, which answered from the head in
+its memory: `already_exists` for a deleted snapshot, or success for deleting an older snapshot of that name. Reading the
+head first would add a round trip to every awake snapshot. The holder instead confirms its lease, as for an empty
+flush, and handles the request like any other host if it has lost the disk. A `sleep` that finds its disk lost resolves
+the name again.
+
 The scope is a task-local value. A parameter would have changed every operation's signature, and a forgotten one would
 be silent. It holds a boot time, not a timer: in a process that has just been resumed, a timer races with the operation.
 

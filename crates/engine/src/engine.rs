@@ -94,6 +94,13 @@ impl Engine {
         self.disks.lock().get(name).filter(|disk| !disk.is_closed()).cloned()
     }
 
+    /// Like [`Self::get_open_disk`], but `None` too if the disk was taken over without this host having noticed. Until
+    /// that is ruled out, other hosts may have changed the head that the disk has in memory.
+    pub async fn get_owned_disk(&self, name: &DiskName) -> Option<Arc<Disk>> {
+        let disk = self.get_open_disk(name)?;
+        disk.confirm_ownership().await.is_ok().then_some(disk)
+    }
+
     pub(crate) fn register_disk(&self, disk: Arc<Disk>) {
         self.disks.lock().insert(disk.name().clone(), disk);
     }

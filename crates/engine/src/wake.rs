@@ -59,6 +59,8 @@ impl Engine {
             let holder = stored.head.holder.as_ref().filter(|holder| Some(holder.log_id) != recovered_log);
             let Some(holder) = holder else { return Ok(stored) };
             let observed = context.read_descriptor(Class::Control, holder.log_id).await?;
+            // An eviction cannot be called off once it has begun.
+            context.check_request_scope()?;
             if observed.descriptor.state == LogState::Active {
                 let is_own = context.logs.contains(holder.log_id);
                 if !is_forced && !is_own {
@@ -113,10 +115,7 @@ impl Engine {
     }
 
     async fn open_disk(&self, name: &DiskName, mode: WakeMode) -> Result<Arc<Disk>> {
-        // The disk may have been taken over without this host having noticed.
-        if let Some(disk) = self.get_open_disk(name)
-            && disk.confirm_ownership().await.is_ok()
-        {
+        if let Some(disk) = self.get_owned_disk(name).await {
             return Ok(disk);
         }
         let context = &self.context;

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use wakedisk_api::{ApiError, Attachment, Client, ErrorKind, Host, HostState, HostTime, Limits, Protocol, WakeRequest};
-use wakedisk_engine::{AttachmentId, Disk, DiskInfo, DiskName, Engine, RequestScope, WakeMode};
+use wakedisk_engine::{AttachmentId, Disk, DiskInfo, DiskName, Engine, EngineError, RequestScope, WakeMode};
 
 use crate::error::{HostError, HostResult};
 use crate::export::Export;
@@ -266,13 +266,35 @@ impl Daemon {
         attachment_id: Option<AttachmentId>,
     ) -> HostResult<DiskInfo> {
         let sleep = self.run_exclusively(name, async move |daemon, name| match daemon.get_export(&name) {
-            Some(export) if attachment_id.is_some_and(|id| id != export.disk().attachment_id()) => {
+            Some(export) if attachment_id.is_none_or(|id| id == export.disk().attachment_id()) => {
+                let info = daemon.sleep_export(&export).await?;
+                if export.disk().is_fenced() {
+                    daemon.finish_fenced_sleep(&name, attachment_id).await
+                } else {
+                    Ok(info)
+                }
+            }
+            Some(_) if daemon.engine.get_owned_disk(&name).await.is_some() => {
                 Ok(daemon.engine.get_disk_info(&name).await?)
             }
-            Some(export) => daemon.sleep_export(&export).await,
-            None => Ok(daemon.engine.end_attachment(&name, attachment_id).await?),
+            _ => Ok(daemon.engine.end_attachment(&name, attachment_id).await?),
         });
         self.run_with_timeout(sleep).await
+    }
+
+    /// Resolves `name` again after a sleep found its disk lost: by now it may belong to another attachment or disk.
+    /// Leaves that one awake if it has a holder.
+    async fn finish_fenced_sleep(&self, name: &DiskName, attachment_id: Option<AttachmentId>) -> HostResult<DiskInfo> {
+        loop {
+            match self.engine.end_attachment(name, attachment_id).await {
+                Err(EngineError::HeldElsewhere { .. }) => {}
+                result => return Ok(result?),
+            }
+            let info = self.engine.get_disk_info(name).await?;
+            if info.holder.is_some() {
+                return Ok(info);
+            }
+        }
     }
 
     /// Closes `export` and puts its disk to sleep. The caller runs exclusively.

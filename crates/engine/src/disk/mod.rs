@@ -12,7 +12,7 @@ mod read;
 mod reattach;
 mod write;
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
 use async_trait::async_trait;
@@ -83,6 +83,7 @@ pub struct Disk {
     created_at: u64,
     opened_at: Instant,
     size: AtomicU64,
+    is_fenced: AtomicBool,
     state: Mutex<State>,
     /// The last version that this host wrote. Locked for the whole of a checkpoint.
     head: AsyncMutex<StoredHead>,
@@ -112,6 +113,7 @@ impl Disk {
             created_at: head.created_at,
             opened_at: Instant::now(),
             size: AtomicU64::new(head.size),
+            is_fenced: AtomicBool::new(false),
             state: Mutex::new(State {
                 layers: Layers::new(head.generation),
                 manifest,
@@ -239,8 +241,14 @@ impl Disk {
         self.close(error.to_string())
     }
 
+    /// Returns whether the disk was closed because another host had opened or changed it.
+    pub fn is_fenced(&self) -> bool {
+        self.is_fenced.load(Relaxed)
+    }
+
     /// Closes the disk because another host has it.
     fn close_as_fenced(&self) -> EngineError {
+        self.is_fenced.store(true, Relaxed);
         self.context.counters.fenced_disk_count.fetch_add(1, Relaxed);
         tracing::warn!(disk = %self.name(), "disk was taken over");
         self.close(format!("disk {} was opened or changed by another host", self.name()))

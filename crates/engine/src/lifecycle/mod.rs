@@ -93,15 +93,15 @@ impl Engine {
             head.size = size;
             Ok(())
         };
-        let stored = self.run_exclusively(name, async move |engine, name| match engine.get_open_disk(&name) {
+        let stored = self.run_exclusively(name, async move |engine, name| match engine.get_owned_disk(&name).await {
             Some(disk) => disk.edit_head(move |head| resize(head, true)).await,
             None => engine.edit_released_head(&name, move |head| resize(head, false)).await,
         });
         Ok(DiskInfo::from(&stored.await?))
     }
 
-    /// Keeps a released disk asleep until the next wake. Otherwise a holder that was taken over could re-attach it, and one
-    /// that is restarting could resume it. With `attachment_id`, has no effect on any other attachment.
+    /// Keeps a released disk asleep until the next wake. Otherwise a holder that was taken over could re-attach it, and
+    /// one that is restarting could resume it. With `attachment_id`, has no effect on any other attachment.
     pub async fn end_attachment(&self, name: &DiskName, attachment_id: Option<AttachmentId>) -> Result<DiskInfo> {
         let end = move |head: &mut Head| {
             if attachment_id.is_none_or(|id| id == head.attachment_id) {
@@ -115,7 +115,7 @@ impl Engine {
 
     /// Edits a disk that sleeps or is awake on this host. The edit sees every write that completed before the call.
     async fn edit_disk(&self, name: &DiskName, edit: impl HeadEdit) -> Result<StoredHead> {
-        let stored = self.run_exclusively(name, async move |engine, name| match engine.get_open_disk(&name) {
+        let stored = self.run_exclusively(name, async move |engine, name| match engine.get_owned_disk(&name).await {
             Some(disk) => disk.edit_head(edit).await,
             None => engine.edit_released_head(&name, edit).await,
         });

@@ -15,5 +15,6 @@ mod loaded_fleet;
 mod prefetch;
 mod shared_takeover;
 mod snapshots;
+mod stale_requests;
 mod throttling;
 mod transfers;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use wakedisk_api::{ErrorKind, WakeRequest};
+use wakedisk_api::{DiskState, ErrorKind, SleepQuery, WakeRequest};
 use wakedisk_bench::Guest;
 use wakedisk_bench::load::{Load, LoadArgs, collect_samples};
 use wakedisk_dev_store::{Fault, FaultKind};
@@ -134,4 +134,29 @@ async fn peers_share_the_takeover_of_a_large_log() {
         share_count += read_metric(fixture.get_host(host_index).client(), "repacked_shares_total").await;
     }
     assert!(share_count > 0.0);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn sleep_on_a_stale_holder_resolves_the_name_again() {
+    let fixture = Fixture::start(StoreKind::DevStore, 2).await;
+    let (holder, peer, control) = (fixture.get_host(0), fixture.get_host(1), fixture.get_store_control());
+    holder.client().create_disk("recreated", DISK_SIZE).await.unwrap();
+    let attachment = holder.client().wake_disk("recreated", &WakeRequest::default()).await.unwrap();
+    fixture.create_guest("moved", 0).await;
+    control.add_fault(&Fault::new(FaultKind::InternalError).with_client(holder.access_key_id())).await.unwrap();
+    wait_for_recovery(&fixture, 1).await;
+    peer.client().delete_disk("recreated").await.unwrap();
+    let later_guest = fixture.create_guest("recreated", 1).await;
+    let later_attachment = peer.client().wake_disk("moved", &WakeRequest::default()).await.unwrap();
+    let query = SleepQuery { attachment: Some(later_attachment.id) };
+
+    let heal_during_sleep = async {
+        wait_until("the end of the export", async || !attachment.socket_path.exists()).await;
+        control.clear_faults().await.unwrap();
+    };
+    let client = holder.client();
+    let (moved, recreated, ()) =
+        tokio::join!(client.sleep_attachment("moved", &query), client.sleep_disk("recreated"), heal_during_sleep);
+    assert_eq!([moved.unwrap().state, recreated.unwrap().state], [DiskState::Asleep, DiskState::Awake]);
+    write_and_flush(&later_guest, 0, 8).await;
 }
