@@ -19,6 +19,10 @@ documentation, independently of the engine.
 | Guests resume once faults stop | Every guest must commit and sleep within 90 s |
 | GC deletes nothing live; snapshots do not change | The final read, a fork of each snapshot, and `fsck` of all data |
 | Wall clocks do not matter | Clocks jump by up to 17 days |
+| A request that timed out never affects a later guest, write, disk or snapshot; `not_found` or `already_exists` on its repetition means that it took effect | Operators compare every response, snapshot list and read with a sequential model |
+| Restore, resize, delete and forks have their documented effect, and `sleep` ends the guest's session | The same model. After three sessions in ten, the guest stays connected through the `sleep`, and its next flush must fail |
+| A snapshot has unflushed writes, unless the holder is taken over | An operator restores and reads it. The flushed content is accepted only if the host does not report the session's epoch afterwards |
+| Peers that share a takeover only save time | The checks of promises 1 and 2, while peers are killed, paused or cut off within 200 ms of a share's arrival |
 
 A second comparison of this list with [guarantees.md](../docs/guarantees.md), at 754ed2b, found a check for each of the
 five promises. The campaign does not cover the following:
@@ -27,12 +31,13 @@ five promises. The campaign does not cover the following:
 |---|---|
 | vhost-user-blk, FUA, partial blocks, any store but `dev-store` | Guest, protocol and end-to-end tests; MinIO is the only other store |
 | `--request-deadline` (the second half of promise 5), `--no-lease`, clock *rates* | The simulator; end-to-end tests pass both flags to the daemon |
-| Restore, resize, delete, import, export, writes to forks | The simulator and engine tests |
+| Import, export, `limit` and `drain`; two operators on one disk; clients without a deadline, or that give up early | The simulator, engine tests and the `late_requests` tests |
+| Two releases in one cluster | The stored format has a compatibility test |
+| That `fsck` finds a damaged commit log. It runs once, after the last fault | Engine tests |
 | Damaged packs, records and heads; `--memory-limit` as a bound | Engine tests |
 | A damaged header of a commit object | The simulator checks that no wrong data is read, but not that a restored object unblocks the wakes |
-| A snapshot includes unflushed writes. The campaign's guests flush before each one | An engine test |
 | Durations: 13 s to a wake after a crash, a stall of a second after a seal, latency with a slow cache. Progress is required only after the last fault | Benchmarks measure takeovers |
-| A host refuses a store that ignores `If-None-Match` or `If-Match` | **No test.** Checked once for each header against a mock store: the host exits with status 1 and names the header |
+| A host refuses a store that ignores `If-None-Match` or `If-Match` | The store's `probe` tests |
 | Writes fail after 4 million unflushed extents | An engine test |
 
 ## Design
@@ -49,6 +54,14 @@ also succeeds on a disk that the host has lost.
 
 The default `--inline-limit` rose from 4M to 16M, which would have kept the workload's 5 MiB writes out of packs. The
 campaign therefore starts its hosts with `--inline-limit=4M`. Its workload, and the paths that it reaches, are unchanged.
+The runs with operators and with shares on one machine pass `--inline-limit=16M`, so that the default is exercised too.
+
+Operators have disks of their own, because a restore or deletion would break the history of a shared one. Each repeats a
+request until it has a definite answer, so its model never holds more than one uncertain step. It checks each response
+at once, and the record keeps its requests for diagnosis. If its machine loses power, only `fsck` checks its disk.
+
+A host's relay recognizes the request for a share, and the extra fault fills the pause between two of the seed's faults.
+The seed's sequence therefore stays the same. `repacked_share_count` sums the hosts' `repacked_shares_total`.
 
 ## Does it find bugs?
 
@@ -65,6 +78,10 @@ Hosts with one deliberate defect each; 4 hosts, 2 minutes, about 70 faults. The 
 | An empty flush skips the ownership check | **Missed** at first; then 1 `ZombieFlush` |
 | Recovery does not wait for the lease | **Missed** in three runs; then 2 `ZombieFlush` in 4 minutes with the churn settings below |
 
+The released build fails the run with operators within 2 minutes: 76 faults and 6,057 timeouts gave 28 problems. In 9 a
+disk had vanished, in 13 the snapshots differed, in 3 the content or size was wrong, in 1 a guest was disconnected, and
+in 2 a guest flushed after a `sleep`. The same run at 465e58a, with request deadlines, had only the last kind.
+
 The wrong guess was that partitions from the store make zombies. A forced wake first asks the holder to sleep the
 disk, and that disconnects the guest. Only a host that is cut off from *both* its peers and the store keeps serving,
 so `isolation` was added, and a fifth of the guests send only empty flushes. The lease's window is about a second
@@ -72,8 +89,8 @@ wide and also needs frequent wakes and a fast store. The campaign is weakest at 
 
 ## Runs
 
-No run had a violation, a panic or an `fsck` problem. **One run failed**, with one unexplained guest error: see the
-delayed sleep request under [Findings](#findings). It was not repeated. A zombie flush is one issued after
+No run had a violation, a panic or an `fsck` problem. **Four runs failed**; [Findings](#findings) has their causes.
+None was repeated at its commit. A zombie flush is one issued after
 another machine's wake had returned, including those to a dead host; none succeeded.
 
 | Run | Commit | Hosts, disks | Minutes | Faults | Acknowledged flushes (empty) | Zombie flushes | Blocks read | Snapshots |
@@ -88,10 +105,21 @@ another machine's wake had returned, including those to a dead host; none succee
 | One machine | 0a00115 | 4, 128 | 5 | 177 | 428,690 (57,827) | 1,380 | 0.9 M | 15 |
 | One machine, small limits: **failed** | 0a00115 | 4, 64 | 5 | 181 | 405,472 (47,337) | 1,249 | 0.7 M | 14 |
 | One machine, churn | 0a00115 | 4, 80 | 4 | 129 | 679,693 (72,287) | 4,211 | 2.1 M | 98 |
+| One machine, operators: **failed** | 465e58a | 5, 48 | 2 | 84 | 44,391 (6,440) | 153 | 0.1 M | 4 |
+| One machine, operators | e5026be | 5, 48 | 3 | 128 | 81,097 (10,517) | 233 | 0.2 M | 2 |
+| One machine, small limits | e5026be | 4, 64 | 5 | 181 | 394,171 (46,087) | 979 | 0.7 M | 17 |
+| One machine, shares | 2a7e38c | 6, 128 | 5 | 217 | 500,667 (71,209) | 1,500 | 0.9 M | 19 |
+| One machine, operators | 2a7e38c | 5, 48 | 5 | 209 | 127,563 (17,745) | 321 | 0.3 M | 8 |
+| One machine | 95163ce | 4, 128 | 5 | 179 | 503,876 (69,658) | 1,570 | 0.9 M | 28 |
+| One machine, small limits | 95163ce | 4, 64 | 5 | 180 | 370,618 (44,992) | 1,289 | 0.6 M | 18 |
+| One machine, churn | 95163ce | 4, 80 | 4 | 126 | 722,944 (76,028) | 3,937 | 2.1 M | 98 |
+| One machine, shares | 95163ce | 6, 128 | 5 | 227 | 423,806 (57,036) | 1,503 | 0.8 M | 21 |
+| One machine, operators: **failed** | 95163ce | 5, 48 | 5 | 213 | 116,690 (15,719) | 202 | 0.3 M | 5 |
 | 12 machines, A | 54395c6 | 8, 1,200 | 13 | 538 | 9,778,752 (1,196,307) | 67,219 | 21.1 M | 425 |
 | 12 machines, B | 0839c3a | 8, 1,500 | 12 | 495 | 9,990,697 (1,644,206) | 83,460 | 22.6 M | 534 |
 | 12 machines, C | 754ed2b | 8, 1,500 | 13 | 510 | 9,923,786 (1,635,814) | 59,490 | 22.2 M | 568 |
 | 12 machines, D | 0a00115 | 8, 1,500 | 13 | 504 | 10,300,642 (1,691,126) | 57,230 | 22.6 M | 560 |
+| 12 machines, E: **failed** | 95163ce | 8, 1,500 | 15 | 607 | 11,979,978 (1,962,640) | 61,369 | 26.0 M | 669 |
 
 "Small limits" has 16 MiB of memory and of cache, 4 lanes, packs of 256 KiB, and checkpoints and GC every 2 s. "Churn"
 has `--session-duration 2s --host-fault-interval 3s --latency 2ms..20ms`. A to D had 8 hosts of 4 cores, the standard
@@ -102,35 +130,69 @@ The four runs at 754ed2b repeat those at 0839c3a, once each; C ran 40 s longer t
 The goal was 500 faults and 10 million flushes. C is 0.8% short of the flushes; D has both. The four runs at 0a00115
 repeat those at 754ed2b, once each, and D has the same machine faults as C.
 
-| Fault | A | B | C |
-|---|---|---|---|
-| SIGKILL, with the cache kept or deleted | 60 | 46 | 44 |
-| SIGKILL during a recovery; during a GC pass | 15; 31 | 10; 26 | 13; 27 |
-| SIGSTOP; during a recovery | 54; 11 | 49; 8 | 50; 11 |
-| Graceful restart | 28 | 23 | 23 |
-| Cache corrupted; deleted | 29; 28 | 23; 24 | 25; 24 |
-| API unreachable for peers | 31 | 24 | 26 |
-| Host cut off from peers and store | | 50 | 49 |
-| Host's store requests dropped or refused; responses dropped | 47; 31 | 42; 29 | 45; 29 |
-| Store outage | 15 | 15 | 15 |
-| 500, 503, 409, error after a write, lost response | 78 | 70 | 73 |
-| Late writes | 30 | 30 | 30 |
-| *Machine:* power loss (in B and C, once of all 8 hosts) | 10 | 4 | 4 |
-| *Machine:* destroyed | 2 | 2 | 2 |
-| *Machine:* paused for 12 to 45 s (in B and C, once a store shard) | 3 | 4 | 4 |
-| *Machine:* two-way; one-way network partition | 10; 10 | 4; 4 | 4; 4 |
-| *Machine:* packet loss, duplication and reordering | 5 | 1 | 1 |
-| *Machine:* clock jump (in B and C, of all 8 hosts) | 5 | 3 | 3 |
-| *Machine:* cache disk full; slow | 2; 3 | 2; 2 | 2; 2 |
+E has the seed, limits and machine faults of D, runs 120 s longer, and adds `--operators 6 --share-fault-percent 10`.
+Its machine faults began 130 s after the start, and its longest flush took 60 s. The two further runs on one machine
+have `--host-fault-interval 8s --store-fault-interval 3s`, and hosts with `--commit-size-target=256K --cache-size=128M
+--log-size-target=16M --inline-limit=16M`:
 
-Two failures were the campaign's own. Run A lacks the progress check, because the signal meant to start it killed the
+| Run | Options | Hosts' `--gc-interval` |
+|---|---|---|
+| Operators | `--seed 4 --hosts 5 --guests 6 --disks 48 --operators 24 --share-fault-percent 25` | 10s |
+| Shares | `--seed 5 --hosts 6 --guests 16 --share-fault-percent 15` | 5s |
+
+| At 95163ce | E | Operators | Shares | Small limits |
+|---|---|---|---|---|
+| Shares that peers finished | 324 | 50 | 115 | 74 |
+| Operators' requests that timed out or found no host | 16,306 | 14,858 | | |
+| Deletions of disks and snapshots, and snapshot creations, whose repetition found them done | 419 | 257 | | |
+| Successful deletions; restores; forks; resizes | 663; 1,368; 245; 463 | 395; 827; 156; 273 | | |
+| Operators' verified reads | 3,470 | 2,321 | | |
+| Snapshots that had to have an unflushed write; that were allowed not to | 486; 35 | 323; 33 | | |
+
+| Fault | A | B | C | E |
+|---|---|---|---|---|
+| SIGKILL; SIGSTOP; partition, during a share | | | | 14; 6; 12 |
+| SIGKILL, with the cache kept or deleted | 60 | 46 | 44 | 54 |
+| SIGKILL during a recovery; during a GC pass | 15; 31 | 10; 26 | 13; 27 | 10; 29 |
+| SIGSTOP; during a recovery | 54; 11 | 49; 8 | 50; 11 | 52; 13 |
+| Graceful restart | 28 | 23 | 23 | 28 |
+| Cache corrupted; deleted | 29; 28 | 23; 24 | 25; 24 | 24; 30 |
+| API unreachable for peers | 31 | 24 | 26 | 34 |
+| Host cut off from peers and store | | 50 | 49 | 54 |
+| Host's store requests dropped or refused; responses dropped | 47; 31 | 42; 29 | 45; 29 | 51; 34 |
+| Store outage | 15 | 15 | 15 | 17 |
+| 500, 503, 409, error after a write, lost response | 78 | 70 | 73 | 85 |
+| Late writes | 30 | 30 | 30 | 34 |
+| *Machine:* power loss (after A, once of all 8 hosts) | 10 | 4 | 4 | 4 |
+| *Machine:* destroyed | 2 | 2 | 2 | 2 |
+| *Machine:* paused for 12 to 45 s (after A, once a store shard) | 3 | 4 | 4 | 4 |
+| *Machine:* two-way; one-way network partition | 10; 10 | 4; 4 | 4; 4 | 4; 4 |
+| *Machine:* packet loss, duplication and reordering | 5 | 1 | 1 | 1 |
+| *Machine:* clock jump (after A, of all 8 hosts) | 5 | 3 | 3 | 3 |
+| *Machine:* cache disk full; slow | 2; 3 | 2; 2 | 2; 2 | 2; 2 |
+
+Three failures were the campaign's own. In E, a host lost a disk during a pause, and then exited with status 1 after
+SIGTERM, as documented. A background task logged a warning after the final error, and the campaign looked for that error
+in the last line only. It now takes the last `error:` line, and requires the status too. E had no other problem.
+
+Run A lacks the progress check, because the signal meant to start it killed the
 machines' drivers; in B, all guests finished within 20 s. The 6-minute run reported a host that exited with status 1
 after SIGTERM: it had lost two disks while it stopped, and that status is intended, so it is now counted instead.
 
 ## Findings
 
-None breaks one of the five promises. The first breaks the rule that faults cost time, not errors.
+None breaks one of the five promises. The first two are wrong answers of the API, and the third breaks the rule that
+faults cost time, not errors.
 
+- **A host that was taken over answers from its old head (fixed in dd8d0da).** In the run with operators at 95163ce,
+  host m3 was paused and cut off from the store, and a peer recovered its log. The operator restored the disk and deleted
+  snapshot `a` through other hosts. Its `snapshot create` of `a` timed out, and m3, which still had the disk open,
+  answered the repetition with `already_exists` in 2 ms. The snapshot did not exist. `edit_head` refused an edit from
+  the head in memory without confirming that it was current. This was one case in over 900 snapshot creations.
+- **A guest carried on after a successful `sleep` (fixed in e5026be).** Three times in 2 minutes at 465e58a. The holder
+  was cut off, and a peer had recovered its log. A `sleep` through another host found the head released and left it
+  unchanged, so the holder re-attached the disk and its guest flushed again. For the same reason a snapshot in that state
+  lacks the guest's unflushed writes, which exist only on the unreachable host; that is now documented.
 - **A delayed sleep request disconnects a later guest (fixed).** A forced wake asks the holder to sleep the disk, and
   the request names only the disk. In the small-limits run at 0a00115, host m3 sent it to m1 during a partition, timed
   out after 300 ms and took the disk by sealing. Five seconds later m1 woke the disk again, in epoch 18. The partition
