@@ -115,6 +115,7 @@ another machine's wake had returned, including those to a dead host; none succee
 | One machine, churn | 95163ce | 4, 80 | 4 | 126 | 722,944 (76,028) | 3,937 | 2.1 M | 98 |
 | One machine, shares | 95163ce | 6, 128 | 5 | 227 | 423,806 (57,036) | 1,503 | 0.8 M | 21 |
 | One machine, operators: **failed** | 95163ce | 5, 48 | 5 | 213 | 116,690 (15,719) | 202 | 0.3 M | 5 |
+| One machine, operators | dd8d0da | 5, 48 | 5 | 212 | 115,700 (17,906) | 291 | 0.3 M | 6 |
 | 12 machines, A | 54395c6 | 8, 1,200 | 13 | 538 | 9,778,752 (1,196,307) | 67,219 | 21.1 M | 425 |
 | 12 machines, B | 0839c3a | 8, 1,500 | 12 | 495 | 9,990,697 (1,644,206) | 83,460 | 22.6 M | 534 |
 | 12 machines, C | 754ed2b | 8, 1,500 | 13 | 510 | 9,923,786 (1,635,814) | 59,490 | 22.2 M | 568 |
@@ -173,7 +174,7 @@ have `--host-fault-interval 8s --store-fault-interval 3s`, and hosts with `--com
 
 Three failures were the campaign's own. In E, a host lost a disk during a pause, and then exited with status 1 after
 SIGTERM, as documented. A background task logged a warning after the final error, and the campaign looked for that error
-in the last line only. It now takes the last `error:` line, and requires the status too. E had no other problem.
+in the last line only. It now takes the last `error:` line, and requires the status and no panic. E had no other problem.
 
 Run A lacks the progress check, because the signal meant to start it killed the
 machines' drivers; in B, all guests finished within 20 s. The 6-minute run reported a host that exited with status 1

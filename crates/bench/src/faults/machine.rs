@@ -110,7 +110,8 @@ impl SupervisedHost {
         // Background tasks can log after the error that ends the process.
         let last_error = log.lines().rfind(|line| line.starts_with("error: "));
         let has_failed = result.as_ref().is_ok_and(|status| status.code() == Some(1));
-        if has_failed && last_error.is_some_and(|line| line.contains("disks were not suspended")) {
+        let has_lost_disks = last_error.is_some_and(|line| line.contains("disks were not suspended"));
+        if has_failed && has_lost_disks && !log.contains("panicked") {
             stream.add_count("graceful_stop_with_lost_disks");
         } else if !result.as_ref().is_ok_and(|status| status.success()) {
             stream.report_problem(format!("{} did not stop gracefully: {result:?}\n{log}", self.name()));
