@@ -82,19 +82,20 @@ No. With `--no-verify` and 150 s, nbdkit carried 1,976 of 5,000 flushes/s at a p
 out again. s3backer carries the load on 4.0 to 4.6 cores, against wakedisk's 0.9 to 1.2. In one of its runs the store sent
 4,222 of about 150,000 responses late; that run is its worst, not its median.
 
-## Wakedisk twice
+## Wakedisk three times
 
 The runs that alternated with the peers used `8eab9d3`, and `977d280` for cold starts. The engine then moved compression to
-a fixed pool, so all rows were measured again at `2535d75`, and those are published.
+a fixed pool, so all rows were measured again at `2535d75`. After the new [commit pacing](commit-pacing.md) they were
+measured a third time, at `95163ce`, on other machines of the same type and without the peers. Those are published.
 
-| Three runs | Alternating | Published |
-|---|---|---|
-| 1 disk, p50 ms | 48, 49, 53 | 47, 48, 51 |
-| 100 disks, p50 ms | 59, 60, 63 | 58, 59, 59 |
-| Open loop, p99 ms | 199, 205, 265 | 185, 190, 191 |
-| sqlite-wal, s | 14.0, 14.1, 14.3 | 13.1, 13.6, 13.6 |
-| First cold start, s | 4.6, 4.9, 5.7 | 3.8, 4.2, 4.5 |
-| Second cold start, s | 1.4, 1.4, 1.8 | 1.3, 1.5, 1.6 |
-| First read after a crash, s | 3.8, 3.9, 4.0 | 3.7, 3.9, 4.0 |
+| Three runs | Alternating | `2535d75` | Published |
+|---|---|---|---|
+| 1 disk, p50 ms | 48, 49, 53 | 47, 48, 51 | 49, 50, 51 |
+| 100 disks, p50 ms | 59, 60, 63 | 58, 59, 59 | 53, 53, 54 |
+| Open loop, p99 ms | 199, 205, 265 | 185, 190, 191 | 187, 190, 194 |
+| sqlite-wal, s | 14.0, 14.1, 14.3 | 13.1, 13.6, 13.6 | 12.2, 12.5, 12.8 |
+| First cold start, s | 4.6, 4.9, 5.7 | 3.8, 4.2, 4.5 | 4.3, 4.3, 4.4 |
+| Second cold start, s | 1.4, 1.4, 1.8 | 1.3, 1.5, 1.6 | 1.4, 1.4, 1.5 |
+| First read after a crash, s | 3.8, 3.9, 4.0 | 3.7, 3.9, 4.0 | 3.7, 3.9, 4.0 |
 
 The last row is the price of the commit log and its lease: the baseline, which has neither, takes 1.2 s.
