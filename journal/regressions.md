@@ -1,7 +1,7 @@
 # Regressions since the first release
 
 `7e67ba8` (*old*) alternated with `95163ce` (*new*) on idle 8-core virtual machines. Each ran its own benchmark, client and
-hosts. Half of the new partition runs also had a later change to duplicated PUTs.
+hosts. Six of the nine new partition runs also had a later change to duplicated PUTs.
 
 ## Suspected, and not found
 
