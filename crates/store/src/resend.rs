@@ -13,10 +13,12 @@ use crate::StoreError;
 const MIN_DELAY: Duration = Duration::from_millis(500);
 /// A write that is larger than most is not overdue before it could have been sent at this rate.
 const MIN_BYTES_PER_SECOND: f64 = 20e6;
-/// Duplicates may cost this share of what the successful writes cost, which bounds the load that they add to an
-/// overloaded store or link. A store that answers nothing gets only what `MAX_CREDIT` pays for.
-const CREDIT_SHARE: f64 = 0.2;
-const MAX_CREDIT: f64 = 48.0;
+/// Duplicates that do not help may cost this share of what the successful writes cost. It is small because they all go
+/// to the part of the store that is slow, and an overloaded part would only become slower.
+const CREDIT_SHARE: f64 = 0.002;
+/// A duplicate that answers first and in time shows that requests hang, and earns this multiple of its cost.
+const REFUND_FACTOR: f64 = 2.0;
+const MAX_CREDIT: f64 = 12.0;
 
 /// A request costs one credit, and so does each MiB.
 fn compute_cost(byte_count: u64) -> f64 {
@@ -44,12 +46,12 @@ impl Resender {
         Duration::from_secs_f64((1.5 * usual_limit).max(byte_count as f64 / MIN_BYTES_PER_SECOND)).max(MIN_DELAY)
     }
 
-    fn record_success(&self, latency: Duration, cost: f64) {
+    fn record_success(&self, latency: Duration, earned_credit: f64) {
         let mut state = self.0.lock();
         let difference = latency.as_secs_f64() - state.mean_latency;
         state.mean_deviation += (difference.abs() - state.mean_deviation) / 4.0;
         state.mean_latency += difference / 8.0;
-        state.credit = (state.credit + CREDIT_SHARE * cost).min(MAX_CREDIT);
+        state.credit = (state.credit + earned_credit).min(MAX_CREDIT);
     }
 
     fn try_take_credit(&self, cost: f64) -> bool {
@@ -72,14 +74,16 @@ impl Resender {
             (send_request().await, is_original, sent_at.elapsed())
         };
         let mut requests = FuturesUnordered::from_iter([time_request(true)]);
-        let (cost, mut delay) = (compute_cost(byte_count), self.get_delay(byte_count));
+        let (cost, first_delay) = (compute_cost(byte_count), self.get_delay(byte_count));
+        let mut delay = first_delay;
         let mut timer = std::pin::pin!(sleep(delay));
         loop {
             tokio::select! {
                 biased;
                 Some((result, is_original, latency)) = requests.next() => {
                     if result.is_ok() {
-                        self.record_success(latency, cost);
+                        let is_refunded = !is_original && latency < first_delay;
+                        self.record_success(latency, cost * if is_refunded { REFUND_FACTOR } else { CREDIT_SHARE });
                     }
                     if is_original || !result.as_ref().is_err_and(StoreError::is_transient) {
                         return result;

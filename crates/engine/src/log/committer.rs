@@ -39,8 +39,12 @@ fn get_required_requests(gain: f64) -> f64 {
 
 /// Scales copies down when they fill the host's network link. A queue on the link delays every request, so it
 /// shows in the *fastest* of several, which the store's own tail latency does not.
+///
+/// An overloaded part of the store instead holds up a few requests for long, and would end up with every lane.
 struct CongestionControl {
     copy_scale: f64,
+    overdue_lane_count: usize,
+    max_overdue_lane_count: usize,
     base_latency: Duration,
     window_minimum: Duration,
     window_count: u32,
@@ -52,8 +56,17 @@ impl CongestionControl {
     /// Lets the base follow a store that has become slower for good.
     const BASE_DRIFT: Duration = Duration::from_micros(500);
 
-    fn new() -> Self {
-        Self { copy_scale: 1.0, base_latency: Duration::MAX, window_minimum: Duration::MAX, window_count: 0 }
+    const OVERDUE_LATENCY: Duration = Duration::from_secs(1);
+
+    fn new(lane_count: usize) -> Self {
+        Self {
+            copy_scale: 1.0,
+            overdue_lane_count: 0,
+            max_overdue_lane_count: lane_count.div_ceil(8),
+            base_latency: Duration::MAX,
+            window_minimum: Duration::MAX,
+            window_count: 0,
+        }
     }
 
     fn record_latency(&mut self, latency: Duration) {
@@ -61,7 +74,8 @@ impl CongestionControl {
         self.window_count += 1;
         if self.window_count == Self::WINDOW_SIZE {
             self.base_latency = self.base_latency.saturating_add(Self::BASE_DRIFT).min(self.window_minimum);
-            let is_congested = self.window_minimum > self.base_latency + Self::MAX_QUEUEING_DELAY;
+            let is_congested = self.window_minimum > self.base_latency + Self::MAX_QUEUEING_DELAY
+                || self.overdue_lane_count > self.max_overdue_lane_count;
             self.copy_scale = if is_congested { self.copy_scale * 0.7 } else { (self.copy_scale + 0.02).min(1.0) };
             (self.window_minimum, self.window_count) = (Duration::MAX, 0);
         }
@@ -76,7 +90,7 @@ fn count_background_puts(context: &Context) -> u64 {
 pub(super) async fn run_committer(context: &Arc<Context>, log: &Arc<Log>) {
     let config = &context.config;
     let put_budget = config.put_budget as f64;
-    let congestion = Arc::new(Mutex::new(CongestionControl::new()));
+    let congestion = Arc::new(Mutex::new(CongestionControl::new(config.lane_count)));
     let mut background_puts = RateMeter::new(Duration::from_secs(3), count_background_puts(context));
     let mut requests = TokenBucket::new(put_budget, MAX_RESERVE + config.flush_hedge_count as f64);
     let mut next_warning_at = Instant::now();
@@ -145,7 +159,18 @@ async fn write_slot(context: Arc<Context>, log: Arc<Log>, mut batch: Batch, cong
     let header = encode_object(&key, &CommitHeader::Records(std::mem::take(&mut batch.entries)));
     let body = [header].into_iter().chain(batch.records.drain(..)).collect();
     let started_at = Instant::now();
-    match log.sealed.run_until_cancelled(context.store.create(Class::Commit.into(), &key, body)).await {
+    let mut write =
+        std::pin::pin!(log.sealed.run_until_cancelled(context.store.create(Class::Commit.into(), &key, body)));
+    let outcome = match tokio::time::timeout(CongestionControl::OVERDUE_LATENCY, &mut write).await {
+        Ok(outcome) => outcome,
+        Err(_) => {
+            congestion.lock().overdue_lane_count += 1;
+            let outcome = write.await;
+            congestion.lock().overdue_lane_count -= 1;
+            outcome
+        }
+    };
+    match outcome {
         Some(WriteOutcome::Written(_)) => {
             let landed = log.queue.lock().complete_batch(batch, Instant::now());
             landed.into_iter().for_each(|(progress, id)| progress.record_landed(id.epoch, id.generation));
