@@ -83,7 +83,9 @@ impl Log {
     /// Charges the spare bandwidth for a large record, unless too little would remain to hedge it.
     pub fn try_admit_large_record(&self, byte_count: u64) -> bool {
         let mut spare_bytes = self.spare_bytes.lock();
-        spare_bytes.get_token_count() >= MAX_SPARE_BYTES / 2.0 && spare_bytes.try_take(byte_count as f64).is_ok()
+        let is_admitted = spare_bytes.get_token_count() >= (MAX_SPARE_BYTES / 2.0).max(byte_count as f64);
+        spare_bytes.take(if is_admitted { byte_count as f64 } else { 0.0 });
+        is_admitted
     }
 
     pub fn get_retained_bytes(&self) -> u64 {
