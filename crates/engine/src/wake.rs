@@ -89,12 +89,12 @@ impl Engine {
         while released_disks.recv().await.as_ref() != Ok(key) {}
     }
 
-    /// A sealed host that is still alive releases the disk long before a recovery would.
+    /// A sealed host that is still alive releases the disk long before a recovery would. The polls are not hedged.
     async fn wait_for_holder_change(&self, stored: &StoredHead) {
         let _permit = self.context.recoveries.head_polls.acquire().await;
         loop {
             tokio::time::sleep(HEAD_POLL_DELAY).await;
-            let current = self.context.read_existing_head(Class::Control.into(), &stored.key).await;
+            let current = self.context.read_existing_head(Class::Heartbeat.into(), &stored.key).await;
             if current.is_ok_and(|current| current.head.holder != stored.head.holder) {
                 return;
             }

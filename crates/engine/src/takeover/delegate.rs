@@ -24,6 +24,8 @@ const RESPONSE_CONTEXT: &str = "repack response 1";
 /// A log at its size target makes up to this many shares. Each costs one PUT per disk.
 const SHARES_PER_LOG: usize = 20;
 const MAX_SHARE_SIZE: u64 = 32 << 20;
+/// The shares that no peer is left for are this many times as large, which takes fewer PUTs.
+const OWN_SHARE_FACTOR: u64 = 5;
 /// Records count as at least this many bytes, which bounds the size of a message.
 const MIN_RECORD_WEIGHT: u64 = 1 << 10;
 /// A host repacks this many shares for others at once, and refuses more: its own flushes use the same link.
@@ -57,11 +59,12 @@ pub(super) async fn repack_records(
     get_age: impl Fn(SlotId) -> u64,
 ) -> BTreeMap<RecordId, ChangeSet> {
     let share_size = (context.config.log_size_target / SHARES_PER_LOG as u64).min(MAX_SHARE_SIZE);
+    let delegated_count = peers.len() * MAX_SHARES_PER_PEER;
     let mut slots = Vec::from_iter(group_by_slot(records));
     slots.sort_by_key(|(slot, _)| get_age(*slot));
     let (mut shares, mut last_size) = (Vec::new(), u64::MAX);
     for (_, records) in slots {
-        if last_size >= share_size {
+        if last_size >= share_size * if shares.len() > delegated_count { OWN_SHARE_FACTOR } else { 1 } {
             shares.push(Share { log_id, records: Vec::new() });
             last_size = 0;
         }
@@ -70,10 +73,9 @@ pub(super) async fn repack_records(
         shares.last_mut().expect("a share was pushed").records.extend(records.into_iter().cloned());
     }
 
-    let delegated_count = if shares.len() > 1 { peers.len() * MAX_SHARES_PER_PEER } else { 0 };
     let repack_share = async |(index, share): (usize, &Share)| {
         let repack_locally = || async { share.repack(context).await.into_iter().flatten().flatten().collect() };
-        if index >= delegated_count {
+        if index >= delegated_count || shares.len() == 1 {
             return repack_locally().await;
         }
         let mut request = std::pin::pin!(request_repack(context, &peers[index % peers.len()], share));

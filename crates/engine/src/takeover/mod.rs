@@ -31,9 +31,10 @@ use crate::log::{DescriptorWrite, StoredDescriptor};
 const LEASE_MARGIN: f64 = 1.1;
 /// A claim that has not been renewed for this many heartbeat intervals is taken over.
 const CLAIM_INTERVAL_COUNT: u32 = 4;
-const CLAIM_POLL_DELAY: Duration = Duration::from_millis(50);
+/// Every host that waits for a recovery polls the same key, so they must do it rarely, and without hedging.
+const CLAIM_POLL_DELAY: Duration = Duration::from_millis(400);
 /// Each share that is being repacked is in memory.
-const MAX_CONCURRENT_SHARES: usize = 10;
+const MAX_CONCURRENT_SHARES: usize = 8;
 /// Bounds the disks whose records of one share are in memory uncompressed.
 const MAX_DECODED_DISKS: usize = 16;
 
@@ -192,8 +193,8 @@ async fn begin_sealing(
             LogState::Sealing => {
                 lease_start.get_or_insert(stored.observed_at);
                 if context.environment.get_boot_time() < stored.observed_at + claim_duration {
-                    tokio::time::sleep(CLAIM_POLL_DELAY).await;
-                    stored = context.refresh_descriptor(Class::Control, stored).await?;
+                    tokio::time::sleep(context.environment.add_jitter(CLAIM_POLL_DELAY)).await;
+                    stored = context.refresh_descriptor(Class::Heartbeat, stored).await?;
                     continue;
                 }
             }
