@@ -38,9 +38,8 @@ duplicates follow at doubling intervals. The first definite answer counts. Bulk 
 since they are slow whenever they fill the link.
 
 - The original keeps running. A shorter timeout would discard the progress of a store that is merely slow.
-- Each success earns a fifth of a duplicate, in requests and bytes, so an overloaded store gets at most 20% more. A store
-  that suddenly takes 1 s longer gets under 100 duplicates, and then none. At 20% hanging the budget runs out, and p99 is
-  810-910 (model).
+- Duplicates have a budget of requests and bytes. One that answers first and in time earns twice its cost, and any other
+  success 0.2% of its own. At first every success earned 20%: see [An overloaded shard](#an-overloaded-shard).
 - Safety needs no new argument: to the store, a duplicate is a retry after a timeout. A 409 or 412 on either request
   leads to the usual read-back, and to another attempt if the key is absent or unchanged.
 - A duplicate can land after its slot was truncated and deleted. Recovery starts at the floor and never sees it, but it
@@ -72,9 +71,34 @@ slowest flush took 259 ms, and 47 responses were over 5 ms late. No stall was fo
 The same sequence with the store on a separate 4-core machine had p99 2.4 s, against 0.5 s in a later run. But that pair
 was slow throughout, with a third or more of all responses late, and the deletion did not raise their number.
 
+## An overloaded shard
+
+The tables above used the budget of 20%, and shards that were slow whatever they were sent. The full fleet then collapsed
+in two of its first four runs. One shard's link was near its limit, once through stolen CPU time and once at 75%. When
+its queue passed 500 ms, every PUT to it was duplicated. A budget of 20% of all traffic is six times one shard's share,
+so the budget never bound, and every lane of every host ended up waiting there. The design had been checked only
+against a store that was slow everywhere.
+
+Two changes followed. Duplicates continue only while they help, which an overloaded shard's never do. And while more than
+an eighth of the lanes have been busy for over a second, copies shrink: they are 70% of the bytes, and the existing
+congestion signal, the fastest of 16 requests, cannot see one slow shard.
+
+Four hosts at the open-loop load, and six shards, one with its link capped at 112 MB/s for a share of 140 MB/s; 45 s.
+
+| Build | p50 / p99 / max, ms |
+|---|---|
+| 7e67ba8, no duplicates | 163 / 966 / 2,035 |
+| Duplicates with a budget of 20% | 1,436 / 43,151 / 77,980; 82% of the load carried |
+| The same, and copies shrink | 418 / 1,852 / 3,232 |
+| Both changes, shrinking above 2 overdue lanes | 144 / 417 / 823 |
+| **Both changes, above 4** | 142 / 421 / 1,108; 141 / 553 / 988; 146 / 501 / 892 |
+
+With 2 lanes, 10% of hanging requests shrank the copies too, and took the model's p99 above its test's 250 ms, to 364.
+
+I first tried to add a shared link to the paused-clock model. Every variant collapsed there, with or without the change.
+The model divides sizes by 50, so timeouts and budgets that depend on bytes do not scale, and I did not trust it.
+
 ## What stays unexplained
 
-The cause in the fleet run is unknown. Two causes reproduce its size:
-about 10% of all requests hanging, which is now handled, and one shard that is silent for about 20 s, which is not. Mass
-deletion alone does not. Why a shard or the network would have done either was not found. The garbage that set that run
-apart no longer accumulates.
+The run that began this had no duplicates, and its cause was not recorded. An overloaded shard is the best guess. A
+shard that is silent for 20 s gives the same figures, and still stalls all flushes.

@@ -60,6 +60,16 @@ an idle taker:
 
 With two busy peers and a busy taker on links of 230-310 MB/s, one run took 7.1 s. A log of 16 shares needs eight peers.
 
+Two later changes came from larger runs.
+
+- With `--on auto` on 30 hosts, a takeover took 14.8 s. The 27 hosts that waited polled the descriptor every 50 ms with
+  hedged reads, its shard throttled, and one in 30 of the recoverer's own reads backed off with them. They now poll every
+  200-400 ms, unhedged.
+- Without peers, 16 shares cost 1,000 PUTs more than one. Shares that stay on the recoverer are now five times as large.
+  In `--scenario partition` on 8 cores, where the lease hides nothing, the forced disk took 3.6-4.0 s with no shares, 3.9-4.2 s
+  with small ones and 3.8-4.1 s with large ones (three runs each, in parallel). A disk's delta still waits for every
+  share, and for one more PUT than before.
+
 ## A live host that is sealed
 
 | Design | Other disks stall | Forced disk readable |

@@ -4,6 +4,7 @@
 //! transfer rate shrink by the same factor, so request rates and latencies equal those of the full load.
 
 use std::collections::BTreeSet;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -25,6 +26,7 @@ const FLUSHES_PER_SECOND: f64 = 400.0;
 const SIZE_DIVISOR: u64 = 50;
 const TRANSFER_BYTES_PER_SECOND: f64 = 100e6 / SIZE_DIVISOR as f64;
 const BLOCKS_PER_DISK: u64 = 256;
+const SHARD_COUNT: u64 = 30;
 
 /// The behaviour of the store, which a test may change at any time.
 #[derive(Clone, Copy, Default)]
@@ -37,6 +39,8 @@ pub struct Conditions {
     pub hanging_fraction: f64,
     pub are_deletes_throttled: bool,
     pub added_latency: Duration,
+    /// The further latency of every PUT for one key in `SHARD_COUNT`.
+    pub slow_shard_latency: Duration,
 }
 
 struct WriteLimit {
@@ -64,6 +68,7 @@ pub struct Activity {
     pub put_count: usize,
     /// PUTs of a commit object that had been sent before.
     pub duplicate_count: usize,
+    pub commit_bytes: usize,
     pub throttled_count: usize,
     pub deleted_key_count: usize,
 }
@@ -121,7 +126,14 @@ impl Backend for LimitedBackend {
         if condition == PutCondition::Absent && !self.sent_slot_keys.lock().insert(key.to_owned()) {
             self.activity.lock().duplicate_count += 1;
         }
-        self.send_request(1, body.iter().map(Bytes::len).sum(), self.connection.put(key, body, condition)).await
+        let byte_count = body.iter().map(Bytes::len).sum();
+        self.activity.lock().commit_bytes += if condition == PutCondition::Absent { byte_count } else { 0 };
+        let shard_latency = self.limit.lock().conditions.slow_shard_latency;
+        let shard = BuildHasherDefault::<DefaultHasher>::new().hash_one(key) % SHARD_COUNT;
+        if shard == 0 && !shard_latency.is_zero() {
+            sleep(shard_latency).await;
+        }
+        self.send_request(1, byte_count, self.connection.put(key, body, condition)).await
     }
 
     async fn list(&self, prefix: &str, start_after: Option<&str>, limit: usize) -> Result<ListPage, StoreError> {

@@ -7,7 +7,7 @@ use wakedisk_sim::{Fault, FaultRates, Method};
 use wakedisk_store::StoreError;
 
 use crate::fixture::{Cluster, Image, sleep_seconds};
-use crate::loaded_fleet::{Conditions, LoadedFleet};
+use crate::loaded_fleet::{Activity, Conditions, LoadedFleet};
 
 /// A host's share of one partition's 3,500 writes/s in a fleet of 30.
 const WRITE_RATE_PER_HOST: f64 = 117.0;
@@ -97,6 +97,18 @@ async fn healthy_store_gets_no_duplicates_and_a_slow_one_few() {
     let duplicate_count = fleet.measure_activity(20).await[0].duplicate_count;
     assert!((1..=100).contains(&duplicate_count), "duplicate_count={duplicate_count}");
     assert_eq!(fleet.measure_activity(20).await[0].duplicate_count, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn overloaded_shard_gets_few_duplicates_and_smaller_objects() {
+    let fleet = start_loaded_host(Conditions::default()).await;
+    let usual_bytes = fleet.measure_activity(30).await[0].commit_bytes;
+    fleet.set_conditions(Conditions { slow_shard_latency: Duration::from_secs(3), ..Conditions::default() });
+    sleep_seconds(10).await;
+    // About 90 commit objects go to the slow shard.
+    let Activity { duplicate_count, commit_bytes, .. } = fleet.measure_activity(30).await.remove(0);
+    assert!(duplicate_count <= 15, "duplicate_count={duplicate_count}");
+    assert!(commit_bytes < usual_bytes / 2, "commit_bytes={commit_bytes} usual_bytes={usual_bytes}");
 }
 
 #[tokio::test(start_paused = true)]
