@@ -89,7 +89,7 @@ wide and also needs frequent wakes and a fast store. The campaign is weakest at 
 
 ## Runs
 
-No run had a violation, a panic or an `fsck` problem. **Four runs failed**; [Findings](#findings) has their causes.
+No run had a violation, a panic or an `fsck` problem. **Five runs failed**; [Findings](#findings) has their causes.
 None was repeated at its commit. A zombie flush is one issued after
 another machine's wake had returned, including those to a dead host; none succeeded.
 
@@ -116,11 +116,17 @@ another machine's wake had returned, including those to a dead host; none succee
 | One machine, shares | 95163ce | 6, 128 | 5 | 227 | 423,806 (57,036) | 1,503 | 0.8 M | 21 |
 | One machine, operators: **failed** | 95163ce | 5, 48 | 5 | 213 | 116,690 (15,719) | 202 | 0.3 M | 5 |
 | One machine, operators | dd8d0da | 5, 48 | 5 | 212 | 115,700 (17,906) | 291 | 0.3 M | 6 |
+| One machine | 38fa19b | 4, 128 | 5 | 177 | 482,959 (66,502) | 1,311 | 0.9 M | 23 |
+| One machine, small limits | 38fa19b | 4, 64 | 5 | 178 | 393,153 (46,059) | 895 | 0.7 M | 15 |
+| One machine, churn | 38fa19b | 4, 80 | 4 | 126 | 733,201 (76,947) | 3,453 | 2.1 M | 91 |
+| One machine, shares | 38fa19b | 6, 128 | 5 | 226 | 456,771 (62,963) | 1,456 | 0.9 M | 13 |
+| One machine, operators | 38fa19b | 5, 48 | 5 | 216 | 118,534 (16,125) | 493 | 0.3 M | 4 |
 | 12 machines, A | 54395c6 | 8, 1,200 | 13 | 538 | 9,778,752 (1,196,307) | 67,219 | 21.1 M | 425 |
 | 12 machines, B | 0839c3a | 8, 1,500 | 12 | 495 | 9,990,697 (1,644,206) | 83,460 | 22.6 M | 534 |
 | 12 machines, C | 754ed2b | 8, 1,500 | 13 | 510 | 9,923,786 (1,635,814) | 59,490 | 22.2 M | 568 |
 | 12 machines, D | 0a00115 | 8, 1,500 | 13 | 504 | 10,300,642 (1,691,126) | 57,230 | 22.6 M | 560 |
 | 12 machines, E: **failed** | 95163ce | 8, 1,500 | 15 | 607 | 11,979,978 (1,962,640) | 61,369 | 26.0 M | 669 |
+| 12 machines, F: **failed** | 38fa19b | 8, 1,500 | 15 | 593 | 11,510,916 (1,877,336) | 75,671 | 25.4 M | 622 |
 
 "Small limits" has 16 MiB of memory and of cache, 4 lanes, packs of 256 KiB, and checkpoints and GC every 2 s. "Churn"
 has `--session-duration 2s --host-fault-interval 3s --latency 2ms..20ms`. A to D had 8 hosts of 4 cores, the standard
@@ -132,7 +138,8 @@ The goal was 500 faults and 10 million flushes. C is 0.8% short of the flushes; 
 repeat those at 754ed2b, once each, and D has the same machine faults as C.
 
 E has the seed, limits and machine faults of D, runs 120 s longer, and adds `--operators 6 --share-fault-percent 10`.
-Its machine faults began 130 s after the start, and its longest flush took 60 s. The two further runs on one machine
+Its machine faults began 130 s after the start, and its longest flush took 60 s. F repeats E, with machine faults
+from 32 s on and a longest flush of 50 s. The two further runs on one machine
 have `--host-fault-interval 8s --store-fault-interval 3s`, and hosts with `--commit-size-target=256K --cache-size=128M
 --log-size-target=16M --inline-limit=16M`:
 
@@ -141,36 +148,37 @@ have `--host-fault-interval 8s --store-fault-interval 3s`, and hosts with `--com
 | Operators | `--seed 4 --hosts 5 --guests 6 --disks 48 --operators 24 --share-fault-percent 25` | 10s |
 | Shares | `--seed 5 --hosts 6 --guests 16 --share-fault-percent 15` | 5s |
 
-| At 95163ce | E | Operators | Shares | Small limits |
+| At 38fa19b | F | Operators | Shares | Small limits |
 |---|---|---|---|---|
-| Shares that peers finished | 324 | 50 | 115 | 74 |
-| Operators' requests that timed out or found no host | 16,306 | 14,858 | | |
-| Deletions of disks and snapshots, and snapshot creations, whose repetition found them done | 419 | 257 | | |
-| Successful deletions; restores; forks; resizes | 663; 1,368; 245; 463 | 395; 827; 156; 273 | | |
-| Operators' verified reads | 3,470 | 2,321 | | |
-| Snapshots that had to have an unflushed write; that were allowed not to | 486; 35 | 323; 33 | | |
+| Shares that peers finished | 299 | 61 | 121 | 70 |
+| Faults during a share | 35 | 16 | 18 | |
+| Operators' requests that timed out or found no host | 15,674 | 14,190 | | |
+| Deletions of disks and snapshots, and snapshot creations, whose repetition found them done | 348 | 219 | | |
+| Successful deletions; restores; forks; resizes | 598; 1,182; 209; 392 | 347; 742; 139; 251 | | |
+| Operators' verified reads | 3,242 | 2,068 | | |
+| Snapshots that had to have an unflushed write; that were allowed not to | 460; 47 | 283; 28 | | |
 
-| Fault | A | B | C | E |
-|---|---|---|---|---|
-| SIGKILL; SIGSTOP; partition, during a share | | | | 14; 6; 12 |
-| SIGKILL, with the cache kept or deleted | 60 | 46 | 44 | 54 |
-| SIGKILL during a recovery; during a GC pass | 15; 31 | 10; 26 | 13; 27 | 10; 29 |
-| SIGSTOP; during a recovery | 54; 11 | 49; 8 | 50; 11 | 52; 13 |
-| Graceful restart | 28 | 23 | 23 | 28 |
-| Cache corrupted; deleted | 29; 28 | 23; 24 | 25; 24 | 24; 30 |
-| API unreachable for peers | 31 | 24 | 26 | 34 |
-| Host cut off from peers and store | | 50 | 49 | 54 |
-| Host's store requests dropped or refused; responses dropped | 47; 31 | 42; 29 | 45; 29 | 51; 34 |
-| Store outage | 15 | 15 | 15 | 17 |
-| 500, 503, 409, error after a write, lost response | 78 | 70 | 73 | 85 |
-| Late writes | 30 | 30 | 30 | 34 |
-| *Machine:* power loss (after A, once of all 8 hosts) | 10 | 4 | 4 | 4 |
-| *Machine:* destroyed | 2 | 2 | 2 | 2 |
-| *Machine:* paused for 12 to 45 s (after A, once a store shard) | 3 | 4 | 4 | 4 |
-| *Machine:* two-way; one-way network partition | 10; 10 | 4; 4 | 4; 4 | 4; 4 |
-| *Machine:* packet loss, duplication and reordering | 5 | 1 | 1 | 1 |
-| *Machine:* clock jump (after A, of all 8 hosts) | 5 | 3 | 3 | 3 |
-| *Machine:* cache disk full; slow | 2; 3 | 2; 2 | 2; 2 | 2; 2 |
+| Fault | A | B | C | E | F |
+|---|---|---|---|---|---|
+| SIGKILL; SIGSTOP; partition, during a share | | | | 14; 6; 12 | 11; 8; 16 |
+| SIGKILL, with the cache kept or deleted | 60 | 46 | 44 | 54 | 47 |
+| SIGKILL during a recovery; during a GC pass | 15; 31 | 10; 26 | 13; 27 | 10; 29 | 11; 27 |
+| SIGSTOP; during a recovery | 54; 11 | 49; 8 | 50; 11 | 52; 13 | 55; 14 |
+| Graceful restart | 28 | 23 | 23 | 28 | 26 |
+| Cache corrupted; deleted | 29; 28 | 23; 24 | 25; 24 | 24; 30 | 24; 30 |
+| API unreachable for peers | 31 | 24 | 26 | 34 | 28 |
+| Host cut off from peers and store | | 50 | 49 | 54 | 49 |
+| Host's store requests dropped or refused; responses dropped | 47; 31 | 42; 29 | 45; 29 | 51; 34 | 51; 34 |
+| Store outage | 15 | 15 | 15 | 17 | 17 |
+| 500, 503, 409, error after a write, lost response | 78 | 70 | 73 | 85 | 85 |
+| Late writes | 30 | 30 | 30 | 34 | 34 |
+| *Machine:* power loss (after A, once of all 8 hosts) | 10 | 4 | 4 | 4 | 4 |
+| *Machine:* destroyed | 2 | 2 | 2 | 2 | 2 |
+| *Machine:* paused for 12 to 45 s (after A, once a store shard) | 3 | 4 | 4 | 4 | 4 |
+| *Machine:* two-way; one-way network partition | 10; 10 | 4; 4 | 4; 4 | 4; 4 | 4; 4 |
+| *Machine:* packet loss, duplication and reordering | 5 | 1 | 1 | 1 | 1 |
+| *Machine:* clock jump (after A, of all 8 hosts) | 5 | 3 | 3 | 3 | 3 |
+| *Machine:* cache disk full; slow | 2; 3 | 2; 2 | 2; 2 | 2; 2 | 2; 2 |
 
 Three failures were the campaign's own. In E, a host lost a disk during a pause, and then exited with status 1 after
 SIGTERM, as documented. A background task logged a warning after the final error, and the campaign looked for that error
@@ -182,9 +190,17 @@ after SIGTERM: it had lost two disks while it stopped, and that status is intend
 
 ## Findings
 
-None breaks one of the five promises. The first two are wrong answers of the API, and the third breaks the rule that
-faults cost time, not errors.
+None breaks one of the five promises. The second and third are wrong answers of the API, and the fourth breaks the rule
+that faults cost time, not errors.
 
+- **A refused wake can end the attachment of a holder that was taken over (open).** In F, the guest of disk 548 got an
+  error in epoch 3. Peers had recovered its host's log, so the disk counted as asleep. The only other call in progress was
+  a normal wake on another host, which lasted about 16 s: that host was cut off, had its writes delayed, and was sealed
+  too. The guest's machine woke the disk again and got epoch 5; only then did the other wake end, with `held_elsewhere`.
+  So its swap must have landed, as epoch 4, and it later read epoch 5 as a conflict. This is an inference from the record
+  and the recoveries in the logs: swaps are not logged, and the holder's machine was destroyed later in the run.
+  The guest's error is the documented result of a wake after a takeover, and a host cannot tell whether a swap that has
+  since been replaced had landed. The check assumes that a refused wake has no effect, and has not been changed.
 - **A host that was taken over answers from its old head (fixed in dd8d0da).** In the run with operators at 95163ce,
   host m3 was paused and cut off from the store, and a peer recovered its log. The operator restored the disk and deleted
   snapshot `a` through other hosts. Its `snapshot create` of `a` timed out, and m3, which still had the disk open,
