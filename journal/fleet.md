@@ -34,7 +34,8 @@ What did not work:
 
 ## 300 hosts
 
-Each has 10 disks and 5 flushes/s, beside 37,200 sleeping disks with 10 dead objects each, during a GC pass. 6 machines.
+Each has 10 disks and 5 flushes/s, beside 37,200 sleeping disks with 10 dead objects each, during a GC pass. The hosts
+share 3 to 6 machines. The three pairs ran for 420, 200 and 130 s, so the pass is a growing part of their rates.
 
 | Hosts | Build | PUT/s | GET/s | LIST/s | Deleted keys/s | Peak RSS, MiB | Healthy hosts sealed |
 |---|---|---|---|---|---|---|---|
@@ -42,6 +43,8 @@ Each has 10 disks and 5 flushes/s, beside 37,200 sleeping disks with 10 dead obj
 | 300 | 5934355 | 21.6, and 1.5 refused | 2.0 | 0.5 | 22 | 43-50, but 73 and 79 on two | 3 |
 | 30 | 465e58a | 21.0 | 13.8 | 6.4 | 79 | 47-49 | 0 |
 | 300 | 465e58a | 19.4, and 1.4 refused | 2.7 | 0.9 | 22 | 44-50 | 0 |
+| 30 | 38fa19b | 21.3 | 17.1 | 8.1 | 93 | 45-50 | 0 |
+| 300 | 38fa19b | 19.4, and 1.0 refused | 3.2 | 1.2 | 22 | 42-51 | 0 |
 
 Before the pass, both sizes send 1.4 GET/s and 0.1 LIST/s per host: a watcher reads three logs whatever the fleet's size.
 A pass costs each of 300 hosts less, because the disks are divided and only the 38 pages of heads are not.
