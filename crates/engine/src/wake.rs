@@ -119,8 +119,17 @@ impl Engine {
             return Ok(disk);
         }
         let context = &self.context;
+        // A swap that landed has ended the previous attachment, so the wake can no longer be reported as refused.
+        let mut may_have_landed = false;
         loop {
-            let stored = self.read_released_head(name, mode == WakeMode::Force).await?;
+            let stored = match self.read_released_head(name, mode == WakeMode::Force).await {
+                Err(error @ EngineError::HeldElsewhere { .. }) if may_have_landed => {
+                    return Err(EngineError::Fenced(format!(
+                        "this host may have held the disk briefly, but now {error}"
+                    )));
+                }
+                result => result?,
+            };
             let attachment_id = match mode {
                 WakeMode::Resume(expected) if stored.head.is_resumable && expected == stored.head.attachment_id => {
                     expected
@@ -142,11 +151,17 @@ impl Engine {
                 wake_nonce: context.environment.generate_random(),
                 ..stored.head.clone()
             };
-            if let HeadWrite::Written(stored) = context.swap_head(Class::Control.into(), &stored, head).await? {
-                let disk = Disk::open(context.clone(), stored, manifest, log);
-                disk.adopt_prefetch(prefetch);
-                self.register_disk(disk.clone());
-                return Ok(disk);
+            let (epoch, wake_nonce) = (head.epoch, head.wake_nonce);
+            match context.swap_head(Class::Control.into(), &stored, head).await? {
+                HeadWrite::Written(stored) => {
+                    let disk = Disk::open(context.clone(), stored, manifest, log);
+                    disk.adopt_prefetch(prefetch);
+                    self.register_disk(disk.clone());
+                    return Ok(disk);
+                }
+                HeadWrite::Conflict(StoredHead { head, .. }) => {
+                    may_have_landed |= head.epoch > epoch || head.wake_nonce == wake_nonce;
+                }
             }
         }
     }

@@ -142,7 +142,7 @@ impl Host {
                 world.recorder.record_event("wake.refused", (&record.name, error.to_string()));
                 let mut oracle = record.oracle.lock();
                 let is_expected = match error {
-                    EngineError::HeldElsewhere { .. } => mode != WakeMode::Force,
+                    EngineError::HeldElsewhere { .. } | EngineError::Fenced(_) => mode != WakeMode::Force,
                     EngineError::Conflict(_) => {
                         matches!(mode, WakeMode::Resume(_)) || !oracle.must_exist_since(started_at)
                     }
@@ -152,8 +152,8 @@ impl Host {
                 if !is_expected {
                     world.report_failure(record, format!("{mode:?} wake failed: {error:?}"));
                 }
-                match mode {
-                    WakeMode::Force => oracle.end_attempt(attempt, false),
+                match (mode, error) {
+                    (WakeMode::Force, _) | (_, EngineError::Fenced(_)) => oracle.end_attempt(attempt, false),
                     _ => oracle.discard_attempt(attempt),
                 }
             }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use wakedisk_block::BlockDevice;
 use wakedisk_engine::{Disk, EngineError, RequestScope, WakeMode};
-use wakedisk_sim::Method;
+use wakedisk_sim::{Fault, Method};
 
 use crate::fixture::{Cluster, Host, Image, parse_name, sleep_seconds};
 
@@ -90,4 +90,26 @@ async fn forced_wake_that_expires_while_reading_the_descriptor_evicts_nobody() {
     assert_eq!(result.err(), Some(EngineError::Expired));
     Image::default().write_blocks(&disk, 0..1).await;
     disk.flush().await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn wake_that_ended_an_attachment_is_not_reported_as_refused() {
+    let cluster = Cluster::default();
+    let (stale, waker) = (StaleHolder::start(&cluster).await, cluster.start_host().await);
+    // The wake's swap lands, and then its host loses the store.
+    let mut has_swapped = false;
+    waker.connection.set_interceptor(move |request| {
+        let fault = has_swapped.then_some(Fault::LoseRequest);
+        has_swapped |= request.method == Method::Put && request.key.starts_with("heads/");
+        fault.or(has_swapped.then_some(Fault::LoseResponse))
+    });
+    let take_over = async {
+        sleep_seconds(60).await;
+        assert!(stale.heal_during(stale.disk.flush()).await.is_err());
+        stale.peer.wake_disk("disk").await;
+        waker.connection.clear_interceptor();
+    };
+    let name = parse_name("disk");
+    let result = futures::join!(waker.engine.wake_disk(&name, WakeMode::Normal), take_over).0.map(drop);
+    assert!(matches!(result, Err(EngineError::Fenced(_))), "{result:?}");
 }
