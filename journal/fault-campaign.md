@@ -193,7 +193,7 @@ after SIGTERM: it had lost two disks while it stopped, and that status is intend
 None breaks one of the five promises. The second and third are wrong answers of the API, and the fourth breaks the rule
 that faults cost time, not errors.
 
-- **A refused wake can end the attachment of a holder that was taken over (open).** In F, the guest of disk 548 got an
+- **A refused wake can end the attachment of a holder that was taken over (fixed in b6c4762).** In F, the guest of disk 548 got an
   error in epoch 3. Peers had recovered its host's log, so the disk counted as asleep. The only other call in progress was
   a normal wake on another host, which lasted about 16 s: that host was cut off, had its writes delayed, and was sealed
   too. The guest's machine woke the disk again and got epoch 5; only then did the other wake end, with `held_elsewhere`.
@@ -201,6 +201,7 @@ that faults cost time, not errors.
   and the recoveries in the logs: swaps are not logged, and the holder's machine was destroyed later in the run.
   The guest's error is the documented result of a wake after a takeover, and a host cannot tell whether a swap that has
   since been replaced had landed. The check assumes that a refused wake has no effect, and has not been changed.
+  A test that loses the swap's response reproduces the answer. A wake whose swap may have landed now answers `fenced`.
 - **A host that was taken over answers from its old head (fixed in dd8d0da).** In the run with operators at 95163ce,
   host m3 was paused and cut off from the store, and a peer recovered its log. The operator restored the disk and deleted
   snapshot `a` through other hosts. Its `snapshot create` of `a` timed out, and m3, which still had the disk open,

@@ -109,7 +109,11 @@ decompress, cache and verify 8.8 GB, and run the tunnel.
 
 At 38fa19b with GC deleting, 20 idle hosts finished in 18.8-27.4 s. The other hosts' p99 rose from 201 to 420 ms, in the
 seconds in which the shards sent 4-7 GB/s and some PUTs were refused. One shard had 30-39% steal, and the causes were
-not separated. After the 2,000 disks went to sleep, p99 was 836 ms for 10 s, with PUTs throttled.
+not separated. In the worst 10 s the store refused 163 PUT/s and accepted 1,045, with 3,600 deleted keys/s. That is a third
+of its write limit, so one partition or shard must have been at its own. The commit rate now yields to far fewer 503s
+than it did when this row passed ([throttling.md](throttling.md)), which is the first thing to test.
+
+After the 2,000 disks went to sleep, p99 was 836 ms for 10 s, with PUTs throttled.
 
 Survivors are a harder case than idle hosts: each has 6 cores, 5,000 flushes/s and 200 more guests that read 17.6 GB.
 

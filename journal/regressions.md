@@ -30,5 +30,5 @@ requests are the same. So the cost is in the client, which now reads the host's 
 
 **Partition.** The ranges overlap widely. The forced wake first waits 1.5 s for the holder to put the disk to sleep, so
 the recovery, and not the lease, decides the time. The probable cause is that a disk's delta now follows all
-[shares](takeover.md#dividing-the-work), which take 1,000 more PUTs and gain nothing within one machine. That was not
-tested.
+[shares](takeover.md#dividing-the-work), which take 1,000 more PUTs and gain nothing within one machine. Larger shares
+without peers gained about 0.1 s of it.
