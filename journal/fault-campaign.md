@@ -180,6 +180,10 @@ have `--host-fault-interval 8s --store-fault-interval 3s`, and hosts with `--com
 | *Machine:* clock jump (after A, of all 8 hosts) | 5 | 3 | 3 | 3 | 3 |
 | *Machine:* cache disk full; slow | 2; 3 | 2; 2 | 2; 2 | 2; 2 | 2; 2 |
 
+At b6c4762, F and the five runs on one machine were repeated once each with the same settings, and all passed; the
+figures are in `docs/testing.md`. That does not show that the race of disk 548 recurred: only its test does. The
+simulator's oracle now accepts `Fenced` from a normal wake, and the campaign's check is unchanged.
+
 Three failures were the campaign's own. In E, a host lost a disk during a pause, and then exited with status 1 after
 SIGTERM, as documented. A background task logged a warning after the final error, and the campaign looked for that error
 in the last line only. It now takes the last `error:` line, and requires the status and no panic. E had no other problem.
