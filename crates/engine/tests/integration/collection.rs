@@ -53,8 +53,7 @@ async fn shares_disks_between_hosts_and_only_lists_unchanged_ones() {
     sleep_seconds(60).await;
 
     assert_eq!(cluster.count_objects("packs/"), 30);
-    let get_examined_count =
-        |host: &Host| host.engine.get_metrics().iter().find(|metric| metric.name == "gc_examined_disks").unwrap().value;
+    let get_examined_count = |host: &Host| host.get_metric("gc_examined_disks");
     assert_eq!(hosts.iter().map(get_examined_count).sum::<f64>(), 60.0);
     assert!(hosts.iter().all(|host| get_examined_count(host) > 0.0));
 

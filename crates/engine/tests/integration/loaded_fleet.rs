@@ -222,7 +222,7 @@ impl LoadedFleet {
         for (host, activity) in self.hosts.iter().zip(&activities) {
             let flush_rate = activity.flush_latencies.len() as f64 / seconds as f64;
             assert!(flush_rate > 0.9 * FLUSHES_PER_SECOND, "flush_rate={flush_rate}");
-            assert!(host.engine.get_metrics().iter().any(|metric| metric.name == "sealed_logs" && metric.value == 0.0));
+            assert_eq!(host.get_metric("sealed_logs"), 0.0);
         }
         activities
     }
