@@ -1,6 +1,7 @@
 //! The HTTP client. A new call is one method built on `build_request` and `send_request`.
 
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -9,6 +10,7 @@ use reqwest::header::{AUTHORIZATION, HeaderMap, HeaderValue};
 use reqwest::{Certificate, Method, Request, RequestBuilder, Response, Url};
 use serde::de::DeserializeOwned;
 
+use crate::probe::{ProbeResult, SharedProbe};
 use crate::{
     ApiError, Attachment, CLOCK_HEADER, CreateRequest, DEADLINE_HEADER, Disk, DiskPage, DiskStatus, DrainReport,
     ErrorKind, Host, HostList, HostTime, Limits, ListQuery, SleepQuery, WakeRequest,
@@ -35,12 +37,14 @@ impl Default for ClientOptions {
     }
 }
 
-/// A client of one host. Clones share their connections.
+/// A client of one host. Clones share their connections and their probes of the host's clock.
 #[derive(Debug, Clone)]
 pub struct Client {
     http: reqwest::Client,
     api_url: String,
     timeout: Duration,
+    probe_timeout: Option<Duration>,
+    probe: Arc<SharedProbe>,
 }
 
 /// Normalizes an API URL to have a scheme and no trailing slash. `HOST:PORT` means `http://HOST:PORT`.
@@ -100,7 +104,7 @@ impl Client {
         let http = builder.build().map_err(|error| {
             ApiError::invalid_argument(format!("cannot create a client for {api_url}: {}", get_root_cause(&error)))
         })?;
-        Ok(Self { http, api_url, timeout: options.timeout })
+        Ok(Self { http, api_url, timeout: options.timeout, probe_timeout: None, probe: Arc::default() })
     }
 
     /// Returns a client with the same connections whose calls fail after `timeout`.
@@ -108,9 +112,15 @@ impl Client {
         Self { timeout, ..self.clone() }
     }
 
+    /// Returns a client whose calls fail unless the host first answers a probe within `probe_timeout`. A paused host
+    /// accepts connections, and would otherwise use up the whole timeout.
+    pub fn with_probe_timeout(&self, probe_timeout: Duration) -> Self {
+        Self { probe_timeout: Some(probe_timeout), ..self.clone() }
+    }
+
     /// Returns a client with the same token and options for another host.
     pub fn with_api_url(&self, api_url: &str) -> Result<Self, ApiError> {
-        Ok(Self { api_url: parse_api_url(api_url)?, ..self.clone() })
+        Ok(Self { api_url: parse_api_url(api_url)?, probe: Arc::default(), ..self.clone() })
     }
 
     pub fn timeout(&self) -> Duration {
@@ -231,7 +241,7 @@ impl Client {
     /// Returns the response if its status is a success, and otherwise the error in its body.
     pub(crate) async fn get_response(&self, request: RequestBuilder) -> Result<Response, ApiError> {
         let mut request = request.build().map_err(|error| self.convert_transport_error(&error))?;
-        if request.method() != Method::GET {
+        if request.method() != Method::GET || self.probe_timeout.is_some() {
             self.add_deadline(&mut request).await?;
         }
         self.execute_request(request).await
@@ -240,19 +250,26 @@ impl Client {
     /// Reads the host's clock, and makes `request` expire there before it times out here.
     async fn add_deadline(&self, request: &mut Request) -> Result<(), ApiError> {
         let (start, timeout) = (Instant::now(), request.timeout().copied().unwrap_or(self.timeout));
-        let probe = self.build_request(Method::GET, "/v1/host").build();
-        let response = self.execute_request(probe.map_err(|error| self.convert_transport_error(&error))?).await?;
-        let now = response.headers().get(CLOCK_HEADER).and_then(|value| value.to_str().ok()?.parse::<HostTime>().ok());
-        // The connection is reused only once the body has been read.
-        response.bytes().await.map_err(|error| self.convert_transport_error(&error))?;
+        let probe_timeout = self.probe_timeout.unwrap_or(Duration::MAX).min(self.timeout);
+        let probe = tokio::time::timeout(probe_timeout, self.probe.join_or_send(self.read_clock()));
+        let now = probe.await.map_err(|_| self.describe_timeout(probe_timeout))??;
         let remaining = timeout.saturating_sub(start.elapsed());
         *request.timeout_mut() = Some(remaining);
-        // A host of an earlier release has no clock header.
         if let Some(now) = now {
             let deadline = HeaderValue::try_from(now.compute_deadline(remaining).to_string());
             request.headers_mut().insert(DEADLINE_HEADER, deadline.expect("a HostTime is ASCII"));
         }
         Ok(())
+    }
+
+    async fn read_clock(&self) -> ProbeResult {
+        // Every call that waits for this request applies its own timeout.
+        let request = self.http.get(format!("{}/v1/host", self.api_url)).build();
+        let response = self.execute_request(request.map_err(|error| self.convert_transport_error(&error))?).await?;
+        let now = response.headers().get(CLOCK_HEADER).and_then(|value| value.to_str().ok()?.parse::<HostTime>().ok());
+        // The connection is reused only once the body has been read.
+        response.bytes().await.map_err(|error| self.convert_transport_error(&error))?;
+        Ok(now)
     }
 
     async fn execute_request(&self, request: Request) -> Result<Response, ApiError> {
@@ -269,12 +286,16 @@ impl Client {
     }
 
     pub(crate) fn convert_transport_error(&self, error: &reqwest::Error) -> ApiError {
-        let message = if error.is_timeout() && !error.is_connect() {
-            format!("the host at {} did not answer within {}", self.api_url, humantime::format_duration(self.timeout))
-        } else {
-            format!("cannot reach the host at {}: {}", self.api_url, get_root_cause(error))
-        };
+        if error.is_timeout() && !error.is_connect() {
+            return self.describe_timeout(self.timeout);
+        }
+        let message = format!("cannot reach the host at {}: {}", self.api_url, get_root_cause(error));
         ApiError::new(ErrorKind::HostUnreachable, message)
+    }
+
+    fn describe_timeout(&self, timeout: Duration) -> ApiError {
+        let (api_url, timeout) = (&self.api_url, humantime::format_duration(timeout));
+        ApiError::new(ErrorKind::HostUnreachable, format!("the host at {api_url} did not answer within {timeout}"))
     }
 }
 

@@ -7,6 +7,7 @@ mod dev_file;
 mod error;
 mod lifecycle;
 mod maintenance;
+mod probe;
 mod size;
 mod transfer;
 mod types;

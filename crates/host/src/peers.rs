@@ -3,7 +3,6 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
-use anyhow::Context;
 use async_trait::async_trait;
 use axum::body::Bytes;
 use parking_lot::Mutex;
@@ -12,8 +11,8 @@ use wakedisk_engine::{AttachmentId, DiskName, Peers};
 
 use crate::settings::Settings;
 
-/// How long a takeover waits for any sign of life from another host.
-const HEALTH_CHECK_TIMEOUT: Duration = Duration::from_millis(300);
+/// How long a takeover waits for another host to answer a probe. A host that does is given time for the request.
+const TAKEOVER_PROBE_TIMEOUT: Duration = Duration::from_millis(300);
 
 /// Lets the other host's timeout error, which names the cause, arrive before ours.
 const FORWARDING_MARGIN: Duration = Duration::from_secs(5);
@@ -54,18 +53,8 @@ impl PeerClients {
         Ok(client)
     }
 
-    /// Fails quickly if the host is unresponsive. One that answers at all is given time for the request.
-    async fn send_if_responsive<T, F: Future<Output = Result<T, ApiError>>>(
-        &self,
-        api_url: &str,
-        send_request: impl FnOnce(Client) -> F,
-    ) -> anyhow::Result<T> {
-        let client = self.get_client(api_url)?;
-        let check_health = async {
-            let result = tokio::time::timeout(HEALTH_CHECK_TIMEOUT, client.check_health()).await;
-            anyhow::Ok(result.context("the host is unresponsive")??)
-        };
-        Ok(tokio::try_join!(async { Ok(send_request(client.clone()).await?) }, check_health)?.0)
+    fn get_takeover_client(&self, api_url: &str) -> Result<Client, ApiError> {
+        Ok(self.get_client(api_url)?.with_probe_timeout(TAKEOVER_PROBE_TIMEOUT))
     }
 }
 
@@ -73,13 +62,12 @@ impl PeerClients {
 impl Peers for PeerClients {
     async fn request_sleep(&self, api_url: &str, name: &DiskName, attachment_id: AttachmentId) -> bool {
         let query = SleepQuery { attachment: Some(attachment_id.to_string()) };
-        let send_request = async |client: Client| client.sleep_attachment(name.as_str(), &query).await;
-        let result = self.send_if_responsive(api_url, send_request).await;
+        let result = async { self.get_takeover_client(api_url)?.sleep_attachment(name.as_str(), &query).await }.await;
         result.inspect_err(|error| tracing::info!(disk = %name, %error, "the holder did not release the disk")).is_ok()
     }
 
     async fn request_repack(&self, api_url: &str, request: Bytes) -> Option<Bytes> {
-        let result = self.send_if_responsive(api_url, async |client| client.repack_share(request).await).await;
+        let result = async { self.get_takeover_client(api_url)?.repack_share(request).await }.await;
         result.inspect_err(|error| tracing::info!(api_url, %error, "a peer did not repack its share of a log")).ok()
     }
 }

@@ -97,11 +97,8 @@ impl Origin {
             }
             result => return result,
         };
-        let forwarding = async {
-            // A paused host accepts connections, and would otherwise use up the whole API timeout.
-            daemon.peers.get_client(&api_url)?.with_timeout(PROBE_TIMEOUT).check_health().await?;
-            send_request(daemon.get_forwarding_client(&api_url)?).await
-        };
+        let forwarding =
+            async { send_request(daemon.get_forwarding_client(&api_url)?.with_probe_timeout(PROBE_TIMEOUT)).await };
         forwarding.await.map_err(|error| match error.kind {
             ErrorKind::HostUnreachable => {
                 let hint = "`wake --force` takes it over";
