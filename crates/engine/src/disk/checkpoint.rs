@@ -95,20 +95,20 @@ impl Disk {
         edit_head: impl Fn(&mut Head) -> Result<()>,
     ) -> Result<()> {
         let requester = self.get_requester(class);
-        while !self.attempt_checkpoint(stored, requester, &mut extras, &edit_head).await? {
-            self.reattach(stored).await?;
+        while let Some(conflicting) = self.attempt_checkpoint(stored, requester, &mut extras, &edit_head).await? {
+            self.reattach(stored, conflicting).await?;
         }
         Ok(())
     }
 
-    /// Returns false if another host has changed the head.
+    /// Returns the current head if another host has changed it.
     pub(super) async fn attempt_checkpoint(
         &self,
         stored: &mut StoredHead,
         requester: Requester,
         extras: &mut CheckpointExtras,
         edit_head: &impl Fn(&mut Head) -> Result<()>,
-    ) -> Result<bool> {
+    ) -> Result<Option<StoredHead>> {
         let (frozen, generation, base) = {
             let mut state = self.state.lock();
             if let Some(reason) = self.progress.get_close_reason() {
@@ -133,14 +133,14 @@ impl Disk {
         }
         match self.context.swap_head(requester, stored, head).await {
             Ok(HeadWrite::Written(written)) => *stored = written,
-            Ok(HeadWrite::Conflict(_)) => {
+            Ok(HeadWrite::Conflict(conflicting)) => {
                 self.state.lock().layers.restore_frozen();
-                return Ok(false);
+                return Ok(Some(conflicting));
             }
             Err(error) => return Err(self.close_as_damaged(&error)),
         }
         self.install_checkpoint(stored, &base, requester).await;
-        Ok(true)
+        Ok(None)
     }
 
     /// Uploads `changes` and the manifest that has them on top of `base`.

@@ -31,8 +31,8 @@ impl Disk {
             self.context.logs.wait_for_active(),
             self.context.read_existing_head(requester, &self.key)
         );
-        if current.is_ok_and(|current| current.etag != stored.etag) {
-            return self.reattach(&mut stored).await;
+        if let Some(current) = current.ok().filter(|current| current.etag != stored.etag) {
+            return self.reattach(&mut stored, current).await;
         }
         let is_evicted = evicted_attachment == Some(self.attachment_id);
         // The old log acknowledges nothing any more, so this checkpoint covers every record in it that counts.
@@ -44,8 +44,9 @@ impl Disk {
             }
             Ok(())
         };
-        if !self.attempt_checkpoint(&mut stored, requester, &mut CheckpointExtras::default(), &move_head).await? {
-            return self.reattach(&mut stored).await;
+        let extras = &mut CheckpointExtras::default();
+        if let Some(conflicting) = self.attempt_checkpoint(&mut stored, requester, extras, &move_head).await? {
+            return self.reattach(&mut stored, conflicting).await;
         } else if is_evicted {
             return Err(self.close_as_fenced());
         }
@@ -53,13 +54,17 @@ impl Disk {
         Ok(())
     }
 
-    /// Takes the head back in a new epoch, or closes the disk for good. `stored` is the locked [`Disk::head`].
-    /// Must not be cancelled.
-    pub(super) async fn reattach(&self, stored: &mut StoredHead) -> Result<()> {
+    /// Takes the head back in a new epoch, or closes the disk for good. `stored` is the locked [`Disk::head`],
+    /// and `current` a newer version. Must not be cancelled.
+    pub(super) async fn reattach(&self, stored: &mut StoredHead, current: StoredHead) -> Result<()> {
         if let Some(reason) = self.progress.get_close_reason() {
             return Err(EngineError::Fenced(reason));
         }
-        let log = match self.reclaim_head(stored).await {
+        // The checkpoint that ends the guest's stall needs the recoverer's delta.
+        let (context, manifest) = (self.context.clone(), Manifest::new(current.head.manifest.clone()));
+        let requester = self.get_requester(Class::Control);
+        self.context.spawn_background(async move { drop(manifest.load_top(&context.pages, requester).await) });
+        let log = match self.reclaim_head(stored, current).await {
             Ok(Some(log)) => log,
             Ok(None) => return Err(self.close_as_fenced()),
             Err(error) => return Err(self.close_as_damaged(&error)),
@@ -88,11 +93,10 @@ impl Disk {
     }
 
     /// Returns the log that the head now names, or `None` if the disk is no longer this host's to take back.
-    async fn reclaim_head(&self, stored: &mut StoredHead) -> Result<Option<Arc<Log>>> {
+    async fn reclaim_head(&self, stored: &mut StoredHead, mut current: StoredHead) -> Result<Option<Arc<Log>>> {
         let (context, requester) = (&self.context, self.get_requester(Class::Control));
         let mut recovered_log = None;
         loop {
-            let current = context.read_existing_head(requester, &self.key).await?;
             if (current.head.attachment_id, current.head.wake_nonce) != (self.attachment_id, stored.head.wake_nonce) {
                 return Ok(None);
             }
@@ -108,14 +112,18 @@ impl Disk {
                     return Ok(None);
                 }
                 recovered_log = Some(holder.log_id);
+                current = context.read_existing_head(requester, &self.key).await?;
                 continue;
             }
             let log = context.logs.wait_for_active().await;
             let (epoch, holder) = (current.head.epoch + 1, Some(log.get_holder()));
             let head = Head { epoch, holder, is_resumable: false, ..current.head.clone() };
-            if let HeadWrite::Written(written) = context.swap_head(requester, &current, head).await? {
-                *stored = written;
-                return Ok(Some(log));
+            match context.swap_head(requester, &current, head).await? {
+                HeadWrite::Written(written) => {
+                    *stored = written;
+                    return Ok(Some(log));
+                }
+                HeadWrite::Conflict(conflicting) => current = conflicting,
             }
         }
     }
@@ -131,7 +139,11 @@ impl Disk {
                 return Ok(true);
             }
             let current = disk.context.read_existing_head(disk.get_requester(Class::Control), &disk.key).await?;
-            if current.etag == stored.etag { Ok(false) } else { disk.reattach(&mut stored).await.map(|()| true) }
+            if current.etag == stored.etag {
+                Ok(false)
+            } else {
+                disk.reattach(&mut stored, current).await.map(|()| true)
+            }
         };
         self.context.environment.run_detached(check_head).await
     }
