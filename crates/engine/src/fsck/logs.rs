@@ -4,12 +4,12 @@ use std::collections::BTreeSet;
 
 use futures::future::join_all;
 use futures::{StreamExt, stream};
-use wakedisk_format::{DiskKey, LogDescriptor, LogId, LogState, Record, keys};
+use wakedisk_format::{DiskKey, LogDescriptor, LogId, LogState, Record};
 
 use super::REQUESTER;
 use crate::context::Context;
 use crate::error::{EngineError, Result};
-use crate::takeover::{SlotId, get_seal_size, index_slot};
+use crate::takeover::{SlotId, index_slot, list_lane, read_records};
 
 /// With the lanes, bounds the memory of verifying records.
 const SLOT_READS_PER_LANE: usize = 4;
@@ -77,12 +77,9 @@ impl LogChecker<'_> {
 
     /// Returns the damaged slots from `floor` on. A lane never skips a slot, so its last one tells which must exist.
     async fn check_lane(&self, lane: usize, floor: u64, depth: Depth) -> Vec<(u64, EngineError)> {
-        let get_key = |slot| keys::format_slot_key(self.log_id, lane, slot);
-        let (prefix, below_floor) = (keys::format_lane_prefix(self.log_id, lane), floor.checked_sub(1).map(get_key));
-        let objects = self.context.store.list_all(REQUESTER, &prefix, below_floor.as_deref()).await;
-        let listed: BTreeSet<u64> = objects.iter().filter_map(|object| keys::parse_slot_key(&object.key)).collect();
-        let is_sealed = objects.last().is_some_and(|object| object.size == get_seal_size());
-        let end = listed.last().map_or(floor, |last| last + u64::from(!is_sealed));
+        let listed = list_lane(self.context, REQUESTER.class, self.log_id, lane, floor).await;
+        let end = listed.last().map_or(floor, |last| last.slot + u64::from(!last.is_seal));
+        let listed: BTreeSet<u64> = listed.iter().map(|listed| listed.slot).collect();
         // A listing can miss a slot that is created while it runs, so only a read shows that one is absent.
         let slots: Vec<u64> = (floor..end).filter(|slot| depth != Depth::Listing || !listed.contains(slot)).collect();
         let checks = slots
@@ -97,16 +94,13 @@ impl LogChecker<'_> {
         records.retain(|record| {
             (depth == Depth::Copies || !record.entry.is_copy) && self.disks.contains(&record.entry.disk_key)
         });
-        let Some((first, last)) = records.first().zip(records.last()) else { return Ok(()) };
-        let (key, start) = (slot.format_key(self.log_id), first.location.get_range().start);
-        let object = self.context.store.get(REQUESTER, &key, Some(start..last.location.get_range().end)).await;
-        let bytes = object.ok_or_else(|| EngineError::from_missing_object(&key))?.bytes;
+        let locations: Vec<_> = records.iter().map(|record| record.location).collect();
+        let encoded = read_records(self.context, REQUESTER.class, self.log_id, &locations).await?;
+        let key = slot.format_key(self.log_id);
         let verify = move || {
-            records.iter().try_for_each(|record| {
-                let range = record.location.get_range();
-                let range = (range.start - start) as usize..(range.end - start) as usize;
+            records.iter().zip(encoded).try_for_each(|(record, bytes)| {
                 let (id, name) = (record.entry.id, &record.entry.disk_key.name);
-                Record::decode(id, bytes.get(range).unwrap_or_default()).map(drop).map_err(|error| {
+                Record::decode(id, &bytes).map(drop).map_err(|error| {
                     let cause = format!("generation {} of disk {name}: {error}", id.generation);
                     EngineError::from_damaged_object(&key, cause)
                 })

@@ -11,8 +11,8 @@ use futures::future::join_all;
 use wakedisk_format::{ChangeSet, LogId, LogState, RecordId, decode_object, encode_object};
 use wakedisk_store::Class;
 
-use super::repack::{LoggedRecord, RepackedRecords, Share, get_span, group_by_slot};
-use super::seal::SlotId;
+use super::repack::{LoggedRecord, RepackedRecords, Share, group_by_slot};
+use super::slots::{SlotId, get_span};
 use crate::Engine;
 use crate::context::Context;
 use crate::error::{EngineError, Result};
@@ -47,6 +47,20 @@ pub(super) async fn find_peers(context: &Context, log_id: LogId) -> Vec<String> 
     tokio::time::timeout(PEER_SEARCH_TIMEOUT, search).await.unwrap_or_default()
 }
 
+fn get_share_size(context: &Context) -> u64 {
+    (context.config.log_size_target / SHARES_PER_LOG as u64).min(MAX_SHARE_SIZE)
+}
+
+/// Returns the bytes that `records`, which are in one slot, add to a share.
+fn compute_slot_weight(records: &[&LoggedRecord]) -> u64 {
+    let span = get_span(records.iter().map(|record| record.location));
+    (span.end - span.start).max(records.len() as u64 * MIN_RECORD_WEIGHT)
+}
+
+pub(super) fn fits_in_one_share<'a>(context: &Context, records: impl Iterator<Item = &'a LoggedRecord>) -> bool {
+    group_by_slot(records).values().map(|records| compute_slot_weight(records)).sum::<u64>() <= get_share_size(context)
+}
+
 /// Repacks `records` on `peers` and on this host. Damaged records are left out, with others of their disk.
 ///
 /// `get_age` estimates the order in which the slots were written. Slots of similar age share a host, so that blocks
@@ -58,7 +72,7 @@ pub(super) async fn repack_records(
     peers: &[String],
     get_age: impl Fn(SlotId) -> u64,
 ) -> BTreeMap<RecordId, ChangeSet> {
-    let share_size = (context.config.log_size_target / SHARES_PER_LOG as u64).min(MAX_SHARE_SIZE);
+    let share_size = get_share_size(context);
     let delegated_count = peers.len() * MAX_SHARES_PER_PEER;
     let mut slots = Vec::from_iter(group_by_slot(records));
     slots.sort_by_key(|(slot, _)| get_age(*slot));
@@ -68,8 +82,7 @@ pub(super) async fn repack_records(
             shares.push(Share { log_id, records: Vec::new() });
             last_size = 0;
         }
-        let span = get_span(&records);
-        last_size += (span.end - span.start).max(records.len() as u64 * MIN_RECORD_WEIGHT);
+        last_size += compute_slot_weight(&records);
         shares.last_mut().expect("a share was pushed").records.extend(records.into_iter().cloned());
     }
 

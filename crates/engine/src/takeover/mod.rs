@@ -7,6 +7,7 @@ mod delegate;
 mod repack;
 mod replay;
 mod seal;
+mod slots;
 mod watcher;
 
 use std::collections::BTreeMap;
@@ -21,7 +22,7 @@ use tokio::sync::{Semaphore, broadcast};
 use wakedisk_format::{AttachmentId, DiskKey, LogDescriptor, LogId, LogState, RecoveryOutcome, keys};
 use wakedisk_store::Class;
 
-pub(crate) use self::seal::{SlotId, get_seal_size, index_slot};
+pub(crate) use self::slots::{SlotId, index_slot, list_lane, read_records};
 pub(crate) use self::watcher::run_watcher;
 use crate::context::Context;
 use crate::error::{EngineError, Result};

@@ -1,7 +1,6 @@
 //! Copies records from a sealed log into packs. This publishes nothing, so any host may do it for a recoverer.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 
 use bytes::Bytes;
 use futures::future::join_all;
@@ -9,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use wakedisk_format::{ChangeSet, DiskId, LogId, PackId, PackPosition, Record, RecordId};
 use wakedisk_store::{Class, Requester};
 
-use super::seal::{RecordLocation, SlotId};
+use super::slots::{RecordLocation, SlotId, read_records};
 use crate::context::Context;
 use crate::error::{EngineError, Result};
 use crate::layer::{ChunkView, Layer, get_block_bit, get_chunk_index};
@@ -39,30 +38,19 @@ impl Share {
     pub async fn repack(&self, context: &Context) -> Vec<Result<RepackedRecords>> {
         let _permit = context.recoveries.shares.acquire().await;
         let slots = group_by_slot(&self.records);
-        let reads = slots.iter().map(|(slot, records)| self.read_slot(context, *slot, records));
-        let mut records: Vec<_> = join_all(reads).await.into_iter().flatten().collect();
+        let reads = slots.values().map(|records| {
+            let locations: Vec<_> = records.iter().map(|record| record.location).collect();
+            async move {
+                let encoded = read_records(context, Class::Control, self.log_id, &locations).await;
+                // Records of a missing slot fail verification later, like damaged ones.
+                encoded.unwrap_or_else(|_| vec![Bytes::new(); locations.len()])
+            }
+        });
+        let encoded = join_all(reads).await.into_iter().flatten();
+        let mut records: Vec<_> = slots.into_values().flatten().zip(encoded).collect();
         records.sort_unstable_by_key(|(record, _)| record.id);
         let disks = records.chunk_by(|(left, _), (right, _)| left.id.disk_id == right.id.disk_id);
         join_all(disks.map(|records| self.repack_disk(context, records))).await
-    }
-
-    /// Reads `records` with one GET. Originals lie together at the start of their slot.
-    async fn read_slot<'a>(
-        &self,
-        context: &Context,
-        slot: SlotId,
-        records: &[&'a LoggedRecord],
-    ) -> Vec<(&'a LoggedRecord, Bytes)> {
-        let span = get_span(records);
-        let object = context.store.get(Class::Control.into(), &slot.format_key(self.log_id), Some(span.clone())).await;
-        let bytes = object.map(|object| object.bytes).unwrap_or_default();
-        let slice_record = |record: &&'a LoggedRecord| {
-            let range = record.location.get_range();
-            // Missing bytes fail verification later, like damaged ones.
-            let slice = bytes.get((range.start - span.start) as usize..(range.end - span.start) as usize);
-            (*record, slice.map(|slice| bytes.slice_ref(slice)).unwrap_or_default())
-        };
-        records.iter().map(slice_record).collect()
     }
 
     /// `records` belong to one disk and epoch, and are in order.
@@ -99,16 +87,12 @@ impl Share {
     }
 }
 
-pub(super) fn group_by_slot(records: &[LoggedRecord]) -> BTreeMap<SlotId, Vec<&LoggedRecord>> {
+pub(super) fn group_by_slot<'a>(
+    records: impl IntoIterator<Item = &'a LoggedRecord>,
+) -> BTreeMap<SlotId, Vec<&'a LoggedRecord>> {
     let mut slots: BTreeMap<_, Vec<_>> = BTreeMap::new();
-    records.iter().for_each(|record| slots.entry(record.location.slot).or_default().push(record));
+    records.into_iter().for_each(|record| slots.entry(record.location.slot).or_default().push(record));
     slots
-}
-
-/// Returns the bytes from the first to the last of `records`, which are in one slot.
-pub(super) fn get_span(records: &[&LoggedRecord]) -> Range<u64> {
-    let ranges = records.iter().map(|record| record.location.get_range());
-    ranges.reduce(|left, right| left.start.min(right.start)..left.end.max(right.end)).unwrap_or_default()
 }
 
 /// The pack lies above any watermark of `epoch`, and its name is unique among racing hosts.

@@ -5,15 +5,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
-use rustc_hash::FxHashSet;
+use rustc_hash::FxHashMap;
 use wakedisk_format::{
     AttachmentId, ChangeSet, DiskKey, Head, LogDescriptor, LogId, ManifestRef, PackBuilder, RecordId, RecoveryOutcome,
 };
 use wakedisk_store::{Class, Requester};
 
-use super::delegate::{find_peers, repack_records};
+use super::delegate::{find_peers, fits_in_one_share, repack_records};
 use super::repack::{LoggedRecord, Share, allocate_pack};
-use super::seal::{RecordCopy, SlotId, seal_lane};
+use super::seal::seal_lane;
+use super::slots::{RecordCopy, SlotId};
 use crate::context::Context;
 use crate::error::Result;
 use crate::heads::{HeadWrite, StoredHead};
@@ -22,6 +23,14 @@ use crate::manifest_update::append_delta;
 use crate::pack_writer::PackWriter;
 
 type DiskRecords = BTreeMap<RecordId, LoggedRecord>;
+type ChangesByRecord = BTreeMap<RecordId, ChangeSet>;
+
+/// A disk that has records in the log.
+struct LoggedDisk {
+    key: DiskKey,
+    stored: Result<StoredHead>,
+    records: DiskRecords,
+}
 
 /// Seals every lane, and swaps the head of each disk with records to its newest generation with no holder. No head
 /// is swapped before the boot time `lease_end`.
@@ -37,44 +46,34 @@ pub(super) async fn release_disks(
     let (lanes, peers) = futures::join!(try_join_all(lanes), peers);
     let (seals, lane_copies): (Vec<u64>, Vec<Vec<RecordCopy>>) = lanes?.into_iter().unzip();
     tracing::debug!(log = %log_id, "sealed and indexed the lanes");
-    let copy_keys = lane_copies.iter().flatten().map(|copy| &copy.entry.disk_key);
-    let mut keys: Vec<DiskKey> = copy_keys.collect::<FxHashSet<_>>().into_iter().cloned().collect();
-    keys.sort_unstable();
-    let records_by_disk = context.environment.run_blocking(|| group_by_disk(lane_copies.into_iter().flatten()));
+    let copies_by_disk = context.environment.run_blocking(|| group_by_disk(lane_copies.into_iter().flatten())).await;
 
     // Heads are read only now that no record can be added, so each has the newest epoch that the log knows.
-    let heads = join_all(keys.iter().map(|key| context.read_existing_head(Class::Control.into(), key))).await;
-    let records_by_disk = records_by_disk.await;
-    let mut chains = Vec::new();
-    for (stored, records) in heads.iter().zip(records_by_disk.values()) {
-        let held = stored.iter().filter(|stored| is_held_by(&stored.head, log_id));
-        chains.extend(held.flat_map(|stored| iter_chain(&stored.head, records)).cloned());
-    }
-    tracing::debug!(log = %log_id, disk_count = heads.len(), record_count = chains.len(), "read the heads");
-    let get_age = |SlotId { lane, slot }| seals[lane] - slot;
-    let repacked = repack_records(context, log_id, &chains, &peers, get_age).await;
-    tracing::debug!(log = %log_id, peer_count = peers.len(), "repacked the records");
+    let read_disk = async |(key, copies): (DiskKey, Vec<RecordCopy>)| {
+        let records = context.environment.run_blocking(|| merge_copies(copies));
+        let (stored, records) = futures::join!(context.read_existing_head(Class::Control.into(), &key), records);
+        LoggedDisk { key, stored, records }
+    };
+    let disks = join_all(copies_by_disk.into_iter().map(read_disk)).await;
+    tracing::debug!(log = %log_id, disk_count = disks.len(), "read the heads");
 
-    let replay = Replay { context, log_id, evicted_attachment: descriptor.evicted_attachment, lease_end, repacked };
-    let release =
-        async |(stored, records): (Result<StoredHead>, &DiskRecords)| replay.release_disk(stored?, records).await;
-    let results = join_all(heads.into_iter().zip(records_by_disk.values()).map(release)).await;
-    tracing::debug!(log = %log_id, "swapped the heads");
-    let mut damaged_disks = Vec::new();
-    for (key, result) in keys.into_iter().zip(results) {
-        if let Err(error) = result {
-            // Slots are also missing if another host has finished the recovery meanwhile.
-            tracing::warn!(disk = %key.name, log = %log_id, %error, "cannot replay the disk's records");
-            damaged_disks.push(key);
-        }
-    }
+    let evicted_attachment = descriptor.evicted_attachment;
+    let replay = Replay { context, log_id, evicted_attachment, lease_end, seals: &seals, peers };
+    let (urgent, others): (Vec<_>, Vec<_>) = disks.into_iter().partition(|disk| replay.is_urgent(disk));
+    let damaged_disks = join_all([replay.release_group(&urgent), replay.release_group(&others)]).await.concat();
     // Disks without records are released by the `Recovered` state itself, so that must wait for the lease too.
     replay.wait_for_lease_end().await;
     Ok(RecoveryOutcome { seals, damaged_disks })
 }
 
-fn group_by_disk(copies: impl Iterator<Item = RecordCopy>) -> BTreeMap<DiskKey, DiskRecords> {
-    let mut records_by_disk: BTreeMap<DiskKey, DiskRecords> = BTreeMap::new();
+fn group_by_disk(copies: impl Iterator<Item = RecordCopy>) -> BTreeMap<DiskKey, Vec<RecordCopy>> {
+    let mut copies_by_disk: FxHashMap<DiskKey, Vec<RecordCopy>> = FxHashMap::default();
+    copies.for_each(|copy| copies_by_disk.entry(copy.entry.disk_key.clone()).or_default().push(copy));
+    copies_by_disk.into_iter().collect()
+}
+
+fn merge_copies(copies: Vec<RecordCopy>) -> DiskRecords {
+    let mut records = DiskRecords::new();
     for RecordCopy { entry, mut location } in copies {
         let add_copy = |record: &mut LoggedRecord| {
             if !entry.is_copy {
@@ -82,10 +81,10 @@ fn group_by_disk(copies: impl Iterator<Item = RecordCopy>) -> BTreeMap<DiskKey, 
             }
             record.other_copies.push(location);
         };
-        let record = records_by_disk.entry(entry.disk_key).or_default().entry(entry.id).and_modify(add_copy);
+        let record = records.entry(entry.id).and_modify(add_copy);
         record.or_insert(LoggedRecord { id: entry.id, location, other_copies: Vec::new() });
     }
-    records_by_disk
+    records
 }
 
 fn is_held_by(head: &Head, log_id: LogId) -> bool {
@@ -103,10 +102,42 @@ struct Replay<'a> {
     log_id: LogId,
     evicted_attachment: Option<AttachmentId>,
     lease_end: Duration,
-    repacked: BTreeMap<RecordId, ChangeSet>,
+    seals: &'a [u64],
+    peers: Vec<String>,
 }
 
 impl Replay<'_> {
+    /// Iterates over the records that releasing `disk` publishes.
+    fn iter_needed_records<'a>(&self, disk: &'a LoggedDisk) -> impl Iterator<Item = &'a LoggedRecord> {
+        let held = disk.stored.iter().filter(|stored| is_held_by(&stored.head, self.log_id));
+        held.flat_map(|stored| iter_chain(&stored.head, &disk.records))
+    }
+
+    /// Returns whether a forced wake waits for `disk`, and gains from repacking it apart from the other disks.
+    fn is_urgent(&self, disk: &LoggedDisk) -> bool {
+        disk.stored.as_ref().is_ok_and(|stored| self.evicted_attachment == Some(stored.head.attachment_id))
+            && fits_in_one_share(self.context, self.iter_needed_records(disk))
+    }
+
+    /// Repacks the records of `disks` together, and releases them. Returns those that are damaged.
+    async fn release_group(&self, disks: &[LoggedDisk]) -> Vec<DiskKey> {
+        let (log_id, disk_count) = (self.log_id, disks.len());
+        let records: Vec<_> = disks.iter().flat_map(|disk| self.iter_needed_records(disk)).cloned().collect();
+        let get_age = |SlotId { lane, slot }| self.seals[lane] - slot;
+        let repacked = repack_records(self.context, log_id, &records, &self.peers, get_age).await;
+        tracing::debug!(log = %log_id, disk_count, record_count = records.len(), "repacked the records");
+        let release = async |disk: &LoggedDisk| {
+            let error =
+                async { self.release_disk(disk.stored.clone()?, &disk.records, &repacked).await }.await.err()?;
+            // Slots are also missing if another host has finished the recovery meanwhile.
+            tracing::warn!(disk = %disk.key.name, log = %log_id, %error, "cannot replay the disk's records");
+            Some(disk.key.clone())
+        };
+        let damaged_disks = join_all(disks.iter().map(release)).await;
+        tracing::debug!(log = %log_id, disk_count, "swapped the heads");
+        damaged_disks.into_iter().flatten().collect()
+    }
+
     async fn wait_for_lease_end(&self) {
         while let Some(remaining) = self.lease_end.checked_sub(self.context.environment.get_boot_time())
             && !remaining.is_zero()
@@ -117,10 +148,15 @@ impl Replay<'_> {
 
     /// The head is swapped even if no record extends it. Otherwise the old holder could close a gap in its chain
     /// with a checkpoint, and acknowledge later records that this recovery has discarded.
-    async fn release_disk(&self, mut stored: StoredHead, records: &DiskRecords) -> Result<()> {
+    async fn release_disk(
+        &self,
+        mut stored: StoredHead,
+        records: &DiskRecords,
+        repacked: &ChangesByRecord,
+    ) -> Result<()> {
         let requester = Requester { class: Class::Control, owner: stored.head.id.into() };
         while is_held_by(&stored.head, self.log_id) {
-            let (generation, manifest) = self.write_delta(requester, &stored.head, records).await?;
+            let (generation, manifest) = self.write_delta(requester, &stored.head, records, repacked).await?;
             let mut head = Head { holder: None, generation, manifest, ..stored.head.clone() };
             if self.evicted_attachment == Some(head.attachment_id) {
                 head.attachment_id = self.context.environment.generate_id();
@@ -143,12 +179,13 @@ impl Replay<'_> {
         requester: Requester,
         head: &Head,
         records: &DiskRecords,
+        repacked: &ChangesByRecord,
     ) -> Result<(u64, ManifestRef)> {
         let context = self.context;
         let Some(last) = iter_chain(head, records).last() else {
             return Ok((head.generation, head.manifest.clone()));
         };
-        let remaining = iter_chain(head, records).filter(|record| !self.repacked.contains_key(&record.id));
+        let remaining = iter_chain(head, records).filter(|record| !repacked.contains_key(&record.id));
         let share = Share { log_id: self.log_id, records: remaining.cloned().collect() };
         let mut remainder = BTreeMap::new();
         if !share.records.is_empty() {
@@ -158,7 +195,7 @@ impl Replay<'_> {
         }
         let mut changes = Layer::default();
         for LoggedRecord { id, .. } in iter_chain(head, records) {
-            changes.apply_change_set(self.repacked.get(id).unwrap_or_else(|| &remainder[id]));
+            changes.apply_change_set(repacked.get(id).unwrap_or_else(|| &remainder[id]));
         }
         let mut builder = PackBuilder::new(allocate_pack(context, head.id, head.epoch), context.config.pack_codec, 0);
         let manifest = append_delta(&head.manifest, &changes, &mut builder);

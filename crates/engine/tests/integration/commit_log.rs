@@ -6,7 +6,7 @@ use futures::future::join_all;
 use tokio::time::timeout;
 use wakedisk_block::BlockDevice;
 use wakedisk_engine::{EngineConfig, EngineError, WakeMode};
-use wakedisk_format::CommitHeader;
+use wakedisk_format::{CommitHeader, keys};
 use wakedisk_sim::Method;
 
 use crate::fixture::{Cluster, Host, Image, parse_name, sleep_seconds};
@@ -107,6 +107,41 @@ async fn forced_wake_fails_one_disk_and_reattaches_the_others_with_their_unflush
     assert_eq!(old_host.get_metric("reattachments"), 1.0);
     old_host.process.crash();
     cluster.assert_content("kept", &image).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn forced_wake_does_not_wait_for_the_records_of_other_disks() {
+    let cluster = Cluster::default();
+    let (old_host, new_host) = (cluster.start_host().await, cluster.start_host().await);
+    let forced_image = create_flushed_disk(&old_host, "forced").await;
+    let other_image = create_flushed_disk(&old_host, "other").await;
+    let gate = new_host.hold_requests(Method::Put, keys::format_packs_prefix(old_host.wake_disk("other").await.id()));
+    old_host.process.crash();
+    let wake =
+        timeout(Duration::from_secs(60), new_host.engine.wake_disk(&parse_name("forced"), WakeMode::Force)).await;
+    forced_image.assert_equal(&wake.expect("the wake waited for the other disk's pack").unwrap()).await;
+    gate.wait_until_reached().await;
+    gate.open();
+    other_image.assert_equal(&*new_host.wake_disk("other").await).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn reattachment_after_a_recovery_reads_the_head_once() {
+    let cluster = Cluster::default();
+    let (host, recoverer) = (cluster.start_host().await, cluster.start_host().await);
+    let mut image = create_flushed_disk(&host, "disk").await;
+    let disk = host.wake_disk("disk").await;
+    host.process.pause();
+    sleep_seconds(60).await;
+    assert_eq!(recoverer.get_metric("recoveries"), 1.0);
+    let requests = host.record_requests();
+    host.process.resume();
+    image.write_blocks(&disk, [4]).await;
+    disk.flush().await.unwrap();
+    let is_head_read = |(method, key): &&(Method, String)| *method == Method::Get && key.starts_with("heads/");
+    assert_eq!(requests.lock().iter().filter(is_head_read).count(), 1);
+    host.process.crash();
+    cluster.assert_content("disk", &image).await;
 }
 
 /// Flips a byte of every record of `name`, and returns the original objects.
