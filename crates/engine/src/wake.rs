@@ -8,13 +8,14 @@ use wakedisk_store::Class;
 
 use crate::error::{EngineError, Result};
 use crate::heads::{HeadWrite, StoredHead};
+use crate::log::StoredDescriptor;
 use crate::manifest::Manifest;
 use crate::prefetch::WakePrefetch;
 use crate::{Disk, DiskInfo, Engine};
 
 /// How long a forced wake waits for the holder to put the disk to sleep.
 const SLEEP_REQUEST_TIMEOUT: Duration = Duration::from_millis(1500);
-const HEAD_POLL_DELAY: Duration = Duration::from_millis(100);
+const POLL_DELAY: Duration = Duration::from_millis(100);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum WakeMode {
@@ -58,8 +59,8 @@ impl Engine {
             let stored = context.read_live_head(Class::Control.into(), name).await?;
             let holder = stored.head.holder.as_ref().filter(|holder| Some(holder.log_id) != recovered_log);
             let Some(holder) = holder else { return Ok(stored) };
-            let observed = context.read_descriptor(Class::Control, holder.log_id).await?;
-            // An eviction cannot be called off once it has begun.
+            let mut observed = context.read_descriptor(Class::Control, holder.log_id).await?;
+            // An eviction cannot be cancelled once it has begun.
             context.check_request_scope()?;
             if observed.descriptor.state == LogState::Active {
                 let is_own = context.logs.contains(holder.log_id);
@@ -67,7 +68,7 @@ impl Engine {
                     return Err(refuse_held_disk(name, holder));
                 } else if !is_forced {
                     return Err(EngineError::Conflict(format!("disk {name} is awake on this host")));
-                } else if !is_own && self.request_sleep(holder, name, stored.head.attachment_id).await {
+                } else if !is_own && self.request_sleep(holder, name, stored.head.attachment_id, &mut observed).await {
                     continue;
                 }
             }
@@ -91,9 +92,9 @@ impl Engine {
 
     /// A sealed host that is still alive releases the disk long before a recovery would. The polls are not hedged.
     async fn wait_for_holder_change(&self, stored: &StoredHead) {
-        let _permit = self.context.recoveries.head_polls.acquire().await;
+        let _permit = self.context.recoveries.polling_wakes.acquire().await;
         loop {
-            tokio::time::sleep(HEAD_POLL_DELAY).await;
+            tokio::time::sleep(POLL_DELAY).await;
             let current = self.context.read_existing_head(Class::Heartbeat.into(), &stored.key).await;
             if current.is_ok_and(|current| current.head.holder != stored.head.holder) {
                 return;
@@ -101,10 +102,33 @@ impl Engine {
         }
     }
 
-    /// Returns whether the holder ended the attachment promptly.
-    async fn request_sleep(&self, holder: &Holder, name: &DiskName, attachment_id: AttachmentId) -> bool {
+    /// Keeps `observed` up to date, and never returns. The wait for the lease counts from the first read of the last
+    /// heartbeat, which may have been in flight when the wake began.
+    async fn poll_descriptor(&self, observed: &mut StoredDescriptor) -> ! {
+        let _permit = self.context.recoveries.polling_wakes.acquire().await;
+        loop {
+            tokio::time::sleep(POLL_DELAY).await;
+            if let Ok(current) = self.context.refresh_descriptor(Class::Heartbeat, observed.clone()).await {
+                *observed = current;
+            }
+        }
+    }
+
+    /// Returns whether the holder ended the attachment promptly. `observed` is the descriptor of its log.
+    async fn request_sleep(
+        &self,
+        holder: &Holder,
+        name: &DiskName,
+        attachment_id: AttachmentId,
+        observed: &mut StoredDescriptor,
+    ) -> bool {
         let request = self.context.peers.request_sleep(&holder.api_url, name, attachment_id);
-        if tokio::time::timeout(SLEEP_REQUEST_TIMEOUT, request).await != Ok(true) {
+        let result = tokio::select! {
+            biased;
+            result = tokio::time::timeout(SLEEP_REQUEST_TIMEOUT, request) => result,
+            never = self.poll_descriptor(observed) => never,
+        };
+        if result != Ok(true) {
             return false;
         }
         // The answer may come from a later process at the holder's address, so only the head counts.

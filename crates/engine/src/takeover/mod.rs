@@ -46,8 +46,8 @@ pub(crate) struct Recoveries {
     shares: Semaphore,
     peer_shares: Semaphore,
     decoded_disks: Semaphore,
-    /// Bounds the wakes that poll their head during a recovery.
-    pub head_polls: Semaphore,
+    /// Bounds the wakes that poll their head or their holder's descriptor.
+    pub polling_wakes: Semaphore,
     /// Lets a wake go ahead before the other disks of the log are released.
     pub released_disks: broadcast::Sender<DiskKey>,
 }
@@ -59,7 +59,7 @@ impl Default for Recoveries {
             shares: Semaphore::new(MAX_CONCURRENT_SHARES),
             peer_shares: Semaphore::new(delegate::MAX_SHARES_PER_PEER),
             decoded_disks: Semaphore::new(MAX_DECODED_DISKS),
-            head_polls: Semaphore::new(4),
+            polling_wakes: Semaphore::new(4),
             released_disks: broadcast::Sender::new(256),
         }
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use wakedisk_block::BlockDevice;
 use wakedisk_engine::{EngineConfig, EngineError, WakeMode};
 use wakedisk_format::{CommitHeader, keys};
@@ -123,6 +123,27 @@ async fn forced_wake_does_not_wait_for_the_records_of_other_disks() {
     gate.wait_until_reached().await;
     gate.open();
     other_image.assert_equal(&*new_host.wake_disk("other").await).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn lease_of_a_late_heartbeat_expires_during_the_sleep_request() {
+    let cluster = Cluster::default();
+    *cluster.registry.sleep_request_latency.lock() = Duration::from_secs(60);
+    let (old_host, new_host) = (cluster.start_host().await, cluster.start_host().await);
+    let disk = old_host.create_awake_disk("disk").await;
+    let heartbeat = old_host.hold_requests(Method::Put, "logs/");
+    heartbeat.wait_until_reached().await;
+    old_host.process.crash();
+    let deliver_heartbeat = async {
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        heartbeat.open();
+        Instant::now()
+    };
+    let (result, delivered_at) =
+        tokio::join!(new_host.engine.wake_disk(disk.name(), WakeMode::Force), deliver_heartbeat);
+    result.unwrap();
+    let lease_count = delivered_at.elapsed().div_duration_f64(EngineConfig::default().lease_duration);
+    assert!((1.1..1.5).contains(&lease_count), "lease_count={lease_count}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -33,18 +33,24 @@ pub async fn sleep_seconds(seconds: u64) {
     tokio::time::sleep(Duration::from_secs(seconds)).await;
 }
 
-/// The hosts by API URL. None of them gives up a disk on request.
+/// The hosts by API URL. None of them releases a disk on request.
 #[derive(Default)]
-pub struct HostRegistry(Mutex<BTreeMap<String, (Weak<Engine>, Process)>>);
+pub struct HostRegistry {
+    hosts: Mutex<BTreeMap<String, (Weak<Engine>, Process)>>,
+    /// How long a sleep request takes to fail.
+    pub sleep_request_latency: Mutex<Duration>,
+}
 
 #[async_trait]
 impl Peers for HostRegistry {
     async fn request_sleep(&self, _: &str, _: &DiskName, _: AttachmentId) -> bool {
+        let latency = *self.sleep_request_latency.lock();
+        tokio::time::sleep(latency).await;
         false
     }
 
     async fn request_repack(&self, api_url: &str, request: Bytes) -> Option<Bytes> {
-        let (engine, process) = self.0.lock().get(api_url)?.clone();
+        let (engine, process) = self.hosts.lock().get(api_url)?.clone();
         let engine = engine.upgrade()?;
         process.run(async move { engine.repack_share(&request).await }).await?.ok()
     }
@@ -57,7 +63,7 @@ pub struct Cluster {
     pub cache_capacity: u64,
     /// Also the random seed of the next host.
     pub host_count: AtomicU64,
-    pub hosts: Arc<HostRegistry>,
+    pub registry: Arc<HostRegistry>,
 }
 
 impl Cluster {
@@ -107,10 +113,10 @@ impl Cluster {
             backend: wrap_connection(connection.clone()),
             cache: Arc::new(Cache::with_storage(Arc::new(MemoryStorage::new()), self.cache_capacity)),
             environment: Arc::new(process.clone()),
-            peers: self.hosts.clone(),
+            peers: self.registry.clone(),
         };
         let engine = Engine::start(config, dependencies).await.unwrap();
-        self.hosts.0.lock().insert(host_name, (Arc::downgrade(&engine), process.clone()));
+        self.registry.hosts.lock().insert(host_name, (Arc::downgrade(&engine), process.clone()));
         Host { engine, connection, process }
     }
 
