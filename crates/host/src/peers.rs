@@ -19,6 +19,11 @@ const FORWARDING_MARGIN: Duration = Duration::from_secs(5);
 /// Bounds the clients kept for hosts that have left the cluster.
 const MAX_CLIENT_COUNT: usize = 4096;
 
+/// Returns the error for a request to an earlier process at this host's `api_url`.
+pub fn describe_replaced_process(api_url: &str) -> ApiError {
+    ApiError::new(ErrorKind::HostUnreachable, format!("the process that listened at {api_url} has been replaced"))
+}
+
 pub struct PeerClients {
     own_url: String,
     token: String,
@@ -38,8 +43,7 @@ impl PeerClients {
     /// Fails for this host's own URL: whoever registered it before this process cannot answer there.
     pub fn get_client(&self, api_url: &str) -> Result<Client, ApiError> {
         if api_url == self.own_url {
-            let message = format!("the process that listened at {api_url} has been replaced");
-            return Err(ApiError::new(ErrorKind::HostUnreachable, message));
+            return Err(describe_replaced_process(api_url));
         }
         let mut clients = self.clients.lock();
         if let Some(client) = clients.get(api_url) {

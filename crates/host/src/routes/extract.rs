@@ -12,6 +12,7 @@ use wakedisk_engine::DiskName;
 
 use crate::daemon::Daemon;
 use crate::error::{HostError, HostResult};
+use crate::peers::describe_replaced_process;
 use crate::placement::PROBE_TIMEOUT;
 
 pub fn parse_name(text: &str) -> HostResult<DiskName> {
@@ -94,6 +95,9 @@ impl Origin {
         let (name, host_name, api_url) = match local_result {
             Err(HostError::HeldElsewhere { name, host_name, api_url }) if !self.is_forwarded => {
                 (name, host_name, api_url)
+            }
+            Err(HostError::HeldElsewhere { api_url, .. }) if api_url == daemon.api_url => {
+                return Err(describe_replaced_process(&api_url).into());
             }
             result => return result,
         };

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use wakedisk_api::{Attachment, DiskState, Limits, Protocol, WakeRequest};
+use wakedisk_api::{Attachment, DiskState, ErrorKind, Limits, Protocol, WakeRequest};
 use wakedisk_block::BlockDevice;
 use wakedisk_dev_store::{Fault, FaultKind};
 
@@ -103,6 +103,22 @@ async fn sigkill_after_a_resumption_never_resumes_even_with_the_old_record() {
     host.restart().await.unwrap();
     assert_refused(&attachment);
     assert_ne!(fixture.wake_disk(&attachment.disk, 0, true).await.uri, attachment.uri);
+}
+
+#[tokio::test]
+async fn every_host_reports_a_killed_and_restarted_holder_as_unreachable() {
+    let fixture = Fixture::start(StoreKind::DevStore, 0).await;
+    for _ in 0..2 {
+        fixture.cluster.add_host(&["--failure-timeout=1h"]).await.unwrap();
+    }
+    let (attachment, _client) = write_unflushed(&fixture, Protocol::Nbd).await;
+    fixture.get_host(0).kill();
+    fixture.get_host(0).restart().await.unwrap();
+    for host_index in 0..2 {
+        let error = fixture.get_host(host_index).client().sleep_disk(&attachment.disk).await.unwrap_err();
+        assert_eq!(error.kind, ErrorKind::HostUnreachable, "{error}");
+        assert_eq!(error.message.matches("`wake --force`").count(), 1, "{error}");
+    }
 }
 
 #[tokio::test]
