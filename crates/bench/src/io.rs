@@ -11,7 +11,7 @@ use rand::{Rng, SeedableRng};
 use tempfile::TempDir;
 use tokio::task::JoinSet;
 use wakedisk_api::format_size;
-use wakedisk_block::{BLOCK_SIZE, BlockError};
+use wakedisk_block::{BLOCK_BYTES, BlockError};
 use wakedisk_dev_cluster::Process;
 use wakedisk_workload::{Compressibility, Recorder, Session};
 
@@ -22,7 +22,6 @@ use crate::report::Report;
 use crate::setup::{AwakeDisk, Setup, SetupArgs};
 use crate::usage::UsageSample;
 
-const BLOCK_BYTES: u64 = BLOCK_SIZE as u64;
 /// 1 MiB.
 const SEQUENTIAL_BLOCK_COUNT: u64 = 256;
 const RANDOM_QUEUE_DEPTHS: [usize; 2] = [1, 32];

@@ -11,6 +11,11 @@ pub use memory::MemoryDevice;
 
 /// The unit in which data is tracked. Smaller or unaligned writes work, but read the rest of their block first.
 pub const BLOCK_SIZE: usize = 4096;
+/// [`BLOCK_SIZE`] for arithmetic on offsets.
+pub const BLOCK_BYTES: u64 = BLOCK_SIZE as u64;
+
+/// The size of a device is a multiple of this.
+pub const SECTOR_SIZE: u64 = 512;
 
 /// The largest payload of one read or write.
 pub const MAX_PAYLOAD_SIZE: usize = 32 << 20;

@@ -8,9 +8,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::RwLock;
 
-use crate::{BLOCK_SIZE, BlockDevice, BlockError, Extent, check_range};
-
-const BLOCK_LENGTH: u64 = BLOCK_SIZE as u64;
+use crate::{BLOCK_BYTES, BLOCK_SIZE, BlockDevice, BlockError, Extent, check_range};
 
 /// A sparse device in memory. Every request completes at once, and `flush` is only counted.
 pub struct MemoryDevice {
@@ -56,10 +54,10 @@ fn split_range(offset: u64, length: usize) -> impl Iterator<Item = (u64, Range<u
     let mut position = 0;
     std::iter::from_fn(move || {
         let device_offset = offset + position as u64;
-        let start = (device_offset % BLOCK_LENGTH) as usize;
+        let start = (device_offset % BLOCK_BYTES) as usize;
         let count = (BLOCK_SIZE - start).min(length - position);
         position += count;
-        (count > 0).then(|| (device_offset / BLOCK_LENGTH, start..start + count, position - count..position))
+        (count > 0).then(|| (device_offset / BLOCK_BYTES, start..start + count, position - count..position))
     })
 }
 
@@ -90,10 +88,10 @@ impl BlockDevice for MemoryDevice {
     async fn write_zeroes(&self, offset: u64, length: u64) -> Result<(), BlockError> {
         check_range(offset, length, self.size)?;
         let end = offset + length;
-        let indexes = offset / BLOCK_LENGTH..end.div_ceil(BLOCK_LENGTH);
+        let indexes = offset / BLOCK_BYTES..end.div_ceil(BLOCK_BYTES);
         let zero_block = |index: &u64, block: &mut Box<[u8; BLOCK_SIZE]>| {
-            let block_offset = index * BLOCK_LENGTH;
-            let range = offset.saturating_sub(block_offset) as usize..(end - block_offset).min(BLOCK_LENGTH) as usize;
+            let block_offset = index * BLOCK_BYTES;
+            let range = offset.saturating_sub(block_offset) as usize..(end - block_offset).min(BLOCK_BYTES) as usize;
             let is_whole_block = range.len() == BLOCK_SIZE;
             block[range].fill(0);
             is_whole_block
@@ -121,9 +119,9 @@ impl BlockDevice for MemoryDevice {
                 _ => {}
             }
         };
-        for (index, _) in self.blocks.read().range(offset / BLOCK_LENGTH..end.div_ceil(BLOCK_LENGTH)) {
-            extend_to(index * BLOCK_LENGTH, false);
-            extend_to((index + 1) * BLOCK_LENGTH, true);
+        for (index, _) in self.blocks.read().range(offset / BLOCK_BYTES..end.div_ceil(BLOCK_BYTES)) {
+            extend_to(index * BLOCK_BYTES, false);
+            extend_to((index + 1) * BLOCK_BYTES, true);
         }
         extend_to(end, false);
         Ok(extents)

@@ -47,7 +47,7 @@ pub struct EngineConfig {
     pub flush_hedge_count: usize,
     /// Copies of unacknowledged records fill each commit object up to this many bytes.
     pub commit_size_target: u64,
-    /// The most commit objects that carry one record, resends aside.
+    /// The most commit objects that carry one record, excluding resends.
     pub max_record_copies: usize,
     /// The longest time between a flush and the checkpoint that takes it out of the log.
     pub checkpoint_interval: Duration,
@@ -58,7 +58,7 @@ pub struct EngineConfig {
     /// within 10% of the same rate. Zero removes the assumption, and makes an empty flush as slow as any other.
     /// Use it where a host's clock can stop, as in a suspended VM. See `journal/safe-defaults.md`.
     pub lease_duration: Duration,
-    /// A host whose heartbeat stands still for this long is taken over.
+    /// A host whose heartbeat is unchanged for this long is taken over.
     pub failure_timeout: Duration,
     pub gc: GcConfig,
 }

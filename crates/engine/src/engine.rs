@@ -13,7 +13,7 @@ use crate::config::{Dependencies, EngineConfig};
 use crate::context::Context;
 use crate::error::{EngineError, Result};
 use crate::name_locks::NameLocks;
-use crate::{Disk, RequestScope, catalog, gc, log, maintenance, takeover};
+use crate::{Disk, RequestScope, catalog, gc, log, takeover, writeback};
 
 const CLEAN_UP_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -46,7 +46,7 @@ impl Engine {
         });
         engine.context.spawn_background(log::run_logs(engine.clone()));
         engine.context.spawn_background(takeover::run_watcher(engine.context.clone()));
-        engine.context.spawn_background(maintenance::run_maintenance(engine.clone()));
+        engine.context.spawn_background(writeback::run_writeback(engine.clone()));
         gc::start_collector(&engine.context);
         engine.context.logs.wait_for_active().await;
         Ok(engine)
@@ -70,7 +70,7 @@ impl Engine {
         self.is_retiring.load(Relaxed)
     }
 
-    /// Tells other hosts, with the next heartbeat, whether to place disks here.
+    /// The next heartbeat records `is_draining` in the log's descriptor.
     pub fn set_draining(&self, is_draining: bool) {
         self.is_draining.store(is_draining, Relaxed);
     }

@@ -37,6 +37,10 @@ impl EngineError {
         Self::Damaged(format!("object {key} is damaged: {cause}"))
     }
 
+    pub(crate) fn from_missing_disk(name: &DiskName) -> Self {
+        Self::NotFound(format!("disk {name} does not exist"))
+    }
+
     pub(crate) fn from_missing_object(key: &str) -> Self {
         Self::Damaged(format!("object {key} is missing or truncated"))
     }

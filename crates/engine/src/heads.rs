@@ -20,6 +20,13 @@ pub(crate) enum HeadWrite {
     Conflict(StoredHead),
 }
 
+impl HeadWrite {
+    pub fn into_current(self) -> StoredHead {
+        let (Self::Written(current) | Self::Conflict(current)) = self;
+        current
+    }
+}
+
 impl StoredHead {
     fn decode(key: &DiskKey, object: Object) -> Result<Self> {
         let object_key = keys::format_head_key(key);
@@ -63,9 +70,7 @@ impl Context {
 
     pub async fn read_live_head(&self, requester: Requester, name: &DiskName) -> Result<StoredHead> {
         let stored = self.read_newest_head(requester, name).await?;
-        stored
-            .filter(|stored| stored.head.state == DiskState::Live)
-            .ok_or_else(|| EngineError::NotFound(format!("disk {name} does not exist")))
+        stored.filter(|stored| stored.head.state == DiskState::Live).ok_or_else(|| EngineError::from_missing_disk(name))
     }
 
     pub async fn create_head(&self, requester: Requester, key: DiskKey, head: Head) -> Result<HeadWrite> {

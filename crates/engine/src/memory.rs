@@ -47,7 +47,7 @@ impl MemoryAccount {
 
     /// One disk may use half of the limit. The last eighth is reserved for disks that use little, so bulk writers
     /// never stall small ones. A write is admitted whatever its size, so large writes are not starved either.
-    pub fn has_room(&self) -> bool {
+    pub fn has_capacity(&self) -> bool {
         let (limit, own_bytes) = (self.budget.limit, self.get_used_bytes());
         let host_limit = if own_bytes <= limit / 128 { limit } else { limit - limit / 8 };
         own_bytes <= limit / 2 && self.budget.get_used_bytes() <= host_limit
@@ -58,11 +58,11 @@ impl MemoryAccount {
         self.get_used_bytes() > self.budget.limit / 8 * 3
     }
 
-    pub async fn wait_for_room(&self) {
+    pub async fn wait_for_capacity(&self) {
         loop {
             let released = self.budget.released.notified();
             self.budget.has_waiters.store(true, SeqCst);
-            if self.has_room() {
+            if self.has_capacity() {
                 return;
             }
             released.await;

@@ -23,11 +23,11 @@ pub struct Metric {
 }
 
 impl Metric {
-    pub(crate) fn from_count(name: &'static str, help: &'static str, value: u64) -> Self {
+    pub fn from_count(name: &'static str, help: &'static str, value: u64) -> Self {
         Self { name, help, kind: MetricKind::Counter, labels: Vec::new(), value: value as f64 }
     }
 
-    pub(crate) fn from_gauge(name: &'static str, help: &'static str, value: f64) -> Self {
+    pub fn from_gauge(name: &'static str, help: &'static str, value: f64) -> Self {
         Self { name, help, kind: MetricKind::Gauge, labels: Vec::new(), value }
     }
 }
@@ -50,7 +50,7 @@ macro_rules! define_counters {
 
 define_counters! {
     record_count => "flush_records", "Flushes that published a generation";
-    record_bytes => "flush_record_bytes", "Compressed bytes of those flushes, copies aside";
+    record_bytes => "flush_record_bytes", "Compressed bytes of those flushes, excluding copies";
     empty_flush_count => "empty_flushes", "Flushes with nothing new to publish";
     commit_count => "commit_objects", "Commit objects sent";
     commit_record_count => "commit_object_records", "Records in commit objects, copies included";

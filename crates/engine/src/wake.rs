@@ -51,7 +51,7 @@ impl Engine {
     }
 
     /// Reads the head of a disk that nobody holds; it may still name a `Recovered` log. Finishes a takeover that has
-    /// begun, and with `is_forced` begins one if the holder does not give the disk up.
+    /// begun, and with `is_forced` begins one if the holder does not release the disk.
     pub(crate) async fn read_released_head(&self, name: &DiskName, is_forced: bool) -> Result<StoredHead> {
         let context = &self.context;
         let mut recovered_log = None;

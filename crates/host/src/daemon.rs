@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use parking_lot::Mutex;
-use wakedisk_api::{ApiError, Attachment, Client, ErrorKind, Host, HostState, HostTime, Limits, Protocol, WakeRequest};
+use wakedisk_api::{Attachment, ErrorKind, Host, HostState, Limits, Protocol, WakeRequest};
 use wakedisk_engine::{AttachmentId, Disk, DiskInfo, DiskName, Engine, EngineError, RequestScope, WakeMode};
 
 use crate::error::{HostError, HostResult};
@@ -21,8 +21,6 @@ use crate::transfers::Transfers;
 
 /// How long the client of a lost disk stays connected, so that its requests get errors instead of a disconnection.
 const LOST_EXPORT_LINGER: Duration = Duration::from_secs(60);
-/// A query that has taken this long fails if the most recent store request failed.
-const QUERY_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 
 pub struct Daemon {
     pub name: String,
@@ -46,7 +44,6 @@ pub struct State {
     disk_locks: HashMap<DiskName, Arc<tokio::sync::Mutex<()>>>,
     /// Wakes that were admitted and have no export yet.
     pending_wake_count: usize,
-    is_draining: bool,
     is_shutting_down: bool,
 }
 
@@ -60,54 +57,6 @@ impl<F: FnMut()> Drop for DropGuard<F> {
 }
 
 impl Daemon {
-    pub fn read_clock(&self) -> HostTime {
-        HostTime { clock_id: self.clock_id, time: self.engine.get_boot_time() }
-    }
-
-    /// Shortens `timeout` to end by the deadline of the current request, in whole milliseconds.
-    fn limit_timeout(&self, timeout: Duration) -> Duration {
-        let round_down = |remaining: Duration| Duration::from_millis(remaining.as_millis() as u64);
-        self.engine.get_remaining_request_time().map_or(timeout, |remaining| timeout.min(round_down(remaining)))
-    }
-
-    /// Returns a client of another host whose next call expires before the current request does.
-    pub fn get_forwarding_client(&self, api_url: &str) -> Result<Client, ApiError> {
-        let client = self.peers.get_client(api_url)?;
-        Ok(client.with_timeout(self.limit_timeout(client.timeout())))
-    }
-
-    /// Fails after the API timeout or at the request's deadline, with an error that names the store's current failure.
-    pub async fn run_with_timeout<T, E: Into<HostError>>(
-        &self,
-        operation: impl Future<Output = Result<T, E>>,
-    ) -> HostResult<T> {
-        let timeout = self.limit_timeout(self.settings.api_timeout);
-        let result = tokio::time::timeout(timeout, operation).await.map_err(|_| {
-            let cause = self.engine.get_store_error().map_or(String::new(), |error| format!(": {error}"));
-            let (name, timeout) = (&self.name, humantime::format_duration(timeout));
-            let message =
-                format!("host {name} did not finish the request within {timeout}, and it may still take effect");
-            HostError::new(ErrorKind::Timeout, message + &cause)
-        });
-        result?.map_err(Into::into)
-    }
-
-    /// Like [`Self::run_with_timeout`] for an operation without effects, but gives up early while the store fails.
-    pub async fn run_query<T, E: Into<HostError>>(&self, query: impl Future<Output = Result<T, E>>) -> HostResult<T> {
-        let wait_for_store_error = async {
-            loop {
-                tokio::time::sleep(QUERY_CHECK_INTERVAL).await;
-                if let Some(error) = self.engine.get_store_error() {
-                    return HostError::new(ErrorKind::Timeout, format!("host {} cannot answer: {error}", self.name));
-                }
-            }
-        };
-        tokio::select! {
-            result = self.run_with_timeout(query) => result,
-            error = wait_for_store_error => Err(error),
-        }
-    }
-
     /// Runs `operation` when no other operation on the disk `name` runs. Once started, it finishes even if this
     /// future is dropped, so a timeout or a disconnected client cannot leave a disk open without its export.
     pub async fn run_exclusively<T, F>(
@@ -148,7 +97,7 @@ impl Daemon {
             name: self.name.clone(),
             api_url: self.api_url.clone(),
             state: match error {
-                _ if state.is_draining || state.is_shutting_down => HostState::Draining,
+                _ if self.engine.is_draining() => HostState::Draining,
                 Some(_) => HostState::Stalled,
                 None => HostState::Healthy,
             },
@@ -189,7 +138,7 @@ impl Daemon {
         let max_count = self.settings.max_awake_disks;
         let refusal = if state.is_shutting_down {
             "is shutting down".to_owned()
-        } else if state.is_draining {
+        } else if self.engine.is_draining() {
             "is draining; `wakedisk drain --undo` makes it accept wakes".to_owned()
         } else if added_count > 0 && state.exports.len() + state.pending_wake_count >= max_count {
             format!("has reached its --max-awake-disks of {max_count}")
@@ -226,7 +175,7 @@ impl Daemon {
         let reason = export.disk().wait_until_closed().await;
         self.remove_export(&export);
         if !export.is_closed() {
-            tracing::error!(disk = %export.disk().name(), reason, "export failed for good");
+            tracing::error!(disk = %export.disk().name(), reason, "export failed permanently");
             self.metrics.lost_exports.inc();
             if let Err(error) = std::fs::remove_file(&export.socket_path) {
                 tracing::warn!(path = %export.socket_path.display(), %error, "cannot remove the socket");
@@ -307,8 +256,8 @@ impl Daemon {
     }
 
     pub fn set_draining(&self, is_draining: bool) {
-        let mut state = self.state.lock();
-        state.is_draining = is_draining;
+        // The lock orders this with `admit_wake`.
+        let state = self.state.lock();
         self.engine.set_draining(is_draining || state.is_shutting_down);
         tracing::info!(is_draining, "drain state changed");
     }

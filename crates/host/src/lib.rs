@@ -14,6 +14,7 @@ mod restart;
 mod routes;
 mod settings;
 mod socket_directory;
+mod timeouts;
 mod transfers;
 
 pub use config_file::HostArgs;

@@ -83,7 +83,7 @@ impl Metrics {
     pub fn encode_text(&self, mut samples: Vec<Metric>) -> String {
         samples.extend(GUEST_COUNTERS.iter().enumerate().map(|(index, &(name, help))| {
             let total: u64 = self.shards.iter().map(|shard| shard.0[index].load(Ordering::Relaxed)).sum();
-            Metric { name, help, kind: MetricKind::Counter, labels: Vec::new(), value: total as f64 }
+            Metric::from_count(name, help, total)
         }));
         let mut registry = Registry::with_prefix(PREFIX);
         registry.register("flush_duration_seconds", "Latency of guest flushes", self.flush_duration.clone());
@@ -92,7 +92,7 @@ impl Metrics {
             "Time from a wake request to its export",
             self.wake_duration.clone(),
         );
-        registry.register("lost_exports", "Exports that failed for good", self.lost_exports.clone());
+        registry.register("lost_exports", "Exports that failed permanently", self.lost_exports.clone());
         registry.register_collector(Box::new(Samples(samples)));
         let mut text = String::new();
         prometheus_client::encoding::text::encode(&mut text, &registry).expect("writing to a string cannot fail");

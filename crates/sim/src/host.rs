@@ -304,7 +304,7 @@ impl Peers for SimulatedPeers {
             || matches!(host.sleep_disk(&record).await, Some(Ok(())))
     }
 
-    /// The peer carries on when the recoverer stops waiting or crashes.
+    /// The peer continues when the recoverer stops waiting or crashes.
     async fn request_repack(&self, api_url: &str, request: Bytes) -> Option<Bytes> {
         let world = self.world.upgrade().expect("the world outlives its tasks");
         sleep(world.random.draw_duration(1..world.random.choose(&[20, 20, 3000]))).await;

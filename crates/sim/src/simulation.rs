@@ -51,7 +51,7 @@ async fn run_phases(world: &Arc<World>) {
     world.hosts.lock().iter().for_each(|host| host.connection.set_fault_rates(FaultRates::default()));
     world.tasks.close();
     require_progress(world, "operations", world.tasks.wait()).await;
-    converge(world).await;
+    flush_and_move_disks(world).await;
     require_progress(world, "audits", world.tasks.wait()).await;
     // Their timers would only cost time from here on.
     world.hosts.lock().iter().for_each(|host| host.process.crash());
@@ -77,7 +77,7 @@ async fn require_progress<T>(world: &World, step: &str, future: impl Future<Outp
 }
 
 /// Every guest that still has its disk flushes, and every disk then moves to another host and is read in full.
-async fn converge(world: &Arc<World>) {
+async fn flush_and_move_disks(world: &Arc<World>) {
     let (hosts, records) = (world.get_running_hosts(), world.get_disks());
     let pairs = || hosts.iter().flat_map(|host| records.iter().map(move |record| (host, record)));
     require_progress(world, "guests", join_all(pairs().map(|(host, record)| host.finish_guest(record)))).await;

@@ -13,11 +13,11 @@ use futures::future::try_join_all;
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tokio::sync::{mpsc, oneshot};
-use wakedisk_block::{BlockDevice, BlockError, Extent, check_range};
+use wakedisk_block::{BlockDevice, BlockError, Extent, SECTOR_SIZE, check_range};
 use wakedisk_export::parse_socket_path;
 
 use crate::URI_SCHEME;
-use crate::config::{MAX_SEGMENT_SIZE, MAX_ZEROED_SECTOR_COUNT, SECTOR_SIZE};
+use crate::config::{MAX_SEGMENT_SIZE, MAX_ZEROED_SECTOR_COUNT};
 
 /// The number of requests in flight, each with a buffer in the shared memory.
 const SLOT_COUNT: usize = 256;

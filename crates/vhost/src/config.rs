@@ -5,9 +5,8 @@ use vhost::vhost_user::message::VhostUserVirtioFeatures;
 use virtio_bindings::virtio_blk::*;
 use virtio_bindings::virtio_config::VIRTIO_F_VERSION_1;
 use virtio_bindings::virtio_ring::{VIRTIO_RING_F_EVENT_IDX, VIRTIO_RING_F_INDIRECT_DESC};
-use wakedisk_block::{BLOCK_SIZE, MAX_PAYLOAD_SIZE};
+use wakedisk_block::{BLOCK_SIZE, MAX_PAYLOAD_SIZE, SECTOR_SIZE};
 
-pub const SECTOR_SIZE: u64 = 512;
 /// The protocol's queue index has eight bits. QEMU asks for one queue per vCPU, and unused queues cost nothing.
 pub const MAX_QUEUE_COUNT: u16 = 256;
 pub const MAX_QUEUE_SIZE: u16 = 4096;

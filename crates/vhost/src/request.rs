@@ -10,9 +10,9 @@ use smallvec::SmallVec;
 use virtio_bindings::virtio_blk::*;
 use virtio_queue::desc::split::Descriptor;
 use vm_memory::{Bytes as _, GuestAddress, GuestMemory, GuestMemoryMmap, Permissions};
-use wakedisk_block::{BlockDevice, BlockError, MAX_PAYLOAD_SIZE, check_range};
+use wakedisk_block::{BlockDevice, BlockError, MAX_PAYLOAD_SIZE, SECTOR_SIZE, check_range};
 
-use crate::config::{MAX_ZEROED_SECTOR_COUNT, SECTOR_SIZE};
+use crate::config::MAX_ZEROED_SECTOR_COUNT;
 
 /// Generous for drivers that ignore `seg_max`. An indirect table could otherwise have 65,535 entries.
 const MAX_DESCRIPTOR_COUNT: usize = 1024;

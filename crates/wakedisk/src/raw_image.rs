@@ -8,10 +8,7 @@ use std::path::Path;
 use anyhow::{Context, Result, bail, ensure};
 use rustix::io::Errno;
 use wakedisk_api::DataExtent;
-use wakedisk_block::BLOCK_SIZE;
-
-const BLOCK_BYTES: u64 = BLOCK_SIZE as u64;
-const SECTOR_SIZE: u64 = 512;
+use wakedisk_block::{BLOCK_BYTES, BLOCK_SIZE, SECTOR_SIZE};
 
 /// The offset and bytes of each format's signature, with its name in qemu-img.
 const IMAGE_SIGNATURES: [(usize, &[u8], &str); 5] = [

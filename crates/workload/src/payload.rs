@@ -64,7 +64,8 @@ impl BlockContent {
         let header = block.as_chunks::<8>().0;
         let mask = compute_block_key(disk_id, block_index);
         let write_number = u64::from_le_bytes(header[0]) ^ mask;
-        let compressibility = Compressibility((u64::from_le_bytes(header[1]) ^ mix(mask ^ mix(write_number))) as u8);
+        let compressibility =
+            Compressibility((u64::from_le_bytes(header[1]) ^ mix_bits(mask ^ mix_bits(write_number))) as u8);
         let mut expected = [0; BLOCK_SIZE];
         Payload { disk_id, write_number, compressibility }.fill_block(block_index, &mut expected);
         if block == &expected { Self::Written(write_number) } else { Self::Invalid }
@@ -98,7 +99,7 @@ impl Payload {
     fn fill_block(&self, block_index: u64, block: &mut [u8; BLOCK_SIZE]) {
         let period = self.compressibility.get_period();
         let mask = compute_block_key(self.disk_id, block_index);
-        let mut state = mix(mask ^ mix(self.write_number));
+        let mut state = mix_bits(mask ^ mix_bits(self.write_number));
         // The header is masked so that it is as incompressible as the bytes after it.
         let words = block[..period].as_chunks_mut::<8>().0;
         words[0] = (self.write_number ^ mask).to_le_bytes();
@@ -118,11 +119,11 @@ impl Payload {
 }
 
 fn compute_block_key(disk_id: u64, block_index: u64) -> u64 {
-    mix(mix(disk_id).wrapping_add(block_index))
+    mix_bits(mix_bits(disk_id).wrapping_add(block_index))
 }
 
 /// The SplitMix64 bijection.
-pub(crate) fn mix(value: u64) -> u64 {
+pub(crate) fn mix_bits(value: u64) -> u64 {
     let mut value = value.wrapping_add(0x9e37_79b9_7f4a_7c15);
     value = (value ^ (value >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
     value = (value ^ (value >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);

@@ -10,13 +10,11 @@ use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use rustc_hash::FxBuildHasher;
 use rustix::time::{ClockId, clock_gettime};
-use wakedisk_block::{BLOCK_SIZE, BlockDevice, BlockError};
+use wakedisk_block::{BLOCK_BYTES, BLOCK_SIZE, BlockDevice, BlockError};
 
 use crate::history::{Event, EventKind, History, Outcome, SessionHistory};
 use crate::payload::{BlockContent, Compressibility, Payload};
 use crate::range_set::RangeSet;
-
-pub(crate) const BLOCK_BYTES: u64 = BLOCK_SIZE as u64;
 
 /// The request size, in blocks, and the queue depth with which whole sets of blocks are read or written.
 pub(crate) const BULK_BLOCK_COUNT: u64 = 1024;

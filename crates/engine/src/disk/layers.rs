@@ -136,7 +136,7 @@ impl Layers {
         }
     }
 
-    /// Sets the committed generations aside for a checkpoint. `rewritten` holds data that the manifest already has.
+    /// Freezes the committed generations for a checkpoint. `rewritten` holds data that the manifest already has.
     pub fn freeze_committed(&mut self, mut rewritten: Layer) -> Arc<Layer> {
         assert!(self.frozen.is_none(), "a checkpoint is already running");
         rewritten.apply_layer(take(&mut self.committed));

@@ -172,8 +172,8 @@ impl Disk {
         let stall_reason = match store_error {
             _ if state.close_reason.is_some() => None,
             _ if state.log.is_sealed() => Some("this host's log was sealed; the disk is being re-attached".to_owned()),
-            Some(error) if !self.memory.has_room() => Some(format!("writes wait for memory: {error}")),
-            None if !self.memory.has_room() => Some("writes wait for uploads to free memory".to_owned()),
+            Some(error) if !self.memory.has_capacity() => Some(format!("writes wait for memory: {error}")),
+            None if !self.memory.has_capacity() => Some("writes wait for uploads to free memory".to_owned()),
             Some(error) if durable_generation < state.layers.generation => Some(format!("flushes wait: {error}")),
             _ => None,
         };
@@ -233,7 +233,7 @@ impl Disk {
     }
 
     /// Closes the disk although its head may still name the log. Its records must not be truncated then, so the log
-    /// is given up and left to recovery, which keeps them.
+    /// is abandoned and left to recovery, which keeps them.
     fn close_as_damaged(&self, error: &EngineError) -> EngineError {
         tracing::error!(disk = %self.name(), %error, "closing disk");
         let log = self.state.lock().log.clone();

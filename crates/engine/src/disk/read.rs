@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use wakedisk_block::Extent;
+use wakedisk_block::{BLOCK_BYTES, Extent};
 use wakedisk_format::{BLOCK_SIZE, CHUNK_SIZE};
 use wakedisk_store::Class;
 
@@ -14,7 +14,6 @@ use crate::layer::{ChunkView, get_block_bit, get_block_mask, get_chunk_blocks, g
 use crate::manifest::Manifest;
 use crate::reader::{read_views, try_read_view};
 
-const BLOCK_BYTES: u64 = BLOCK_SIZE as u64;
 /// Bounds the work of one block status request.
 const MAX_EXTENT_BYTES: u64 = 8192 * CHUNK_SIZE;
 

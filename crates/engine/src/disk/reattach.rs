@@ -1,4 +1,4 @@
-//! Re-attachment: carrying on under a new log after this host's log was sealed.
+//! Re-attachment: continuing under a new log after this host's log was sealed.
 //!
 //! Memory still has every change since this host's last checkpoint, so the guest sees only a stall. If the head is
 //! unchanged, one checkpoint publishes those changes and moves the disk to the new log. If a recoverer was faster,
@@ -54,7 +54,7 @@ impl Disk {
         Ok(())
     }
 
-    /// Takes the head back in a new epoch, or closes the disk for good. `stored` is the locked [`Disk::head`],
+    /// Takes the head back in a new epoch, or closes the disk permanently. `stored` is the locked [`Disk::head`],
     /// and `current` a newer version. Must not be cancelled.
     pub(super) async fn reattach(&self, stored: &mut StoredHead, current: StoredHead) -> Result<()> {
         if let Some(reason) = self.progress.get_close_reason() {

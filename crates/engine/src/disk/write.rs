@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use smallvec::SmallVec;
-use wakedisk_block::BlockError;
+use wakedisk_block::{BLOCK_BYTES, BlockError};
 use wakedisk_format::{BLOCK_SIZE, CHUNK_SIZE, PackPosition};
 use wakedisk_store::Class;
 
@@ -14,8 +14,6 @@ use super::{Disk, State};
 use crate::error::EngineError;
 use crate::layer::Layer;
 use crate::pack_writer::PackWriter;
-
-const BLOCK_BYTES: u64 = BLOCK_SIZE as u64;
 
 /// Unflushed data is uploaded early, but its index stays in memory until a flush. This allows 256 GiB of
 /// sequential writes, or 16 GiB of scattered 4 KiB writes, between two flushes.
@@ -77,7 +75,8 @@ impl Disk {
     }
 
     pub(super) fn try_write_blocks(&self, offset: u64, data: &[u8]) -> bool {
-        if !offset.is_multiple_of(BLOCK_BYTES) || !data.len().is_multiple_of(BLOCK_SIZE) || !self.memory.has_room() {
+        if !offset.is_multiple_of(BLOCK_BYTES) || !data.len().is_multiple_of(BLOCK_SIZE) || !self.memory.has_capacity()
+        {
             return false;
         }
         let blocks = get_block_range(&(offset..offset + data.len() as u64));
@@ -87,13 +86,13 @@ impl Disk {
     }
 
     async fn wait_for_memory(&self) -> Result<(), EngineError> {
-        if self.memory.has_room() {
+        if self.memory.has_capacity() {
             return Ok(());
         }
         tokio::select! {
             biased;
             reason = self.wait_until_closed() => Err(EngineError::Fenced(reason)),
-            () = self.memory.wait_for_room() => Ok(()),
+            () = self.memory.wait_for_capacity() => Ok(()),
         }
     }
 

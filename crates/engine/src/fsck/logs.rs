@@ -57,7 +57,7 @@ impl LogChecker<'_> {
         if lanes.iter().all(Vec::is_empty) {
             return Ok(Vec::new());
         }
-        // A slot is deleted only after the descriptor has given it up, so a newer descriptor explains every deletion.
+        // A slot is deleted only after the descriptor has released it, so a newer descriptor explains every deletion.
         let Some(descriptor) = self.read_descriptor_if_needed().await? else { return Ok(Vec::new()) };
         let errors = lanes.into_iter().zip(descriptor.floors).flat_map(|(errors, floor)| {
             errors.into_iter().filter(move |(slot, _)| *slot >= floor).map(|(_, error)| error)

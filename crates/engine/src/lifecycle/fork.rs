@@ -10,7 +10,7 @@ use wakedisk_store::Class;
 
 use super::snapshots::{get_snapshot, refuse_missing_snapshot};
 use crate::error::{EngineError, Result};
-use crate::heads::{HeadWrite, StoredHead};
+use crate::heads::StoredHead;
 use crate::{DiskInfo, Engine};
 
 impl Engine {
@@ -58,8 +58,7 @@ impl Engine {
         let key = DiskKey { name: name.clone(), incarnation };
         let head = Head { manifest: snapshot.manifest.clone(), parent, ..self.build_empty_head(snapshot.size) };
         let pin = self.pin_snapshot(&source, snapshot_name, head.id, &Pin::Fork(key.clone())).await?;
-        let (HeadWrite::Written(stored) | HeadWrite::Conflict(stored)) =
-            context.create_head(requester, key, head).await?;
+        let stored = context.create_head(requester, key, head).await?.into_current();
         if stored.head.id == pin.owner_id {
             return Ok(Some(stored));
         }

@@ -12,7 +12,7 @@ use wakedisk_format::{BLOCK_SIZE, DiskId, DiskName, DiskState, Head, ManifestRef
 use wakedisk_store::{Class, Requester};
 
 use super::MAX_TRANSFER_SIZE;
-use crate::catalog::check_disk_size;
+use super::create::check_disk_size;
 use crate::context::Context;
 use crate::error::{EngineError, Result};
 use crate::heads::{HeadWrite, StoredHead};

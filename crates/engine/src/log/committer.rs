@@ -53,7 +53,7 @@ struct CongestionControl {
 impl CongestionControl {
     const WINDOW_SIZE: u32 = 16;
     const MAX_QUEUEING_DELAY: Duration = Duration::from_millis(90);
-    /// Lets the base follow a store that has become slower for good.
+    /// Lets the base follow a store that has become slower permanently.
     const BASE_DRIFT: Duration = Duration::from_micros(500);
 
     const OVERDUE_LATENCY: Duration = Duration::from_secs(1);

@@ -138,7 +138,7 @@ impl Log {
         *self.evicted_attachment.get_or_init(read).await
     }
 
-    /// Stops using the log and its lease, for good.
+    /// Stops using the log and its lease permanently.
     pub fn mark_sealed(&self) {
         self.sealed.cancel();
         self.queue.lock().abandon_waiters();
@@ -172,7 +172,7 @@ impl OwnLogs {
         self.ids.lock().contains(&log_id)
     }
 
-    /// If `log_id` is one of this process's logs, gives up its lease and returns true.
+    /// If `log_id` is one of this process's logs, revokes its lease and returns true.
     pub fn revoke_if_own(&self, log_id: LogId) -> bool {
         self.get_newest().filter(|log| log.id == log_id).inspect(|log| log.mark_sealed());
         self.contains(log_id)

@@ -48,7 +48,7 @@ pub(crate) struct Recoveries {
     decoded_disks: Semaphore,
     /// Bounds the wakes that poll their head or their holder's descriptor.
     pub polling_wakes: Semaphore,
-    /// Lets a wake go ahead before the other disks of the log are released.
+    /// Lets a wake proceed before the other disks of the log are released.
     pub released_disks: broadcast::Sender<DiskKey>,
 }
 
@@ -146,7 +146,7 @@ async fn recover_log(
         return Ok(stored.descriptor);
     }
     tracing::info!(log = %log_id, host = stored.descriptor.host_name, "recovering log");
-    // A host that has given up its own lease has none to wait for.
+    // A host that has revoked its own lease has none to wait for.
     let lease = Duration::from_millis(if is_own { 0 } else { stored.descriptor.lease_milliseconds });
     let lease_end = lease_start + lease.mul_f64(LEASE_MARGIN);
     let descriptor = stored.descriptor.clone();

@@ -17,7 +17,7 @@ use super::seal::seal_lane;
 use super::slots::{RecordCopy, SlotId};
 use crate::context::Context;
 use crate::error::Result;
-use crate::heads::{HeadWrite, StoredHead};
+use crate::heads::StoredHead;
 use crate::layer::Layer;
 use crate::manifest_update::append_delta;
 use crate::pack_writer::PackWriter;
@@ -162,9 +162,7 @@ impl Replay<'_> {
                 head.attachment_id = self.context.environment.generate_id();
             }
             self.wait_for_lease_end().await;
-            let (HeadWrite::Written(current) | HeadWrite::Conflict(current)) =
-                self.context.swap_head(requester, &stored, head).await?;
-            stored = current;
+            stored = self.context.swap_head(requester, &stored, head).await?.into_current();
         }
         _ = self.context.recoveries.released_disks.send(stored.key);
         Ok(())

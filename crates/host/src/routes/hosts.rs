@@ -8,7 +8,7 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use utoipa_axum::routes;
 use wakedisk_api::{ApiError, CLOCK_HEADER, DrainReport, ErrorKind, Host, HostList, HostState};
-use wakedisk_engine::{DiskInfo, Metric, MetricKind};
+use wakedisk_engine::{DiskInfo, Metric};
 
 use super::Routes;
 use crate::daemon::Daemon;
@@ -45,13 +45,7 @@ async fn get_metrics(State(daemon): State<Arc<Daemon>>) -> impl IntoResponse {
         ("stalled_disks", "Awake disks whose status has a stall reason", stalled_count as f64),
     ];
     let mut samples = daemon.engine.get_metrics();
-    samples.extend(gauges.map(|(name, help, value)| Metric {
-        name,
-        help,
-        kind: MetricKind::Gauge,
-        labels: Vec::new(),
-        value,
-    }));
+    samples.extend(gauges.map(|(name, help, value)| Metric::from_gauge(name, help, value)));
     (
         [(CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")],
         daemon.metrics.encode_text(samples),

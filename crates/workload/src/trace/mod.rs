@@ -11,12 +11,11 @@ use anyhow::{Context, ensure};
 pub use library::{BUILT_IN_TRACES, BuiltInTrace, TraceRole};
 pub use record::RecordingDevice;
 pub use replay::{ReplayReport, fill_disk, replay_trace};
-use wakedisk_block::{BLOCK_SIZE, MAX_PAYLOAD_SIZE};
+use wakedisk_block::{BLOCK_BYTES, BLOCK_SIZE, MAX_PAYLOAD_SIZE};
 
 use crate::history::{compress_message, decode_message};
 use crate::payload::Compressibility;
 use crate::range_set::RangeSet;
-use crate::session::BLOCK_BYTES;
 
 const MAGIC: &[u8] = b"wakedisk-trace-1";
 

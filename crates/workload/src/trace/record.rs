@@ -6,11 +6,10 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::time::Instant;
-use wakedisk_block::{BLOCK_SIZE, BlockDevice, BlockError, Extent, check_range};
+use wakedisk_block::{BLOCK_BYTES, BLOCK_SIZE, BlockDevice, BlockError, Extent, check_range};
 
 use super::{MAX_BLOCK_COUNT, RequestKind, SAMPLE_BLOCK_COUNT, Trace, TraceRequest};
 use crate::payload::Compressibility;
-use crate::session::BLOCK_BYTES;
 
 #[derive(Default)]
 struct Recording {

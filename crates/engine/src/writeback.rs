@@ -13,7 +13,7 @@ const TICK: Duration = Duration::from_millis(100);
 /// Some stores allow only one write per second to a key.
 const MIN_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
 
-pub(crate) async fn run_maintenance(engine: Arc<Engine>) {
+pub(crate) async fn run_writeback(engine: Arc<Engine>) {
     let mut pacer = CheckpointPacer { record_bytes: RateMeter::new(Duration::from_secs(3), 0), credit: 0.0 };
     loop {
         tokio::time::sleep(TICK).await;

@@ -1,0 +1,76 @@
+//! Creating disks.
+
+use wakedisk_block::SECTOR_SIZE;
+use wakedisk_format::{DiskKey, DiskName, DiskState, Head, MAX_DISK_SIZE, ManifestRef, PackPosition};
+use wakedisk_store::Class;
+
+use crate::error::{EngineError, Result};
+use crate::heads::{HeadWrite, StoredHead};
+use crate::{DiskInfo, Engine};
+
+pub(super) fn check_disk_size(size: u64) -> Result<()> {
+    let problem = match size {
+        0 => "must be positive".to_owned(),
+        _ if size > MAX_DISK_SIZE => format!("exceeds the limit of {} TiB", MAX_DISK_SIZE >> 40),
+        _ if !size.is_multiple_of(SECTOR_SIZE) => format!("is not a multiple of {SECTOR_SIZE}"),
+        _ => return Ok(()),
+    };
+    Err(EngineError::InvalidArgument(format!("size of {size} bytes {problem}")))
+}
+
+impl Engine {
+    /// Creates an empty disk, or returns the existing one if it has the same size.
+    pub async fn create_disk(&self, name: &DiskName, size: u64) -> Result<DiskInfo> {
+        check_disk_size(size)?;
+        let stored = self.claim_name(name, self.build_empty_head(size)).await?;
+        if stored.head.size != size || stored.head.state != DiskState::Live {
+            let message = format!("disk {name} already exists with a size of {} bytes", stored.head.size);
+            return Err(EngineError::AlreadyExists(message));
+        }
+        self.describe_disk(&stored).await
+    }
+
+    pub(super) fn build_empty_head(&self, size: u64) -> Head {
+        let environment = &self.context.environment;
+        Head {
+            swap_count: 0,
+            nonce: environment.generate_random(),
+            id: environment.generate_id(),
+            state: DiskState::Live,
+            created_at: environment.get_unix_time().as_secs(),
+            size,
+            epoch: 0,
+            holder: None,
+            attachment_id: environment.generate_id(),
+            is_resumable: false,
+            wake_nonce: 0,
+            generation: 0,
+            manifest: ManifestRef::default(),
+            watermark: PackPosition::default(),
+            snapshots: Vec::new(),
+            parent: None,
+            restore_nonce: 0,
+        }
+    }
+
+    /// Creates `head` as the next incarnation of `name` if the name is free. Returns the head that has the name.
+    /// An unfinished import does not keep its name, so that an interrupted one can be repeated.
+    pub(super) async fn claim_name(&self, name: &DiskName, head: Head) -> Result<StoredHead> {
+        let requester = Class::Control.into();
+        let mut incarnation = 0;
+        loop {
+            match self.context.create_head(requester, DiskKey { name: name.clone(), incarnation }, head.clone()).await?
+            {
+                HeadWrite::Conflict(stored) if stored.head.state != DiskState::Live && stored.head.id != head.id => {
+                    let newest = self.context.read_newest_head(requester, name).await?.unwrap_or(stored);
+                    let newest = self.context.cancel_import(requester, newest).await?;
+                    if newest.head.state != DiskState::Deleted {
+                        return Ok(newest);
+                    }
+                    incarnation = newest.key.incarnation + 1;
+                }
+                HeadWrite::Written(stored) | HeadWrite::Conflict(stored) => return Ok(stored),
+            }
+        }
+    }
+}

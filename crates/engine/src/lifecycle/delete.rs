@@ -1,0 +1,55 @@
+//! Deleting disks and cancelling imports, both of which leave a tombstone.
+
+use wakedisk_format::{DiskName, DiskState, Head, ManifestRef, PackPosition};
+use wakedisk_store::{Class, Requester};
+
+use crate::Engine;
+use crate::context::Context;
+use crate::error::{EngineError, Result};
+use crate::heads::StoredHead;
+
+pub(crate) fn mark_deleted(head: &mut Head) {
+    head.state = DiskState::Deleted;
+    head.attachment_id = 0.into();
+    head.is_resumable = false;
+    head.wake_nonce = 0;
+    head.manifest = ManifestRef::default();
+    head.watermark = PackPosition::MAX;
+    head.snapshots.iter_mut().for_each(|snapshot| snapshot.name = None);
+}
+
+impl Context {
+    /// Makes a tombstone of `stored` if it is an unfinished import. Returns the head's newest known version.
+    pub(crate) async fn cancel_import(&self, requester: Requester, mut stored: StoredHead) -> Result<StoredHead> {
+        while stored.head.state == DiskState::Importing {
+            let mut head = stored.head.clone();
+            mark_deleted(&mut head);
+            stored = self.swap_head(requester, &stored, head).await?.into_current();
+            self.collector.request_collection(&stored.key);
+        }
+        Ok(stored)
+    }
+}
+
+impl Engine {
+    /// Deletes a sleeping disk and its snapshots, or cancels an import. Forks keep the data that they need.
+    pub async fn delete_disk(&self, name: &DiskName) -> Result<()> {
+        let delete = |head: &mut Head| {
+            mark_deleted(head);
+            Ok(())
+        };
+        match self.edit_sleeping_disk(name, "delete", delete).await {
+            Ok(stored) => self.context.collector.request_collection(&stored.key),
+            Err(error @ EngineError::NotFound(_)) => {
+                let requester = Class::Control.into();
+                let stored = self.context.read_newest_head(requester, name).await?;
+                let import = stored.filter(|stored| stored.head.state == DiskState::Importing).ok_or(error)?;
+                if self.context.cancel_import(requester, import).await?.head.state == DiskState::Live {
+                    return Err(EngineError::Conflict(format!("the import of {name} just finished; delete it again")));
+                }
+            }
+            Err(error) => return Err(error),
+        }
+        Ok(())
+    }
+}

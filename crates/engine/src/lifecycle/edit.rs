@@ -1,0 +1,104 @@
+//! Edits of a disk's head, whether the disk is asleep or awake on this host.
+
+use wakedisk_format::{AttachmentId, DiskName, Head};
+use wakedisk_store::Class;
+
+use super::create::check_disk_size;
+use crate::error::{EngineError, Result};
+use crate::heads::{HeadWrite, StoredHead};
+use crate::{DiskInfo, Engine};
+
+/// Changes a head, or refuses to. A swap can land and still report a conflict, so an edit must leave a head that
+/// already has it unchanged.
+pub(crate) trait HeadEdit: Fn(&mut Head) -> Result<()> + Send + Sync + 'static {}
+
+impl<T: Fn(&mut Head) -> Result<()> + Send + Sync + 'static> HeadEdit for T {}
+
+impl Engine {
+    /// Grows a disk that sleeps or is awake on this host.
+    pub async fn resize_disk(&self, name: &DiskName, size: u64) -> Result<DiskInfo> {
+        check_disk_size(size)?;
+        let (disk_name, attachment_id) = (name.clone(), self.context.environment.generate_id());
+        let wake_nonce = self.context.environment.generate_random();
+        let resize = move |head: &mut Head, is_awake: bool| {
+            if size < head.size {
+                let message = format!("cannot shrink disk {disk_name} from {} to {size} bytes", head.size);
+                return Err(EngineError::InvalidArgument(message));
+            }
+            if size > head.size && !is_awake {
+                (head.attachment_id, head.wake_nonce, head.is_resumable) = (attachment_id, wake_nonce, false);
+            }
+            head.size = size;
+            Ok(())
+        };
+        let stored = self.run_exclusively(name, async move |engine, name| match engine.get_owned_disk(&name).await {
+            Some(disk) => disk.edit_head(move |head| resize(head, true)).await,
+            None => engine.edit_released_head(&name, move |head| resize(head, false)).await,
+        });
+        Ok(DiskInfo::from(&stored.await?))
+    }
+
+    /// Keeps a released disk asleep until the next wake. Otherwise a holder that was taken over could re-attach it, and
+    /// one that is restarting could resume it. With `attachment_id`, has no effect on any other attachment.
+    pub async fn end_attachment(&self, name: &DiskName, attachment_id: Option<AttachmentId>) -> Result<DiskInfo> {
+        let end = move |head: &mut Head| {
+            if attachment_id.is_none_or(|id| id == head.attachment_id) {
+                (head.attachment_id, head.is_resumable) = (0.into(), false);
+            }
+            Ok(())
+        };
+        let stored = self.run_exclusively(name, async move |engine, name| engine.edit_released_head(&name, end).await);
+        self.describe_disk(&stored.await?).await
+    }
+
+    /// Edits a disk that sleeps or is awake on this host. The edit sees every write that completed before the call.
+    pub(super) async fn edit_disk(&self, name: &DiskName, edit: impl HeadEdit) -> Result<StoredHead> {
+        let stored = self.run_exclusively(name, async move |engine, name| match engine.get_owned_disk(&name).await {
+            Some(disk) => disk.edit_head(edit).await,
+            None => engine.edit_released_head(&name, edit).await,
+        });
+        stored.await
+    }
+
+    /// Edits a disk, but refuses one that is awake on any host. `verb` names the operation in that error.
+    pub(super) async fn edit_sleeping_disk(
+        &self,
+        name: &DiskName,
+        verb: &str,
+        edit: impl HeadEdit,
+    ) -> Result<StoredHead> {
+        let refuse = |host_name: &str| {
+            EngineError::Conflict(format!("cannot {verb} disk {name}: it is awake on host {host_name}; sleep it first"))
+        };
+        let result = self.run_exclusively(name, async move |engine, name| match engine.get_open_disk(&name) {
+            Some(_) => None,
+            None => Some(engine.edit_released_head(&name, edit).await),
+        });
+        match result.await {
+            None => Err(refuse(&self.context.config.host_name)),
+            Some(Err(EngineError::HeldElsewhere { host_name, .. })) => Err(refuse(&host_name)),
+            Some(result) => result,
+        }
+    }
+
+    async fn edit_released_head(&self, name: &DiskName, edit: impl HeadEdit) -> Result<StoredHead> {
+        let apply_edit = |stored: &StoredHead| {
+            let mut head = stored.head.clone();
+            edit(&mut head).map(|()| Some(head).filter(|head| *head != stored.head))
+        };
+        let mut stored = self.read_released_head(name, false).await?;
+        while let Some(head) = apply_edit(&stored)? {
+            match self.context.swap_head(Class::Control.into(), &stored, Head { holder: None, ..head }).await? {
+                HeadWrite::Written(written) => return Ok(written),
+                HeadWrite::Conflict(current) if apply_edit(&current) == Ok(None) => return Ok(current),
+                HeadWrite::Conflict(current) => {
+                    stored = self.read_released_head(name, false).await?;
+                    if stored.key != current.key {
+                        return Err(EngineError::from_missing_disk(name));
+                    }
+                }
+            }
+        }
+        Ok(stored)
+    }
+}
