@@ -153,10 +153,10 @@ impl<'a> DiskRecord<'a> {
         &mut self.sessions.get_mut(&(epoch, stream_id)).expect("a session is opened first").history.events
     }
 
-    /// Returns whether a call of another machine may have taken the disk from the session with `epoch` before `source`.
-    fn may_have_lost_disk(&self, epoch: u64, source: Source) -> bool {
+    /// Yields the calls of other machines that may have taken the disk from the session with `epoch` before `source`.
+    fn find_possible_takeovers(&self, epoch: u64, source: Source) -> impl Iterator<Item = &CallRecord<'a>> {
         let session = &self.sessions[&(epoch, source.stream_id)];
-        self.calls.values().any(|call| {
+        self.calls.values().filter(move |call| {
             let has_ended_earlier = match call.outcome {
                 Some(CallOutcome::Refused) => true,
                 Some(CallOutcome::Failed { message, .. }) if message.starts_with("Timeout") => false,
@@ -167,6 +167,10 @@ impl<'a> DiskRecord<'a> {
         })
     }
 
+    fn may_have_lost_disk(&self, epoch: u64, source: Source) -> bool {
+        self.find_possible_takeovers(epoch, source).next().is_some()
+    }
+
     /// Requires a cause for each error, and adds each sleep that must have made its session durable as a flush.
     fn check_errors_and_calls(&mut self, disk: u32, entries: &[(Source, DiskEntry)], findings: &mut Findings) {
         for (source, entry) in entries {
@@ -175,6 +179,16 @@ impl<'a> DiskRecord<'a> {
                 findings.add_count("error_after_host_stop", 1);
             } else if self.may_have_lost_disk(*epoch, *source) {
                 findings.add_count("error_after_takeover", 1);
+                // A call that timed out or never ended explains every later error, and so can hide a defect.
+                let wake_position = self.sessions[&(*epoch, source.stream_id)].wake_position;
+                let is_old = |call: &CallRecord| {
+                    call.source.position < wake_position && !matches!(call.outcome, Some(CallOutcome::Succeeded { .. }))
+                };
+                let has_only_old_calls = self.find_possible_takeovers(*epoch, *source).all(is_old);
+                findings.add_count("error_after_old_call", has_only_old_calls.into());
+                if has_only_old_calls {
+                    tracing::warn!(disk, epoch, error = message, "only a call from before the wake explains an error");
+                }
             } else {
                 findings.problems.push(format!("disk {disk}, epoch {epoch}: no stop or takeover explains: {message}"));
             }

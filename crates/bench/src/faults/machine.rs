@@ -209,11 +209,12 @@ impl Machine {
                 tasks.join_all().await;
                 host.shut_down(&stream).await
             };
+            let api_url = host.get_client().api_url();
             tokio::select! {
-                           result = run_campaign => result,
-                           result = relay_connections(listener, host.get_client().api_url(), &links.peers, links.share_requests.clone()) => result,
-            result = count_shares(&host, &stream) => result,
-                       }
+                result = run_campaign => result,
+                result = relay_connections(listener, api_url, &links.peers, links.share_requests.clone()) => result,
+                result = count_shares(&host, &stream) => result,
+            }
         };
         tokio::select! {
             result = run_host => result,

@@ -49,7 +49,7 @@ impl Guest {
 }
 
 /// Checks a record in which the first guest writes and flushes block 0. `script` continues it, given that content.
-async fn check_script(script: impl AsyncFnOnce(Guest, Guest, Content)) -> Result<()> {
+async fn check_script(script: impl AsyncFnOnce(Guest, Guest, Content)) -> Result<String> {
     let directory = tempfile::tempdir()?;
     let path = directory.path().join("record");
     let listener = TcpListener::bind("127.0.0.1:0").await?;
@@ -70,12 +70,16 @@ async fn check_script(script: impl AsyncFnOnce(Guest, Guest, Content)) -> Result
     });
     recorder.record_during(run_streams).await??;
     recorder.finish()?;
-    check_record(&path).map(drop)
+    check_record(&path).map(|report| report.to_string())
 }
 
-fn assert_problem(result: Result<()>, expected: &str) {
+fn assert_problem(result: Result<String>, expected: &str) {
     let message = result.unwrap_err().to_string();
     assert!(message.contains(expected), "{message}");
+}
+
+fn get_count(report: &str, name: &str) -> u64 {
+    report.lines().find_map(|line| line.trim().strip_prefix(name)).unwrap().trim().parse().unwrap()
 }
 
 #[tokio::test]
@@ -87,7 +91,17 @@ async fn accepts_a_flush_that_overlaps_a_takeover_and_an_error_after_it() {
         first.complete_request(flush).await;
         first.report_error().await;
     });
-    result.await.unwrap();
+    assert_eq!(get_count(&result.await.unwrap(), "error_after_old_call_count"), 0);
+}
+
+#[tokio::test]
+async fn counts_an_error_that_only_an_unfinished_call_from_before_the_wake_explains() {
+    let result = check_script(async |first, second, _| {
+        first.append(DiskEntry::CallStart { id: first.stream.get_time(), call: Call::Sleep, epoch: 1 }).await;
+        second.wake_disk().await;
+        second.report_error().await;
+    });
+    assert_eq!(get_count(&result.await.unwrap(), "error_after_old_call_count"), 1);
 }
 
 #[tokio::test]
