@@ -24,7 +24,7 @@ use quick_cache::unsync::{Cache, DefaultLifecycle};
 use rustc_hash::FxBuildHasher;
 use tokio::sync::{Notify, Semaphore};
 use tokio::time::Instant;
-use wakedisk_format::{DiskId, DiskKey, PackId};
+use wakedisk_format::{DiskId, DiskKey, LogId, PackId};
 use wakedisk_store::{Class, Direction, ListedObject, MAX_KEYS_PER_REQUEST, Requester};
 
 pub(crate) use self::awake::run_awake_collection;
@@ -121,6 +121,8 @@ pub(crate) struct Collector {
     observations: BoundedMap<u64, Instant>,
     requests: Mutex<BTreeSet<DiskKey>>,
     request_added: Notify,
+    /// The `Recovered` logs whose slots this host is deleting.
+    running_clean_ups: Mutex<BTreeSet<LogId>>,
     /// The packs of each awake disk.
     inventories: Mutex<BTreeMap<DiskId, Inventory>>,
     /// The keys and sizes of awake disks' garbage, which is deleted in shared requests.
@@ -140,6 +142,7 @@ impl Collector {
             observations: create_bounded_map(MAX_OBSERVATION_COUNT),
             requests: Mutex::default(),
             request_added: Notify::new(),
+            running_clean_ups: Mutex::default(),
             inventories: Mutex::default(),
             pending_deletions: Mutex::default(),
             awake_steps: Semaphore::new(awake::CONCURRENT_STEP_COUNT),

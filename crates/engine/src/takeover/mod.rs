@@ -19,7 +19,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, broadcast};
-use wakedisk_format::{AttachmentId, DiskKey, LogDescriptor, LogId, LogState, RecoveryOutcome, keys};
+use wakedisk_format::{AttachmentId, DiskKey, LogDescriptor, LogId, LogState, RecoveryOutcome};
 use wakedisk_store::Class;
 
 pub(crate) use self::slots::{SlotId, index_slot, list_lane, read_records};
@@ -112,22 +112,6 @@ impl Context {
         }
         Ok(descriptor)
     }
-
-    /// Deletes what a `Recovered` log no longer needs. Its descriptor and seals stay for ever: without them a paused
-    /// host could create a slot and take that for success.
-    pub async fn clean_up_log(&self, class: Class, log_id: LogId, descriptor: &LogDescriptor) {
-        let LogState::Recovered(outcome) = &descriptor.state else { return };
-        if outcome.damaged_disks.is_empty() {
-            let seal_keys =
-                outcome.seals.iter().enumerate().map(|(lane, slot)| keys::format_slot_key(log_id, lane, *slot));
-            let kept_keys: Vec<String> = seal_keys.chain([keys::format_descriptor_key(log_id)]).collect();
-            let objects = self.store.list_all(class.into(), &keys::format_log_prefix(log_id), None).await;
-            let garbage: Vec<String> =
-                objects.into_iter().map(|object| object.key).filter(|key| !kept_keys.contains(key)).collect();
-            self.delete_keys(class.into(), &garbage).await;
-        }
-        self.store.delete(class.into(), &[keys::format_log_marker_key(log_id)]).await;
-    }
 }
 
 async fn recover_log(
@@ -170,8 +154,7 @@ async fn recover_log(
     }
     tracing::info!(log = %log_id, host = stored.descriptor.host_name, "recovered log");
     context.counters.recovery_count.fetch_add(1, Relaxed);
-    let (task_context, descriptor) = (context.clone(), stored.descriptor.clone());
-    context.spawn_background(async move { task_context.clean_up_log(Class::Gc, log_id, &descriptor).await });
+    context.start_log_clean_up(log_id, stored.descriptor.clone());
     Ok(stored.descriptor)
 }
 

@@ -10,10 +10,13 @@ use wakedisk_store::Class;
 use crate::context::Context;
 use crate::log::StoredDescriptor;
 
+/// Logs that are `Recovered` and not yet cleaned up are watched on top of these.
 const WATCHED_LOG_COUNT: usize = 3;
 const CHECKS_PER_FAILURE_TIMEOUT: u32 = 5;
 /// The list of logs is read again after this many checks, or as soon as a watched log is recovered.
 const CHECKS_PER_LISTING: u32 = 8;
+/// A recoverer has this many failure timeouts to clean up a log before the log's watchers do.
+const CLEAN_UP_TIMEOUT_COUNT: u32 = 3;
 
 pub(crate) async fn run_watcher(context: Arc<Context>) {
     let mut watched: BTreeMap<LogId, Option<StoredDescriptor>> = BTreeMap::new();
@@ -22,7 +25,8 @@ pub(crate) async fn run_watcher(context: Arc<Context>) {
         let mut log_ids = context.list_logs(Class::Heartbeat).await;
         log_ids.retain(|log_id| *log_id != own_id);
         log_ids.sort_by_key(|log_id| u128::from(*log_id).wrapping_sub(own_id.into()));
-        log_ids.truncate(WATCHED_LOG_COUNT);
+        let recovered_count = watched.values().flatten().filter(|stored| stored.is_recovered()).count();
+        log_ids.truncate(WATCHED_LOG_COUNT + recovered_count);
         watched = log_ids.into_iter().map(|log_id| (log_id, watched.remove(&log_id).flatten())).collect();
         for _ in 0..CHECKS_PER_LISTING {
             join_all(watched.iter_mut().map(|(log_id, observed)| check_log(&context, *log_id, observed))).await;
@@ -46,14 +50,13 @@ async fn check_log(context: &Arc<Context>, log_id: LogId, observed: &mut Option<
         Err(error) => return tracing::error!(log = %log_id, %error, "cannot watch log"),
     };
     let Some(healthy_since) = context.logs.get_newest().and_then(|log| log.get_healthy_since()) else { return };
-    if started_at < stored.observed_at.max(healthy_since) + context.config.failure_timeout {
+    let timeout = context.config.failure_timeout * if stored.is_recovered() { CLEAN_UP_TIMEOUT_COUNT } else { 1 };
+    if started_at < stored.observed_at.max(healthy_since) + timeout {
         return;
     }
-    let stored = observed.take().expect("it was inserted above");
     if stored.is_recovered() {
-        let task_context = context.clone();
-        context.spawn_background(async move { task_context.clean_up_log(Class::Gc, log_id, &stored.descriptor).await });
+        context.start_log_clean_up(log_id, stored.descriptor.clone());
     } else {
-        drop(context.start_recovery(log_id, Some(stored), None));
+        drop(context.start_recovery(log_id, observed.take(), None));
     }
 }
