@@ -12,6 +12,11 @@ const MAX_INCREASE: f64 = 0.08;
 /// The weight of one response in that fraction.
 const RESPONSE_WEIGHT: f64 = 0.25;
 const HALF_LIFE_SECONDS: f64 = 15.0;
+/// An increase lasts only if accepted requests have earned the credit for it. A long run of 503s, as after a bulk delete,
+/// says little about the store's limit, so the rest of its increase is a *surge*.
+const CREDIT_PER_ACCEPTED_REQUEST: f64 = 0.01;
+const MAX_CREDIT: f64 = 0.4;
+const SURGE_HALF_LIFE_SECONDS: f64 = 0.7;
 /// Once there has been no 503 for half as long as the episode lasted, within these bounds, recovery speeds up.
 const MIN_RECOVERY_SECONDS: f64 = 2.0;
 const MAX_RECOVERY_SECONDS: f64 = 30.0;
@@ -24,6 +29,10 @@ const MIN_RUN_FRACTION: f64 = 0.1;
 /// 503s, so hosts that share a limit converge on equal request rates.
 pub(crate) struct Throttle {
     factor: f64,
+    /// The part of `factor` that decays quickly, at least 1.
+    surge: f64,
+    /// The increases that may still go to the lasting part of `factor`.
+    increase_credit: f64,
     throttled_fraction: f64,
     updated_at: Instant,
     /// When the first and the last 503 of the latest episode arrived.
@@ -32,7 +41,7 @@ pub(crate) struct Throttle {
 
 impl Throttle {
     pub fn new() -> Self {
-        Self { factor: 1.0, throttled_fraction: 0.0, updated_at: Instant::now(), episode: None }
+        Self { factor: 1.0, surge: 1.0, increase_credit: 0.0, throttled_fraction: 0.0, updated_at: Instant::now(), episode: None }
     }
 
     /// Returns the halvings, beyond those of the half-life, between the episode's last 503 and `time`.
@@ -45,16 +54,25 @@ impl Throttle {
 
     pub fn update_factor(&mut self) -> f64 {
         let now = Instant::now();
-        let halving_count = (now - self.updated_at).as_secs_f64() / HALF_LIFE_SECONDS + self.count_extra_halvings(now)
-            - self.count_extra_halvings(self.updated_at);
-        (self.factor, self.updated_at) = ((self.factor / halving_count.exp2()).max(1.0), now);
+        let seconds = (now - self.updated_at).as_secs_f64();
+        let halving_count =
+            seconds / HALF_LIFE_SECONDS + self.count_extra_halvings(now) - self.count_extra_halvings(self.updated_at);
+        let lasting_factor = (self.factor / self.surge / halving_count.exp2()).max(1.0);
+        self.surge = (self.surge / (seconds / SURGE_HALF_LIFE_SECONDS).exp2()).max(1.0);
+        (self.factor, self.updated_at) = (lasting_factor * self.surge, now);
         self.factor
     }
 
     pub fn record_response(&mut self, is_throttled: bool) {
         if is_throttled {
             let increase = (INCREASE_GAIN * self.throttled_fraction).min(MAX_INCREASE);
-            self.factor = (self.update_factor() * (1.0 + increase)).min(MAX_FACTOR);
+            let factor = self.update_factor();
+            let lasting_increase = increase.min(self.increase_credit);
+            self.increase_credit -= lasting_increase;
+            self.factor = (factor * (1.0 + increase)).min(MAX_FACTOR);
+            self.surge = (self.factor / (factor / self.surge * (1.0 + lasting_increase))).max(1.0);
+        } else {
+            self.increase_credit = (self.increase_credit + CREDIT_PER_ACCEPTED_REQUEST).min(MAX_CREDIT);
         }
         if is_throttled && self.throttled_fraction > MIN_RUN_FRACTION {
             let now = self.updated_at;

@@ -192,6 +192,11 @@ impl LoadedFleet {
         self.limit.lock().conditions = conditions;
     }
 
+    /// Charges the write limit for another client's bulk delete of `key_count` keys.
+    pub fn consume_writes(&self, key_count: usize) {
+        self.limit.lock().balance -= key_count as f64;
+    }
+
     pub async fn add_loaded_host(&mut self) {
         let (index, activity) = (self.hosts.len() as u64, Arc::<Mutex<Activity>>::default());
         let wrap_connection = |connection: Arc<Connection>| -> Arc<dyn Backend> {

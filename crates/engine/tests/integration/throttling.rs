@@ -168,3 +168,15 @@ async fn throttled_host_recovers_from_an_outage() {
     let p99 = fleet.measure_activity(60).await[0].get_latency_milliseconds(0.99);
     assert!(p99 <= 400, "p99={p99}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn host_recovers_within_seconds_from_another_clients_bulk_delete() {
+    let fleet = start_loaded_host(Conditions { write_rate: Some(400.0), ..Conditions::default() }).await;
+    for _ in 0..3 {
+        sleep_seconds(10).await;
+        fleet.consume_writes(800);
+        sleep_seconds(5).await;
+        let p99 = fleet.measure_activity(10).await[0].get_latency_milliseconds(0.99);
+        assert!(p99 <= 230, "p99={p99}");
+    }
+}
