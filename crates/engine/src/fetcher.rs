@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use wakedisk_cache::{Cache, FrameKey, Lookup};
 use wakedisk_format::{BLOCK_SIZE, CHUNK_SIZE, Location};
-use wakedisk_store::{Class, Environment, Pool, Requester, Store};
+use wakedisk_store::{Class, Direction, Environment, Pool, Requester, Store};
 
 use crate::config::EngineConfig;
 use crate::error::{EngineError, Result};
@@ -163,7 +163,7 @@ impl Fetcher {
     }
 
     /// Returns how many identical requests to send for a read of `byte_count` bytes. The count falls as the host's
-    /// budget runs low.
+    /// budget runs low, and while the store throttles reads.
     pub fn choose_copy_count(&self, class: Class, byte_count: u64) -> usize {
         if !is_urgent(class) || byte_count > MAX_HEDGED_BYTES {
             return 1;
@@ -171,7 +171,8 @@ impl Fetcher {
         let copy_cost = (MIN_UNCONGESTED_WINDOW / self.window.get_limit() as f64).max(1.0);
         let mut hedges = self.hedges.lock();
         let share = (hedges.get_token_count() / (MAX_HEDGE_BURST / 2.0)).clamp(0.0, 1.0);
-        let extra_count = (self.hedge_count.saturating_sub(1) as f64 * share).round();
+        let throttle_factor = self.store.get_throttle_factor(Direction::Read);
+        let extra_count = (self.hedge_count.saturating_sub(1) as f64 * share / throttle_factor).round();
         hedges.take(extra_count * copy_cost);
         1 + extra_count as usize
     }

@@ -22,6 +22,7 @@ const FIRST_BACKOFF: Duration = Duration::from_millis(20);
 const MAX_BACKOFF: Duration = Duration::from_secs(2);
 /// Peers declare a host dead unless one of its heartbeats gets through in time, so their backoff soon stops doubling.
 const MAX_HEARTBEAT_BACKOFF_EXPONENT: u32 = 2;
+const MAX_OPTIONAL_RETRY_COUNT: u32 = 4;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Method {
@@ -146,8 +147,17 @@ impl Store {
         result
     }
 
-    async fn back_off(&self, attempt: u32) {
-        let backoff = (FIRST_BACKOFF * (1 << attempt.min(10))).min(MAX_BACKOFF);
+    fn choose_backoff_exponent(&self, class: Class, method: Method, attempt: u32) -> u32 {
+        match (class, method.get_direction()) {
+            (Class::Heartbeat, Direction::Write) => attempt.min(MAX_HEARTBEAT_BACKOFF_EXPONENT),
+            // A host has up to a thousand reads in flight, and each would otherwise find the store's limit by itself.
+            (_, Direction::Read) => attempt.max(self.get_throttle_factor(Direction::Read).log2().round() as u32),
+            (_, Direction::Write) => attempt,
+        }
+    }
+
+    async fn back_off(&self, exponent: u32) {
+        let backoff = (FIRST_BACKOFF * (1 << exponent.min(10))).min(MAX_BACKOFF);
         tokio::time::sleep(self.environment.add_jitter(backoff)).await;
     }
 
@@ -172,8 +182,7 @@ impl Store {
                 Err(error) if error.is_transient() => drop(permit),
                 result => return result,
             }
-            let is_heartbeat = requester.class == Class::Heartbeat && method == Method::Put;
-            self.back_off(if is_heartbeat { attempt.min(MAX_HEARTBEAT_BACKOFF_EXPONENT) } else { attempt }).await;
+            self.back_off(self.choose_backoff_exponent(requester.class, method, attempt)).await;
             attempt = attempt.saturating_add(1);
         }
     }
@@ -194,10 +203,19 @@ impl Store {
         }
     }
 
-    /// Makes a single attempt to read `range`, for callers that can do without the data.
+    /// Reads `range` for callers that can do without the data. It is repeated only after a 503, a few times, since
+    /// the small reads that would replace it add to the throttling.
     pub async fn try_get_range(&self, permit: Permit, key: &str, range: Range<u64>) -> Result<Bytes, StoreError> {
-        let byte_count = range.end - range.start;
-        Ok(self.send_request(&permit, Method::Get, byte_count, 0, self.backend.get(key, Some(range))).await?.bytes)
+        let mut attempt = 0;
+        loop {
+            let request = self.backend.get(key, Some(range.clone()));
+            match self.send_request(&permit, Method::Get, range.end - range.start, 0, request).await {
+                Err(StoreError::Throttled) if attempt < MAX_OPTIONAL_RETRY_COUNT => {}
+                result => return Ok(result?.bytes),
+            }
+            self.back_off(self.choose_backoff_exponent(permit.class, Method::Get, attempt)).await;
+            attempt += 1;
+        }
     }
 
     /// Returns `None` if the object does not exist or ends before `range` starts.

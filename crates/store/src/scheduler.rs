@@ -60,8 +60,7 @@ impl Class {
     fn get_throttle_delay(self) -> Duration {
         Duration::from_millis(match self {
             Self::Heartbeat | Self::Commit | Self::Control | Self::DemandRead => 0,
-            Self::Stream | Self::Checkpoint | Self::Gc => 50,
-            Self::Prefetch => 300,
+            Self::Stream | Self::Checkpoint | Self::Prefetch | Self::Gc => 50,
         })
     }
 }
