@@ -41,7 +41,14 @@ pub(crate) struct Throttle {
 
 impl Throttle {
     pub fn new() -> Self {
-        Self { factor: 1.0, surge: 1.0, increase_credit: 0.0, throttled_fraction: 0.0, updated_at: Instant::now(), episode: None }
+        Self {
+            factor: 1.0,
+            surge: 1.0,
+            increase_credit: 0.0,
+            throttled_fraction: 0.0,
+            updated_at: Instant::now(),
+            episode: None,
+        }
     }
 
     /// Returns the halvings, beyond those of the half-life, between the episode's last 503 and `time`.

@@ -21,10 +21,12 @@ const MAX_LATENCY_RATIO: f64 = 2.0;
 const GAIN: f64 = 0.1;
 /// The base latency is the mean of about this many commits.
 const BASE_SAMPLE_COUNT: f64 = 1024.0;
-/// The limit applies while the host commits at this rate. Fewer commits are too weak a signal.
+/// The limit applies once the host commits at this rate. Fewer commits are too weak a signal.
 const MIN_COMMITS_PER_SECOND: f64 = 16.0;
 /// That rate must have lasted this long. The guests of a mass wake flush as they mount, and would limit themselves.
 const MIN_BUSY_DURATION: Duration = Duration::from_secs(10);
+/// It then applies down to this rate. Congestion and throttling slow the commits just when the limit is needed most.
+const MIN_BUSY_COMMITS_PER_SECOND: f64 = 3.0;
 
 struct State {
     in_flight_bytes: u64,
@@ -34,7 +36,7 @@ struct State {
     /// Decays with a time constant of one second from `last_commit_at`.
     commits_per_second: f64,
     last_commit_at: Instant,
-    /// The last commit that found the rate below `MIN_COMMITS_PER_SECOND`.
+    /// The last commit that found the host not busy, and the rate below `MIN_COMMITS_PER_SECOND`.
     busy_since: Instant,
 }
 
@@ -44,7 +46,8 @@ impl State {
     }
 
     fn is_busy(&self) -> bool {
-        self.get_commit_rate() >= MIN_COMMITS_PER_SECOND && self.last_commit_at - self.busy_since >= MIN_BUSY_DURATION
+        self.get_commit_rate() >= MIN_BUSY_COMMITS_PER_SECOND
+            && self.last_commit_at - self.busy_since >= MIN_BUSY_DURATION
     }
 
     fn get_limit(&self) -> u64 {
@@ -58,8 +61,9 @@ impl State {
     }
 
     fn record_commit(&mut self, mut seconds: f64) {
+        let was_busy = self.is_busy();
         (self.commits_per_second, self.last_commit_at) = (self.get_commit_rate() + 1.0, Instant::now());
-        if self.commits_per_second < MIN_COMMITS_PER_SECOND {
+        if !was_busy && self.commits_per_second < MIN_COMMITS_PER_SECOND {
             self.busy_since = self.last_commit_at;
         }
         if self.base_seconds > 0.0 {
@@ -172,6 +176,21 @@ mod tests {
         run_commits(&window, true, |_| 50).await;
         let limit = run_commits(&window, true, |_| 50).await;
         assert!(limit > 64, "limit={limit}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn applies_to_slow_commits_only_after_a_busy_period() {
+        for (was_busy, expected_limit) in [(true, INITIAL_LIMIT), (false, MAX_LIMIT)] {
+            let window = Window::new();
+            if was_busy {
+                run_commits(&window, false, |_| 0).await;
+            }
+            for _ in 0..100 {
+                tokio::time::advance(Duration::from_millis(150)).await;
+                window.record_commit(Duration::from_millis(110));
+            }
+            assert_eq!(window.get_limit(), expected_limit as u64);
+        }
     }
 
     #[tokio::test(start_paused = true)]
