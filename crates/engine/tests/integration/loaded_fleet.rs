@@ -13,6 +13,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::join_all;
 use parking_lot::Mutex;
+use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep};
 use wakedisk_block::BlockDevice;
 use wakedisk_engine::{Disk, EngineConfig};
@@ -179,13 +180,14 @@ pub struct LoadedFleet {
     pub hosts: Vec<Host>,
     limit: Arc<Mutex<WriteLimit>>,
     activities: Vec<Arc<Mutex<Activity>>>,
+    loads: Vec<JoinHandle<()>>,
 }
 
 impl LoadedFleet {
     pub fn new() -> Self {
         let limit = WriteLimit { conditions: Conditions::default(), balance: 0.0, refilled_at: Instant::now() };
         let limit = Arc::new(Mutex::new(limit));
-        Self { cluster: Cluster::default(), hosts: Vec::new(), limit, activities: Vec::new() }
+        Self { cluster: Cluster::default(), hosts: Vec::new(), limit, activities: Vec::new(), loads: Vec::new() }
     }
 
     pub fn set_conditions(&self, conditions: Conditions) {
@@ -213,9 +215,17 @@ impl LoadedFleet {
         let host = self.cluster.start_host_with_backend(wrap_connection, scale_config).await;
         let create_disk = async |number| host.create_awake_disk(&format!("disk-{index}-{number}")).await;
         let disks = join_all((0..DISKS_PER_HOST).map(create_disk)).await;
-        tokio::spawn(generate_flushes(disks, Random::new(2 * index + 1), activity.clone()));
+        self.loads.push(tokio::spawn(generate_flushes(disks, Random::new(2 * index + 1), activity.clone())));
         self.hosts.push(host);
         self.activities.push(activity);
+    }
+
+    /// Stops the load of the newest host, waits for its last flushes, and excludes the host from measurements.
+    pub async fn remove_last_load(&mut self) -> Host {
+        self.loads.pop().unwrap().abort();
+        sleep_seconds(1).await;
+        self.activities.pop();
+        self.hosts.pop().unwrap()
     }
 
     /// Returns each host's activity in the next `seconds`. Asserts that each host carried its load and kept its log.

@@ -7,7 +7,7 @@ use tokio::time::Instant;
 use wakedisk_block::{BLOCK_SIZE, BlockDevice};
 use wakedisk_engine::{Disk, EngineConfig, WakeMode};
 use wakedisk_format::{CHUNK_SIZE, Head, keys};
-use wakedisk_sim::{Fault, Method};
+use wakedisk_sim::{Fault, FaultRates, Method};
 
 use crate::fixture::{BLOCK_BYTES, Cluster, Host, Image, parse_name, sleep_seconds};
 
@@ -140,6 +140,40 @@ async fn overtakes_stalled_prefetch_and_replaces_failed_one() {
         host.connection.clear_interceptor();
         let duration = read_blocks(&disk, &image, list_scattered_blocks().take(1)).await;
         assert!((LATENCY..max_duration).contains(&duration), "hedge_count={hedge_count} duration={duration:?}");
+        host.sleep_disk("disk").await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn repeats_throttled_prefetch() {
+    let cluster = Cluster::with_cache(CACHE_CAPACITY);
+    let image = create_scattered_disk(&cluster).await;
+    let host = run_cold_start(&cluster, "disk", &image).await.0;
+    host.sleep_disk("disk").await;
+    let host = start_host(&cluster, |config| config.read_around_size = 0).await;
+    host.connection.set_fault_rates(FaultRates { throttled: 0.3, ..FaultRates::default() });
+    let disk = host.wake_disk("disk").await;
+    sleep_seconds(4).await;
+    host.connection.set_fault_rates(FaultRates::default());
+    assert!(sum_metric(&host, "store_throttled_requests", &["prefetch"]) >= 10);
+    let duration = read_blocks(&disk, &image, list_scattered_blocks()).await;
+    assert!(duration < LATENCY * 4, "duration={duration:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn stops_hedging_while_the_store_throttles_reads() {
+    let cluster = Cluster::with_cache(CACHE_CAPACITY);
+    let image = create_scattered_disk(&cluster).await;
+    for (throttled, expected_gets_per_read) in [(0.0, 5..8), (0.5, 1..4)] {
+        let configure = |config: &mut EngineConfig| {
+            (config.read_around_size, config.history_size, config.read_hedge_count) = (0, 0, 6);
+        };
+        let host = start_host(&cluster, configure).await;
+        let disk = host.wake_disk("disk").await;
+        host.connection.set_fault_rates(FaultRates { throttled, ..FaultRates::default() });
+        read_blocks(&disk, &image, list_scattered_blocks()).await;
+        let gets_per_read = sum_metric(&host, "store_requests", &["demand_read"]) / u64::from(SCATTERED_BLOCK_COUNT);
+        assert!(expected_gets_per_read.contains(&gets_per_read), "throttled={throttled} gets_per_read={gets_per_read}");
         host.sleep_disk("disk").await;
     }
 }

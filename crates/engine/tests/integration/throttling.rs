@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures::future::join_all;
 use wakedisk_block::BlockDevice;
 use wakedisk_sim::{Fault, FaultRates, Method};
 use wakedisk_store::StoreError;
@@ -179,4 +180,39 @@ async fn host_recovers_within_seconds_from_another_clients_bulk_delete() {
         let p99 = fleet.measure_activity(10).await[0].get_latency_milliseconds(0.99);
         assert!(p99 <= 230, "p99={p99}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn slots_of_a_lost_or_emptied_host_are_deleted_without_throttling_the_others() {
+    for is_lost in [true, false] {
+        let mut fleet = start_loaded_host(Conditions { write_rate: Some(550.0), ..Conditions::default() }).await;
+        fleet.add_loaded_host().await;
+        sleep_seconds(30).await;
+        let host = fleet.remove_last_load().await;
+        if is_lost {
+            host.process.crash();
+        } else {
+            join_all(host.engine.get_open_disks().iter().map(|disk| host.sleep_disk(disk.name().as_str()))).await;
+        }
+        let slot_count = fleet.cluster.count_objects("logs/");
+        assert_eq!(fleet.measure_activity(40).await[0].throttled_count, 0, "is_lost={is_lost}");
+        let remaining_count = fleet.cluster.count_objects("logs/");
+        assert!(remaining_count < slot_count * 2 / 3, "slot_count={slot_count} remaining_count={remaining_count}");
+        assert_eq!(fleet.cluster.count_objects("hosts/"), if is_lost { 1 } else { 2 });
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn logs_that_await_their_clean_up_do_not_hide_other_lost_hosts() {
+    let cluster = Cluster::default();
+    let survivor = cluster.start_host().await;
+    for _ in 0..10 {
+        cluster.start_host().await.process.crash();
+    }
+    let gate = survivor.hold_requests(Method::Delete, "");
+    sleep_seconds(120).await;
+    assert_eq!((survivor.get_metric("recoveries"), cluster.count_objects("hosts/")), (10.0, 11));
+    gate.open();
+    sleep_seconds(10).await;
+    assert_eq!(cluster.count_objects("hosts/"), 1);
 }
