@@ -85,9 +85,6 @@ pub(crate) struct Prefetcher {
     /// One permit for each uncompressed block between its request and the cache.
     memory: Arc<Semaphore>,
     memory_block_count: u32,
-    /// A FIFO queue of the ranges of all histories. A guest needs most of its history before it gets far, so in a mass
-    /// wake the histories are fetched one after another.
-    history_turn: Mutex<()>,
     /// The uncompressed bytes that history and read-around have planned and not yet cached.
     backlog_bytes: Arc<AtomicU64>,
     /// When the cooldown of the last mass wake ends.
@@ -105,7 +102,6 @@ impl Prefetcher {
             limits: PrefetchLimits::new(config, cache_capacity),
             memory: Arc::new(Semaphore::new(memory_block_count as usize)),
             memory_block_count,
-            history_turn: Mutex::default(),
             backlog_bytes: Arc::default(),
             idle_from: Instant::now().into(),
             rewrites: Semaphore::new(MAX_CONCURRENT_REWRITES),
@@ -165,7 +161,6 @@ struct PlannedRange {
 pub(crate) struct Plan {
     context: Arc<Context>,
     owner: u128,
-    purpose: Purpose,
     form: Form,
     ranges: Vec<PlannedRange>,
 }
@@ -204,7 +199,7 @@ impl Plan {
             Purpose::History if is_scarce => Form::Encoded,
             Purpose::History | Purpose::Readahead => Form::Decoded,
         };
-        Self { context: context.clone(), owner, purpose, form, ranges }
+        Self { context: context.clone(), owner, form, ranges }
     }
 
     /// Returns the uncompressed size of the claimed frames.
@@ -215,11 +210,11 @@ impl Plan {
     /// Returns once every request has been sent. Cancelling it releases the ranges that are still queued.
     pub async fn send_requests(mut self) {
         // Only one range of each plan waits for memory at a time, so plans take turns.
-        let (own_turn, ranges) = (Mutex::new(()), std::mem::take(&mut self.ranges));
-        let turn = if self.purpose == Purpose::History { &self.context.prefetcher.history_turn } else { &own_turn };
+        let turn = Mutex::new(());
+        let ranges = std::mem::take(&mut self.ranges);
         ranges
             .into_iter()
-            .map(|planned| self.admit_range(turn, planned))
+            .map(|planned| self.admit_range(&turn, planned))
             .collect::<FuturesUnordered<_>>()
             .collect::<()>()
             .await;
@@ -230,8 +225,8 @@ impl Plan {
         let (prefetcher, store) = (&context.prefetcher, &context.store);
         let bytes = planned.range.get_bytes();
         let acquire_permits = async |class| {
-            let is_needed = class == Class::DemandRead || self.purpose == Purpose::History;
-            let window = context.fetcher.window.acquire_permit(bytes.end - bytes.start, is_needed).await;
+            let window =
+                context.fetcher.window.acquire_permit(bytes.end - bytes.start, class == Class::DemandRead).await;
             (window, store.acquire_permit(Requester { class, owner }, Direction::Read).await)
         };
         let wait_for_capacity = async {
