@@ -79,6 +79,8 @@ async fn drain_host(State(daemon): State<Arc<Daemon>>) -> HostResult<Json<DrainR
     for (name, result) in daemon.run_with_timeout(drain).await? {
         match result {
             Ok(_) => slept_disks.push(name.to_string()),
+            // Another host took the disk while its guest's last requests finished.
+            Err(HostError::HeldElsewhere { .. }) => {}
             Err(error) => {
                 let ApiError { kind, message } = error.into_api_error();
                 return Err(HostError::new(kind, format!("cannot put disk {name} to sleep: {message}")));

@@ -38,6 +38,28 @@ async fn drain_publishes_writes_and_refuses_wakes_until_undone() {
 }
 
 #[tokio::test]
+async fn drain_skips_a_disk_that_the_host_loses_meanwhile() {
+    let fixture = Fixture::start(StoreKind::DevStore, 2).await;
+    let (host, control) = (fixture.get_host(0), fixture.get_store_control());
+    let guest = fixture.create_guest("disk", 0).await;
+    control.add_fault(&Fault::new(FaultKind::InternalError).with_client(host.access_key_id())).await.unwrap();
+    write_blocks(&guest, 0, 4).await;
+    let drain = async {
+        let other_client = fixture.get_host(1).client().clone();
+        wait_until("the takeover", async || other_client.wake_disk("disk", &WakeRequest::default()).await.is_ok())
+            .await;
+        let end_outage = async {
+            wait_until("the drain", async || read_metric(host.client(), "draining").await == 1.0).await;
+            control.clear_faults().await.unwrap();
+        };
+        tokio::join!(host.client().drain_host(), end_outage).0
+    };
+    let (flush_result, drain_result) = tokio::join!(guest.session.flush(), drain);
+    flush_result.unwrap_err();
+    assert_eq!(drain_result.unwrap().slept_disks, [""; 0]);
+}
+
+#[tokio::test]
 async fn drain_leaves_no_disk_of_concurrent_wakes() {
     let fixture = Fixture::start(StoreKind::DevStore, 1).await;
     let client = fixture.get_host(0).client().clone();
