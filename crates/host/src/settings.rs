@@ -182,6 +182,10 @@ pub struct EngineSettings {
     #[arg(long, env = "WAKEDISK_GC_GRACE_PERIOD", value_name = "DURATION", value_parser = parse_duration)]
     #[arg(default_value = humantime::format_duration(GcConfig::default().grace_period).to_string())]
     gc_grace_period: Duration,
+    /// Time after a takeover for which GC keeps what the old holder needs to continue with its disks
+    #[arg(long, env = "WAKEDISK_GC_REATTACH_TIMEOUT", value_name = "DURATION", value_parser = parse_duration)]
+    #[arg(default_value = humantime::format_duration(GcConfig::default().reattach_timeout).to_string())]
+    gc_reattach_timeout: Duration,
 }
 
 impl EngineSettings {
@@ -214,6 +218,7 @@ impl EngineSettings {
                 rate: if self.gc_rate > 0 { self.gc_rate as f64 } else { GcConfig::default().rate },
                 pass_interval: self.gc_interval,
                 grace_period: self.gc_grace_period,
+                reattach_timeout: self.gc_reattach_timeout,
                 ..GcConfig::default()
             },
             ..EngineConfig::default()

@@ -53,6 +53,7 @@ where
         is_enabled: false,
         rate: 1e6,
         grace_period: Duration::ZERO,
+        reattach_timeout: Duration::ZERO,
         min_compaction_bytes: 0,
         ..GcConfig::default()
     };

@@ -76,7 +76,7 @@ impl Scenario {
 /// Thresholds are small, so that a few hundred KiB of data reach every path.
 #[allow(clippy::needless_update, reason = "a new setting starts at its default")]
 pub fn generate_engine_config(random: &Random, host_name: &str) -> EngineConfig {
-    EngineConfig {
+    let mut config = EngineConfig {
         host_name: host_name.to_owned(),
         api_url: host_name.to_owned(),
         memory_limit: random.choose(&[128, 1024, 1 << 20]) * KIB,
@@ -107,9 +107,12 @@ pub fn generate_engine_config(random: &Random, host_name: &str) -> EngineConfig 
             grace_period: Duration::from_secs(random.choose(&[0, 0, 600])),
             audit_interval: Duration::from_secs(random.choose(&[10, 3600])),
             min_compaction_bytes: random.choose(&[0, 32]) * KIB,
+            ..GcConfig::default()
         },
         ..EngineConfig::default()
-    }
+    };
+    config.gc.reattach_timeout = config.gc.grace_period;
+    config
 }
 
 pub fn generate_cache_capacity(random: &Random) -> u64 {

@@ -58,8 +58,10 @@ pub struct GcConfig {
     pub pass_interval: Duration,
     /// How often each awake disk is checked for a new checkpoint, and their garbage is deleted.
     pub awake_interval: Duration,
-    /// How long an import, export, fork or crashed holder must show no progress before GC cancels it. Zero is safe.
+    /// How long an import, export or fork must show no progress before GC cancels it. Zero is safe.
     pub grace_period: Duration,
+    /// How long after a takeover GC keeps what the old holder needs to re-attach a disk. Zero loses no flushed data.
+    pub reattach_timeout: Duration,
     /// The mean time between examinations of an unchanged disk, which find the late uploads of fenced hosts.
     pub audit_interval: Duration,
     /// A disk is compacted only if that frees at least this many bytes.
@@ -74,6 +76,7 @@ impl Default for GcConfig {
             pass_interval: Duration::from_secs(300),
             awake_interval: Duration::from_secs(2),
             grace_period: Duration::from_secs(600),
+            reattach_timeout: Duration::from_secs(24 * 3600),
             audit_interval: Duration::from_secs(24 * 3600),
             min_compaction_bytes: 256 << 10,
         }
@@ -117,7 +120,7 @@ pub(crate) struct Collector {
     totals: Mutex<GcReport>,
     /// The hashes of head versions that have no garbage.
     settled: BoundedMap<u64, ()>,
-    /// When each object version that waits for the grace period was first seen, by its hash.
+    /// When each object version that waits for a timeout was first seen, by its hash.
     observations: BoundedMap<u64, Instant>,
     requests: Mutex<BTreeSet<DiskKey>>,
     request_added: Notify,
@@ -222,12 +225,12 @@ impl<'a> Collection<'a> {
         self.context.collector.limiter.take_tokens(self.lane, count * multiplier).await;
     }
 
-    /// Returns whether the object version `version` was first seen at least the grace period ago.
-    fn is_grace_period_over(self, version: impl Hash) -> bool {
+    /// Returns whether the object version `version` was first seen at least `timeout` ago.
+    fn is_unchanged_for(self, version: impl Hash, timeout: Duration) -> bool {
         let (hash, mut observations) = (compute_hash(version), self.context.collector.observations.lock());
         let first_seen = observations.get(&hash).copied().unwrap_or_else(Instant::now);
         observations.insert(hash, first_seen);
-        first_seen.elapsed() >= self.context.config.gc.grace_period
+        first_seen.elapsed() >= timeout
     }
 
     /// Passes each page of the objects under `prefix` to `visit`.

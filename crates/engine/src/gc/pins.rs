@@ -51,7 +51,7 @@ impl Collection<'_> {
         let pin = keys::parse_pin_key(key).ok_or_else(|| EngineError::from_damaged_object(key, "invalid pin key"))?;
         self.charge_operations(2).await;
         let Some(body) = context.store.get(requester, key, None).await else { return Ok(false) };
-        let is_abandoned = || self.is_grace_period_over((key, &body.etag));
+        let is_abandoned = || self.is_unchanged_for((key, &body.etag), self.context.config.gc.grace_period);
         let fork_key = match decode_object(key, &body.bytes) {
             Ok(Pin::Fork(fork_key)) => fork_key,
             Ok(Pin::Export { .. }) => return Ok(!is_abandoned()),

@@ -62,8 +62,9 @@ impl Collection<'_> {
         is_awake_swept: bool,
         version: &mut Option<ETag>,
     ) -> Result<Outcome> {
+        let config = &self.context.config.gc;
         if stored.head.state == DiskState::Importing {
-            if self.is_dry_run || !self.is_grace_period_over((&stored.key, &stored.etag)) {
+            if self.is_dry_run || !self.is_unchanged_for((&stored.key, &stored.etag), config.grace_period) {
                 return Ok(Outcome::default());
             }
             let mut head = stored.head.clone();
@@ -113,7 +114,7 @@ impl Collection<'_> {
             }
             // A holder that did not sleep the disk may be alive, and maintenance would stop it from re-attaching.
             let is_released = head.watermark.epoch > head.epoch;
-            let is_done = (is_released || self.is_grace_period_over((&stored.key, &stored.etag)))
+            let is_done = (is_released || self.is_unchanged_for((&stored.key, &stored.etag), config.reattach_timeout))
                 && self.maintain_disk(&mut stored, victims, version).await?;
             if !is_done {
                 break;

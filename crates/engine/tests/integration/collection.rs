@@ -6,7 +6,7 @@ use futures::future::join_all;
 use tokio::time::Instant;
 use wakedisk_block::BlockDevice;
 use wakedisk_engine::GcOptions;
-use wakedisk_sim::Method;
+use wakedisk_sim::{Fault, Method};
 
 use crate::fixture::{Cluster, DISK_SIZE, Host, Image, parse_name, sleep_seconds};
 
@@ -104,9 +104,10 @@ async fn frees_trimmed_and_overwritten_data_of_an_awake_disk_beside_a_snapshot()
 }
 
 #[tokio::test(start_paused = true)]
-async fn collects_what_a_crashed_holder_left_after_the_grace_period() {
+async fn collects_what_a_crashed_holder_left_after_the_reattach_timeout() {
     let cluster = Cluster::default();
-    let _collector = cluster.start_configured_host(|config| config.gc.grace_period = Duration::from_secs(300)).await;
+    let _collector =
+        cluster.start_configured_host(|config| config.gc.reattach_timeout = Duration::from_secs(300)).await;
     let host = cluster.start_host().await;
     let mut image = host.create_filled_disk("disk", 1000).await;
     let disk = host.wake_disk("disk").await;
@@ -121,6 +122,26 @@ async fn collects_what_a_crashed_holder_left_after_the_grace_period() {
     sleep_seconds(300).await;
     assert!(cluster.get_pack_bytes() < 30_000, "pack_bytes={}", cluster.get_pack_bytes());
     cluster.assert_content("disk", &image).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn holder_reattaches_after_hours_but_not_after_the_reattach_timeout() {
+    for (outage_hours, is_reattached) in [(3, true), (25, false)] {
+        let cluster = Cluster::default();
+        let _collector = cluster.start_configured_host(|config| config.gc = Default::default()).await;
+        let host = cluster.start_host().await;
+        let (disk, mut flushed) = (host.create_awake_disk("disk").await, Image::default());
+        flushed.write_blocks(&disk, 0..10).await;
+        disk.flush().await.unwrap();
+        let mut unflushed = flushed.clone();
+        unflushed.write_blocks(&disk, 5..1000).await;
+        sleep_seconds(1).await;
+        host.connection.set_interceptor(|_| Some(Fault::LoseRequest));
+        sleep_seconds(outage_hours * 3600).await;
+        host.connection.clear_interceptor();
+        assert_eq!(disk.flush().await.is_ok(), is_reattached);
+        cluster.assert_content("disk", if is_reattached { &unflushed } else { &flushed }).await;
+    }
 }
 
 #[tokio::test(start_paused = true)]

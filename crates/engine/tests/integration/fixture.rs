@@ -95,6 +95,7 @@ impl Cluster {
         let gc = GcConfig {
             pass_interval: Duration::from_secs(30),
             grace_period: Duration::ZERO,
+            reattach_timeout: Duration::ZERO,
             min_compaction_bytes: 0,
             ..GcConfig::default()
         };
