@@ -71,6 +71,28 @@ than the start of the timeout, so the deadline passes first unless the clocks' r
 lease's assumption too. A forwarding host passes on 90% of what is left. The cost is one HTTP round trip without a store
 request. A host that is already paused or cut off now never receives the request at all.
 
+## Sharing the probe
+
+A probe for each request made the slowest of 1,000 simultaneous forks [about 0.1 s slower](regressions.md).
+
+| Option | Why not, or why |
+|---|---|
+| Cache a reading, and extrapolate with the client's clock | After a restart the host ignores a deadline of the old clock, so the request would be unprotected. A paused host would receive it, too |
+| Join any probe in flight | One that hangs on a broken connection would fail every later request |
+| **Join a probe that has been in flight for under 50 ms** | Each request is still sent right after a reading arrives, so the argument above holds unchanged |
+
+The probe also replaced the health check before a forwarded request and beside a takeover's.
+
+`bench fork --host-arg=--cache-size=1G` on 8 cores of 32, with the builds alternating:
+
+| Slowest fork, ms | Before (30150db) | Shared probe |
+|---|---|---|
+| Nine runs each, with two takeover benchmarks on other cores: median and range | 1,086, 1,060-1,135 | 1,004, 967-1,080 |
+| Three runs each, on a shared machine | 1,023, 1,107, 1,035 | 1,019, 990, 1,026 |
+
+Seven of these twelve runs still miss the target of 1 s. A fork takes four sequential round trips, up to 800 ms. The rest
+was not profiled; opening 1,000 connections to the host and more to the store is the likely cause.
+
 ## Not covered
 
 - A client without the header is protected on the host, but not against its own request being delayed in the network.

@@ -26,9 +26,9 @@ hosts. Six of the nine new partition runs also had a later change to duplicated 
 
 **Forks.** The old client with the new host took 954 and 1,002 ms, and the new client with the old host 1,119 ms. The store
 requests are the same. So the cost is in the client, which now reads the host's clock before each request
-([late-requests.md](late-requests.md)). One reading could serve concurrent requests; that was not tried.
+([late-requests.md](late-requests.md)). Concurrent requests now [share one reading](late-requests.md#sharing-the-probe).
 
 **Partition.** The ranges overlap widely. The forced wake first waits 1.5 s for the holder to put the disk to sleep, so
 the recovery, and not the lease, decides the time. The probable cause is that a disk's delta now follows all
 [shares](takeover.md#dividing-the-work), which take 1,000 more PUTs and gain nothing within one machine. Larger shares
-without peers gained about 0.1 s of it.
+without peers gained about 0.1 s of it. A [timeline](takeover.md#a-paused-or-partitioned-host) later led to a fix.

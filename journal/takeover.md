@@ -86,7 +86,56 @@ And it gives up on a holder that does not answer a health check in 0.3 s, instea
 wait was 3 s at first, which only slowed the case of a holder that answers but cannot reach the store (7.5-7.9 s
 against 6.0 s).
 
-If the old host is paused or cut off from the store, its other disks stall for as long as that lasts, plus 1.4-1.9 s.
+## A paused or partitioned host
+
+Its other disks stall for as long as the fault lasts, which in the benchmark is until the forced disk is readable, and
+then for their re-attachment. That exceeded the target of 5 s. The timeline at 30150db, from
+`RUST_LOG=info,wakedisk_engine::takeover=debug` on 8 cores of a 32-core machine:
+
+| Phase, s | `partition` | `pause` |
+|---|---|---|
+| The sleep request, until its timeout | 1.5 | 0.3 |
+| Sealing and indexing | 0.5 | 0.5 |
+| Reading the heads | 0.25 | 0.25 |
+| Repacking the records of all disks | 0.8; up to 2.1 | 0.8; up to 2.2 |
+| The deltas, the rest of the lease, and the swaps | 0.4 | 1.0 |
+| Other round trips: head, descriptor, `Sealing`, the wake's swap, the first read | 0.3 | 0.4 |
+| Re-attachment of the slowest of 99 disks | 1.3 | 1.3 |
+
+The lease puts the roofline of the forced disk at about 3.2 s. `pause` was there unless repacking was slow, and
+`partition` never was. Three changes followed, none of them to a rule. Each row includes those above it (`partition`,
+four alternating runs each, on a shared machine):
+
+| Build | Forced disk readable, s | Longest stall, s |
+|---|---|---|
+| 30150db | 3.8, 3.9, 3.6, 3.8 | 5.2, 5.2, 4.9, 5.1 |
+| Re-attachment uses the head that its caller saw, and loads the delta during the swap | 4.2, 3.8, 3.9, 3.9 | 5.2, 5.0, 5.0, 5.0 |
+| The forced disk is repacked apart from the others | 3.4, 3.3, 3.6, 3.5 | 4.6, 4.7, 4.7, 4.8 |
+| The descriptor is polled during the sleep request | 3.4, 3.4, 3.4, 3.2 | 4.5, 4.6, 4.9, 4.6 |
+
+- The first shortens the re-attachment, the difference of the columns, from 1.25-1.34 to 1.07-1.18 s.
+- The second costs one more GET for each slot with a record of that disk, a few hundred. A disk with more than a share of
+  the log stays with the others, so that peers still divide it.
+- The third only removes an outlier. A heartbeat that landed after the wake had read the descriptor was noticed when the
+  swap to `Sealing` conflicted, and the wait for the lease began again then. In an engine test on a simulated clock, the
+  wake took 1.9 lease durations from that heartbeat before the change, and under 1.5 after it.
+
+Nine alternating runs of each build on another such machine, with the two scenarios and `bench fork` on separate cores:
+
+| Median and range, s | 30150db | e70517d |
+|---|---|---|
+| `partition`: forced disk readable | 3.75, 3.62-4.75 | 3.35, 3.28-3.56 |
+| `partition`: longest stall | 5.14, 4.90-6.14 | 4.73, 4.40-4.93 |
+| `pause`: forced disk readable | 3.29, 3.13-4.10 | 3.25, 3.10-3.41 |
+| `pause`: longest stall | 4.60, 4.37-5.67 | 4.32, 4.27-4.54 |
+
+The old build was faster here than [on 8-core machines](regressions.md), where the new one was not measured. Beside builds
+and tests (load average 25), one `partition` run without the third change still took 5.4 s.
+
+| Not done | Why |
+|---|---|
+| A holder whose commits hang refuses the sleep request early | The forced disk is within 0.2 s of the lease's limit without it, and a false positive seals a working host. It might still help: the old host now returns while the recoverer swaps the other heads, and a disk that loses that race uploads its checkpoint twice |
+| One swap both reclaims a recovered head and publishes the checkpoint | It saves one round trip, but is a new step that the model would have to check |
 
 ## Bugs found before release
 
