@@ -15,7 +15,6 @@ from pathlib import Path
 
 STORE_PORT, HOST_PORT, RELAY_PORT, SECOND_HOST_PORT = 9000, 7070, 7071, 7100
 STORE_URL = f"http://127.0.0.1:{STORE_PORT}"
-SLEEPING_DISK_COUNT = 37_020
 POPULATE_TIME, HOST_START_TIME, BENCH_START_TIME = 2, 22, 26
 WARM_UP_SECONDS = 30
 BASELINE_SECONDS = 20
@@ -26,7 +25,7 @@ TIMELINES = {
     "jobs": (35, 60),
     "takeover": (82, 20),
     "wake-idle": (110, 36),
-    "wake-busy": (200, 64),
+    "wake-busy": (440, 80),
 }
 
 
@@ -147,7 +146,7 @@ class Machine:
         self.wait_until(POPULATE_TIME)
         populate = f"bench populate --store-endpoint {STORE_URL} --host-arg=--gc-rate=0 --dead-per-disk {self.args.dead_per_disk}"
         if self.start_process(
-            "populate", f"{populate} --disks {SLEEPING_DISK_COUNT // len(hosts)}"
+            "populate", f"{populate} --disks {self.args.sleeping_disks // len(hosts)}"
         ).wait():
             raise SystemExit("bench populate failed; see populate.log")
         self.wait_until(HOST_START_TIME)
@@ -215,6 +214,7 @@ def main() -> None:
         help="you destroy the lost hosts' machines at --event-at",
     )
     parser.add_argument("--partitions", type=int, default=4)
+    parser.add_argument("--sleeping-disks", type=int, default=37_020)
     parser.add_argument("--dead-per-disk", type=int, default=50)
     parser.add_argument("--cache-size", default="10G")
     args = parser.parse_args()
@@ -226,6 +226,7 @@ def main() -> None:
     with tempfile.TemporaryDirectory() as work_directory:
         machine = Machine(args, Path(work_directory))
         try:
+            machine.wait_until(0)
             if args.machine in args.shards:
                 machine.run_shard()
             else:
