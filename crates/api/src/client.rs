@@ -278,7 +278,8 @@ impl Client {
         if status.is_success() {
             return Ok(response);
         }
-        Err(response.json().await.unwrap_or_else(|_| {
+        let body = response.bytes().await.map_err(|error| self.convert_transport_error(&error))?;
+        Err(serde_json::from_slice(&body).unwrap_or_else(|_| {
             let message =
                 format!("{} answered {status} without a wakedisk error; is it a wakedisk host?", self.api_url);
             ApiError::new(ErrorKind::Internal, message)
@@ -323,7 +324,24 @@ fn get_root_cause(error: &dyn std::error::Error) -> String {
 
 #[cfg(test)]
 mod tests {
+    use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+
     use super::*;
+
+    #[tokio::test]
+    async fn distinguishes_a_truncated_error_body_from_a_foreign_one() {
+        for (content_length, expected_kind) in [(100, ErrorKind::HostUnreachable), (1, ErrorKind::Internal)] {
+            let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let client = Client::new(&listener.local_addr().unwrap().to_string(), "token").unwrap();
+            let serve = async {
+                let mut lines = BufReader::new(listener.accept().await.unwrap().0).lines();
+                while !lines.next_line().await.unwrap().unwrap().is_empty() {}
+                let response = format!("HTTP/1.1 504 Gateway Timeout\r\ncontent-length: {content_length}\r\n\r\n{{");
+                lines.get_mut().write_all(response.as_bytes()).await.unwrap();
+            };
+            assert_eq!(tokio::join!(client.get_host(), serve).0.unwrap_err().kind, expected_kind);
+        }
+    }
 
     #[test]
     fn normalizes_api_urls() {

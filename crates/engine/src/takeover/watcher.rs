@@ -38,7 +38,7 @@ pub(crate) async fn run_watcher(context: Arc<Context>) {
     }
 }
 
-/// Recovers or cleans up the log if its descriptor has stood still while this host could reach the store.
+/// Recovers or cleans up the log if its descriptor was unchanged while this host could reach the store.
 async fn check_log(context: &Arc<Context>, log_id: LogId, observed: &mut Option<StoredDescriptor>) {
     let started_at = context.environment.get_boot_time();
     let result = match observed.take() {
