@@ -131,7 +131,8 @@ In the last row each survivor fetched 8.5-8.9 GB, which takes 27 s at 330 MB/s, 
 are the limit: 85-90% busy, with the guests and the tunnel. The machine that ran the flush load alone at half the
 others' CPU time finished in 44 s. Three quarters of the bytes were demand reads, which the prefetch window does not
 limit, and for 20 s uploads fell from 220 MB/s to 90-165. That is the p99; afterwards it was mostly 250-350 ms.
-Admitting the wakes in batches was not tried.
+
+[mass-takeover.md](mass-takeover.md) has the real causes of both misses.
 
 ## Density
 
