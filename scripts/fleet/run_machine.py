@@ -128,10 +128,6 @@ class Machine:
         )
 
     def lose_host(self, name: str) -> None:
-        self.start_process(
-            "relay",
-            f"bench relay --listen 0.0.0.0:{RELAY_PORT} --socket-dir {name}-sockets",
-        )
         self.wait_until(self.event_time)
         if not self.args.no_kill:
             self.processes[name].kill()
@@ -153,6 +149,11 @@ class Machine:
         self.start_host("host", HOST_PORT)
         if scenario == "wake-idle" and index >= survivor_count:
             self.start_host("lost", SECOND_HOST_PORT)
+        self.wait_until(BENCH_START_TIME - 1)
+        self.start_process(
+            "relay",
+            f"bench relay --listen 0.0.0.0:{RELAY_PORT} --socket-dir host-sockets",
+        )
         self.wait_until(BENCH_START_TIME)
 
         if scenario == "flush":
