@@ -29,9 +29,9 @@ five promises. The campaign does not cover the following:
 
 | Not covered | Covered by |
 |---|---|
-| vhost-user-blk, FUA, partial blocks, any store but `dev-store` | Guest, protocol and end-to-end tests; MinIO is the only other store |
+| vhost-user-blk, FUA, partial blocks, any store but `dev-store` | Guest, protocol and end-to-end tests, and [a second client](#a-second-client); MinIO is the only other store |
 | `--request-deadline` (the second half of promise 5), `--no-lease`, clock *rates* | The simulator; end-to-end tests pass both flags to the daemon |
-| Import, export, `limit` and `drain`; two operators on one disk; clients without a deadline, or that give up early | The simulator, engine tests and the `late_requests` tests |
+| Import, export, `limit` and `drain`; two operators on one disk; clients without a deadline, or that give up early | The simulator, engine tests and the `late_requests` tests; the second client imports, exports and drains |
 | Two releases in one cluster | The stored format has a compatibility test |
 | That `fsck` finds a damaged commit log. It runs once, after the last fault | Engine tests |
 | Damaged packs, records and heads; `--memory-limit` as a bound | Engine tests |
@@ -63,6 +63,14 @@ at once, and the record keeps its requests for diagnosis. If its machine loses p
 A host's relay recognizes the request for a share, and the extra fault fills the pause between two of the seed's faults.
 The seed's sequence therefore stays the same. `repacked_share_count` sums the hosts' `repacked_shares_total`.
 
+A later audit found two rules that accept more than they need to:
+
+- The record never marks a host as killed, so a disk may show *all* its completed writes after a crash, flushed or not.
+  That is still one point in the write order, but the rule that only a flush cuts a generation is not checked there.
+- A call that timed out or never ended explains every later error on its disk. The report now counts the errors that
+  depend on a failed or unfinished call from before the wake: 7 of 4,837 in G and 4 of 4,394 in H. In all 11 histories,
+  another machine's forced wake had no response yet when the guest's wake returned.
+
 ## Does it find bugs?
 
 Hosts with one deliberate defect each; 4 hosts, 2 minutes, about 70 faults. The same build without a defect passed.
@@ -78,6 +86,9 @@ Hosts with one deliberate defect each; 4 hosts, 2 minutes, about 70 faults. The 
 | An empty flush skips the ownership check | **Missed** at first; then 1 `ZombieFlush` |
 | Recovery does not wait for the lease | **Missed** in three runs; then 2 `ZombieFlush` in 4 minutes with the churn settings below |
 
+The first defect was planted again at 30150db: 35 faults in 90 s gave 393 violations, including `LostFlush` and
+`ZombieFlush`.
+
 The released build fails the run with operators within 2 minutes: 76 faults and 6,057 timeouts gave 28 problems. In 9 a
 disk had vanished, in 13 the snapshots differed, in 3 the content or size was wrong, in 1 a guest was disconnected, and
 in 2 a guest flushed after a `sleep`. The same run at 465e58a, with request deadlines, had only the last kind.
@@ -89,7 +100,7 @@ wide and also needs frequent wakes and a fast store. The campaign is weakest at 
 
 ## Runs
 
-No run had a violation, a panic or an `fsck` problem. **Five runs failed**; [Findings](#findings) has their causes.
+No run had a violation, a panic or an `fsck` problem. **Six runs failed**; [Findings](#findings) has their causes.
 None was repeated at its commit. A zombie flush is one issued after
 another machine's wake had returned, including those to a dead host; none succeeded.
 
@@ -121,12 +132,20 @@ another machine's wake had returned, including those to a dead host; none succee
 | One machine, churn | 38fa19b | 4, 80 | 4 | 126 | 733,201 (76,947) | 3,453 | 2.1 M | 91 |
 | One machine, shares | 38fa19b | 6, 128 | 5 | 226 | 456,771 (62,963) | 1,456 | 0.9 M | 13 |
 | One machine, operators | 38fa19b | 5, 48 | 5 | 216 | 118,534 (16,125) | 493 | 0.3 M | 4 |
+| One machine, throttled | 30150db | 4, 600 | 4 | 98 | 1,030,499 (180,776) | 5,451 | 2.6 M | 68 |
+| One machine, four runs | e70517d | | 19 | 702 | 1,255,453 (157,285) | 3,806 | 3.1 M | 99 |
+| One machine, two runs | 6f96c04 | | 9 | 274 | 1,630,158 (262,881) | 9,033 | 3.7 M | 107 |
+| One machine, all six runs | d02435d | | 28 | 1,028 | 2,848,334 (419,201) | 13,285 | 6.7 M | 208 |
+| One machine, all six runs | 90ad825 | | 28 | 1,020 | 2,534,179 (379,148) | 12,626 | 6.5 M | 204 |
 | 12 machines, A | 54395c6 | 8, 1,200 | 13 | 538 | 9,778,752 (1,196,307) | 67,219 | 21.1 M | 425 |
 | 12 machines, B | 0839c3a | 8, 1,500 | 12 | 495 | 9,990,697 (1,644,206) | 83,460 | 22.6 M | 534 |
 | 12 machines, C | 754ed2b | 8, 1,500 | 13 | 510 | 9,923,786 (1,635,814) | 59,490 | 22.2 M | 568 |
 | 12 machines, D | 0a00115 | 8, 1,500 | 13 | 504 | 10,300,642 (1,691,126) | 57,230 | 22.6 M | 560 |
 | 12 machines, E: **failed** | 95163ce | 8, 1,500 | 15 | 607 | 11,979,978 (1,962,640) | 61,369 | 26.0 M | 669 |
 | 12 machines, F: **failed** | 38fa19b | 8, 1,500 | 15 | 593 | 11,510,916 (1,877,336) | 75,671 | 25.4 M | 622 |
+| 12 machines, F's settings | b6c4762 | 8, 1,500 | 15 | 601 | 11,051,007 | 73,299 | | |
+| 12 machines, G: **failed** | d02435d | 8, 1,500 | 15 | 665 | 11,717,522 (1,925,140) | 78,568 | 26.7 M | 657 |
+| 12 machines, H | 90ad825 | 8, 1,500 | 15 | 644 | 10,677,248 (1,809,181) | 73,678 | 25.6 M | 631 |
 
 "Small limits" has 16 MiB of memory and of cache, 4 lanes, packs of 256 KiB, and checkpoints and GC every 2 s. "Churn"
 has `--session-duration 2s --host-fault-interval 3s --latency 2ms..20ms`. A to D had 8 hosts of 4 cores, the standard
@@ -148,6 +167,22 @@ have `--host-fault-interval 8s --store-fault-interval 3s`, and hosts with `--com
 | Operators | `--seed 4 --hosts 5 --guests 6 --disks 48 --operators 24 --share-fault-percent 25` | 10s |
 | Shares | `--seed 5 --hosts 6 --guests 16 --share-fault-percent 15` | 5s |
 
+The scripts of A to F were not kept, so G has F's host arguments and kinds of machine faults in a new schedule. `record` ran
+with `--seed 1 --duration 17m --store-fault-interval 4s`, and each `machine` with `--guests 150 --operators 6
+--share-fault-percent 10` and a new seed after each power loss or replacement. The shards and the recorder had 8 cores each. The
+machines started 2 minutes after the recorder, so about 30 store faults met no load. H repeats G after the fix of G's
+problem, with the same schedule. Their longest flushes took 63 and 61 s.
+
+From 30150db on, up to three runs on one machine shared 8 cores. Options that were not recorded were chosen anew, so
+the counts do not compare with earlier ones:
+
+| Run | Options |
+|---|---|
+| Standard | `--host-fault-interval 8s --store-fault-interval 3s` |
+| Small limits | `--seed 2 --disks 64 --guests 12`, and after e70517d the same intervals |
+| Churn | `--seed 3 --disks 80 --guests 16` |
+| Throttled | `--seed 11 --disks 600 --guests 100 --operators 4 --write-rate 150 --read-rate 400` |
+
 | At 38fa19b | F | Operators | Shares | Small limits |
 |---|---|---|---|---|
 | Shares that peers finished | 299 | 61 | 121 | 70 |
@@ -158,30 +193,31 @@ have `--host-fault-interval 8s --store-fault-interval 3s`, and hosts with `--com
 | Operators' verified reads | 3,242 | 2,068 | | |
 | Snapshots that had to have an unflushed write; that were allowed not to | 460; 47 | 283; 28 | | |
 
-| Fault | A | B | C | E | F |
-|---|---|---|---|---|---|
-| SIGKILL; SIGSTOP; partition, during a share | | | | 14; 6; 12 | 11; 8; 16 |
-| SIGKILL, with the cache kept or deleted | 60 | 46 | 44 | 54 | 47 |
-| SIGKILL during a recovery; during a GC pass | 15; 31 | 10; 26 | 13; 27 | 10; 29 | 11; 27 |
-| SIGSTOP; during a recovery | 54; 11 | 49; 8 | 50; 11 | 52; 13 | 55; 14 |
-| Graceful restart | 28 | 23 | 23 | 28 | 26 |
-| Cache corrupted; deleted | 29; 28 | 23; 24 | 25; 24 | 24; 30 | 24; 30 |
-| API unreachable for peers | 31 | 24 | 26 | 34 | 28 |
-| Host cut off from peers and store | | 50 | 49 | 54 | 49 |
-| Host's store requests dropped or refused; responses dropped | 47; 31 | 42; 29 | 45; 29 | 51; 34 | 51; 34 |
-| Store outage | 15 | 15 | 15 | 17 | 17 |
-| 500, 503, 409, error after a write, lost response | 78 | 70 | 73 | 85 | 85 |
-| Late writes | 30 | 30 | 30 | 34 | 34 |
-| *Machine:* power loss (after A, once of all 8 hosts) | 10 | 4 | 4 | 4 | 4 |
-| *Machine:* destroyed | 2 | 2 | 2 | 2 | 2 |
-| *Machine:* paused for 12 to 45 s (after A, once a store shard) | 3 | 4 | 4 | 4 | 4 |
-| *Machine:* two-way; one-way network partition | 10; 10 | 4; 4 | 4; 4 | 4; 4 | 4; 4 |
-| *Machine:* packet loss, duplication and reordering | 5 | 1 | 1 | 1 | 1 |
-| *Machine:* clock jump (after A, of all 8 hosts) | 5 | 3 | 3 | 3 | 3 |
-| *Machine:* cache disk full; slow | 2; 3 | 2; 2 | 2; 2 | 2; 2 | 2; 2 |
+| Fault | A | B | C | E | F | G | H |
+|---|---|---|---|---|---|---|---|
+| SIGKILL; SIGSTOP; partition, during a share | | | | 14; 6; 12 | 11; 8; 16 | 8; 9; 12 | 5; 7; 10 |
+| SIGKILL, with the cache kept or deleted | 60 | 46 | 44 | 54 | 47 | 58 | 58 |
+| SIGKILL during a recovery; during a GC pass | 15; 31 | 10; 26 | 13; 27 | 10; 29 | 11; 27 | 14; 30 | 14; 29 |
+| SIGSTOP; during a recovery | 54; 11 | 49; 8 | 50; 11 | 52; 13 | 55; 14 | 58; 16 | 57; 9 |
+| Graceful restart | 28 | 23 | 23 | 28 | 26 | 31 | 31 |
+| Cache corrupted; deleted | 29; 28 | 23; 24 | 25; 24 | 24; 30 | 24; 30 | 28; 26 | 27; 26 |
+| API unreachable for peers | 31 | 24 | 26 | 34 | 28 | 27 | 29 |
+| Host cut off from peers and store | | 50 | 49 | 54 | 49 | 63 | 61 |
+| Host's store requests dropped or refused; responses dropped | 47; 31 | 42; 29 | 45; 29 | 51; 34 | 51; 34 | 59; 40 | 58; 39 |
+| Store outage | 15 | 15 | 15 | 17 | 17 | 20 | 20 |
+| 500, 503, 409, error after a write, lost response | 78 | 70 | 73 | 85 | 85 | 100 | 99 |
+| Late writes | 30 | 30 | 30 | 34 | 34 | 39 | 38 |
+| *Machine:* power loss (after A, once of all 8 hosts) | 10 | 4 | 4 | 4 | 4 | 4 | 4 |
+| *Machine:* destroyed | 2 | 2 | 2 | 2 | 2 | 2 | 2 |
+| *Machine:* paused for 12 to 45 s (after A, once a store shard) | 3 | 4 | 4 | 4 | 4 | 4 | 4 |
+| *Machine:* two-way; one-way network partition | 10; 10 | 4; 4 | 4; 4 | 4; 4 | 4; 4 | 4; 4 | 4; 4 |
+| *Machine:* packet loss, duplication and reordering | 5 | 1 | 1 | 1 | 1 | 1 | 1 |
+| *Machine:* clock jump (after A, of all 8 hosts) | 5 | 3 | 3 | 3 | 3 | 3 | 3 |
+| *Machine:* cache disk full; slow | 2; 3 | 2; 2 | 2; 2 | 2; 2 | 2; 2 | 2; 2 | 2; 2 |
+| 503 for 30% of requests while all hosts restart and wake their disks | | | | | | 1 | 1 |
 
 At b6c4762, F and the five runs on one machine were repeated once each with the same settings, and all passed; the
-figures are in `docs/testing.md`. That does not show that the race of disk 548 recurred: only its test does. The
+five had 923 faults and 2,127,315 flushes. That does not show that the race of disk 548 recurred: only its test does. The
 simulator's oracle now accepts `Fenced` from a normal wake, and the campaign's check is unchanged.
 
 Three failures were the campaign's own. In E, a host lost a disk during a pause, and then exited with status 1 after
@@ -192,11 +228,48 @@ Run A lacks the progress check, because the signal meant to start it killed the
 machines' drivers; in B, all guests finished within 20 s. The 6-minute run reported a host that exited with status 1
 after SIGTERM: it had lost two disks while it stopped, and that status is intended, so it is now counted instead.
 
+## A second client
+
+A Python script, which is not in the repository, covered what the campaign lacks. It has its own NBD and vhost-user-blk
+clients and a byte-exact model of each disk, and calls the CLI. One guest per disk sends unaligned and FUA writes, trims
+and reads, reconnects with requests in flight, exports while it writes, and imports the image as its next disk. Four hosts
+on one machine are killed, paused, restarted, drained and killed during a drain, with corrupt caches and store faults. One
+fault in 20 stops or drains three hosts at once while 20 to 60% of the requests get 503. It found the planted defect of a
+flush that succeeds after 1 s: two wrong wakes in 39 faults.
+
+| Three runs of 7 minutes at 90ad825 | Count |
+|---|---|
+| Faults; mass wakes among them | 526; 25 |
+| Flushes over vhost-user-blk; over NBD; FUA writes | 86,346; 37,985; 4,397 |
+| Wakes whose whole disk was compared | 6,834 |
+| Exports compared, awake; asleep; imports | 1,614; 881; 857 |
+| Reconnections after a graceful restart, over vhost-user-blk; NBD | 355; 200 |
+| Zombie flushes (none succeeded); those that got an I/O error instead of a closed socket | 2,354; 274 |
+| Disks whose unflushed writes a `drain` kept; lost | 450; 0 |
+| The same for `sleep`. Each loss came with a takeover of the holder, as documented | 2,284; 6 |
+
+No read or image was wrong. Two runs had small limits, `--no-lease` and `--gc-grace-period=5s`. One of those also had
+`--gc-reattach-timeout=5s`. The script reported five guest errors there, which that setting allows: their host returned
+7.6 s after its recovery.
+
 ## Findings
 
-None breaks one of the five promises. The second and third are wrong answers of the API, and the fourth breaks the rule
-that faults cost time, not errors.
+None breaks one of the five promises. Most are wrong answers of the API, or break the rule that faults cost time, not
+errors.
 
+- **An error whose body did not arrive was reported as `internal` (fixed in 90ad825).** In G, a `sleep` was forwarded to a
+  host with 5% packet loss, and failed with "answered 504 Gateway Timeout without a wakedisk error". Clients do not repeat
+  that kind. The API client treated a failed read of the body like a body that is not JSON. A server that sends only the
+  headers reproduces it, at 30150db too. The answer is now `host_unreachable`. It happened once in 16,883 timeouts, so
+  its test shows the fix, and H does not.
+- **A host that was away for longer than `--gc-grace-period` lost its guests (changed in d02435d).** The second client's
+  run with small limits failed at 6f96c04 with five guest errors. GC had folded the recovered deltas, which ends
+  re-attachment, and `guarantees.md` did not state that limit of 10 minutes. With a grace period of 5 s and a pause of 50 s,
+  4 of 4 guests failed, at 30150db too. The limit is now `--gc-reattach-timeout`, a day, and documented. The same
+  run and the same pause then passed.
+- **`sleep`, `export` and `drain` answered `held_elsewhere` (fixed in 6e66705 and d02435d).** The first two did so 4 times in
+  2,600 calls; in both sleeps, the holder had just been killed and restarted. `drain` did so for a disk that the host had
+  lost. Neither recurred in six runs. One `drain` at 90ad825 still ended with `fenced`.
 - **A refused wake can end the attachment of a holder that was taken over (fixed in b6c4762).** In F, the guest of disk 548 got an
   error in epoch 3. Peers had recovered its host's log, so the disk counted as asleep. The only other call in progress was
   a normal wake on another host, which lasted about 16 s: that host was cut off, had its writes delayed, and was sealed
