@@ -96,6 +96,10 @@ The stragglers had already gone in the second row, so the fleet shows only the d
 
 ## What remains
 
+With the lost hosts on machines of their own, the survivors did worse than in the best rows above: p99 198, then 380, and
+46-91 s. One survivor had 1,217 ms and the 91 s; the other nine had 315 together, and up to 69 s. Both targets are missed,
+and they pull against each other: the prefetch limit trades one for the other.
+
 - With the default 10G cache, 300 disks get 35 MB each, and a history is 41 MB. Survivors fetched 11-12 GB instead of 8,
   the excess in small reads. Favouring histories would fit this test and fail the next larger one, so the docs give the
   cache size instead.
