@@ -10,13 +10,12 @@ use rand::{random_bool, random_range};
 use rustc_hash::FxBuildHasher;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
-use wakedisk_block::{BLOCK_SIZE, BlockDevice, BlockError};
+use wakedisk_block::{BLOCK_BYTES, BLOCK_SIZE, BlockDevice, BlockError};
 use wakedisk_workload::{BlockContent, Compressibility, Payload};
 
 use super::record::{Content, DiskEntry, Entry, RecordStream, Request};
 
 pub const DISK_SIZE: u64 = 64 << 30;
-const BLOCK_BYTES: u64 = BLOCK_SIZE as u64;
 /// The blocks that small writes go to. They lie in different manifest pages, and one range ends the disk.
 const SMALL_REGIONS: [Range<u64>; 3] =
     [0..128, 1_000_003..1_000_131, DISK_SIZE / BLOCK_BYTES - 64..DISK_SIZE / BLOCK_BYTES];

@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::{RngCore, SeedableRng};
 use tokio_util::sync::CancellationToken;
+pub use wakedisk_block::BLOCK_BYTES;
 use wakedisk_block::{BLOCK_SIZE, BlockDevice};
 use wakedisk_cache::{Cache, MemoryStorage};
 use wakedisk_engine::{
@@ -21,7 +22,6 @@ use wakedisk_sim::{Connection, Fault, MemoryStore, Method, Process};
 use wakedisk_store::{Backend, StoreError};
 
 pub const DISK_SIZE: u64 = 1 << 30;
-pub const BLOCK_BYTES: u64 = BLOCK_SIZE as u64;
 
 static NEXT_WRITE_NUMBER: AtomicU64 = AtomicU64::new(1);
 
