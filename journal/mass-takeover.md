@@ -13,6 +13,14 @@ the shard's counters. Printed beside the flush latency of each 2 s, one run show
 
 A machine here receives 250-400 MB/s whatever its size, so 40 shards of 3 cores carry more than 20 of 8.
 
+Runs that the setup spoiled, and that have no figures here:
+
+- Scripts that started late were still filling the store when its limits returned, or left shards running into the next
+  run. They now refuse a late start.
+- With a 1G cache, the lost hosts thrashed and never finished preparing their disks.
+- Preparing 200 disks through a relay takes about six minutes, not the three that I allowed.
+- A taker without a relay could not be read from, so that takeover was not verified.
+
 ## Cause 1: a burst of deletions
 
 Idle takers, release 30150db, 20 shards:

@@ -101,6 +101,7 @@ class Machine:
         self.wait_until(HOST_START_TIME - 1)
         self.configure_shard(partition_count=self.args.partitions)
         self.wait_until(self.end_time + 1)
+        # The last jobs are still being measured after end_time.
         if self.args.scenario != "jobs":
             self.configure_shard(write_rate=0, read_rate=0)
 
