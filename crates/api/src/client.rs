@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use reqwest::header::{AUTHORIZATION, HeaderMap, HeaderValue};
-use reqwest::{Certificate, Method, Request, RequestBuilder, Response, Url};
+use reqwest::{Certificate, Method, Request, RequestBuilder, Response, StatusCode, Url};
 use serde::de::DeserializeOwned;
 
 use crate::probe::{ProbeResult, SharedProbe};
@@ -16,8 +16,10 @@ use crate::{
     ErrorKind, Host, HostList, HostTime, Limits, ListQuery, SleepQuery, WakeRequest,
 };
 
-/// Marks a request that one host sends to another, which must not forward it again.
+/// Marks a request that one host sends to another, which must not forward it again. It has the log ids of both.
 pub const FORWARDED_HEADER: &str = "wakedisk-forwarded";
+/// Marks a response of a host that verifies [`FORWARDED_HEADER`].
+pub const CHECKS_PEERS_HEADER: &str = "wakedisk-checks-peers";
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -27,13 +29,11 @@ pub struct ClientOptions {
     pub tls_ca: Option<PathBuf>,
     /// The time limit of one call. The default exceeds a host's own limit, whose error names the cause.
     pub timeout: Duration,
-    /// Sends [`FORWARDED_HEADER`].
-    pub is_forwarding: bool,
 }
 
 impl Default for ClientOptions {
     fn default() -> Self {
-        Self { tls_ca: None, timeout: Duration::from_secs(90), is_forwarding: false }
+        Self { tls_ca: None, timeout: Duration::from_secs(90) }
     }
 }
 
@@ -45,6 +45,7 @@ pub struct Client {
     timeout: Duration,
     probe_timeout: Option<Duration>,
     probe: Arc<SharedProbe>,
+    peer_binding: Option<String>,
 }
 
 /// Normalizes an API URL to have a scheme and no trailing slash. `HOST:PORT` means `http://HOST:PORT`.
@@ -85,10 +86,7 @@ impl Client {
         validate_token(token)?;
         let mut authorization = HeaderValue::try_from(format!("Bearer {token}")).expect("the token is printable ASCII");
         authorization.set_sensitive(true);
-        let mut headers = HeaderMap::from_iter([(AUTHORIZATION, authorization)]);
-        if options.is_forwarding {
-            headers.insert(FORWARDED_HEADER, HeaderValue::from_static("1"));
-        }
+        let headers = HeaderMap::from_iter([(AUTHORIZATION, authorization)]);
 
         let mut builder = reqwest::Client::builder()
             .default_headers(headers)
@@ -104,7 +102,14 @@ impl Client {
         let http = builder.build().map_err(|error| {
             ApiError::invalid_argument(format!("cannot create a client for {api_url}: {}", get_root_cause(&error)))
         })?;
-        Ok(Self { http, api_url, timeout: options.timeout, probe_timeout: None, probe: Arc::default() })
+        Ok(Self {
+            http,
+            api_url,
+            timeout: options.timeout,
+            probe_timeout: None,
+            peer_binding: None,
+            probe: Arc::default(),
+        })
     }
 
     /// Returns a client with the same connections whose calls fail after `timeout`.
@@ -116,6 +121,12 @@ impl Client {
     /// accepts connections, and would otherwise use up the whole timeout.
     pub fn with_probe_timeout(&self, probe_timeout: Duration) -> Self {
         Self { probe_timeout: Some(probe_timeout), ..self.clone() }
+    }
+
+    /// Returns a client for one host's calls to another. It sends `binding` as [`FORWARDED_HEADER`], and refuses a
+    /// receiver that would ignore it.
+    pub fn with_peer_binding(&self, binding: String) -> Self {
+        Self { peer_binding: Some(binding), ..self.clone() }
     }
 
     /// Returns a client with the same token and options for another host.
@@ -218,7 +229,11 @@ impl Client {
     }
 
     pub(crate) fn build_request(&self, method: Method, path: &str) -> RequestBuilder {
-        self.http.request(method, format!("{}{path}", self.api_url)).timeout(self.timeout)
+        let request = self.http.request(method, format!("{}{path}", self.api_url)).timeout(self.timeout);
+        match &self.peer_binding {
+            Some(binding) => request.header(FORWARDED_HEADER, binding),
+            None => request,
+        }
     }
 
     /// Builds a request for `/v1/disks/{name}{suffix}`.
@@ -275,6 +290,9 @@ impl Client {
     async fn execute_request(&self, request: Request) -> Result<Response, ApiError> {
         let response = self.http.execute(request).await.map_err(|error| self.convert_transport_error(&error))?;
         let status = response.status();
+        if self.peer_binding.is_some() {
+            self.check_peer_response(&response)?;
+        }
         if status.is_success() {
             return Ok(response);
         }
@@ -284,6 +302,18 @@ impl Client {
                 format!("{} answered {status} without a wakedisk error; is it a wakedisk host?", self.api_url);
             ApiError::new(ErrorKind::Internal, message)
         }))
+    }
+
+    /// A probe precedes every request that has effects, so a host that would ignore the binding never receives one.
+    fn check_peer_response(&self, response: &Response) -> Result<(), ApiError> {
+        let cause = match response.status() {
+            StatusCode::UNAUTHORIZED => "is running, but refuses this host's API token: give all hosts the same token",
+            status if status.is_success() && !response.headers().contains_key(CHECKS_PEERS_HEADER) => {
+                "runs an older release, which cannot verify another host's store: upgrade it, or address it with --api"
+            }
+            _ => return Ok(()),
+        };
+        Err(ApiError::new(ErrorKind::PeerRefused, format!("the host at {} {cause}", self.api_url)))
     }
 
     pub(crate) fn convert_transport_error(&self, error: &reqwest::Error) -> ApiError {

@@ -25,6 +25,8 @@ pub enum ErrorKind {
     HostUnavailable,
     /// A host did not answer. The request may have taken effect.
     HostUnreachable,
+    /// One host refused another's request, because they differ in their token, store or release.
+    PeerRefused,
     /// The object store refused a request.
     Store,
     /// The request did not finish in time and may still take effect. Retrying is safe.
@@ -42,7 +44,7 @@ impl ErrorKind {
             Self::NotFound => 404,
             Self::AlreadyExists | Self::HeldElsewhere | Self::Conflict | Self::Fenced => 409,
             Self::Damaged | Self::Internal => 500,
-            Self::HostUnreachable | Self::Store => 502,
+            Self::HostUnreachable | Self::PeerRefused | Self::Store => 502,
             Self::HostUnavailable => 503,
             Self::Timeout => 504,
         }

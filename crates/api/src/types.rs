@@ -177,6 +177,8 @@ pub enum HostState {
     Draining,
     /// The host answers, but its requests to the object store fail.
     Stalled,
+    /// The host is running, but has another token or release than the host that lists it, or another store.
+    Incompatible,
     /// The host is registered in the object store but does not answer.
     Unreachable,
 }
@@ -187,6 +189,7 @@ impl fmt::Display for HostState {
             Self::Healthy => "healthy",
             Self::Draining => "draining",
             Self::Stalled => "stalled",
+            Self::Incompatible => "incompatible",
             Self::Unreachable => "unreachable",
         })
     }
@@ -198,7 +201,7 @@ pub struct Host {
     pub api_url: String,
     pub state: HostState,
     pub awake_disk_count: u64,
-    /// Why the host is stalled or unreachable.
+    /// Why the host is stalled, incompatible or unreachable.
     pub error: Option<String>,
 }
 

@@ -17,6 +17,7 @@ const HEAD_CACHE_CAPACITY: usize = 100_000;
 pub struct HolderInfo {
     pub host_name: String,
     pub api_url: String,
+    pub log_id: LogId,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -34,7 +35,7 @@ pub struct DiskInfo {
 
 impl From<Holder> for HolderInfo {
     fn from(holder: Holder) -> Self {
-        Self { host_name: holder.host_name, api_url: holder.api_url }
+        Self { host_name: holder.host_name, api_url: holder.api_url, log_id: holder.log_id }
     }
 }
 

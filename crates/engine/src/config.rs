@@ -3,13 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use async_trait::async_trait;
-use bytes::Bytes;
 use wakedisk_cache::Cache;
-use wakedisk_format::{AttachmentId, Codec, DiskName};
+use wakedisk_format::Codec;
 use wakedisk_store::{Backend, Environment};
 
 use crate::gc::GcConfig;
+use crate::peers::Peers;
 
 #[derive(Debug, Clone)]
 pub struct EngineConfig {
@@ -91,20 +90,6 @@ impl Default for EngineConfig {
             failure_timeout: Duration::from_secs(10),
             gc: GcConfig::default(),
         }
-    }
-}
-
-/// The other hosts.
-#[async_trait]
-pub trait Peers: Send + Sync + 'static {
-    /// Asks the host at `api_url` to end `attachment_id` by putting the disk to sleep, and returns whether it has
-    /// ended. The request may arrive at any later time, so it must not affect another attachment.
-    async fn request_sleep(&self, api_url: &str, name: &DiskName, attachment_id: AttachmentId) -> bool;
-
-    /// Returns the result of [`Engine::repack_share`](crate::Engine::repack_share) on the host at `api_url`, or `None`
-    /// if that fails or is not available.
-    async fn request_repack(&self, _api_url: &str, _request: Bytes) -> Option<Bytes> {
-        None
     }
 }
 

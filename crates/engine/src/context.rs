@@ -5,13 +5,14 @@ use std::sync::Arc;
 use tokio_util::sync::CancellationToken;
 use wakedisk_store::{Environment, Store};
 
-use crate::config::{Dependencies, EngineConfig, Peers};
+use crate::config::{Dependencies, EngineConfig};
 use crate::fetcher::Fetcher;
 use crate::gc::Collector;
 use crate::log::OwnLogs;
 use crate::manifest::PageCache;
 use crate::memory::MemoryBudget;
 use crate::metrics::Counters;
+use crate::peers::Peers;
 use crate::prefetch::Prefetcher;
 use crate::takeover::Recoveries;
 

@@ -5,6 +5,8 @@ use std::fmt::Display;
 use wakedisk_block::BlockError;
 use wakedisk_format::DiskName;
 
+use crate::HolderInfo;
+
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum EngineError {
     #[error("{0}")]
@@ -13,8 +15,8 @@ pub enum EngineError {
     NotFound(String),
     #[error("{0}")]
     AlreadyExists(String),
-    #[error("disk {name} is awake on host {host_name} ({api_url})")]
-    HeldElsewhere { name: DiskName, host_name: String, api_url: String },
+    #[error("disk {name} is awake on host {} ({})", holder.host_name, holder.api_url)]
+    HeldElsewhere { name: DiskName, holder: HolderInfo },
     /// The operation is not possible in the disk's current state.
     #[error("{0}")]
     Conflict(String),

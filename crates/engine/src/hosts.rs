@@ -13,7 +13,7 @@ use crate::error::Result;
 pub struct HostInfo {
     pub name: String,
     pub api_url: String,
-    log_id: LogId,
+    pub log_id: LogId,
     pub awake_disk_count: u64,
 }
 

@@ -28,11 +28,7 @@ pub enum WakeMode {
 }
 
 fn refuse_held_disk(name: &DiskName, holder: &Holder) -> EngineError {
-    EngineError::HeldElsewhere {
-        name: name.clone(),
-        host_name: holder.host_name.clone(),
-        api_url: holder.api_url.clone(),
-    }
+    EngineError::HeldElsewhere { name: name.clone(), holder: holder.clone().into() }
 }
 
 impl Engine {
@@ -122,7 +118,8 @@ impl Engine {
         attachment_id: AttachmentId,
         observed: &mut StoredDescriptor,
     ) -> bool {
-        let request = self.context.peers.request_sleep(&holder.api_url, name, attachment_id);
+        let Some(peer) = self.bind_peer(&holder.api_url, holder.log_id) else { return false };
+        let request = self.context.peers.request_sleep(&peer, name, attachment_id);
         let result = tokio::select! {
             biased;
             result = tokio::time::timeout(SLEEP_REQUEST_TIMEOUT, request) => result,

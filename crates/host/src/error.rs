@@ -4,7 +4,7 @@ use axum::Json;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use wakedisk_api::{ApiError, ErrorKind};
-use wakedisk_engine::{DiskName, EngineError};
+use wakedisk_engine::{DiskName, EngineError, HolderInfo};
 
 pub type HostResult<T> = Result<T, HostError>;
 
@@ -13,8 +13,7 @@ pub enum HostError {
     /// The request can be forwarded to the holder.
     HeldElsewhere {
         name: DiskName,
-        host_name: String,
-        api_url: String,
+        holder: HolderInfo,
     },
     Other(ApiError),
 }
@@ -30,7 +29,7 @@ impl HostError {
 
     pub fn into_api_error(self) -> ApiError {
         match self {
-            Self::HeldElsewhere { name, host_name, api_url } => ApiError::new(
+            Self::HeldElsewhere { name, holder: HolderInfo { host_name, api_url, .. } } => ApiError::new(
                 ErrorKind::HeldElsewhere,
                 format!(
                     "disk {name} is held by host {host_name} ({api_url}): sleep it, or take it over with `wake --force`"
@@ -50,8 +49,8 @@ impl From<ApiError> for HostError {
 impl From<EngineError> for HostError {
     fn from(error: EngineError) -> Self {
         let kind = match error {
-            EngineError::HeldElsewhere { name, host_name, api_url } => {
-                return Self::HeldElsewhere { name, host_name, api_url };
+            EngineError::HeldElsewhere { name, holder } => {
+                return Self::HeldElsewhere { name, holder };
             }
             EngineError::InvalidArgument(_) => ErrorKind::InvalidArgument,
             EngineError::NotFound(_) => ErrorKind::NotFound,

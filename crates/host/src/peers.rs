@@ -7,8 +7,9 @@ use async_trait::async_trait;
 use axum::body::Bytes;
 use parking_lot::Mutex;
 use wakedisk_api::{ApiError, Client, ClientOptions, ErrorKind, SleepQuery};
-use wakedisk_engine::{AttachmentId, DiskName, Peers};
+use wakedisk_engine::{AttachmentId, DiskName, LogId, Peer, Peers};
 
+use crate::daemon::Daemon;
 use crate::settings::Settings;
 
 /// How long a takeover waits for another host to answer a probe. A host that does is given time for the request.
@@ -16,8 +17,8 @@ const TAKEOVER_PROBE_TIMEOUT: Duration = Duration::from_millis(300);
 
 /// Lets the other host's timeout error, which names the cause, arrive before ours.
 const FORWARDING_MARGIN: Duration = Duration::from_secs(5);
-/// Bounds the clients kept for hosts that have left the cluster.
-const MAX_CLIENT_COUNT: usize = 4096;
+/// Bounds the state kept for hosts that have left the cluster.
+pub const MAX_PEER_COUNT: usize = 4096;
 
 /// Returns the error for a request to an earlier process at this host's `api_url`.
 pub fn describe_replaced_process(api_url: &str) -> ApiError {
@@ -34,44 +35,55 @@ pub struct PeerClients {
 impl PeerClients {
     pub fn new(settings: &Settings, own_url: &str, token: &str) -> Result<Self, ApiError> {
         let timeout = settings.api_timeout + FORWARDING_MARGIN;
-        let options = ClientOptions { tls_ca: settings.tls_ca.clone(), timeout, is_forwarding: true };
+        let options = ClientOptions { tls_ca: settings.tls_ca.clone(), timeout };
         // Reports an unusable `tls_ca` at start.
         Client::with_options(own_url, token, &options)?;
         Ok(Self { own_url: own_url.to_owned(), token: token.to_owned(), options, clients: Mutex::default() })
     }
 
     /// Fails for this host's own URL: whoever registered it before this process cannot answer there.
-    pub fn get_client(&self, api_url: &str) -> Result<Client, ApiError> {
-        if api_url == self.own_url {
+    fn get_client(&self, Peer { api_url, binding }: &Peer) -> Result<Client, ApiError> {
+        if *api_url == self.own_url {
             return Err(describe_replaced_process(api_url));
         }
         let mut clients = self.clients.lock();
         if let Some(client) = clients.get(api_url) {
-            return Ok(client.clone());
+            return Ok(client.with_peer_binding(binding.to_string()));
         }
-        if clients.len() == MAX_CLIENT_COUNT {
+        if clients.len() == MAX_PEER_COUNT {
             clients.clear();
         }
         let client = Client::with_options(api_url, &self.token, &self.options)?;
         clients.insert(api_url.to_owned(), client.clone());
-        Ok(client)
+        Ok(client.with_peer_binding(binding.to_string()))
     }
 
-    fn get_takeover_client(&self, api_url: &str) -> Result<Client, ApiError> {
-        Ok(self.get_client(api_url)?.with_probe_timeout(TAKEOVER_PROBE_TIMEOUT))
+    fn get_takeover_client(&self, peer: &Peer) -> Result<Client, ApiError> {
+        Ok(self.get_client(peer)?.with_probe_timeout(TAKEOVER_PROBE_TIMEOUT))
+    }
+}
+
+impl Daemon {
+    /// Returns a client of the host that registered `log_id` at `api_url`.
+    pub fn get_peer_client(&self, api_url: &str, log_id: LogId) -> Result<Client, ApiError> {
+        let describe_shutdown =
+            || ApiError::new(ErrorKind::HostUnavailable, format!("host {} is shutting down", self.name));
+        self.peers.get_client(&self.engine.bind_peer(api_url, log_id).ok_or_else(describe_shutdown)?)
     }
 }
 
 #[async_trait]
 impl Peers for PeerClients {
-    async fn request_sleep(&self, api_url: &str, name: &DiskName, attachment_id: AttachmentId) -> bool {
+    async fn request_sleep(&self, peer: &Peer, name: &DiskName, attachment_id: AttachmentId) -> bool {
         let query = SleepQuery { attachment: Some(attachment_id.to_string()) };
-        let result = async { self.get_takeover_client(api_url)?.sleep_attachment(name.as_str(), &query).await }.await;
+        let result = async { self.get_takeover_client(peer)?.sleep_attachment(name.as_str(), &query).await }.await;
         result.inspect_err(|error| tracing::info!(disk = %name, %error, "the holder did not release the disk")).is_ok()
     }
 
-    async fn request_repack(&self, api_url: &str, request: Bytes) -> Option<Bytes> {
-        let result = async { self.get_takeover_client(api_url)?.repack_share(request).await }.await;
-        result.inspect_err(|error| tracing::info!(api_url, %error, "a peer did not repack its share of a log")).ok()
+    async fn request_repack(&self, peer: &Peer, request: Bytes) -> Option<Bytes> {
+        let result = async { self.get_takeover_client(peer)?.repack_share(request).await }.await;
+        result
+            .inspect_err(|error| tracing::info!(peer.api_url, %error, "a peer did not repack its share of a log"))
+            .ok()
     }
 }

@@ -7,7 +7,7 @@ use futures::future::join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
 use rand::seq::SliceRandom;
 use wakedisk_api::{ApiError, Attachment, ErrorKind, Host, HostState, WakeRequest};
-use wakedisk_engine::{DiskName, HostInfo};
+use wakedisk_engine::{DiskName, HostInfo, LogId};
 
 use crate::daemon::Daemon;
 use crate::error::{HostError, HostResult};
@@ -24,8 +24,12 @@ const PROBE_GRACE: Duration = Duration::from_millis(250);
 #[derive(Default)]
 pub struct HostDirectory(tokio::sync::Mutex<Option<(Instant, Vec<HostInfo>)>>);
 
+fn group_logs_by_host(hosts: &[HostInfo]) -> Vec<&[HostInfo]> {
+    hosts.chunk_by(|left, right| left.name == right.name && left.api_url == right.api_url).collect()
+}
+
 impl Daemon {
-    /// Returns the registered hosts by name. A restarted host appears once, although its old log is still registered.
+    /// Returns the registered hosts by name. A restarted host appears once for each log that is still registered.
     async fn list_registered_hosts(&self, max_age: Duration) -> HostResult<Vec<HostInfo>> {
         let request_time = Instant::now();
         self.run_query(async {
@@ -38,7 +42,6 @@ impl Daemon {
             let known_hosts = listing.as_ref().filter(|_| !max_age.is_zero()).map_or(&[][..], |(_, hosts)| hosts);
             let mut hosts = self.engine.list_hosts(known_hosts).await?;
             hosts.sort_by(|left, right| (&left.name, &left.api_url).cmp(&(&right.name, &right.api_url)));
-            hosts.dedup_by(|left, right| left.name == right.name && left.api_url == right.api_url);
             *listing = Some((start, hosts.clone()));
             Ok(hosts)
         })
@@ -49,38 +52,51 @@ impl Daemon {
         let answer: Result<Host, ApiError> = if info.api_url == self.api_url {
             Ok(self.get_host())
         } else {
-            async { self.peers.get_client(&info.api_url)?.with_timeout(PROBE_TIMEOUT).get_host().await }.await
+            async { self.get_peer_client(&info.api_url, info.log_id)?.with_timeout(PROBE_TIMEOUT).get_host().await }
+                .await
         };
-        let error = match answer {
+        let (state, error) = match answer {
             Ok(host) if host.name == info.name => return host,
-            Ok(host) => format!("host {} answers at its URL", host.name),
-            Err(error) => error.message,
+            Ok(host) => (HostState::Unreachable, format!("host {} answers at its URL", host.name)),
+            Err(ApiError { kind: ErrorKind::PeerRefused, message }) => (HostState::Incompatible, message),
+            Err(ApiError { kind: ErrorKind::Store, message }) => (HostState::Stalled, message),
+            Err(error) => (HostState::Unreachable, error.message),
         };
         let HostInfo { name, api_url, awake_disk_count, .. } = info.clone();
-        Host { name, api_url, state: HostState::Unreachable, awake_disk_count, error: Some(error) }
+        Host { name, api_url, state, awake_disk_count, error: Some(error) }
+    }
+
+    /// Probes the `logs` of one host, and returns its state under the log of its running process.
+    async fn probe_logs(&self, logs: &[HostInfo]) -> (Host, LogId) {
+        let answers = join_all(logs.iter().map(|info| self.probe_host(info))).await;
+        let answers = answers.into_iter().zip(logs.iter().map(|info| info.log_id));
+        answers.min_by_key(|(host, _)| host.state == HostState::Unreachable).expect("a host has a log")
     }
 
     pub async fn list_hosts(&self) -> HostResult<Vec<Host>> {
-        Ok(join_all(self.list_registered_hosts(Duration::ZERO).await?.iter().map(|info| self.probe_host(info))).await)
+        let hosts = self.list_registered_hosts(Duration::ZERO).await?;
+        let answers = join_all(group_logs_by_host(&hosts).into_iter().map(|logs| self.probe_logs(logs))).await;
+        Ok(answers.into_iter().map(|(host, _)| host).collect())
     }
 
     /// Probes `sample`, and returns the hosts that accept wakes: healthy before stalled, then by disk count.
-    async fn rank_hosts(&self, sample: &[HostInfo]) -> Vec<Host> {
-        let probes: FuturesUnordered<_> = sample.iter().map(|info| self.probe_host(info)).collect();
-        let mut candidates =
-            probes.filter(|host| std::future::ready(matches!(host.state, HostState::Healthy | HostState::Stalled)));
+    async fn rank_hosts(&self, sample: &[&[HostInfo]]) -> Vec<(Host, LogId)> {
+        let probes: FuturesUnordered<_> = sample.iter().map(|logs| self.probe_logs(logs)).collect();
+        let mut candidates = probes
+            .filter(|(host, _)| std::future::ready(matches!(host.state, HostState::Healthy | HostState::Stalled)));
         let Some(first) = candidates.next().await else { return Vec::new() };
-        let mut hosts: Vec<Host> = candidates.take_until(tokio::time::sleep(PROBE_GRACE)).collect().await;
+        let mut hosts: Vec<_> = candidates.take_until(tokio::time::sleep(PROBE_GRACE)).collect().await;
         hosts.push(first);
         // Concurrent wakes see the same counts, and must not all choose the same one of several equal hosts.
         hosts.shuffle(&mut rand::rng());
-        hosts.sort_by_key(|host| (host.state != HostState::Healthy, host.awake_disk_count));
+        hosts.sort_by_key(|(host, _)| (host.state != HostState::Healthy, host.awake_disk_count));
         hosts
     }
 
     async fn wake_at_url(
         self: &Arc<Self>,
         api_url: &str,
+        log_id: LogId,
         name: &DiskName,
         request: &WakeRequest,
     ) -> HostResult<Attachment> {
@@ -88,7 +104,7 @@ impl Daemon {
             return self.wake_disk(name, request).await;
         }
         Ok(self
-            .get_forwarding_client(api_url)?
+            .get_forwarding_client(api_url, log_id)?
             .wake_disk(name.as_str(), &WakeRequest { on: None, ..request.clone() })
             .await?)
     }
@@ -102,14 +118,14 @@ impl Daemon {
         let mut error = None;
         // The second pass finds a host that has started or moved since the last listing.
         for max_age in [MAX_LISTING_AGE, Duration::ZERO] {
-            let hosts = self.list_registered_hosts(max_age).await?;
-            let matches =
-                join_all(hosts.iter().filter(|info| info.name == host_name).map(|info| self.probe_host(info)));
+            let mut hosts = self.list_registered_hosts(max_age).await?;
+            hosts.retain(|info| info.name == host_name);
+            let matches = join_all(group_logs_by_host(&hosts).into_iter().map(|logs| self.probe_logs(logs)));
             let (unreachable, reachable): (Vec<_>, Vec<_>) =
-                matches.await.into_iter().partition(|host| host.state == HostState::Unreachable);
+                matches.await.into_iter().partition(|(host, _)| host.state == HostState::Unreachable);
             error = Some(match (&reachable[..], unreachable.first()) {
-                ([host], _) => return self.wake_at_url(&host.api_url, name, request).await,
-                ([], Some(host)) => HostError::new(
+                ([(host, log_id)], _) => return self.wake_at_url(&host.api_url, *log_id, name, request).await,
+                ([], Some((host, _))) => HostError::new(
                     ErrorKind::HostUnreachable,
                     format!("host {host_name} is unreachable: {}", host.error.as_deref().unwrap_or_default()),
                 ),
@@ -131,15 +147,15 @@ impl Daemon {
         };
         if error.kind == ErrorKind::HeldElsewhere
             && let Some(holder) = self.run_query(self.engine.get_disk_info(name)).await?.holder
-            && self.is_host_reachable(&holder.api_url).await
+            && self.is_host_reachable(&holder.api_url, holder.log_id).await
         {
-            return self.wake_at_url(&holder.api_url, name, request).await;
+            return self.wake_at_url(&holder.api_url, holder.log_id, name, request).await;
         }
         Err(error.into())
     }
 
-    async fn is_host_reachable(&self, api_url: &str) -> bool {
-        let probe = async { self.peers.get_client(api_url)?.with_timeout(PROBE_TIMEOUT).check_health().await };
+    async fn is_host_reachable(&self, api_url: &str, log_id: LogId) -> bool {
+        let probe = async { self.get_peer_client(api_url, log_id)?.with_timeout(PROBE_TIMEOUT).get_host().await };
         api_url == self.api_url || probe.await.is_ok()
     }
 
@@ -148,17 +164,21 @@ impl Daemon {
         name: &DiskName,
         request: &WakeRequest,
     ) -> HostResult<Attachment> {
-        let mut hosts = self.list_registered_hosts(MAX_LISTING_AGE).await?;
-        hosts.shuffle(&mut rand::rng());
-        for sample in hosts.chunks(SAMPLE_SIZE) {
-            for host in self.rank_hosts(sample).await {
-                match self.wake_at_url(&host.api_url, name, request).await {
-                    Err(HostError::Other(error)) if error.kind == ErrorKind::HostUnavailable => {}
-                    result => return result,
+        // The second pass finds a host that has started or restarted since the last listing.
+        for max_age in [MAX_LISTING_AGE, Duration::ZERO] {
+            let hosts = self.list_registered_hosts(max_age).await?;
+            let mut hosts = group_logs_by_host(&hosts);
+            hosts.shuffle(&mut rand::rng());
+            for sample in hosts.chunks(SAMPLE_SIZE) {
+                for (host, log_id) in self.rank_hosts(sample).await {
+                    match self.wake_at_url(&host.api_url, log_id, name, request).await {
+                        Err(HostError::Other(error)) if error.kind == ErrorKind::HostUnavailable => {}
+                        result => return result,
+                    }
                 }
             }
         }
-        let message = format!("none of the {} hosts is healthy and has room; `wakedisk hosts` shows why", hosts.len());
+        let message = "none of the hosts is healthy and has room; `wakedisk hosts` shows why";
         Err(HostError::new(ErrorKind::HostUnavailable, message))
     }
 }

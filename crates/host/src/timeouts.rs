@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use wakedisk_api::{ApiError, Client, ErrorKind, HostTime};
+use wakedisk_engine::LogId;
 
 use crate::daemon::Daemon;
 use crate::error::{HostError, HostResult};
@@ -22,8 +23,8 @@ impl Daemon {
     }
 
     /// Returns a client of another host whose next call expires before the current request does.
-    pub fn get_forwarding_client(&self, api_url: &str) -> Result<Client, ApiError> {
-        let client = self.peers.get_client(api_url)?;
+    pub fn get_forwarding_client(&self, api_url: &str, log_id: LogId) -> Result<Client, ApiError> {
+        let client = self.get_peer_client(api_url, log_id)?;
         Ok(client.with_timeout(self.limit_timeout(client.timeout())))
     }
 

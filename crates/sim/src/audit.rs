@@ -7,7 +7,7 @@ use async_trait::async_trait;
 use wakedisk_block::{BlockDevice, BlockError};
 use wakedisk_cache::{Cache, MemoryStorage};
 use wakedisk_engine::{
-    AttachmentId, Dependencies, Disk, DiskName, Engine, EngineConfig, EngineError, GcConfig, Peers, WakeMode,
+    AttachmentId, Dependencies, Disk, DiskName, Engine, EngineConfig, EngineError, GcConfig, Peer, Peers, WakeMode,
 };
 
 use crate::guest::read_stamps;
@@ -24,7 +24,7 @@ struct UnreachablePeers;
 
 #[async_trait]
 impl Peers for UnreachablePeers {
-    async fn request_sleep(&self, _api_url: &str, _name: &DiskName, _attachment_id: AttachmentId) -> bool {
+    async fn request_sleep(&self, _peer: &Peer, _name: &DiskName, _attachment_id: AttachmentId) -> bool {
         false
     }
 }

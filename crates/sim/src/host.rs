@@ -12,7 +12,9 @@ use tokio::sync::Mutex as AsyncMutex;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 use wakedisk_cache::{Cache, MemoryStorage};
-use wakedisk_engine::{AttachmentId, Dependencies, Disk, DiskName, Engine, EngineError, MetricKind, Peers, WakeMode};
+use wakedisk_engine::{
+    AttachmentId, Dependencies, Disk, DiskName, Engine, EngineError, MetricKind, Peer, Peers, WakeMode,
+};
 
 use crate::faults::Network;
 use crate::guest::Guest;
@@ -292,10 +294,10 @@ struct SimulatedPeers {
 
 #[async_trait]
 impl Peers for SimulatedPeers {
-    async fn request_sleep(&self, api_url: &str, name: &DiskName, attachment_id: AttachmentId) -> bool {
+    async fn request_sleep(&self, peer: &Peer, name: &DiskName, attachment_id: AttachmentId) -> bool {
         let world = self.world.upgrade().expect("the world outlives its tasks");
         sleep(world.random.draw_duration(1..20)).await;
-        let (Some(host), Some(record)) = (world.find_host(api_url), world.find_disk(name)) else { return false };
+        let (Some(host), Some(record)) = (world.find_host(&peer.api_url), world.find_disk(name)) else { return false };
         // Unreachable holders are common, because only then does a forced wake have to fence a live host.
         if self.network.is_partitioned() || host.network.is_partitioned() || world.random.draw_bool(0.4) {
             return world.random.draw_bool(0.5) && std::future::pending().await;
@@ -305,12 +307,16 @@ impl Peers for SimulatedPeers {
     }
 
     /// The peer continues when the recoverer stops waiting or crashes.
-    async fn request_repack(&self, api_url: &str, request: Bytes) -> Option<Bytes> {
+    async fn request_repack(&self, peer: &Peer, request: Bytes) -> Option<Bytes> {
         let world = self.world.upgrade().expect("the world outlives its tasks");
         sleep(world.random.draw_duration(1..world.random.choose(&[20, 20, 3000]))).await;
-        let host = world.find_host(api_url).filter(|host| !host.network.is_partitioned())?;
-        let engine = host.get_engine().clone();
-        let response = host.process.run(async move { engine.repack_share(&request).await }).await?.ok()?;
+        let host = world.find_host(&peer.api_url).filter(|host| !host.network.is_partitioned())?;
+        let (engine, binding) = (host.get_engine().clone(), peer.binding);
+        let repack = async move {
+            engine.verify_binding(binding).await.ok()?;
+            engine.repack_share(&request).await.ok()
+        };
+        let response = host.process.run(repack).await??;
         (!self.network.is_partitioned()).then_some(response)
     }
 }

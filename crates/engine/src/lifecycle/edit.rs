@@ -6,7 +6,7 @@ use wakedisk_store::Class;
 use super::create::check_disk_size;
 use crate::error::{EngineError, Result};
 use crate::heads::{HeadWrite, StoredHead};
-use crate::{DiskInfo, Engine};
+use crate::{DiskInfo, Engine, HolderInfo};
 
 /// Changes a head, or refuses to. A swap can land and still report a conflict, so an edit must leave a head that
 /// already has it unchanged.
@@ -76,7 +76,9 @@ impl Engine {
         });
         match result.await {
             None => Err(refuse(&self.context.config.host_name)),
-            Some(Err(EngineError::HeldElsewhere { host_name, .. })) => Err(refuse(&host_name)),
+            Some(Err(EngineError::HeldElsewhere { holder: HolderInfo { host_name, .. }, .. })) => {
+                Err(refuse(&host_name))
+            }
             Some(result) => result,
         }
     }

@@ -8,14 +8,15 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
-use wakedisk_format::{ChangeSet, LogId, LogState, RecordId, decode_object, encode_object};
-use wakedisk_store::Class;
+use wakedisk_format::{ChangeSet, LogId, LogState, PackId, PackPosition, RecordId, decode_object, encode_object, keys};
+use wakedisk_store::{Class, Requester};
 
 use super::repack::{LoggedRecord, RepackedRecords, Share, group_by_slot};
 use super::slots::{SlotId, get_span};
 use crate::Engine;
 use crate::context::Context;
 use crate::error::{EngineError, Result};
+use crate::peers::Peer;
 
 /// Checksum contexts of the messages. A release that changes a message must change its context.
 const REQUEST_CONTEXT: &str = "repack request 1";
@@ -34,15 +35,16 @@ const PEER_SEARCH_TIMEOUT: Duration = Duration::from_secs(1);
 /// After this long, the recoverer races the peer.
 const PEER_HEDGE_DELAY: Duration = Duration::from_millis(1500);
 
-/// Returns the API URLs of some random other hosts.
-pub(super) async fn find_peers(context: &Context, log_id: LogId) -> Vec<String> {
+/// Returns some random other hosts.
+pub(super) async fn find_peers(context: &Context, log_id: LogId) -> Vec<Peer> {
     let search = async {
         let mut log_ids = context.list_logs(Class::Control).await;
         log_ids.retain(|id| *id != log_id && !context.logs.contains(*id));
         log_ids.sort_by_cached_key(|_| context.environment.generate_random());
         let reads = log_ids.iter().take(SHARES_PER_LOG).map(|id| context.read_descriptor(Class::Control, *id));
-        let descriptors = join_all(reads).await.into_iter().flatten().map(|stored| stored.descriptor);
-        descriptors.filter(|peer| peer.state == LogState::Active).map(|peer| peer.api_url).collect()
+        let descriptors = join_all(reads).await.into_iter().flatten();
+        let active = descriptors.filter(|stored| stored.descriptor.state == LogState::Active);
+        active.filter_map(|stored| context.bind_peer(&stored.descriptor.api_url, stored.log_id)).collect()
     };
     tokio::time::timeout(PEER_SEARCH_TIMEOUT, search).await.unwrap_or_default()
 }
@@ -69,7 +71,7 @@ pub(super) async fn repack_records(
     context: &Context,
     log_id: LogId,
     records: &[LoggedRecord],
-    peers: &[String],
+    peers: &[Peer],
     get_age: impl Fn(SlotId) -> u64,
 ) -> BTreeMap<RecordId, ChangeSet> {
     let share_size = get_share_size(context);
@@ -105,11 +107,33 @@ pub(super) async fn repack_records(
     join_all(shares.iter().enumerate().map(repack_share)).await.into_iter().flatten().collect()
 }
 
-/// Returns `None` unless the peer has repacked the whole share.
-async fn request_repack(context: &Context, api_url: &str, share: &Share) -> Option<RepackedRecords> {
-    let response = context.peers.request_repack(api_url, encode_object(REQUEST_CONTEXT, share)).await?;
+/// Returns `None` unless the peer has repacked the whole share into this host's store.
+async fn request_repack(context: &Context, peer: &Peer, share: &Share) -> Option<RepackedRecords> {
+    let response = context.peers.request_repack(peer, encode_object(REQUEST_CONTEXT, share)).await?;
     let repacked: RepackedRecords = decode_object(RESPONSE_CONTEXT, &response).ok()?;
-    (repacked.len() == share.records.len()).then_some(repacked)
+    (repacked.len() == share.records.len() && are_packs_stored(context, peer, &repacked).await).then_some(repacked)
+}
+
+/// Reads the last byte that `repacked` names in each pack that `peer` wrote.
+async fn are_packs_stored(context: &Context, peer: &Peer, repacked: &RepackedRecords) -> bool {
+    let mut pack_ends: BTreeMap<PackId, u64> = BTreeMap::new();
+    for (_, location, _) in repacked.iter().flat_map(|(_, changes)| changes.fragments.iter()) {
+        if location.pack.position.sequence >= PackPosition::FIRST_RECOVERY_SEQUENCE {
+            let end = pack_ends.entry(location.pack).or_insert(1);
+            *end = (*end).max(u64::from(location.offset) + u64::from(location.length));
+        }
+    }
+    let is_pack_stored = async |(pack, end): (PackId, u64)| {
+        let (key, requester) =
+            (keys::format_pack_key(pack), Requester { class: Class::Control, owner: pack.disk_id.into() });
+        let copy_count = context.fetcher.choose_copy_count(Class::Control, 0);
+        let is_stored = context.store.get_hedged(requester, &key, Some(end - 1..end), copy_count).await.is_some();
+        if !is_stored {
+            tracing::warn!(peer = peer.api_url, key, "ignoring a peer's share: its pack is missing or truncated");
+        }
+        is_stored
+    };
+    join_all(pack_ends.into_iter().map(is_pack_stored)).await.into_iter().all(|is_stored| is_stored)
 }
 
 impl Engine {

@@ -21,6 +21,7 @@ use crate::heads::StoredHead;
 use crate::layer::Layer;
 use crate::manifest_update::append_delta;
 use crate::pack_writer::PackWriter;
+use crate::peers::Peer;
 
 type DiskRecords = BTreeMap<RecordId, LoggedRecord>;
 type ChangesByRecord = BTreeMap<RecordId, ChangeSet>;
@@ -103,7 +104,7 @@ struct Replay<'a> {
     evicted_attachment: Option<AttachmentId>,
     lease_end: Duration,
     seals: &'a [u64],
-    peers: Vec<String>,
+    peers: Vec<Peer>,
 }
 
 impl Replay<'_> {

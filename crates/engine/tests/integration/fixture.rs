@@ -16,7 +16,7 @@ use wakedisk_block::{BLOCK_SIZE, BlockDevice};
 use wakedisk_cache::{Cache, MemoryStorage};
 use wakedisk_engine::{
     AttachmentId, Dependencies, Disk, DiskName, Engine, EngineConfig, FsckOptions, FsckReport, GcConfig, GcOptions,
-    GcReport, Peers, WakeMode,
+    GcReport, Peer, Peers, WakeMode,
 };
 use wakedisk_sim::{Connection, Fault, MemoryStore, Method, Process};
 use wakedisk_store::{Backend, StoreError};
@@ -33,7 +33,7 @@ pub async fn sleep_seconds(seconds: u64) {
     tokio::time::sleep(Duration::from_secs(seconds)).await;
 }
 
-/// The hosts by API URL. None of them releases a disk on request.
+/// The hosts by API URL. None of them releases a disk on request, or verifies a request's binding.
 #[derive(Default)]
 pub struct HostRegistry {
     hosts: Mutex<BTreeMap<String, (Weak<Engine>, Process)>>,
@@ -43,14 +43,14 @@ pub struct HostRegistry {
 
 #[async_trait]
 impl Peers for HostRegistry {
-    async fn request_sleep(&self, _: &str, _: &DiskName, _: AttachmentId) -> bool {
+    async fn request_sleep(&self, _: &Peer, _: &DiskName, _: AttachmentId) -> bool {
         let latency = *self.sleep_request_latency.lock();
         tokio::time::sleep(latency).await;
         false
     }
 
-    async fn request_repack(&self, api_url: &str, request: Bytes) -> Option<Bytes> {
-        let (engine, process) = self.hosts.lock().get(api_url)?.clone();
+    async fn request_repack(&self, peer: &Peer, request: Bytes) -> Option<Bytes> {
+        let (engine, process) = self.hosts.lock().get(&peer.api_url)?.clone();
         let engine = engine.upgrade()?;
         process.run(async move { engine.repack_share(&request).await }).await?.ok()
     }

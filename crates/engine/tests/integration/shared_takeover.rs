@@ -1,5 +1,7 @@
 //! Dividing the takeover of a log among hosts.
 
+use std::sync::atomic::AtomicU64;
+
 use futures::future::join_all;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -72,6 +74,19 @@ async fn recoverer_repacks_the_shares_of_crashed_and_stalled_peers() {
     take_over(&hosts[0], &disks).await;
     assert_eq!(hosts.iter().map(|host| host.get_metric("repacked_shares")).collect::<Vec<_>>(), [0.0, 0.0, 0.0, 2.0]);
     assert_eq!(hosts[0].check_disks().await.problems, [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn ignores_a_share_that_a_peer_repacked_in_another_store() {
+    let original = Cluster::default();
+    let disks = crash_busy_host(&original).await;
+    let peers = start_hosts(&original, 3).await;
+    let (store, registry) = (original.store.copy(), original.registry.clone());
+    let copy = Cluster { store, registry, host_count: AtomicU64::new(100), ..Cluster::default() };
+    let recoverer = start_hosts(&copy, 1).await.remove(0);
+    take_over(&recoverer, &disks).await;
+    assert!(peers.iter().all(|peer| peer.get_metric("repacked_shares") >= 1.0));
+    assert_eq!(recoverer.check_disks().await.problems, [""; 0]);
 }
 
 #[tokio::test(start_paused = true)]

@@ -43,9 +43,7 @@ pub fn describe_disk(info: DiskInfo) -> Disk {
 /// Returns the error for a request that needs an export which this host does not have.
 fn describe_missing_export(info: &DiskInfo) -> HostError {
     match info.holder.clone() {
-        Some(holder) => {
-            HostError::HeldElsewhere { name: info.name.clone(), host_name: holder.host_name, api_url: holder.api_url }
-        }
+        Some(holder) => HostError::HeldElsewhere { name: info.name.clone(), holder },
         None => HostError::new(ErrorKind::Conflict, format!("disk {} is asleep", info.name)),
     }
 }

@@ -8,7 +8,7 @@ use axum::http::request::Parts;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use wakedisk_api::{ApiError, Client, ErrorKind, FORWARDED_HEADER};
-use wakedisk_engine::DiskName;
+use wakedisk_engine::{DiskName, HolderInfo};
 
 use crate::daemon::Daemon;
 use crate::error::{HostError, HostResult};
@@ -92,21 +92,23 @@ impl Origin {
         local_result: HostResult<T>,
         send_request: impl FnOnce(Client) -> F,
     ) -> HostResult<T> {
-        let (name, host_name, api_url) = match local_result {
-            Err(HostError::HeldElsewhere { name, host_name, api_url }) if !self.is_forwarded => {
-                (name, host_name, api_url)
-            }
-            Err(HostError::HeldElsewhere { api_url, .. }) if api_url == daemon.api_url => {
-                return Err(describe_replaced_process(&api_url).into());
+        let (name, HolderInfo { host_name, api_url, log_id }) = match local_result {
+            Err(HostError::HeldElsewhere { name, holder }) if !self.is_forwarded => (name, holder),
+            Err(HostError::HeldElsewhere { holder, .. }) if holder.api_url == daemon.api_url => {
+                return Err(describe_replaced_process(&holder.api_url).into());
             }
             result => return result,
         };
-        let forwarding =
-            async { send_request(daemon.get_forwarding_client(&api_url)?.with_probe_timeout(PROBE_TIMEOUT)).await };
+        let forwarding = async {
+            send_request(daemon.get_forwarding_client(&api_url, log_id)?.with_probe_timeout(PROBE_TIMEOUT)).await
+        };
         forwarding.await.map_err(|error| match error.kind {
             ErrorKind::HostUnreachable => {
                 let hint = "`wake --force` takes it over";
                 HostError::new(error.kind, format!("disk {name} is held by host {host_name}, but {error}; {hint}"))
+            }
+            ErrorKind::PeerRefused => {
+                HostError::new(error.kind, format!("disk {name} is held by host {host_name}, but {error}"))
             }
             _ => error.into(),
         })

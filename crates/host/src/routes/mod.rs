@@ -1,5 +1,6 @@
 //! The HTTP API. Each submodule returns its routes, and `build_router` merges them with their OpenAPI description.
 
+mod binding;
 mod deadline;
 mod disks;
 mod extract;
@@ -55,6 +56,7 @@ pub fn build_router(daemon: Arc<Daemon>, token: String) -> Router {
         .fallback(reject_path)
         .method_not_allowed_fallback(reject_method)
         .layer(DefaultBodyLimit::max(MAX_BODY_SIZE))
+        .layer(middleware::from_fn_with_state(binding::BindingVerifier::new(daemon.clone()), binding::check_binding))
         .layer(middleware::from_fn_with_state(daemon.clone(), deadline::enforce_deadline))
         .layer(middleware::from_fn_with_state(Arc::<str>::from(token), check_token))
         .with_state(daemon)

@@ -1,0 +1,95 @@
+//! Requests between hosts, and the check that both serve the same store.
+//!
+//! A copy of a bucket names the hosts of the original, and shares every id stored before the copy was made. But each
+//! process creates its own logs, under random ids. Of two processes on a store and its copy, the one on the copy
+//! therefore has logs that the original lacks, and the check fails whichever of them sends the request.
+
+use std::fmt;
+use std::str::FromStr;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use wakedisk_format::{AttachmentId, DiskName, LogId};
+use wakedisk_store::Class;
+
+use crate::Engine;
+use crate::context::Context;
+use crate::error::{EngineError, Result};
+
+/// The transport to the other hosts. The receiver runs a request only if [`Engine::verify_binding`] succeeds.
+#[async_trait]
+pub trait Peers: Send + Sync + 'static {
+    /// Asks `peer` to end `attachment_id` by putting the disk to sleep, and returns whether it has ended. The request
+    /// may arrive at any later time, so it must not affect another attachment.
+    async fn request_sleep(&self, peer: &Peer, name: &DiskName, attachment_id: AttachmentId) -> bool;
+
+    /// Returns the result of [`Engine::repack_share`] on `peer`, or `None` if that fails or is not available.
+    async fn request_repack(&self, _peer: &Peer, _request: Bytes) -> Option<Bytes> {
+        None
+    }
+}
+
+/// The destination of a request to another host.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Peer {
+    pub api_url: String,
+    pub binding: PeerBinding,
+}
+
+/// The logs of the two hosts of a request, both from the sender's store. Written as `SENDER:RECEIVER`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub struct PeerBinding {
+    pub sender_log_id: LogId,
+    pub receiver_log_id: LogId,
+}
+
+impl fmt::Display for PeerBinding {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}:{}", self.sender_log_id, self.receiver_log_id)
+    }
+}
+
+impl FromStr for PeerBinding {
+    type Err = BindingError;
+
+    fn from_str(text: &str) -> Result<Self, BindingError> {
+        let parse = |(sender, receiver): (&str, &str)| {
+            Some(Self { sender_log_id: sender.parse().ok()?, receiver_log_id: receiver.parse().ok()? })
+        };
+        text.split_once(':').and_then(parse).ok_or(BindingError::MissingLogIds)
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum BindingError {
+    #[error("the request has no log ids, so its sender runs an older release: upgrade the sender")]
+    MissingLogIds,
+    #[error("log {0} does not belong to the receiving process")]
+    WrongReceiver(LogId),
+    #[error("the sender serves another store, such as a copy of the bucket: in the receiver's store, {0}")]
+    UnknownSender(EngineError),
+}
+
+impl Context {
+    pub fn bind_peer(&self, api_url: &str, receiver_log_id: LogId) -> Option<Peer> {
+        let binding = PeerBinding { sender_log_id: self.logs.get_newest()?.id, receiver_log_id };
+        Some(Peer { api_url: api_url.to_owned(), binding })
+    }
+}
+
+impl Engine {
+    /// Addresses the host that registered `log_id` at `api_url`. Returns `None` once this engine has shut down.
+    pub fn bind_peer(&self, api_url: &str, log_id: LogId) -> Option<Peer> {
+        self.context.bind_peer(api_url, log_id)
+    }
+
+    /// Checks that a request is for this process, and comes from a host of its store. Sealed logs count, because a
+    /// host outlives them, so a success stays valid for the life of the process.
+    pub async fn verify_binding(&self, binding: PeerBinding) -> Result<(), BindingError> {
+        if !self.context.logs.contains(binding.receiver_log_id) {
+            return Err(BindingError::WrongReceiver(binding.receiver_log_id));
+        }
+        let descriptor = self.context.read_descriptor(Class::Control, binding.sender_log_id).await;
+        descriptor.map(drop).map_err(BindingError::UnknownSender)
+    }
+}

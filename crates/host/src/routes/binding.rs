@@ -1,0 +1,67 @@
+//! Runs another host's request only if it is for this process and comes from a host of the same store.
+
+use std::sync::Arc;
+
+use axum::extract::{Request, State};
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
+use quick_cache::sync::Cache;
+use wakedisk_api::{CHECKS_PEERS_HEADER, ErrorKind, FORWARDED_HEADER};
+use wakedisk_engine::{BindingError, PeerBinding};
+
+use crate::daemon::Daemon;
+use crate::error::{HostError, HostResult};
+use crate::peers::{MAX_PEER_COUNT, describe_replaced_process};
+use crate::placement::PROBE_TIMEOUT;
+
+pub struct BindingVerifier {
+    daemon: Arc<Daemon>,
+    /// Only the first request with each binding reads the store.
+    verified: Cache<PeerBinding, ()>,
+}
+
+impl BindingVerifier {
+    pub fn new(daemon: Arc<Daemon>) -> Arc<Self> {
+        Arc::new(Self { daemon, verified: Cache::new(MAX_PEER_COUNT) })
+    }
+
+    async fn verify_header(&self, header: &str) -> HostResult<()> {
+        let verify = async {
+            let binding: PeerBinding = header.parse()?;
+            self.verified.get_or_insert_async(&binding, self.daemon.engine.verify_binding(binding)).await
+        };
+        verify.await.map_err(|error| match error {
+            BindingError::WrongReceiver(_) => describe_replaced_process(&self.daemon.api_url).into(),
+            BindingError::MissingLogIds | BindingError::UnknownSender(_) => {
+                let message = format!("host {} refused another host's request: {error}", self.daemon.name);
+                HostError::new(ErrorKind::PeerRefused, message)
+            }
+        })
+    }
+
+    /// Fails before the sender's probe times out, so that a host with a failing store is not reported as unreachable.
+    async fn verify_query_header(&self, header: &str) -> HostResult<()> {
+        tokio::time::timeout(PROBE_TIMEOUT / 2, self.verify_header(header)).await.map_err(|_| {
+            let cause = self.daemon.get_host().error.unwrap_or_else(|| "the object store is slow".to_owned());
+            HostError::new(ErrorKind::Store, format!("host {} cannot read the sender's log: {cause}", self.daemon.name))
+        })?
+    }
+}
+
+pub async fn check_binding(
+    State(verifier): State<Arc<BindingVerifier>>,
+    request: Request,
+    next: Next,
+) -> HostResult<Response> {
+    // `/healthz` needs no token, so it must not cause a store request.
+    if let Some(header) = request.headers().get(FORWARDED_HEADER).filter(|_| request.uri().path() != "/healthz") {
+        let header = header.to_str().unwrap_or_default();
+        if request.method().is_safe() {
+            verifier.verify_query_header(header).await?;
+        } else {
+            verifier.daemon.run_with_timeout(verifier.verify_header(header)).await?;
+            verifier.daemon.engine.check_request_scope()?;
+        }
+    }
+    Ok(([(CHECKS_PEERS_HEADER, "1")], next.run(request).await).into_response())
+}
