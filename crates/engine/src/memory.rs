@@ -1,4 +1,4 @@
-//! Bounds the memory that holds written data.
+//! Bounds the memory that grows with guest input: written data, and the working memory of tasks.
 //!
 //! A buffer is charged for as long as any slice of it is alive, so the count is exact however it is shared.
 
@@ -6,27 +6,116 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 
 use bytes::Bytes;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
+
+/// The bytes that one permit of a pool stands for.
+const PERMIT_SIZE: u64 = 1 << 10;
+
+/// A kind of working memory. A reservation waits only for others of its pool, and never for written data, whose upload
+/// may depend on the reserving task. To rule out deadlock, a task that holds a reservation may wait only for a pool
+/// that is declared later.
+#[derive(Clone, Copy)]
+pub(crate) enum MemoryPool {
+    /// Records as they are stored in a log.
+    EncodedRecords,
+    /// Decompressed records, and the packs that are built from them.
+    DecodedRecords,
+}
+
+const POOL_COUNT: usize = MemoryPool::DecodedRecords as usize + 1;
 
 pub(crate) struct MemoryBudget {
     limit: u64,
     used_bytes: AtomicU64,
+    reserved_bytes: AtomicU64,
+    pool_permit_count: u32,
+    pools: [Arc<Semaphore>; POOL_COUNT],
     has_waiters: AtomicBool,
     released: Notify,
 }
 
 impl MemoryBudget {
     pub fn new(limit: u64) -> Self {
-        Self { limit, used_bytes: AtomicU64::new(0), has_waiters: AtomicBool::new(false), released: Notify::new() }
+        let pool_permit_count = (limit / 4 / PERMIT_SIZE).clamp(1, u32::MAX.into()) as u32;
+        Self {
+            limit,
+            used_bytes: AtomicU64::new(0),
+            reserved_bytes: AtomicU64::new(0),
+            pool_permit_count,
+            pools: std::array::from_fn(|_| Arc::new(Semaphore::new(pool_permit_count as usize))),
+            has_waiters: AtomicBool::new(false),
+            released: Notify::new(),
+        }
     }
 
     pub fn get_used_bytes(&self) -> u64 {
         self.used_bytes.load(SeqCst)
     }
 
+    pub fn get_reserved_bytes(&self) -> u64 {
+        self.reserved_bytes.load(SeqCst)
+    }
+
+    pub fn get_pool_size(&self) -> u64 {
+        u64::from(self.pool_permit_count) * PERMIT_SIZE
+    }
+
     /// Returns how many bytes should be uploaded now so that no write has to wait.
     pub fn get_excess_bytes(&self) -> u64 {
-        self.get_used_bytes().saturating_sub(self.limit / 4 * 3)
+        (self.get_used_bytes() + self.get_displaced_bytes()).saturating_sub(self.limit / 4 * 3)
+    }
+
+    /// Returns the part of the limit that reservations take from written data, which always keeps half.
+    fn get_displaced_bytes(&self) -> u64 {
+        self.get_reserved_bytes().min(self.limit / 2)
+    }
+
+    /// Waits, in FIFO order, until `pool` has `byte_count` free bytes, or is unused if it is smaller than that.
+    pub async fn reserve(self: &Arc<Self>, pool: MemoryPool, byte_count: u64) -> Reservation {
+        let permit_count = byte_count.div_ceil(PERMIT_SIZE).min(self.pool_permit_count.into()) as u32;
+        let permits = self.pools[pool as usize].clone().acquire_many_owned(permit_count).await;
+        let mut reservation = self.charge(byte_count);
+        reservation.permits = Some(permits.expect("pools are never closed"));
+        reservation
+    }
+
+    /// Accounts for `byte_count` bytes that are already allocated.
+    pub fn charge(self: &Arc<Self>, byte_count: u64) -> Reservation {
+        self.reserved_bytes.fetch_add(byte_count, SeqCst);
+        Reservation { budget: self.clone(), byte_count, permits: None }
+    }
+
+    fn notify_release(&self) {
+        if self.has_waiters.load(SeqCst) && self.has_waiters.swap(false, SeqCst) {
+            self.released.notify_waiters();
+        }
+    }
+}
+
+/// Working memory that is charged to the budget until this is dropped.
+pub(crate) struct Reservation {
+    budget: Arc<MemoryBudget>,
+    byte_count: u64,
+    permits: Option<OwnedSemaphorePermit>,
+}
+
+impl Reservation {
+    /// Sets the charge to `byte_count` without waiting. Shrinking frees space in the pool; growing takes none.
+    pub fn resize(&mut self, byte_count: u64) {
+        let previous_count = std::mem::replace(&mut self.byte_count, byte_count);
+        self.budget.reserved_bytes.fetch_add(byte_count.wrapping_sub(previous_count), SeqCst);
+        if let Some(permits) = &mut self.permits {
+            drop(permits.split(permits.num_permits().saturating_sub(byte_count.div_ceil(PERMIT_SIZE) as usize)));
+        }
+        if byte_count < previous_count {
+            self.budget.notify_release();
+        }
+    }
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        self.resize(0);
     }
 }
 
@@ -49,7 +138,8 @@ impl MemoryAccount {
     /// never stall small ones. A write is admitted whatever its size, so large writes are not starved either.
     pub fn has_capacity(&self) -> bool {
         let (limit, own_bytes) = (self.budget.limit, self.get_used_bytes());
-        let host_limit = if own_bytes <= limit / 128 { limit } else { limit - limit / 8 };
+        let host_limit =
+            if own_bytes <= limit / 128 { limit } else { limit - limit / 8 - self.budget.get_displaced_bytes() };
         own_bytes <= limit / 2 && self.budget.get_used_bytes() <= host_limit
     }
 
@@ -92,8 +182,6 @@ impl Drop for ChargedBuffer {
         let (size, budget) = (self.buffer.capacity() as u64, &self.account.budget);
         self.account.used_bytes.fetch_sub(size, SeqCst);
         budget.used_bytes.fetch_sub(size, SeqCst);
-        if budget.has_waiters.load(SeqCst) && budget.has_waiters.swap(false, SeqCst) {
-            budget.released.notify_waiters();
-        }
+        budget.notify_release();
     }
 }

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::section::{append_section, decode_section, deserialize_value, serialize_value};
+use crate::section::{append_section, decode_section, deserialize_value, get_raw_size, serialize_value};
 use crate::{AttachmentId, BLOCK_SIZE, ChangeSet, Codec, DiskId, DiskKey, FormatError};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -93,6 +93,11 @@ impl Record {
         let mut output = Vec::new();
         append_section(&mut output, &serialize_value(&id), codec, &raw);
         output
+    }
+
+    /// Returns the size to which [`Self::decode`] decompresses `bytes` if they are intact.
+    pub fn get_decompressed_size(bytes: &[u8]) -> u64 {
+        get_raw_size(bytes) as u64
     }
 
     pub fn decode(id: RecordId, bytes: &[u8]) -> Result<Self, FormatError> {

@@ -44,6 +44,10 @@ impl PackBuilder {
         self.id
     }
 
+    pub fn get_size(&self) -> u64 {
+        self.bytes.len() as u64
+    }
+
     pub fn append_frame(&mut self, raw: &[u8]) -> Location {
         let offset = u32::try_from(self.bytes.len()).expect("a pack is smaller than 4 GiB");
         append_section(&mut self.bytes, &encode_context(self.id, offset), self.codec, raw);

@@ -84,6 +84,11 @@ fn get_header_length(section: &[u8], at: usize) -> usize {
     u32::from_le_bytes([section[at], section[at + 1], section[at + 2], section[at + 3]]) as usize
 }
 
+/// Returns an upper bound on the payload that [`decode_section`] allocates for `bytes`, without verifying them.
+pub(crate) fn get_raw_size(bytes: &[u8]) -> usize {
+    bytes.get(..HEADER_SIZE).map_or(0, |header| get_header_length(header, 2).min(MAX_RAW_SIZE))
+}
+
 /// Verifies the section at the start of `bytes`, and returns its header and payload.
 fn verify_section<'a>(context: &[u8], bytes: &'a [u8]) -> Result<&'a [u8], FormatError> {
     let take = |expected| bytes.get(..expected).ok_or(FormatError::Truncated { expected, found: bytes.len() });

@@ -9,9 +9,10 @@ use wakedisk_format::{DiskKey, LogDescriptor, LogId, LogState, Record};
 use super::REQUESTER;
 use crate::context::Context;
 use crate::error::{EngineError, Result};
-use crate::takeover::{SlotId, index_slot, list_lane, read_records};
+use crate::memory::MemoryPool;
+use crate::takeover::{SlotId, estimate_decoding_size, index_slot, list_lane, read_records, reserve_spans};
 
-/// With the lanes, bounds the memory of verifying records.
+/// With the lanes, bounds the slot headers in memory.
 const SLOT_READS_PER_LANE: usize = 4;
 
 /// What is verified of a log's slots.
@@ -95,7 +96,10 @@ impl LogChecker<'_> {
             (depth == Depth::Copies || !record.entry.is_copy) && self.disks.contains(&record.entry.disk_key)
         });
         let locations: Vec<_> = records.iter().map(|record| record.location).collect();
+        let _encoded_reservation = reserve_spans(self.context, std::slice::from_ref(&locations)).await;
         let encoded = read_records(self.context, REQUESTER.class, self.log_id, &locations).await?;
+        let decoding_size = encoded.iter().map(|bytes| estimate_decoding_size(bytes)).max().unwrap_or(0);
+        let _decoded_reservation = self.context.memory.reserve(MemoryPool::DecodedRecords, decoding_size).await;
         let key = slot.format_key(self.log_id);
         let verify = move || {
             records.iter().zip(encoded).try_for_each(|(record, bytes)| {

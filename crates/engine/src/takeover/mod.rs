@@ -4,6 +4,7 @@
 //! descriptor thereby claims the work, but that only saves the others from repeating it.
 
 mod delegate;
+mod index;
 mod repack;
 mod replay;
 mod seal;
@@ -22,7 +23,7 @@ use tokio::sync::{Semaphore, broadcast};
 use wakedisk_format::{AttachmentId, DiskKey, LogDescriptor, LogId, LogState, RecoveryOutcome};
 use wakedisk_store::Class;
 
-pub(crate) use self::slots::{SlotId, index_slot, list_lane, read_records};
+pub(crate) use self::slots::{SlotId, estimate_decoding_size, index_slot, list_lane, read_records, reserve_spans};
 pub(crate) use self::watcher::run_watcher;
 use crate::context::Context;
 use crate::error::{EngineError, Result};
@@ -34,18 +35,15 @@ const LEASE_MARGIN: f64 = 1.1;
 const CLAIM_INTERVAL_COUNT: u32 = 4;
 /// Every host that waits for a recovery polls the same key, so they must do it rarely, and without hedging.
 const CLAIM_POLL_DELAY: Duration = Duration::from_millis(400);
-/// Each share that is being repacked is in memory.
-const MAX_CONCURRENT_SHARES: usize = 8;
-/// Bounds the disks whose records of one share are in memory uncompressed.
-const MAX_DECODED_DISKS: usize = 16;
+/// Bounds the disks whose merged changes stay in memory while further records are read.
+const MAX_STREAMED_DISKS: usize = 2;
 
 type Recovery = Shared<BoxFuture<'static, Result<LogDescriptor>>>;
 
 pub(crate) struct Recoveries {
     running: Mutex<BTreeMap<LogId, Recovery>>,
-    shares: Semaphore,
     peer_shares: Semaphore,
-    decoded_disks: Semaphore,
+    streamed_disks: Semaphore,
     /// Bounds the wakes that poll their head or their holder's descriptor.
     pub polling_wakes: Semaphore,
     /// Lets a wake proceed before the other disks of the log are released.
@@ -56,9 +54,8 @@ impl Default for Recoveries {
     fn default() -> Self {
         Self {
             running: Mutex::default(),
-            shares: Semaphore::new(MAX_CONCURRENT_SHARES),
             peer_shares: Semaphore::new(delegate::MAX_SHARES_PER_PEER),
-            decoded_disks: Semaphore::new(MAX_DECODED_DISKS),
+            streamed_disks: Semaphore::new(MAX_STREAMED_DISKS),
             polling_wakes: Semaphore::new(4),
             released_disks: broadcast::Sender::new(256),
         }

@@ -1,18 +1,30 @@
 //! Copies records from a sealed log into packs. This publishes nothing, so any host may do it for a recoverer.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
 use futures::future::join_all;
+use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use wakedisk_format::{ChangeSet, DiskId, LogId, PackId, PackPosition, Record, RecordId};
 use wakedisk_store::{Class, Requester};
 
-use super::slots::{RecordLocation, SlotId, read_records};
+use super::slots::{RecordLocation, SlotId, estimate_decoding_size, read_records, reserve_spans};
 use crate::context::Context;
 use crate::error::{EngineError, Result};
 use crate::layer::{ChunkView, Layer, get_block_bit, get_chunk_index};
+use crate::manifest::Page;
+use crate::memory::{MemoryPool, Reservation};
 use crate::pack_writer::PackWriter;
+
+/// The bytes of change sets that a share's result may hold for each record.
+const RESULT_SIZE_PER_RECORD: u64 = 256;
+/// Beyond that, the disks of one share may together use `memory_limit` divided by this.
+const SPARE_RESULT_DIVISOR: u64 = 256;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct LoggedRecord {
@@ -34,49 +46,154 @@ pub(super) struct Share {
 }
 
 impl Share {
-    /// Returns one result for each disk.
+    /// Returns a result for each disk of each batch. The recoverer holds the results of all shares at once, so a disk
+    /// whose change sets are too large gets an error, and is left to [`Repacker::stream_chain`].
     pub async fn repack(&self, context: &Context) -> Vec<Result<RepackedRecords>> {
-        let _permit = context.recoveries.shares.acquire().await;
-        let slots = group_by_slot(&self.records);
-        let reads = slots.values().map(|records| {
-            let locations: Vec<_> = records.iter().map(|record| record.location).collect();
-            async move {
-                let encoded = read_records(context, Class::Control, self.log_id, &locations).await;
-                // Records of a missing slot fail verification later, like damaged ones.
-                encoded.unwrap_or_else(|_| vec![Bytes::new(); locations.len()])
+        let repacker = Repacker { context, log_id: self.log_id };
+        let spare_bytes = &AtomicU64::new(context.config.memory_limit / SPARE_RESULT_DIVISOR);
+        let batches = repacker.split_into_batches(group_by_slot(&self.records).into_values().flatten());
+        let results = batches.into_iter().map(|batch| async move {
+            let mut disks: BTreeMap<DiskId, Vec<_>> = BTreeMap::new();
+            for encoded in repacker.read_batch(batch).await {
+                disks.entry(encoded.record.id.disk_id).or_default().push(encoded);
             }
+            join_all(disks.into_values().map(|records| repacker.collect_disk(records, spare_bytes))).await
+        });
+        join_all(results).await.into_iter().flatten().collect()
+    }
+}
+
+/// A record that has been read, and not verified.
+struct EncodedRecord<'a> {
+    record: &'a LoggedRecord,
+    bytes: Bytes,
+    _batch_reservation: Arc<Reservation>,
+}
+
+/// Consecutive groups of one disk's records, each with the reservation for its change sets.
+type GroupStream<'a> = BoxStream<'a, Result<(RepackedRecords, Reservation)>>;
+
+/// Reads records in *batches*, bounded by stored size, and decodes them in *groups*, bounded by decompressed size.
+#[derive(Clone, Copy)]
+pub(super) struct Repacker<'a> {
+    pub context: &'a Context,
+    pub log_id: LogId,
+}
+
+impl<'a> Repacker<'a> {
+    /// Repacks `records`, which belong to one disk and epoch and are in order. The caller must drop each item before
+    /// it waits for the next.
+    pub fn stream_chain(self, records: Vec<&'a LoggedRecord>) -> GroupStream<'a> {
+        let batches = stream::iter(self.split_into_batches(records)).then(move |batch| self.read_batch(batch));
+        batches.flat_map(move |records| self.stream_groups(records)).boxed()
+    }
+
+    /// Splits `records`, in order, wherever the spans of their slots reach a quarter of the pool.
+    fn split_into_batches(self, records: impl IntoIterator<Item = &'a LoggedRecord>) -> Vec<Vec<&'a LoggedRecord>> {
+        let (mut batches, mut batch_size) = (Vec::<Vec<_>>::new(), u64::MAX);
+        let mut spans: BTreeMap<SlotId, Range<u64>> = BTreeMap::new();
+        for record in records {
+            if batch_size >= self.context.memory.get_pool_size() / 4 {
+                batches.push(Vec::new());
+                spans.clear();
+                batch_size = 0;
+            }
+            let range = record.location.get_range();
+            let span = spans.entry(record.location.slot).or_insert(range.start..range.start);
+            let extended = span.start.min(range.start)..span.end.max(range.end);
+            batch_size = batch_size.saturating_add((span.start - extended.start) + (extended.end - span.end));
+            *span = extended;
+            batches.last_mut().expect("a batch was pushed").push(record);
+        }
+        batches
+    }
+
+    /// Returns the records of `batch` in the order of their ids.
+    async fn read_batch(self, batch: Vec<&'a LoggedRecord>) -> Vec<EncodedRecord<'a>> {
+        let slots = group_by_slot(batch);
+        let locations: Vec<Vec<_>> =
+            slots.values().map(|records| records.iter().map(|record| record.location).collect()).collect();
+        let reservation = Arc::new(reserve_spans(self.context, &locations).await);
+        let reads = locations.into_iter().map(|locations| async move {
+            let encoded = read_records(self.context, Class::Control, self.log_id, &locations).await;
+            // Records of a missing slot fail verification later, like damaged ones.
+            encoded.unwrap_or_else(|_| vec![Bytes::new(); locations.len()])
         });
         let encoded = join_all(reads).await.into_iter().flatten();
-        let mut records: Vec<_> = slots.into_values().flatten().zip(encoded).collect();
-        records.sort_unstable_by_key(|(record, _)| record.id);
-        let disks = records.chunk_by(|(left, _), (right, _)| left.id.disk_id == right.id.disk_id);
-        join_all(disks.map(|records| self.repack_disk(context, records))).await
+        let attach_bytes = |(record, bytes)| EncodedRecord { record, bytes, _batch_reservation: reservation.clone() };
+        let mut records: Vec<_> = slots.into_values().flatten().zip(encoded).map(attach_bytes).collect();
+        records.sort_unstable_by_key(|encoded| encoded.record.id);
+        records
+    }
+
+    /// Takes what the change sets need beyond [`RESULT_SIZE_PER_RECORD`] from `spare_bytes`, or fails.
+    async fn collect_disk(self, records: Vec<EncodedRecord<'a>>, spare_bytes: &AtomicU64) -> Result<RepackedRecords> {
+        let (mut groups, mut repacked) = (self.stream_groups(records), Vec::new());
+        while let Some((group, _reservation)) = groups.try_next().await? {
+            let size = compute_result_size(&group);
+            let excess_bytes = size.saturating_sub(group.len() as u64 * RESULT_SIZE_PER_RECORD);
+            if spare_bytes.fetch_update(Relaxed, Relaxed, |spare| spare.checked_sub(excess_bytes)).is_err() {
+                return Err(EngineError::Conflict(format!("change sets of {size} bytes exceed the limit of a share")));
+            }
+            repacked.extend(group);
+        }
+        Ok(repacked)
     }
 
     /// `records` belong to one disk and epoch, and are in order.
-    async fn repack_disk(&self, context: &Context, records: &[(&LoggedRecord, Bytes)]) -> Result<RepackedRecords> {
-        let RecordId { disk_id, epoch, .. } = records[0].0.id;
-        let requester = Requester { class: Class::Control, owner: disk_id.into() };
-        let mut encoded: Vec<_> = records.iter().map(|(record, bytes)| (record.id, bytes.clone())).collect();
-        let permit = context.recoveries.decoded_disks.acquire().await;
-        let (blocks, outlines) = loop {
-            let job_input = encoded.clone();
-            match context.environment.run_blocking(move || merge_records(&job_input)).await {
-                Ok(merged) => break merged,
-                Err(index) => encoded[index].1 = self.read_intact_copy(context, requester, records[index].0).await?,
+    fn stream_groups(self, records: Vec<EncodedRecord<'a>>) -> GroupStream<'a> {
+        let memory = &self.context.memory;
+        let mut groups: Vec<(Vec<_>, u64)> = Vec::new();
+        for encoded in records {
+            let size = estimate_decoding_size(&encoded.bytes);
+            match groups.last_mut() {
+                Some((group, group_size)) if *group_size + size <= memory.get_pool_size() / 4 => {
+                    group.push(encoded);
+                    *group_size += size;
+                }
+                _ => groups.push((vec![encoded], size)),
             }
-        };
-        let writer = PackWriter { context, requester, is_cached: false };
-        let (stored, builder) = writer.store_layer(&blocks, || allocate_pack(context, disk_id, epoch)).await;
-        drop((blocks, permit));
-        writer.upload_pack(builder).await;
-        Ok(outlines.into_iter().map(|outline| (outline.id, outline.locate_blocks(&stored))).collect())
+        }
+        // Reserving in order keeps a finished group from holding memory that an earlier group waits for.
+        stream::iter(groups)
+            .then(move |(group, size)| async move { (group, memory.reserve(MemoryPool::DecodedRecords, size).await) })
+            .map(move |(group, reservation)| self.repack_group(group, reservation))
+            .buffered(usize::MAX)
+            .boxed()
     }
 
-    async fn read_intact_copy(&self, context: &Context, requester: Requester, record: &LoggedRecord) -> Result<Bytes> {
+    async fn repack_group(
+        self,
+        mut records: Vec<EncodedRecord<'a>>,
+        mut reservation: Reservation,
+    ) -> Result<(RepackedRecords, Reservation)> {
+        let (context, RecordId { disk_id, epoch, .. }) = (self.context, records[0].record.id);
+        let requester = Requester { class: Class::Control, owner: disk_id.into() };
+        let (blocks, outlines) = loop {
+            let input: Vec<_> = records.iter().map(|encoded| (encoded.record.id, encoded.bytes.clone())).collect();
+            // The job owns the reservation, because it keeps running if this future is dropped.
+            let result;
+            (result, reservation) =
+                context.environment.run_blocking(move || (merge_records(&input), reservation)).await;
+            match result {
+                Ok(merged) => break merged,
+                Err(index) => records[index].bytes = self.read_intact_copy(requester, records[index].record).await?,
+            }
+        };
+        drop(records);
+        let writer = PackWriter { context, requester, is_cached: false };
+        let (stored, builder) = writer.store_layer(&blocks, || allocate_pack(context, disk_id, epoch)).await;
+        drop(blocks);
+        let repacked = outlines.into_iter().map(|outline| (outline.id, outline.locate_blocks(&stored))).collect();
+        reservation.resize(builder.get_size() + compute_result_size(&repacked));
+        writer.upload_pack(builder).await;
+        Ok((repacked, reservation))
+    }
+
+    async fn read_intact_copy(self, requester: Requester, record: &LoggedRecord) -> Result<Bytes> {
         for copy in std::iter::once(&record.location).chain(&record.other_copies) {
             let key = copy.slot.format_key(self.log_id);
-            if let Some(object) = context.store.get(requester, &key, Some(copy.get_range())).await
+            if let Some(object) = self.context.store.get(requester, &key, Some(copy.get_range())).await
                 && Record::decode(record.id, &object.bytes).is_ok()
             {
                 return Ok(object.bytes);
@@ -85,6 +202,10 @@ impl Share {
         let cause = format!("no copy of generation {} is intact", record.id.generation);
         Err(EngineError::from_damaged_object(&record.location.slot.format_key(self.log_id), cause))
     }
+}
+
+fn compute_result_size(repacked: &RepackedRecords) -> u64 {
+    repacked.iter().map(|(_, changes)| changes.get_memory_size() as u64).sum()
 }
 
 pub(super) fn group_by_slot<'a>(
@@ -109,17 +230,22 @@ struct RecordOutline {
 }
 
 impl RecordOutline {
-    /// Returns all changes of the record, with its blocks at their locations in `stored`.
-    fn locate_blocks(&self, stored: &Layer) -> ChangeSet {
-        let mut changes = Layer::default();
-        changes.apply_change_set(&self.changes);
+    /// Returns all changes of the record, with its blocks at their locations in `stored`. Within a chunk, their
+    /// fragments come last, so they take precedence in [`Layer::apply_change_set`].
+    fn locate_blocks(self, stored: &Layer) -> ChangeSet {
+        let mut located = Vec::new();
         for blocks in self.blocks.chunk_by(|left, right| get_chunk_index(*left) == get_chunk_index(*right)) {
             let mask = blocks.iter().fold(0, |mask, block| mask | get_block_bit(*block));
             let mut view = ChunkView::new(get_chunk_index(blocks[0]), mask);
             stored.resolve_view(&mut view);
-            view.fragments.into_iter().for_each(|fragment| changes.write_fragment(view.chunk, fragment));
+            located.extend(view.fragments.iter().map(|fragment| (view.chunk, fragment.location, fragment.masks)));
         }
-        changes.to_change_set()
+        located.sort_by_key(|(chunk, ..)| *chunk);
+        let (mut logged, mut located) = (self.changes.fragments.iter().peekable(), located.into_iter().peekable());
+        let merged = std::iter::from_fn(|| {
+            logged.next_if(|entry| located.peek().is_none_or(|next| entry.0 <= next.0)).or_else(|| located.next())
+        });
+        ChangeSet { fragments: merged.collect(), zeroed: self.changes.zeroed }
     }
 }
 

@@ -4,26 +4,32 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::TryStreamExt;
 use futures::future::{join_all, try_join_all};
-use rustc_hash::FxHashMap;
+use parking_lot::Mutex;
 use wakedisk_format::{
     AttachmentId, ChangeSet, DiskKey, Head, LogDescriptor, LogId, ManifestRef, PackBuilder, RecordId, RecoveryOutcome,
 };
 use wakedisk_store::{Class, Requester};
 
 use super::delegate::{find_peers, fits_in_one_share, repack_records};
-use super::repack::{LoggedRecord, Share, allocate_pack};
+use super::index::{DiskRecords, LogIndex};
+use super::repack::{LoggedRecord, Repacker, allocate_pack};
 use super::seal::seal_lane;
-use super::slots::{RecordCopy, SlotId};
+use super::slots::SlotId;
 use crate::context::Context;
 use crate::error::Result;
 use crate::heads::StoredHead;
 use crate::layer::Layer;
+use crate::manifest::Page;
 use crate::manifest_update::append_delta;
+use crate::memory::Reservation;
 use crate::pack_writer::PackWriter;
 use crate::peers::Peer;
 
-type DiskRecords = BTreeMap<RecordId, LoggedRecord>;
+/// The memory of one fragment or zeroed range in a [`Layer`], at most.
+const EXTENT_SIZE: u64 = 192;
+
 type ChangesByRecord = BTreeMap<RecordId, ChangeSet>;
 
 /// A disk that has records in the log.
@@ -41,21 +47,22 @@ pub(super) async fn release_disks(
     descriptor: &LogDescriptor,
     lease_end: Duration,
 ) -> Result<RecoveryOutcome> {
-    let lanes = descriptor.floors.iter().enumerate().map(|(lane, floor)| seal_lane(context, log_id, lane, *floor));
+    let index = Mutex::new(LogIndex::new(context));
+    let lanes =
+        descriptor.floors.iter().enumerate().map(|(lane, floor)| seal_lane(context, log_id, lane, *floor, &index));
     // A host that retires its own log has checkpointed its disks.
     let peers = async { if context.logs.contains(log_id) { Vec::new() } else { find_peers(context, log_id).await } };
     let (lanes, peers) = futures::join!(try_join_all(lanes), peers);
-    let (seals, lane_copies): (Vec<u64>, Vec<Vec<RecordCopy>>) = lanes?.into_iter().unzip();
+    let seals = lanes?;
     tracing::debug!(log = %log_id, "sealed and indexed the lanes");
-    let copies_by_disk = context.environment.run_blocking(|| group_by_disk(lane_copies.into_iter().flatten())).await;
+    let records_by_disk = BTreeMap::from_iter(std::mem::take(&mut index.lock().disks));
 
     // Heads are read only now that no record can be added, so each has the newest epoch that the log knows.
-    let read_disk = async |(key, copies): (DiskKey, Vec<RecordCopy>)| {
-        let records = context.environment.run_blocking(|| merge_copies(copies));
-        let (stored, records) = futures::join!(context.read_existing_head(Class::Control.into(), &key), records);
+    let read_disk = async |(key, records): (DiskKey, DiskRecords)| {
+        let stored = context.read_existing_head(Class::Control.into(), &key).await;
         LoggedDisk { key, stored, records }
     };
-    let disks = join_all(copies_by_disk.into_iter().map(read_disk)).await;
+    let disks = join_all(records_by_disk.into_iter().map(read_disk)).await;
     tracing::debug!(log = %log_id, disk_count = disks.len(), "read the heads");
 
     let evicted_attachment = descriptor.evicted_attachment;
@@ -65,27 +72,6 @@ pub(super) async fn release_disks(
     // Disks without records are released by the `Recovered` state itself, so that must wait for the lease too.
     replay.wait_for_lease_end().await;
     Ok(RecoveryOutcome { seals, damaged_disks })
-}
-
-fn group_by_disk(copies: impl Iterator<Item = RecordCopy>) -> BTreeMap<DiskKey, Vec<RecordCopy>> {
-    let mut copies_by_disk: FxHashMap<DiskKey, Vec<RecordCopy>> = FxHashMap::default();
-    copies.for_each(|copy| copies_by_disk.entry(copy.entry.disk_key.clone()).or_default().push(copy));
-    copies_by_disk.into_iter().collect()
-}
-
-fn merge_copies(copies: Vec<RecordCopy>) -> DiskRecords {
-    let mut records = DiskRecords::new();
-    for RecordCopy { entry, mut location } in copies {
-        let add_copy = |record: &mut LoggedRecord| {
-            if !entry.is_copy {
-                std::mem::swap(&mut record.location, &mut location);
-            }
-            record.other_copies.push(location);
-        };
-        let record = records.entry(entry.id).and_modify(add_copy);
-        record.or_insert(LoggedRecord { id: entry.id, location, other_copies: Vec::new() });
-    }
-    records
 }
 
 fn is_held_by(head: &Head, log_id: LogId) -> bool {
@@ -127,6 +113,8 @@ impl Replay<'_> {
         let get_age = |SlotId { lane, slot }| self.seals[lane] - slot;
         let repacked = repack_records(self.context, log_id, &records, &self.peers, get_age).await;
         tracing::debug!(log = %log_id, disk_count, record_count = records.len(), "repacked the records");
+        let _reservation =
+            self.context.memory.charge(repacked.values().map(|changes| changes.get_memory_size() as u64).sum());
         let release = async |disk: &LoggedDisk| {
             let error =
                 async { self.release_disk(disk.stored.clone()?, &disk.records, &repacked).await }.await.err()?;
@@ -169,6 +157,43 @@ impl Replay<'_> {
         Ok(())
     }
 
+    /// Merges the changes of the head's chain, and streams those that `repacked` lacks from the log. The old holder had
+    /// the same changes in memory, so its budget bounds the result.
+    async fn merge_chain(
+        &self,
+        head: &Head,
+        records: &DiskRecords,
+        repacked: &ChangesByRecord,
+    ) -> Result<(Layer, Reservation)> {
+        let context = self.context;
+        let (available, missing): (Vec<_>, Vec<_>) =
+            iter_chain(head, records).partition(|record| repacked.contains_key(&record.id));
+        let mut available = available.into_iter().peekable();
+        let (mut merged, mut reservation) = (Layer::default(), context.memory.charge(0));
+        if !missing.is_empty() {
+            let _permit = context.recoveries.streamed_disks.acquire().await;
+            let mut groups = Repacker { context, log_id: self.log_id }.stream_chain(missing);
+            while let Some((group, _group_reservation)) = groups.try_next().await? {
+                let mut change_sets = Vec::new();
+                for (id, changes) in group {
+                    while let Some(earlier) = available.next_if(|record| record.id < id) {
+                        change_sets.push(repacked[&earlier.id].clone());
+                    }
+                    change_sets.push(changes);
+                }
+                let apply_changes = move || {
+                    change_sets.iter().for_each(|changes| merged.apply_change_set(changes));
+                    merged
+                };
+                merged = context.environment.run_blocking(apply_changes).await;
+                reservation.resize(merged.get_metadata_count() as u64 * EXTENT_SIZE);
+            }
+        }
+        available.for_each(|record| merged.apply_change_set(&repacked[&record.id]));
+        reservation.resize(merged.get_metadata_count() as u64 * EXTENT_SIZE);
+        Ok((merged, reservation))
+    }
+
     /// Stores the changes of the head's chain as a delta. Returns the chain's last generation with its manifest.
     ///
     /// If the head has changed since the records were repacked, its chain is either the end of the repacked one or has
@@ -184,20 +209,11 @@ impl Replay<'_> {
         let Some(last) = iter_chain(head, records).last() else {
             return Ok((head.generation, head.manifest.clone()));
         };
-        let remaining = iter_chain(head, records).filter(|record| !repacked.contains_key(&record.id));
-        let share = Share { log_id: self.log_id, records: remaining.cloned().collect() };
-        let mut remainder = BTreeMap::new();
-        if !share.records.is_empty() {
-            for result in share.repack(context).await {
-                remainder.extend(result?);
-            }
-        }
-        let mut changes = Layer::default();
-        for LoggedRecord { id, .. } in iter_chain(head, records) {
-            changes.apply_change_set(repacked.get(id).unwrap_or_else(|| &remainder[id]));
-        }
+        let (changes, mut reservation) = self.merge_chain(head, records, repacked).await?;
         let mut builder = PackBuilder::new(allocate_pack(context, head.id, head.epoch), context.config.pack_codec, 0);
         let manifest = append_delta(&head.manifest, &changes, &mut builder);
+        drop(changes);
+        reservation.resize(builder.get_size());
         PackWriter { context, requester, is_cached: false }.upload_pack(builder).await;
         Ok((last.id.generation, manifest))
     }

@@ -3,22 +3,25 @@
 use std::ops::Range;
 
 use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
 use wakedisk_format::{CommitHeader, LogId, encode_object, keys};
 use wakedisk_store::{Class, WriteOutcome};
 
-use super::slots::{RecordCopy, SlotId, index_slot, list_lane};
+use super::index::LogIndex;
+use super::slots::{SlotId, index_slot, list_lane};
 use crate::context::Context;
 use crate::error::Result;
 
 const HEADER_READS_PER_LANE: usize = 24;
 
-/// Puts a seal in the lane's first free slot. Returns that slot, and the records between `floor` and it.
+/// Puts a seal in the lane's first free slot. Returns that slot, and adds the records from `floor` on to `index`.
 pub(super) async fn seal_lane(
     context: &Context,
     log_id: LogId,
     lane: usize,
     floor: u64,
-) -> Result<(u64, Vec<RecordCopy>)> {
+    index: &Mutex<LogIndex>,
+) -> Result<u64> {
     // A lane never skips a slot, so the listing tells where to start.
     let listed = list_lane(context, Class::Control, log_id, lane, floor).await;
     let listed_end = listed.iter().take_while(|listed| !listed.is_seal).last().map_or(floor, |last| last.slot + 1);
@@ -37,9 +40,10 @@ pub(super) async fn seal_lane(
         stream::iter(slots)
             .map(|slot| index_slot(context, Class::Control, log_id, SlotId { lane, slot }))
             .buffer_unordered(HEADER_READS_PER_LANE)
-            .try_concat()
+            .map_ok(|copies| index.lock().insert_copies(copies))
+            .try_collect::<()>()
     };
-    let (seal_slot, mut copies) = futures::try_join!(write_seal, index_slots(floor..listed_end))?;
-    copies.extend(index_slots(listed_end..seal_slot).await?);
-    Ok((seal_slot, copies))
+    let (seal_slot, ()) = futures::try_join!(write_seal, index_slots(floor..listed_end))?;
+    index_slots(listed_end..seal_slot).await?;
+    Ok(seal_slot)
 }

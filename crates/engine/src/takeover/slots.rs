@@ -4,11 +4,12 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use wakedisk_format::{CommitEntry, CommitHeader, FormatError, LogId, encode_object, keys};
+use wakedisk_format::{CommitEntry, CommitHeader, FormatError, LogId, Record, encode_object, keys};
 use wakedisk_store::Class;
 
 use crate::context::Context;
 use crate::error::{EngineError, Result};
+use crate::memory::{MemoryPool, Reservation};
 
 /// Holds the header of a commit object with about a thousand entries.
 const HEADER_READ_SIZE: u64 = 16 << 10;
@@ -96,6 +97,18 @@ pub(crate) async fn index_slot(
 pub(super) fn get_span(locations: impl Iterator<Item = RecordLocation>) -> Range<u64> {
     let ranges = locations.map(|location| location.get_range());
     ranges.reduce(|left, right| left.start.min(right.start)..left.end.max(right.end)).unwrap_or_default()
+}
+
+/// Reserves the memory that [`read_records`] needs for each element of `slots`.
+pub(crate) async fn reserve_spans(context: &Context, slots: &[Vec<RecordLocation>]) -> Reservation {
+    let spans = slots.iter().map(|locations| get_span(locations.iter().copied()));
+    let byte_count = spans.map(|span| span.end - span.start).fold(0, u64::saturating_add);
+    context.memory.reserve(MemoryPool::EncodedRecords, byte_count).await
+}
+
+/// Returns the memory for a record's decompressed payload, and for the change set or pack that is built from it.
+pub(crate) fn estimate_decoding_size(encoded: &[u8]) -> u64 {
+    2 * Record::get_decompressed_size(encoded)
 }
 
 /// Reads the records at `locations`, which are in one slot, with one GET. Originals lie together at the start of their

@@ -1,0 +1,50 @@
+//! The locations of a log's records, by disk.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+
+use rustc_hash::FxHashMap;
+use wakedisk_format::{DiskKey, RecordId};
+
+use super::repack::LoggedRecord;
+use super::slots::{RecordCopy, RecordLocation};
+use crate::context::Context;
+use crate::memory::Reservation;
+
+/// The index, the list of needed records and the shares each hold every record.
+const INDEX_COPY_COUNT: usize = 3;
+
+pub(super) type DiskRecords = BTreeMap<RecordId, LoggedRecord>;
+
+/// Slot headers are merged into this as they arrive, so they are never all in memory.
+pub(super) struct LogIndex {
+    pub disks: FxHashMap<DiskKey, DiskRecords>,
+    byte_count: usize,
+    reservation: Reservation,
+}
+
+impl LogIndex {
+    pub fn new(context: &Context) -> Self {
+        Self { disks: FxHashMap::default(), byte_count: 0, reservation: context.memory.charge(0) }
+    }
+
+    pub fn insert_copies(&mut self, copies: Vec<RecordCopy>) {
+        for RecordCopy { entry, mut location } in copies {
+            self.byte_count += match self.disks.entry(entry.disk_key).or_default().entry(entry.id) {
+                Entry::Vacant(vacant) => {
+                    vacant.insert(LoggedRecord { id: entry.id, location, other_copies: Vec::new() });
+                    size_of::<(RecordId, LoggedRecord)>()
+                }
+                Entry::Occupied(occupied) => {
+                    let record = occupied.into_mut();
+                    if !entry.is_copy {
+                        std::mem::swap(&mut record.location, &mut location);
+                    }
+                    record.other_copies.push(location);
+                    size_of::<RecordLocation>()
+                }
+            };
+        }
+        self.reservation.resize((self.byte_count * INDEX_COPY_COUNT) as u64);
+    }
+}
