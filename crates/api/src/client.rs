@@ -344,7 +344,8 @@ fn load_certificates(path: &Path) -> Result<Vec<Certificate>, ApiError> {
         ApiError::invalid_argument(format!("cannot load certificates from {}: {cause}", path.display()))
     };
     let pem = std::fs::read(path).map_err(|error| describe_error(error.to_string()))?;
-    let certificates = Certificate::from_pem_bundle(&pem).map_err(|error| describe_error(get_root_cause(&error)))?;
+    let certificates = Certificate::from_pem_bundle(crate::trim_setting(&String::from_utf8_lossy(&pem)).as_bytes())
+        .map_err(|error| describe_error(get_root_cause(&error)))?;
     if certificates.is_empty() { Err(describe_error("it has no PEM certificate".into())) } else { Ok(certificates) }
 }
 

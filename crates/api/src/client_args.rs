@@ -9,10 +9,15 @@ use crate::{ApiError, Client, ClientOptions, DevFile, ErrorKind, parse_api_url};
 /// The environment variable that holds the bearer token. There is no flag, since other users can read command lines.
 pub const TOKEN_VARIABLE: &str = "WAKEDISK_TOKEN";
 
+/// Returns `text` without surrounding whitespace, line endings and byte order marks.
+pub fn trim_setting(text: &str) -> &str {
+    text.trim_matches(|character: char| character.is_whitespace() || character == '\u{feff}')
+}
+
 /// Returns the value of [`TOKEN_VARIABLE`] without surrounding whitespace, or `None` if it is unset or empty.
 pub fn read_token_variable() -> Result<Option<String>, ApiError> {
     match std::env::var(TOKEN_VARIABLE) {
-        Ok(token) => Ok(Some(token.trim().to_owned()).filter(|token| !token.is_empty())),
+        Ok(token) => Ok(Some(trim_setting(&token).to_owned()).filter(|token| !token.is_empty())),
         Err(VarError::NotPresent) => Ok(None),
         Err(VarError::NotUnicode(_)) => Err(ApiError::invalid_argument(format!("{TOKEN_VARIABLE} is not UTF-8"))),
     }

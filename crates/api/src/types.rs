@@ -175,7 +175,7 @@ pub enum HostState {
     Healthy,
     /// The host refuses wakes.
     Draining,
-    /// The host answers, but its requests to the object store fail.
+    /// The host answers, but its requests to the object store fail, or it cannot create sockets.
     Stalled,
     /// The host is running, but has another token or release than the host that lists it, or another store.
     Incompatible,

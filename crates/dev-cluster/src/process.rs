@@ -152,7 +152,7 @@ impl Process {
         bail!("{} was not ready within {READY_TIMEOUT:?}; its log ends with:\n{}", self.name, self.read_log_tail())
     }
 
-    fn send_signal(&self, signal: Signal) -> Result<()> {
+    pub fn send_signal(&self, signal: Signal) -> Result<()> {
         // The lock prevents the child from being reaped, and its pid reused, between the check and the signal.
         let mut child = self.child.lock();
         if let Some(status) = child.try_wait()? {

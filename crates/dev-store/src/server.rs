@@ -15,7 +15,6 @@ use hyper::service::service_fn;
 use hyper::{Request, Response};
 use hyper_util::rt::TokioIo;
 use tokio::net::{TcpListener, TcpSocket};
-use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
@@ -113,16 +112,12 @@ pub fn reserve_descriptor_table() {
     }
 }
 
-/// Serves until SIGINT or SIGTERM.
+/// Serves until the future is dropped.
 pub async fn run(args: DevStoreArgs) -> Result<()> {
-    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
     reserve_descriptor_table();
     let store = DevStore::start(&args).await?;
     println!("{LISTENING_PREFIX}{}", store.endpoint());
-    tokio::select! {
-        _ = interrupt.recv() => Ok(()),
-        _ = terminate.recv() => Ok(()),
-    }
+    std::future::pending().await
 }
 
 async fn bind_listener(address: &str) -> Result<TcpListener> {

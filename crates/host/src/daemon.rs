@@ -91,7 +91,7 @@ impl Daemon {
     }
 
     pub fn get_host(&self) -> Host {
-        let error = self.engine.get_store_error();
+        let error = self.engine.get_store_error().or_else(|| self.sockets.get_error());
         let state = self.state.lock();
         Host {
             name: self.name.clone(),
@@ -112,6 +112,9 @@ impl Daemon {
         let wake = self.run_exclusively(name, async move |daemon, name| {
             let start = Instant::now();
             let _admission = daemon.admit_wake(&name)?;
+            if daemon.get_export(&name).is_none() {
+                daemon.sockets.check_usable()?;
+            }
             let disk = daemon.engine.wake_disk(&name, if force { WakeMode::Force } else { WakeMode::Normal }).await?;
             let export = match daemon.get_export(&name) {
                 Some(export) if Arc::ptr_eq(export.disk(), &disk) && !export.is_closed() => {
@@ -162,7 +165,7 @@ impl Daemon {
             Ok(export) => Arc::new(export),
             Err(error) => {
                 self.engine.sleep_disk(&name).await?;
-                return Err(HostError::new(ErrorKind::Internal, format!("cannot export disk {name}: {error}")));
+                return Err(HostError::new(ErrorKind::HostUnavailable, format!("cannot export disk {name}: {error}")));
             }
         };
         tracing::info!(disk = %name, epoch = export.disk().get_status().epoch, %protocol, "disk is awake");
@@ -299,6 +302,7 @@ fn merge_limits(limits: Limits, fallback: Limits) -> Limits {
 
 /// Applies a repeated wake to the existing `export`.
 fn update_export(export: &Export, protocol: Protocol, limits: Limits) -> HostResult<()> {
+    export.check_socket()?;
     if export.protocol != protocol {
         let (name, current) = (export.disk().name(), export.protocol);
         let message =

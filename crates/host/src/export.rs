@@ -1,14 +1,17 @@
 //! One awake disk and the socket that serves it.
 
 use std::io;
+use std::os::unix::fs::FileTypeExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use wakedisk_api::{ExportStatus, Limits, Protocol};
+use wakedisk_api::{ErrorKind, ExportStatus, Limits, Protocol};
 use wakedisk_engine::Disk;
 
+use crate::error::{HostError, HostResult};
 use crate::metered_device::MeteredDevice;
+use crate::resume_record::RecordReservation;
 
 enum Server {
     Nbd(wakedisk_nbd::Server),
@@ -19,19 +22,21 @@ pub struct Export {
     pub device: Arc<MeteredDevice>,
     pub protocol: Protocol,
     pub socket_path: PathBuf,
+    pub reservation: RecordReservation,
     server: Server,
     is_closed: AtomicBool,
 }
 
 impl Export {
     pub fn bind(device: MeteredDevice, protocol: Protocol, socket_path: PathBuf) -> io::Result<Self> {
+        let reservation = RecordReservation::create(&socket_path)?;
         let device = Arc::new(device);
         let name = device.disk.name().as_str();
         let server = match protocol {
             Protocol::Nbd => Server::Nbd(wakedisk_nbd::Server::bind(&socket_path, name, device.clone())?),
             Protocol::VhostUserBlk => Server::Vhost(wakedisk_vhost::Server::bind(&socket_path, name, device.clone())?),
         };
-        Ok(Self { device, protocol, socket_path, server, is_closed: AtomicBool::new(false) })
+        Ok(Self { device, protocol, socket_path, reservation, server, is_closed: AtomicBool::new(false) })
     }
 
     pub fn disk(&self) -> &Arc<Disk> {
@@ -43,6 +48,16 @@ impl Export {
             Server::Nbd(server) => server.uri(),
             Server::Vhost(server) => server.uri(),
         }
+    }
+
+    /// Fails if the socket's file is gone. Existing connections still work then.
+    pub fn check_socket(&self) -> HostResult<()> {
+        if self.socket_path.metadata().is_ok_and(|metadata| metadata.file_type().is_socket()) {
+            return Ok(());
+        }
+        let (name, path) = (self.disk().name(), self.socket_path.display());
+        let message = format!("disk {name} is awake, but its socket {path} was deleted: sleep it, then wake it again");
+        Err(HostError::new(ErrorKind::Conflict, message))
     }
 
     /// Whether [`Self::close`] has been called.

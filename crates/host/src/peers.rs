@@ -27,7 +27,7 @@ pub fn describe_replaced_process(api_url: &str) -> ApiError {
 
 pub struct PeerClients {
     own_url: String,
-    token: String,
+    token: Mutex<String>,
     options: ClientOptions,
     clients: Mutex<HashMap<String, Client>>,
 }
@@ -38,7 +38,20 @@ impl PeerClients {
         let options = ClientOptions { tls_ca: settings.tls_ca.clone(), timeout };
         // Reports an unusable `tls_ca` at start.
         Client::with_options(own_url, token, &options)?;
-        Ok(Self { own_url: own_url.to_owned(), token: token.to_owned(), options, clients: Mutex::default() })
+        Ok(Self {
+            own_url: own_url.to_owned(),
+            token: Mutex::new(token.to_owned()),
+            options,
+            clients: Mutex::default(),
+        })
+    }
+
+    /// Makes later requests use `token` and the current contents of `tls_ca`. Changes nothing if either is invalid.
+    pub fn replace_credentials(&self, token: &str) -> Result<(), ApiError> {
+        Client::with_options(&self.own_url, token, &self.options)?;
+        *self.token.lock() = token.to_owned();
+        self.clients.lock().clear();
+        Ok(())
     }
 
     /// Fails for this host's own URL: whoever registered it before this process cannot answer there.
@@ -53,7 +66,7 @@ impl PeerClients {
         if clients.len() == MAX_PEER_COUNT {
             clients.clear();
         }
-        let client = Client::with_options(api_url, &self.token, &self.options)?;
+        let client = Client::with_options(api_url, &self.token.lock(), &self.options)?;
         clients.insert(api_url.to_owned(), client.clone());
         Ok(client.with_peer_binding(binding.to_string()))
     }

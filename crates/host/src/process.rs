@@ -9,15 +9,17 @@ use anyhow::{Context, bail};
 use axum::Router;
 use axum_server::tls_rustls::RustlsConfig;
 use tokio::net::TcpSocket;
-use tokio::signal::unix::{Signal, SignalKind, signal};
+use tokio::signal::unix::{SignalKind, signal};
 use wakedisk_cache::Cache;
 use wakedisk_engine::{Dependencies, Engine};
 use wakedisk_store::{S3Backend, S3Options, SystemEnvironment};
 
+use crate::credentials::Credentials;
 use crate::daemon::Daemon;
 use crate::metrics::Metrics;
 use crate::peers::PeerClients;
 use crate::settings::Settings;
+use crate::signals::TerminationSignals;
 use crate::socket_directory::SocketDirectory;
 use crate::{HostArgs, restart, routes};
 
@@ -25,15 +27,18 @@ use crate::{HostArgs, restart, routes};
 const LISTEN_BACKLOG: u32 = 4096;
 /// The API starts after this long even if some disks have not been resumed yet.
 const RESUME_WAIT: Duration = Duration::from_secs(10);
+const SOCKET_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const SHUTDOWN_REPORT_INTERVAL: Duration = Duration::from_secs(5);
 /// How long responses in flight may take once every disk is asleep.
 const RESPONSE_GRACE: Duration = Duration::from_secs(1);
 
-/// Runs the daemon until SIGTERM or SIGINT. Once it is ready, it prints `listening on URL` on standard output.
+/// Runs the daemon until a termination signal. Once it is ready, it prints `listening on URL` on standard output.
 pub async fn run(args: HostArgs) -> anyhow::Result<()> {
+    let mut signals = TerminationSignals::register_for_daemon()?;
+    let hangup = signal(SignalKind::hangup())?;
     let settings = args.load_settings()?;
-    let token = settings.load_token()?;
-    let tls_config = load_tls_config(&settings).await?;
+    let credentials = Credentials::load(&settings).await?;
+    let Credentials { tokens, tls_config, .. } = credentials.clone();
     let listener = bind_listener(&settings.listen).await;
     let listener = listener.with_context(|| format!("cannot listen on {:?}", settings.listen))?;
     let address = listener.local_addr()?;
@@ -41,27 +46,33 @@ pub async fn run(args: HostArgs) -> anyhow::Result<()> {
         tracing::warn!(%address, "the API token crosses the network in clear text: pass --tls-cert and --tls-key");
     }
 
-    let daemon = start_daemon(settings, address, &token).await?;
-    let mut signals = TerminationSignals::register()?;
+    let token = tokens.get_first();
+    let daemon = tokio::select! {
+        result = start_daemon(settings, address, &token) => result?,
+        name = signals.receive() => bail!("interrupted by {name} during start-up"),
+    };
+    tokio::spawn(credentials.reload_on_change(daemon.clone(), hangup));
+    tokio::spawn(monitor_socket_directory(daemon.clone()));
     if let Ok(result) = tokio::time::timeout(RESUME_WAIT, tokio::spawn(restart::resume_exports(daemon.clone()))).await {
         result??;
     }
     let handle = axum_server::Handle::new();
-    let router = routes::build_router(daemon.clone(), token);
+    let router = routes::build_router(daemon.clone(), tokens);
     let mut server = tokio::spawn(serve_api(listener, tls_config, router, handle.clone()));
     tracing::info!(host = daemon.name, api_url = daemon.api_url, version = env!("CARGO_PKG_VERSION"), "host is ready");
-    // Nobody may be reading standard output, which is no reason to stop.
-    let _ = writeln!(std::io::stdout(), "listening on {}", daemon.settings.format_url(address));
+    // Nobody may be reading standard output, so the write can fail or block.
+    let line = format!("listening on {}\n", daemon.settings.format_url(address));
+    tokio::task::spawn_blocking(move || std::io::stdout().write_all(line.as_bytes()));
 
     let server_result = tokio::select! {
-        () = signals.receive() => None,
+        _ = signals.receive() => None,
         result = &mut server => Some(result),
     };
     tracing::info!("shutting down: making every completed write durable");
     tokio::select! {
         result = restart::shut_down(&daemon) => result?,
         () = report_shutdown_progress(&daemon) => {}
-        () = signals.receive() => bail!("stopped by a second signal; writes that were not flushed may be lost"),
+        _ = signals.receive() => bail!("stopped by a second signal; writes that were not flushed may be lost"),
     }
     handle.graceful_shutdown(Some(RESPONSE_GRACE));
     match server_result {
@@ -101,12 +112,13 @@ async fn start_daemon(settings: Settings, address: SocketAddr, token: &str) -> a
     }))
 }
 
-async fn load_tls_config(settings: &Settings) -> anyhow::Result<Option<RustlsConfig>> {
-    let (Some(certificate), Some(key)) = (&settings.tls_cert, &settings.tls_key) else { return Ok(None) };
-    let config = RustlsConfig::from_pem_file(certificate, key).await;
-    config
-        .map(Some)
-        .with_context(|| format!("cannot use --tls-cert {} with --tls-key {}", certificate.display(), key.display()))
+/// Keeps the host's state current while no wake arrives.
+async fn monitor_socket_directory(daemon: Arc<Daemon>) {
+    loop {
+        let daemon = daemon.clone();
+        let _ = tokio::task::spawn_blocking(move || daemon.sockets.check_usable()).await;
+        tokio::time::sleep(SOCKET_CHECK_INTERVAL).await;
+    }
 }
 
 async fn bind_listener(address: &str) -> anyhow::Result<std::net::TcpListener> {
@@ -141,23 +153,5 @@ async fn report_shutdown_progress(daemon: &Daemon) {
             store_error = host.error,
             "still shutting down; a second signal stops at once and can lose writes that were not flushed"
         );
-    }
-}
-
-struct TerminationSignals {
-    terminate: Signal,
-    interrupt: Signal,
-}
-
-impl TerminationSignals {
-    fn register() -> std::io::Result<Self> {
-        Ok(Self { terminate: signal(SignalKind::terminate())?, interrupt: signal(SignalKind::interrupt())? })
-    }
-
-    async fn receive(&mut self) {
-        tokio::select! {
-            _ = self.terminate.recv() => {}
-            _ = self.interrupt.recv() => {}
-        }
     }
 }

@@ -9,24 +9,14 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use futures::future::join_all;
-use serde::{Deserialize, Serialize};
-use wakedisk_api::{ErrorKind, Limits, Protocol};
+use wakedisk_api::ErrorKind;
 use wakedisk_block::BlockDevice;
 use wakedisk_engine::{AttachmentId, DiskName, WakeMode};
 
 use crate::daemon::Daemon;
 use crate::error::{HostError, HostResult};
 use crate::export::Export;
-
-const RECORD_EXTENSION: &str = "resume";
-
-/// Needs no fsync: a crash of the machine also ends the guests, and an unreadable record resumes nothing.
-#[derive(Serialize, Deserialize)]
-struct ResumeRecord {
-    disk: String,
-    protocol: Protocol,
-    limits: Limits,
-}
+use crate::resume_record::{RECORD_EXTENSION, RESERVATION_EXTENSION, ResumeRecord};
 
 /// Makes every completed write durable, releases every disk and retires the host.
 pub async fn shut_down(daemon: &Arc<Daemon>) -> anyhow::Result<()> {
@@ -45,19 +35,21 @@ pub async fn shut_down(daemon: &Arc<Daemon>) -> anyhow::Result<()> {
 
 async fn suspend_export(daemon: Arc<Daemon>, export: Arc<Export>) -> HostResult<()> {
     let disk = export.disk();
-    let record = ResumeRecord {
-        disk: disk.name().to_string(),
-        protocol: export.protocol,
-        limits: export.device.limiter.get_limits(),
-    };
+    let limits = export.device.limiter.get_limits();
     export.close().await;
     // A sleep succeeds too on a disk that was lost and is asleep, so only the flush proves that no write is missing.
     let flush_result = disk.flush().await;
-    daemon.sleep_export(&export).await?;
+    let info = daemon.sleep_export(&export).await?;
     flush_result.map_err(|error| HostError::new(ErrorKind::Fenced, error.to_string()))?;
-    let path = daemon.sockets.get_file_path(disk.attachment_id(), RECORD_EXTENSION);
-    fs::write(&path, serde_json::to_vec(&record).expect("a record is valid JSON"))
-        .map_err(|error| HostError::new(ErrorKind::Internal, format!("cannot write {}: {error}", path.display())))
+    let record = ResumeRecord {
+        disk: disk.name().to_string(),
+        protocol: export.protocol,
+        limits,
+        store: Some(daemon.settings.describe_store()),
+        generation: Some(info.generation),
+    };
+    let result = daemon.sockets.restore().and_then(|()| Ok(export.reservation.save_record(&record)?));
+    result.map_err(|error| HostError::new(ErrorKind::Internal, format!("cannot save the resume record: {error:#}")))
 }
 
 /// Serves again the disks that the previous process suspended, unless they have been woken or changed since.
@@ -74,14 +66,24 @@ pub async fn resume_exports(daemon: Arc<Daemon>) -> anyhow::Result<()> {
 }
 
 async fn resume_export(daemon: &Arc<Daemon>, attachment_id: AttachmentId, path: PathBuf) -> anyhow::Result<()> {
-    let bytes = fs::read(&path)?;
-    // If the process is killed from here on, its successor finds no record and the guest is refused.
-    fs::remove_file(&path)?;
-    let ResumeRecord { disk, protocol, limits } = serde_json::from_slice(&bytes)?;
-    let name: DiskName = disk.parse().map_err(|error| anyhow::anyhow!("{error}"))?;
+    let record: ResumeRecord = serde_json::from_slice(&fs::read(&path)?)?;
+    let store = daemon.settings.describe_store();
+    if let Some(expected) = record.store.as_ref().filter(|expected| **expected != store) {
+        anyhow::bail!("disk {} is in {expected}, not in {store}: restart with that store to resume it", record.disk);
+    }
+    let name: DiskName = record.disk.parse().map_err(|error| anyhow::anyhow!("{error}"))?;
+    // If the process is killed from here on, its successor finds no record and the guest is refused. Renaming passes
+    // the record's space on to the new export.
+    let reservation_path = path.with_extension(RESERVATION_EXTENSION);
+    fs::rename(&path, &reservation_path)?;
     let resumption = daemon.run_exclusively(&name, async move |daemon, name| {
+        let generation = daemon.engine.get_disk_info(&name).await?.generation;
+        if daemon.get_export(&name).is_some() || record.generation.is_some_and(|expected| expected != generation) {
+            return Err(HostError::new(ErrorKind::Conflict, "it was opened or changed since the record was written"));
+        }
         let disk = daemon.engine.wake_disk(&name, WakeMode::Resume(attachment_id)).await?;
-        daemon.open_export(disk, protocol, limits).await.map(drop)
+        daemon.open_export(disk, record.protocol, record.limits).await.map(drop)
     });
-    resumption.await.map_err(HostError::into_api_error).with_context(|| format!("disk {name}"))
+    let result = resumption.await.inspect_err(|_| drop(fs::remove_file(&reservation_path)));
+    result.map_err(HostError::into_api_error).with_context(|| format!("disk {name}"))
 }

@@ -10,7 +10,7 @@ use anyhow::Context;
 use clap::builder::{BoolishValueParser, RangedU64ValueParser};
 use wakedisk_api::{
     AUTO_HOST, Limits, TOKEN_VARIABLE, format_size, parse_api_url, parse_bandwidth, parse_iops, parse_size,
-    read_token_variable, validate_token,
+    read_token_variable, trim_setting, validate_token,
 };
 use wakedisk_engine::{Codec, EngineConfig, GcConfig};
 
@@ -43,7 +43,7 @@ pub struct Settings {
     #[arg(long, env = "WAKEDISK_INSTANCE_CREDENTIALS", value_parser = BoolishValueParser::new())]
     pub instance_credentials: bool,
 
-    /// File that holds the cluster's API token [default: the value of WAKEDISK_TOKEN]
+    /// File of accepted API tokens, one per line. The first is sent to other hosts [default: the value of WAKEDISK_TOKEN]
     #[arg(long, env = "WAKEDISK_TOKEN_FILE", value_name = "FILE", help_heading = "API")]
     pub token_file: Option<PathBuf>,
     // Protects the token. Off, because it needs a certificate; turn it on unless the network is trusted. See
@@ -251,19 +251,39 @@ impl Settings {
         parse_api_url(&self.format_url(format!("{host}:{}", bound_address.port()))).context("pass --advertise-url")
     }
 
-    pub fn load_token(&self) -> anyhow::Result<String> {
-        let token = match &self.token_file {
-            Some(path) => {
-                let text = std::fs::read_to_string(path);
-                text.with_context(|| format!("cannot read --token-file {}", path.display()))?.trim().to_owned()
-            }
-            None => read_token_variable()?.with_context(|| {
+    /// Returns at least one token.
+    pub async fn load_tokens(&self) -> anyhow::Result<Vec<String>> {
+        let Some(path) = &self.token_file else {
+            let token = read_token_variable()?.with_context(|| {
                 format!("no API token: set {TOKEN_VARIABLE} or pass --token-file, with the same token on every host")
-            })?,
+            })?;
+            validate_token(&token).context(TOKEN_VARIABLE)?;
+            return Ok(vec![token]);
         };
-        validate_token(&token)?;
-        Ok(token)
+        let tokens = async { parse_tokens(&tokio::fs::read_to_string(path).await?) }.await;
+        tokens.with_context(|| format!("cannot use --token-file {}", path.display()))
     }
+
+    /// Identifies the store by `store` and the endpoint. Its contents cannot, since a copy of the bucket has the same.
+    pub fn describe_store(&self) -> String {
+        let normalize = |url: &str| trim_setting(url).trim_end_matches('/').to_owned();
+        let endpoint = ["AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL", "AWS_ENDPOINT"]
+            .into_iter()
+            .find_map(|name| Some(normalize(&std::env::var(name).ok()?)).filter(|url| !url.is_empty()));
+        format!("{} at {}", normalize(&self.store), endpoint.as_deref().unwrap_or("the default endpoint"))
+    }
+}
+
+fn parse_tokens(text: &str) -> anyhow::Result<Vec<String>> {
+    let lines: Vec<_> = (1..).zip(text.lines().map(trim_setting)).filter(|(_, line)| !line.is_empty()).collect();
+    anyhow::ensure!(!lines.is_empty(), "the file has no token");
+    for (line_number, token) in &lines {
+        // A token that was commented out must not become the valid token `#TOKEN`.
+        let is_comment = lines.len() > 1 && token.starts_with('#');
+        anyhow::ensure!(!is_comment, "line {line_number} starts with '#', but the file cannot have comments");
+        validate_token(token).with_context(|| format!("line {line_number}"))?;
+    }
+    Ok(lines.into_iter().map(|(_, token)| token.to_owned()).collect())
 }
 
 fn get_hostname() -> String {

@@ -2,24 +2,36 @@
 
 use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io;
-use std::os::unix::fs::{DirBuilderExt, FileTypeExt};
+use std::os::unix::fs::{DirBuilderExt, FileTypeExt, MetadataExt};
+use std::os::unix::net::UnixDatagram;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
+use parking_lot::Mutex;
+use wakedisk_api::ErrorKind;
 use wakedisk_engine::AttachmentId;
+
+use crate::error::{HostError, HostResult};
+use crate::resume_record::{RESERVATION_EXTENSION, RecordReservation};
 
 /// A socket path has at most 107 bytes, of which a separator, 32 hex digits and `.sock` take 38.
 const MAX_DIRECTORY_LENGTH: usize = 107 - 38;
 const SOCKET_EXTENSION: &str = "sock";
+const LOCK_FILE_NAME: &str = "wakedisk.lock";
+const PROBE_FILE_NAME: &str = "wakedisk.probe";
+/// A wake needs this many unused file descriptors, for its guest's connections and for store requests.
+const MIN_FREE_DESCRIPTOR_COUNT: usize = 64;
 
 /// A directory that this process has locked.
 pub struct SocketDirectory {
     path: PathBuf,
-    _lock: File,
+    lock_file: Mutex<File>,
+    /// Why the latest check failed.
+    error: Mutex<Option<String>>,
 }
 
 impl SocketDirectory {
-    /// Creates `path` if necessary, locks it, and removes the sockets that a killed daemon left there.
+    /// Creates `path` if necessary, locks it, and removes the sockets and reservations that a killed daemon left there.
     pub fn open(path: &Path) -> anyhow::Result<Self> {
         Self::open_absolute(std::path::absolute(path)?.components().collect())
             .with_context(|| format!("cannot use --socket-dir {}", path.display()))
@@ -31,19 +43,59 @@ impl SocketDirectory {
             length <= MAX_DIRECTORY_LENGTH,
             "its absolute path has {length} bytes, and the length limit of Unix sockets allows {MAX_DIRECTORY_LENGTH}"
         );
-        DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
-        let lock = File::create(path.join("wakedisk.lock"))?;
-        match lock.try_lock() {
-            Err(TryLockError::WouldBlock) => bail!("another wakedisk host is using it"),
-            result => result?,
+        let directory = Self { lock_file: Mutex::new(lock_directory(&path)?), path, error: Mutex::default() };
+        for (_, path) in directory.list_files(RESERVATION_EXTENSION)? {
+            fs::remove_file(path)?;
         }
-        let directory = Self { path, _lock: lock };
         for (_, path) in directory.list_files(SOCKET_EXTENSION)? {
             if fs::symlink_metadata(&path)?.file_type().is_socket() {
                 fs::remove_file(path)?;
             }
         }
         Ok(directory)
+    }
+
+    /// Creates and locks the directory again if it has been deleted.
+    pub fn restore(&self) -> anyhow::Result<()> {
+        let mut lock_file = self.lock_file.lock();
+        let get_identity = |metadata: fs::Metadata| (metadata.dev(), metadata.ino());
+        let expected = get_identity(lock_file.metadata()?);
+        if fs::metadata(self.path.join(LOCK_FILE_NAME)).map(get_identity).ok() != Some(expected) {
+            *lock_file = lock_directory(&self.path)?;
+            tracing::warn!(path = %self.path.display(), "--socket-dir or its lock was deleted, and has been recreated");
+        }
+        Ok(())
+    }
+
+    /// Checks that a new export would work, and keeps the result for [`Self::get_error`].
+    pub fn check_usable(&self) -> HostResult<()> {
+        let result = self.restore().and_then(|()| self.probe_resources());
+        let error =
+            result.err().map(|error| format!("cannot serve disks in --socket-dir {}: {error:#}", self.path.display()));
+        if std::mem::replace(&mut *self.error.lock(), error.clone()) != error {
+            match &error {
+                Some(error) => tracing::error!(error, "refusing wakes"),
+                None => tracing::info!("accepting wakes again"),
+            }
+        }
+        error.map_or(Ok(()), |message| Err(HostError::new(ErrorKind::HostUnavailable, message)))
+    }
+
+    pub fn get_error(&self) -> Option<String> {
+        self.error.lock().clone()
+    }
+
+    /// Allocates and releases what an export needs.
+    fn probe_resources(&self) -> anyhow::Result<()> {
+        let lock_file = self.lock_file.lock();
+        let descriptors: io::Result<Vec<_>> = (0..MIN_FREE_DESCRIPTOR_COUNT).map(|_| lock_file.try_clone()).collect();
+        descriptors.with_context(|| format!("fewer than {MIN_FREE_DESCRIPTOR_COUNT} file descriptors are free"))?;
+        let path = self.path.join(PROBE_FILE_NAME);
+        let _reservation = RecordReservation::create(&path)?;
+        // A killed daemon can leave the file. Any other failure recurs in `bind`.
+        let _ = fs::remove_file(&path);
+        UnixDatagram::bind(&path).context("cannot create a socket")?;
+        Ok(fs::remove_file(&path)?)
     }
 
     /// A client that reconnects to this path reaches the same attachment or nothing. It therefore cannot flush
@@ -66,6 +118,16 @@ impl SocketDirectory {
         }
         Ok(files)
     }
+}
+
+fn lock_directory(path: &Path) -> anyhow::Result<File> {
+    DirBuilder::new().recursive(true).mode(0o700).create(path)?;
+    let lock_file = File::create(path.join(LOCK_FILE_NAME))?;
+    match lock_file.try_lock() {
+        Err(TryLockError::WouldBlock) => bail!("another wakedisk host is using it"),
+        result => result?,
+    }
+    Ok(lock_file)
 }
 
 #[cfg(test)]

@@ -3,11 +3,12 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
-use tokio::signal::unix::{SignalKind, signal};
 use wakedisk_api::DevFile;
 use wakedisk_dev_cluster::{Cluster, ClusterConfig, StoreConfig};
 use wakedisk_dev_store::Settings;
+use wakedisk_host::TerminationSignals;
 
+use crate::logging::print_message;
 use crate::output::print_text;
 
 #[derive(clap::Args)]
@@ -25,13 +26,21 @@ pub struct DevArgs {
     store: Settings,
 }
 
-/// Runs `future` until it completes, or fails on SIGINT or SIGTERM. Dropping it cleans up its cluster.
+/// Runs `future` until it completes, or fails on a termination signal. Dropping it cleans up its cluster and files.
 pub async fn run_until_interrupted<T>(future: impl Future<Output = T>) -> Result<T> {
-    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    let mut signals = TerminationSignals::register_for_command()?;
     tokio::select! {
         output = future => Ok(output),
-        _ = interrupt.recv() => bail!("interrupted by SIGINT"),
-        _ = terminate.recv() => bail!("interrupted by SIGTERM"),
+        name = signals.receive() => bail!("interrupted by {name}"),
+    }
+}
+
+/// Runs `server`, for which a termination signal is the normal way to stop.
+pub async fn serve_until_interrupted(server: impl Future<Output = Result<()>>) -> Result<()> {
+    let mut signals = TerminationSignals::register_for_command()?;
+    tokio::select! {
+        result = server => result,
+        _ = signals.receive() => Ok(()),
     }
 }
 
@@ -52,11 +61,10 @@ pub async fn run(args: DevArgs) -> Result<()> {
         print_text(&describe_cluster(&cluster, &path))?;
         std::future::pending::<Result<()>>().await
     };
-    let result = run_until_interrupted(serve).await;
+    let result = serve_until_interrupted(serve).await;
     dev_file.remove(&path)?;
-    // An interruption is the normal way to stop.
-    result.unwrap_or(Ok(()))?;
-    eprintln!("Stopping the hosts. Interrupt again to kill them.");
+    result?;
+    print_message("Stopping the hosts. Interrupt again to kill them.");
     run_until_interrupted(cluster.shut_down()).await?
 }
 

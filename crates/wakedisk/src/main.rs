@@ -3,6 +3,8 @@
 mod commands;
 mod demo;
 mod dev;
+mod environment;
+mod log_queue;
 mod logging;
 mod output;
 mod raw_image;
@@ -99,7 +101,7 @@ async fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Demo => dev::run_until_interrupted(demo::run()).await?,
         Command::Dev(args) => dev::run(args).await,
         Command::Bench(args) => dev::run_until_interrupted(wakedisk_bench::run(args)).await?,
-        Command::DevStore(args) => wakedisk_dev_store::run(args).await,
+        Command::DevStore(args) => dev::serve_until_interrupted(wakedisk_dev_store::run(args)).await,
         Command::Trace(args) => commands::trace::run(args).await,
         Command::Completions { shell } => print_completions(shell),
     }
@@ -121,8 +123,11 @@ fn raise_open_file_limit() {
 }
 
 fn main() -> ExitCode {
-    let cli = Cli::parse();
+    // SAFETY: no other thread has been started.
+    unsafe { environment::trim_variables() };
+    let cli = Cli::try_parse().unwrap_or_else(|error| environment::add_variable_name(error).exit());
     logging::initialize_logging(&cli.logging);
+    logging::abort_on_panic();
     raise_open_file_limit();
     wakedisk_dev_store::reserve_descriptor_table();
     let result = tokio::runtime::Runtime::new().map_err(anyhow::Error::from).and_then(|runtime| {
@@ -131,13 +136,11 @@ fn main() -> ExitCode {
         runtime.shutdown_background();
         result
     });
-    match result {
-        Ok(()) => ExitCode::SUCCESS,
-        Err(error) => {
-            eprintln!("error: {error:#}");
-            ExitCode::FAILURE
-        }
+    if let Err(error) = &result {
+        logging::print_message(&format!("error: {error:#}"));
     }
+    logging::flush_log();
+    if result.is_ok() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
 #[test]

@@ -39,9 +39,10 @@ async fn get_metrics(State(daemon): State<Arc<Daemon>>) -> impl IntoResponse {
     let host = daemon.get_host();
     let stalled_count =
         daemon.engine.get_open_disks().iter().filter(|disk| disk.get_status().stall_reason.is_some()).count();
+    let is_store_failing = daemon.engine.get_store_error().is_some();
     let gauges = [
         ("draining", "1 if the host refuses wakes", f64::from(host.state == HostState::Draining)),
-        ("store_failing", "1 if requests to the object store are failing", f64::from(host.error.is_some())),
+        ("store_failing", "1 if requests to the object store are failing", f64::from(is_store_failing)),
         ("stalled_disks", "Awake disks whose status has a stall reason", stalled_count as f64),
     ];
     let mut samples = daemon.engine.get_metrics();

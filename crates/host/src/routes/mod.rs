@@ -19,12 +19,12 @@ use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
-use subtle::ConstantTimeEq;
 use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa_axum::router::OpenApiRouter;
 use wakedisk_api::{ApiError, ErrorKind};
 
+use crate::credentials::AcceptedTokens;
 use crate::daemon::Daemon;
 use crate::error::HostError;
 
@@ -40,7 +40,7 @@ type Routes = OpenApiRouter<Arc<Daemon>>;
 )]
 struct Description;
 
-pub fn build_router(daemon: Arc<Daemon>, token: String) -> Router {
+pub fn build_router(daemon: Arc<Daemon>, tokens: Arc<AcceptedTokens>) -> Router {
     let (router, mut document) = Routes::with_openapi(Description::openapi())
         .merge(disks::build_routes())
         .merge(hosts::build_routes())
@@ -58,17 +58,17 @@ pub fn build_router(daemon: Arc<Daemon>, token: String) -> Router {
         .layer(DefaultBodyLimit::max(MAX_BODY_SIZE))
         .layer(middleware::from_fn_with_state(binding::BindingVerifier::new(daemon.clone()), binding::check_binding))
         .layer(middleware::from_fn_with_state(daemon.clone(), deadline::enforce_deadline))
-        .layer(middleware::from_fn_with_state(Arc::<str>::from(token), check_token))
+        .layer(middleware::from_fn_with_state(tokens, check_token))
         .with_state(daemon)
 }
 
-async fn check_token(State(expected): State<Arc<str>>, request: Request, next: Next) -> Response {
+async fn check_token(State(tokens): State<Arc<AcceptedTokens>>, request: Request, next: Next) -> Response {
     let is_public = request.uri().path() == "/healthz" && matches!(*request.method(), Method::GET | Method::HEAD);
     let credentials = request.headers().get(AUTHORIZATION).and_then(|value| value.to_str().ok()?.split_once(' '));
     let token = credentials.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer")).map(|(_, token)| token.trim());
     let message = match token {
         _ if is_public => return next.run(request).await,
-        Some(token) if token.as_bytes().ct_eq(expected.as_bytes()).into() => return next.run(request).await,
+        Some(token) if tokens.contains(token) => return next.run(request).await,
         Some(_) => "the API token is wrong: WAKEDISK_TOKEN must equal the host's token",
         None => "the request has no `Authorization: Bearer TOKEN` header",
     };

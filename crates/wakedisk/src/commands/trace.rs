@@ -14,6 +14,7 @@ use wakedisk_workload::{
     check_history, fill_disk, replay_trace,
 };
 
+use crate::dev::{run_until_interrupted, serve_until_interrupted};
 use crate::output::{format_table, print_text};
 
 #[derive(Args)]
@@ -32,7 +33,7 @@ enum TraceCommand {
         /// Built-in names or trace files
         traces: Vec<String>,
     },
-    /// Serve an NBD proxy and record its requests until SIGINT or SIGTERM
+    /// Serve an NBD proxy and record its requests until SIGINT, SIGTERM or SIGHUP
     Record(RecordArgs),
     /// Replay a trace onto a scratch disk and verify every read
     Replay(ReplayArgs),
@@ -155,14 +156,6 @@ fn list_traces(mut names: Vec<String>) -> anyhow::Result<Output> {
     Ok((format_table(header, rows), json!({"traces": values})))
 }
 
-async fn wait_for_termination() -> anyhow::Result<()> {
-    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
-    tokio::select! {
-        _ = interrupt.recv() => Ok(()),
-        _ = terminate.recv() => Ok(()),
-    }
-}
-
 async fn record_trace(args: RecordArgs) -> anyhow::Result<Output> {
     let client = Client::connect(&args.uri).await?;
     // An unwritable path must fail now, not after the workload has run.
@@ -182,11 +175,7 @@ async fn record_trace(args: RecordArgs) -> anyhow::Result<Output> {
         }
         anyhow::Ok(())
     };
-    tokio::select! {
-        biased;
-        result = wait_for_termination() => result?,
-        result = serve => result?,
-    }
+    serve_until_interrupted(serve).await?;
     device.get_trace().save(&args.output)?;
     client.disconnect().await;
     list_traces(vec![std::path::absolute(&args.output)?.display().to_string()])
@@ -242,13 +231,9 @@ async fn replay_onto_disk(args: ReplayArgs) -> anyhow::Result<Output> {
         let report = replay_trace(&session, &trace, !args.no_think_time).await?;
         session.flush().await.map(|()| report)
     };
-    let result = tokio::select! {
-        biased;
-        result = wait_for_termination() => result.and_then(|()| bail!("the replay was interrupted")),
-        result = replay => result.context("the replay failed"),
-    };
+    let result = run_until_interrupted(replay).await.context("the replay was interrupted");
     save_sessions(&recorder, &mut history, args.history.as_deref())?;
-    let report = result?;
+    let report = result?.context("the replay failed")?;
     client.disconnect().await;
 
     let check = check_history(&history);

@@ -99,7 +99,8 @@ impl Action for ImportArgs {
             drop(client.with_timeout(CLEANUP_TIMEOUT).cancel_import(&id).await);
             return Err(error.context(format!("disk {} was not created", self.name)));
         }
-        Ok(client.finish_import(&id).await?)
+        let result = run_until_interrupted(client.finish_import(&id)).await;
+        Ok(result.with_context(|| format!("disk {} may have been created", self.name))??)
     }
 
     fn format_output(&self, disk: &Disk) -> String {

@@ -12,7 +12,7 @@ use crate::fixture::{BINARY, DISK_SIZE, Fixture, StoreKind, TIMEOUT, assert_fail
 const EXAMPLE_CONFIG: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../packaging/host.toml");
 
 /// Builds a command that starts a host on a free port, with its files in the cluster's subdirectory `name`.
-fn build_host_command(fixture: &Fixture, name: &str) -> Command {
+pub fn build_host_command(fixture: &Fixture, name: &str) -> Command {
     let directory = fixture.cluster.directory().join(name);
     let mut command = Command::new(BINARY);
     fixture.cluster.store_access().configure_command(&mut command);
@@ -23,7 +23,7 @@ fn build_host_command(fixture: &Fixture, name: &str) -> Command {
 }
 
 /// Returns the process and the URL that it printed.
-async fn start_host(command: Command, log_path: &Path) -> (Process, String) {
+pub async fn start_host(command: Command, log_path: &Path) -> (Process, String) {
     let process = Process::spawn("host", command, log_path).unwrap();
     let read_url = || {
         let log = fs::read_to_string(log_path).unwrap();

@@ -12,9 +12,9 @@ use wakedisk_dev_store::{Fault, FaultKind};
 
 use crate::fixture::{DISK_SIZE, Fixture, StoreKind, await_with_timeout, wait_until};
 
-const DATA: Bytes = Bytes::from_static(&[7; 8192]);
+pub const DATA: Bytes = Bytes::from_static(&[7; 8192]);
 
-async fn connect_client(attachment: &Attachment) -> Arc<dyn BlockDevice> {
+pub async fn connect_client(attachment: &Attachment) -> Arc<dyn BlockDevice> {
     match attachment.protocol {
         Protocol::Nbd => Arc::new(wakedisk_nbd::Client::connect(&attachment.uri).await.unwrap()),
         Protocol::VhostUserBlk => Arc::new(wakedisk_vhost::Client::connect(&attachment.uri).await.unwrap()),
@@ -22,7 +22,7 @@ async fn connect_client(attachment: &Attachment) -> Arc<dyn BlockDevice> {
 }
 
 /// Wakes a new disk on the first host, and writes `DATA` without a flush.
-async fn write_unflushed(fixture: &Fixture, protocol: Protocol) -> (Attachment, Arc<dyn BlockDevice>) {
+pub async fn write_unflushed(fixture: &Fixture, protocol: Protocol) -> (Attachment, Arc<dyn BlockDevice>) {
     let (host, name) = (fixture.get_host(0), protocol.to_string());
     host.client().create_disk(&name, DISK_SIZE).await.unwrap();
     let request =
@@ -33,19 +33,19 @@ async fn write_unflushed(fixture: &Fixture, protocol: Protocol) -> (Attachment, 
     (attachment, client)
 }
 
-async fn wait_until_resumed(fixture: &Fixture, attachment: &Attachment) {
+pub async fn wait_until_resumed(fixture: &Fixture, attachment: &Attachment) {
     let host = fixture.get_host(0);
     let is_exported = async || host.client().get_disk_status(&attachment.disk).await.unwrap().export.is_some();
     wait_until("the resumption", is_exported).await;
 }
 
-fn read_resume_records(attachment: &Attachment) -> Vec<(PathBuf, Vec<u8>)> {
+pub fn read_resume_records(attachment: &Attachment) -> Vec<(PathBuf, Vec<u8>)> {
     let paths = fs::read_dir(attachment.socket_path.parent().unwrap()).unwrap().map(|entry| entry.unwrap().path());
     let records = paths.filter(|path| path.extension().is_some_and(|extension| extension == "resume"));
     records.map(|path| (path.clone(), fs::read(path).unwrap())).collect()
 }
 
-fn assert_refused(attachment: &Attachment) {
+pub fn assert_refused(attachment: &Attachment) {
     assert!(UnixStream::connect(&attachment.socket_path).is_err(), "{} accepts connections", attachment.uri);
 }
 

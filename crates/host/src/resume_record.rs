@@ -1,0 +1,58 @@
+//! The file from which a restarted daemon serves a disk at its previous socket.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+use wakedisk_api::{Limits, Protocol};
+
+pub const RECORD_EXTENSION: &str = "resume";
+pub const RESERVATION_EXTENSION: &str = "awake";
+/// One filesystem block.
+const RESERVATION_SIZE: usize = 4096;
+
+/// Needs no fsync: a crash of the machine also ends the guests, and an unreadable record resumes nothing.
+#[derive(Serialize, Deserialize)]
+pub struct ResumeRecord {
+    pub disk: String,
+    pub protocol: Protocol,
+    pub limits: Limits,
+    /// The store that holds the disk. Absent in format 1, like `generation`.
+    pub store: Option<String>,
+    /// The disk's generation when it slept. Unlike the epoch, compaction does not change it.
+    pub generation: Option<u64>,
+}
+
+/// A blank file that holds the space for the record of an awake disk, in case the filesystem is full at shutdown.
+/// Dropping it removes the file.
+pub struct RecordReservation {
+    path: PathBuf,
+}
+
+impl RecordReservation {
+    pub fn create(socket_path: &Path) -> io::Result<Self> {
+        let reservation = Self { path: socket_path.with_extension(RESERVATION_EXTENSION) };
+        reservation.overwrite_file("")?;
+        Ok(reservation)
+    }
+
+    pub fn save_record(&self, record: &ResumeRecord) -> io::Result<()> {
+        self.overwrite_file(&serde_json::to_string(record)?)?;
+        fs::rename(&self.path, self.path.with_extension(RECORD_EXTENSION))
+    }
+
+    /// Pads `text` instead of truncating the file, which would release its space.
+    fn overwrite_file(&self, text: &str) -> io::Result<()> {
+        let file = File::options().write(true).create(true).truncate(false).open(&self.path);
+        file.and_then(|mut file| file.write_all(format!("{text:RESERVATION_SIZE$}").as_bytes()))
+            .map_err(|error| io::Error::new(error.kind(), format!("cannot write {}: {error}", self.path.display())))
+    }
+}
+
+impl Drop for RecordReservation {
+    fn drop(&mut self) {
+        // The next daemon removes a file that remains.
+        let _ = fs::remove_file(&self.path);
+    }
+}

@@ -1,0 +1,66 @@
+//! The signals whose default action ends a process. Each one either requests an orderly stop or is ignored, except
+//! SIGKILL and those that report a fault of the program itself.
+
+use std::{io, mem, ptr};
+
+use futures::future::select_all;
+use libc::c_int;
+use tokio::signal::unix::{Signal, signal};
+
+const TERMINATION_SIGNALS: [(c_int, &str); 5] = [
+    (libc::SIGTERM, "SIGTERM"),
+    (libc::SIGINT, "SIGINT"),
+    (libc::SIGQUIT, "SIGQUIT"),
+    (libc::SIGXCPU, "SIGXCPU"),
+    (libc::SIGPWR, "SIGPWR"),
+];
+
+/// With SIGXFSZ ignored, the write that exceeds the file size limit fails with EFBIG.
+const IGNORED_SIGNALS: [c_int; 8] = [
+    libc::SIGUSR1,
+    libc::SIGUSR2,
+    libc::SIGALRM,
+    libc::SIGVTALRM,
+    libc::SIGPROF,
+    libc::SIGIO,
+    libc::SIGSTKFLT,
+    libc::SIGXFSZ,
+];
+
+/// The signals that request an orderly stop, with their names.
+pub struct TerminationSignals(Vec<(Signal, &'static str)>);
+
+impl TerminationSignals {
+    /// Leaves SIGHUP to the caller.
+    pub(crate) fn register_for_daemon() -> io::Result<Self> {
+        // A handler stays installed when its stream is dropped. Unlike SIG_IGN, child processes do not inherit it.
+        for number in IGNORED_SIGNALS.into_iter().chain(libc::SIGRTMIN()..=libc::SIGRTMAX()) {
+            drop(signal(number.into())?);
+        }
+        let signals = TERMINATION_SIGNALS.into_iter().map(|(number, name)| Ok((signal(number.into())?, name)));
+        signals.collect::<io::Result<_>>().map(Self)
+    }
+
+    /// Includes SIGHUP, unless the process was started with it ignored, as by `nohup`.
+    pub fn register_for_command() -> io::Result<Self> {
+        let mut signals = Self::register_for_daemon()?;
+        if !is_ignored(libc::SIGHUP) {
+            signals.0.push((signal(libc::SIGHUP.into())?, "SIGHUP"));
+        }
+        Ok(signals)
+    }
+
+    /// Waits for the next signal, and returns its name.
+    pub async fn receive(&mut self) -> &'static str {
+        let index = select_all(self.0.iter_mut().map(|(signal, _)| Box::pin(signal.recv()))).await.1;
+        self.0[index].1
+    }
+}
+
+fn is_ignored(number: c_int) -> bool {
+    // SAFETY: all zeros are a valid `sigaction`, and with a null new action the call only writes to `action`.
+    unsafe {
+        let mut action: libc::sigaction = mem::zeroed();
+        libc::sigaction(number, ptr::null(), &mut action) == 0 && action.sa_sigaction == libc::SIG_IGN
+    }
+}

@@ -1,0 +1,72 @@
+//! Tokens, TLS files and variables, as editors and secret stores write them, and their rotation on running hosts.
+
+use std::fs;
+use std::path::Path;
+
+use wakedisk_api::{Client, ClientOptions, ErrorKind, HostState, TOKEN_VARIABLE};
+
+use crate::configuration::{build_host_command, start_host};
+use crate::fixture::*;
+
+/// Replaces the file at `path` atomically, with a byte order mark and CRLF.
+fn replace_file(path: &Path, text: &str) {
+    let temporary_path = path.with_extension("new");
+    fs::write(&temporary_path, format!("\u{feff}{text}\n").replace('\n', "\r\n")).unwrap();
+    fs::rename(temporary_path, path).unwrap();
+}
+
+#[tokio::test]
+async fn running_hosts_use_new_tokens_and_certificates() {
+    let fixture = Fixture::start(StoreKind::DevStore, 0).await;
+    let directory = fixture.cluster.directory();
+    let [tokens, certificate, key] = ["tokens", "certificate", "key"].map(|name| directory.join(name));
+    let replace_certificate = || {
+        let pair = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
+        replace_file(&certificate, &pair.cert.pem());
+        replace_file(&key, &pair.signing_key.serialize_pem());
+    };
+    replace_certificate();
+    replace_file(&tokens, "first\nsecond");
+    let mut hosts = Vec::new();
+    for name in ["a", "b"] {
+        let mut command = build_host_command(&fixture, name);
+        command.arg("--tls-cert").arg(&certificate).arg("--tls-key").arg(&key).arg("--tls-ca").arg(&certificate);
+        command.arg("--token-file").arg(&tokens);
+        hosts.push(start_host(command, &directory.join(name).with_extension("log")).await);
+    }
+    let (process, url) = &hosts[0];
+    let count_healthy_hosts = async |token: &str| {
+        let options = ClientOptions { tls_ca: Some(certificate.clone()), ..Default::default() };
+        let list = Client::with_options(url, token, &options).unwrap().list_hosts().await.map_err(|error| error.kind);
+        list.map(|list| list.iter().filter(|host| host.state == HostState::Healthy).count())
+    };
+    wait_until("a probe with the second token", async || count_healthy_hosts("second").await == Ok(2)).await;
+
+    replace_certificate();
+    replace_file(&tokens, "third");
+    wait_until("the reload on both hosts", async || count_healthy_hosts("third").await == Ok(2)).await;
+    assert_eq!(count_healthy_hosts("first").await, Err(ErrorKind::Unauthorized));
+
+    replace_file(&tokens, "fourth\n#third");
+    wait_until("the report of the invalid file", async || process.read_log_tail().contains("line 2")).await;
+    count_healthy_hosts("third").await.unwrap();
+    assert_eq!(count_healthy_hosts("#third").await, Err(ErrorKind::Unauthorized));
+}
+
+#[tokio::test]
+async fn variables_may_have_a_byte_order_mark_and_a_line_ending() {
+    let fixture = Fixture::start(StoreKind::DevStore, 0).await;
+    let mut plain_command = build_host_command(&fixture, "host");
+    plain_command.envs([("WAKEDISK_LOG_FORMAT", "json"), ("WAKEDISK_NO_LEASE", "true"), ("WAKEDISK_GC_RATE", "9")]);
+    let mut command = build_host_command(&fixture, "host");
+    for (name, value) in plain_command.get_envs().filter(|(name, _)| name.to_str().unwrap().starts_with("WAKEDISK_")) {
+        command.env(name, format!("\u{feff}{}\r\n", value.unwrap().display()));
+    }
+    let (_process, url) = start_host(command, &fixture.cluster.directory().join("host.log")).await;
+    assert_eq!(Client::new(&url, fixture.cluster.token()).unwrap().get_host().await.unwrap().name, "host");
+    assert!(fixture.cluster.directory().join("host/sockets").is_dir());
+
+    for name in ["WAKEDISK_CACHE_SIZE", "WAKEDISK_NO_LEASE", "WAKEDISK_LOG_FORMAT", TOKEN_VARIABLE] {
+        assert_fails_with(build_host_command(&fixture, "other").env(name, "not valid"), name);
+    }
+}

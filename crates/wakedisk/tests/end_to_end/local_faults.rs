@@ -1,0 +1,152 @@
+//! Faults of a host's own machine and configuration: its log, socket directory, descriptors and resume records.
+
+use std::fs;
+use std::process::Command;
+
+use rustix::fs::{CWD, Mode, OFlags};
+use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
+use wakedisk_api::{Attachment, Client, DiskState, ErrorKind, HostState, Protocol, WakeRequest};
+
+use crate::configuration::{build_host_command, start_host};
+use crate::fixture::*;
+use crate::restart::{DATA, assert_refused, connect_client, read_resume_records, wait_until_resumed, write_unflushed};
+
+async fn assert_restart_resumes(fixture: &Fixture, attachment: &Attachment) {
+    fixture.get_host(0).restart().await.unwrap();
+    wait_until_resumed(fixture, attachment).await;
+    assert_eq!(connect_client(attachment).await.read(0, DATA.len()).await.unwrap(), DATA);
+}
+
+/// Checks that the first host reports `cause` and refuses wakes until `repair` has run.
+async fn assert_unavailable_until_repair(fixture: &Fixture, cause: &str, repair: impl FnOnce()) {
+    let (client, request) = (fixture.get_host(0).client().clone(), WakeRequest::default());
+    let is_reported = async || client.get_host().await.unwrap().error.is_some_and(|error| error.contains(cause));
+    wait_until("the report of the cause", is_reported).await;
+    assert_ne!(client.get_host().await.unwrap().state, HostState::Healthy);
+    client.create_disk("refused", DISK_SIZE).await.unwrap();
+    let error = client.wake_disk("refused", &request).await.unwrap_err();
+    assert!(error.kind == ErrorKind::HostUnavailable && error.message.contains(cause), "{error}");
+    repair();
+    wait_until("the recovery", async || client.get_host().await.unwrap().state == HostState::Healthy).await;
+    connect_client(&client.wake_disk("refused", &request).await.unwrap()).await.flush().await.unwrap();
+}
+
+#[tokio::test]
+async fn blocked_or_failing_log_stops_neither_io_nor_shutdown() {
+    let fixture = Fixture::start(StoreKind::DevStore, 0).await;
+    let directory = fixture.cluster.directory();
+    rustix::fs::mkfifoat(CWD, directory.join("fifo"), Mode::RWXU).unwrap();
+    let fifo = rustix::fs::open(directory.join("fifo"), OFlags::RDWR | OFlags::NONBLOCK, Mode::empty()).unwrap();
+    while rustix::io::write(&fifo, &[0; 4096]).is_ok() {}
+    for (name, stderr_path) in [("blocked", "fifo"), ("failing", "/dev/full")] {
+        let mut command = Command::new("sh");
+        fixture.cluster.store_access().configure_command(&mut command);
+        command.args(["-c", r#"exec "$0" host 2>"$1""#, BINARY, stderr_path]).current_dir(directory);
+        command.envs(build_host_command(&fixture, name).get_envs().filter_map(|(name, value)| Some((name, value?))));
+        let (process, url) = start_host(command, &directory.join(name).with_extension("log")).await;
+        let client = Client::new(&url, fixture.cluster.token()).unwrap();
+        client.create_disk(name, DISK_SIZE).await.unwrap();
+        let guest = connect_client(&client.wake_disk(name, &WakeRequest::default()).await.unwrap()).await;
+        guest.write(0, DATA).await.unwrap();
+        await_with_timeout("the flush", guest.flush()).await.unwrap();
+        assert!(process.terminate(TIMEOUT).await.unwrap().success(), "{name}");
+    }
+}
+
+#[tokio::test]
+async fn deleted_socket_directory_is_recreated_and_no_wake_returns_a_deleted_socket() {
+    let fixture = Fixture::start(StoreKind::DevStore, 1).await;
+    let host = fixture.get_host(0);
+    let (attachment, _client) = write_unflushed(&fixture, Protocol::Nbd).await;
+    fs::rename(attachment.socket_path.parent().unwrap(), fixture.cluster.directory().join("deleted")).unwrap();
+    let error = host.client().wake_disk(&attachment.disk, &WakeRequest::default()).await.unwrap_err();
+    assert!(error.kind == ErrorKind::Conflict && error.message.contains("was deleted"), "{error}");
+    write_and_flush(&fixture.create_guest("other", 0).await, 0, 1).await;
+    assert!(host.terminate().await.unwrap().success());
+    assert_restart_resumes(&fixture, &attachment).await;
+}
+
+#[tokio::test]
+async fn host_near_its_descriptor_limit_refuses_wakes() {
+    let fixture = Fixture::start(StoreKind::DevStore, 1).await;
+    let pid = fixture.get_host(0).get_process().pid();
+    let set_limit = |limit| prlimit(Pid::from_raw(pid as i32), Resource::Nofile, limit).unwrap();
+    let original_limit = set_limit(Rlimit { current: Some(64), ..getrlimit(Resource::Nofile) });
+    assert_unavailable_until_repair(&fixture, "file descriptors", || _ = set_limit(original_limit)).await;
+}
+
+#[tokio::test]
+async fn start_with_another_store_keeps_the_resume_records() {
+    let (fixture, other) = tokio::join!(Fixture::start(StoreKind::DevStore, 1), Fixture::start(StoreKind::DevStore, 0));
+    let (attachment, _client) = write_unflushed(&fixture, Protocol::Nbd).await;
+    assert!(fixture.get_host(0).terminate().await.unwrap().success());
+    let store_url = &fixture.cluster.store_access().url;
+    let bucket = store_url.split('/').nth(2).unwrap();
+    for (endpoint_fixture, store_url) in [(&fixture, &format!("s3://{bucket}/mistyped")), (&other, store_url)] {
+        let mut command = build_host_command(endpoint_fixture, "misconfigured");
+        command.args(["--store", store_url, "--socket-dir"]).arg(attachment.socket_path.parent().unwrap());
+        let (process, _) = start_host(command, &endpoint_fixture.cluster.directory().join("host.log")).await;
+        assert!(process.terminate(TIMEOUT).await.unwrap().success());
+        assert_eq!(read_resume_records(&attachment).len(), 1, "{store_url}");
+    }
+    assert_restart_resumes(&fixture, &attachment).await;
+}
+
+#[tokio::test]
+async fn outdated_resume_record_neither_resumes_a_disk_nor_ends_its_current_attachment() {
+    let fixture = Fixture::start(StoreKind::DevStore, 1).await;
+    let host = fixture.get_host(0);
+    let (outdated, _client) = write_unflushed(&fixture, Protocol::Nbd).await;
+    assert!(host.terminate().await.unwrap().success());
+    let (record_path, record) = read_resume_records(&outdated).pop().unwrap();
+    let stop_and_restore_record = async || {
+        assert!(host.terminate().await.unwrap().success());
+        fs::write(&record_path, &record).unwrap();
+    };
+    assert_restart_resumes(&fixture, &outdated).await;
+    connect_client(&outdated).await.write(1 << 20, DATA).await.unwrap();
+    host.client().sleep_disk(&outdated.disk).await.unwrap();
+    stop_and_restore_record().await;
+    host.restart().await.unwrap();
+    assert_eq!(host.client().get_disk_status(&outdated.disk).await.unwrap().disk.state, DiskState::Asleep);
+
+    let current = host.client().wake_disk(&outdated.disk, &WakeRequest::default()).await.unwrap();
+    stop_and_restore_record().await;
+    assert_restart_resumes(&fixture, &current).await;
+    assert_refused(&outdated);
+}
+
+#[tokio::test]
+async fn resume_record_of_format_1_resumes_its_disk() {
+    let fixture = Fixture::start(StoreKind::DevStore, 1).await;
+    let (attachment, _client) = write_unflushed(&fixture, Protocol::Nbd).await;
+    assert!(fixture.get_host(0).terminate().await.unwrap().success());
+    let record = r#"{"disk":"nbd","protocol":"nbd","limits":{"iops":5000,"bandwidth":null}}"#;
+    fs::write(&read_resume_records(&attachment)[0].0, record).unwrap();
+    assert_restart_resumes(&fixture, &attachment).await;
+}
+
+mod privileged {
+    use super::*;
+
+    #[tokio::test]
+    async fn full_socket_filesystem_refuses_wakes_but_allows_restarts() {
+        let fixture = Fixture::start(StoreKind::DevStore, 0).await;
+        let directory = fixture.cluster.directory().join("host-0/sockets");
+        let _mount = Mount::create(&[&"--types=tmpfs", &"--options=size=1m", &"tmpfs"], &directory);
+        let host = fixture.cluster.add_host(&[]).await.unwrap();
+        let (attachment, _client) = write_unflushed(&fixture, Protocol::Nbd).await;
+        // The host's periodic check holds a block briefly, so one pass may leave that block free.
+        let mut filler = fs::File::create(directory.join("filler")).unwrap();
+        wait_until("a full filesystem", async || {
+            std::io::copy(&mut std::io::repeat(1), &mut filler).unwrap_err();
+            host.client().get_host().await.unwrap().error.is_some()
+        })
+        .await;
+        for _ in 0..2 {
+            assert!(host.terminate().await.unwrap().success());
+            assert_restart_resumes(&fixture, &attachment).await;
+        }
+        assert_unavailable_until_repair(&fixture, "No space left", || filler.set_len(0).unwrap()).await;
+    }
+}
