@@ -45,7 +45,7 @@ pub struct GcReport {
     pub deleted_bytes: u64,
     /// Live bytes that compaction moved to new packs.
     pub moved_bytes: u64,
-    /// Disks that were skipped because they are damaged.
+    /// Disks that were skipped because they are damaged, or because the store rejected a delete.
     pub error_count: u64,
     /// The first of those errors.
     pub errors: Vec<String>,

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use wakedisk_format::DiskName;
-use wakedisk_store::{Class, probe_store};
+use wakedisk_store::{Class, Method, probe_store};
 
 use crate::config::{Dependencies, EngineConfig};
 use crate::context::Context;
@@ -79,9 +79,15 @@ impl Engine {
         self.is_draining.load(Relaxed)
     }
 
-    /// Returns the failure of the most recent store request, if it failed.
+    /// Returns why requests wait for the store, if they do.
     pub fn get_store_error(&self) -> Option<String> {
-        self.context.store.get_last_error().map(|error| error.to_string())
+        self.context.store.health().get_stall_cause()
+    }
+
+    /// Returns why the store does not delete garbage. That stalls no guest.
+    pub fn get_deletion_error(&self) -> Option<String> {
+        let failure = self.context.store.health().find_failure(|failure| failure.method == Method::Delete);
+        failure.map(|failure| failure.to_string())
     }
 
     pub fn get_open_disks(&self) -> Vec<Arc<Disk>> {

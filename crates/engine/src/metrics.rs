@@ -2,7 +2,7 @@
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use wakedisk_store::{Class, Direction, Method};
+use wakedisk_store::{Class, Direction, Method, StoreError};
 
 use crate::Engine;
 
@@ -88,6 +88,19 @@ impl Engine {
             let factor = context.store.get_throttle_factor(direction);
             let metric = Metric::from_gauge("store_throttle_factor", "Slowdown in response to throttling", factor);
             metrics.push(Metric { labels: vec![("direction", label)], ..metric });
+        }
+        for method in Method::ALL {
+            for (cause, is_rejected) in [("rejected", true), ("unavailable", false)] {
+                let failure = context.store.health().find_failure(|failure| {
+                    failure.method == method && matches!(failure.error, StoreError::Rejected(_)) == is_rejected
+                });
+                let metric = Metric::from_gauge(
+                    "store_persistent_failure",
+                    "Whether a request fails persistently",
+                    failure.is_some().into(),
+                );
+                metrics.push(Metric { labels: vec![("method", method.as_str()), ("cause", cause)], ..metric });
+            }
         }
         let families = [
             ("store_requests", "Requests sent to the object store"),

@@ -68,6 +68,11 @@ impl StoreError {
     pub(crate) fn is_transient(&self) -> bool {
         matches!(self, Self::Throttled | Self::Unavailable(_) | Self::Rejected(_))
     }
+
+    /// Turns an answer that the request cannot have, such as 412 for a GET, into a rejection.
+    pub(crate) fn into_transient(self) -> Self {
+        if self.is_transient() { self } else { Self::Rejected(format!("unexpected response: {self}")) }
+    }
 }
 
 /// One call is one request: an implementation never retries. Keys are relative to the store's prefix.

@@ -6,8 +6,9 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
-use parking_lot::Mutex;
+use futures::TryFutureExt;
 
+use crate::health::{Health, Operation};
 use crate::resend::Resender;
 use crate::scheduler::Scheduler;
 use crate::{
@@ -70,22 +71,14 @@ pub struct Store {
     counters: [[RequestCounters; Method::ALL.len()]; Class::ALL.len()],
     resenders: [Resender; Class::ALL.len()],
     created_object_count: AtomicU64,
-    last_error: Mutex<Option<StoreError>>,
+    health: Health,
 }
 
 impl Store {
     pub fn new(backend: Arc<dyn Backend>, environment: Arc<dyn Environment>) -> Self {
-        let (counters, created_object_count, last_error) = Default::default();
+        let (counters, created_object_count, health) = Default::default();
         let resenders = Class::ALL.map(|_| Resender::new());
-        Self {
-            backend,
-            environment,
-            scheduler: Scheduler::new(),
-            counters,
-            resenders,
-            created_object_count,
-            last_error,
-        }
+        Self { backend, environment, scheduler: Scheduler::new(), counters, resenders, created_object_count, health }
     }
 
     pub fn get_counters(&self, class: Class, method: Method) -> &RequestCounters {
@@ -97,9 +90,8 @@ impl Store {
         self.created_object_count.load(Relaxed)
     }
 
-    /// Returns the failure of the most recently finished request, if it failed.
-    pub fn get_last_error(&self) -> Option<StoreError> {
-        self.last_error.lock().clone()
+    pub fn health(&self) -> &Health {
+        &self.health
     }
 
     /// Returns the factor, at least 1, by which the store's throttling asks this host to slow down.
@@ -114,17 +106,17 @@ impl Store {
     /// Sends one request. Later attempts get longer timeouts, so a store that is merely slow still makes progress.
     async fn send_request<T>(
         &self,
-        permit: &Permit,
-        method: Method,
+        operation: &Operation<'_>,
         byte_count: u64,
         attempt: u32,
         request: impl Future<Output = Result<T, StoreError>>,
     ) -> Result<T, StoreError> {
-        let counters = self.get_counters(permit.class, method);
+        let (class, method) = (operation.requester.class, operation.method);
+        let counters = self.get_counters(class, method);
         counters.request_count.fetch_add(1, Relaxed);
         counters.byte_count.fetch_add(byte_count, Relaxed);
         // After an outage, a heartbeat must get through before the peers that saw the store return declare this host dead.
-        let multiplier = if permit.class == Class::Heartbeat { 1 } else { 1 + attempt.min(3) };
+        let multiplier = if class == Class::Heartbeat { 1 } else { 1 + attempt.min(3) };
         let timeout = (BASE_TIMEOUT + Duration::from_secs(byte_count / MIN_BYTES_PER_SECOND)) * multiplier;
         let result = tokio::time::timeout(timeout, request)
             .await
@@ -135,15 +127,13 @@ impl Store {
                 counters.throttled_count.fetch_add(1, Relaxed);
                 self.scheduler.record_response(method.get_direction(), true);
             }
-            Some(error) => {
-                // Logging at powers of two keeps an outage from flooding the log.
-                if (counters.error_count.fetch_add(1, Relaxed) + 1).is_power_of_two() {
-                    tracing::warn!(class = permit.class.as_str(), method = method.as_str(), %error, "request failed");
-                }
-            }
+            Some(_) => _ = counters.error_count.fetch_add(1, Relaxed),
             None => self.scheduler.record_response(method.get_direction(), false),
         }
-        *self.last_error.lock() = error.cloned();
+        match error {
+            Some(error) => operation.record_error(error),
+            None => operation.record_success(),
+        }
         result
     }
 
@@ -161,25 +151,30 @@ impl Store {
         tokio::time::sleep(self.environment.add_jitter(backoff)).await;
     }
 
-    /// Repeats a request until the store answers it.
+    /// Repeats a request until it succeeds, or fails with an error that satisfies `is_final`.
     async fn retry_request<T, F: Future<Output = Result<T, StoreError>>>(
         &self,
-        requester: Requester,
-        method: Method,
+        operation: Operation<'_>,
         byte_count: u64,
+        is_final: fn(&StoreError) -> bool,
         create_request: impl Fn() -> F,
     ) -> Result<T, StoreError> {
+        let (requester, method) = (operation.requester, operation.method);
         let mut attempt = 0;
         loop {
             let permit = self.acquire_permit(requester, method.get_direction()).await;
-            let send_request = || self.send_request(&permit, method, byte_count, attempt, create_request());
+            let send_request = || {
+                let request =
+                    create_request().map_err(|error| if is_final(&error) { error } else { error.into_transient() });
+                self.send_request(&operation, byte_count, attempt, request)
+            };
             let result = if method == Method::Put && requester.class.is_resent_early() {
                 self.resenders[requester.class as usize].send_with_duplicates(byte_count, send_request).await
             } else {
                 send_request().await
             };
             match result {
-                Err(error) if error.is_transient() => drop(permit),
+                Err(error) if !is_final(&error) => drop(permit),
                 result => return result,
             }
             self.back_off(self.choose_backoff_exponent(requester.class, method, attempt)).await;
@@ -187,29 +182,42 @@ impl Store {
         }
     }
 
-    /// Repeats a request that has no definite failure until it succeeds.
     async fn retry_until_success<T, F: Future<Output = Result<T, StoreError>>>(
         &self,
-        requester: Requester,
-        method: Method,
+        operation: Operation<'_>,
         byte_count: u64,
         create_request: impl Fn() -> F,
     ) -> T {
-        loop {
-            match self.retry_request(requester, method, byte_count, &create_request).await {
-                Ok(result) => return result,
-                Err(_) => self.back_off(3).await,
+        self.retry_request(operation, byte_count, |_| false, create_request).await.expect("no error is final")
+    }
+
+    /// Sends one GET. This is the only place where a response becomes `None`.
+    async fn get_once(&self, key: &str, range: Option<Range<u64>>) -> Result<Option<Object>, StoreError> {
+        match (self.backend.get(key, range.clone()).await, range) {
+            (Ok(object), _) => Ok(Some(object)),
+            (Err(StoreError::NotFound), _) => Ok(None),
+            (Err(StoreError::InvalidRange), Some(range)) => {
+                // Callers report a truncated object as damaged, so its listed size must confirm the 416.
+                let page = self.backend.list(key, None, 1).await?;
+                let has_range = |object: &ListedObject| object.key == key && range.start < object.size.min(range.end);
+                if page.objects.iter().any(has_range) {
+                    Err(StoreError::InvalidRange.into_transient())
+                } else {
+                    Ok(None)
+                }
             }
+            (Err(error), _) => Err(error.into_transient()),
         }
     }
 
     /// Reads `range` for callers that can do without the data. It is repeated only after a 503, a few times, since
     /// the small reads that would replace it add to the throttling.
     pub async fn try_get_range(&self, permit: Permit, key: &str, range: Range<u64>) -> Result<Bytes, StoreError> {
+        let operation = self.health.start_operation(permit.class.into(), Method::Get, key);
         let mut attempt = 0;
         loop {
             let request = self.backend.get(key, Some(range.clone()));
-            match self.send_request(&permit, Method::Get, range.end - range.start, 0, request).await {
+            match self.send_request(&operation, range.end - range.start, 0, request).await {
                 Err(StoreError::Throttled) if attempt < MAX_OPTIONAL_RETRY_COUNT => {}
                 result => return Ok(result?.bytes),
             }
@@ -218,10 +226,11 @@ impl Store {
         }
     }
 
-    /// Returns `None` if the object does not exist or ends before `range` starts.
+    /// Returns `None` only if the store answers "no such key", or if the object ends before `range` starts.
     pub async fn get(&self, requester: Requester, key: &str, range: Option<Range<u64>>) -> Option<Object> {
         let byte_count = range.as_ref().map_or(0, |range| range.end - range.start);
-        self.retry_request(requester, Method::Get, byte_count, || self.backend.get(key, range.clone())).await.ok()
+        let operation = self.health.start_operation(requester, Method::Get, key);
+        self.retry_until_success(operation, byte_count, || self.get_once(key, range.clone())).await
     }
 
     /// Like [`Self::get`], but sends `copy_count` identical requests and takes the first response.
@@ -241,14 +250,13 @@ impl Store {
             let (store, key, range, sender) = (self.clone(), key.to_owned(), range.clone(), sender.clone());
             self.environment.spawn(async move {
                 let byte_count = range.as_ref().map_or(0, |range| range.end - range.start);
-                let permit = store.acquire_permit(requester, Direction::Read).await;
+                let _permit = store.acquire_permit(requester, Direction::Read).await;
                 if sender.is_closed() {
                     return;
                 }
-                let request = store.backend.get(&key, range);
-                let result = store.send_request(&permit, Method::Get, byte_count, 0, request).await;
-                if !result.as_ref().is_err_and(StoreError::is_transient) {
-                    drop(sender.try_send(result.ok()));
+                let operation = store.health.start_operation(requester, Method::Get, &key);
+                if let Ok(object) = store.send_request(&operation, byte_count, 0, store.get_once(&key, range)).await {
+                    drop(sender.try_send(object));
                 }
             });
         }
@@ -262,7 +270,8 @@ impl Store {
     /// Writes an object whose key is never given any other content.
     pub async fn put_immutable(&self, requester: Requester, key: &str, body: Bytes) {
         let create_request = || self.backend.put(key, vec![body.clone()], PutCondition::None);
-        self.retry_until_success(requester, Method::Put, body.len() as u64, create_request).await;
+        let operation = self.health.start_operation(requester, Method::Put, key);
+        self.retry_until_success(operation, body.len() as u64, create_request).await;
         self.created_object_count.fetch_add(1, Relaxed);
     }
 
@@ -288,10 +297,13 @@ impl Store {
         condition: PutCondition,
     ) -> WriteOutcome {
         let byte_count = body.iter().map(|part| part.len() as u64).sum();
+        let refusals = self.health.start_operation(requester, Method::Put, key);
         let mut attempt = 0;
         loop {
             let create_request = || self.backend.put(key, body.clone(), condition.clone());
-            if let Ok(etag) = self.retry_request(requester, Method::Put, byte_count, create_request).await {
+            let operation = self.health.start_operation(requester, Method::Put, key);
+            let is_refusal = |error: &StoreError| *error == StoreError::PreconditionFailed;
+            if let Ok(etag) = self.retry_request(operation, byte_count, is_refusal, create_request).await {
                 return WriteOutcome::Written(etag);
             }
             match (self.get(requester, key, None).await, &condition) {
@@ -301,6 +313,11 @@ impl Store {
                 (None, PutCondition::Matches(_)) => return WriteOutcome::Missing,
                 (None, _) => {}
             }
+            // One 409 is normal while two writes of a key overlap.
+            if attempt > 0 {
+                let header = if condition == PutCondition::Absent { "If-None-Match" } else { "If-Match" };
+                refusals.record_error(&StoreError::Unavailable(format!("it refuses a PUT whose {header} holds")));
+            }
             self.back_off(attempt).await;
             attempt = attempt.saturating_add(1);
         }
@@ -308,7 +325,8 @@ impl Store {
 
     pub async fn list_page(&self, requester: Requester, prefix: &str, after: Option<&str>, limit: usize) -> ListPage {
         let limit = limit.min(MAX_KEYS_PER_REQUEST);
-        self.retry_until_success(requester, Method::List, 0, || self.backend.list(prefix, after, limit)).await
+        let operation = self.health.start_operation(requester, Method::List, prefix);
+        self.retry_until_success(operation, 0, || self.backend.list(prefix, after, limit)).await
     }
 
     /// Lists every key under `prefix` that sorts after `after`. The result is not a snapshot.
@@ -327,7 +345,18 @@ impl Store {
     /// Deletes `keys` without pacing, although each one counts against the store's write limit.
     pub async fn delete(&self, requester: Requester, keys: &[String]) {
         for batch in keys.chunks(MAX_KEYS_PER_REQUEST) {
-            self.retry_until_success(requester, Method::Delete, 0, || self.backend.delete(batch)).await;
+            let operation = self.health.start_operation(requester, Method::Delete, &batch[0]);
+            self.retry_until_success(operation, 0, || self.backend.delete(batch)).await;
         }
+    }
+
+    /// Like [`Self::delete`], but fails if the store rejects a request. Any subset of `keys` is then deleted.
+    pub async fn try_delete(&self, requester: Requester, keys: &[String]) -> Result<(), StoreError> {
+        for batch in keys.chunks(MAX_KEYS_PER_REQUEST) {
+            let operation = self.health.start_operation(requester, Method::Delete, &batch[0]);
+            let is_rejection = |error: &StoreError| matches!(error, StoreError::Rejected(_));
+            self.retry_request(operation, 0, is_rejection, || self.backend.delete(batch)).await?;
+        }
+        Ok(())
     }
 }

@@ -3,6 +3,7 @@
 mod backend;
 mod client;
 mod environment;
+mod health;
 mod probe;
 mod resend;
 mod s3;
@@ -12,6 +13,7 @@ mod throttle;
 pub use backend::{Backend, ETag, ListPage, ListedObject, MAX_KEYS_PER_REQUEST, Object, PutCondition, StoreError};
 pub use client::{Method, RequestCounters, Store, WriteOutcome};
 pub use environment::{Environment, Pool, SystemEnvironment};
+pub use health::{Failure, Health};
 pub use probe::{ProbeError, probe_store};
 pub use s3::{S3Backend, S3ConfigError, S3Options};
 pub use scheduler::{Class, Direction, Permit, Requester};

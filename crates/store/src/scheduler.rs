@@ -66,7 +66,7 @@ impl Class {
 }
 
 /// Who a request is for.
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Requester {
     pub class: Class,
     /// Requests of one class are admitted round-robin between owners. A disk's owner value is its id.

@@ -168,14 +168,16 @@ impl Disk {
     pub fn get_status(&self) -> DiskStatus {
         let state = self.state.lock();
         let durable_generation = self.progress.get_durable_generation();
-        let store_error = self.context.store.get_last_error();
-        let stall_reason = match store_error {
+        let (health, reader) = (self.context.store.health(), self.get_requester(Class::DemandRead));
+        let stall_reason = match health.get_stall_cause() {
             _ if state.close_reason.is_some() => None,
             _ if state.log.is_sealed() => Some("this host's log was sealed; the disk is being re-attached".to_owned()),
             Some(error) if !self.memory.has_capacity() => Some(format!("writes wait for memory: {error}")),
             None if !self.memory.has_capacity() => Some("writes wait for uploads to free memory".to_owned()),
             Some(error) if durable_generation < state.layers.generation => Some(format!("flushes wait: {error}")),
-            _ => None,
+            _ => health
+                .find_failure(|failure| failure.requester == reader)
+                .map(|failure| format!("reads wait: {failure}")),
         };
         DiskStatus {
             epoch: state.next_pack.epoch,

@@ -184,6 +184,9 @@ pub(super) async fn run_deletions(context: Arc<Context>) {
     loop {
         tokio::time::sleep(context.config.gc.awake_interval).await;
         let objects = std::mem::take(&mut *context.collector.pending_deletions.lock());
-        Collection::new(&context, Lane::Awake).delete_objects(&objects).await;
+        if Collection::new(&context, Lane::Awake).delete_objects(&objects).await.is_err() {
+            // The inventories no longer have these packs. The store's health reports the rejection.
+            context.collector.pending_deletions.lock().extend(objects);
+        }
     }
 }

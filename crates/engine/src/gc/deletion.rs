@@ -4,13 +4,14 @@
 //! which this host creates objects: any slower and garbage grows without bound, any faster and flushes lose requests
 //! that they need. A backlog uses only the *spare rate*, which grows while the store does not throttle.
 
+use std::ops::Range;
 use std::time::Duration;
 
-use futures::{StreamExt, stream};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::Mutex as AsyncMutex;
 use tokio::time::Instant;
-use wakedisk_store::{Direction, MAX_KEYS_PER_REQUEST, Requester, Store};
+use wakedisk_store::{Direction, MAX_KEYS_PER_REQUEST, Requester, Store, StoreError};
 
 use super::limiter::Lane;
 use crate::context::Context;
@@ -98,19 +99,32 @@ impl DeletionPacer {
 impl Context {
     /// Deletes `keys` at the pace that the store allows, ahead of the garbage of sleeping disks.
     pub async fn delete_keys(&self, requester: Requester, keys: &[String]) {
-        self.delete_keys_in_lane(requester, Lane::Awake, keys).await;
+        self.admit_batches(Lane::Awake, keys)
+            .for_each_concurrent(CONCURRENT_BATCH_COUNT, |batch| self.store.delete(requester, &keys[batch]))
+            .await;
     }
 
-    pub(super) async fn delete_keys_in_lane(&self, requester: Requester, lane: Lane, keys: &[String]) {
-        let admit_batch = |start: usize| async move {
+    /// Like [`Self::delete_keys`], but stops at the first request that the store rejects.
+    pub(super) async fn try_delete_keys(
+        &self,
+        requester: Requester,
+        lane: Lane,
+        keys: &[String],
+    ) -> Result<(), StoreError> {
+        self.admit_batches(lane, keys)
+            .map(Ok)
+            .try_for_each_concurrent(CONCURRENT_BATCH_COUNT, |batch| self.store.try_delete(requester, &keys[batch]))
+            .await
+    }
+
+    /// Yields consecutive index ranges of `keys`, each when it may be deleted.
+    fn admit_batches(&self, lane: Lane, keys: &[String]) -> impl Stream<Item = Range<usize>> {
+        stream::unfold(0, move |start: usize| async move {
             if start == keys.len() {
                 return None;
             }
             let end = start + self.collector.deletions.admit_batch(&self.store, lane, keys.len() - start).await;
             Some((start..end, end))
-        };
-        stream::unfold(0, admit_batch)
-            .for_each_concurrent(CONCURRENT_BATCH_COUNT, |batch| self.store.delete(requester, &keys[batch]))
-            .await;
+        })
     }
 }

@@ -37,6 +37,7 @@ pub(crate) use self::roots::{Inventory, add_to_inventory, get_manifest_usage};
 pub(crate) use self::slots::delete_truncated_slots;
 use crate::Metric;
 use crate::context::Context;
+use crate::error::{EngineError, Result};
 
 /// Bounds the heads that are remembered as having no garbage, at about 50 bytes each.
 const MAX_SETTLED_COUNT: u64 = 1 << 20;
@@ -176,7 +177,11 @@ impl Collector {
             Metric::from_count("gc_deleted_objects", "Packs and pins that GC deleted", totals.deleted_object_count),
             Metric::from_count("gc_deleted_bytes", "Bytes that GC deleted", totals.deleted_bytes),
             Metric::from_count("gc_moved_bytes", "Live bytes that compaction rewrote", totals.moved_bytes),
-            Metric::from_count("gc_errors", "Disks that GC skipped because of damage", totals.error_count),
+            Metric::from_count(
+                "gc_errors",
+                "Disks that GC skipped because of damage or a rejected delete",
+                totals.error_count,
+            ),
         ]
     }
 }
@@ -213,7 +218,7 @@ impl<'a> Collection<'a> {
         totals.into_iter().chain(self.report).for_each(|report| update(&mut report.lock()));
     }
 
-    fn report_error(self, key: &DiskKey, error: &crate::EngineError) {
+    fn report_error(self, key: &DiskKey, error: &EngineError) {
         tracing::error!(disk = %key.name, %error, "GC skips the disk");
         self.update_reports(|report| report.add_error(format!("disk {}: {error}", key.name)));
     }
@@ -248,23 +253,26 @@ impl<'a> Collection<'a> {
         }
     }
 
-    /// Deletes objects, given by key and size.
-    async fn delete_objects(self, objects: &[(String, u64)]) {
+    /// Deletes objects, given by key and size. Fails if the store rejects a request.
+    async fn delete_objects(self, objects: &[(String, u64)]) -> Result<()> {
         let delete_batch = async |batch: &[(String, u64)]| {
             if !self.is_dry_run {
                 self.charge_operations(batch.len()).await;
                 let keys: Vec<String> = batch.iter().map(|(key, _)| key.clone()).collect();
-                self.context.delete_keys_in_lane(self.get_requester(), self.lane, &keys).await;
+                let result = self.context.try_delete_keys(self.get_requester(), self.lane, &keys).await;
+                result.map_err(|error| EngineError::Store(format!("cannot delete garbage: {error}")))?;
             }
             self.update_reports(|report| {
                 report.deleted_object_count += batch.len() as u64;
                 report.deleted_bytes += batch.iter().map(|(_, size)| size).sum::<u64>();
             });
+            Ok::<_, EngineError>(())
         };
         // Eight batches are enough for one disk to use the whole rate at the store's usual latency.
         let batch_size = self.context.collector.limiter.get_batch_size();
         for batches in objects.chunks(batch_size * 8) {
-            futures::future::join_all(batches.chunks(batch_size).map(delete_batch)).await;
+            futures::future::try_join_all(batches.chunks(batch_size).map(delete_batch)).await?;
         }
+        Ok(())
     }
 }

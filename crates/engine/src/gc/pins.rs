@@ -37,7 +37,7 @@ impl Collection<'_> {
                 if self.is_pin_needed(&object).await? {
                     return Ok(false);
                 }
-                self.delete_objects(&[(object.key.clone(), object.size)]).await;
+                self.delete_objects(&[(object.key.clone(), object.size)]).await?;
                 after = Some(object.key);
             }
             if !page.is_truncated {

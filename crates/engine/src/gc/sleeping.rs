@@ -7,7 +7,7 @@ use wakedisk_store::{Class, ETag, ListedObject};
 
 use super::Collection;
 use super::compaction::{Rewrite, Victim, choose_victims, move_fragments, select_unchanged};
-use crate::error::Result;
+use crate::error::{EngineError, Result};
 use crate::heads::{HeadWrite, StoredHead};
 use crate::lifecycle::mark_deleted;
 use crate::manifest::Manifest;
@@ -49,7 +49,7 @@ impl Collection<'_> {
         };
         // The pages of a head version that has been replaced are garbage, so their absence is no damage.
         let current = self.context.read_existing_head(self.get_requester(), key).await;
-        if current.ok().is_none_or(|current| Some(current.etag) == version) {
+        if matches!(error, EngineError::Store(_)) || current.ok().is_none_or(|current| Some(current.etag) == version) {
             self.report_error(key, &error);
         }
         Outcome::default()
@@ -77,7 +77,7 @@ impl Collection<'_> {
             if is_awake_swept {
                 let (roots, mut inventory) =
                     futures::join!(self.load_roots(&stored.head), self.list_packs(stored.head.id));
-                self.delete_objects(&roots?.extract_garbage(&stored.head, &mut inventory)).await;
+                self.delete_objects(&roots?.extract_garbage(&stored.head, &mut inventory)).await?;
             }
             return Ok(Outcome::default());
         }
@@ -95,7 +95,7 @@ impl Collection<'_> {
             let head = &stored.head;
             let (roots, mut inventory) = futures::join!(self.load_roots(head), self.list_packs(head.id));
             let roots = roots?;
-            self.delete_objects(&roots.extract_garbage(head, &mut inventory)).await;
+            self.delete_objects(&roots.extract_garbage(head, &mut inventory)).await?;
             if head.state == DiskState::Deleted {
                 return self.finalize_tombstone(stored).await;
             }
@@ -162,7 +162,7 @@ impl Collection<'_> {
             let pin = PinId { disk_id: parent.disk_id, snapshot_id: parent.snapshot_id, owner_id: head.id };
             pins.push((keys::format_pin_key(pin), 0));
         }
-        self.delete_objects(&pins).await;
+        self.delete_objects(&pins).await?;
         if !head.is_final_tombstone() {
             self.swap_head(&mut stored, Head::new_final_tombstone(head.id)).await?;
         }

@@ -91,6 +91,7 @@ impl Engine {
     }
 
     pub(super) async fn delete_pin(&self, pin: PinId) {
-        self.context.store.delete(Class::Control.into(), &[keys::format_pin_key(pin)]).await;
+        // GC deletes a pin that stays, and the store's health reports the rejection.
+        _ = self.context.store.try_delete(Class::Control.into(), &[keys::format_pin_key(pin)]).await;
     }
 }

@@ -91,7 +91,7 @@ impl Action for GcArgs {
     }
 
     fn check_output(&self, report: &GcReport) -> anyhow::Result<()> {
-        check_damage(report.error_count, "damaged disks that were skipped")
+        check_damage(report.error_count, "disks that were skipped because of errors")
     }
 }
 

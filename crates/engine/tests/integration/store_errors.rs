@@ -1,0 +1,146 @@
+//! A failed request is never taken for absence, and one that keeps failing is reported for as long as it does.
+
+use std::time::Duration;
+
+use wakedisk_block::{BLOCK_SIZE, BlockDevice};
+use wakedisk_sim::{Fault, Method};
+use wakedisk_store::StoreError;
+
+use crate::fixture::{Cluster, Host, parse_name, sleep_seconds};
+
+const UNEXPECTED_ERRORS: [StoreError; 2] = [StoreError::PreconditionFailed, StoreError::InvalidRange];
+
+fn create_denial() -> StoreError {
+    StoreError::Rejected("AccessDenied".to_owned())
+}
+
+fn refuse_requests(host: &Host, method: Method, prefix: &str, error: StoreError) {
+    let prefix = prefix.to_owned();
+    host.connection.set_interceptor(move |request| {
+        (request.method == method && request.key.starts_with(&prefix)).then(|| Fault::Refuse(error.clone()))
+    });
+}
+
+/// Returns `METHOD CAUSE` for each `store_persistent_failure` gauge that is set.
+fn get_failing_labels(host: &Host) -> Vec<String> {
+    let metrics = host
+        .engine
+        .get_metrics()
+        .into_iter()
+        .filter(|metric| metric.name == "store_persistent_failure" && metric.value > 0.0);
+    metrics.map(|metric| format!("{} {}", metric.labels[0].1, metric.labels[1].1)).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn keeps_the_data_of_a_fork_after_a_failed_read_of_its_pin() {
+    for error in UNEXPECTED_ERRORS {
+        let cluster = Cluster::default();
+        let host = cluster.start_host().await;
+        let image = host.create_filled_disk("base", 64).await;
+        host.create_snapshot("base", "v1").await;
+        host.create_fork("fork", "base", "v1").await;
+        host.delete_disk("base").await;
+        let sent = host.inject_fault(Method::Get, "pins/", 0, Fault::Refuse(error));
+        host.collect_garbage().await;
+        assert!(sent.is_cancelled());
+        cluster.assert_content("fork", &image).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn wakes_and_reads_a_disk_after_unexpected_responses() {
+    for (error, read_hedge_count) in UNEXPECTED_ERRORS.iter().flat_map(|error| [(error, 1), (error, 2)]) {
+        for prefix in ["heads/", "packs/"] {
+            let cluster = Cluster::default();
+            let image = cluster.start_host().await.create_filled_disk("disk", 64).await;
+            let host = cluster.start_configured_host(|config| config.read_hedge_count = read_hedge_count).await;
+            refuse_requests(&host, Method::Get, prefix, error.clone());
+            let repair_store = async {
+                sleep_seconds(3).await;
+                host.connection.clear_interceptor();
+            };
+            tokio::join!(repair_store, async { image.assert_equal(&*host.wake_disk("disk").await).await });
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn reports_a_failing_read_while_other_requests_succeed() {
+    for (error, expected_labels) in
+        [(create_denial(), "get rejected"), (StoreError::Unavailable("InternalError".to_owned()), "get unavailable")]
+    {
+        let cluster = Cluster::default();
+        let writer = cluster.start_host().await;
+        let image = writer.create_filled_disk("disk", 64).await;
+        let pack_key = cluster.store.list_keys("packs/").remove(0);
+        let other_image = writer.create_filled_disk("other", 64).await;
+        let host = cluster.start_host().await;
+        let (disk, other_disk) = (host.wake_disk("disk").await, host.wake_disk("other").await);
+        sleep_seconds(60).await;
+        refuse_requests(&host, Method::Get, pack_key.rsplit_once('/').unwrap().0, error.clone());
+        let check_reports = async {
+            sleep_seconds(5).await;
+            for _ in 0..100 {
+                sleep_seconds(1).await;
+                other_image.assert_equal(&other_disk).await;
+                assert!(disk.get_status().stall_reason.unwrap().starts_with(&format!("reads wait: {error}")));
+                assert_eq!(other_disk.get_status().stall_reason, None);
+                assert!(host.engine.get_store_error().unwrap().starts_with(&format!("{error} (get packs/")));
+                assert_eq!(get_failing_labels(&host), [expected_labels]);
+            }
+            host.connection.clear_interceptor();
+        };
+        assert_eq!(tokio::join!(disk.read(0, BLOCK_SIZE), check_reports).0.unwrap(), image.get_block(0));
+        assert_eq!((disk.get_status().stall_reason, host.engine.get_store_error()), (None, None));
+        assert_eq!(get_failing_labels(&host), [""; 0]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn reports_a_swap_that_is_refused_although_its_condition_holds() {
+    let cluster = Cluster::default();
+    let host = cluster.start_host().await;
+    host.create_filled_disk("disk", 1).await;
+    refuse_requests(&host, Method::Put, "heads/", StoreError::PreconditionFailed);
+    let check_report = async {
+        sleep_seconds(10).await;
+        assert!(host.engine.get_store_error().unwrap().contains("If-Match"));
+        host.connection.clear_interceptor();
+    };
+    tokio::join!(host.wake_disk("disk"), check_report);
+    assert_eq!(host.engine.get_store_error(), None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn reports_the_rejection_of_a_cancelled_request_for_a_limited_time() {
+    let cluster = Cluster::default();
+    let host = cluster.start_host().await;
+    refuse_requests(&host, Method::Put, "heads/", create_denial());
+    let name = parse_name("disk");
+    assert!(tokio::time::timeout(Duration::from_secs(5), host.engine.create_disk(&name, 1 << 30)).await.is_err());
+    sleep_seconds(10).await;
+    assert!(host.engine.get_store_error().unwrap().contains("AccessDenied"));
+    sleep_seconds(30).await;
+    assert_eq!(host.engine.get_store_error(), None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn collection_fails_while_deletes_are_denied_and_leaks_nothing() {
+    let cluster = Cluster::default();
+    let host = cluster.start_host().await;
+    host.create_filled_disk("disk", 64).await;
+    host.delete_disk("disk").await;
+    refuse_requests(&host, Method::Delete, "packs/", create_denial());
+    let report = tokio::time::timeout(Duration::from_secs(60), host.run_collection(Default::default())).await.unwrap();
+    assert_eq!((report.error_count, report.deleted_object_count), (1, 0));
+    assert!(report.errors[0].contains("AccessDenied"));
+    sleep_seconds(600).await;
+    assert!(host.engine.get_deletion_error().unwrap().contains("AccessDenied"));
+    assert_eq!(get_failing_labels(&host), ["delete rejected"]);
+    assert_eq!((host.get_metric("gc_errors"), host.engine.get_store_error()), (1.0, None));
+
+    host.connection.clear_interceptor();
+    host.collect_garbage().await;
+    cluster.assert_no_data();
+    assert_eq!(host.engine.get_deletion_error(), None);
+}
