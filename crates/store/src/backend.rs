@@ -27,6 +27,16 @@ pub enum PutCondition {
     Matches(ETag),
 }
 
+impl PutCondition {
+    pub(crate) fn get_name(&self) -> &'static str {
+        match self {
+            Self::None => "empty condition",
+            Self::Absent => "If-None-Match",
+            Self::Matches(_) => "If-Match",
+        }
+    }
+}
+
 #[derive(Debug, Clone)]
 pub struct ListedObject {
     pub key: String,
@@ -89,4 +99,7 @@ pub trait Backend: Send + Sync + 'static {
 
     /// Deletes up to [`MAX_KEYS_PER_REQUEST`] keys. An absent key is no error; on error, any subset was deleted.
     async fn delete(&self, keys: &[String]) -> Result<(), StoreError>;
+
+    /// Sets whether `If-Match` quotes its ETag, as HTTP requires. Ceph RGW 16 matches only an unquoted one.
+    fn set_etag_quoting(&self, _is_quoted: bool) {}
 }

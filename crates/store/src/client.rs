@@ -315,7 +315,7 @@ impl Store {
             }
             // One 409 is normal while two writes of a key overlap.
             if attempt > 0 {
-                let header = if condition == PutCondition::Absent { "If-None-Match" } else { "If-Match" };
+                let header = condition.get_name();
                 refusals.record_error(&StoreError::Unavailable(format!("it refuses a PUT whose {header} holds")));
             }
             self.back_off(attempt).await;

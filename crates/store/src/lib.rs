@@ -2,11 +2,13 @@
 
 mod backend;
 mod client;
+mod credentials;
 mod environment;
 mod health;
 mod probe;
 mod resend;
 mod s3;
+mod s3_options;
 mod scheduler;
 mod throttle;
 
@@ -15,5 +17,6 @@ pub use client::{Method, RequestCounters, Store, WriteOutcome};
 pub use environment::{Environment, Pool, SystemEnvironment};
 pub use health::{Failure, Health};
 pub use probe::{ProbeError, probe_store};
-pub use s3::{S3Backend, S3ConfigError, S3Options};
+pub use s3::S3Backend;
+pub use s3_options::{S3ConfigError, S3Options};
 pub use scheduler::{Class, Direction, Permit, Requester};

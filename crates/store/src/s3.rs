@@ -1,8 +1,8 @@
 //! A [`Backend`] for Amazon S3 and compatible stores.
 
-use std::collections::BTreeMap;
 use std::error::Error;
 use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -16,7 +16,10 @@ use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::path::Path;
 use object_store::{ClientOptions, GetOptions, ObjectStore, PutMode, RetryConfig, UpdateVersion};
 
-use crate::{Backend, ETag, ListPage, ListedObject, MAX_KEYS_PER_REQUEST, Object, PutCondition, StoreError};
+use crate::{
+    Backend, ETag, ListPage, ListedObject, MAX_KEYS_PER_REQUEST, Object, PutCondition, S3ConfigError, S3Options,
+    StoreError,
+};
 
 /// Allows for one retransmitted SYN.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -24,79 +27,13 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const POOL_IDLE_TIMEOUT: Duration = Duration::from_secs(15);
 const MAX_MESSAGE_LENGTH: usize = 300;
 
-#[derive(Debug, thiserror::Error)]
-pub enum S3ConfigError {
-    #[error("store URL {url:?} is not s3://BUCKET/PREFIX: {reason}")]
-    InvalidUrl { url: String, reason: String },
-    #[error("endpoint {0:?} (AWS_ENDPOINT_URL) is not http://HOST[:PORT] or https://HOST[:PORT]")]
-    InvalidEndpoint(String),
-    #[error("endpoint {0:?} is not encrypted: set AWS_ALLOW_HTTP=true to use it")]
-    HttpNotAllowed(String),
-    #[error(
-        "no object store credentials: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or enable instance credentials"
-    )]
-    MissingCredentials,
-    #[error("invalid object store configuration: {0}")]
-    Invalid(String),
-}
-
-/// Has no `Debug` implementation, because it holds the secret access key.
-#[derive(Clone)]
-pub struct S3Options {
-    /// The standard `AWS_*` variables, by name.
-    pub variables: BTreeMap<String, String>,
-    /// Without static credentials, use the web identity, container or instance metadata provider.
-    pub use_instance_credentials: bool,
-}
-
-impl S3Options {
-    pub fn from_environment() -> Self {
-        let variables = std::env::vars_os()
-            .filter_map(|(name, value)| Some((name.into_string().ok()?, value.into_string().ok()?)))
-            .filter(|(name, value)| name.starts_with("AWS_") && !value.is_empty());
-        Self { variables: variables.collect(), use_instance_credentials: false }
-    }
-
-    /// Static credentials for `endpoint`, which may be unencrypted. Ignores the environment.
-    pub fn for_endpoint(endpoint: &str, access_key_id: &str, secret_access_key: &str) -> Self {
-        let variables = [
-            ("AWS_ENDPOINT_URL", endpoint),
-            ("AWS_ACCESS_KEY_ID", access_key_id),
-            ("AWS_SECRET_ACCESS_KEY", secret_access_key),
-            ("AWS_ALLOW_HTTP", "true"),
-        ];
-        let variables = variables.into_iter().map(|(name, value)| (name.to_owned(), value.to_owned())).collect();
-        Self { variables, use_instance_credentials: false }
-    }
-
-    fn get_variable(&self, name: &str) -> Option<&str> {
-        self.variables.get(name).map(String::as_str)
-    }
-
-    fn validate(&self) -> Result<(), S3ConfigError> {
-        let has_credentials = self.get_variable("AWS_ACCESS_KEY_ID").and(self.get_variable("AWS_SECRET_ACCESS_KEY"));
-        if has_credentials.is_none() && !self.use_instance_credentials {
-            return Err(S3ConfigError::MissingCredentials);
-        }
-        let endpoint_names = ["AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL", "AWS_ENDPOINT"];
-        let Some(endpoint) = endpoint_names.iter().find_map(|name| self.get_variable(name)) else { return Ok(()) };
-        let allows_http = self
-            .get_variable("AWS_ALLOW_HTTP")
-            .is_some_and(|value| matches!(value.to_ascii_lowercase().as_str(), "1" | "true" | "on" | "yes" | "y"));
-        match url::Url::parse(endpoint).as_ref().map(url::Url::scheme) {
-            Ok("http") if !allows_http => Err(S3ConfigError::HttpNotAllowed(endpoint.to_owned())),
-            Ok("http" | "https") => Ok(()),
-            _ => Err(S3ConfigError::InvalidEndpoint(endpoint.to_owned())),
-        }
-    }
-}
-
 /// Never retries and has no request timeout: the caller applies both.
 #[derive(Debug)]
 pub struct S3Backend {
     client: AmazonS3,
     /// Empty, or ends with '/'.
     prefix: String,
+    is_etag_quoted: AtomicBool,
 }
 
 impl S3Backend {
@@ -104,28 +41,23 @@ impl S3Backend {
     pub fn new(url: &str, options: &S3Options) -> Result<Self, S3ConfigError> {
         let (bucket, prefix) =
             parse_store_url(url).map_err(|reason| S3ConfigError::InvalidUrl { url: url.to_owned(), reason })?;
-        options.validate()?;
         let client_options = ClientOptions::new()
             .with_timeout_disabled()
             .with_connect_timeout(CONNECT_TIMEOUT)
             .with_pool_idle_timeout(POOL_IDLE_TIMEOUT);
         // The store verifies each upload by its CRC, which is 30 times as fast as the SHA-256 of a signed payload.
-        let mut builder = AmazonS3Builder::new()
+        let builder = AmazonS3Builder::new()
             .with_client_options(client_options)
             .with_unsigned_payload(true)
             .with_checksum_algorithm(Checksum::CRC64NVME);
-        for (name, value) in &options.variables {
-            if let Ok(key) = name.to_ascii_lowercase().parse() {
-                builder = builder.with_config(key, value);
-            }
-        }
-        let client = builder
+        let client = options
+            .configure_builder(builder)?
             .with_bucket_name(bucket)
             .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
             .with_http_connector(ClassifyingConnector)
             .build()
             .map_err(|error| S3ConfigError::Invalid(describe_error(&error)))?;
-        Ok(Self { client, prefix })
+        Ok(Self { client, prefix, is_etag_quoted: AtomicBool::new(true) })
     }
 
     fn get_path(&self, key: &str) -> Result<Path, StoreError> {
@@ -153,7 +85,8 @@ impl Backend for S3Backend {
             PutCondition::None => PutMode::Overwrite,
             PutCondition::Absent => PutMode::Create,
             PutCondition::Matches(ETag(etag)) => {
-                PutMode::Update(UpdateVersion { e_tag: Some(format!("\"{etag}\"")), version: None })
+                let etag = if self.is_etag_quoted.load(Relaxed) { format!("\"{etag}\"") } else { etag };
+                PutMode::Update(UpdateVersion { e_tag: Some(etag), version: None })
             }
         };
         let result = self.client.put_opts(&self.get_path(key)?, body.into_iter().collect(), mode.into()).await;
@@ -195,6 +128,10 @@ impl Backend for S3Backend {
         let results = self.client.delete_stream(futures::stream::iter(paths).map(Ok).boxed());
         results.try_for_each(async |_| Ok(())).await.map_err(classify_error)
     }
+
+    fn set_etag_quoting(&self, is_quoted: bool) {
+        self.is_etag_quoted.store(is_quoted, Relaxed);
+    }
 }
 
 /// Returns the bucket and the prefix.
@@ -233,14 +170,27 @@ struct ClassifyingService(HttpClient);
 #[async_trait]
 impl HttpService for ClassifyingService {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let is_listing = request.uri().query().is_some_and(|query| query.split('&').any(|pair| pair == "list-type=2"));
         let response = self.0.execute(request).await?;
         let status = response.status();
-        if status.is_success() {
+        if status.is_success() && !is_listing {
             return Ok(response);
         }
-        let body = response.into_body().bytes().await?;
-        Err(HttpError::new(HttpErrorKind::Unknown, classify_response(status.as_u16(), &String::from_utf8_lossy(&body))))
+        let (parts, body) = response.into_parts();
+        let body = body.bytes().await?;
+        let text = String::from_utf8_lossy(&body);
+        if status.is_success() && is_valid_listing(&text) {
+            return Ok(HttpResponse::from_parts(parts, body.into()));
+        }
+        Err(HttpError::new(HttpErrorKind::Unknown, classify_response(status.as_u16(), &text)))
     }
+}
+
+/// `object_store` parses any XML, such as a proxy's error page, as an empty listing. It also takes a truncated page
+/// without a continuation token for the last one.
+fn is_valid_listing(body: &str) -> bool {
+    body.contains("</ListBucketResult>")
+        && (!body.contains("<IsTruncated>true<") || body.contains("<NextContinuationToken>"))
 }
 
 fn classify_response(status: u16, body: &str) -> StoreError {

@@ -5,7 +5,7 @@ use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt};
 use wakedisk_dev_cluster::Minio;
 use wakedisk_dev_store::{DEFAULT_BUCKET, DevStore, DevStoreArgs, SECRET_ACCESS_KEY};
-use wakedisk_store::{Backend, ETag, PutCondition, S3Backend, S3Options, StoreError};
+use wakedisk_store::{Backend, ETag, PutCondition, S3Backend, S3Options, StoreError, SystemEnvironment, probe_store};
 
 const ACCESS_KEY_ID: &str = Minio::ACCESS_KEY_ID;
 const RACING_WRITER_COUNT: usize = 16;
@@ -130,6 +130,7 @@ async fn check_rejection(backend: S3Backend, expected_code: &str) {
 
 async fn check_contract(endpoint: &str) {
     let open_prefix = |prefix| create_backend(endpoint, DEFAULT_BUCKET, prefix, SECRET_ACCESS_KEY);
+    probe_store(&open_prefix(""), &SystemEnvironment::new()).await.unwrap();
     check_reads(open_prefix("")).await;
     check_conditional_writes(open_prefix("conditions")).await;
     check_listing_and_deletion(open_prefix("nested/prefix/")).await;

@@ -96,3 +96,36 @@ async fn partitioned_host_loses_its_disk_without_a_false_acknowledgement() {
         fixture.take_over(&guests, 2).await;
     }
 }
+
+#[tokio::test]
+async fn aws_variables_are_trimmed_or_refused_by_name() {
+    let fixture = Fixture::start(StoreKind::DevStore, 0).await;
+    let (access, directory) = (fixture.cluster.store_access(), fixture.cluster.directory());
+    let build_command = || {
+        let mut command = std::process::Command::new(BINARY);
+        access.configure_command(&mut command);
+        command
+            .args(["host", "--listen", "127.0.0.1:0", "--store", &access.url])
+            .env(wakedisk_api::TOKEN_VARIABLE, fixture.cluster.token());
+        command.arg("--cache-dir").arg(directory.join("cache")).arg("--socket-dir").arg(directory.join("sockets"));
+        command
+    };
+    let mut command = build_command();
+    for (name, value) in [
+        ("AWS_ENDPOINT_URL", &*access.endpoint),
+        ("AWS_ACCESS_KEY_ID", &access.access_key_id),
+        ("AWS_SECRET_ACCESS_KEY", &access.secret_access_key),
+        ("AWS_REGION", "us-east-1"),
+        ("AWS_ALLOW_HTTP", "true"),
+    ] {
+        let output = build_command().env(name, format!("{value}\n{value}")).output().unwrap();
+        assert!(String::from_utf8_lossy(&output.stderr).contains(&format!("{name} contains")), "{output:?}");
+        command.env(name, format!("\u{feff}{value}\r\n"));
+    }
+    let log_path = directory.join("host.log");
+    let process = wakedisk_dev_cluster::Process::spawn("host", command, &log_path).unwrap();
+    process
+        .wait_until_ready(|| async { std::fs::read_to_string(&log_path).unwrap().contains("listening on") })
+        .await
+        .unwrap();
+}

@@ -1,0 +1,176 @@
+//! The probe and `S3Backend` behind a proxy that makes `dev-store` deviate from S3.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::{Body, to_bytes};
+use axum::extract::Request;
+use axum::http::request::Parts;
+use axum::http::{Method, StatusCode};
+use axum::response::{IntoResponse, Response};
+use wakedisk_dev_store::{DEFAULT_BUCKET, DevStore, DevStoreArgs, SECRET_ACCESS_KEY};
+use wakedisk_store::{
+    Backend, Class, PutCondition, S3Backend, S3Options, Store, StoreError, SystemEnvironment, probe_store,
+};
+
+/// Returns the status and body of the proxy's own response, or `None` to forward the request.
+type Rule = fn(&Parts) -> Option<(u16, &'static str)>;
+
+const DENIAL: (u16, &str) = (403, "<Error><Code>AccessDenied</Code></Error>");
+const EMPTY_LISTING: (u16, &str) = (200, "<ListBucketResult></ListBucketResult>");
+
+async fn start_proxy(rule: impl Fn(&Parts) -> Option<(u16, &'static str)> + Copy + Send + Sync + 'static) -> S3Options {
+    let store = Arc::new(DevStore::start(&DevStoreArgs::for_tests()).await.unwrap());
+    let client = reqwest::Client::builder().no_proxy().build().unwrap();
+    let handle_request = move |request: Request| async move {
+        let (parts, body) = request.into_parts();
+        let body = to_bytes(body, usize::MAX).await.unwrap();
+        if let Some((status, body)) = rule(&parts) {
+            let headers = [
+                ("etag", "\"proxy\""),
+                ("last-modified", "Thu, 01 Jan 2026 00:00:00 GMT"),
+                ("content-range", "bytes 2-4/10"),
+            ];
+            return (StatusCode::from_u16(status).unwrap(), headers, body).into_response();
+        }
+        let request = client.request(parts.method, format!("{}{}", store.endpoint(), parts.uri));
+        Response::<reqwest::Body>::from(request.headers(parts.headers).body(body).send().await.unwrap()).map(Body::new)
+    };
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let endpoint = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(handle_request)).into_future());
+    S3Options::for_endpoint(&endpoint, "old-key", SECRET_ACCESS_KEY)
+}
+
+fn create_backend(options: &S3Options) -> S3Backend {
+    S3Backend::new(&format!("s3://{DEFAULT_BUCKET}"), options).unwrap()
+}
+
+fn has_header(request: &Parts, name: &str, text: &str) -> bool {
+    request.headers.get(name).is_some_and(|value| value.to_str().unwrap().contains(text))
+}
+
+/// The probe sends a body of seven bytes with each condition that must fail.
+fn has_false_condition(request: &Parts, header: &str) -> bool {
+    has_header(request, header, "") && has_header(request, "content-length", "7")
+}
+
+fn has_query(request: &Parts, text: &str) -> bool {
+    request.uri.query().is_some_and(|query| query.contains(text))
+}
+
+async fn wait_until(is_satisfied: impl AsyncFn() -> bool) {
+    let poll = async {
+        while !is_satisfied().await {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), poll).await.unwrap();
+}
+
+#[tokio::test]
+async fn probe_names_each_deviation() {
+    let cases: [(Rule, &str); 14] = [
+        (|request| has_false_condition(request, "if-none-match").then_some((200, "")), "ignores If-None-Match"),
+        (|request| has_false_condition(request, "if-match").then_some((200, "")), "ignores If-Match"),
+        (|request| has_header(request, "if-none-match", "").then_some((412, "")), "whose If-None-Match holds"),
+        (|request| has_header(request, "if-match", "").then_some((412, "")), "whose If-Match holds"),
+        (|request| has_header(request, "range", "=2-").then_some((206, "012")), "Range 2..5"),
+        (|request| has_header(request, "range", "=7-").then_some((416, "")), "Range 7..100"),
+        (
+            |request| (request.method == Method::GET && request.uri.path().ends_with("/0")).then_some((200, "stale")),
+            "stale",
+        ),
+        (|request| request.uri.path().ends_with("/3").then_some((404, "no route")), "HTTP 404"),
+        (|request| request.uri.path().ends_with("/3").then_some(DENIAL), "check of GET"),
+        (|request| has_query(request, "list-type").then_some(DENIAL), "check of LIST"),
+        (|request| has_query(request, "list-type").then_some(EMPTY_LISTING), "returned []"),
+        (|request| has_query(request, "start-after").then_some(EMPTY_LISTING), "LIST with start-after"),
+        (|request| has_query(request, "delete").then_some(DENIAL), "check of DELETE"),
+        (
+            |request| {
+                has_query(request, "delete")
+                    .then_some((200, "<DeleteResult><Deleted><Key>a</Key></Deleted></DeleteResult>"))
+            },
+            "LIST after DELETE",
+        ),
+    ];
+    let environment = SystemEnvironment::new();
+    for (rule, expected) in cases {
+        let error = probe_store(&create_backend(&start_proxy(rule).await), &environment).await.expect_err(expected);
+        assert!(error.to_string().contains(expected), "expected={expected} error={error}");
+    }
+}
+
+#[tokio::test]
+async fn swaps_on_a_store_that_accepts_only_one_form_of_if_match() {
+    for is_quoted in [true, false] {
+        let rule = move |request: &Parts| {
+            (has_header(request, "if-match", "") && has_header(request, "if-match", "\"") != is_quoted)
+                .then_some((412, ""))
+        };
+        let backend = create_backend(&start_proxy(rule).await);
+        probe_store(&backend, &SystemEnvironment::new()).await.unwrap();
+        assert!(backend.list("", None, 1).await.unwrap().objects.is_empty());
+        let etag = backend.put("key", vec!["old".into()], PutCondition::Absent).await.unwrap();
+        backend.put("key", vec!["new".into()], PutCondition::Matches(etag)).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn no_failure_is_taken_for_an_absent_object() {
+    let environment = Arc::new(SystemEnvironment::new());
+    for response in
+        [(304, ""), (404, ""), (404, "<Error><Code>NoSuchBucket</Code></Error>"), (409, ""), (412, ""), (416, "")]
+    {
+        let store =
+            Store::new(Arc::new(create_backend(&start_proxy(move |_| Some(response)).await)), environment.clone());
+        tokio::select! {
+            object = store.get(Class::Control.into(), "key", None) => panic!("response={response:?} object={object:?}"),
+            () = wait_until(async || store.health().find_failure(|failure| failure.key == "key").is_some()) => {}
+        }
+    }
+}
+
+#[tokio::test]
+async fn no_failure_is_taken_for_an_empty_listing() {
+    for body in [
+        "<html><body>maintenance</body></html>",
+        "<Error><Code>InternalError</Code></Error>",
+        "<ListBucketResult><IsTruncated>true</IsTruncated></ListBucketResult>",
+    ] {
+        let backend = create_backend(&start_proxy(move |_| Some((200, body))).await);
+        backend.list("pins/", None, 10).await.expect_err(body);
+    }
+}
+
+#[tokio::test]
+async fn follows_the_credentials_file_unless_the_environment_has_another_key() {
+    let rule: Rule = |request| {
+        let is_valid =
+            has_header(request, "authorization", "=new-key/") && has_header(request, "x-amz-security-token", "a#b;c==");
+        (!is_valid).then_some(DENIAL)
+    };
+    let (mut options, file) = (start_proxy(rule).await, tempfile::NamedTempFile::new().unwrap());
+    let write_credentials = |key_id: &str| {
+        let keys = format!("aws_access_key_id = {key_id}\r\naws_secret_access_key={SECRET_ACCESS_KEY}\r\n");
+        std::fs::write(&file, format!("\u{feff}[hosts]\r\n# comment\r\n{keys}aws_session_token = a#b;c==\r\n"))
+            .unwrap();
+    };
+    options.variables.insert("AWS_SHARED_CREDENTIALS_FILE".to_owned(), file.path().display().to_string());
+    options.variables.insert("AWS_PROFILE".to_owned(), "hosts".to_owned());
+    options.variables.insert("AWS_ACCESS_KEY_ID".to_owned(), "other-key".to_owned());
+    write_credentials("old-key");
+    let static_backend = create_backend(&options);
+    options.variables.remove("AWS_ACCESS_KEY_ID");
+    let backend = create_backend(&options);
+    let is_accepted = async |backend: &S3Backend| backend.get("key", None).await.unwrap_err() == StoreError::NotFound;
+    assert!(!is_accepted(&backend).await);
+    write_credentials("new-key");
+    wait_until(async || is_accepted(&backend).await).await;
+
+    std::fs::write(&file, "").unwrap();
+    tokio::time::sleep(Duration::from_millis(1500)).await;
+    assert!(is_accepted(&backend).await && !is_accepted(&static_backend).await);
+    assert!(S3Backend::new("s3://data", &options).unwrap_err().to_string().contains("AWS_SHARED_CREDENTIALS_FILE"));
+}
