@@ -26,3 +26,8 @@ if ! command -v minio >/dev/null && [[ ! -x target/tools/bin/minio ]]; then
   fi
   micromamba create --quiet --yes --prefix "$PWD/target/tools" --channel conda-forge minio-server
 fi
+
+if [[ ! -x target/openapi/bin/openapi-spec-validator ]]; then
+  python3 -m venv target/openapi
+  target/openapi/bin/pip install --quiet --disable-pip-version-check openapi-spec-validator
+fi

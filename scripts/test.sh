@@ -4,7 +4,7 @@ set -euo pipefail
 cd "$(dirname "$0")/.."
 
 scripts/install-test-dependencies.sh
-export PATH="$PATH:$PWD/target/tools/bin"
+export PATH="$PATH:$PWD/target/tools/bin:$PWD/target/openapi/bin"
 
 filter='all()'
 if ((EUID != 0)); then

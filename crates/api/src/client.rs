@@ -21,6 +21,8 @@ pub const FORWARDED_HEADER: &str = "wakedisk-forwarded";
 /// Marks a response of a host that verifies [`FORWARDED_HEADER`].
 pub const CHECKS_PEERS_HEADER: &str = "wakedisk-checks-peers";
 
+/// A host closes a connection that is idle for this long. It exceeds the 60 s of common load balancers.
+pub const IDLE_TIMEOUT: Duration = Duration::from_secs(75);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Debug, Clone)]
@@ -91,6 +93,7 @@ impl Client {
         let mut builder = reqwest::Client::builder()
             .default_headers(headers)
             .no_proxy()
+            .pool_idle_timeout(IDLE_TIMEOUT / 2)
             .redirect(reqwest::redirect::Policy::none())
             .connect_timeout(CONNECT_TIMEOUT);
         if let Some(path) = &options.tls_ca {

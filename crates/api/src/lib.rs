@@ -12,7 +12,9 @@ mod size;
 mod transfer;
 mod types;
 
-pub use client::{CHECKS_PEERS_HEADER, Client, ClientOptions, FORWARDED_HEADER, parse_api_url, validate_token};
+pub use client::{
+    CHECKS_PEERS_HEADER, Client, ClientOptions, FORWARDED_HEADER, IDLE_TIMEOUT, parse_api_url, validate_token,
+};
 pub use client_args::{ClientArgs, TOKEN_VARIABLE, read_token_variable, trim_setting};
 pub use deadline::{CLOCK_HEADER, DEADLINE_HEADER, HostTime};
 pub use dev_file::DevFile;

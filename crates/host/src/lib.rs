@@ -1,5 +1,6 @@
 //! The host daemon: one engine, the sockets that serve its disks, and the HTTP API.
 
+mod api_server;
 mod config_file;
 mod credentials;
 mod daemon;

@@ -6,14 +6,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail};
-use axum::Router;
-use axum_server::tls_rustls::RustlsConfig;
 use tokio::net::TcpSocket;
 use tokio::signal::unix::{SignalKind, signal};
 use wakedisk_cache::Cache;
 use wakedisk_engine::{Dependencies, Engine};
 use wakedisk_store::{S3Backend, S3Options, SystemEnvironment};
 
+use crate::api_server::serve_api;
 use crate::credentials::Credentials;
 use crate::daemon::Daemon;
 use crate::metrics::Metrics;
@@ -58,7 +57,7 @@ pub async fn run(args: HostArgs) -> anyhow::Result<()> {
     }
     let handle = axum_server::Handle::new();
     let router = routes::build_router(daemon.clone(), tokens);
-    let mut server = tokio::spawn(serve_api(listener, tls_config, router, handle.clone()));
+    let mut server = tokio::spawn(serve_api(listener, tls_config, router, handle.clone(), wakedisk_api::IDLE_TIMEOUT));
     tracing::info!(host = daemon.name, api_url = daemon.api_url, version = env!("CARGO_PKG_VERSION"), "host is ready");
     // Nobody may be reading standard output, so the write can fail or block.
     let line = format!("listening on {}\n", daemon.settings.format_url(address));
@@ -129,19 +128,6 @@ async fn bind_listener(address: &str) -> anyhow::Result<std::net::TcpListener> {
     socket.set_nodelay(true)?;
     socket.bind(address)?;
     Ok(socket.listen(LISTEN_BACKLOG)?.into_std()?)
-}
-
-async fn serve_api(
-    listener: std::net::TcpListener,
-    tls_config: Option<RustlsConfig>,
-    router: Router,
-    handle: axum_server::Handle<SocketAddr>,
-) -> std::io::Result<()> {
-    let service = router.into_make_service();
-    match tls_config {
-        Some(config) => axum_server::from_tcp_rustls(listener, config)?.handle(handle).serve(service).await,
-        None => axum_server::from_tcp(listener)?.handle(handle).serve(service).await,
-    }
 }
 
 async fn report_shutdown_progress(daemon: &Daemon) {

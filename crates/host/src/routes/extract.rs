@@ -2,18 +2,19 @@
 
 use std::convert::Infallible;
 
-use axum::body::Bytes;
 use axum::extract::{FromRequest, FromRequestParts, Path, Query, Request};
 use axum::http::request::Parts;
-use serde::Deserialize;
-use serde::de::DeserializeOwned;
-use wakedisk_api::{ApiError, Client, ErrorKind, FORWARDED_HEADER};
+use serde::de::{DeserializeOwned, Error};
+use serde::{Deserialize, Deserializer};
+use wakedisk_api::{ApiError, Client, ErrorKind, FORWARDED_HEADER, IDLE_TIMEOUT};
 use wakedisk_engine::{DiskName, HolderInfo};
 
 use crate::daemon::Daemon;
 use crate::error::{HostError, HostResult};
 use crate::peers::describe_replaced_process;
 use crate::placement::PROBE_TIMEOUT;
+
+const MAX_JSON_BODY_SIZE: usize = 64 << 10;
 
 pub fn parse_name(text: &str) -> HostResult<DiskName> {
     text.parse::<DiskName>().map_err(|error| HostError::invalid_argument(error.to_string()))
@@ -56,17 +57,39 @@ impl<S: Send + Sync, T: DeserializeOwned> FromRequestParts<S> for QueryParameter
     }
 }
 
-/// A JSON body, whatever its content type. An empty body equals `{}`.
+/// A `T` whose input has no unknown field at any depth, whatever the attributes of `T`.
+struct WithoutUnknownFields<T>(T);
+
+impl<'de, T: Deserialize<'de>> Deserialize<'de> for WithoutUnknownFields<T> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let mut unknown_field = None;
+        let value = serde_ignored::deserialize(deserializer, |path| unknown_field = Some(path.to_string()))?;
+        unknown_field.map_or(Ok(Self(value)), |field| Err(D::Error::custom(format!("unknown field `{field}`"))))
+    }
+}
+
+/// A JSON object without unknown fields, whatever its content type. An empty body equals `{}`.
 pub struct JsonBody<T>(pub T);
 
 impl<S: Send + Sync, T: DeserializeOwned> FromRequest<S> for JsonBody<T> {
     type Rejection = HostError;
 
-    async fn from_request(request: Request, state: &S) -> HostResult<Self> {
-        let body = Bytes::from_request(request, state).await;
-        let body = body.map_err(|error| HostError::invalid_argument(error.body_text()))?;
-        let value = axum::Json::from_bytes(if body.is_empty() { b"{}" } else { &body });
-        Ok(Self(value.map_err(|error| HostError::invalid_argument(error.body_text()))?.0))
+    async fn from_request(request: Request, _: &S) -> HostResult<Self> {
+        let describe_error = |cause: String| {
+            HostError::invalid_argument(format!("cannot read a body of at most {MAX_JSON_BODY_SIZE} bytes: {cause}"))
+        };
+        let body =
+            tokio::time::timeout(IDLE_TIMEOUT, axum::body::to_bytes(request.into_body(), MAX_JSON_BODY_SIZE)).await;
+        let body = body.map_err(|_| describe_error(format!("it did not arrive within {IDLE_TIMEOUT:?}")))?;
+        let body = body.map_err(|error| describe_error(error.to_string()))?;
+        let text: &[u8] = match body.trim_ascii().first() {
+            None => b"{}",
+            Some(b'{') => &body,
+            // Serde would assign the items of an array to the fields.
+            Some(_) => return Err(HostError::invalid_argument("the body is not a JSON object")),
+        };
+        let value = axum::Json::from_bytes(text).map_err(|error| HostError::invalid_argument(error.body_text()));
+        value.map(|axum::Json(WithoutUnknownFields(value))| Self(value))
     }
 }
 

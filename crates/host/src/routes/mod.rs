@@ -5,22 +5,21 @@ mod deadline;
 mod disks;
 mod extract;
 mod hosts;
+mod input;
 mod lifecycle;
 mod maintenance;
+mod openapi;
 mod repack;
 mod transfers;
 
 use std::sync::Arc;
 
-use axum::extract::{DefaultBodyLimit, Request, State};
+use axum::extract::{Request, State};
 use axum::http::header::{AUTHORIZATION, WWW_AUTHENTICATE};
 use axum::http::{Method, StatusCode, Uri};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
-use axum::routing::get;
-use axum::{Json, Router};
-use utoipa::OpenApi;
-use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
+use axum::{Extension, Json, Router};
 use utoipa_axum::router::OpenApiRouter;
 use wakedisk_api::{ApiError, ErrorKind};
 
@@ -28,20 +27,10 @@ use crate::credentials::AcceptedTokens;
 use crate::daemon::Daemon;
 use crate::error::HostError;
 
-/// The limit of a JSON request body. It does not apply to a handler that streams its body.
-const MAX_BODY_SIZE: usize = 64 << 10;
-
 type Routes = OpenApiRouter<Arc<Daemon>>;
 
-#[derive(OpenApi)]
-#[openapi(
-    info(title = "wakedisk", description = "Any host accepts any request. Every failure has an `ApiError` body."),
-    security(("token" = []))
-)]
-struct Description;
-
 pub fn build_router(daemon: Arc<Daemon>, tokens: Arc<AcceptedTokens>) -> Router {
-    let (router, mut document) = Routes::with_openapi(Description::openapi())
+    let (router, document) = openapi::build_routes()
         .merge(disks::build_routes())
         .merge(hosts::build_routes())
         .merge(lifecycle::build_routes())
@@ -49,13 +38,12 @@ pub fn build_router(daemon: Arc<Daemon>, tokens: Arc<AcceptedTokens>) -> Router 
         .merge(repack::build_routes())
         .merge(transfers::build_routes())
         .split_for_parts();
-    let bearer_scheme = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
-    document.components.get_or_insert_default().add_security_scheme("token", bearer_scheme);
+    let document = Arc::new(openapi::Document::new(document));
     router
-        .route("/v1/openapi.json", get(Json(document)))
+        .route_layer(middleware::from_fn_with_state(document.clone(), input::refuse_undeclared_input))
+        .layer(Extension(document))
         .fallback(reject_path)
         .method_not_allowed_fallback(reject_method)
-        .layer(DefaultBodyLimit::max(MAX_BODY_SIZE))
         .layer(middleware::from_fn_with_state(binding::BindingVerifier::new(daemon.clone()), binding::check_binding))
         .layer(middleware::from_fn_with_state(daemon.clone(), deadline::enforce_deadline))
         .layer(middleware::from_fn_with_state(tokens, check_token))

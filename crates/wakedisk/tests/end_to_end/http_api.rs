@@ -9,7 +9,13 @@ use wakedisk_dev_store::{Fault, FaultKind};
 use crate::fixture::{DISK_SIZE, Fixture, StoreKind, read_stdout, run_command, wait_until};
 
 /// Returns the status and body of a request to the first host.
-async fn send_request(fixture: &Fixture, token: Option<&str>, method: &str, path: &str, body: &str) -> (u16, String) {
+pub async fn send_request(
+    fixture: &Fixture,
+    token: Option<&str>,
+    method: &str,
+    path: &str,
+    body: &str,
+) -> (u16, String) {
     let client = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
     let url = format!("{}{path}", fixture.get_host(0).client().api_url());
     let mut request = client.request(method.parse::<Method>().unwrap(), url).body(body.to_owned());

@@ -2,6 +2,7 @@
 //!
 //! They need the programs that `scripts/test.sh` installs. Tests in a module named `privileged` need root.
 
+mod api_schema;
 mod bad_input;
 mod cache;
 mod configuration;
@@ -15,6 +16,7 @@ mod lifecycle;
 mod local_cluster;
 mod local_faults;
 mod operation;
+mod peer_binding;
 mod promises;
 mod recovery;
 mod restart;

@@ -1,0 +1,73 @@
+//! `/v1/openapi.json`, and the parts of that document which all routes share.
+
+use std::sync::Arc;
+
+use axum::http::Method;
+use axum::{Extension, Json};
+use serde_json::{Value, json};
+use utoipa::OpenApi;
+use utoipa_axum::routes;
+use wakedisk_api::{ApiError, CLOCK_HEADER, DEADLINE_HEADER};
+
+use super::Routes;
+
+#[derive(OpenApi)]
+#[openapi(
+    info(title = "wakedisk", description = "Any host accepts any request. Every failure has an `ApiError` body."),
+    security(("token" = []))
+)]
+struct Description;
+
+pub fn build_routes() -> Routes {
+    Routes::with_openapi(Description::openapi()).routes(routes!(get_openapi_document))
+}
+
+pub struct Document(Value);
+
+impl Document {
+    pub fn new(routes: utoipa::openapi::OpenApi) -> Self {
+        let mut document = json!(routes);
+        let time_schema = json!({"type": "string", "pattern": "^[0-9]+:[0-9]+$"});
+        document["components"]["securitySchemes"]["token"] = json!({"type": "http", "scheme": "bearer"});
+        document["components"]["parameters"]["Deadline"] = json!({
+            "name": DEADLINE_HEADER,
+            "in": "header",
+            "description": format!(
+                "`CLOCK_ID:MILLISECONDS` after which the host does not start the request. Add the time limit to the \
+                 `{CLOCK_HEADER}` header of `GET /v1/host`. A deadline with another process's `CLOCK_ID` is ignored."
+            ),
+            "schema": time_schema,
+        });
+        document["paths"]["/v1/host"]["get"]["responses"]["200"]["headers"][CLOCK_HEADER] =
+            json!({"description": "The host's time, as `CLOCK_ID:MILLISECONDS`.", "schema": time_schema});
+        for operation in iterate_fields(&mut document["paths"]).flat_map(iterate_fields) {
+            let mut parameters = operation["parameters"].as_array().cloned().unwrap_or_default();
+            parameters.push(json!({"$ref": "#/components/parameters/Deadline"}));
+            operation["parameters"] = parameters.into();
+            // OpenAPI 3.1 requires a description of each response.
+            for (status, response) in operation["responses"].as_object_mut().into_iter().flatten() {
+                if response.get("description").is_none() {
+                    response["description"] = if status.starts_with('2') { "Success" } else { "Failure" }.into();
+                }
+            }
+        }
+        Self(document)
+    }
+
+    /// `path` is a route's template, such as `/v1/disks/{name}`.
+    pub fn find_operation(&self, method: &Method, path: &str) -> Option<&Value> {
+        let method = if method == Method::HEAD { &Method::GET } else { method };
+        self.0["paths"][path].get(method.as_str().to_ascii_lowercase())
+    }
+}
+
+fn iterate_fields(object: &mut Value) -> impl Iterator<Item = &mut Value> {
+    object.as_object_mut().into_iter().flat_map(|fields| fields.values_mut())
+}
+
+/// Get this document
+#[utoipa::path(get, path = "/v1/openapi.json", tag = "hosts",
+    responses((status = OK, body = Object), (status = "default", body = ApiError)))]
+async fn get_openapi_document(Extension(document): Extension<Arc<Document>>) -> Json<Value> {
+    Json(document.0.clone())
+}
