@@ -12,8 +12,8 @@ use serde::de::DeserializeOwned;
 
 use crate::probe::{ProbeResult, SharedProbe};
 use crate::{
-    ApiError, Attachment, CLOCK_HEADER, CreateRequest, DEADLINE_HEADER, Disk, DiskPage, DiskStatus, DrainReport,
-    ErrorKind, Host, HostList, HostTime, Limits, ListQuery, SleepQuery, WakeRequest,
+    ApiError, Attachment, CLOCK_HEADER, CreateRequest, Creation, DEADLINE_HEADER, Disk, DiskPage, DiskStatus,
+    DrainReport, ErrorKind, Host, HostList, HostTime, Limits, ListQuery, SleepQuery, WakeRequest,
 };
 
 /// Marks a request that one host sends to another, which must not forward it again. It has the log ids of both.
@@ -150,7 +150,7 @@ impl Client {
     }
 
     /// Succeeds too if the disk exists with the same size.
-    pub async fn create_disk(&self, name: &str, size: u64) -> Result<Disk, ApiError> {
+    pub async fn create_disk(&self, name: &str, size: u64) -> Result<Creation, ApiError> {
         self.send_request(self.build_disk_request(Method::PUT, name, "")?.json(&CreateRequest { size })).await
     }
 

@@ -17,6 +17,8 @@ pub enum ErrorKind {
     HeldElsewhere,
     /// The state of the disk or host does not allow the request.
     Conflict,
+    /// The disk's content is not the wake's `if_content_version`.
+    ContentChanged,
     /// The host lost the disk to another host.
     Fenced,
     /// A stored object is missing or fails its checksum.
@@ -42,7 +44,7 @@ impl ErrorKind {
             Self::InvalidArgument => 400,
             Self::Unauthorized => 401,
             Self::NotFound => 404,
-            Self::AlreadyExists | Self::HeldElsewhere | Self::Conflict | Self::Fenced => 409,
+            Self::AlreadyExists | Self::HeldElsewhere | Self::Conflict | Self::ContentChanged | Self::Fenced => 409,
             Self::Damaged | Self::Internal => 500,
             Self::HostUnreachable | Self::PeerRefused | Self::Store => 502,
             Self::HostUnavailable => 503,

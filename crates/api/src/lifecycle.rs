@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::client::encode_name;
-use crate::{ApiError, Client, Disk};
+use crate::{ApiError, Client, Creation, Disk};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Snapshot {
@@ -63,7 +63,7 @@ impl Client {
     }
 
     /// Creates the disk `name` from `disk@snapshot`. Succeeds too if it is already a fork of that snapshot.
-    pub async fn create_fork(&self, name: &str, disk: &str, snapshot: &str) -> Result<Disk, ApiError> {
+    pub async fn create_fork(&self, name: &str, disk: &str, snapshot: &str) -> Result<Creation, ApiError> {
         let request = self.build_snapshot_request(Method::POST, disk, snapshot, "/forks")?;
         self.send_request(request.json(&ForkRequest { name: name.to_owned() })).await
     }

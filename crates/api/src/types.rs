@@ -45,8 +45,20 @@ pub struct Disk {
     pub epoch: u64,
     /// The number of a published state of the disk. In a list, that of the last checkpoint.
     pub generation: u64,
+    /// Opaque text that identifies the content, for a wake's `if_content_version`. Null while the disk is awake.
+    pub content_version: Option<String>,
     /// In seconds since the Unix epoch.
     pub created_at: u64,
+}
+
+/// The result of a request that creates a disk unless it exists.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Creation {
+    #[serde(flatten)]
+    pub disk: Disk,
+    /// The request changed nothing, and the disk keeps its data.
+    #[serde(default)]
+    pub already_existed: bool,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -145,6 +157,15 @@ pub struct WakeRequest {
     pub protocol: Protocol,
     /// Replaces the host's default limits. If the disk is already awake, a limit given here replaces the current one.
     pub limits: Limits,
+    /// Fails with `content_changed` unless the disk has exactly the content for which a sleep returned this version.
+    #[serde(skip_serializing_if = "Option::is_none", deserialize_with = "deserialize_non_null")]
+    #[schema(nullable = false)]
+    pub if_content_version: Option<String>,
+}
+
+/// A null `content_version` that a caller passes on must not turn a conditional wake into an unconditional one.
+fn deserialize_non_null<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<Option<String>, D::Error> {
+    String::deserialize(deserializer).map(Some)
 }
 
 /// An awake disk and the socket that serves it.

@@ -10,8 +10,13 @@ use wakedisk_store::{Class, ListedObject, MAX_KEYS_PER_REQUEST, Requester};
 use crate::Engine;
 use crate::error::Result;
 use crate::heads::StoredHead;
+use crate::lifecycle::ContentVersion;
 
 const HEAD_CACHE_CAPACITY: usize = 100_000;
+/// A page of disks ends after this many LISTs, so that its latency does not grow with the number of tombstones.
+const MAX_LISTS_PER_PAGE: usize = 4;
+/// Only a read tells a tombstone that is not final from a live head, so even a short page reads this many at once.
+const MIN_HEADS_PER_BATCH: usize = 100;
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct HolderInfo {
@@ -29,6 +34,8 @@ pub struct DiskInfo {
     /// The checkpointed generation. The holder may have acknowledged later ones.
     pub generation: u64,
     pub holder: Option<HolderInfo>,
+    /// `None` while the disk is awake.
+    pub content_version: Option<ContentVersion>,
     /// Unix seconds.
     pub created_at: u64,
 }
@@ -48,6 +55,7 @@ impl From<&StoredHead> for DiskInfo {
             epoch: head.epoch,
             generation: head.generation,
             holder: head.holder.clone().map(HolderInfo::from),
+            content_version: head.holder.is_none().then(|| head.into()),
             created_at: head.created_at,
         }
     }
@@ -76,6 +84,11 @@ impl Default for HeadCache {
     }
 }
 
+/// Returns `None` for a final tombstone or a foreign key.
+fn parse_listed_head(object: &ListedObject) -> Option<DiskKey> {
+    keys::parse_head_key(&object.key).filter(|_| object.size != FINAL_TOMBSTONE_SIZE)
+}
+
 impl Engine {
     /// Needs no store request for a disk that is awake here.
     pub async fn get_disk_info(&self, name: &DiskName) -> Result<DiskInfo> {
@@ -96,12 +109,9 @@ impl Engine {
             try_join_all(log_ids.iter().map(|id| self.context.read_descriptor(Class::Control, *id))).await?;
         // Recovery leaves the heads of idle disks as they are.
         descriptors.iter().filter(|stored| stored.is_recovered()).for_each(|stored| _ = log_ids.remove(&stored.log_id));
-        let describe_head = |stored| {
-            let info = DiskInfo::from(stored);
-            DiskInfo {
-                holder: info.holder.filter(|_| get_log_id(stored).is_some_and(|id| log_ids.contains(&id))),
-                ..info
-            }
+        let describe_head = |stored| match get_log_id(stored) {
+            Some(log_id) if log_ids.contains(&log_id) => DiskInfo::from(stored),
+            _ => DiskInfo { holder: None, content_version: Some((&stored.head).into()), ..DiskInfo::from(stored) },
         };
         Ok(heads.iter().map(describe_head).collect())
     }
@@ -112,8 +122,7 @@ impl Engine {
         requester: Requester,
         object: &ListedObject,
     ) -> Result<Option<StoredHead>> {
-        let key = keys::parse_head_key(&object.key).filter(|_| object.size != FINAL_TOMBSTONE_SIZE);
-        let Some(key) = key else { return Ok(None) };
+        let Some(key) = parse_listed_head(object) else { return Ok(None) };
         if let Some(stored) = self.head_cache.0.get(&key).filter(|stored| stored.etag == object.etag) {
             return Ok(Some(stored));
         }
@@ -122,23 +131,45 @@ impl Engine {
         Ok(Some(stored))
     }
 
-    /// Lists up to `limit` disks in the order of their keys.
+    /// Lists up to `limit` disks in the order of their keys. A page can be short or empty without being the last.
     pub async fn list_disks(&self, after: Option<&DiskName>, limit: usize) -> Result<DiskPage> {
         let (requester, limit) = (Class::Control.into(), limit.clamp(1, MAX_KEYS_PER_REQUEST));
         let mut after_key =
             after.map(|name| keys::format_head_key(&DiskKey { name: name.clone(), incarnation: u32::MAX }));
         let mut heads: Vec<StoredHead> = Vec::new();
-        let mut is_truncated = true;
-        while is_truncated && heads.len() < limit {
-            let page = self.context.store.list_page(requester, keys::HEADS_PREFIX, after_key.as_deref(), limit).await;
-            let listed =
-                try_join_all(page.objects.iter().map(|object| self.read_listed_head(requester, object))).await?;
-            heads.extend(listed.into_iter().flatten().filter(|stored| stored.head.state == DiskState::Live));
+        // A later LIST may return more incarnations of `last_name`, but none of `completed_name`.
+        let (mut last_name, mut completed_name) = (None, None);
+        let mut list_count = 0;
+        let next_after = loop {
+            let store = &self.context.store;
+            let page = store.list_page(requester, keys::HEADS_PREFIX, after_key.as_deref(), MAX_KEYS_PER_REQUEST).await;
+            list_count += 1;
+            let candidates: Vec<_> = page.objects.iter().filter(|object| parse_listed_head(object).is_some()).collect();
+            let mut batches = candidates.chunks(limit.max(MIN_HEADS_PER_BATCH));
+            while heads.len() < limit
+                && let Some(batch) = batches.next()
+            {
+                let listed = try_join_all(batch.iter().map(|object| self.read_listed_head(requester, object))).await?;
+                heads.extend(listed.into_iter().flatten().filter(|stored| stored.head.state == DiskState::Live));
+            }
+            if !page.is_truncated && batches.len() == 0 && heads.len() <= limit {
+                break None;
+            } else if heads.len() >= limit {
+                heads.truncate(limit);
+                break heads.last().map(|stored| stored.key.name.clone());
+            }
+            for key in page.objects.iter().filter_map(|object| keys::parse_head_key(&object.key)) {
+                if last_name.as_ref() != Some(&key.name) {
+                    completed_name = last_name.replace(key.name);
+                }
+            }
+            if list_count >= MAX_LISTS_PER_PAGE && completed_name.is_some() {
+                // A live head is the last incarnation of its name.
+                let is_last_name_live = heads.last().map(|stored| &stored.key.name) == last_name.as_ref();
+                break if is_last_name_live { last_name } else { completed_name };
+            }
             after_key = page.objects.last().map(|object| object.key.clone()).or(after_key);
-            is_truncated = page.is_truncated || heads.len() > limit;
-        }
-        heads.truncate(limit);
-        let next_after = heads.last().filter(|_| is_truncated).map(|stored| stored.key.name.clone());
+        };
         Ok(DiskPage { disks: self.describe_disks(&heads).await?, next_after })
     }
 }

@@ -20,6 +20,9 @@ pub enum EngineError {
     /// The operation is not possible in the disk's current state.
     #[error("{0}")]
     Conflict(String),
+    /// The disk does not have the content version that a wake requires.
+    #[error("{0}")]
+    ContentChanged(String),
     /// This host no longer holds the disk.
     #[error("{0}")]
     Fenced(String),

@@ -52,20 +52,21 @@ impl Context {
     /// Reads the newest incarnation of `name`, which may be a tombstone. All older ones are tombstones.
     /// Fails if the request's scope has ended by then, because the head may be newer than the request.
     pub async fn read_newest_head(&self, requester: Requester, name: &DiskName) -> Result<Option<StoredHead>> {
-        let stored = self.find_newest_head(requester, name).await?;
-        self.check_request_scope().map(|()| stored)
+        match self.read_head(requester, &DiskKey { name: name.clone(), incarnation: 0 }).await? {
+            Some(first) if first.head.state != DiskState::Deleted => self.check_request_scope().map(|()| Some(first)),
+            // An absent incarnation 0 may be a lost tombstone, so only a listing shows that no later one exists.
+            _ => self.list_newest_head(requester, name).await,
+        }
     }
 
-    async fn find_newest_head(&self, requester: Requester, name: &DiskName) -> Result<Option<StoredHead>> {
-        let first = self.read_head(requester, &DiskKey { name: name.clone(), incarnation: 0 }).await?;
-        if first.as_ref().is_none_or(|stored| stored.head.state != DiskState::Deleted) {
-            return Ok(first);
-        }
+    /// Like [`Self::read_newest_head`], but saves a round trip if `name` was never used, and adds one if it is live.
+    pub async fn list_newest_head(&self, requester: Requester, name: &DiskName) -> Result<Option<StoredHead>> {
         let objects = self.store.list_all(requester, &keys::format_incarnations_prefix(name), None).await;
-        match objects.last().and_then(|object| keys::parse_head_key(&object.key)) {
-            Some(key) if key.incarnation > 0 => self.read_head(requester, &key).await,
-            _ => Ok(first),
-        }
+        let stored = match objects.iter().filter_map(|object| keys::parse_head_key(&object.key)).max() {
+            Some(key) => Some(self.read_existing_head(requester, &key).await?),
+            None => None,
+        };
+        self.check_request_scope().map(|()| stored)
     }
 
     pub async fn read_live_head(&self, requester: Requester, name: &DiskName) -> Result<StoredHead> {

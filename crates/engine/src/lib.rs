@@ -44,7 +44,7 @@ pub use error::EngineError;
 pub use fsck::{FsckOptions, FsckReport};
 pub use gc::{GcConfig, GcOptions, GcReport};
 pub use hosts::HostInfo;
-pub use lifecycle::{Export, ExportId, Import, MAX_TRANSFER_SIZE, SnapshotInfo};
+pub use lifecycle::{ContentVersion, Creation, Export, ExportId, Import, MAX_TRANSFER_SIZE, SnapshotInfo};
 pub use metrics::{Metric, MetricKind};
 pub use peers::{BindingError, Peer, PeerBinding, Peers};
 pub use request_scope::RequestScope;

@@ -8,6 +8,7 @@ use wakedisk_store::Class;
 
 use crate::error::{EngineError, Result};
 use crate::heads::{HeadWrite, StoredHead};
+use crate::lifecycle::{ContentVersion, check_content_version};
 use crate::log::StoredDescriptor;
 use crate::manifest::Manifest;
 use crate::prefetch::WakePrefetch;
@@ -27,6 +28,17 @@ pub enum WakeMode {
     Resume(AttachmentId),
 }
 
+/// How [`Engine::read_released_head`] treats a disk whose head names a holder.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct ReleaseOptions {
+    /// Begins a takeover if the holder does not release the disk.
+    pub is_forced: bool,
+    /// Accepts a head that lacks flushed generations because their records are damaged.
+    pub is_content_discarded: bool,
+    /// Refuses any head with another version, before its holder is disturbed and again after the release.
+    pub expected_version: Option<ContentVersion>,
+}
+
 fn refuse_held_disk(name: &DiskName, holder: &Holder) -> EngineError {
     EngineError::HeldElsewhere { name: name.clone(), holder: holder.clone().into() }
 }
@@ -34,25 +46,38 @@ fn refuse_held_disk(name: &DiskName, holder: &Holder) -> EngineError {
 impl Engine {
     /// Opens the disk on this host, or returns it if it is open here.
     pub async fn wake_disk(&self, name: &DiskName, mode: WakeMode) -> Result<Arc<Disk>> {
-        self.run_exclusively(name, async move |engine, name| engine.open_disk(&name, mode).await).await
+        self.wake_disk_if(name, mode, None).await
+    }
+
+    /// Like [`Self::wake_disk`], but refuses a disk whose content is not exactly `expected_version`, if that is given.
+    pub async fn wake_disk_if(
+        &self,
+        name: &DiskName,
+        mode: WakeMode,
+        expected_version: Option<ContentVersion>,
+    ) -> Result<Arc<Disk>> {
+        self.run_exclusively(name, async move |engine, name| engine.open_disk(&name, mode, expected_version).await)
+            .await
     }
 
     /// Makes every completed write durable and releases the disk. The caller drains the disk's export first.
     pub async fn sleep_disk(&self, name: &DiskName) -> Result<DiskInfo> {
         let stored = self.run_exclusively(name, async |engine, name| match engine.get_open_disk(&name) {
             Some(disk) => disk.sleep().await,
-            None => engine.read_released_head(&name, false).await,
+            None => engine.read_released_head(&name, ReleaseOptions::default()).await,
         });
         self.describe_disk(&stored.await?).await
     }
 
     /// Reads the head of a disk that nobody holds; it may still name a `Recovered` log. Finishes a takeover that has
-    /// begun, and with `is_forced` begins one if the holder does not release the disk.
-    pub(crate) async fn read_released_head(&self, name: &DiskName, is_forced: bool) -> Result<StoredHead> {
+    /// begun.
+    pub(crate) async fn read_released_head(&self, name: &DiskName, options: ReleaseOptions) -> Result<StoredHead> {
+        let ReleaseOptions { is_forced, is_content_discarded, expected_version } = options;
         let context = &self.context;
         let mut recovered_log = None;
         loop {
             let stored = context.read_live_head(Class::Control.into(), name).await?;
+            check_content_version(name, expected_version, Some((&stored.head).into()))?;
             let holder = stored.head.holder.as_ref().filter(|holder| Some(holder.log_id) != recovered_log);
             let Some(holder) = holder else { return Ok(stored) };
             let mut observed = context.read_descriptor(Class::Control, holder.log_id).await?;
@@ -69,9 +94,15 @@ impl Engine {
                 }
             }
             let evicted_attachment = is_forced.then_some(stored.head.attachment_id);
+            let release = async {
+                if is_content_discarded {
+                    return context.start_recovery(holder.log_id, Some(observed), evicted_attachment).await.map(drop);
+                }
+                context.release_from_log(&stored.key, holder.log_id, Some(observed), evicted_attachment).await.map(drop)
+            };
             tokio::select! {
                 biased;
-                result = context.release_from_log(&stored.key, holder.log_id, Some(observed), evicted_attachment) => {
+                result = release => {
                     result?;
                     recovered_log = Some(holder.log_id);
                 }
@@ -135,15 +166,23 @@ impl Engine {
         })
     }
 
-    async fn open_disk(&self, name: &DiskName, mode: WakeMode) -> Result<Arc<Disk>> {
+    async fn open_disk(
+        &self,
+        name: &DiskName,
+        mode: WakeMode,
+        expected_version: Option<ContentVersion>,
+    ) -> Result<Arc<Disk>> {
         if let Some(disk) = self.get_owned_disk(name).await {
+            check_content_version(name, expected_version, disk.get_content_version())?;
             return Ok(disk);
         }
         let context = &self.context;
+        let options =
+            ReleaseOptions { is_forced: mode == WakeMode::Force, expected_version, ..ReleaseOptions::default() };
         // A swap that landed has ended the previous attachment, so the wake can no longer be reported as refused.
         let mut may_have_landed = false;
         loop {
-            let stored = match self.read_released_head(name, mode == WakeMode::Force).await {
+            let stored = match self.read_released_head(name, options).await {
                 Err(error @ EngineError::HeldElsewhere { .. }) if may_have_landed => {
                     return Err(EngineError::Fenced(format!(
                         "this host may have held the disk briefly, but now {error}"

@@ -1,4 +1,7 @@
 //! Object keys. Numbers have a fixed width, so that listings are in numeric order.
+//!
+//! A listing can contain foreign keys, such as those of a cluster whose prefix is nested in ours. Each parser therefore
+//! accepts only the exact output of its formatter.
 
 use crate::{DiskId, DiskKey, DiskName, LogId, PackId, PackPosition, PinId, SnapshotId};
 
@@ -16,7 +19,8 @@ pub fn format_head_key(key: &DiskKey) -> String {
 
 pub fn parse_head_key(key: &str) -> Option<DiskKey> {
     let (name, incarnation) = key.strip_prefix(HEADS_PREFIX)?.split_once('/')?;
-    Some(DiskKey { name: name.parse().ok()?, incarnation: u32::from_str_radix(incarnation, 16).ok()? })
+    let disk_key = DiskKey { name: name.parse().ok()?, incarnation: u32::from_str_radix(incarnation, 16).ok()? };
+    (format_head_key(&disk_key) == key).then_some(disk_key)
 }
 
 pub fn format_packs_prefix(disk_id: DiskId) -> String {
@@ -32,7 +36,8 @@ pub fn parse_pack_key(key: &str) -> Option<PackId> {
     let (epoch, sequence) = position.split_once('-')?;
     let position =
         PackPosition { epoch: u64::from_str_radix(epoch, 16).ok()?, sequence: u64::from_str_radix(sequence, 16).ok()? };
-    Some(PackId { disk_id: disk_id.parse().ok()?, position })
+    let pack = PackId { disk_id: disk_id.parse().ok()?, position };
+    (format_pack_key(pack) == key).then_some(pack)
 }
 
 pub fn format_disk_pins_prefix(disk_id: DiskId) -> String {
@@ -50,11 +55,12 @@ pub fn format_pin_key(pin: PinId) -> String {
 pub fn parse_pin_key(key: &str) -> Option<PinId> {
     let (disk_id, rest) = key.strip_prefix("pins/")?.split_once('/')?;
     let (snapshot_id, owner_id) = rest.split_once('/')?;
-    Some(PinId {
+    let pin = PinId {
         disk_id: disk_id.parse().ok()?,
         snapshot_id: snapshot_id.parse().ok()?,
         owner_id: owner_id.parse().ok()?,
-    })
+    };
+    (format_pin_key(pin) == key).then_some(pin)
 }
 
 pub fn format_log_marker_key(log_id: LogId) -> String {
@@ -62,7 +68,7 @@ pub fn format_log_marker_key(log_id: LogId) -> String {
 }
 
 pub fn parse_log_marker_key(key: &str) -> Option<LogId> {
-    key.strip_prefix(LOG_MARKERS_PREFIX)?.parse().ok()
+    key.strip_prefix(LOG_MARKERS_PREFIX)?.parse().ok().filter(|log_id| format_log_marker_key(*log_id) == key)
 }
 
 pub fn format_log_prefix(log_id: LogId) -> String {
@@ -83,5 +89,33 @@ pub fn format_slot_key(log_id: LogId, lane: usize, slot: u64) -> String {
 
 /// Returns the slot number.
 pub fn parse_slot_key(key: &str) -> Option<u64> {
-    u64::from_str_radix(key.rsplit_once('/')?.1, 16).ok()
+    let (log_id, rest) = key.strip_prefix("logs/")?.split_once('/')?;
+    let (lane, slot) = rest.split_once('/')?;
+    let (lane, slot) = (usize::from_str_radix(lane, 16).ok()?, u64::from_str_radix(slot, 16).ok()?);
+    (format_slot_key(log_id.parse().ok()?, lane, slot) == key).then_some(slot)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn assert_exact_parser<T>(key: &str, parse_key: fn(&str) -> Option<T>) {
+        assert!(parse_key(key).is_some(), "key={key}");
+        let (prefix, last) = key.rsplit_once('/').unwrap();
+        let shortened = &last[1..];
+        let suffixes = [&format!("0{last}"), &format!("+{shortened}"), shortened, &last.to_uppercase(), key, ""];
+        for suffix in suffixes {
+            assert!(parse_key(&format!("{prefix}/{suffix}")).is_none(), "key={prefix}/{suffix}");
+        }
+    }
+
+    #[test]
+    fn parses_only_exact_keys() {
+        let id = DiskId::from(0xa);
+        assert_exact_parser("heads/disk/0000000a", parse_head_key);
+        assert_exact_parser(&format!("hosts/{id}"), parse_log_marker_key);
+        assert_exact_parser(&format!("packs/{id}/000000000000000a-000000000000000a"), parse_pack_key);
+        assert_exact_parser(&format!("pins/{id}/{id}/{id}"), parse_pin_key);
+        assert_exact_parser(&format!("logs/{id}/0a/000000000000000a"), parse_slot_key);
+    }
 }

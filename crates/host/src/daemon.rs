@@ -109,13 +109,15 @@ impl Daemon {
     /// Wakes the disk `name` on this host, whatever `request.on` says.
     pub async fn wake_disk(self: &Arc<Self>, name: &DiskName, request: &WakeRequest) -> HostResult<Attachment> {
         let WakeRequest { force, protocol, limits, .. } = *request;
+        let expected_version = request.if_content_version.as_deref().map(str::parse).transpose()?;
+        let mode = if force { WakeMode::Force } else { WakeMode::Normal };
         let wake = self.run_exclusively(name, async move |daemon, name| {
             let start = Instant::now();
             let _admission = daemon.admit_wake(&name)?;
             if daemon.get_export(&name).is_none() {
                 daemon.sockets.check_usable()?;
             }
-            let disk = daemon.engine.wake_disk(&name, if force { WakeMode::Force } else { WakeMode::Normal }).await?;
+            let disk = daemon.engine.wake_disk_if(&name, mode, expected_version).await?;
             let export = match daemon.get_export(&name) {
                 Some(export) if Arc::ptr_eq(export.disk(), &disk) && !export.is_closed() => {
                     daemon.engine.check_request_scope()?;

@@ -56,6 +56,7 @@ impl From<EngineError> for HostError {
             EngineError::NotFound(_) => ErrorKind::NotFound,
             EngineError::AlreadyExists(_) => ErrorKind::AlreadyExists,
             EngineError::Conflict(_) => ErrorKind::Conflict,
+            EngineError::ContentChanged(_) => ErrorKind::ContentChanged,
             EngineError::Fenced(_) => ErrorKind::Fenced,
             EngineError::Damaged(_) => ErrorKind::Damaged,
             EngineError::Expired => ErrorKind::Timeout,

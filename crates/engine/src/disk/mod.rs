@@ -32,6 +32,7 @@ use crate::catalog::DiskInfo;
 use crate::context::Context;
 use crate::error::{EngineError, Result};
 use crate::heads::StoredHead;
+use crate::lifecycle::ContentVersion;
 use crate::log::Log;
 use crate::manifest::Manifest;
 use crate::memory::MemoryAccount;
@@ -161,8 +162,16 @@ impl Disk {
             epoch: state.next_pack.epoch,
             generation: state.checkpoint_generation,
             holder: Some(state.log.get_holder().into()),
+            content_version: None,
             created_at: self.created_at,
         }
+    }
+
+    /// Returns `None` while the disk has unflushed writes.
+    pub(crate) fn get_content_version(&self) -> Option<ContentVersion> {
+        let layers = &self.state.lock().layers;
+        let version = ContentVersion { disk_id: self.id, generation: layers.generation, size: self.size() };
+        (!layers.has_unflushed_changes()).then_some(version)
     }
 
     pub fn get_status(&self) -> DiskStatus {

@@ -1,7 +1,6 @@
 //! Deciding which marked snapshots no pin claims.
 
-use wakedisk_format::{DiskState, Head, Pin, SnapshotId, decode_object, keys};
-use wakedisk_store::ListedObject;
+use wakedisk_format::{DiskState, Head, Pin, PinId, SnapshotId, decode_object, keys};
 
 use super::Collection;
 use super::sleeping::PUT_COST;
@@ -34,10 +33,12 @@ impl Collection<'_> {
             let page =
                 self.context.store.list_page(self.get_requester(), prefix, after.as_deref(), PINS_PER_PAGE).await;
             for object in page.objects {
-                if self.is_pin_needed(&object).await? {
-                    return Ok(false);
+                if let Some(pin) = keys::parse_pin_key(&object.key) {
+                    if self.is_pin_needed(pin, &object.key).await? {
+                        return Ok(false);
+                    }
+                    self.delete_objects(&[(object.key.clone(), object.size)]).await?;
                 }
-                self.delete_objects(&[(object.key.clone(), object.size)]).await?;
                 after = Some(object.key);
             }
             if !page.is_truncated {
@@ -46,9 +47,8 @@ impl Collection<'_> {
         }
     }
 
-    async fn is_pin_needed(self, object: &ListedObject) -> Result<bool> {
-        let (context, requester, key) = (self.context, self.get_requester(), &object.key);
-        let pin = keys::parse_pin_key(key).ok_or_else(|| EngineError::from_damaged_object(key, "invalid pin key"))?;
+    async fn is_pin_needed(self, pin: PinId, key: &str) -> Result<bool> {
+        let (context, requester) = (self.context, self.get_requester());
         self.charge_operations(2).await;
         let Some(body) = context.store.get(requester, key, None).await else { return Ok(false) };
         let is_abandoned = || self.is_unchanged_for((key, &body.etag), self.context.config.gc.grace_period);

@@ -155,7 +155,8 @@ impl Collection<'_> {
         // Pins that are still there were created too late to pass their confirmation.
         let mut pins = Vec::new();
         let add_pins = |objects: &[ListedObject]| {
-            pins.extend(objects.iter().map(|object| (object.key.clone(), object.size)));
+            let own_objects = objects.iter().filter(|object| keys::parse_pin_key(&object.key).is_some());
+            pins.extend(own_objects.map(|object| (object.key.clone(), object.size)));
         };
         self.list_objects(&keys::format_disk_pins_prefix(head.id), add_pins).await;
         if let Some(parent) = &head.parent {

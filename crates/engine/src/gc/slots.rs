@@ -51,10 +51,13 @@ impl Context {
         if outcome.damaged_disks.is_empty() {
             let seal_keys =
                 outcome.seals.iter().enumerate().map(|(lane, slot)| keys::format_slot_key(log_id, lane, *slot));
-            let kept_keys: Vec<String> = seal_keys.chain([keys::format_descriptor_key(log_id)]).collect();
+            let seal_keys: Vec<String> = seal_keys.collect();
             let objects = self.store.list_all(class.into(), &keys::format_log_prefix(log_id), None).await;
-            let garbage: Vec<String> =
-                objects.into_iter().map(|object| object.key).filter(|key| !kept_keys.contains(key)).collect();
+            let garbage: Vec<String> = objects
+                .into_iter()
+                .map(|object| object.key)
+                .filter(|key| keys::parse_slot_key(key).is_some() && !seal_keys.contains(key))
+                .collect();
             let round_size = if class == Class::Gc { get_max_round_size(self) as usize } else { usize::MAX };
             let mut remaining = &garbage[..];
             while let Some(round) = remaining.split_off(..round_size) {
@@ -84,7 +87,8 @@ async fn sweep_recreated_slots(context: &Context, log_id: LogId, floors: &watch:
             let ranges: Vec<_> = previous_floors.iter().enumerate().map(get_truncated_range).collect();
             let objects = context.store.list_all(Class::Gc.into(), &keys::format_log_prefix(log_id), None).await;
             let mut slot_keys: Vec<_> = objects.into_iter().map(|object| object.key).collect();
-            slot_keys.retain(|key| ranges.iter().any(|range| range.contains(key)));
+            slot_keys
+                .retain(|key| keys::parse_slot_key(key).is_some() && ranges.iter().any(|range| range.contains(key)));
             context.delete_keys(Class::Gc.into(), &slot_keys).await;
         }
         swept_floors = std::mem::replace(&mut previous_floors, current_floors);

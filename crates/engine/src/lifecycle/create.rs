@@ -5,7 +5,7 @@ use wakedisk_format::{DiskKey, DiskName, DiskState, Head, MAX_DISK_SIZE, Manifes
 use wakedisk_store::Class;
 
 use crate::error::{EngineError, Result};
-use crate::heads::{HeadWrite, StoredHead};
+use crate::heads::StoredHead;
 use crate::{DiskInfo, Engine};
 
 pub(super) fn check_disk_size(size: u64) -> Result<()> {
@@ -18,16 +18,30 @@ pub(super) fn check_disk_size(size: u64) -> Result<()> {
     Err(EngineError::InvalidArgument(format!("size of {size} bytes {problem}")))
 }
 
+/// The result of a request that creates a disk unless it exists.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Creation {
+    pub disk: DiskInfo,
+    pub already_existed: bool,
+}
+
+pub(super) enum NameState {
+    Free { incarnation: u32 },
+    Taken(Box<StoredHead>),
+}
+
 impl Engine {
     /// Creates an empty disk, or returns the existing one if it has the same size.
-    pub async fn create_disk(&self, name: &DiskName, size: u64) -> Result<DiskInfo> {
+    pub async fn create_disk(&self, name: &DiskName, size: u64) -> Result<Creation> {
         check_disk_size(size)?;
-        let stored = self.claim_name(name, self.build_empty_head(size)).await?;
+        let head = self.build_empty_head(size);
+        let id = head.id;
+        let stored = self.claim_name(name, head).await?;
         if stored.head.size != size || stored.head.state != DiskState::Live {
             let message = format!("disk {name} already exists with a size of {} bytes", stored.head.size);
             return Err(EngineError::AlreadyExists(message));
         }
-        self.describe_disk(&stored).await
+        Ok(Creation { disk: self.describe_disk(&stored).await?, already_existed: stored.head.id != id })
     }
 
     pub(super) fn build_empty_head(&self, size: u64) -> Head {
@@ -57,20 +71,29 @@ impl Engine {
     /// An unfinished import does not keep its name, so that an interrupted one can be repeated.
     pub(super) async fn claim_name(&self, name: &DiskName, head: Head) -> Result<StoredHead> {
         let requester = Class::Control.into();
-        let mut incarnation = 0;
         loop {
-            match self.context.create_head(requester, DiskKey { name: name.clone(), incarnation }, head.clone()).await?
-            {
-                HeadWrite::Conflict(stored) if stored.head.state != DiskState::Live && stored.head.id != head.id => {
-                    let newest = self.context.read_newest_head(requester, name).await?.unwrap_or(stored);
-                    let newest = self.context.cancel_import(requester, newest).await?;
-                    if newest.head.state != DiskState::Deleted {
-                        return Ok(newest);
-                    }
-                    incarnation = newest.key.incarnation + 1;
-                }
-                HeadWrite::Written(stored) | HeadWrite::Conflict(stored) => return Ok(stored),
+            let incarnation = match self.free_name(self.context.list_newest_head(requester, name).await?).await? {
+                NameState::Free { incarnation } => incarnation,
+                NameState::Taken(stored) => return Ok(*stored),
+            };
+            let key = DiskKey { name: name.clone(), incarnation };
+            let stored = self.context.create_head(requester, key, head.clone()).await?.into_current();
+            if stored.head.state == DiskState::Live || stored.head.id == head.id {
+                return Ok(stored);
             }
         }
+    }
+
+    /// Cancels the import, if `newest`, the newest head of a name, is an unfinished one.
+    pub(super) async fn free_name(&self, newest: Option<StoredHead>) -> Result<NameState> {
+        let requester = Class::Control.into();
+        let Some(newest) = newest else {
+            return Ok(NameState::Free { incarnation: 0 });
+        };
+        let newest = self.context.cancel_import(requester, newest).await?;
+        Ok(match newest.head.state {
+            DiskState::Deleted => NameState::Free { incarnation: newest.key.incarnation + 1 },
+            _ => NameState::Taken(Box::new(newest)),
+        })
     }
 }

@@ -38,7 +38,7 @@ impl Engine {
             mark_deleted(head);
             Ok(())
         };
-        match self.edit_sleeping_disk(name, "delete", delete).await {
+        match self.replace_content(name, "delete", delete).await {
             Ok(stored) => self.context.collector.request_collection(&stored.key),
             Err(error @ EngineError::NotFound(_)) => {
                 let requester = Class::Control.into();

@@ -1,12 +1,15 @@
 //! Edits of a disk's head, whether the disk is asleep or awake on this host.
 
+use std::sync::{Arc, OnceLock};
+
 use wakedisk_format::{AttachmentId, DiskName, Head};
 use wakedisk_store::Class;
 
 use super::create::check_disk_size;
 use crate::error::{EngineError, Result};
 use crate::heads::{HeadWrite, StoredHead};
-use crate::{DiskInfo, Engine, HolderInfo};
+use crate::wake::ReleaseOptions;
+use crate::{ContentVersion, DiskInfo, Engine, HolderInfo};
 
 /// Changes a head, or refuses to. A swap can land and still report a conflict, so an edit must leave a head that
 /// already has it unchanged.
@@ -33,46 +36,55 @@ impl Engine {
         };
         let stored = self.run_exclusively(name, async move |engine, name| match engine.get_owned_disk(&name).await {
             Some(disk) => disk.edit_head(move |head| resize(head, true)).await,
-            None => engine.edit_released_head(&name, move |head| resize(head, false)).await,
+            None => engine.edit_released_head(&name, ReleaseOptions::default(), move |head| resize(head, false)).await,
         });
         Ok(DiskInfo::from(&stored.await?))
     }
 
     /// Keeps a released disk asleep until the next wake. Otherwise a holder that was taken over could re-attach it, and
-    /// one that is restarting could resume it. With `attachment_id`, has no effect on any other attachment.
+    /// one that is restarting could resume it. With `attachment_id`, has no effect on any other attachment, and
+    /// returns a content version only if the disk has exactly the writes that this attachment completed.
     pub async fn end_attachment(&self, name: &DiskName, attachment_id: Option<AttachmentId>) -> Result<DiskInfo> {
+        let slept_version = Arc::new(OnceLock::new());
+        let observed_version = slept_version.clone();
         let end = move |head: &mut Head| {
+            if attachment_id == Some(head.attachment_id) && head.is_resumable {
+                observed_version.get_or_init(|| ContentVersion::from(&*head));
+            }
             if attachment_id.is_none_or(|id| id == head.attachment_id) {
                 (head.attachment_id, head.is_resumable) = (0.into(), false);
             }
             Ok(())
         };
-        let stored = self.run_exclusively(name, async move |engine, name| engine.edit_released_head(&name, end).await);
-        self.describe_disk(&stored.await?).await
+        let stored = self.run_exclusively(name, async move |engine, name| {
+            engine.edit_released_head(&name, ReleaseOptions::default(), end).await
+        });
+        let mut info = self.describe_disk(&stored.await?).await?;
+        info.content_version.take_if(|version| attachment_id.is_some() && slept_version.get() != Some(version));
+        Ok(info)
     }
 
     /// Edits a disk that sleeps or is awake on this host. The edit sees every write that completed before the call.
     pub(super) async fn edit_disk(&self, name: &DiskName, edit: impl HeadEdit) -> Result<StoredHead> {
         let stored = self.run_exclusively(name, async move |engine, name| match engine.get_owned_disk(&name).await {
             Some(disk) => disk.edit_head(edit).await,
-            None => engine.edit_released_head(&name, edit).await,
+            None => engine.edit_released_head(&name, ReleaseOptions::default(), edit).await,
         });
         stored.await
     }
 
-    /// Edits a disk, but refuses one that is awake on any host. `verb` names the operation in that error.
-    pub(super) async fn edit_sleeping_disk(
-        &self,
-        name: &DiskName,
-        verb: &str,
-        edit: impl HeadEdit,
-    ) -> Result<StoredHead> {
+    /// Applies an edit that discards the disk's content, and so needs none of its records, which may be damaged.
+    /// Refuses a disk that is awake on any host. `verb` names the operation in that error.
+    pub(super) async fn replace_content(&self, name: &DiskName, verb: &str, edit: impl HeadEdit) -> Result<StoredHead> {
         let refuse = |host_name: &str| {
             EngineError::Conflict(format!("cannot {verb} disk {name}: it is awake on host {host_name}; sleep it first"))
         };
         let result = self.run_exclusively(name, async move |engine, name| match engine.get_open_disk(&name) {
             Some(_) => None,
-            None => Some(engine.edit_released_head(&name, edit).await),
+            None => {
+                let options = ReleaseOptions { is_content_discarded: true, ..ReleaseOptions::default() };
+                Some(engine.edit_released_head(&name, options, edit).await)
+            }
         });
         match result.await {
             None => Err(refuse(&self.context.config.host_name)),
@@ -83,18 +95,27 @@ impl Engine {
         }
     }
 
-    async fn edit_released_head(&self, name: &DiskName, edit: impl HeadEdit) -> Result<StoredHead> {
+    async fn edit_released_head(
+        &self,
+        name: &DiskName,
+        options: ReleaseOptions,
+        edit: impl HeadEdit,
+    ) -> Result<StoredHead> {
         let apply_edit = |stored: &StoredHead| {
             let mut head = stored.head.clone();
             edit(&mut head).map(|()| Some(head).filter(|head| *head != stored.head))
         };
-        let mut stored = self.read_released_head(name, false).await?;
+        let mut stored = self.read_released_head(name, options).await?;
         while let Some(head) = apply_edit(&stored)? {
-            match self.context.swap_head(Class::Control.into(), &stored, Head { holder: None, ..head }).await? {
+            let write = self.context.swap_head(Class::Control.into(), &stored, Head { holder: None, ..head }).await?;
+            if let Some(holder) = stored.head.holder.as_ref().filter(|_| options.is_content_discarded) {
+                self.context.start_damaged_log_clean_up(holder.log_id);
+            }
+            match write {
                 HeadWrite::Written(written) => return Ok(written),
                 HeadWrite::Conflict(current) if apply_edit(&current) == Ok(None) => return Ok(current),
                 HeadWrite::Conflict(current) => {
-                    stored = self.read_released_head(name, false).await?;
+                    stored = self.read_released_head(name, options).await?;
                     if stored.key != current.key {
                         return Err(EngineError::from_missing_disk(name));
                     }

@@ -3,15 +3,14 @@
 //! A fork creates its pin and then confirms that the snapshot is not marked. GC sees the mark and then lists the
 //! pins. One of the two therefore sees the other, and a fork never writes its parent's head.
 
-use wakedisk_format::{
-    DiskId, DiskKey, DiskName, DiskState, Head, Parent, Pin, PinId, SnapshotName, encode_object, keys,
-};
+use wakedisk_format::{DiskId, DiskKey, DiskName, Head, Parent, Pin, PinId, SnapshotName, encode_object, keys};
 use wakedisk_store::Class;
 
+use super::create::{Creation, NameState};
 use super::snapshots::{get_snapshot, refuse_missing_snapshot};
+use crate::Engine;
 use crate::error::{EngineError, Result};
 use crate::heads::StoredHead;
-use crate::{DiskInfo, Engine};
 
 impl Engine {
     /// Creates the disk `name` from a snapshot, or returns it if it is already a fork of that snapshot.
@@ -20,39 +19,38 @@ impl Engine {
         name: &DiskName,
         parent_name: &DiskName,
         snapshot_name: &SnapshotName,
-    ) -> Result<DiskInfo> {
+    ) -> Result<Creation> {
         let (parent_name, snapshot_name) = (parent_name.clone(), snapshot_name.clone());
-        let stored = self.run_exclusively(name, async move |engine, name| {
+        let result = self.run_exclusively(name, async move |engine, name| {
             loop {
-                if let Some(stored) = engine.try_create_fork(&name, &parent_name, &snapshot_name).await? {
-                    return Ok::<_, EngineError>(stored);
+                if let Some(result) = engine.try_create_fork(&name, &parent_name, &snapshot_name).await? {
+                    return Ok::<_, EngineError>(result);
                 }
             }
         });
-        self.describe_disk(&stored.await?).await
+        let (stored, already_existed) = result.await?;
+        Ok(Creation { disk: self.describe_disk(&stored).await?, already_existed })
     }
 
-    /// Returns `None` if another head took the chosen incarnation of `name` first.
+    /// Returns the fork's head and whether it already existed, or `None` if another head took the chosen incarnation
+    /// of `name` first.
     async fn try_create_fork(
         &self,
         name: &DiskName,
         parent_name: &DiskName,
         snapshot_name: &SnapshotName,
-    ) -> Result<Option<StoredHead>> {
+    ) -> Result<Option<(StoredHead, bool)>> {
         let (context, requester) = (&self.context, Class::Control.into());
         let (source, existing) = futures::try_join!(
             context.read_live_head(requester, parent_name),
-            context.read_newest_head(requester, name)
+            context.list_newest_head(requester, name)
         )?;
         let snapshot = get_snapshot(parent_name, &source.head, snapshot_name)?;
         let parent = Some(Parent { key: source.key.clone(), disk_id: source.head.id, snapshot_id: snapshot.id });
-        let incarnation = match existing {
-            None => 0,
-            Some(existing) => match context.cancel_import(requester, existing).await? {
-                existing if existing.head.state == DiskState::Deleted => existing.key.incarnation + 1,
-                existing if existing.head.parent == parent => return Ok(Some(existing)),
-                _ => return Err(EngineError::AlreadyExists(format!("disk {name} already exists"))),
-            },
+        let incarnation = match self.free_name(existing).await? {
+            NameState::Free { incarnation } => incarnation,
+            NameState::Taken(existing) if existing.head.parent == parent => return Ok(Some((*existing, true))),
+            NameState::Taken(_) => return Err(EngineError::AlreadyExists(format!("disk {name} already exists"))),
         };
 
         let key = DiskKey { name: name.clone(), incarnation };
@@ -60,7 +58,7 @@ impl Engine {
         let pin = self.pin_snapshot(&source, snapshot_name, head.id, &Pin::Fork(key.clone())).await?;
         let stored = context.create_head(requester, key, head).await?.into_current();
         if stored.head.id == pin.owner_id {
-            return Ok(Some(stored));
+            return Ok(Some((stored, false)));
         }
         self.delete_pin(pin).await;
         Ok(None)

@@ -112,7 +112,7 @@ impl Engine {
             head.generation += 1;
             Ok(())
         };
-        let stored = self.edit_sleeping_disk(disk_name, "restore", restore).await?;
+        let stored = self.replace_content(disk_name, "restore", restore).await?;
         self.context.collector.request_collection(&stored.key);
         Ok(DiskInfo::from(&stored))
     }

@@ -69,7 +69,7 @@ async fn shares_disks_between_hosts_and_only_lists_unchanged_ones() {
 async fn stays_within_the_rate_limit() {
     let cluster = Cluster::default();
     let host = cluster.start_host().await;
-    let id = host.engine.create_disk(&parse_name("disk"), DISK_SIZE).await.unwrap().id;
+    let id = host.engine.create_disk(&parse_name("disk"), DISK_SIZE).await.unwrap().disk.id;
     host.delete_disk("disk").await;
     for sequence in 0..10_000 {
         cluster.store.set_object(&format!("packs/{id}/{:016x}-{sequence:016x}", 0), Some("orphan".into()));

@@ -166,7 +166,7 @@ async fn reattachment_after_a_recovery_reads_the_head_once() {
 }
 
 /// Flips a byte of every record of `name`, and returns the original objects.
-fn damage_records(cluster: &Cluster, name: &str) -> Vec<(String, bytes::Bytes)> {
+pub fn damage_records(cluster: &Cluster, name: &str) -> Vec<(String, bytes::Bytes)> {
     let damage_slot = |key: String| {
         let original = cluster.store.get_object(&key).unwrap();
         let (CommitHeader::Records(entries), mut offset) = CommitHeader::decode(&key, &original).unwrap() else {

@@ -6,7 +6,7 @@ use axum::Json;
 use axum::extract::State;
 use utoipa_axum::routes;
 use wakedisk_api::{
-    AUTO_HOST, ApiError, Attachment, CreateRequest, Disk, DiskPage, DiskState, DiskStatus, ErrorKind, Limits,
+    AUTO_HOST, ApiError, Attachment, CreateRequest, Creation, Disk, DiskPage, DiskState, DiskStatus, ErrorKind, Limits,
     ListQuery, MAX_PAGE_SIZE, SleepQuery, WakeRequest,
 };
 use wakedisk_engine::{AttachmentId, DiskInfo, DiskName};
@@ -36,8 +36,13 @@ pub fn describe_disk(info: DiskInfo) -> Disk {
         api_url,
         epoch: info.epoch,
         generation: info.generation,
+        content_version: info.content_version.map(|version| version.to_string()),
         created_at: info.created_at,
     }
+}
+
+pub fn describe_creation(creation: wakedisk_engine::Creation) -> Creation {
+    Creation { disk: describe_disk(creation.disk), already_existed: creation.already_existed }
 }
 
 /// Returns the error for a request that needs an export which this host does not have.
@@ -69,13 +74,13 @@ async fn list_disks(
 ///
 /// Succeeds too if the disk exists with the same size.
 #[utoipa::path(put, path = "/v1/disks/{name}", tag = "disks", params(("name" = String, Path)),
-    request_body = CreateRequest, responses((status = OK, body = Disk), (status = "default", body = ApiError)))]
+    request_body = CreateRequest, responses((status = OK, body = Creation), (status = "default", body = ApiError)))]
 async fn create_disk(
     State(daemon): State<Arc<Daemon>>,
     NamePath(name): NamePath,
     JsonBody(request): JsonBody<CreateRequest>,
-) -> HostResult<Json<Disk>> {
-    Ok(Json(describe_disk(daemon.run_with_timeout(daemon.engine.create_disk(&name, request.size)).await?)))
+) -> HostResult<Json<Creation>> {
+    Ok(Json(describe_creation(daemon.run_with_timeout(daemon.engine.create_disk(&name, request.size)).await?)))
 }
 
 /// Get the state of a disk

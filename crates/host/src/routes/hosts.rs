@@ -8,7 +8,7 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use utoipa_axum::routes;
 use wakedisk_api::{ApiError, CLOCK_HEADER, DrainReport, ErrorKind, Host, HostList, HostState};
-use wakedisk_engine::{DiskInfo, Metric};
+use wakedisk_engine::Metric;
 
 use super::Routes;
 use crate::daemon::Daemon;
@@ -79,9 +79,7 @@ async fn drain_host(State(daemon): State<Arc<Daemon>>) -> HostResult<Json<DrainR
     let mut slept_disks = Vec::new();
     for (name, result) in daemon.run_with_timeout(drain).await? {
         match result {
-            Ok(_) => slept_disks.push(name.to_string()),
-            // Another host took the disk while its guest's last requests finished.
-            Err(HostError::HeldElsewhere { .. }) => {}
+            Ok(is_asleep) => slept_disks.extend(is_asleep.then(|| name.to_string())),
             Err(error) => {
                 let ApiError { kind, message } = error.into_api_error();
                 return Err(HostError::new(kind, format!("cannot put disk {name} to sleep: {message}")));
@@ -91,12 +89,16 @@ async fn drain_host(State(daemon): State<Arc<Daemon>>) -> HostResult<Json<DrainR
     Ok(Json(DrainReport { host: daemon.name.clone(), slept_disks }))
 }
 
-async fn drain_export(daemon: Arc<Daemon>, export: Arc<Export>) -> HostResult<DiskInfo> {
+/// Returns false if another host has taken the disk, which leaves nothing to drain.
+async fn drain_export(daemon: Arc<Daemon>, export: Arc<Export>) -> HostResult<bool> {
     // The drain may have waited for an earlier operation on the disk.
     if !daemon.engine.is_draining() {
         return Err(HostError::new(ErrorKind::Conflict, "the drain was undone"));
     }
-    daemon.sleep_export(&export).await
+    match daemon.sleep_export(&export).await {
+        Err(_) if export.disk().is_fenced() => Ok(false),
+        result => result.map(|info| info.holder.is_none()),
+    }
 }
 
 /// Make this host accept wakes again

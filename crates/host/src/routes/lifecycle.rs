@@ -6,11 +6,11 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
 use utoipa_axum::routes;
-use wakedisk_api::{ApiError, Disk, ForkRequest, ResizeRequest, Snapshot, SnapshotList};
+use wakedisk_api::{ApiError, Creation, Disk, ForkRequest, ResizeRequest, Snapshot, SnapshotList};
 use wakedisk_engine::{DiskName, SnapshotInfo};
 
 use super::Routes;
-use super::disks::describe_disk;
+use super::disks::{describe_creation, describe_disk};
 use super::extract::{JsonBody, NamePath, Origin, PathSegments, parse_name};
 use crate::daemon::Daemon;
 use crate::error::HostResult;
@@ -122,12 +122,12 @@ async fn restore_snapshot(State(daemon): State<Arc<Daemon>>, path: SnapshotPath)
 /// Succeeds too if the disk is already a fork of that snapshot.
 #[utoipa::path(post, path = "/v1/disks/{name}/snapshots/{snapshot}/forks", tag = "snapshots",
     params(("name" = String, Path), ("snapshot" = String, Path)),
-    request_body = ForkRequest, responses((status = OK, body = Disk), (status = "default", body = ApiError)))]
+    request_body = ForkRequest, responses((status = OK, body = Creation), (status = "default", body = ApiError)))]
 async fn create_fork(
     State(daemon): State<Arc<Daemon>>,
     path: SnapshotPath,
     JsonBody(request): JsonBody<ForkRequest>,
-) -> HostResult<Json<Disk>> {
+) -> HostResult<Json<Creation>> {
     let ((disk, snapshot), name) = (parse_snapshot_path(path)?, parse_name(&request.name)?);
-    Ok(Json(describe_disk(daemon.run_with_timeout(daemon.engine.create_fork(&name, &disk, &snapshot)).await?)))
+    Ok(Json(describe_creation(daemon.run_with_timeout(daemon.engine.create_fork(&name, &disk, &snapshot)).await?)))
 }

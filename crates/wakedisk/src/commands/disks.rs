@@ -3,7 +3,7 @@
 use std::num::NonZeroU64;
 
 use wakedisk_api::{
-    Attachment, Client, Disk, DiskPage, DiskStatus, Limits, ListQuery, Protocol, WakeRequest, format_size,
+    Attachment, Client, Creation, Disk, DiskPage, DiskStatus, Limits, ListQuery, Protocol, WakeRequest, format_size,
     parse_bandwidth, parse_iops, parse_size,
 };
 
@@ -24,17 +24,22 @@ pub struct CreateArgs {
 }
 
 impl Action for CreateArgs {
-    type Output = Disk;
+    type Output = Creation;
 
-    async fn execute(&self, client: &Client) -> anyhow::Result<Disk> {
+    async fn execute(&self, client: &Client) -> anyhow::Result<Creation> {
         Ok(match &self.from {
             Some(path) => client.create_fork(&self.name, &path.disk, &path.snapshot).await?,
             None => client.create_disk(&self.name, self.size.expect("clap requires --size or --from")).await?,
         })
     }
 
-    fn format_output(&self, disk: &Disk) -> String {
-        format!("created {} ({})", disk.name, format_size(disk.size))
+    fn format_output(&self, Creation { disk, already_existed }: &Creation) -> String {
+        let description = format!("{} ({})", disk.name, format_size(disk.size));
+        if *already_existed {
+            format!("{description} already exists and is unchanged")
+        } else {
+            format!("created {description}")
+        }
     }
 }
 
@@ -70,6 +75,9 @@ pub struct WakeArgs {
     /// Name of a host, or `auto` for a healthy, lightly loaded one [default: the host at --api]
     #[arg(long, value_name = "HOST|auto")]
     on: Option<String>,
+    /// Refuse unless the content is exactly that for which `sleep --json` returned this `content_version`
+    #[arg(long, value_name = "VERSION")]
+    if_content_version: Option<String>,
     /// Protocol of the export
     #[arg(long, value_enum, default_value_t)]
     protocol: Protocol,
@@ -82,7 +90,13 @@ impl Action for WakeArgs {
 
     async fn execute(&self, client: &Client) -> anyhow::Result<Attachment> {
         let limits = self.limits.to_limits();
-        let request = WakeRequest { force: self.force, on: self.on.clone(), protocol: self.protocol, limits };
+        let request = WakeRequest {
+            force: self.force,
+            on: self.on.clone(),
+            protocol: self.protocol,
+            limits,
+            if_content_version: self.if_content_version.clone(),
+        };
         Ok(client.wake_disk(&self.name, &request).await?)
     }
 

@@ -103,7 +103,8 @@ async fn create_wake_and_sleep_are_idempotent_on_any_host() {
     let clients = [0, 1].map(|index| fixture.get_host(index).client().clone());
     let name = "n".repeat(128);
     let disks = join_all(clients.iter().map(|client| client.create_disk(&name, DISK_SIZE))).await;
-    assert_eq!(disks[0].as_ref().unwrap(), disks[1].as_ref().unwrap());
+    let (first, second) = (disks[0].as_ref().unwrap(), disks[1].as_ref().unwrap());
+    assert_eq!((&first.disk, first.already_existed), (&second.disk, !second.already_existed));
 
     let request = WakeRequest::default();
     let attachments = join_all((0..8).map(|_| clients[0].wake_disk(&name, &request))).await;

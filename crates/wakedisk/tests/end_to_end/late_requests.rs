@@ -336,7 +336,7 @@ async fn delayed_delete_spares_a_later_disk_of_the_same_name() {
     partition.delay_and_repeat(&partition.proxied, async |client| client.delete_disk("disk").await).await;
     let created = partition.forwarder.create_disk("disk", DISK_SIZE).await.unwrap();
     partition.deliver_request().await;
-    assert_eq!(partition.forwarder.list_all_disks().await.unwrap(), [created]);
+    assert_eq!(partition.forwarder.list_all_disks().await.unwrap(), [created.disk]);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -7,6 +7,7 @@ mod bad_input;
 mod cache;
 mod configuration;
 mod credential_reload;
+mod disk_commands;
 mod fault_campaign;
 mod fixture;
 mod host_options;

@@ -1,0 +1,106 @@
+//! Wakes that require a content version.
+
+use wakedisk_block::BlockDevice;
+use wakedisk_engine::{ContentVersion, EngineError, WakeMode};
+
+use crate::fixture::{Cluster, DISK_SIZE, Host, Image, parse_name};
+
+async fn sleep_disk(host: &Host) -> ContentVersion {
+    host.engine.sleep_disk(&parse_name("disk")).await.unwrap().content_version.unwrap()
+}
+
+async fn assert_refused(host: &Host, version: ContentVersion, mode: WakeMode) {
+    let result = host.engine.wake_disk_if(&parse_name("disk"), mode, Some(version)).await.map(drop);
+    assert!(matches!(result, Err(EngineError::ContentChanged(_))), "result={result:?}");
+}
+
+async fn assert_accepted(host: &Host, version: ContentVersion, mode: WakeMode, expected: &Image) {
+    expected.assert_equal(&host.engine.wake_disk_if(&parse_name("disk"), mode, Some(version)).await.unwrap()).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn version_survives_everything_that_keeps_the_content() {
+    let cluster = Cluster::default();
+    let host = cluster.start_host().await;
+    let image = host.create_filled_disk("disk", 1024).await;
+    let image = host.update_disk("disk", &image, (0..1024).filter(|block| block % 64 < 48)).await;
+    let version = sleep_disk(&host).await;
+    assert_eq!(version.to_string().parse(), Ok(version));
+    assert!(host.collect_garbage().await.moved_bytes > 0);
+    assert_accepted(&host, version, WakeMode::Normal, &image).await;
+    host.create_snapshot("disk", "snapshot").await;
+    assert_accepted(&host, version, WakeMode::Normal, &image).await;
+    // The takeover discards this unflushed write.
+    Image::default().write_blocks(&*host.wake_disk("disk").await, [0]).await;
+    host.process.crash();
+    assert_accepted(&cluster.start_host().await, version, WakeMode::Force, &image).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn refuses_after_a_write_restore_resize_or_recreation() {
+    let cluster = Cluster::default();
+    let (host, name) = (cluster.start_host().await, parse_name("disk"));
+    let image = host.create_filled_disk("disk", 1).await;
+    host.create_snapshot("disk", "snapshot").await;
+    let mut versions = Vec::new();
+    for operation in ["write", "restore", "write", "resize", "recreate"] {
+        versions.push(sleep_disk(&host).await);
+        match operation {
+            "write" => drop(host.update_disk("disk", &image, [0]).await),
+            "restore" => drop(host.engine.restore_snapshot(&name, &parse_name("snapshot")).await.unwrap()),
+            "resize" => drop(host.engine.resize_disk(&name, 2 * DISK_SIZE).await.unwrap()),
+            _ => {
+                host.delete_disk("disk").await;
+                host.create_filled_disk("disk", 1).await;
+            }
+        }
+        for version in &versions {
+            assert_refused(&host, *version, WakeMode::Normal).await;
+        }
+        assert_eq!(host.engine.get_disk_info(&name).await.unwrap().holder, None, "operation={operation}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn refuses_writes_that_are_only_in_memory_or_in_the_log() {
+    let cluster = Cluster::default();
+    let host = cluster.start_host().await;
+    let mut image = host.create_filled_disk("disk", 1).await;
+    let version = sleep_disk(&host).await;
+    let disk = host.wake_disk("disk").await;
+    image.write_blocks(&disk, [0]).await;
+    assert_refused(&host, version, WakeMode::Normal).await;
+    disk.flush().await.unwrap();
+    assert_refused(&host, version, WakeMode::Force).await;
+    assert_eq!(disk.get_status().checkpoint_generation, 1);
+    host.process.crash();
+    assert_refused(&cluster.start_host().await, version, WakeMode::Force).await;
+    cluster.assert_content("disk", &image).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn forced_wake_with_an_outdated_version_does_not_evict_the_holder() {
+    let cluster = Cluster::default();
+    let host = cluster.start_host().await;
+    let mut image = host.create_filled_disk("disk", 1).await;
+    let version = sleep_disk(&host).await;
+    host.update_disk("disk", &image, [0]).await;
+    let disk = host.wake_disk("disk").await;
+    assert_refused(&cluster.start_host().await, version, WakeMode::Force).await;
+    image.write_blocks(&disk, [0]).await;
+    disk.flush().await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn ending_an_attachment_never_returns_the_version_of_a_later_one() {
+    let cluster = Cluster::default();
+    let (host, name) = (cluster.start_host().await, parse_name("disk"));
+    let earlier_id = host.create_awake_disk("disk").await.attachment_id();
+    host.sleep_disk("disk").await;
+    let disk = host.wake_disk("disk").await;
+    Image::default().write_blocks(&disk, [0]).await;
+    let version = sleep_disk(&host).await;
+    for (id, expected) in [(earlier_id, None), (disk.attachment_id(), Some(version))] {
+        assert_eq!(host.engine.end_attachment(&name, Some(id)).await.unwrap().content_version, expected);
+    }
+}

@@ -1,0 +1,64 @@
+//! Conditional wakes, repeated creation, and draining a host that has lost a disk.
+
+use wakedisk_api::{Disk, ErrorKind, WakeRequest};
+use wakedisk_dev_store::{Fault, FaultKind};
+
+use crate::fixture::{Fixture, StoreKind, assert_fails_with, read_stdout, wait_until, write_blocks};
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn forwarded_wake_requires_the_content_version_of_a_forwarded_sleep() {
+    let fixture = Fixture::start(StoreKind::DevStore, 2).await;
+    let holder = fixture.get_host(0);
+    let sleep_disk = || {
+        let output = read_stdout(&mut fixture.build_client_command(1, &["sleep", "disk", "--json"]));
+        serde_json::from_str::<Disk>(&output).unwrap().content_version.unwrap()
+    };
+    let build_wake = |version: &str| {
+        fixture.build_client_command(1, &["wake", "disk", "--on", holder.name(), "--if-content-version", version])
+    };
+    write_blocks(&fixture.create_guest("disk", 0).await, 0, 1).await;
+    let version = sleep_disk();
+    assert_eq!(sleep_disk(), version);
+    for invalid_version in ["", "null"] {
+        assert_fails_with(&mut build_wake(invalid_version), "invalid content version");
+    }
+    assert!(serde_json::from_str::<WakeRequest>(r#"{"if_content_version": null}"#).is_err());
+    read_stdout(&mut build_wake(&version));
+
+    write_blocks(&fixture.connect_guest("disk", 0, false).await, 0, 1).await;
+    assert_fails_with(&mut build_wake(&version), "written or restored since");
+    let request = WakeRequest { force: true, if_content_version: Some(version), ..Default::default() };
+    let refusal = fixture.get_host(1).client().wake_disk("disk", &request).await.unwrap_err();
+    assert_eq!(refusal.kind, ErrorKind::ContentChanged);
+    read_stdout(&mut build_wake(&sleep_disk()));
+}
+
+#[tokio::test]
+async fn repeated_create_reports_that_the_disk_exists() {
+    let fixture = Fixture::start(StoreKind::DevStore, 1).await;
+    for args in [["create", "disk", "--size", "1G"], ["create", "fork", "--from", "disk@snapshot"]] {
+        let mut create = fixture.build_client_command(0, &args);
+        assert!(read_stdout(&mut create).starts_with("created"));
+        let output = read_stdout(&mut create);
+        assert!(output.contains("already exists") && !output.contains("created"), "output={output}");
+        let mut snapshot = fixture.build_client_command(0, &["snapshot", "create", &format!("{}@snapshot", args[1])]);
+        read_stdout(&mut snapshot);
+        assert_fails_with(&mut snapshot, "already exists");
+    }
+}
+
+#[tokio::test]
+async fn drain_skips_a_lost_disk_that_has_unflushed_writes() {
+    let fixture = Fixture::start(StoreKind::DevStore, 2).await;
+    let (host, peer, control) = (fixture.get_host(0), fixture.get_host(1), fixture.get_store_control());
+    write_blocks(&fixture.create_guest("disk", 0).await, 0, 4).await;
+    let socket_path = host.client().wake_disk("disk", &WakeRequest::default()).await.unwrap().socket_path;
+    control.add_fault(&Fault::new(FaultKind::InternalError).with_client(host.access_key_id())).await.unwrap();
+    wait_until("the takeover", async || peer.client().wake_disk("disk", &WakeRequest::default()).await.is_ok()).await;
+    let end_outage = async {
+        wait_until("the end of the export", async || !socket_path.exists()).await;
+        control.clear_faults().await.unwrap();
+    };
+    let (result, ()) = tokio::join!(host.client().drain_host(), end_outage);
+    assert_eq!(result.unwrap().slept_disks, [""; 0]);
+}
