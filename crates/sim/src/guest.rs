@@ -12,7 +12,7 @@ use wakedisk_engine::{Disk, EngineError};
 use wakedisk_format::CHUNK_SIZE;
 use wakedisk_store::Environment;
 
-use crate::layout::{CELLS_PER_BLOCK, Stamp, decode_cells, encode_cells, make_stamp};
+use crate::layout::{CELLS_PER_BLOCK, Stamp, decode_cells, encode_cells, is_incompressible, make_stamp};
 use crate::oracle::{SessionIndex, Time};
 use crate::scenario::vary_weights;
 use crate::world::{DiskRecord, World};
@@ -84,6 +84,9 @@ impl Guest {
             let random = &session.world.random;
             if session.has_base() {
                 parent.spawn_task(Box::pin(workers.track_future(session.clone().flush_after_wakes(stop.clone()))));
+                if session.world.scenario.has_large_records {
+                    parent.spawn_task(Box::pin(workers.track_future(session.clone().flush_large_writes(stop.clone()))));
+                }
                 for _ in 0..random.choose(&[0, 1, 1, 2, 2, 3, 5]) {
                     parent.spawn_task(Box::pin(workers.track_future(session.clone().run_worker(stop.clone()))));
                 }
@@ -209,6 +212,25 @@ impl Session {
         }
     }
 
+    /// Overwrites a whole region with incompressible data and flushes it, every few seconds.
+    async fn flush_large_writes(self: Arc<Self>, stop: CancellationToken) {
+        let world = &self.world;
+        let mut write_ids = std::iter::repeat_with(|| world.allocate_id()).filter(|id| is_incompressible(*id));
+        while stop.run_until_cancelled(sleep(world.random.draw_duration(1000..12_000))).await.is_some()
+            && !world.faults_stopped.is_cancelled()
+            && let Some(write_id) = write_ids.next()
+        {
+            let write_and_flush = async {
+                self.send_write(self.choose_region(), write_id, false).await?;
+                self.flush_writes().await
+            };
+            let result = write_and_flush.await;
+            if result.is_err() && !self.is_retryable(result) {
+                return;
+            }
+        }
+    }
+
     /// Flushes at the first moment at which a flush must fail: when another host has opened the disk.
     async fn flush_after_wakes(self: Arc<Self>, stop: CancellationToken) {
         if stop.run_until_cancelled(self.record.opened.notified()).await.is_some() {
@@ -216,10 +238,14 @@ impl Session {
         }
     }
 
+    fn choose_region(&self) -> Range<usize> {
+        self.world.random.choose(&self.world.layout.list_regions(self.disk.size()).collect::<Vec<_>>())
+    }
+
     /// Chooses up to `max_blocks` blocks of one region.
     fn choose_cells(&self, max_blocks: usize, is_aligned: bool) -> Range<usize> {
         let random = &self.world.random;
-        let region = random.choose(&self.world.layout.list_regions(self.disk.size()).collect::<Vec<_>>());
+        let region = self.choose_region();
         let unit = if is_aligned { CELLS_PER_BLOCK } else { 1 };
         let unit_count = region.len() / unit;
         let length = random.draw(1..=unit_count.min(max_blocks * CELLS_PER_BLOCK / unit));
@@ -258,6 +284,11 @@ impl Session {
     async fn write_cells(&self, cells: Range<usize>, is_zeroes: bool) -> anyhow::Result<()> {
         let world = &self.world;
         let write_id = if is_zeroes || world.random.draw_bool(0.03) { 0 } else { world.allocate_id() };
+        self.send_write(cells, write_id, is_zeroes).await
+    }
+
+    async fn send_write(&self, cells: Range<usize>, write_id: u64, is_zeroes: bool) -> anyhow::Result<()> {
+        let world = &self.world;
         let get_stamp = |cell| make_stamp(write_id, cell);
         let issued_at = {
             let mut oracle = self.record.oracle.lock();

@@ -68,7 +68,7 @@ impl Host {
                 stopping: CancellationToken::new(),
             });
             world.hosts.lock().push(host.clone());
-            let config = generate_engine_config(random, name);
+            let config = generate_engine_config(random, &world.scenario, name);
             tracing::debug!(?config, "host starts");
             let dependencies = Dependencies {
                 backend: host.connection.clone(),

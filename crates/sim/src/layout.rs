@@ -13,6 +13,8 @@ use crate::Random;
 pub const CELLS_PER_BLOCK: usize = 4;
 const CELL_OFFSETS: [usize; CELLS_PER_BLOCK + 1] = [0, 512, 1027, 3001, BLOCK_SIZE];
 const BLOCKS_PER_LEAF: u64 = BLOCKS_PER_CHUNK * CHUNKS_PER_LEAF as u64;
+/// Records that are too large to be resent (1 MiB), to be copied (2 MiB), and to be logged unconditionally (4 MiB).
+const LARGE_REGION_BLOCKS: [u64; 3] = [300, 560, 1100];
 
 /// Identifies the content of a cell. Zero is a cell of zeros.
 pub type Stamp = u64;
@@ -26,10 +28,10 @@ pub struct Layout {
 }
 
 impl Layout {
-    pub fn generate(random: &Random) -> Self {
-        let region_blocks = random.choose(&[2, 9, 20, 40]);
+    pub fn generate(random: &Random, has_large_records: bool) -> Self {
+        let region_blocks = random.choose(if has_large_records { &LARGE_REGION_BLOCKS } else { &[2, 9, 20, 40] });
         let second = BLOCKS_PER_LEAF - random.draw(1..region_blocks);
-        let third = random.choose(&[1, 2, 40]) * BLOCKS_PER_LEAF + random.draw(64..200);
+        let third = (random.choose(&[1, 2, 40]) * BLOCKS_PER_LEAF + random.draw(64..200)).max(second + region_blocks);
         let fourth = third + region_blocks + random.choose(&[0, 3, BLOCKS_PER_LEAF]);
         Self { region_blocks: region_blocks as usize, first_blocks: [0, second, third, fourth] }
     }
@@ -81,9 +83,13 @@ fn get_cell_length(cell: usize) -> usize {
     CELL_OFFSETS[cell % CELLS_PER_BLOCK + 1] - CELL_OFFSETS[cell % CELLS_PER_BLOCK]
 }
 
-/// The first word is the stamp. One write in four is incompressible.
+pub fn is_incompressible(write_id: u64) -> bool {
+    write_id % 4 == 1
+}
+
+/// The first word is the stamp.
 fn fill_cell(stamp: Stamp, buffer: &mut [u8]) {
-    let step = if (stamp >> 16) % 4 == 1 { stamp.wrapping_mul(0x9e37_79b9_7f4a_7c15) | 1 } else { 0 };
+    let step = if is_incompressible(stamp >> 16) { stamp.wrapping_mul(0x9e37_79b9_7f4a_7c15) | 1 } else { 0 };
     let mut word = stamp;
     let (words, tail) = buffer.as_chunks_mut::<8>();
     for bytes in words {

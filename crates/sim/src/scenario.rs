@@ -14,8 +14,13 @@ const KIB: u64 = 1024;
 /// The largest error of a host's clock rate. Leases assume that any two rates are within 10%.
 const MAX_CLOCK_RATE_ERROR: f64 = 0.045;
 
+/// One seed in this many has large records. Such a seed takes far longer than the others.
+const LARGE_RECORD_SEED_INTERVAL: u64 = 50;
+
 #[derive(Debug)]
 pub struct Scenario {
+    /// Whether guests flush several MiB at once, and hosts put such flushes into their commit logs.
+    pub has_large_records: bool,
     pub host_count: usize,
     pub disk_count: usize,
     pub duration: Duration,
@@ -52,13 +57,14 @@ pub fn generate_fault_rates(random: &Random, maximum: f64) -> FaultRates {
 }
 
 impl Scenario {
-    pub fn generate(random: &Random) -> Self {
+    pub fn generate(seed: u64, random: &Random) -> Self {
         let duration_seconds = random.choose(&[8, 20, 20, 45]);
         let mut operation_weights = vary_weights(random, OperationKind::HANDOVER_WEIGHTS);
         if random.draw_bool(0.6) {
             operation_weights.extend(vary_weights(random, OperationKind::LIFECYCLE_WEIGHTS));
         }
         Self {
+            has_large_records: (seed + 1).is_multiple_of(LARGE_RECORD_SEED_INTERVAL),
             host_count: random.draw(2..=4),
             disk_count: random.draw(1..=3),
             duration: Duration::from_secs(duration_seconds),
@@ -75,7 +81,7 @@ impl Scenario {
 
 /// Thresholds are small, so that a few hundred KiB of data reach every path.
 #[allow(clippy::needless_update, reason = "a new setting starts at its default")]
-pub fn generate_engine_config(random: &Random, host_name: &str) -> EngineConfig {
+pub fn generate_engine_config(random: &Random, scenario: &Scenario, host_name: &str) -> EngineConfig {
     let mut config = EngineConfig {
         host_name: host_name.to_owned(),
         api_url: host_name.to_owned(),
@@ -112,6 +118,10 @@ pub fn generate_engine_config(random: &Random, host_name: &str) -> EngineConfig 
         ..EngineConfig::default()
     };
     config.gc.reattach_timeout = config.gc.grace_period;
+    if scenario.has_large_records {
+        let EngineConfig { memory_limit, pack_size, inline_limit, .. } = EngineConfig::default();
+        config = EngineConfig { memory_limit, pack_size, inline_limit, ..config };
+    }
     config
 }
 

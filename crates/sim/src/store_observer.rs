@@ -10,6 +10,9 @@ use crate::oracle::Operation;
 use crate::recorder::Recorder;
 use crate::world::World;
 
+/// The engine logs a larger record only while it has bandwidth to spare.
+const LARGE_RECORD_BYTES: u32 = 4 << 20;
+
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub enum KeyKind {
     Head,
@@ -76,6 +79,9 @@ fn check_change(world: &World, key: &str, old: Option<&Bytes>, new: Option<&Byte
         (KeyKind::Slot, None, Some(new)) => match CommitHeader::decode(key, new)?.0 {
             CommitHeader::Seal => record("store.seal_created"),
             CommitHeader::Records(entries) => {
+                for entry in entries.iter().filter(|entry| entry.length > LARGE_RECORD_BYTES) {
+                    recorder.add_count(if entry.is_copy { "log.large_record_copy" } else { "log.large_record" }, 1);
+                }
                 recorder
                     .record_event("store.commit_created", (key, Vec::from_iter(entries.iter().map(|entry| entry.id))));
             }

@@ -47,9 +47,10 @@ pub struct World {
 impl World {
     pub fn new(seed: u64) -> Arc<Self> {
         let random = Random::new(seed);
+        let scenario = Scenario::generate(seed, &random);
         let world = Arc::new(Self {
-            scenario: Scenario::generate(&random),
-            layout: Layout::generate(&random),
+            layout: Layout::generate(&random, scenario.has_large_records),
+            scenario,
             random,
             store: MemoryStore::new(),
             recorder: Recorder::new(),

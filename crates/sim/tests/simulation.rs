@@ -20,6 +20,7 @@ const REQUIRED_EVENTS: &[&str] = &[
     "head.delta_appended",
     "head.delta_folded",
     "head.reattached",
+    "log.large_record",
     "log.sealed_by_wake",
     "log.truncated",
     "operation.cancelled",

@@ -20,17 +20,20 @@ pub const DISK_SIZE: u64 = 64 << 30;
 const SMALL_REGIONS: [Range<u64>; 3] =
     [0..128, 1_000_003..1_000_131, DISK_SIZE / BLOCK_BYTES - 64..DISK_SIZE / BLOCK_BYTES];
 /// Larger than the `--inline-limit` of [`complete_host_args`].
-const BULK_REGION: Range<u64> = 4_000_000..4_001_280;
+const BULK_REGION: Range<u64> = 4_000_000..4_001_536;
+/// The block counts of writes that become large inline records: too large to be resent, or to be copied, and above
+/// 4 MiB logged only while the host has bandwidth to spare.
+const LARGE_RECORD_BLOCK_COUNTS: Range<u64> = 301..1250;
 /// One disk in this many receives bulk writes.
 const BULK_DISK_INTERVAL: u32 = 8;
 const IDLE_FLUSH_INTERVAL: Duration = Duration::from_millis(100);
 const ZOMBIE_FLUSH_COUNT: usize = 20;
 const ZOMBIE_FLUSH_INTERVAL: Duration = Duration::from_millis(50);
 
-/// Adds an `--inline-limit` that sends bulk writes to packs, unless `host_args` has one.
+/// Adds an `--inline-limit` that sends writes of all of `BULK_REGION` to packs, unless `host_args` has one.
 pub fn complete_host_args(host_args: &[String]) -> Vec<String> {
     let has_limit = host_args.iter().any(|argument| argument.starts_with("--inline-limit"));
-    host_args.iter().cloned().chain((!has_limit).then(|| "--inline-limit=4M".to_owned())).collect()
+    host_args.iter().cloned().chain((!has_limit).then(|| "--inline-limit=5M".to_owned())).collect()
 }
 
 /// A recorded NBD connection.
@@ -52,6 +55,10 @@ fn choose_small_blocks(max_count: u64) -> Range<u64> {
     choose_blocks(&SMALL_REGIONS[[0, 0, 0, 0, 0, 1, 1, 2][random_range(0..8)]], max_count)
 }
 
+fn choose_large_record_blocks() -> Range<u64> {
+    BULK_REGION.start..BULK_REGION.start + random_range(LARGE_RECORD_BLOCK_COUNTS)
+}
+
 impl Connection {
     async fn send_request(&self, request: Request) -> Result<(), BlockError> {
         let id = self.stream.get_time();
@@ -60,7 +67,9 @@ impl Connection {
         let start_time = self.stream.get_time();
         let result = match request {
             Request::Write { first_block, block_count } => {
-                let compressibility = Compressibility([3, 31, 31, 63, 63, 63, 127, 255][random_range(0..8)]);
+                // Compression must leave a large record large.
+                let first_index = if LARGE_RECORD_BLOCK_COUNTS.contains(&block_count) { 6 } else { 0 };
+                let compressibility = Compressibility([3, 31, 31, 63, 63, 63, 127, 255][random_range(first_index..8)]);
                 let payload = Payload { disk_id: self.disk.into(), write_number: id, compressibility };
                 self.client.write(first_block * BLOCK_BYTES, payload.generate(first_block, block_count as usize)).await
             }
@@ -139,6 +148,7 @@ impl Connection {
                 6..10 if self.has_bulk_region() => self.zero_blocks(choose_blocks(&BULK_REGION, 600)).await?,
                 10..40 => self.zero_blocks(choose_small_blocks(20)).await?,
                 40..70 => self.write_blocks(choose_small_blocks(20)).await?,
+                70..74 if self.has_bulk_region() => self.write_blocks(choose_large_record_blocks()).await?,
                 _ => self.write_blocks(choose_small_blocks(1)).await?,
             }
         }
