@@ -135,8 +135,9 @@ impl Cluster {
 
     /// Asserts that a new host reads `expected` from the disk, and that fsck finds nothing.
     pub async fn assert_content(&self, name: &str, expected: &Image) {
-        let host = self.start_host().await;
-        expected.assert_equal(&host.engine.wake_disk(&parse_name(name), WakeMode::Force).await.unwrap()).await;
+        let (host, name) = (self.start_host().await, parse_name(name));
+        let wake = tokio::time::timeout(Duration::from_secs(600), host.engine.wake_disk(&name, WakeMode::Force));
+        expected.assert_equal(&wake.await.expect("the wake stalled").unwrap()).await;
         assert_eq!(host.check_disks().await.problems, [""; 0]);
         host.engine.shut_down().await.unwrap();
     }
@@ -249,12 +250,9 @@ impl Host {
     /// Holds every request with `method` and `prefix`, and also their retries, until the gate opens.
     pub fn hold_requests(&self, method: Method, prefix: impl Into<String>) -> Gate {
         let (gate, prefix) = (Gate::default(), prefix.into());
-        let Gate { reached, opened } = gate.clone();
+        let shared = gate.clone();
         self.connection.set_interceptor(move |request| {
-            (request.method == method && request.key.starts_with(&prefix)).then(|| {
-                reached.cancel();
-                Fault::Hold(opened.clone())
-            })
+            (request.method == method && request.key.starts_with(&prefix)).then(|| shared.hold_request())
         });
         gate
     }
@@ -278,6 +276,16 @@ pub struct Gate {
 }
 
 impl Gate {
+    pub fn mark_reached(&self) {
+        self.reached.cancel();
+    }
+
+    /// Returns the fault that holds a request until the gate opens.
+    pub fn hold_request(&self) -> Fault {
+        self.mark_reached();
+        Fault::Hold(self.opened.clone())
+    }
+
     pub async fn wait_until_reached(&self) {
         tokio::time::timeout(Duration::from_secs(600), self.reached.cancelled()).await.expect("no request was held");
     }

@@ -1,0 +1,128 @@
+//! An attachment that a forced wake or a sleep has ended stays ended.
+
+use wakedisk_engine::{EngineError, WakeMode};
+use wakedisk_format::Head;
+use wakedisk_sim::Fault;
+
+use super::script::*;
+use crate::fixture::{Cluster, Gate, sleep_seconds};
+
+/// Stores a new version of the disk's head that differs only in its ETag.
+pub fn rewrite_head(cluster: &Cluster, name: &str) {
+    let key = cluster.store.list_keys(&format!("heads/{name}/")).remove(0);
+    let mut head = Head::decode(&key, &cluster.store.get_object(&key).unwrap()).unwrap();
+    head.swap_count += 1;
+    cluster.store.set_object(&key, Some(head.encode(&key)));
+}
+
+/// Starts a forced wake of `disk` that recovers the paused holder's log with `recovery_swap_count` head swaps, and
+/// then stalls before it opens the disk.
+async fn evict_without_opening(scenario: &Scenario, recovery_swap_count: usize) {
+    let wake_swap = Gate::default();
+    scenario.holder.process.pause();
+    set_script(&scenario.peer, [hold_after(HEAD_PUT, recovery_swap_count, &wake_swap)]);
+    drop(start_forced_wake(&scenario.peer, "disk"));
+    wake_swap.wait_until_reached().await;
+}
+
+/// Lets the holder's next head swap land, but hides the outcome. The returned gate is reached when it is sent.
+fn hide_next_swap(scenario: &Scenario) -> Gate {
+    let (head_swap, mut is_sent) = (Gate::default(), false);
+    let mut lose_response = inject_once(HEAD_PUT, Fault::LoseResponse, &head_swap);
+    scenario.holder.connection.set_interceptor(move |request| {
+        if !request.key.starts_with("heads/disk/") {
+            return None;
+        }
+        lose_response(request).inspect(|_| is_sent = true).or(is_sent.then_some(Fault::LoseRequest))
+    });
+    head_swap
+}
+
+/// Changes the head after the hidden swap, so that the holder's read-back cannot recognize its own bytes.
+async fn replace_hidden_swap(scenario: &Scenario, head_swap: &Gate) {
+    head_swap.wait_until_reached().await;
+    sleep_seconds(1).await;
+    scenario.start_host().await.create_snapshot("disk", "snapshot").await;
+    set_script(&scenario.holder, []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn holder_does_not_reattach_an_evicted_disk_that_recovery_released() {
+    let mut scenario = Scenario::start().await;
+    scenario.write_and_flush([0]).await;
+    evict_without_opening(&scenario, 1).await;
+    scenario.holder.process.resume();
+    assert_fenced(&scenario.disk).await;
+}
+
+/// Recovery does not swap the head of a disk without records, so only the descriptor shows the eviction.
+#[tokio::test(start_paused = true)]
+async fn holder_does_not_reattach_an_evicted_disk_without_records() {
+    for is_head_rewritten in [false, true] {
+        let scenario = Scenario::start().await;
+        evict_without_opening(&scenario, 0).await;
+        if is_head_rewritten {
+            rewrite_head(&scenario.cluster, "disk");
+        }
+        scenario.holder.process.resume();
+        assert_fenced(&scenario.disk).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn holder_does_not_reattach_an_evicted_disk_that_its_undecided_log_switch_released() {
+    let scenario = Scenario::start().await;
+    evict_without_opening(&scenario, 0).await;
+    let head_swap = hide_next_swap(&scenario);
+    scenario.holder.process.resume();
+    replace_hidden_swap(&scenario, &head_swap).await;
+    assert_fenced(&scenario.disk).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn holder_does_not_reattach_a_disk_that_its_undecided_sleep_released() {
+    let mut scenario = Scenario::start().await;
+    scenario.write_blocks([0]).await;
+    let (epoch, head_swap) = (scenario.disk.get_status().epoch, hide_next_swap(&scenario));
+    tokio::join!(scenario.holder.sleep_disk("disk"), replace_hidden_swap(&scenario, &head_swap));
+    let info = scenario.peer.engine.get_disk_info(scenario.disk.name()).await.unwrap();
+    assert_eq!((info.epoch, info.holder), (epoch, None));
+    scenario.assert_durable().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn forced_wake_starts_again_when_the_holder_switches_logs() {
+    let (scenario, log_switch) = (Scenario::start().await, Gate::default());
+    set_script(&scenario.holder, [hold_after(HEAD_PUT, 0, &log_switch)]);
+    scenario.begin_sealing().await;
+    log_switch.wait_until_reached().await;
+    let wake = start_forced_wake(&scenario.peer, "disk");
+    sleep_seconds(1).await;
+    log_switch.open();
+    wake.await;
+    assert_fenced(&scenario.disk).await;
+}
+
+async fn assert_resume_is_refused(scenario: &Scenario) {
+    let mode = WakeMode::Resume(scenario.disk.attachment_id());
+    let result = scenario.peer.engine.wake_disk(scenario.disk.name(), mode).await.map(drop);
+    assert!(matches!(result, Err(EngineError::Conflict(_))), "result={result:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn refuses_to_resume_after_another_attachment() {
+    let scenario = Scenario::start().await;
+    scenario.holder.sleep_disk("disk").await;
+    scenario.peer.update_disk("disk", &scenario.image, [0]).await;
+    assert_resume_is_refused(&scenario).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn refuses_to_resume_after_a_recovery() {
+    let mut scenario = Scenario::start().await;
+    scenario.write_and_flush([0]).await;
+    scenario.write_blocks([1]).await;
+    scenario.holder.process.crash();
+    scenario.recover_log().await;
+    assert_resume_is_refused(&scenario).await;
+}

@@ -1,0 +1,146 @@
+//! When a flush is acknowledged, and when its slots may be deleted.
+
+use std::time::Duration;
+
+use wakedisk_sim::Fault;
+
+use super::script::*;
+use crate::fixture::{Gate, Image, sleep_seconds};
+
+/// Leaves generation 1 in the head, generation 2 in a slot that never lands, and generation 3 in the log. A checkpoint
+/// of generation 2 waits at `head_swap`, and no heartbeat lands. Also returns the image of generation 1.
+pub async fn create_broken_chain(head_swap: &Gate) -> (Scenario, Image) {
+    let mut scenario = Scenario::start_configured(|config| {
+        (config.flush_hedge_count, config.max_record_copies, config.pack_size) = (1, 1, 16 << 20);
+    })
+    .await;
+    scenario.write_and_flush([0]).await;
+    assert!(scenario.start_checkpoint().await);
+    let (first_image, slot) = (scenario.image.clone(), Gate::default());
+    let steps = [hold_first_key(SLOT_PUT, &slot), hold_after(HEAD_PUT, 0, head_swap), lose_requests(DESCRIPTOR_PUT)];
+    set_script(&scenario.holder, steps);
+    // This record is too large to be resent in another slot.
+    scenario.write_blocks(0..768).await;
+    drop(scenario.start_checkpoint());
+    slot.wait_until_reached().await;
+    head_swap.wait_until_reached().await;
+    let object_count = scenario.cluster.count_objects("logs/");
+    scenario.write_blocks([1]).await;
+    assert!(!try_flush(&scenario.disk).await, "generation 3 was acknowledged without generation 2");
+    assert_eq!(scenario.cluster.count_objects("logs/"), object_count + 1);
+    (scenario, first_image)
+}
+
+#[tokio::test(start_paused = true)]
+async fn neither_acknowledges_nor_recovers_a_record_after_a_gap() {
+    let (mut scenario, first_image) = create_broken_chain(&Gate::default()).await;
+    scenario.image = first_image;
+    scenario.assert_durable().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn leaves_no_gap_in_a_lane_whose_slot_is_undecided() {
+    let mut scenario = Scenario::start_configured(|config| config.lane_count = 1).await;
+    let slot = Gate::default();
+    set_script(&scenario.holder, [hold_first_key(SLOT_PUT, &slot)]);
+    scenario.write_blocks([0]).await;
+    assert!(!try_flush(&scenario.disk).await);
+    slot.open();
+    assert!(try_flush(&scenario.disk).await);
+    scenario.assert_durable().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn seal_stops_a_flush_after_the_log_was_cleaned_up() {
+    let mut scenario = Scenario::start().await;
+    set_script(&scenario.holder, [lose_requests(DESCRIPTOR_PUT)]);
+    start_forced_wake(&scenario.peer, "disk").await;
+    sleep_seconds(60).await;
+    scenario.write_blocks([0]).await;
+    assert!(!try_flush(&scenario.disk).await);
+    set_script(&scenario.holder, []);
+    sleep_seconds(30).await;
+    assert_fenced(&scenario.disk).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn sleep_repeats_a_head_swap_whose_request_was_lost() {
+    let mut scenario = Scenario::start().await;
+    let head_swap = Gate::default();
+    set_script(&scenario.holder, [hold_after(HEAD_PUT, 0, &head_swap), lose_requests(SLOT_PUT)]);
+    scenario.write_blocks([0]).await;
+    tokio::join!(scenario.holder.sleep_disk("disk"), async {
+        sleep_seconds(30).await;
+        set_script(&scenario.holder, [lose_requests(SLOT_PUT)]);
+    });
+    scenario.assert_durable().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn checkpoint_does_not_replace_the_head_of_a_new_holder() {
+    let mut scenario = Scenario::start().await;
+    let head_swap = Gate::default();
+    set_script(&scenario.holder, [hold_after(HEAD_PUT, 0, &head_swap), lose_requests(LOG_PUT)]);
+    scenario.write_blocks([0]).await;
+    let checkpoint = scenario.start_checkpoint();
+    head_swap.wait_until_reached().await;
+    start_forced_wake(&scenario.peer, "disk").await;
+    scenario.image = scenario.peer.update_disk("disk", &Image::default(), [1]).await;
+    head_swap.open();
+    assert!(!checkpoint.await);
+    scenario.assert_durable().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn keeps_the_slots_of_one_disk_when_another_is_checkpointed() {
+    let mut scenario = Scenario::start().await;
+    scenario.write_and_flush([0]).await;
+    scenario.holder.update_disk("other", &Image::default(), [0]).await;
+    sleep_seconds(20).await;
+    assert_eq!(scenario.disk.get_status().checkpoint_generation, 0);
+    scenario.assert_durable().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn keeps_slots_until_their_floor_is_in_an_active_descriptor() {
+    let mut scenario = Scenario::start().await;
+    scenario.write_and_flush([0]).await;
+    set_script(&scenario.holder, [lose_requests(DESCRIPTOR_PUT)]);
+    assert!(scenario.start_checkpoint().await);
+    let log_keys = scenario.cluster.store.list_keys("logs/");
+    sleep_seconds(20).await;
+    scenario.begin_sealing().await;
+    let sealing_descriptor = scenario.get_descriptor_bytes();
+    set_script(&scenario.holder, []);
+    sleep_seconds(20).await;
+    assert_eq!(scenario.get_descriptor_bytes(), sealing_descriptor);
+    for key in log_keys {
+        assert!(scenario.cluster.store.get_object(&key).is_some(), "{key} was deleted");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn empty_flush_waits_for_earlier_generations() {
+    let mut scenario = Scenario::start().await;
+    set_script(&scenario.holder, [lose_requests(SLOT_PUT)]);
+    scenario.write_blocks([0]).await;
+    assert!(!try_flush(&scenario.disk).await);
+    assert!(!try_flush(&scenario.disk).await, "the empty flush was acknowledged");
+}
+
+#[tokio::test(start_paused = true)]
+async fn empty_flush_ignores_a_slot_that_was_issued_before_it() {
+    let mut scenario =
+        Scenario::start_configured(|config| (config.lease_duration, config.lane_count) = (Duration::ZERO, 1)).await;
+    let slot = Gate::default();
+    let delay_response = inject_once(SLOT_PUT, Fault::DelayResponse(RESPONSE_DELAY), &slot);
+    set_script(&scenario.holder, [delay_response, lose_requests(ANY_REQUEST)]);
+    scenario.write_blocks([0]).await;
+    let flush_after_takeover = async {
+        slot.wait_until_reached().await;
+        start_forced_wake(&scenario.peer, "other").await;
+        assert_eq!(scenario.disk.get_status().durable_generation, 0, "the slot's response arrived too early");
+        try_flush(&scenario.other_disk).await
+    };
+    assert_eq!(tokio::join!(try_flush(&scenario.disk), flush_after_takeover), (true, false));
+}

@@ -1,0 +1,12 @@
+//! Directed tests of the rules in `docs/model.md`. Each fails when its rule is removed from the engine.
+//! `crates/model/tests/engine_tests.rs` maps every rule to its test.
+
+mod abandonment;
+mod eviction;
+mod flushes;
+mod leases;
+mod packs;
+mod pins;
+mod reattachment;
+mod recovery;
+mod script;

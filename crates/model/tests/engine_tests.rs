@@ -1,0 +1,129 @@
+//! Maps each rule to an engine test that fails when the rule is removed from the engine.
+//! `journal/engine-rule-tests.md` records each removal.
+
+use std::path::Path;
+
+/// Panics unless `test_path`, such as `rules::packs::keeps_a_delta`, names an integration test of the engine.
+fn assert_engine_test_exists(test_path: &str) {
+    let (module_path, test_name) = test_path.rsplit_once("::").unwrap();
+    let test_directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../engine/tests/integration");
+    let source_path = test_directory.join(module_path.replace("::", "/")).with_extension("rs");
+    let source = std::fs::read_to_string(&source_path).unwrap_or_else(|error| panic!("{source_path:?}: {error}"));
+    let definition = format!("\n#[tokio::test(start_paused = true)]\nasync fn {test_name}()");
+    assert!(source.contains(&definition), "{source_path:?} has no test {test_name}");
+}
+
+/// The generated `match` makes a rule without a row a compile error.
+macro_rules! assert_engine_tests_exist {
+    ($model:ident; $($rule:ident: $test_path:literal,)*) => {
+        use wakedisk_model::$model::Rule;
+        const _: fn(Rule) = |rule| match rule { $(Rule::$rule => (),)* };
+        $(assert_engine_test_exists($test_path);)*
+    };
+}
+
+#[test]
+fn maps_each_rule_of_takeover_to_an_engine_test() {
+    assert_engine_tests_exist! {
+        takeover;
+        AcknowledgeUnbrokenChain: "rules::flushes::neither_acknowledges_nor_recovers_a_record_after_a_gap",
+        RetryUndecidedSlot: "rules::flushes::leaves_no_gap_in_a_lane_whose_slot_is_undecided",
+        ReadBackSlot: "rules::flushes::seal_stops_a_flush_after_the_log_was_cleaned_up",
+        ReadBackSwap: "rules::flushes::sleep_repeats_a_head_swap_whose_request_was_lost",
+        SwapOnlyOwnHead: "rules::flushes::checkpoint_does_not_replace_the_head_of_a_new_holder",
+        TruncateOnlyCheckpointed: "rules::flushes::keeps_the_slots_of_one_disk_when_another_is_checkpointed",
+        RaiseFloorBeforeDelete: "rules::flushes::keeps_slots_until_their_floor_is_in_an_active_descriptor",
+        TruncateOnlyActive: "rules::flushes::keeps_slots_until_their_floor_is_in_an_active_descriptor",
+        KeepSeals: "rules::flushes::seal_stops_a_flush_after_the_log_was_cleaned_up",
+        KeepRecoveredDescriptor: "rules::recovery::slow_recoverer_does_not_rewrite_a_recovered_descriptor",
+        SealBeforeReadingHeads: "rules::recovery::recovers_a_disk_that_was_woken_just_before_the_seals",
+        RecoverUnbrokenChain: "rules::flushes::neither_acknowledges_nor_recovers_a_record_after_a_gap",
+        RecoverOnlyHeadEpoch: "rules::recovery::slow_recoverer_ignores_the_records_of_an_earlier_epoch",
+        RecheckHolder: "rules::recovery::slow_recoverer_does_not_release_the_disk_of_a_new_holder",
+        RecomputeDelta: "rules::recovery::recovery_keeps_a_checkpoint_that_lands_before_its_swap",
+        SwapHeadWithBrokenChain: "rules::recovery::recovery_fences_a_checkpoint_that_would_close_a_gap",
+        OpenOnlyAfterRecovery: "rules::leases::forced_wake_returns_only_after_the_lease_has_expired",
+        WaitForLeaseExpiry: "rules::leases::forced_wake_returns_only_after_the_lease_has_expired",
+        StartLeaseAtFirstSend: "rules::leases::late_heartbeat_response_does_not_extend_the_lease",
+        UseUniqueSwapBodies: "rules::leases::heartbeats_invalidate_a_delayed_swap_to_sealing",
+        RenewLeaseOnlyActive: "rules::leases::heartbeat_does_not_renew_the_lease_of_a_sealed_log",
+        WaitForNewSlot: "rules::flushes::empty_flush_ignores_a_slot_that_was_issued_before_it",
+        WaitForEarlierGenerations: "rules::flushes::empty_flush_waits_for_earlier_generations",
+        FlushThroughOwnLog: "rules::abandonment::empty_flush_waits_for_the_log_switch",
+        ReplaceForcedAttachment: "rules::eviction::holder_does_not_reattach_an_evicted_disk_that_recovery_released",
+        CompareAttachmentOnReattach: "rules::eviction::holder_does_not_reattach_an_evicted_disk_that_recovery_released",
+        CheckEvictionOnReattach: "rules::eviction::holder_does_not_reattach_an_evicted_disk_without_records",
+        SkipSleepingDiskOnReattach:
+            "rules::eviction::holder_does_not_reattach_a_disk_that_its_undecided_sleep_released",
+        CheckpointAfterReattach: "rules::reattachment::flush_that_missed_the_old_log_waits_for_a_checkpoint",
+        DiscardCheckpointOnReattach:
+            "rules::reattachment::reattachment_discards_a_checkpoint_older_than_the_recovered_generation",
+        IgnoreAbandonedRecords: "rules::abandonment::flush_waits_for_the_log_switch",
+        IgnoreAbandonedSlots: "rules::abandonment::empty_flush_waits_for_the_log_switch",
+        RevokeAbandonedLease: "rules::abandonment::empty_flush_waits_for_the_log_switch",
+        IgnoreAbandonedHeartbeats: "rules::abandonment::late_heartbeat_response_does_not_renew_an_abandoned_lease",
+        AbandonBeforeOwnRecovery: "rules::abandonment::host_abandons_its_log_before_it_recovers_it",
+        PublishAllOnLogSwitch: "rules::reattachment::log_switch_publishes_the_records_of_the_old_log",
+        ReleaseEvictedOnLogSwitch: "rules::eviction::holder_does_not_reattach_an_evicted_disk_without_records",
+        ReplaceEvictedOnLogSwitch:
+            "rules::eviction::holder_does_not_reattach_an_evicted_disk_that_its_undecided_log_switch_released",
+        RecheckChangedHolder: "rules::eviction::forced_wake_starts_again_when_the_holder_switches_logs",
+        CompareAttachmentOnResume: "rules::eviction::refuses_to_resume_after_another_attachment",
+        ResumeOnlyAfterSleep: "rules::eviction::refuses_to_resume_after_a_recovery",
+    }
+}
+
+#[test]
+fn maps_each_rule_of_packs_to_an_engine_test() {
+    assert_engine_tests_exist! {
+        packs;
+        UploadBeforeRecord: "rules::packs::flush_waits_for_the_upload_of_its_packs",
+        UploadBeforeSwap: "rules::packs::checkpoint_waits_for_the_upload_of_its_packs",
+        DeleteOnlyBelowWatermark: "rules::packs::keeps_a_pack_that_only_a_record_names",
+        ReadRootsWithWatermark: "published_bugs::keeps_data_written_while_a_collector_is_paused",
+        RetainDeltas: "rules::packs::keeps_a_delta_below_the_watermark",
+        RetainSnapshots: "snapshots::restores_unflushed_writes_and_size_of_awake_snapshot",
+        AbortPassOnError: "published_bugs::deletes_nothing_from_a_disk_with_an_unreadable_root",
+        ProtectUploadingPacks: "rules::packs::keeps_a_pack_that_was_uploading_during_a_checkpoint",
+        ProtectUnflushedPacks: "published_bugs::keeps_an_unflushed_pack_that_later_checkpoints_overtake",
+        ProtectLoggedPacks: "rules::packs::keeps_a_pack_that_only_a_record_names",
+        ProtectOverwrittenChanges: "rules::packs::keeps_a_logged_pack_whose_overwrite_is_not_durable",
+        ProtectEarlierEpochs: "rules::packs::keeps_an_unflushed_pack_across_a_recovery_and_a_reattachment",
+        ProtectMovedPacks: "published_bugs::keeps_moved_data_while_other_checkpoints_and_overwrites_happen",
+        ProtectPacksOnLogSwitch: "rules::packs::keeps_an_unflushed_pack_across_a_log_switch",
+        KeepWatermarkInRecovery: "rules::packs::keeps_an_unflushed_pack_across_a_recovery_and_a_reattachment",
+        NumberDeltaAboveWatermark: "rules::packs::keeps_the_packs_of_a_recovery_that_has_not_swapped_the_head",
+        RebaseOnReattach: "rules::packs::reattachment_does_not_build_on_a_collected_manifest",
+        CompareWakeNonceOnReattach: "collection::holder_reattaches_after_hours_but_not_after_the_reattach_timeout",
+        ReplaceAttachmentOnRestore: "rules::reattachment::holder_does_not_reattach_a_restored_disk",
+        IncrementEpochForMaintenance: "rules::packs::keeps_an_unflushed_pack_of_the_first_wake_after_maintenance",
+        ReplaceWakeNonceInMaintenance: "collection::holder_reattaches_after_hours_but_not_after_the_reattach_timeout",
+        NumberMaintenanceInNextEpoch: "published_bugs::keeps_the_packs_of_a_swap_that_lands_after_its_host_died",
+        RandomizeMaintenanceSequence: "compaction::lets_a_wake_preempt_compaction_of_a_sleeping_disk",
+        AbortPreemptedMaintenance: "compaction::lets_a_wake_preempt_compaction_of_a_sleeping_disk",
+        MaintainToCollectOrphans: "rules::packs::collects_the_unflushed_packs_of_a_crashed_holder",
+    }
+}
+
+#[test]
+fn maps_each_rule_of_forks_to_an_engine_test() {
+    assert_engine_tests_exist! {
+        forks;
+        ConfirmAfterPin: "forks::fails_a_fork_that_is_overtaken_by_collection",
+        ConfirmSnapshotId: "rules::pins::fails_a_fork_whose_snapshot_name_was_reused",
+        ConfirmParentIsLive: "forks::fails_a_fork_that_is_overtaken_by_collection",
+        PinEachAttempt: "forks::fails_a_fork_that_is_overtaken_by_collection",
+        KeepPinWhileUndecided: "rules::pins::fork_keeps_its_pin_while_the_creation_of_its_head_is_undecided",
+        RestoreOnlyUnmarked: "rules::pins::refuses_to_restore_a_deleted_snapshot",
+        ReadHeadBeforePins: "rules::pins::keeps_a_snapshot_that_is_forked_and_deleted_at_any_point_of_a_collection",
+        RetainPinnedSnapshots: "rules::pins::keeps_a_snapshot_that_is_forked_and_deleted_at_any_point_of_a_collection",
+        RetainTombstoneSnapshots: "forks::keeps_a_chain_of_forks_readable_in_every_order_of_deletion",
+        ReleaseOnlyDeletedOwner: "forks::keeps_a_chain_of_forks_readable_in_every_order_of_deletion",
+        ReleaseOnlyUnpinnedOwner: "forks::keeps_a_chain_of_forks_readable_in_every_order_of_deletion",
+        ReadOwnerBeforePins:
+            "rules::pins::keeps_the_pin_of_a_fork_that_is_forked_and_deleted_at_any_point_of_a_collection",
+        FenceAbsentOwner: "forks::fails_a_fork_that_is_overtaken_by_collection",
+        ReleaseAbandonedPins: "rules::pins::releases_the_pin_of_a_crashed_fork",
+        CompareOwnerId: "rules::pins::releases_the_pin_of_a_crashed_fork",
+    }
+}
