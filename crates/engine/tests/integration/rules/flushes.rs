@@ -38,6 +38,7 @@ async fn neither_acknowledges_nor_recovers_a_record_after_a_gap() {
     scenario.assert_durable().await;
 }
 
+/// With one lane, the flush could be acknowledged early only through a later slot.
 #[tokio::test(start_paused = true)]
 async fn leaves_no_gap_in_a_lane_whose_slot_is_undecided() {
     let mut scenario = Scenario::start_configured(|config| config.lane_count = 1).await;
