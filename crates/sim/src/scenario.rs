@@ -118,9 +118,11 @@ pub fn generate_engine_config(random: &Random, scenario: &Scenario, host_name: &
         ..EngineConfig::default()
     };
     config.gc.reattach_timeout = config.gc.grace_period;
+    // Smaller limits, or less spare bandwidth in the log, would send large flushes to packs.
     if scenario.has_large_records {
-        let EngineConfig { memory_limit, pack_size, inline_limit, .. } = EngineConfig::default();
-        config = EngineConfig { memory_limit, pack_size, inline_limit, ..config };
+        let EngineConfig { memory_limit, pack_size, inline_limit, put_budget, commit_size_target, .. } =
+            EngineConfig::default();
+        config = EngineConfig { memory_limit, pack_size, inline_limit, put_budget, commit_size_target, ..config };
     }
     config
 }
