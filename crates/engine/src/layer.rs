@@ -9,6 +9,10 @@ use wakedisk_format::{BLOCK_SIZE, BLOCKS_PER_CHUNK, BlockMask, ChangeSet, Fragme
 
 use crate::range_set::RangeSet;
 
+/// The memory of one entry of a `BTreeMap`, whose nodes are half full after insertions in ascending order.
+const FRAGMENT_MEMORY_SIZE: usize = 160;
+const ZEROED_RANGE_MEMORY_SIZE: usize = 40;
+
 pub(crate) fn get_chunk_index(block: u64) -> u32 {
     (block / BLOCKS_PER_CHUNK) as u32
 }
@@ -64,6 +68,24 @@ impl ChunkView {
     }
 }
 
+/// A [`ChunkView`] reduced to which blocks have data.
+#[derive(Clone, Copy)]
+pub(crate) struct ChunkAllocation {
+    pub unresolved: BlockMask,
+    pub allocated: BlockMask,
+}
+
+impl ChunkAllocation {
+    /// Passes a view of the unresolved blocks to `resolve_view`, and records which of them it resolves.
+    pub fn resolve_blocks<T>(&mut self, chunk: u32, resolve_view: impl FnOnce(&mut ChunkView) -> T) -> T {
+        let mut view = ChunkView::new(chunk, self.unresolved);
+        let result = resolve_view(&mut view);
+        self.unresolved = view.unresolved;
+        self.allocated |= view.get_allocated_mask();
+        result
+    }
+}
+
 /// `blocks` and `fragments` never overlap, and both take precedence over `zeroed`.
 #[derive(Clone, Default)]
 pub(crate) struct Layer {
@@ -88,6 +110,11 @@ impl Layer {
     /// Returns the number of fragments and zeroed ranges.
     pub fn get_metadata_count(&self) -> usize {
         self.fragment_count + self.zeroed.get_range_count()
+    }
+
+    /// Returns the memory of the fragments and zeroed ranges.
+    pub fn get_metadata_bytes(&self) -> u64 {
+        (self.fragment_count * FRAGMENT_MEMORY_SIZE + self.zeroed.get_range_count() * ZEROED_RANGE_MEMORY_SIZE) as u64
     }
 
     pub fn lowest_pack(&self) -> Option<PackPosition> {
@@ -164,6 +191,13 @@ impl Layer {
         newer.zeroed.iter().for_each(|blocks| self.write_zeroes(blocks));
         newer.iter_fragments(0..u32::MAX).for_each(|(chunk, fragment)| self.write_fragment(chunk, fragment));
         newer.blocks.into_iter().for_each(|(block, data)| self.write_block(block, data));
+    }
+
+    /// Applies the fragments and zeroed ranges that `newer` has within `chunks`.
+    pub fn apply_chunks(&mut self, newer: &Layer, chunks: Range<u32>) {
+        let blocks = get_chunk_blocks(chunks.start).start..get_chunk_blocks(chunks.end).start;
+        newer.zeroed.iter_intersection(blocks).for_each(|blocks| self.write_zeroes(blocks));
+        newer.iter_fragments(chunks).for_each(|(chunk, fragment)| self.write_fragment(chunk, fragment));
     }
 
     pub fn apply_change_set(&mut self, changes: &ChangeSet) {

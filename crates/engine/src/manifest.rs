@@ -17,7 +17,16 @@ use wakedisk_store::Requester;
 
 use crate::error::{EngineError, Result};
 use crate::fetcher::{EntryKind, Fetcher};
-use crate::layer::{ChunkView, Layer};
+use crate::layer::{ChunkAllocation, ChunkView, Layer};
+use crate::scan::split_batches;
+
+/// Bounds the decoded leaves that one lookup or scan holds at once.
+pub(crate) const LEAF_BATCH_SIZE: u64 = 32 << 20;
+
+/// Estimates the memory that loading the leaf at `location` takes: its stored, decompressed and decoded forms.
+pub(crate) fn estimate_leaf_memory(location: Location) -> u64 {
+    (8 * u64::from(location.length)).max(32 << 10)
+}
 
 /// A decoded page of metadata.
 pub(crate) trait Page: DeserializeOwned + Send + Sync + 'static {
@@ -198,10 +207,42 @@ impl Manifest {
         let mut locations: Vec<Location> = leaf_of_view.iter().flatten().copied().collect();
         locations.sort();
         locations.dedup();
+        for batch in split_batches(&locations, LEAF_BATCH_SIZE, |location| estimate_leaf_memory(*location)) {
+            let leaves = pages.load_pages::<Leaf>(requester, batch).await?;
+            for (view, location) in views.iter_mut().zip(&leaf_of_view) {
+                if let Some(index) = location.and_then(|location| batch.binary_search(&location).ok()) {
+                    resolve_in_leaf(&leaves[index], view);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Completes `allocations`, which describe consecutive chunks from `first_chunk`.
+    pub async fn resolve_allocations(
+        &self,
+        pages: &PageCache,
+        requester: Requester,
+        first_chunk: u32,
+        allocations: &mut [ChunkAllocation],
+    ) -> Result<()> {
+        if allocations.iter().all(|allocation| allocation.unresolved == 0) {
+            return Ok(());
+        }
+        let top = self.load_top(pages, requester).await?;
+        let (mut leaf_indices, mut locations) = (Vec::new(), Vec::new());
+        for (chunk, allocation) in (first_chunk..).zip(&mut *allocations) {
+            if let Some(location) = allocation.resolve_blocks(chunk, |view| top.resolve_above_leaf(view))
+                && locations.last() != Some(&location)
+            {
+                leaf_indices.push(chunk / CHUNKS_PER_LEAF);
+                locations.push(location);
+            }
+        }
         let leaves = pages.load_pages::<Leaf>(requester, &locations).await?;
-        for (view, location) in views.iter_mut().zip(leaf_of_view) {
-            if let Some(index) = location.and_then(|location| locations.binary_search(&location).ok()) {
-                resolve_in_leaf(&leaves[index], view);
+        for (chunk, allocation) in (first_chunk..).zip(allocations) {
+            if let Ok(index) = leaf_indices.binary_search(&(chunk / CHUNKS_PER_LEAF)) {
+                allocation.resolve_blocks(chunk, |view| resolve_in_leaf(&leaves[index], view));
             }
         }
         Ok(())

@@ -16,6 +16,10 @@ const PERMIT_SIZE: u64 = 1 << 10;
 /// that is declared later.
 #[derive(Clone, Copy)]
 pub(crate) enum MemoryPool {
+    /// Decompressed frames of which guest reads need only a part.
+    FragmentedReads,
+    /// Responses to the GETs of compaction, export and fsck.
+    Scans,
     /// Records as they are stored in a log.
     EncodedRecords,
     /// Decompressed records, and the packs that are built from them.
@@ -28,6 +32,8 @@ pub(crate) struct MemoryBudget {
     limit: u64,
     used_bytes: AtomicU64,
     reserved_bytes: AtomicU64,
+    /// The part of `reserved_bytes` that only guests' flushes can release.
+    unflushed_extent_bytes: AtomicU64,
     pool_permit_count: u32,
     pools: [Arc<Semaphore>; POOL_COUNT],
     has_waiters: AtomicBool,
@@ -41,6 +47,7 @@ impl MemoryBudget {
             limit,
             used_bytes: AtomicU64::new(0),
             reserved_bytes: AtomicU64::new(0),
+            unflushed_extent_bytes: AtomicU64::new(0),
             pool_permit_count,
             pools: std::array::from_fn(|_| Arc::new(Semaphore::new(pool_permit_count as usize))),
             has_waiters: AtomicBool::new(false),
@@ -159,10 +166,57 @@ impl MemoryAccount {
         }
     }
 
+    /// Replaces a charge of `old_size` bytes with one of `new_size`.
+    fn replace_charge(&self, old_size: u64, new_size: u64) {
+        self.used_bytes.fetch_add(new_size.wrapping_sub(old_size), SeqCst);
+        self.budget.used_bytes.fetch_add(new_size.wrapping_sub(old_size), SeqCst);
+        if new_size < old_size {
+            self.budget.notify_release();
+        }
+    }
+
     pub fn charge_buffer(self: &Arc<Self>, buffer: Vec<u8>) -> Bytes {
-        self.used_bytes.fetch_add(buffer.capacity() as u64, SeqCst);
-        self.budget.used_bytes.fetch_add(buffer.capacity() as u64, SeqCst);
+        self.replace_charge(0, buffer.capacity() as u64);
         Bytes::from_owner(ChargedBuffer { buffer, account: self.clone() })
+    }
+}
+
+/// The memory of the extents that one disk's manifest does not have yet.
+///
+/// A checkpoint releases flushed extents, so they count as written data, for which writes wait. Only the guest can
+/// release unflushed extents, so waiting for them could deadlock: they are a reservation, with a limit of their own.
+pub(crate) struct ExtentCharge {
+    account: Arc<MemoryAccount>,
+    flushed_bytes: u64,
+    unflushed: Reservation,
+}
+
+impl ExtentCharge {
+    pub fn new(account: Arc<MemoryAccount>) -> Self {
+        Self { flushed_bytes: 0, unflushed: account.budget.charge(0), account }
+    }
+
+    pub fn resize(&mut self, flushed_bytes: u64, unflushed_bytes: u64) {
+        if flushed_bytes != self.flushed_bytes {
+            self.account.replace_charge(std::mem::replace(&mut self.flushed_bytes, flushed_bytes), flushed_bytes);
+        }
+        if unflushed_bytes != self.unflushed.byte_count {
+            let difference = unflushed_bytes.wrapping_sub(self.unflushed.byte_count);
+            self.account.budget.unflushed_extent_bytes.fetch_add(difference, SeqCst);
+            self.unflushed.resize(unflushed_bytes);
+        }
+    }
+
+    /// A disk's unflushed extents may take two thirds of what those of the other disks leave of the limit.
+    pub fn has_unflushed_capacity(&self) -> bool {
+        let budget = &self.account.budget;
+        self.unflushed.byte_count / 2 <= budget.limit.saturating_sub(budget.unflushed_extent_bytes.load(SeqCst))
+    }
+}
+
+impl Drop for ExtentCharge {
+    fn drop(&mut self) {
+        self.resize(0, 0);
     }
 }
 
@@ -179,9 +233,6 @@ impl AsRef<[u8]> for ChargedBuffer {
 
 impl Drop for ChargedBuffer {
     fn drop(&mut self) {
-        let (size, budget) = (self.buffer.capacity() as u64, &self.account.budget);
-        self.account.used_bytes.fetch_sub(size, SeqCst);
-        budget.used_bytes.fetch_sub(size, SeqCst);
-        budget.notify_release();
+        self.account.replace_charge(self.buffer.capacity() as u64, 0);
     }
 }

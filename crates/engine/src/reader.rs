@@ -1,21 +1,32 @@
 //! Turns resolved chunk views into bytes.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
+use bytes::Bytes;
 use smallvec::SmallVec;
 use wakedisk_cache::{Cache, Lookup};
-use wakedisk_format::{BLOCK_SIZE, Location, keys};
+use wakedisk_format::{BLOCK_SIZE, CHUNK_SIZE, Location, keys};
 use wakedisk_store::Requester;
 
 use crate::context::Context;
 use crate::error::{EngineError, Result};
 use crate::fetcher::{EntryKind, get_frame_key};
 use crate::layer::{ChunkView, get_chunk_blocks};
+use crate::memory::MemoryPool;
+use crate::scan::split_batches;
+
+/// The frames of an unfragmented read exceed its output by less than this.
+const MAX_EDGE_BYTES: u64 = 2 * CHUNK_SIZE;
+/// Bounds the decompressed frames that one read holds at once. A chunk can have a whole frame for each of its blocks.
+const FRAME_BATCH_SIZE: u64 = wakedisk_block::MAX_PAYLOAD_SIZE as u64 + MAX_EDGE_BYTES;
 
 /// Consecutive blocks of one frame.
 #[derive(Clone)]
 struct Run {
     location: Location,
+    /// The decompressed size of the whole frame.
+    frame_size: u64,
     frame_position: usize,
     output: Range<usize>,
 }
@@ -45,6 +56,7 @@ fn copy_available_blocks(
             blocks &= u32::MAX << (block_offset + block_count);
             let run = Run {
                 location: fragment.location,
+                frame_size: u64::from(fragment.masks.stored.count_ones()) * BLOCK_SIZE as u64,
                 frame_position: fragment.get_frame_position(block_offset),
                 output: get_output_range(get_chunk_blocks(view.chunk).start + u64::from(block_offset), block_count),
             };
@@ -87,19 +99,42 @@ pub(crate) async fn read_views(
     if !slow_runs.is_empty() {
         missing_runs.extend(read_slow_runs(context, slow_runs, &mut output).await);
     }
-    let mut locations: Vec<Location> = missing_runs.iter().map(|run| run.location).collect();
-    let mut frames = context.fetcher.decode_cached_frames(requester.owner, &locations).await;
-    locations.retain(|location| !frames.contains_key(location));
-    let fetched = context.fetcher.fetch_with_neighbors(requester, EntryKind::Frame, &locations, neighbors).await?;
-    frames.extend(locations.into_iter().zip(fetched));
-    for run in missing_runs {
+    missing_runs.sort_by_key(|run| run.location);
+    let runs_by_frame: Vec<&[Run]> = missing_runs.chunk_by(|left, right| left.location == right.location).collect();
+    for batch in split_batches(&runs_by_frame, FRAME_BATCH_SIZE, |runs| runs[0].frame_size) {
+        let locations: Vec<Location> = batch.iter().map(|runs| runs[0].location).collect();
+        let cached = context.fetcher.decode_cached_frames(requester.owner, &locations).await;
+        let uncached = copy_frames(batch, cached, &mut output)?;
+
+        // The protocol server has admitted the read by its length, so only the amplification is reserved here.
+        let frame_bytes: u64 = uncached.iter().map(|runs| runs[0].frame_size).sum();
+        let _reservation = match frame_bytes.saturating_sub(output.len() as u64 + MAX_EDGE_BYTES) {
+            0 => None,
+            excess_bytes => Some(context.memory.reserve(MemoryPool::FragmentedReads, excess_bytes).await),
+        };
+        let locations: Vec<Location> = uncached.iter().map(|runs| runs[0].location).collect();
+        let fetched = context.fetcher.fetch_with_neighbors(requester, EntryKind::Frame, &locations, neighbors).await?;
+        copy_frames(&uncached, locations.into_iter().zip(fetched).collect(), &mut output)?;
+    }
+    Ok(output)
+}
+
+/// Copies to `output` the runs whose frames are in `frames`, and returns the others.
+fn copy_frames<'a>(
+    runs_by_frame: &[&'a [Run]],
+    frames: BTreeMap<Location, Bytes>,
+    output: &mut [u8],
+) -> Result<Vec<&'a [Run]>> {
+    let (available, remaining): (Vec<&[Run]>, _) =
+        runs_by_frame.iter().partition(|runs| frames.contains_key(&runs[0].location));
+    for run in available.into_iter().flatten() {
         let start = run.frame_position * BLOCK_SIZE;
         let data = frames[&run.location].get(start..start + run.output.len()).ok_or_else(|| {
             EngineError::from_damaged_object(&keys::format_pack_key(run.location.pack), "a frame is too short")
         })?;
-        output[run.output].copy_from_slice(data);
+        output[run.output.clone()].copy_from_slice(data);
     }
-    Ok(output)
+    Ok(remaining)
 }
 
 /// Reads runs from the cache device, and returns those that it did not have.

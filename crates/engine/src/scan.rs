@@ -12,6 +12,22 @@ use crate::context::Context;
 use crate::error::{EngineError, Result};
 use crate::fetcher::coalesce_ranges;
 use crate::manifest::Page;
+use crate::memory::MemoryPool;
+
+/// Splits `items` into consecutive batches. Each has one item, or a total `get_size` of at most `max_size`.
+pub(crate) fn split_batches<T>(mut items: &[T], max_size: u64, get_size: impl Fn(&T) -> u64) -> Vec<&[T]> {
+    let mut batches = Vec::new();
+    while !items.is_empty() {
+        let mut size = 0;
+        let is_within_limit = |item: &&T| {
+            size += get_size(item);
+            size <= max_size
+        };
+        let item_count = items.iter().take_while(is_within_limit).count();
+        batches.extend(items.split_off(..item_count.max(1)));
+    }
+    batches
+}
 
 pub(crate) fn describe_damage(location: Location, cause: impl std::fmt::Display) -> EngineError {
     EngineError::from_damaged_object(
@@ -29,12 +45,17 @@ pub(crate) async fn read_entries(
     let read_range = async |range: Vec<(Location, usize)>| {
         let (key, start) = (keys::format_pack_key(range[0].0.pack), range[0].0.offset);
         let bytes = u64::from(start)..range[range.len() - 1].0.get_end();
+        let range_size = bytes.end - bytes.start;
+        let _reservation = context.memory.reserve(MemoryPool::Scans, range_size).await;
+        // A slice would keep the gaps between the entries in memory.
+        let has_gaps = range.iter().map(|(location, _)| u64::from(location.length)).sum::<u64>() < range_size;
         let object = context.store.get(requester, &key, Some(bytes.clone())).await;
         let object = object.filter(|object| object.bytes.len() as u64 == bytes.end - bytes.start);
         let bytes = object.ok_or_else(|| EngineError::from_missing_object(&key))?.bytes;
         let slice_entry = |(location, index): (Location, usize)| {
             let offset = (location.offset - start) as usize;
-            (index, bytes.slice(offset..offset + location.length as usize))
+            let entry = bytes.slice(offset..offset + location.length as usize);
+            (index, if has_gaps { Bytes::copy_from_slice(&entry) } else { entry })
         };
         Ok::<Vec<_>, EngineError>(range.into_iter().map(slice_entry).collect())
     };

@@ -164,7 +164,7 @@ impl Disk {
             let update =
                 ManifestUpdate { base, changes: &changes, rewritten_leaves: &extras.rewritten_leaves, disk_size };
             let result;
-            (result, builder) = fold_changes(&self.context, requester, update, builder).await;
+            (result, builder) = fold_changes(writer, update, builder, allocate_pack).await;
             reference = result.unwrap_or_else(|error| {
                 // New data must still leave memory and the log, even though old metadata is unreadable.
                 tracing::warn!(disk = %self.name(), %error, "cannot update the manifest; writing a delta");

@@ -13,9 +13,17 @@ use std::collections::{BTreeSet, VecDeque};
 use std::mem::take;
 use std::sync::Arc;
 
+use wakedisk_block::BlockError;
 use wakedisk_format::PackPosition;
 
 use crate::layer::{ChunkView, Layer};
+use crate::memory::{ExtentCharge, MemoryAccount};
+
+/// Unflushed data is uploaded early, but its extents stay in memory until a flush. This allows 256 GiB of
+/// sequential writes, or 16 GiB of scattered 4 KiB writes, between two flushes, and bounds the size of a record.
+const MAX_UNFLUSHED_EXTENT_COUNT: usize = 4 << 20;
+/// A disk may have this many unflushed extents however much memory those of other disks take.
+const GUARANTEED_UNFLUSHED_EXTENT_COUNT: usize = 1 << 16;
 
 enum QueueEntry {
     /// Changes whose blocks are on their way to the pack.
@@ -42,6 +50,22 @@ pub(super) struct Layers {
     pub committed_generation: u64,
     /// Packs of moved data that a later checkpoint will publish.
     pub reserved_packs: BTreeSet<PackPosition>,
+    totals: ExtentTotals,
+    /// `None` until the first write.
+    charge: Option<ExtentCharge>,
+}
+
+/// The extents of every layer but `open`. Those before the last cut are flushed.
+#[derive(Default)]
+struct ExtentTotals {
+    unflushed_count: usize,
+    unflushed_bytes: u64,
+    flushed_bytes: u64,
+}
+
+/// Returns the memory of the extents of a flushed `layer`, with the copy that its checkpoint makes.
+fn get_flushed_extent_bytes(layer: &Layer) -> u64 {
+    2 * layer.get_metadata_bytes()
 }
 
 impl Layers {
@@ -71,16 +95,59 @@ impl Layers {
             }
     }
 
-    pub fn get_unflushed_metadata_count(&self) -> usize {
-        self.open.get_metadata_count() + self.staged.get_metadata_count()
+    /// Applies `write` to the open layer and charges its extents to `account`, unless too many are unflushed.
+    pub fn apply_write(
+        &mut self,
+        account: &Arc<MemoryAccount>,
+        write: impl FnOnce(&mut Layer),
+    ) -> Result<(), BlockError> {
+        let charge = self.charge.get_or_insert_with(|| ExtentCharge::new(account.clone()));
+        let extent_count = self.totals.unflushed_count + self.open.get_metadata_count();
+        if extent_count >= MAX_UNFLUSHED_EXTENT_COUNT {
+            let message = format!("more than {MAX_UNFLUSHED_EXTENT_COUNT} extents were written without a flush");
+            return Err(BlockError::LimitExceeded(message));
+        }
+        if extent_count >= GUARANTEED_UNFLUSHED_EXTENT_COUNT && !charge.has_unflushed_capacity() {
+            let message =
+                format!("{extent_count} extents were written without a flush, and memory-limit allows no more");
+            return Err(BlockError::LimitExceeded(message));
+        }
+        write(&mut self.open);
+        self.update_charge();
+        Ok(())
+    }
+
+    fn update_charge(&mut self) {
+        if let Some(charge) = &mut self.charge {
+            charge.resize(self.totals.flushed_bytes, self.totals.unflushed_bytes + self.open.get_metadata_bytes());
+        }
+    }
+
+    /// Must follow every change of a layer other than `open`.
+    fn update_totals(&mut self) {
+        let last_cut = self.queue.iter().rev().position(|entry| matches!(entry, QueueEntry::Cut));
+        // Without a queued cut, `staged` is unflushed too.
+        let unflushed_layer_count = last_cut.unwrap_or(self.queue.len() + 1);
+        let mut totals = ExtentTotals::default();
+        for (index, layer) in self.iter().skip(1).enumerate() {
+            if index < unflushed_layer_count {
+                totals.unflushed_count += layer.get_metadata_count();
+                totals.unflushed_bytes += layer.get_metadata_bytes();
+            } else {
+                totals.flushed_bytes += get_flushed_extent_bytes(layer);
+            }
+        }
+        self.totals = totals;
+        self.update_charge();
     }
 
     pub fn has_committed_changes(&self) -> bool {
         !self.committed.is_empty()
     }
 
+    /// Returns the bytes in memory that the next checkpoint will release.
     pub fn get_committed_bytes(&self) -> u64 {
-        self.committed.get_memory_bytes()
+        self.committed.get_memory_bytes() + get_flushed_extent_bytes(&self.committed)
     }
 
     /// Returns the bytes in memory that running uploads will release.
@@ -107,6 +174,7 @@ impl Layers {
     pub fn begin_upload(&mut self, pack: PackPosition) -> Arc<Layer> {
         let layer = Arc::new(take(&mut self.open));
         self.queue.push_back(QueueEntry::Uploading(pack, layer.clone()));
+        self.update_totals();
         layer
     }
 
@@ -115,12 +183,14 @@ impl Layers {
         if let Some(entry) = self.queue.iter_mut().find(is_upload) {
             *entry = QueueEntry::Ready(stored);
         }
+        self.update_totals();
     }
 
     /// Ends the current generation after the last completed write.
     pub fn cut_generation(&mut self) {
         self.queue.extend([QueueEntry::Ready(take(&mut self.open)), QueueEntry::Cut]);
         self.generation += 1;
+        self.update_totals();
     }
 
     /// Commits every generation whose uploads have all finished, and passes each one's changes to `publish`.
@@ -134,18 +204,22 @@ impl Layers {
                 self.committed.apply_layer(take(&mut self.staged));
             }
         }
+        self.update_totals();
     }
 
     /// Freezes the committed generations for a checkpoint. `rewritten` holds data that the manifest already has.
     pub fn freeze_committed(&mut self, mut rewritten: Layer) -> Arc<Layer> {
         assert!(self.frozen.is_none(), "a checkpoint is already running");
         rewritten.apply_layer(take(&mut self.committed));
-        self.frozen.insert(Arc::new(rewritten)).clone()
+        let frozen = self.frozen.insert(Arc::new(rewritten)).clone();
+        self.update_totals();
+        frozen
     }
 
     /// Ends a checkpoint whose manifest is now in use.
     pub fn release_frozen(&mut self) {
         self.frozen = None;
+        self.update_totals();
     }
 
     /// Ends a checkpoint that failed.
@@ -153,5 +227,6 @@ impl Layers {
         let mut restored = self.frozen.take().map(Arc::unwrap_or_clone).unwrap_or_default();
         restored.apply_layer(take(&mut self.committed));
         self.committed = restored;
+        self.update_totals();
     }
 }

@@ -10,12 +10,14 @@ use wakedisk_store::Class;
 
 use super::Disk;
 use crate::error::{EngineError, Result};
-use crate::layer::{ChunkView, get_block_bit, get_block_mask, get_chunk_blocks, get_chunk_range};
+use crate::layer::{ChunkAllocation, ChunkView, get_block_bit, get_block_mask, get_chunk_blocks, get_chunk_range};
 use crate::manifest::Manifest;
 use crate::reader::{read_views, try_read_view};
 
 /// Bounds the work of one block status request.
 const MAX_EXTENT_BYTES: u64 = 8192 * CHUNK_SIZE;
+/// Bounds the memory of one block status reply.
+const MAX_EXTENT_COUNT: usize = 4096;
 
 /// Returns the blocks that `bytes` touches.
 pub(super) fn get_block_range(bytes: &Range<u64>) -> Range<u64> {
@@ -58,14 +60,13 @@ impl Disk {
         Ok((views, state.manifest.clone()))
     }
 
-    /// Resolves `blocks`, and reads their data if `is_data_needed`.
-    async fn load_blocks(&self, blocks: Range<u64>, is_data_needed: bool) -> Result<(Vec<ChunkView>, Vec<u8>)> {
+    async fn load_blocks(&self, blocks: Range<u64>) -> Result<Vec<u8>> {
         let requester = self.get_requester(Class::DemandRead);
         loop {
             let (mut views, manifest) = self.capture_views(&blocks)?;
             let mut result =
                 manifest.resolve_views(&self.context.pages, requester, &mut views).await.map(|()| Vec::new());
-            if result.is_ok() && is_data_needed {
+            if result.is_ok() {
                 let layout: Vec<_> = views.iter().map(|view| (view, clamp_to_chunk(&blocks, view.chunk))).collect();
                 let neighbors = self.record_resolved_read(&views);
                 result = read_views(&self.context, requester, &layout, &neighbors).await;
@@ -73,7 +74,7 @@ impl Disk {
             match result {
                 // GC may have deleted a pack that a newer manifest of this holder no longer needs.
                 Err(EngineError::Damaged(_)) if self.is_manifest_superseded(manifest.clone()).await? => {}
-                result => return Ok((views, result?)),
+                result => return result,
             }
         }
     }
@@ -81,22 +82,45 @@ impl Disk {
     pub(super) async fn read_bytes(&self, offset: u64, length: usize) -> Result<Bytes> {
         let blocks = get_block_range(&(offset..offset + length as u64));
         self.record_read(&blocks);
-        let (_, data) = self.load_blocks(blocks, true).await?;
+        let data = self.load_blocks(blocks).await?;
         let start = (offset % BLOCK_BYTES) as usize;
         Ok(Bytes::from(data).slice(start..start + length))
+    }
+
+    /// Returns the allocation of each chunk of `blocks`. It holds four bytes per chunk while it waits for the store.
+    async fn load_allocations(&self, blocks: &Range<u64>) -> Result<Vec<ChunkAllocation>> {
+        let (requester, chunks) = (self.get_requester(Class::DemandRead), get_chunk_range(blocks));
+        loop {
+            let (mut allocations, manifest): (Vec<_>, _) = {
+                let state = self.lock_open_state()?;
+                let resolve_chunk = |chunk| {
+                    let mut allocation = ChunkAllocation { unresolved: get_block_mask(chunk, blocks), allocated: 0 };
+                    allocation.resolve_blocks(chunk, |view| state.layers.resolve_view(view));
+                    allocation
+                };
+                (chunks.clone().map(resolve_chunk).collect(), state.manifest.clone())
+            };
+            match manifest.resolve_allocations(&self.context.pages, requester, chunks.start, &mut allocations).await {
+                Err(EngineError::Damaged(_)) if self.is_manifest_superseded(manifest.clone()).await? => {}
+                result => return result.map(|()| allocations),
+            }
+        }
     }
 
     pub(super) async fn list_extents(&self, offset: u64, length: u64) -> Result<Vec<Extent>> {
         let bytes = offset..offset + length.min(MAX_EXTENT_BYTES);
         let blocks = get_block_range(&bytes);
         let mut extents: Vec<Extent> = Vec::new();
-        for view in self.load_blocks(blocks.clone(), false).await?.0 {
-            let allocated = view.get_allocated_mask();
-            for block in clamp_to_chunk(&blocks, view.chunk) {
+        for (chunk, ChunkAllocation { allocated, .. }) in
+            get_chunk_range(&blocks).zip(self.load_allocations(&blocks).await?)
+        {
+            for block in clamp_to_chunk(&blocks, chunk) {
+                let is_full = extents.len() == MAX_EXTENT_COUNT;
                 let length = bytes.end.min((block + 1) * BLOCK_BYTES) - bytes.start.max(block * BLOCK_BYTES);
                 let is_allocated = allocated & get_block_bit(block) != 0;
                 match extents.last_mut() {
                     Some(last) if last.is_allocated == is_allocated => last.length += length,
+                    _ if is_full => return Ok(extents),
                     _ => extents.push(Extent { length, is_allocated }),
                 }
             }

@@ -15,10 +15,6 @@ use crate::error::EngineError;
 use crate::layer::Layer;
 use crate::pack_writer::PackWriter;
 
-/// Unflushed data is uploaded early, but its index stays in memory until a flush. This allows 256 GiB of
-/// sequential writes, or 16 GiB of scattered 4 KiB writes, between two flushes.
-const MAX_UNFLUSHED_METADATA_COUNT: usize = 4 << 20;
-
 enum Change {
     Block(u64, Bytes),
     Zeroes(Range<u64>),
@@ -55,18 +51,16 @@ impl Disk {
 
     /// Applies one request at a single point in the write order, so that no generation has only part of it.
     fn apply_changes(&self, state: &mut State, blocks: Range<u64>, changes: Changes) -> Result<(), BlockError> {
-        if state.layers.get_unflushed_metadata_count() >= MAX_UNFLUSHED_METADATA_COUNT {
-            let message = format!("more than {MAX_UNFLUSHED_METADATA_COUNT} extents were written without a flush");
-            return Err(BlockError::LimitExceeded(message));
-        }
+        state.layers.apply_write(&self.memory, |open| {
+            for change in changes {
+                match change {
+                    Change::Block(block, data) => open.write_block(block, data),
+                    Change::Zeroes(blocks) => open.write_zeroes(blocks),
+                }
+            }
+        })?;
         if let Some(partial_write) = &mut state.partial_write {
             partial_write.is_overwritten |= partial_write.blocks.iter().any(|block| blocks.contains(block));
-        }
-        for change in changes {
-            match change {
-                Change::Block(block, data) => state.layers.open.write_block(block, data),
-                Change::Zeroes(blocks) => state.layers.open.write_zeroes(blocks),
-            }
         }
         if state.layers.open.get_memory_bytes() >= self.context.config.pack_size {
             self.start_upload(state);

@@ -12,9 +12,9 @@ use crate::context::Context;
 use crate::error::Result;
 use crate::fetcher::{Frames, get_frame_key};
 use crate::layer::{ChunkView, Layer};
-use crate::manifest::Manifest;
+use crate::manifest::{LEAF_BATCH_SIZE, Manifest, estimate_leaf_memory};
 use crate::pack_writer::PackWriter;
-use crate::scan::{decode_entry, decode_live_blocks, describe_damage, peek_pages, read_entries};
+use crate::scan::{decode_entry, decode_live_blocks, describe_damage, peek_pages, read_entries, split_batches};
 
 /// Compaction starts when stored bytes exceed this multiple of live bytes, and aims for `TARGET_RATIO`.
 const TRIGGER_RATIO: f64 = 1.23;
@@ -23,7 +23,10 @@ const TARGET_RATIO: f64 = 1.19;
 const MAX_VICTIM_COUNT: usize = 4096;
 /// Bounds the GETs of a step.
 const MAX_VICTIMS_PER_STEP: usize = 64;
-const LEAVES_PER_BATCH: usize = 256;
+/// Bounds the `source_bytes` of a step, as a multiple of its live bytes.
+const MAX_SOURCE_FACTOR: u64 = 4;
+/// The memory that tracks one moved fragment until it is published.
+const FRAGMENT_OVERHEAD: u64 = 1 << 10;
 /// Bounds the decompressed frames in memory, however well they compress.
 const FRAMES_PER_INSERT: usize = 64;
 
@@ -32,6 +35,9 @@ pub(super) struct Victim {
     pub pack: PackId,
     pub size: u64,
     pub live_bytes: u64,
+    /// The whole frames that have live blocks, each with `FRAGMENT_OVERHEAD`. Unlike `live_bytes`, this bounds the
+    /// memory of moving them however they compress.
+    source_bytes: u64,
     /// The leaves that are in the pack or name it. No other leaf ever will.
     leaves: Vec<u32>,
 }
@@ -57,7 +63,7 @@ pub(super) fn choose_victims(context: &Context, head: &Head, roots: &Roots, inve
     let candidates = roots.current.iter().filter(|(position, _)| !roots.snapshots.contains(position));
     let describe_pack = |(position, live_bytes): (&_, &u64)| {
         let (pack, size) = (PackId { disk_id: head.id, position: *position }, *inventory.get(position)?);
-        Some(Victim { pack, size, live_bytes: size.min(*live_bytes), leaves: Vec::new() })
+        Some(Victim { pack, size, live_bytes: size.min(*live_bytes), source_bytes: 0, leaves: Vec::new() })
     };
     let candidates: Vec<Victim> = candidates.filter_map(describe_pack).collect();
     let live_bytes = candidates.iter().map(|victim| victim.live_bytes).sum::<u64>() as f64;
@@ -92,11 +98,15 @@ impl Plan {
     /// Removes the victims of the next step, which has about `byte_count` live bytes at most.
     pub fn take_step(&mut self, byte_count: u64) -> Option<Vec<Victim>> {
         let mut victims = vec![self.0.pop_front()?];
-        let mut live_bytes = victims[0].live_bytes;
+        let (mut live_bytes, mut source_bytes) = (victims[0].live_bytes, victims[0].source_bytes);
         while victims.len() < MAX_VICTIMS_PER_STEP
-            && let Some(victim) = self.0.pop_front_if(|victim| live_bytes + victim.live_bytes <= byte_count)
+            && let Some(victim) = self.0.pop_front_if(|victim| {
+                live_bytes + victim.live_bytes <= byte_count
+                    && source_bytes + victim.source_bytes <= MAX_SOURCE_FACTOR * byte_count
+            })
         {
             live_bytes += victim.live_bytes;
+            source_bytes += victim.source_bytes;
             victims.push(victim);
         }
         Some(victims)
@@ -116,7 +126,7 @@ impl Collection<'_> {
         let entries = root.iter().map(|(index, location, ())| (index, location));
         let entries: Vec<(u32, Location)> =
             entries.filter(|(index, location)| is_selected(*index, *location)).collect();
-        for batch in entries.chunks(LEAVES_PER_BATCH) {
+        for batch in split_batches(&entries, LEAF_BATCH_SIZE, |(_, location)| estimate_leaf_memory(*location)) {
             let locations: Vec<Location> = batch.iter().map(|(_, location)| *location).collect();
             for ((index, location), leaf) in batch.iter().zip(peek_pages::<Leaf>(context, requester, &locations).await?)
             {
@@ -130,8 +140,18 @@ impl Collection<'_> {
     pub(super) async fn plan_compaction(self, head: &Head, mut victims: Vec<Victim>) -> Result<Plan> {
         let indices: BTreeMap<PackId, usize> = victims.iter().map(|victim| victim.pack).zip(0..).collect();
         let add_leaf = |leaf_index, location: Location, leaf: &Leaf| {
+            let mut has_victim = false;
             for index in leaf.packs().iter().chain([&location.pack]).filter_map(|pack| indices.get(pack)) {
                 victims[*index].leaves.push(leaf_index);
+                has_victim = true;
+            }
+            if !has_victim {
+                return;
+            }
+            for (_, Fragment { location, .. }) in leaf.iter_fragments(0..u32::MAX) {
+                if let Some(index) = indices.get(&location.pack) {
+                    victims[*index].source_bytes += u64::from(location.length) + FRAGMENT_OVERHEAD;
+                }
             }
         };
         self.visit_leaves(&head.manifest, |_, location| location.pack.disk_id == head.id, add_leaf).await?;
@@ -170,16 +190,35 @@ pub(crate) async fn move_fragments(
     pack: PackId,
     fragments: Vec<(u32, Fragment)>,
 ) -> Result<Vec<MovedFragment>> {
-    if fragments.is_empty() {
-        return Ok(Vec::new());
+    let Context { config, memory, .. } = writer.context;
+    let live_bytes: u64 = fragments.iter().map(|(_, fragment)| fragment.get_live_bytes()).sum();
+    let mut builder = PackBuilder::new(pack, config.pack_codec, live_bytes as usize);
+    let mut moved = Vec::with_capacity(fragments.len());
+    let get_frame_size = |(_, fragment): &(u32, Fragment)| u64::from(fragment.location.length);
+    for batch in split_batches(&fragments, config.pack_size, get_frame_size) {
+        // The frames of the batch are in memory twice: as they were read, and in `builder`.
+        let batch_size: u64 = batch.iter().map(get_frame_size).sum();
+        let _reservation =
+            memory.charge(builder.get_size() + 2 * batch_size + fragments.len() as u64 * FRAGMENT_OVERHEAD);
+        (builder, moved) = copy_fragments(writer, batch.to_vec(), builder, moved).await?;
     }
+    writer.upload_pack(builder).await;
+    Ok(moved)
+}
+
+/// Appends the live blocks of `fragments` to `builder`, and their new locations to `moved`.
+async fn copy_fragments(
+    writer: PackWriter<'_>,
+    fragments: Vec<(u32, Fragment)>,
+    mut builder: PackBuilder,
+    mut moved: Vec<MovedFragment>,
+) -> Result<(PackBuilder, Vec<MovedFragment>)> {
     let PackWriter { context, requester: Requester { owner, .. }, is_cached } = writer;
     let locations: Vec<Location> = fragments.iter().map(|(_, fragment)| fragment.location).collect();
     let entries = read_entries(context, writer.requester, &locations).await?;
-    let (codec, fetcher) = (context.config.pack_codec, context.fetcher.clone());
+    let fetcher = context.fetcher.clone();
     let copy_frames = move || -> Result<_> {
-        let mut builder = PackBuilder::new(pack, codec, entries.iter().map(Bytes::len).sum());
-        let (mut moved, mut frames) = (Vec::new(), Frames::new());
+        let mut frames = Frames::new();
         for ((chunk, old), entry) in fragments.into_iter().zip(entries) {
             let (source, live) = (old.location, old.masks.live);
             let is_cached = is_cached && fetcher.is_cached(source);
@@ -206,9 +245,7 @@ pub(crate) async fn move_fragments(
         fetcher.cache().insert(owner, &frames);
         Ok((builder, moved))
     };
-    let (builder, moved) = context.environment.run_blocking(copy_frames).await?;
-    writer.upload_pack(builder).await;
-    Ok(moved)
+    context.environment.run_blocking(copy_frames).await
 }
 
 /// Returns a layer that redirects to `moved` those blocks that `manifest` still has at their source.

@@ -231,7 +231,7 @@ impl Collection<'_> {
                 let update =
                     ManifestUpdate { base: &base, changes, rewritten_leaves: &rewrite.leaves, disk_size: head.size };
                 let result;
-                (result, builder) = fold_changes(context, requester, update, builder).await;
+                (result, builder) = fold_changes(writer, update, builder, allocate_pack).await;
                 head.manifest = result?;
             }
             if let Some((_, history)) = &rewrite.history {

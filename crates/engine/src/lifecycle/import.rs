@@ -159,7 +159,7 @@ impl Import {
         let update =
             ManifestUpdate { base: &state.manifest, changes: &state.changes, rewritten_leaves, disk_size: self.size };
         let builder = PackBuilder::new(self.allocate_pack(), self.context.config.pack_codec, 0);
-        let (reference, builder) = fold_changes(&self.context, writer.requester, update, builder).await;
+        let (reference, builder) = fold_changes(writer, update, builder, || self.allocate_pack()).await;
         let reference = reference?;
         writer.upload_pack(builder).await;
         (state.manifest, state.changes) = (Manifest::new(reference), Layer::default());
