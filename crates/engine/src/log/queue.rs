@@ -14,6 +14,8 @@ use crate::disk::Progress;
 
 /// Bounds the new records of one commit object. A single record may exceed it.
 const MAX_NEW_BYTES: usize = 8 << 20;
+/// A record counts as at least this many retained bytes, which bounds the index that a recoverer builds in memory.
+const MIN_RETAINED_SIZE: u64 = 1 << 10;
 /// A record that no slot has confirmed this long after it was last sent is sent again, whatever the copy budget.
 pub(super) const RESEND_DELAY: Duration = Duration::from_millis(400);
 /// Bounds the resent records of one commit object. A larger record waits for its own slot to be retried.
@@ -281,7 +283,7 @@ impl LogQueue {
             let (length, is_copy) = (record.bytes.len() as u32, record.send_count > 0);
             entries.push(CommitEntry { disk_key: record.disk_key.clone(), id: record.id, length, is_copy });
             records.push(record.bytes.clone());
-            new_bytes += if is_copy { 0 } else { u64::from(length) };
+            new_bytes += if is_copy { 0 } else { u64::from(length).max(MIN_RETAINED_SIZE) };
             if !is_copy {
                 record.first_sent_at = now;
             }
@@ -333,7 +335,7 @@ mod tests {
     }
 
     fn create_queue(lane_count: usize) -> LogQueue {
-        let mut queue = LogQueue::new(lane_count, 1000);
+        let mut queue = LogQueue::new(lane_count, 10 * MIN_RETAINED_SIZE);
         let disk_key = DiskKey { name: "disk".parse().unwrap(), incarnation: 0 };
         queue.add_member(disk_key, get_record_id(0), Arc::new(Progress::new(1, 0)));
         queue
@@ -392,7 +394,7 @@ mod tests {
         assert!(queue.complete_batch(first, now).is_empty());
         assert_eq!(queue.raise_floors(), [0, 0, 0, 0]);
         queue.record_checkpoint(get_record_id(1));
-        assert_eq!((queue.raise_floors(), queue.retained_bytes()), (vec![1, 0, 0, 0], 100));
+        assert_eq!((queue.raise_floors(), queue.retained_bytes()), (vec![1, 0, 0, 0], MIN_RETAINED_SIZE));
         queue.record_checkpoint(get_record_id(2));
         assert_eq!((queue.raise_floors(), queue.retained_bytes()), (vec![1, 1, 0, 0], 0));
     }

@@ -42,6 +42,15 @@ async fn take_over(host: &Host, disks: &[(String, Image)]) {
     }
 }
 
+/// Excludes the packs of a compaction, which the recoverer may run on a disk that it woke.
+fn count_recovery_uploads(requests: &[(Method, String)]) -> usize {
+    let is_recovery_upload = |(method, key): &&(Method, String)| {
+        let sequence = keys::parse_pack_key(key).map(|pack| pack.position.sequence);
+        *method == Method::Put && sequence >= Some(PackPosition::FIRST_RECOVERY_SEQUENCE)
+    };
+    requests.iter().filter(is_recovery_upload).count()
+}
+
 #[tokio::test(start_paused = true)]
 async fn peers_copy_all_data_of_a_large_log() {
     let cluster = Cluster::default();
@@ -50,12 +59,7 @@ async fn peers_copy_all_data_of_a_large_log() {
     let requests = recoverer.record_requests();
     take_over(&recoverer, &disks).await;
     assert!(peers.iter().all(|peer| peer.get_metric("repacked_shares") >= 1.0));
-    // The recoverer may also have compacted a disk that it woke.
-    let is_recovery_upload = |(method, key): &&(Method, String)| {
-        let sequence = keys::parse_pack_key(key).map(|pack| pack.position.sequence);
-        *method == Method::Put && sequence >= Some(PackPosition::FIRST_RECOVERY_SEQUENCE)
-    };
-    assert_eq!(requests.lock().iter().filter(is_recovery_upload).count(), disks.len(), "expected only the delta pages");
+    assert_eq!(count_recovery_uploads(&requests.lock()), disks.len(), "expected only the delta pages");
 
     for (name, image) in &disks {
         recoverer.sleep_disk(name).await;
@@ -87,6 +91,34 @@ async fn ignores_a_share_that_a_peer_repacked_in_another_store() {
     take_over(&recoverer, &disks).await;
     assert!(peers.iter().all(|peer| peer.get_metric("repacked_shares") >= 1.0));
     assert_eq!(recoverer.check_disks().await.problems, [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn change_sets_that_exceed_a_share_are_streamed_in_order() {
+    let cluster = Cluster::default();
+    let holder = cluster.start_host().await;
+    let (disk, mut image) = (holder.create_awake_disk("disk").await, Image::default());
+    let mut random = SmallRng::seed_from_u64(0);
+    for generation in 0..120 {
+        let written = random.random_range(0..300);
+        image.write_blocks(&disk, written..written + 10).await;
+        // Only the share with this record is too large: 1,000 ranges take 16 KB, and `memory_limit` allows 4 KiB.
+        for block in (0..if generation == 90 { 2000 } else { 0 }).step_by(2) {
+            image.trim_blocks(&disk, block..block + 1).await;
+        }
+        disk.flush().await.unwrap();
+    }
+    assert_eq!(cluster.count_objects("packs/"), 0);
+    holder.process.crash();
+
+    let start_host =
+        |_| cluster.start_configured_host(|config| (config.log_size_target, config.memory_limit) = (8 << 20, 1 << 20));
+    let hosts = join_all((0..7).map(start_host)).await;
+    let requests = hosts[0].record_requests();
+    take_over(&hosts[0], &[("disk".to_owned(), image)]).await;
+    assert!(hosts.iter().map(|host| host.get_metric("repacked_shares")).sum::<f64>() >= 4.0);
+    assert!(count_recovery_uploads(&requests.lock()) > 1, "expected packs of streamed records besides the delta page");
+    assert_eq!(hosts[0].check_disks().await.problems, [""; 0]);
 }
 
 #[tokio::test(start_paused = true)]
