@@ -10,6 +10,7 @@ mod credential_reload;
 mod disk_commands;
 mod fault_campaign;
 mod fixture;
+mod guest_memory;
 mod host_options;
 mod http_api;
 mod late_requests;
