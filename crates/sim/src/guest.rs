@@ -12,7 +12,9 @@ use wakedisk_engine::{Disk, EngineError};
 use wakedisk_format::CHUNK_SIZE;
 use wakedisk_store::Environment;
 
-use crate::layout::{CELLS_PER_BLOCK, Stamp, decode_cells, encode_cells, is_incompressible, make_stamp};
+use crate::layout::{
+    CELLS_PER_BLOCK, LARGE_RECORD_BLOCK_COUNTS, Stamp, decode_cells, encode_cells, is_incompressible, make_stamp,
+};
 use crate::oracle::{SessionIndex, Time};
 use crate::scenario::vary_weights;
 use crate::world::{DiskRecord, World};
@@ -212,7 +214,7 @@ impl Session {
         }
     }
 
-    /// Overwrites a whole region with incompressible data and flushes it, every few seconds.
+    /// Overwrites the start of a region with incompressible data and flushes it, every few seconds.
     async fn flush_large_writes(self: Arc<Self>, stop: CancellationToken) {
         let world = &self.world;
         let mut write_ids = std::iter::repeat_with(|| world.allocate_id()).filter(|id| is_incompressible(*id));
@@ -220,8 +222,10 @@ impl Session {
             && !world.faults_stopped.is_cancelled()
             && let Some(write_id) = write_ids.next()
         {
+            let first_cell = self.choose_region().start;
+            let cell_count = world.random.choose(&LARGE_RECORD_BLOCK_COUNTS) as usize * CELLS_PER_BLOCK;
             let write_and_flush = async {
-                self.send_write(self.choose_region(), write_id, false).await?;
+                self.send_write(first_cell..first_cell + cell_count, write_id, false).await?;
                 self.flush_writes().await
             };
             let result = write_and_flush.await;

@@ -14,7 +14,7 @@ pub const CELLS_PER_BLOCK: usize = 4;
 const CELL_OFFSETS: [usize; CELLS_PER_BLOCK + 1] = [0, 512, 1027, 3001, BLOCK_SIZE];
 const BLOCKS_PER_LEAF: u64 = BLOCKS_PER_CHUNK * CHUNKS_PER_LEAF as u64;
 /// Records that are too large to be resent (1 MiB), to be copied (2 MiB), and to be logged unconditionally (4 MiB).
-const LARGE_REGION_BLOCKS: [u64; 3] = [300, 560, 1100];
+pub const LARGE_RECORD_BLOCK_COUNTS: [u64; 3] = [300, 560, 1100];
 
 /// Identifies the content of a cell. Zero is a cell of zeros.
 pub type Stamp = u64;
@@ -29,7 +29,8 @@ pub struct Layout {
 
 impl Layout {
     pub fn generate(random: &Random, has_large_records: bool) -> Self {
-        let region_blocks = random.choose(if has_large_records { &LARGE_REGION_BLOCKS } else { &[2, 9, 20, 40] });
+        let region_blocks =
+            if has_large_records { LARGE_RECORD_BLOCK_COUNTS[2] } else { random.choose(&[2, 9, 20, 40]) };
         let second = BLOCKS_PER_LEAF - random.draw(1..region_blocks);
         let third = (random.choose(&[1, 2, 40]) * BLOCKS_PER_LEAF + random.draw(64..200)).max(second + region_blocks);
         let fourth = third + region_blocks + random.choose(&[0, 3, BLOCKS_PER_LEAF]);
