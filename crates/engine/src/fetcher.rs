@@ -2,17 +2,20 @@
 //!
 //! Neighbouring entries share one GET, and so do concurrent requests for the same entry.
 
+mod cache_jobs;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use wakedisk_cache::{Cache, FrameKey, Lookup};
 use wakedisk_format::{BLOCK_SIZE, CHUNK_SIZE, Location};
-use wakedisk_store::{Class, Direction, Environment, Pool, Requester, Store};
+use wakedisk_store::{Class, Direction, Environment, Requester, Store};
 
+use self::cache_jobs::{CacheJobs, STALL_THRESHOLD};
 use crate::config::EngineConfig;
 use crate::error::{EngineError, Result};
 use crate::in_flight::{ClaimedRange, EntryData, InFlight, Source};
@@ -134,8 +137,8 @@ pub(crate) struct Fetcher {
     /// A frame stays here until it is in the cache.
     pub in_flight: Arc<InFlight>,
     pub window: Arc<Window>,
-    cache_reads: Arc<Semaphore>,
-    cache_writes: Arc<Semaphore>,
+    cache_reads: CacheJobs,
+    cache_writes: CacheJobs,
     /// Bounds the bytes waiting to be written to the cache.
     insert_bytes: Arc<Semaphore>,
     hedge_count: usize,
@@ -150,14 +153,20 @@ impl Fetcher {
             environment,
             in_flight: Arc::default(),
             window: Window::new(),
-            cache_reads: Arc::new(Semaphore::new(MAX_CACHE_READS)),
-            cache_writes: Arc::new(Semaphore::new(MAX_CACHE_WRITES)),
+            cache_reads: CacheJobs::new("read", MAX_CACHE_READS, CACHE_READ_TIMEOUT),
+            cache_writes: CacheJobs::new("write", MAX_CACHE_WRITES, STALL_THRESHOLD),
             insert_bytes: Arc::new(Semaphore::new((config.memory_limit / 4) as usize)),
             hedge_count: config.read_hedge_count,
             hedges: Mutex::new(TokenBucket::new(HEDGES_PER_SECOND, MAX_HEDGE_BURST)),
         }
     }
 
+    /// Returns for how long the cache device has left an operation unanswered, if that counts as a stall.
+    pub fn detect_cache_stall(&self) -> Option<Duration> {
+        self.cache_reads.detect_stall().max(self.cache_writes.detect_stall())
+    }
+
+    /// For the methods that do not block. [`Self::read_cache`] and [`Self::insert_frames`] run the others.
     pub fn cache(&self) -> &Cache {
         &self.cache
     }
@@ -315,38 +324,46 @@ impl Fetcher {
         if !decoded.is_empty() && self.environment.generate_random().is_multiple_of(MEAN_DECODE_COUNT) {
             let frames =
                 decoded.iter().map(|(location, data)| (get_frame_key(*location), vec![data.clone()])).collect();
-            let fetcher = self.clone();
-            self.environment.spawn(async move { fetcher.insert_frames(owner, frames).await });
+            self.spawn_insert(owner, frames);
         }
         decoded
     }
 
-    /// Writes `frames` to the cache, unless the cache is too far behind.
-    pub async fn insert_frames(&self, owner: u128, frames: Frames) {
-        if let Ok(_reservation) = self.insert_bytes.try_acquire_many(count_frame_bytes(&frames) as u32) {
-            self.insert_reserved_frames(owner, frames).await;
+    /// Starts [`Self::insert_frames`] without waiting for it.
+    pub fn spawn_insert(self: &Arc<Self>, owner: u128, frames: Frames) {
+        if !frames.is_empty() {
+            let fetcher = self.clone();
+            self.environment.spawn(async move { fetcher.insert_frames(owner, frames).await });
         }
     }
 
-    /// Writes `frames`, whose memory the caller accounts for, to the cache.
+    /// Writes `frames` to the cache, unless the cache is too far behind. A hung device keeps them indefinitely, so
+    /// they must not share buffers that are charged to the memory budget for writes.
+    pub async fn insert_frames(&self, owner: u128, frames: Frames) {
+        if let Ok(reservation) = self.insert_bytes.clone().try_acquire_many_owned(count_frame_bytes(&frames) as u32) {
+            self.write_cache(owner, frames, Some(reservation)).await;
+        }
+    }
+
+    /// Writes `frames`, whose memory the caller accounts for, to the cache. Waits for at most `STALL_THRESHOLD`.
     pub async fn insert_reserved_frames(&self, owner: u128, frames: Frames) {
+        self.write_cache(owner, frames, None).await;
+    }
+
+    async fn write_cache(&self, owner: u128, frames: Frames, reservation: Option<OwnedSemaphorePermit>) {
         if !frames.is_empty() {
-            self.run_cache_job(&self.cache_writes, move |cache| cache.insert(owner, &frames)).await;
+            let cache = self.cache.clone();
+            let job = move || {
+                cache.insert(owner, &frames);
+                drop((frames, reservation));
+            };
+            self.cache_writes.run_job(&self.environment, job).await;
         }
     }
 
     /// Runs blocking cache reads. Returns `None` if the cache device is too slow.
     pub async fn read_cache<T: Send + 'static>(&self, job: impl FnOnce(&Cache) -> T + Send + 'static) -> Option<T> {
-        tokio::time::timeout(CACHE_READ_TIMEOUT, self.run_cache_job(&self.cache_reads, job)).await.ok()
-    }
-
-    async fn run_cache_job<T: Send + 'static>(
-        &self,
-        limit: &Arc<Semaphore>,
-        job: impl FnOnce(&Cache) -> T + Send + 'static,
-    ) -> T {
-        let permit = limit.clone().acquire_owned().await;
         let cache = self.cache.clone();
-        self.environment.run_job(Pool::Io, move || (job(&cache), permit).0).await
+        self.cache_reads.run_job(&self.environment, move || job(&cache)).await
     }
 }

@@ -69,6 +69,7 @@ impl Engine {
     pub fn get_metrics(&self) -> Vec<Metric> {
         let context = &self.context;
         let cache = context.fetcher.cache().get_statistics();
+        let cache_stall = context.fetcher.detect_cache_stall().unwrap_or_default();
         let log_bytes = context.logs.get_newest().map_or(0, |log| log.get_retained_bytes());
         let window_bytes = context.fetcher.window.get_limit() as f64;
         let mut metrics = context.counters.get_metrics();
@@ -80,6 +81,11 @@ impl Engine {
             Metric::from_count("cache_misses", "Reads that the local cache did not have", cache.miss_count),
             Metric::from_count("cache_corruptions", "Cached blocks that failed verification", cache.corruption_count),
             Metric::from_count("cache_write_errors", "Failed writes to the local cache", cache.write_error_count),
+            Metric::from_gauge(
+                "cache_stall_seconds",
+                "The age of a cache read or write that hangs",
+                cache_stall.as_secs_f64(),
+            ),
             Metric::from_gauge("cache_bytes", "Data in the local cache", cache.used_bytes as f64),
             Metric::from_gauge("prefetch_window_bytes", "The most prefetched data that may be in flight", window_bytes),
         ]);

@@ -22,7 +22,7 @@ pub(crate) struct PackWriter<'a> {
 impl PackWriter<'_> {
     /// Encodes `blocks`, which are in ascending order, as one frame per chunk.
     pub async fn encode_blocks(self, id: PackId, blocks: Vec<(u64, Bytes)>) -> (PackBuilder, Vec<(u32, Fragment)>) {
-        let codec = self.context.config.pack_codec;
+        let (codec, is_cached) = (self.context.config.pack_codec, self.is_cached);
         let encode = move || {
             let mut builder = PackBuilder::new(id, codec, blocks.len() * (BLOCK_SIZE + 32));
             let (mut fragments, mut frames) = (Vec::new(), Frames::new());
@@ -33,15 +33,15 @@ impl PackWriter<'_> {
                 let stored = group.iter().fold(0, |mask, (block, _)| mask | get_block_bit(*block));
                 let fragment = Fragment { location: builder.append_frame(&raw), masks: Masks { stored, live: stored } };
                 fragments.push((get_chunk_index(group[0].0), fragment));
-                frames.push((get_frame_key(fragment.location), group.iter().map(|(_, data)| data.clone()).collect()));
+                if is_cached {
+                    // A copy, so that a hung cache write cannot retain memory that guest writes wait for.
+                    frames.push((get_frame_key(fragment.location), vec![Bytes::copy_from_slice(&raw)]));
+                }
             }
             (builder, fragments, frames)
         };
         let (builder, fragments, frames) = self.context.environment.run_blocking(encode).await;
-        if self.is_cached {
-            let (fetcher, owner) = (self.context.fetcher.clone(), self.requester.owner);
-            self.context.environment.spawn(async move { fetcher.insert_frames(owner, frames).await });
-        }
+        self.context.fetcher.spawn_insert(self.requester.owner, frames);
         (builder, fragments)
     }
 

@@ -239,10 +239,10 @@ async fn copy_fragments(
                 fragment: Fragment { location, masks: Masks { stored: live, live } },
             });
             if frames.len() >= FRAMES_PER_INSERT {
-                fetcher.cache().insert(owner, &std::mem::take(&mut frames));
+                fetcher.spawn_insert(owner, std::mem::take(&mut frames));
             }
         }
-        fetcher.cache().insert(owner, &frames);
+        fetcher.spawn_insert(owner, frames);
         Ok((builder, moved))
     };
     context.environment.run_blocking(copy_frames).await
