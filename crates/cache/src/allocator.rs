@@ -5,11 +5,48 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, VecDeque};
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::Ordering::{Acquire, Relaxed, SeqCst};
 
 use rustc_hash::FxHashMap;
 
+use crate::atomic::{AtomicBool, AtomicU64, fence};
 use crate::{FrameKey, Position};
+
+/// What readers know of a segment without the allocator's lock.
+#[derive(Default)]
+pub(crate) struct SegmentState {
+    /// Incremented when the segment is reused, before any writer gets space in it.
+    generation: AtomicU64,
+    /// Whether the segment had a hit since eviction last considered it.
+    is_referenced: AtomicBool,
+}
+
+impl SegmentState {
+    /// If this equals an entry's generation after a read of the storage, that read saw no later generation's data.
+    pub fn get_generation(&self) -> u64 {
+        fence(Acquire);
+        self.generation.load(Relaxed)
+    }
+
+    fn increment_generation(&self) {
+        self.generation.fetch_add(1, Relaxed);
+        fence(SeqCst);
+    }
+
+    pub fn record_hit(&self) {
+        // Testing first keeps the cache line shared between the readers of a hot segment.
+        if !self.is_referenced.load(Relaxed) {
+            self.is_referenced.store(true, Relaxed);
+        }
+    }
+}
+
+/// A position in one generation of its segment.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Allocation {
+    pub position: Position,
+    pub generation: u64,
+}
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 enum Owner {
@@ -36,7 +73,7 @@ struct Share {
 
 /// Space for the first `frame_count` frames of a request. The caller ends it with [`Allocator::finish_write`].
 pub(crate) struct Reservation {
-    pub position: Position,
+    pub allocation: Allocation,
     pub frame_count: usize,
     /// The frames that the segment held before.
     pub evicted_keys: Vec<FrameKey>,
@@ -70,7 +107,7 @@ impl Allocator {
         &mut self,
         owner: u128,
         frames: impl Iterator<Item = (FrameKey, usize)>,
-        referenced_flags: &[AtomicBool],
+        states: &[SegmentState],
     ) -> Option<Reservation> {
         let owner = Owner::Active(owner);
         let mut frames = frames.peekable();
@@ -81,7 +118,8 @@ impl Allocator {
                 (index, Vec::new())
             }
             _ => {
-                let index = self.take_segment(referenced_flags)?;
+                let index = self.take_segment(states)?;
+                states[index as usize].increment_generation();
                 self.update_share(owner, |share| {
                     share.queue.push_back(index);
                     share.append_segment = Some(index);
@@ -100,7 +138,8 @@ impl Allocator {
             frame_count += 1;
         }
         segment.writer_count += 1;
-        Some(Reservation { position, frame_count, evicted_keys })
+        let allocation = Allocation { position, generation: states[segment_index as usize].get_generation() };
+        Some(Reservation { allocation, frame_count, evicted_keys })
     }
 
     pub fn finish_write(&mut self, segment_index: u32) {
@@ -113,7 +152,7 @@ impl Allocator {
     }
 
     /// Returns a segment that belongs to no owner.
-    fn take_segment(&mut self, referenced_flags: &[AtomicBool]) -> Option<u32> {
+    fn take_segment(&mut self, states: &[SegmentState]) -> Option<u32> {
         if self.segments.len() < self.segment_limit as usize {
             self.segments.push(Segment::default());
             return Some(self.segments.len() as u32 - 1);
@@ -123,7 +162,7 @@ impl Allocator {
             // The second rotation ignores the flags, which concurrent readers can set again.
             for step in 0..2 * queue.len() {
                 let index = queue[0] as usize;
-                let has_second_chance = referenced_flags[index].swap(false, Relaxed) && step < queue.len();
+                let has_second_chance = states[index].is_referenced.swap(false, Relaxed) && step < queue.len();
                 if !has_second_chance && self.segments[index].writer_count == 0 {
                     return Some((owner, index as u32));
                 }

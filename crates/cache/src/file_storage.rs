@@ -18,8 +18,8 @@ const TMPFS_MAGIC: rustix::fs::FsWord = 0x0102_1994;
 pub(crate) struct FileStorage {
     path: PathBuf,
     segment_size: u64,
-    /// Write-locked only to replace a deleted directory.
-    directory: RwLock<Directory>,
+    /// `None` until the filesystem has had space for the files. Write-locked only to replace the directory.
+    directory: RwLock<Option<Directory>>,
 }
 
 /// A locked directory and the cache files in it. Dropping it removes the files.
@@ -43,7 +43,8 @@ impl Directory {
         let mut directory = Self { handle, files: Vec::new(), read_flags };
         directory.remove_files();
         for file_index in 0..FILE_COUNT {
-            let flags = OFlags::RDWR | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
+            // An update of the access time would make `try_read` wait for the filesystem's journal.
+            let flags = OFlags::RDWR | OFlags::NOATIME | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
             let name = format_file_name(file_index);
             let file = rustix::fs::openat(&directory.handle, name, flags, Mode::RUSR | Mode::WUSR)?;
             rustix::fs::fadvise(&file, 0, None, Advice::Random)?;
@@ -76,23 +77,30 @@ fn format_file_name(file_index: u32) -> String {
 
 impl FileStorage {
     pub fn open(path: &Path, segment_size: usize) -> io::Result<Self> {
-        let directory = RwLock::new(Directory::open(path)?);
+        let directory = RwLock::new(match Directory::open(path) {
+            Err(error) if matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) => {
+                tracing::warn!(%error, ?path, "nothing is cached until the cache's filesystem has space");
+                None
+            }
+            result => Some(result?),
+        });
         Ok(Self { path: path.to_owned(), segment_size: segment_size as u64, directory })
     }
 
-    fn locate<'a>(&self, directory: &'a Directory, position: Position) -> (&'a File, u64) {
+    fn locate<'a>(&self, directory: Option<&'a Directory>, position: Position) -> io::Result<(&'a File, u64)> {
+        let directory = directory.ok_or(ErrorKind::StorageFull)?;
         let offset = u64::from(position.segment_index / FILE_COUNT) * self.segment_size + u64::from(position.offset);
-        (&directory.files[(position.segment_index % FILE_COUNT) as usize], offset)
+        Ok((&directory.files[(position.segment_index % FILE_COUNT) as usize], offset))
     }
 
     /// Unlinked files keep working through their descriptors until the directory is gone too. Recreating them
     /// any earlier would make a concurrent `rm -r` fail.
-    fn recreate_if_deleted(&self) {
-        if self.directory.read().is_deleted()
+    fn create_missing_directory(&self) {
+        if self.directory.read().as_ref().is_none_or(Directory::is_deleted)
             && let Ok(replacement) = Directory::open(&self.path)
         {
             // Closing large files is slow, so it happens after the lock is released.
-            let deleted = std::mem::replace(&mut *self.directory.write(), replacement);
+            let deleted = self.directory.write().replace(replacement);
             drop(deleted);
         }
     }
@@ -101,14 +109,15 @@ impl FileStorage {
 impl CacheStorage for FileStorage {
     fn read(&self, position: Position, buffer: &mut [u8]) -> io::Result<()> {
         let directory = self.directory.read();
-        let (file, offset) = self.locate(&directory, position);
+        let (file, offset) = self.locate(directory.as_ref(), position)?;
         file.read_exact_at(buffer, offset)
     }
 
     fn try_read(&self, position: Position, buffer: &mut [u8]) -> io::Result<()> {
         let directory = self.directory.try_read().ok_or(ErrorKind::WouldBlock)?;
-        let (file, offset) = self.locate(&directory, position);
-        match rustix::io::preadv2(file, &mut [IoSliceMut::new(buffer)], offset, directory.read_flags) {
+        let (file, offset) = self.locate(directory.as_ref(), position)?;
+        let flags = directory.as_ref().ok_or(ErrorKind::StorageFull)?.read_flags;
+        match rustix::io::preadv2(file, &mut [IoSliceMut::new(buffer)], offset, flags) {
             Ok(length) if length == buffer.len() => Ok(()),
             // A short read is a partly resident or truncated file. OPNOTSUPP is a filesystem without RWF_NOWAIT.
             Ok(_) | Err(Errno::AGAIN | Errno::INTR | Errno::OPNOTSUPP) => Err(ErrorKind::WouldBlock.into()),
@@ -117,9 +126,9 @@ impl CacheStorage for FileStorage {
     }
 
     fn write(&self, position: Position, mut data: &mut [IoSlice<'_>]) -> io::Result<()> {
-        self.recreate_if_deleted();
+        self.create_missing_directory();
         let directory = self.directory.read();
-        let (file, mut offset) = self.locate(&directory, position);
+        let (file, mut offset) = self.locate(directory.as_ref(), position)?;
         while !data.is_empty() {
             let length = rustix::io::retry_on_intr(|| rustix::io::pwritev(file, data, offset))?;
             if length == 0 {

@@ -1,13 +1,13 @@
-//! The sharded map from a frame's key to its position and checksums.
+//! The sharded map from a frame's key to its allocation and checksums.
 
 use std::hash::BuildHasher;
 use std::sync::atomic::AtomicU64;
 
-use parking_lot::Mutex;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use smallvec::SmallVec;
 
-use crate::{FrameKey, Position};
+use crate::allocator::Allocation;
+use crate::{FrameKey, Mutex};
 
 const SHARD_COUNT: usize = 256;
 
@@ -33,7 +33,7 @@ struct Table {
 }
 
 struct Entry {
-    position: Position,
+    allocation: Allocation,
     checksums: Checksums,
 }
 
@@ -54,30 +54,30 @@ impl Index {
 }
 
 impl Shard {
-    pub fn get_position(&self, key: &FrameKey) -> Option<Position> {
-        self.table.lock().entries.get(key).map(|entry| entry.position)
+    pub fn contains(&self, key: &FrameKey) -> bool {
+        self.table.lock().entries.contains_key(key)
     }
 
-    /// Fills `checksums` with those of the blocks from `first_block`, and returns the position of the frame.
-    pub fn find_blocks(&self, key: &FrameKey, first_block: usize, checksums: &mut [u64]) -> Option<Position> {
+    /// Fills `checksums` with those of the blocks from `first_block`, and returns the allocation of the frame.
+    pub fn find_blocks(&self, key: &FrameKey, first_block: usize, checksums: &mut [u64]) -> Option<Allocation> {
         let table = self.table.lock();
         let entry = table.entries.get(key)?;
         checksums.copy_from_slice(entry.checksums.get(first_block..)?.get(..checksums.len())?);
-        Some(entry.position)
+        Some(entry.allocation)
     }
 
-    pub fn insert(&self, key: FrameKey, position: Position, checksums: Checksums) {
+    pub fn insert(&self, key: FrameKey, allocation: Allocation, checksums: Checksums) {
         let mut table = self.table.lock();
         table.block_count += checksums.len() as u64;
-        if let Some(replaced) = table.entries.insert(key, Entry { position, checksums }) {
+        if let Some(replaced) = table.entries.insert(key, Entry { allocation, checksums }) {
             table.block_count -= replaced.checksums.len() as u64;
         }
     }
 
-    /// Removes the entry if its position satisfies `predicate`, and returns whether it did.
-    pub fn remove_if(&self, key: &FrameKey, predicate: impl FnOnce(Position) -> bool) -> bool {
+    /// Removes the entry if its allocation satisfies `predicate`, and returns whether it did.
+    pub fn remove_if(&self, key: &FrameKey, predicate: impl FnOnce(Allocation) -> bool) -> bool {
         let mut table = self.table.lock();
-        let Some(entry) = table.entries.get(key).filter(|entry| predicate(entry.position)) else {
+        let Some(entry) = table.entries.get(key).filter(|entry| predicate(entry.allocation)) else {
             return false;
         };
         table.block_count -= entry.checksums.len() as u64;

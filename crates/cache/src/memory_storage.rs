@@ -3,9 +3,7 @@
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind, IoSlice};
 
-use parking_lot::Mutex;
-
-use crate::{BLOCK_SIZE, CacheStorage, Position};
+use crate::{BLOCK_SIZE, CacheStorage, Mutex, Position};
 
 #[derive(Default)]
 pub struct MemoryStorage {

@@ -249,11 +249,7 @@ impl CacheStorage for InterruptedStorage {
 
 #[test]
 fn misses_when_a_block_with_an_equal_checksum_replaces_the_one_being_read() {
-    let [first, second] = [1, 2].map(|byte| {
-        let payload = vec![byte; BLOCK_SIZE - 8];
-        Bytes::from([&payload[..], &crc_fast::crc64_nvme(&payload).to_le_bytes()].concat())
-    });
-    assert_eq!(crc_fast::crc64_nvme(&first), crc_fast::crc64_nvme(&second));
+    let [first, second] = make_blocks_with_equal_crc();
     let storage = Arc::new(InterruptedStorage::default());
     let cache = Arc::new(Cache::with_storage(storage.clone(), BLOCK_SIZE as u64));
     cache.insert(1, &[(make_key(1, 0), vec![first])]);
@@ -261,4 +257,23 @@ fn misses_when_a_block_with_an_equal_checksum_replaces_the_one_being_read() {
     *storage.before_read.lock() = Some(Box::new(move || writer.insert(2, &[(make_key(2, 0), vec![second])])));
     assert!(!cache.read(&make_key(1, 0), 0, &mut [0; BLOCK_SIZE]));
     assert_eq!(cache.get_statistics().corruption_count, 0);
+}
+
+fn make_blocks_with_equal_crc() -> [Bytes; 2] {
+    let [first, second] = [1, 2].map(|byte| {
+        let payload = vec![byte; BLOCK_SIZE - 8];
+        Bytes::from([&payload[..], &crc_fast::crc64_nvme(&payload).to_le_bytes()].concat())
+    });
+    assert_eq!(crc_fast::crc64_nvme(&first), crc_fast::crc64_nvme(&second));
+    [first, second]
+}
+
+#[test]
+fn misses_when_the_storage_returns_another_block_with_an_equal_crc() {
+    let [first, second] = make_blocks_with_equal_crc();
+    let (cache, storage) = create_memory_cache(MIB);
+    cache.insert(1, &[(make_key(1, 0), vec![first])]);
+    storage.write(Position { segment_index: 0, offset: 0 }, &mut [IoSlice::new(&second)]).unwrap();
+    assert!(!cache.read(&make_key(1, 0), 0, &mut [0; BLOCK_SIZE]));
+    assert_eq!(cache.get_statistics().corruption_count, 1);
 }

@@ -63,7 +63,25 @@ async fn corrupting_the_cache_changes_no_read(store_kind: StoreKind) {
 mod privileged {
     use super::*;
 
-    test_on_both_stores!(full_cache_filesystem_changes_no_read);
+    test_on_both_stores!(full_cache_filesystem_changes_no_read, starts_on_a_filesystem_without_free_inodes);
+
+    async fn starts_on_a_filesystem_without_free_inodes(store_kind: StoreKind) {
+        let fixture = Fixture::start(store_kind, 2).await;
+        let host = fixture.get_host(1);
+        assert!(host.terminate().await.unwrap().success());
+        let directory = host.get_cache_directory();
+        let _mount = Mount::create(&[&"--types=tmpfs", &"--options=size=32m,nr_inodes=32", &"tmpfs"], &directory);
+        let paths = (0..32).map(|index| directory.join(format!("filler-{index}")));
+        let fillers: Vec<_> = paths.take_while(|path| std::fs::create_dir(path).is_ok()).collect();
+        host.restart().await.unwrap();
+        let guests = read_into_cache(&fixture).await;
+        fillers.iter().for_each(|path| std::fs::remove_dir(path).unwrap());
+        wait_until("a cache fill", async || {
+            fixture.verify_disks(&guests).await;
+            !host.open_cache_files().is_empty()
+        })
+        .await;
+    }
 
     async fn full_cache_filesystem_changes_no_read(store_kind: StoreKind) {
         let fixture = Fixture::start(store_kind, 2).await;
