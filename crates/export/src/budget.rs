@@ -26,9 +26,19 @@ impl MemoryBudget {
         let total_bytes = used_bytes + request_bytes;
         let is_admitted = used_bytes == 0
             || total_bytes <= GUARANTEED_BYTES
-            || (total_bytes <= CONNECTION_LIMIT && SHARED_USAGE.load(Ordering::Relaxed) < SHARED_LIMIT);
+            || (total_bytes <= CONNECTION_LIMIT && self.try_borrow(total_bytes - GUARANTEED_BYTES));
         self.set_usage(if is_admitted { total_bytes } else { used_bytes });
         is_admitted
+    }
+
+    /// Sets `borrowed_bytes` unless `SHARED_LIMIT` is reached. The check and the update are one atomic operation.
+    fn try_borrow(&mut self, borrowed_bytes: usize) -> bool {
+        let update_usage = |usage| (usage < SHARED_LIMIT).then(|| usage - self.borrowed_bytes + borrowed_bytes);
+        let is_borrowed = SHARED_USAGE.fetch_update(Ordering::Relaxed, Ordering::Relaxed, update_usage).is_ok();
+        if is_borrowed {
+            self.borrowed_bytes = borrowed_bytes;
+        }
+        is_borrowed
     }
 
     /// Records that the connection now holds `used_bytes`.

@@ -1,0 +1,28 @@
+include!(concat!(env!("OUT_DIR"), "/memory.rs"));
+
+#[test]
+fn wakes_every_writer_when_memory_is_released() {
+    crate::check_schedules(|| {
+        let budget = Arc::new(MemoryBudget::new(4096));
+        crate::run_threads(3, async |_| {
+            let account = MemoryAccount::new(budget.clone());
+            account.wait_for_capacity().await;
+            drop(account.charge_buffer(vec![0; 8192]));
+        });
+        assert_eq!(budget.get_used_bytes(), 0);
+    });
+}
+
+#[test]
+fn returns_the_pool_after_completed_and_cancelled_reservations() {
+    crate::check_schedules(|| {
+        let budget = Arc::new(MemoryBudget::new(1 << 20));
+        let reserve_pool = || budget.reserve(MemoryPool::DecodedRecords, budget.get_pool_size());
+        crate::run_threads(3, async |_| {
+            drop(crate::run_with_timeout(Default::default(), reserve_pool()).await);
+            let _reservation = reserve_pool().await;
+            assert_eq!(budget.get_reserved_bytes(), budget.get_pool_size());
+        });
+        assert_eq!(budget.get_reserved_bytes(), 0);
+    });
+}
