@@ -4,7 +4,7 @@
 
 Reads of flushed data should cost microseconds, not a store round trip. The cache directory can be wiped, corrupted or
 full at any moment, and that must never change what is read. One disk's scan must not evict the other disks' working
-sets. The simulator runs the same code, so the cache may use no clock and no randomness.
+sets. The simulator runs the same code, so no result may depend on a clock or on randomness.
 
 ## Options
 
@@ -18,10 +18,8 @@ sets. The simulator runs the same code, so the cache may use no clock and no ran
 
 ## Design
 
-- Every hit is verified against a CRC64 per 4 KiB block that never left memory. Eviction needs no reader locks: a
-  read looks up its entry again afterwards, and is a miss if the entry is gone. The first version relied on the checksum
-  for that race, which was wrong: all blocks that end in their own CRC64 have the same CRC64, so one disk could have read
-  another's block. The figures below predate the second lookup.
+- Every hit is verified against a keyed checksum per 4 KiB block that never left memory. Eviction needs no reader locks:
+  a segment's generation rises under the allocator's lock before it is reused, and a read compares it afterwards.
 - Each owner appends to its own 256 KiB segment with one `pwritev`. The victim is a segment of the owner that holds the
   most, oldest first, with a second chance after a hit. Sleeping disks count as one owner.
 - A failed write is dropped and leaves no state, so nothing has to be reset once space is available again.
@@ -32,7 +30,36 @@ sets. The simulator runs the same code, so the cache may use no clock and no ran
 - By the sizes of the types, the index takes about 260 bytes for a 64 KiB frame (0.4% of the capacity) and 130 bytes for
   a 4 KiB frame (3%), plus the hash table's spare capacity.
 
+## Reads that race with eviction
+
+Two guards failed. The first was a CRC64, but all blocks that end in their own CRC64 have the same one. The second was
+to look the entry up again after the read, and still gave 36 wrong reads in 4 million through NBD: a second writer can
+append to a reused segment before the first has removed its entries, and a frame can be evicted and return to the same
+position during one read. Generations cover both. Shuttle checks them with the checksums disabled.
+
+The checksum is now a MAC of the frame's key, the block's index and the block, under a random secret. A persistent
+cache would have to save that secret with its index.
+
+| Candidate | ns per 4 KiB (median of 41 batches, hot data, busy machine) |
+|---|---|
+| CRC64, linear and without a key | 105 |
+| AEGIS-128X2 MAC, chosen | 197 |
+| AEGIS-128L MAC | 310 |
+| HighwayHash | 580 |
+| SipHash-1-3 | 923 |
+| AES-GCM-SIV tag | 970 |
+| Keyed BLAKE3 | 2,055 |
+
+## A hung device
+
+Separate threads for cache I/O were not enough. Compaction inserted from the compute pool, which flushes need, and the
+frames of new packs shared buffers with the write budget. Now every insert runs on the I/O threads, new packs' frames are
+copies, every wait has a timeout, and after 5 s further jobs of that kind are skipped. `try_read` still runs on the
+caller's thread, and relies on the kernel to honour `RWF_NOWAIT`.
+
 ## Measurements
+
+These predate the generations and the MAC.
 
 `cargo run --release -p wakedisk-cache --example throughput -- DIRECTORY`: 1 GiB, resident in the page cache, on ext4 in
 a 32-core AMD EPYC virtual machine with a load average of 3 to 9. Ranges are over three runs.
