@@ -4,6 +4,9 @@ set -euo pipefail
 cd "$(dirname "$0")/.."
 
 packages=(cpio e2fsprogs fio fuse3 libnbd-bin nbdkit qemu-utils shellcheck sqlite3)
+# These write the files that `import` must refuse or accept.
+packages+=(android-sdk-libsparse-utils btrfs-progs bzip2 dosfstools fdisk libarchive-tools lz4 lzip lzop ncompress
+  squashfs-tools wimtools xfsprogs xz-utils zip zstd)
 command -v aws >/dev/null || packages+=(awscli)
 missing_packages=()
 for package in "${packages[@]}"; do

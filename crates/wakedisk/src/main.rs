@@ -4,6 +4,7 @@ mod commands;
 mod demo;
 mod dev;
 mod environment;
+mod file_format;
 mod log_queue;
 mod logging;
 mod output;

@@ -10,16 +10,7 @@ use rustix::io::Errno;
 use wakedisk_api::DataExtent;
 use wakedisk_block::{BLOCK_BYTES, BLOCK_SIZE, SECTOR_SIZE};
 
-/// The offset and bytes of each format's signature, with its name in qemu-img.
-const IMAGE_SIGNATURES: [(usize, &[u8], &str); 5] = [
-    (0, b"QFI\xfb", "qcow2"),
-    (0, b"KDMV", "vmdk"),
-    (0, b"vhdxfile", "vhdx"),
-    (0, b"conectix", "vpc"),
-    (64, b"\x7f\x10\xda\xbe", "vdi"),
-];
-const COMPRESSION_SIGNATURES: [(&[u8], &str); 3] =
-    [(b"\x1f\x8b\x08", "gzip"), (b"\xfd7zXZ\0", "xz"), (b"\x28\xb5\x2f\xfd", "zstd")];
+use crate::file_format::{PROBE_SIZE, detect_format};
 
 pub struct RawImage {
     file: File,
@@ -27,10 +18,6 @@ pub struct RawImage {
     /// A block device cannot report holes.
     is_regular_file: bool,
     position: u64,
-}
-
-fn quote_path(path: &Path) -> String {
-    format!("'{}'", path.display().to_string().replace('\'', r"'\''"))
 }
 
 impl RawImage {
@@ -44,23 +31,16 @@ impl RawImage {
         Ok(Self { file, length, is_regular_file: file_type.is_file(), position: 0 })
     }
 
-    /// Fails if the file, which is at `path`, starts like an image in another format.
+    /// Fails if the file, which is at `path`, has the signature of another format.
     pub fn check_format(&self, path: &Path) -> Result<()> {
-        let mut header = vec![0; self.length.min(SECTOR_SIZE) as usize];
-        self.file.read_exact_at(&mut header, 0)?;
-        let has_signature =
-            |offset, signature| header.get(offset..).is_some_and(|rest: &[u8]| rest.starts_with(signature));
-        let hint = "If it really is a raw image, pass --raw";
-        if let Some((.., format)) =
-            IMAGE_SIGNATURES.iter().find(|(offset, signature, _)| has_signature(*offset, signature))
-        {
-            let (source, target) = (quote_path(path), quote_path(&path.with_added_extension("raw")));
-            bail!(
-                "it is a {format} image. Convert it with\n  qemu-img convert -f {format} -O raw {source} {target}\n{hint}"
-            );
-        }
-        if let Some((_, program)) = COMPRESSION_SIGNATURES.iter().find(|(signature, _)| has_signature(0, signature)) {
-            bail!("it is compressed. Decompress it with\n  {program} -dk {}\n{hint}", quote_path(path));
+        let probe_length = self.length.min(PROBE_SIZE as u64);
+        let read_probe = |offset| -> Result<_> {
+            let mut bytes = vec![0; probe_length.try_into()?];
+            self.file.read_exact_at(&mut bytes, offset)?;
+            Ok(bytes)
+        };
+        if let Some(format) = detect_format(&read_probe(0)?, &read_probe(self.length - probe_length)?) {
+            bail!("{}\nTo import its bytes unchanged, pass --raw", format.describe_conversion(path));
         }
         Ok(())
     }

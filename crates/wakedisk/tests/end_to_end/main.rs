@@ -13,6 +13,7 @@ mod fixture;
 mod guest_memory;
 mod host_options;
 mod http_api;
+mod import_formats;
 mod late_requests;
 mod lifecycle;
 mod local_cluster;
