@@ -1,10 +1,10 @@
 # The baseline: a checkpoint for every flush
 
-Tag `baseline`, commit `91a18e4e513f473dfea6590f08ba95a845125829`. Each flush uploads a pack and then swaps the disk's
+`baseline` is commit `91a18e4e513f473dfea6590f08ba95a845125829`. Each flush uploads a pack and then swaps the disk's
 head: two PUTs, one after the other. Flushes that wait on one disk share a checkpoint. Later designs are timed against it:
 
 ```sh
-git worktree add ../wakedisk-baseline baseline && (cd ../wakedisk-baseline && cargo build --release)
+git worktree add ../wakedisk-baseline 91a18e4 && (cd ../wakedisk-baseline && cargo build --release)
 wakedisk bench flush --host-binary ../wakedisk-baseline/target/release/wakedisk
 ```
 
