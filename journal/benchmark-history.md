@@ -1,0 +1,66 @@
+# Runs behind the benchmark figures
+
+`docs/benchmarks.md` gives one figure for each measurement. This file keeps the commits that they come from, the earlier
+and repeated runs, and what went wrong in them. Latencies are in ms, and bold figures missed their target.
+
+## Fleet
+
+[fleet.md](fleet.md) has the changes that these runs led to.
+
+Figures are of commits `54ce7eb` and `d02435d`, one run each unless a row lists more. Rows marked † are of `38fa19b` on
+6-core hosts.
+
+| Scenario | Target | Measured |
+|---|---|---|
+| 3,000 disks, 150,000 flushes/s open loop for 30 s | 3,500 PUT/s, p50 110, p99 200 | 3,367 and 3,371 PUT/s; p50 / p99 107 / 194 and 110 / **218** |
+| 3,000 serial guests, on 4-core hosts (release `7e67ba8`) | | 40,069 flushes/s, 3,142 PUT/s, mean 75, p99 153 |
+| Recorded jobs, `--disk-skew 0.5` | Within 10% of one host alone | −6% to −3%, by trace; 3,344 PUT/s |
+| Recorded jobs on all 3,000 disks at once (†) | The same | −3% to +5%; 3,677 PUT/s |
+| The open loop on one partition for 2 minutes | All carried, p99 400 | All carried at 1,790 PUT/s; p99 302, and 618 in the worst 2 s |
+| A host killed at peak; `wake --force` of its 100 disks on a busy host (29 hosts) | 5 s | 3.6 s |
+| The other hosts' p99, before and in the next 10 s | Up 10% | 198, then 205; in another run 215, then **293** |
+| The host's machine destroyed instead; or `wake --force --on auto` (†) | 5 s | 4.3 s; 4.1 s |
+| 20 hosts killed; 2,000 disks start `node-build` on 20 idle hosts | 30 s | 27.7 and 28.6 s |
+| The other 1,000 disks' p99, before and meanwhile | Up 25% | 203, then 193; 211, then 195 |
+| The same starts on the 10 busy survivors, `--cache-size=20G` | 52 s, which is 1.5x the network's limit | 46–**91 s** by survivor, median **55** |
+| The same with the default 10G, which is less than their disks need | 52 s | 52–**107 s**, median **66** |
+| The survivors' p99, before and in the next 76–80 s | Up 25% | 198, then **380**; with 10G, 193, then **315** |
+| 30, then 300 hosts, each with 10 disks and 5 flushes/s (†) | No more per host | 21.3, then 20.4 PUT/s; 17.1, then 3.2 GET/s |
+| Peak RSS of those hosts (†) | No more per host | 45–50, then 42–51 MiB |
+
+- Flush loads were read back on another host, a lost host's disks were checked against its acknowledged flushes, and
+  every read of a cold start was verified.
+- The 218 and the 293 each come with one slow host, whose p99 was 374 and 540 while the median host's was 195 and 192.
+  On other machines, with five such hosts, the open loop had **113 / 216**; a takeover there took the others' p99 from 209
+  to **230**. The run with 293 has no takeover time, and its lost disks were not read back.
+- Takeover times count from the wake request; noticing the failure took another 0.1–1.0 s.
+- A takeover needs about eight peers to meet its target on this network. Among ten hosts it took 3.7–4.2 s (six runs), and
+  the p99 of the busy host that took over was 196–**253**. An idle host without peers took **5.0 and 5.6 s**. Both were
+  measured shortly before `38fa19b`.
+- Starts that took over 81 s ended with the store's limits lifted.
+
+## Density at `7e67ba8`
+
+1,000 disks on one 32-core host, with `--put-budget=600 --lane-count=128`. These were not repeated on later commits.
+
+| Flushes/s | `--put-budget` | p50 | p99 | PUT/s | Host cores | Peak RSS, GiB |
+|---|---|---|---|---|---|---|
+| 100,000 (release `7e67ba8`, two runs) | 600 | 281–286 | 410–431 | 504–520 | 13.1–13.5 | 9.6–10.5 |
+| 125,000 (`7e67ba8`, one run) | 600 | 367 | 875 | 514 | 14.9 | 11.6 |
+
+Offered more, `7e67ba8` carried 142,000–146,000 flushes/s with a growing queue; the store and the generator ran late too.
+
+## Compaction for 30 minutes
+
+| Load | Live at the end | Stored per live byte, mean and worst | Write amplification |
+|---|---|---|---|
+| 30 minutes (release `7e67ba8`, on a shared 32-core machine) | 20.2 GiB | 1.22, 1.23 | 2.33 |
+
+Amplification was still rising at the end (2.36 in the last 90 s), as the working set filled.
+
+## Single runs
+
+- A new machine's first run pays for first-touch page faults: there, `7e67ba8` wrote **650–940** MB/s sequentially.
+- With 3 GiB of dense data, the first read after a wake took 217 ms at p50 and 381 ms at p99.
+- The unseen `native-build` start with data ten times the cache took 4.9 s on one machine, and **5.1–5.6 s** on another,
+  with its wake of 0.15 s.
