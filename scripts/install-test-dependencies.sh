@@ -22,13 +22,19 @@ fi
 
 command -v cargo-nextest >/dev/null || cargo install --locked cargo-nextest
 
-if ! command -v minio >/dev/null && [[ ! -x target/tools/bin/minio ]]; then
+install_conda_package() {
+  local program=$1 package=$2 prefix=$3
+  if command -v "$program" >/dev/null || [[ -x $prefix/bin/$program ]]; then
+    return
+  fi
   if ! command -v micromamba >/dev/null; then
-    echo "error: the tests need MinIO: put minio on PATH, or install micromamba, which fetches it from conda-forge" >&2
+    echo "error: the checks need $program: put it on PATH, or install micromamba, which fetches it from conda-forge" >&2
     exit 1
   fi
-  micromamba create --quiet --yes --prefix "$PWD/target/tools" --channel conda-forge minio-server
-fi
+  micromamba create --quiet --yes --prefix "$PWD/$prefix" --channel conda-forge "$package"
+}
+install_conda_package minio minio-server target/tools
+install_conda_package cargo-deny cargo-deny target/deny
 
 if [[ ! -x target/openapi/bin/openapi-spec-validator ]]; then
   python3 -m venv target/openapi
