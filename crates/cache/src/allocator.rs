@@ -1,193 +1,258 @@
-//! Assigns segments to owners, and chooses the segment to evict.
+//! Assigns segments to owners, and chooses the segment to evict. `journal/cache.md` compares the policy with others.
 //!
-//! The victim belongs to the owner that holds the most segments, so a scan evicts its own data once it is the largest.
-//! Among that owner's segments it is the oldest, with a second chance for those that had a hit.
+//! 1. If an owner has more than a quarter of the cache on probation, the victim is its oldest such segment. Data is on
+//!    probation until it is reread, or inserted again soon after its eviction. A scan therefore evicts its own data.
+//! 2. Otherwise the victim is the least recently used of a sample of all segments. Pages age more slowly than data.
 
-use std::cmp::Reverse;
-use std::collections::{BTreeSet, VecDeque};
-use std::sync::atomic::Ordering::{Acquire, Relaxed, SeqCst};
+use std::ops::Range;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use rustc_hash::FxHashMap;
 
-use crate::atomic::{AtomicBool, AtomicU64, fence};
-use crate::{FrameKey, Position};
+use crate::index::Index;
+use crate::layout::{Layout, scale_hash};
+use crate::probation::{Owner, ProbationQueues};
+use crate::segment_state::SegmentState;
 
-/// What readers know of a segment without the allocator's lock.
-#[derive(Default)]
-pub(crate) struct SegmentState {
-    /// Incremented when the segment is reused, before any writer gets space in it.
-    generation: AtomicU64,
-    /// Whether the segment had a hit since eviction last considered it.
-    is_referenced: AtomicBool,
+/// One owner's probation is limited to the capacity divided by this, once the cache is full.
+pub(crate) const PROBATION_DIVISOR: u32 = 4;
+/// Bounds the time for which rule 1 holds the lock, to about a millisecond.
+const MAX_PROMOTION_COUNT: usize = 4096;
+/// How many segments rule 2 compares.
+const SAMPLE_COUNT: usize = 64;
+/// A page is evicted when it has been unused for this many times as long as data.
+const PAGE_AGE_DIVISOR: u64 = 4;
+/// 2^64 divided by the golden ratio, whose multiples are evenly distributed.
+const SAMPLE_STRIDE: u64 = 0x9e37_79b9_7f4a_7c15;
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash)]
+pub(crate) enum EntryKind {
+    #[default]
+    Data,
+    Page,
 }
 
-impl SegmentState {
-    /// If this equals an entry's generation after a read of the storage, that read saw no later generation's data.
-    pub fn get_generation(&self) -> u64 {
-        fence(Acquire);
-        self.generation.load(Relaxed)
-    }
+/// What the allocator shares with readers.
+pub(crate) struct Tables {
+    pub layout: Layout,
+    pub index: Index,
+    states: Box<[SegmentState]>,
+    /// Counts allocations of segments, except those under rule 1, so that a scan does not age other data.
+    clock: AtomicU64,
+}
 
-    fn increment_generation(&self) {
-        self.generation.fetch_add(1, Relaxed);
-        fence(SeqCst);
-    }
-
-    pub fn record_hit(&self) {
-        // Testing first keeps the cache line shared between the readers of a hot segment.
-        if !self.is_referenced.load(Relaxed) {
-            self.is_referenced.store(true, Relaxed);
+impl Tables {
+    pub fn new(layout: Layout) -> Self {
+        Self {
+            layout,
+            index: Index::new(layout.segment_count * layout.segment_blocks),
+            states: (0..layout.segment_count).map(|_| SegmentState::default()).collect(),
+            clock: AtomicU64::new(0),
         }
     }
+
+    pub fn get_state(&self, address: u32) -> &SegmentState {
+        &self.states[self.layout.get_segment_index(address) as usize]
+    }
+
+    pub fn get_time(&self) -> u64 {
+        self.clock.load(Relaxed)
+    }
 }
 
-/// A position in one generation of its segment.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) struct Allocation {
-    pub position: Position,
-    pub generation: u64,
-}
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
-enum Owner {
-    Active(u128),
-    Released,
-}
-
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Segment {
-    keys: Vec<FrameKey>,
-    used_blocks: usize,
-    /// A segment with a write in progress is not evicted.
-    writer_count: u32,
+    /// Who allocated the segment, and may still append to it.
+    writer_id: u128,
+    /// Whose probation queue holds the segment, under `sequence`.
+    probation_owner: Option<Owner>,
+    sequence: u64,
+    kind: EntryKind,
+    used_blocks: u8,
+    /// A segment that is being written, or is waiting to be restored, is not evicted.
+    pin_count: u32,
 }
 
-#[derive(Default)]
-struct Share {
-    /// Segment indexes in eviction order.
-    queue: VecDeque<u32>,
-    append_segment: Option<u32>,
-    /// Orders owners of equal size: the one that changed least recently loses a segment first.
-    update_sequence: u64,
-}
-
-/// Space for the first `frame_count` frames of a request. The caller ends it with [`Allocator::finish_write`].
+/// Space for the first `entry_count` entries of a request. The caller ends it with [`Allocator::unpin_segment`].
 pub(crate) struct Reservation {
-    pub allocation: Allocation,
-    pub frame_count: usize,
-    /// The frames that the segment held before.
-    pub evicted_keys: Vec<FrameKey>,
+    pub address: u32,
+    pub entry_count: usize,
 }
 
 pub(crate) struct Allocator {
-    segment_limit: u32,
-    segment_blocks: usize,
+    /// The first `used_count` segments. The others have never been written.
     segments: Vec<Segment>,
-    shares: FxHashMap<Owner, Share>,
-    /// Every owner in `shares`, by descending segment count and then by `update_sequence`.
-    ranking: BTreeSet<(Reverse<usize>, u64, Owner)>,
+    used_count: u32,
+    /// Saved segments of which nothing was restored.
+    free_segments: Vec<u32>,
+    append_segments: FxHashMap<(u128, EntryKind), u32>,
+    probation: ProbationQueues,
+    /// A direct-mapped table with the first fingerprint of each recently evicted segment.
+    ghost_entries: Box<[u64]>,
     next_sequence: u64,
+    sample_hash: u64,
 }
 
 impl Allocator {
-    pub fn new(segment_limit: u32, segment_blocks: usize) -> Self {
+    pub fn new(layout: Layout) -> Self {
         Self {
-            segment_limit,
-            segment_blocks,
-            segments: Vec::new(),
-            shares: FxHashMap::default(),
-            ranking: BTreeSet::new(),
+            segments: Vec::with_capacity(layout.segment_count as usize),
+            used_count: 0,
+            free_segments: Vec::new(),
+            append_segments: FxHashMap::default(),
+            probation: ProbationQueues::default(),
+            ghost_entries: vec![0; layout.segment_count as usize].into(),
             next_sequence: 0,
+            sample_hash: 0,
         }
     }
 
-    /// Reserves contiguous space for a prefix of `frames`, each a key and a block count of at most one segment.
-    /// Returns `None` if no segment can be evicted.
-    pub fn reserve(
+    /// Reserves contiguous space for a prefix of `entries`, each a fingerprint and a block count of at most one
+    /// segment. Returns `None` if no segment can be evicted.
+    pub fn reserve_blocks(
         &mut self,
+        tables: &Tables,
         owner: u128,
-        frames: impl Iterator<Item = (FrameKey, usize)>,
-        states: &[SegmentState],
+        kind: EntryKind,
+        entries: impl Iterator<Item = (u64, u8)>,
     ) -> Option<Reservation> {
-        let owner = Owner::Active(owner);
-        let mut frames = frames.peekable();
-        let first_block_count = frames.peek()?.1;
-        let append_segment = self.shares.get(&owner).and_then(|share| share.append_segment);
-        let (segment_index, evicted_keys) = match append_segment {
-            Some(index) if self.segments[index as usize].used_blocks + first_block_count <= self.segment_blocks => {
-                (index, Vec::new())
-            }
-            _ => {
-                let index = self.take_segment(states)?;
-                states[index as usize].increment_generation();
-                self.update_share(owner, |share| {
-                    share.queue.push_back(index);
-                    share.append_segment = Some(index);
-                });
-                (index, std::mem::take(&mut self.segments[index as usize]).keys)
-            }
+        let layout = tables.layout;
+        let has_space = |segment: &Segment, count: u8| u32::from(segment.used_blocks + count) <= layout.segment_blocks;
+        let mut entries = entries.peekable();
+        let first_block_count = entries.peek().filter(|_| layout.segment_count > 0)?.1;
+        let segment_index = match self.append_segments.get(&(owner, kind)) {
+            Some(&index) if has_space(&self.segments[index as usize], first_block_count) => index,
+            _ => self.allocate_segment(tables, owner, kind)?,
         };
-        let segment = &mut self.segments[segment_index as usize];
-        let position = Position { segment_index, offset: 0 }.add_blocks(segment.used_blocks);
-        let mut frame_count = 0;
-        while let Some((key, block_count)) =
-            frames.next_if(|frame| segment.used_blocks + frame.1 <= self.segment_blocks)
-        {
-            segment.keys.push(key);
+        let (segment, state) = (&mut self.segments[segment_index as usize], &tables.states[segment_index as usize]);
+        let address = layout.get_addresses(segment_index).start + u32::from(segment.used_blocks);
+        let mut entry_count = 0;
+        while let Some((fingerprint, block_count)) = entries.next_if(|entry| has_space(segment, entry.1)) {
+            let ghost_entry = &mut self.ghost_entries[scale_hash(fingerprint, layout.segment_count) as usize];
+            if *ghost_entry == fingerprint {
+                *ghost_entry = 0;
+                state.mark_reread();
+            }
             segment.used_blocks += block_count;
-            frame_count += 1;
+            entry_count += 1;
         }
-        segment.writer_count += 1;
-        let allocation = Allocation { position, generation: states[segment_index as usize].get_generation() };
-        Some(Reservation { allocation, frame_count, evicted_keys })
+        segment.pin_count += 1;
+        state.record_use(tables.get_time());
+        Some(Reservation { address, entry_count })
     }
 
-    pub fn finish_write(&mut self, segment_index: u32) {
-        self.segments[segment_index as usize].writer_count -= 1;
+    pub fn unpin_segment(&mut self, segment_index: u32) {
+        self.segments[segment_index as usize].pin_count -= 1;
     }
 
     pub fn release_owner(&mut self, owner: u128) {
-        let queue = self.update_share(Owner::Active(owner), |share| std::mem::take(&mut share.queue));
-        self.update_share(Owner::Released, |share| share.queue.extend(queue));
+        let queue = self.probation.update_queue(Owner::Active(owner), std::mem::take);
+        queue.values().for_each(|index| self.segments[*index as usize].probation_owner = Some(Owner::Released));
+        self.probation.update_queue(Owner::Released, |released| released.extend(queue));
     }
 
-    /// Returns a segment that belongs to no owner.
-    fn take_segment(&mut self, states: &[SegmentState]) -> Option<u32> {
-        if self.segments.len() < self.segment_limit as usize {
+    pub fn get_used_count(&self) -> u32 {
+        self.used_count
+    }
+
+    /// Pins and returns those of the first `saved_count` segments that have not been written.
+    pub fn pin_saved_segments(&mut self, saved_count: u32) -> Range<u32> {
+        let indexes = self.used_count..self.used_count.max(saved_count);
+        self.used_count = indexes.end;
+        self.segments.resize(indexes.end as usize, Segment { pin_count: 1, ..Segment::default() });
+        indexes
+    }
+
+    /// Takes back a saved segment, in which entries of `kind`, or none, were linked.
+    pub fn adopt_segment(&mut self, tables: &Tables, segment_index: u32, kind: Option<EntryKind>) {
+        let Some(kind) = kind else { return self.free_segments.push(segment_index) };
+        self.segments[segment_index as usize] = Segment { kind, ..Segment::default() };
+        tables.states[segment_index as usize].record_use(tables.clock.fetch_add(1, Relaxed));
+    }
+
+    fn allocate_segment(&mut self, tables: &Tables, owner: u128, kind: EntryKind) -> Option<u32> {
+        let index = self.take_segment(tables)?;
+        self.next_sequence += 1;
+        let (sequence, probation_owner) =
+            (self.next_sequence, (kind == EntryKind::Data).then_some(Owner::Active(owner)));
+        if let Some(owner) = probation_owner {
+            self.probation.update_queue(owner, |queue| queue.insert(sequence, index));
+        }
+        self.segments[index as usize] =
+            Segment { writer_id: owner, probation_owner, sequence, kind, ..Segment::default() };
+        self.append_segments.insert((owner, kind), index);
+        Some(index)
+    }
+
+    /// Returns an empty segment.
+    fn take_segment(&mut self, tables: &Tables) -> Option<u32> {
+        let index = if let Some(index) = self.free_segments.pop() {
+            index
+        } else if self.used_count < tables.layout.segment_count {
             self.segments.push(Segment::default());
-            return Some(self.segments.len() as u32 - 1);
-        }
-        let (owner, victim) = self.ranking.iter().find_map(|&(_, _, owner)| {
-            let queue = &mut self.shares.get_mut(&owner)?.queue;
-            // The second rotation ignores the flags, which concurrent readers can set again.
-            for step in 0..2 * queue.len() {
-                let index = queue[0] as usize;
-                let has_second_chance = states[index].is_referenced.swap(false, Relaxed) && step < queue.len();
-                if !has_second_chance && self.segments[index].writer_count == 0 {
-                    return Some((owner, index as u32));
-                }
-                queue.rotate_left(1);
-            }
-            None
-        })?;
-        self.update_share(owner, |share| {
-            share.queue.pop_front();
-            share.append_segment.take_if(|index| *index == victim);
-        });
-        Some(victim)
+            self.used_count += 1;
+            self.used_count - 1
+        } else if let Some(index) = self.find_probation_victim(tables) {
+            self.evict_segment(tables, index);
+            return Some(index);
+        } else {
+            let index = self.find_least_recently_used(tables)?;
+            self.evict_segment(tables, index);
+            index
+        };
+        tables.clock.fetch_add(1, Relaxed);
+        Some(index)
     }
 
-    /// Applies `update` and keeps `ranking` consistent. A share without segments is removed.
-    fn update_share<T>(&mut self, owner: Owner, update: impl FnOnce(&mut Share) -> T) -> T {
-        let mut share = self.shares.remove(&owner).unwrap_or_default();
-        self.ranking.remove(&(Reverse(share.queue.len()), share.update_sequence, owner));
-        let result = update(&mut share);
-        if !share.queue.is_empty() {
-            self.next_sequence += 1;
-            share.update_sequence = self.next_sequence;
-            self.ranking.insert((Reverse(share.queue.len()), share.update_sequence, owner));
-            self.shares.insert(owner, share);
+    /// Applies rule 1, and ends the probation of the reread segments that it passes.
+    fn find_probation_victim(&mut self, tables: &Tables) -> Option<u32> {
+        let max_length = (tables.layout.segment_count / PROBATION_DIVISOR) as usize;
+        for _ in 0..MAX_PROMOTION_COUNT {
+            let is_unpinned = |index: u32| self.segments[index as usize].pin_count == 0;
+            let index = self.probation.find_excess_segment(max_length, is_unpinned)?;
+            if !tables.states[index as usize].is_reread() {
+                return Some(index);
+            }
+            self.end_probation(index);
         }
-        result
+        None
+    }
+
+    /// Applies rule 2.
+    fn find_least_recently_used(&mut self, tables: &Tables) -> Option<u32> {
+        let segment_count = tables.layout.segment_count;
+        let samples = std::iter::repeat_with(|| {
+            self.sample_hash = self.sample_hash.wrapping_add(SAMPLE_STRIDE);
+            scale_hash(self.sample_hash, segment_count)
+        });
+        samples.take(SAMPLE_COUNT).filter(|index| self.segments[*index as usize].pin_count == 0).max_by_key(|index| {
+            let age = tables.get_time().saturating_sub(tables.states[*index as usize].get_last_use_time());
+            match self.segments[*index as usize].kind {
+                EntryKind::Data => age,
+                EntryKind::Page => age / PAGE_AGE_DIVISOR,
+            }
+        })
+    }
+
+    fn end_probation(&mut self, segment_index: u32) {
+        let segment = &mut self.segments[segment_index as usize];
+        if let Some(owner) = segment.probation_owner.take() {
+            self.probation.update_queue(owner, |queue| queue.remove(&segment.sequence));
+        }
+    }
+
+    fn evict_segment(&mut self, tables: &Tables, segment_index: u32) {
+        self.end_probation(segment_index);
+        let Segment { writer_id, kind, .. } = self.segments[segment_index as usize];
+        if self.append_segments.get(&(writer_id, kind)) == Some(&segment_index) {
+            self.append_segments.remove(&(writer_id, kind));
+        }
+        let addresses = tables.layout.get_addresses(segment_index);
+        let fingerprint = tables.index.get_fingerprint(addresses.start);
+        self.ghost_entries[scale_hash(fingerprint, tables.layout.segment_count) as usize] = fingerprint;
+        for address in addresses {
+            tables.index.remove_entry_if(address, || true);
+        }
+        tables.states[segment_index as usize].start_generation();
     }
 }

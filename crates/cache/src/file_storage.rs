@@ -1,4 +1,4 @@
-//! Segments striped over the files of one directory.
+//! Segments striped over the files of one directory, and one file for the header and the records.
 
 use std::fs::{DirBuilder, File, TryLockError};
 use std::io::{self, ErrorKind, IoSlice, IoSliceMut};
@@ -6,31 +6,36 @@ use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use parking_lot::RwLock;
-use rustix::fs::{Advice, AtFlags, Mode, OFlags};
+use rustix::fs::{Advice, AtFlags, FileType, Mode, OFlags};
 use rustix::io::{Errno, ReadWriteFlags};
 
-use crate::{CacheStorage, Position};
+use crate::index::RECORD_SIZE;
+use crate::layout::Layout;
+use crate::persistence::HEADER_SIZE;
+use crate::{Area, BLOCK_SIZE, CacheStorage, Position};
 
 /// Buffered writes to one file hold its inode lock, so concurrent inserts need several files.
 const FILE_COUNT: u32 = 16;
 const TMPFS_MAGIC: rustix::fs::FsWord = 0x0102_1994;
 
-pub(crate) struct FileStorage {
+pub struct FileStorage {
     path: PathBuf,
-    segment_size: u64,
-    /// `None` until the filesystem has had space for the files. Write-locked only to replace the directory.
+    layout: Layout,
+    /// `None` until the filesystem has had space for the files. Write-locked only to open the directory.
     directory: RwLock<Option<Directory>>,
 }
 
-/// A locked directory and the cache files in it. Dropping it removes the files.
+/// A locked directory and the cache files in it.
 struct Directory {
     handle: File,
-    files: Vec<File>,
+    data_files: Vec<File>,
+    /// The header shares a filesystem block with the first records, so it can be written on a full filesystem.
+    index_file: File,
     read_flags: ReadWriteFlags,
 }
 
 impl Directory {
-    fn open(path: &Path) -> io::Result<Self> {
+    fn open(path: &Path, layout: Layout) -> io::Result<Self> {
         DirBuilder::new().recursive(true).mode(0o700).create(path)?;
         let handle = File::open(path)?;
         handle.try_lock().map_err(|error| match error {
@@ -40,24 +45,17 @@ impl Directory {
         // tmpfs refuses RWF_NOWAIT, and has no device to wait for.
         let is_tmpfs = rustix::fs::fstatfs(&handle)?.f_type == TMPFS_MAGIC;
         let read_flags = if is_tmpfs { ReadWriteFlags::empty() } else { ReadWriteFlags::NOWAIT };
-        let mut directory = Self { handle, files: Vec::new(), read_flags };
-        directory.remove_files();
-        for file_index in 0..FILE_COUNT {
-            // An update of the access time would make `try_read` wait for the filesystem's journal.
-            let flags = OFlags::RDWR | OFlags::NOATIME | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
-            let name = format_file_name(file_index);
-            let file = rustix::fs::openat(&directory.handle, name, flags, Mode::RUSR | Mode::WUSR)?;
+        let open_data_file = |file_index| {
+            let segment_count = layout.segment_count.saturating_sub(file_index).div_ceil(FILE_COUNT);
+            let max_length = compute_offset(layout, segment_count, BLOCK_SIZE);
+            let file = open_private_file(&handle, &format!("frames-{file_index:02}.cache"), max_length)?;
             rustix::fs::fadvise(&file, 0, None, Advice::Random)?;
-            directory.files.push(file.into());
-        }
-        Ok(directory)
-    }
-
-    /// A file that cannot be removed makes its exclusive creation fail, which reports the error.
-    fn remove_files(&self) {
-        for file_index in 0..FILE_COUNT {
-            let _ = rustix::fs::unlinkat(&self.handle, format_file_name(file_index), AtFlags::empty());
-        }
+            Ok(file)
+        };
+        let data_files = (0..FILE_COUNT).map(open_data_file).collect::<io::Result<_>>()?;
+        let index_length = HEADER_SIZE as u64 + compute_offset(layout, layout.segment_count, RECORD_SIZE);
+        let index_file = open_private_file(&handle, "index.cache", index_length)?;
+        Ok(Self { handle, data_files, index_file, read_flags })
     }
 
     fn is_deleted(&self) -> bool {
@@ -65,44 +63,80 @@ impl Directory {
     }
 }
 
-impl Drop for Directory {
-    fn drop(&mut self) {
-        self.remove_files();
-    }
+/// Returns the size of `segment_count` segments with `item_size` bytes for each block.
+fn compute_offset(layout: Layout, segment_count: u32, item_size: usize) -> u64 {
+    u64::from(segment_count) * u64::from(layout.segment_blocks) * item_size as u64
 }
 
-fn format_file_name(file_index: u32) -> String {
-    format!("frames-{file_index:02}.cache")
+/// Opens or creates `name`, and truncates it to at most `max_length`. Replaces anything but a private regular file.
+fn open_private_file(directory: &File, name: &str, max_length: u64) -> io::Result<File> {
+    // An update of the access time would make `try_read` wait for the filesystem's journal.
+    let mut flags = OFlags::RDWR | OFlags::NOATIME | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+    let mode = Mode::RUSR | Mode::WUSR;
+    let is_private = rustix::fs::statat(directory, name, AtFlags::SYMLINK_NOFOLLOW).is_ok_and(|stat| {
+        stat.st_mode == FileType::RegularFile.as_raw_mode() | mode.bits()
+            && stat.st_uid == rustix::process::geteuid().as_raw()
+            && stat.st_nlink == 1
+    });
+    if !is_private {
+        // If the file cannot be removed, its exclusive creation reports the error.
+        let _ = rustix::fs::unlinkat(directory, name, AtFlags::empty());
+        flags |= OFlags::CREATE | OFlags::EXCL;
+    }
+    let file = File::from(rustix::fs::openat(directory, name, flags, mode)?);
+    if file.metadata()?.len() > max_length {
+        file.set_len(max_length)?;
+    }
+    Ok(file)
 }
 
 impl FileStorage {
-    pub fn open(path: &Path, segment_size: usize) -> io::Result<Self> {
-        let directory = RwLock::new(match Directory::open(path) {
-            Err(error) if matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) => {
-                tracing::warn!(%error, ?path, "nothing is cached until the cache's filesystem has space");
-                None
+    /// Returns the storage for a cache of `capacity` bytes in the directory `path`, without accessing it.
+    pub fn new(path: &Path, capacity: u64) -> Self {
+        Self { path: path.to_owned(), layout: Layout::new(capacity), directory: RwLock::new(None) }
+    }
+
+    /// Creates the directory if necessary, and fails if another cache is open there. On a full filesystem it
+    /// succeeds, and nothing is stored until there is space.
+    pub fn open_directory(&self) -> io::Result<()> {
+        self.replace_missing_directory().or_else(|error| {
+            let path = self.path.display();
+            if !matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) {
+                return Err(io::Error::new(error.kind(), format!("cannot open the cache directory {path}: {error}")));
             }
-            result => Some(result?),
-        });
-        Ok(Self { path: path.to_owned(), segment_size: segment_size as u64, directory })
+            tracing::warn!(%error, %path, "nothing is cached until the cache's filesystem has space");
+            Ok(())
+        })
     }
 
     fn locate<'a>(&self, directory: Option<&'a Directory>, position: Position) -> io::Result<(&'a File, u64)> {
-        let directory = directory.ok_or(ErrorKind::StorageFull)?;
-        let offset = u64::from(position.segment_index / FILE_COUNT) * self.segment_size + u64::from(position.offset);
-        Ok((&directory.files[(position.segment_index % FILE_COUNT) as usize], offset))
+        let Directory { data_files, index_file, .. } = directory.ok_or(ErrorKind::StorageFull)?;
+        let index = position.segment_index;
+        let (file, start) = match position.area {
+            Area::Data => (
+                &data_files[(index % FILE_COUNT) as usize],
+                compute_offset(self.layout, index / FILE_COUNT, BLOCK_SIZE),
+            ),
+            Area::Records => (index_file, HEADER_SIZE as u64 + compute_offset(self.layout, index, RECORD_SIZE)),
+            Area::Header => (index_file, 0),
+        };
+        Ok((file, start + position.offset as u64))
     }
 
     /// Unlinked files keep working through their descriptors until the directory is gone too. Recreating them
     /// any earlier would make a concurrent `rm -r` fail.
-    fn create_missing_directory(&self) {
-        if self.directory.read().as_ref().is_none_or(Directory::is_deleted)
-            && let Ok(replacement) = Directory::open(&self.path)
-        {
-            // Closing large files is slow, so it happens after the lock is released.
-            let deleted = self.directory.write().replace(replacement);
-            drop(deleted);
+    fn replace_missing_directory(&self) -> io::Result<()> {
+        let is_missing = |directory: &Option<Directory>| directory.as_ref().is_none_or(Directory::is_deleted);
+        if !is_missing(&self.directory.read()) {
+            return Ok(());
         }
+        let mut directory = self.directory.write();
+        if is_missing(&directory) {
+            let deleted = directory.replace(Directory::open(&self.path, self.layout)?);
+            // Closing large files is slow, so it happens after the lock is released.
+            drop((directory, deleted));
+        }
+        Ok(())
     }
 }
 
@@ -126,7 +160,8 @@ impl CacheStorage for FileStorage {
     }
 
     fn write(&self, position: Position, mut data: &mut [IoSlice<'_>]) -> io::Result<()> {
-        self.create_missing_directory();
+        // After a failure, the deleted files remain in use.
+        let _ = self.replace_missing_directory();
         let directory = self.directory.read();
         let (file, mut offset) = self.locate(directory.as_ref(), position)?;
         while !data.is_empty() {

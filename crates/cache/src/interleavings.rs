@@ -17,7 +17,7 @@ fn insert_block(cache: &Cache, disk_id: u8) {
 fn check_read_during_inserts(block_count: u8, writers: &'static [&'static [u8]]) {
     let run_threads = move || {
         let mut cache = Cache::with_storage(Arc::new(MemoryStorage::new()), u64::from(block_count) * BLOCK_SIZE as u64);
-        cache.compute_checksum = Box::new(|_, _, _| 0);
+        cache.compute_checksum = |_, _, _, _| 0;
         let cache = &cache;
         (1..=block_count).for_each(|disk_id| insert_block(cache, disk_id));
         thread::scope(|scope| {
@@ -36,7 +36,7 @@ fn check_read_during_inserts(block_count: u8, writers: &'static [&'static [u8]])
 }
 
 #[test]
-fn misses_when_a_second_writer_appends_before_the_evicted_entries_are_removed() {
+fn misses_when_two_writers_append_to_the_evicted_segment() {
     check_read_during_inserts(2, &[&[3], &[4]]);
 }
 

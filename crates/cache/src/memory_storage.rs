@@ -1,9 +1,9 @@
 //! In-memory storage with fault injection, for tests and the simulator.
 
 use std::collections::BTreeMap;
-use std::io::{self, ErrorKind, IoSlice};
+use std::io::{self, ErrorKind, IoSlice, Read};
 
-use crate::{BLOCK_SIZE, CacheStorage, Mutex, Position};
+use crate::{Area, BLOCK_SIZE, CacheStorage, Mutex, Position};
 
 #[derive(Default)]
 pub struct MemoryStorage {
@@ -12,7 +12,7 @@ pub struct MemoryStorage {
 
 #[derive(Default)]
 struct State {
-    segments: BTreeMap<u32, Vec<u8>>,
+    segments: BTreeMap<(Area, u32), Vec<u8>>,
     is_full: bool,
     is_nonresident: bool,
 }
@@ -30,9 +30,9 @@ impl MemoryStorage {
     /// Changes one byte in every `block_stride`-th stored block. `seed` selects the byte.
     pub fn corrupt(&self, seed: u64, block_stride: usize) {
         let mut state = self.state.lock();
-        let blocks = state.segments.values_mut().flat_map(|segment| segment.chunks_exact_mut(BLOCK_SIZE));
+        let blocks = state.segments.values_mut().flat_map(|segment| segment.chunks_mut(BLOCK_SIZE));
         for block in blocks.step_by(block_stride.max(1)) {
-            let byte = &mut block[seed as usize % BLOCK_SIZE];
+            let byte = &mut block[usize::try_from(seed % block.len() as u64).unwrap_or_default()];
             *byte = byte.wrapping_add(1);
         }
     }
@@ -51,10 +51,9 @@ impl MemoryStorage {
 impl CacheStorage for MemoryStorage {
     fn read(&self, position: Position, buffer: &mut [u8]) -> io::Result<()> {
         let state = self.state.lock();
-        let start = position.offset as usize;
-        let data = state.segments.get(&position.segment_index).and_then(|data| data.get(start..start + buffer.len()));
-        buffer.copy_from_slice(data.ok_or(ErrorKind::UnexpectedEof)?);
-        Ok(())
+        let segment = state.segments.get(&(position.area, position.segment_index));
+        let length = segment.and_then(|data| data.get(position.offset..)).unwrap_or_default().read(buffer)?;
+        if length == buffer.len() { Ok(()) } else { Err(ErrorKind::UnexpectedEof.into()) }
     }
 
     fn try_read(&self, position: Position, buffer: &mut [u8]) -> io::Result<()> {
@@ -69,8 +68,8 @@ impl CacheStorage for MemoryStorage {
         if state.is_full {
             return Err(ErrorKind::StorageFull.into());
         }
-        let segment = state.segments.entry(position.segment_index).or_default();
-        let mut start = position.offset as usize;
+        let segment = state.segments.entry((position.area, position.segment_index)).or_default();
+        let mut start = position.offset;
         let end = start + data.iter().map(|slice| slice.len()).sum::<usize>();
         segment.resize(segment.len().max(end), 0);
         for slice in data {

@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, bail};
 use tokio::net::TcpSocket;
 use tokio::signal::unix::{SignalKind, signal};
-use wakedisk_cache::Cache;
+use wakedisk_cache::{Cache, FileStorage};
 use wakedisk_engine::{Dependencies, Engine};
 use wakedisk_store::{S3Backend, S3Options, SystemEnvironment};
 
@@ -26,6 +26,8 @@ use crate::{HostArgs, restart, routes};
 const LISTEN_BACKLOG: u32 = 4096;
 /// The API starts after this long even if some disks have not been resumed yet.
 const RESUME_WAIT: Duration = Duration::from_secs(10);
+/// The host starts after this long even if the cache device has not responded.
+const CACHE_OPEN_TIMEOUT: Duration = Duration::from_secs(5);
 const SOCKET_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const SHUTDOWN_REPORT_INTERVAL: Duration = Duration::from_secs(5);
 /// How long responses in flight may take once every disk is asleep.
@@ -88,7 +90,7 @@ async fn start_daemon(settings: Settings, address: SocketAddr, token: &str) -> a
     let backend = Arc::new(S3Backend::new(&settings.store, &store_options)?);
     let peers = Arc::new(PeerClients::new(&settings, &api_url, token)?);
     let sockets = SocketDirectory::open(&settings.socket_dir)?;
-    let cache = Arc::new(Cache::open(&settings.cache_dir, settings.cache_size)?);
+    let cache = Arc::new(open_cache(&settings).await?);
 
     let config = settings.engine.to_config(name.clone(), api_url.clone());
     let dependencies =
@@ -109,6 +111,17 @@ async fn start_daemon(settings: Settings, address: SocketAddr, token: &str) -> a
         transfers,
         state,
     }))
+}
+
+async fn open_cache(settings: &Settings) -> anyhow::Result<Cache> {
+    let storage = Arc::new(FileStorage::new(&settings.cache_dir, settings.cache_size));
+    let cache = Cache::with_storage(storage.clone(), settings.cache_size).with_store_name(settings.describe_store());
+    match tokio::time::timeout(CACHE_OPEN_TIMEOUT, tokio::task::spawn_blocking(move || storage.open_directory())).await
+    {
+        Ok(result) => result??,
+        Err(_) => tracing::warn!(timeout = ?CACHE_OPEN_TIMEOUT, "--cache-dir does not respond, and is bypassed"),
+    }
+    Ok(cache)
 }
 
 /// Keeps the host's state current while no wake arrives.

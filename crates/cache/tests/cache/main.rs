@@ -1,5 +1,9 @@
 //! The cache through its public interface, with damaged and missing storage.
 
+mod eviction;
+mod memory;
+mod restart;
+
 use std::fs;
 use std::io::{self, IoSlice};
 use std::ops::Range;
@@ -9,7 +13,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use wakedisk_cache::{Cache, CacheStorage, FrameKey, Lookup, MemoryStorage, Position};
+use wakedisk_cache::{Area, Cache, CacheStorage, FileStorage, FrameKey, Lookup, MemoryStorage, Position};
 
 const BLOCK_SIZE: usize = 4096;
 const MIB: u64 = 1 << 20;
@@ -19,8 +23,9 @@ fn make_key(owner: u128, sequence: u64) -> FrameKey {
 }
 
 fn make_frame(key: &FrameKey, block_count: usize) -> Bytes {
-    let base = (key.disk_id as u64) << 48 | key.sequence << 16;
-    (0..block_count as u64).flat_map(|block| (base + block).to_le_bytes().repeat(BLOCK_SIZE / 8)).collect()
+    let base = u64::try_from(key.disk_id).unwrap() << 48 | key.sequence << 16;
+    let blocks = (0..block_count as u64).map(|block| (base + block).to_le_bytes().repeat(BLOCK_SIZE / 8));
+    blocks.collect::<Vec<_>>().concat().into()
 }
 
 fn insert_frames(cache: &Cache, owner: u128, sequences: Range<u64>, block_count: usize) {
@@ -43,6 +48,12 @@ fn count_hits(cache: &Cache, owner: u128, sequences: Range<u64>, block_count: us
 fn create_memory_cache(capacity: u64) -> (Cache, Arc<MemoryStorage>) {
     let storage = Arc::new(MemoryStorage::new());
     (Cache::with_storage(storage.clone(), capacity), storage)
+}
+
+fn open_cache(directory: &Path, capacity: u64) -> io::Result<Cache> {
+    let storage = FileStorage::new(directory, capacity);
+    storage.open_directory()?;
+    Ok(Cache::with_storage(Arc::new(storage), capacity))
 }
 
 fn list_files(directory: &Path) -> Vec<PathBuf> {
@@ -69,6 +80,24 @@ fn reads_any_block_range_of_a_frame_with_unaligned_parts() {
 }
 
 #[test]
+fn reads_pages_of_any_length_beside_frames_with_the_same_key() {
+    let (cache, storage) = create_memory_cache(8 * MIB);
+    for (sequence, length) in (0..).zip([1, 4096, 4097, 65_536, 65_537, 1_000_000]) {
+        let (key, mut buffer) = (make_key(1, sequence), vec![0; length]);
+        let expected = make_frame(&make_key(2, sequence), 256).slice(..length);
+        insert_frames(&cache, 1, sequence..sequence + 1, 16);
+        assert!(!cache.contains_page(&key) && !cache.read_page(&key, &mut buffer));
+        cache.insert_page(1, &key, &expected);
+        assert!(cache.contains_page(&key));
+        assert_eq!(cache.try_read_page(&key, &mut buffer), Lookup::Hit);
+        assert!(buffer == expected, "length={length}");
+    }
+    assert_eq!(count_hits(&cache, 1, 0..6, 16), 6);
+    storage.corrupt(1, 100);
+    assert!(!cache.read_page(&make_key(1, 5), &mut vec![0; 1_000_000]));
+}
+
+#[test]
 fn skips_invalid_and_duplicate_frames() {
     let (cache, _) = create_memory_cache(MIB);
     for length in [0, 100, 17 * BLOCK_SIZE] {
@@ -86,48 +115,18 @@ fn skips_invalid_and_duplicate_frames() {
 fn stays_within_any_capacity() {
     for capacity in [0, 1, 4096, 12_289, 65_536, 100_000, MIB, 5 * MIB + 1] {
         let directory = tempfile::tempdir().unwrap();
-        let cache = Cache::open(directory.path(), capacity).unwrap();
+        let cache = open_cache(directory.path(), capacity).unwrap();
         for sequence in 0..300 {
-            let (owner, block_count) = (u128::from(sequence % 7), 1 + sequence as usize % 16);
+            let (owner, block_count) = (u128::from(sequence % 7), 1 + (sequence % 16) as usize);
             insert_frames(&cache, owner, sequence..sequence + 1, block_count);
             let expected = usize::from((block_count * BLOCK_SIZE) as u64 <= capacity);
             assert_eq!(count_hits(&cache, owner, sequence..sequence + 1, block_count), expected);
             assert!(cache.get_statistics().used_bytes <= capacity);
         }
-        assert!(sum_file_sizes(directory.path()) <= capacity);
+        let index_size = directory.path().join("index.cache").metadata().unwrap().len();
+        assert!(sum_file_sizes(directory.path()) - index_size <= capacity);
+        assert!(index_size <= 4096 + capacity * 6 / 1000);
     }
-}
-
-#[test]
-fn keeps_other_working_sets_during_a_scan() {
-    let (cache, _) = create_memory_cache(8 * MIB);
-    insert_frames(&cache, 1, 0..32, 16);
-    insert_frames(&cache, 2, 0..1000, 16);
-    assert_eq!(count_hits(&cache, 1, 0..32, 16), 32);
-    assert_eq!(count_hits(&cache, 2, 0..1000, 16), 96);
-}
-
-#[test]
-fn gives_referenced_segments_a_second_chance() {
-    let (cache, _) = create_memory_cache(8 * MIB);
-    insert_frames(&cache, 1, 0..16, 16);
-    for round in 1..20 {
-        assert_eq!(count_hits(&cache, 1, 0..16, 16), 16);
-        insert_frames(&cache, 1, round * 64..(round + 1) * 64, 16);
-    }
-}
-
-#[test]
-fn counts_released_owners_as_one_owner() {
-    let (cache, _) = create_memory_cache(8 * MIB);
-    for owner in 1..=16 {
-        insert_frames(&cache, owner, 0..8, 16);
-        cache.release_owner(owner);
-    }
-    insert_frames(&cache, 100, 0..60, 16);
-    assert_eq!(count_hits(&cache, 100, 0..60, 16), 60);
-    assert_eq!(count_hits(&cache, 1, 0..8, 16), 0);
-    assert_eq!(count_hits(&cache, 16, 0..8, 16), 8);
 }
 
 #[test]
@@ -153,8 +152,8 @@ fn misses_and_refills_after_storage_faults() {
 #[test]
 fn misses_and_refills_after_files_are_truncated_or_overwritten() {
     let directory = tempfile::tempdir().unwrap();
-    let cache = Cache::open(directory.path(), 8 * MIB).unwrap();
-    for content in [Vec::new(), vec![0x55; MIB as usize / 2]] {
+    let cache = open_cache(directory.path(), 8 * MIB).unwrap();
+    for content in [Vec::new(), vec![0x55; 512 << 10]] {
         insert_frames(&cache, 1, 0..40, 16);
         assert_eq!(count_hits(&cache, 1, 0..40, 16), 40);
         list_files(directory.path()).iter().for_each(|path| fs::write(path, &content).unwrap());
@@ -166,43 +165,48 @@ fn misses_and_refills_after_files_are_truncated_or_overwritten() {
 fn recreates_and_locks_a_deleted_directory() {
     let parent = tempfile::tempdir().unwrap();
     let directory = parent.path().join("cache");
-    let cache = Cache::open(&directory, 8 * MIB).unwrap();
+    let cache = open_cache(&directory, 8 * MIB).unwrap();
     insert_frames(&cache, 1, 0..40, 16);
     fs::remove_dir_all(&directory).unwrap();
     insert_frames(&cache, 1, 40..80, 16);
     assert_eq!(count_hits(&cache, 1, 0..40, 16), 0);
     assert_eq!(count_hits(&cache, 1, 40..80, 16), 40);
     assert!(sum_file_sizes(&directory) > 0);
-    assert!(Cache::open(&directory, MIB).is_err());
+    assert!(open_cache(&directory, MIB).is_err());
 }
 
 #[test]
-fn opens_a_private_locked_directory_and_removes_only_its_own_files() {
+fn opens_a_private_locked_directory_and_replaces_files_that_are_not_private() {
     let parent = tempfile::tempdir().unwrap();
     let directory = parent.path().join("cache");
     let get_mode = |path: &Path| path.metadata().unwrap().permissions().mode() & 0o777;
-    let cache = Cache::open(&directory, MIB).unwrap();
+    let cache = open_cache(&directory, MIB).unwrap();
     insert_frames(&cache, 1, 0..4, 16);
     let files = list_files(&directory);
     assert_eq!(get_mode(&directory), 0o700);
     assert!(files.iter().all(|path| get_mode(path) == 0o600));
 
-    let error = Cache::open(&directory, MIB).err().unwrap();
+    let error = open_cache(&directory, MIB).err().unwrap();
     assert!(error.to_string().contains("another host is using it"), "{error}");
     assert_eq!(list_files(&directory), files);
     drop(cache);
-    assert!(list_files(&directory).is_empty());
 
-    fs::write(&files[0], "left by a crash").unwrap();
-    fs::write(directory.join("unrelated"), "kept").unwrap();
-    let _cache = Cache::open(&directory, MIB).unwrap();
-    assert_eq!(sum_file_sizes(&directory), 4);
+    let unrelated = directory.join("unrelated");
+    fs::write(&unrelated, "kept").unwrap();
+    fs::set_permissions(&files[0], fs::Permissions::from_mode(0o644)).unwrap();
+    for path in &files[1..] {
+        fs::remove_file(path).unwrap();
+        std::os::unix::fs::symlink(&unrelated, path).unwrap();
+    }
+    insert_frames(&open_cache(&directory, MIB).unwrap(), 1, 0..16, 16);
+    assert!(files.iter().all(|path| get_mode(path) == 0o600));
+    assert_eq!(fs::read(unrelated).unwrap(), b"kept");
 }
 
 #[test]
 fn returns_correct_blocks_during_concurrent_eviction() {
     let directory = tempfile::tempdir().unwrap();
-    let cache = &Cache::open(directory.path(), MIB).unwrap();
+    let cache = &open_cache(directory.path(), MIB).unwrap();
     std::thread::scope(|scope| {
         for owner in 0..8 {
             scope.spawn(move || {
@@ -273,7 +277,7 @@ fn misses_when_the_storage_returns_another_block_with_an_equal_crc() {
     let [first, second] = make_blocks_with_equal_crc();
     let (cache, storage) = create_memory_cache(MIB);
     cache.insert(1, &[(make_key(1, 0), vec![first])]);
-    storage.write(Position { segment_index: 0, offset: 0 }, &mut [IoSlice::new(&second)]).unwrap();
+    storage.write(Position { area: Area::Data, segment_index: 0, offset: 0 }, &mut [IoSlice::new(&second)]).unwrap();
     assert!(!cache.read(&make_key(1, 0), 0, &mut [0; BLOCK_SIZE]));
     assert_eq!(cache.get_statistics().corruption_count, 1);
 }
