@@ -16,6 +16,9 @@ pub const MAX_SEGMENT_SIZE: u32 = 256 << 10;
 const _: () = assert!((MAX_SEGMENT_COUNT * MAX_SEGMENT_SIZE) as usize <= MAX_PAYLOAD_SIZE);
 /// The longest discard or write-zeroes request: 2 GiB.
 pub const MAX_ZEROED_SECTOR_COUNT: u32 = 1 << 22;
+/// The advertised write-zeroes limit. This exact value declares ordered publication: `docs/guest-driver.md`.
+const ORDERED_PUBLICATION_SIGNATURE: u32 = 4_085_320;
+const _: () = assert!(ORDERED_PUBLICATION_SIGNATURE <= MAX_ZEROED_SECTOR_COUNT);
 const SECTORS_PER_BLOCK: u32 = BLOCK_SIZE as u32 / SECTOR_SIZE as u32;
 
 /// `VIRTIO_BLK_F_CONFIG_WCE` is absent on purpose: with it, a guest can come to treat the disk as write-through and
@@ -51,7 +54,7 @@ pub fn encode_config(device_size: u64) -> Vec<u8> {
     config.put_u32_le(MAX_ZEROED_SECTOR_COUNT); // max_discard_sectors
     config.put_u32_le(1); // max_discard_seg
     config.put_u32_le(SECTORS_PER_BLOCK); // discard_sector_alignment
-    config.put_u32_le(MAX_ZEROED_SECTOR_COUNT); // max_write_zeroes_sectors
+    config.put_u32_le(ORDERED_PUBLICATION_SIGNATURE); // max_write_zeroes_sectors
     config.put_u32_le(1); // max_write_zeroes_seg
     config.put_u8(1); // write_zeroes_may_unmap
     config

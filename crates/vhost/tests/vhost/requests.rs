@@ -72,7 +72,7 @@ fn libblkio_learns_that_flushes_are_needed() {
     assert!(connection.get_bool("flush-needed").unwrap());
     assert_eq!(connection.get_i32("max-queues").unwrap(), 256);
     assert_eq!(connection.get_i32("discard-alignment").unwrap(), 4096);
-    assert_eq!(connection.get_u64("max-write-zeroes-len").unwrap(), 2 << 30);
+    assert_eq!(connection.get_u64("max-write-zeroes-len").unwrap(), 4_085_320 * 512);
 }
 
 #[test]

@@ -2,6 +2,7 @@
 //!
 //! Run `prepare.sh` in this directory, then `cargo test -p wakedisk --test guest -- --ignored`.
 
+mod driver;
 mod machine;
 
 use std::time::Duration;
@@ -27,14 +28,17 @@ async fn wake_disk(host: &Host, transport: Transport, force: bool) -> Attachment
     host.client().wake_disk(DISK_NAME, &WakeRequest { force, protocol, ..Default::default() }).await.unwrap()
 }
 
-async fn verify_commits(attachment: &Attachment, transport: Transport, commit_count: u64) {
-    let verifier = Machine::boot(attachment, transport, &format!("SCENARIO=verify COMMIT_COUNT={commit_count}"));
+async fn verify_commits(attachment: &Attachment, transport: Transport, variables: &str, commit_count: u64) {
+    let verifier =
+        Machine::boot(attachment, transport, &format!("SCENARIO=verify {variables} COMMIT_COUNT={commit_count}"));
     verifier.wait_for_line("scenario passed").await;
 }
 
-async fn check_host_loss(transport: Transport) {
+/// `variables` are further kernel arguments for `image/init.sh`.
+async fn check_host_loss(transport: Transport, variables: &str) {
     let cluster = start_cluster().await;
-    let guest = Machine::boot(&wake_disk(&cluster.get_host(0), transport, false).await, transport, "SCENARIO=commit");
+    let attachment = wake_disk(&cluster.get_host(0), transport, false).await;
+    let guest = Machine::boot(&attachment, transport, &format!("SCENARIO=commit {variables}"));
     guest.wait_for_commit(3).await;
     // The next commit is then partly flushed.
     tokio::time::sleep(Duration::from_millis(700)).await;
@@ -42,7 +46,7 @@ async fn check_host_loss(transport: Transport) {
 
     let attachment = wake_disk(&cluster.get_host(1), transport, true).await;
     guest.kill();
-    verify_commits(&attachment, transport, guest.get_commit_count()).await;
+    verify_commits(&attachment, transport, variables, guest.get_commit_count()).await;
 }
 
 async fn check_restarts(transport: Transport) {
@@ -65,26 +69,26 @@ async fn check_restarts(transport: Transport) {
     let max_commit_count = guest.get_commit_count() + 1;
     tokio::time::sleep(RECONNECTION_PERIOD).await;
     // An export serves one client, so this also fails if the first guest has reconnected.
-    verify_commits(&attachment, transport, guest.get_commit_count()).await;
+    verify_commits(&attachment, transport, "", guest.get_commit_count()).await;
     assert!(guest.get_commit_count() <= max_commit_count, "{}", guest.read_console());
 }
 
 #[tokio::test]
 #[ignore = "needs the guest that prepare.sh builds"]
 async fn nbd_guest_keeps_its_commits_after_host_loss() {
-    check_host_loss(Transport::QemuNbd).await;
+    check_host_loss(Transport::QemuNbd, "").await;
 }
 
 #[tokio::test]
 #[ignore = "needs the guest that prepare.sh builds"]
 async fn vhost_guest_keeps_its_commits_after_host_loss() {
-    check_host_loss(Transport::VhostUserBlk).await;
+    check_host_loss(Transport::VhostUserBlk, "").await;
 }
 
 #[tokio::test]
 #[ignore = "needs the guest that prepare.sh builds"]
 async fn kernel_nbd_client_keeps_its_commits_after_host_loss() {
-    check_host_loss(Transport::KernelNbd).await;
+    check_host_loss(Transport::KernelNbd, "").await;
 }
 
 #[tokio::test]

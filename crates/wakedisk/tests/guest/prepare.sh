@@ -6,10 +6,10 @@ set -euo pipefail
 source_directory=$(dirname "$(realpath "$0")")
 output_directory=$(realpath -m "$source_directory/../../../../target/guest")
 packages=(qemu-system-x86 qemu-system-common qemu-system-data seabios socat
-  busybox-static e2fsprogs git nbd-client sqlite3)
-programs=(usr/bin/git usr/bin/sqlite3 sbin/e2fsck sbin/mke2fs sbin/nbd-client)
+  busybox-static dpkg e2fsprogs git nbd-client sparse sqlite3 tar xfsprogs)
+programs=(bin/tar usr/bin/{dpkg,dpkg-deb,dpkg-split,git,sqlite3} sbin/{e2fsck,mke2fs,mkfs.xfs,nbd-client,xfs_repair})
 modules=(virtio_ring virtio virtio_pci_modern_dev virtio_pci_legacy_dev virtio_pci virtio_blk
-  failover net_failover virtio_net nbd)
+  failover net_failover virtio_net nbd libcrc32c xfs)
 
 mkdir -p "$output_directory"
 cd "$output_directory"
@@ -17,11 +17,14 @@ cd "$output_directory"
 if [ "$(cat package-list 2>/dev/null)" != "${packages[*]}" ]; then
   rm -rf root ./*.deb
   kernel_package=$(apt-cache depends linux-image-cloud-amd64 | awk '/Depends:/ { print $2 }')
+  header_package=${kernel_package/image/headers}
+  header_dependencies=$(apt-cache depends "$header_package" | awk '/Depends: linux-(headers|kbuild)/ { print $2 }')
   missing_libraries=$(apt-get --simulate install --no-install-recommends "${packages[@]}" | awk '/^Inst lib/ { print $2 }')
-  # shellcheck disable=SC2086 # One argument per library.
-  apt-get download -qq "${packages[@]}" "$kernel_package" $missing_libraries
+  # shellcheck disable=SC2086 # One argument per package.
+  apt-get download -qq "${packages[@]}" "$kernel_package" "$header_package" $header_dependencies $missing_libraries
   for package in ./*.deb; do dpkg --extract "$package" root; done
   rm ./*.deb
+  sed -i "s| /usr/src/| $output_directory/root/usr/src/|" root/usr/src/linux-headers-*-amd64/Makefile
   echo "${packages[*]}" >package-list
 fi
 library_path=$output_directory/root/usr/lib/x86_64-linux-gnu:$output_directory/root/lib/x86_64-linux-gnu
@@ -40,6 +43,11 @@ done
 for index in "${!modules[@]}"; do
   find root/lib/modules -name "${modules[index]}.ko" -exec cp {} "initramfs/modules/$((index + 10)).ko" \;
 done
+rm -rf guest-driver
+cp -r "$source_directory/../../../../guest-driver" .
+make --silent -C root/usr/src/linux-headers-*-amd64 M="$PWD/guest-driver" KCFLAGS=-Werror W=1 \
+  C=1 CHECK="$PWD/root/usr/bin/sparse -Wsparse-error" CONFIG_DEBUG_INFO_BTF_MODULES= modules
+cp guest-driver/wakedisk_ordered.ko initramfs
 (cd initramfs && find . | bin/busybox cpio -o -H newc) >initramfs.cpio
 
 cat >boot <<END

@@ -1,10 +1,7 @@
 # shellcheck shell=dash
 # Formats the disk, then commits to SQLite and git without end. Prints `committed N.` once commit N is durable.
 
-# Linux sends no flushes to a write-through device.
-test "$(cat "/sys/block/$DEVICE/queue/write_cache")" = 'write back'
-/bin/mke2fs -q -t ext4 "/dev/$DEVICE"
-mount -t ext4 "/dev/$DEVICE" /mnt
+sh -eu /format.sh
 cd /mnt || exit
 
 dd if=/dev/urandom of=bulk bs=1M count=4 status=none
@@ -14,11 +11,6 @@ sqlite3 wal.db 'PRAGMA journal_mode=WAL' >/dev/null
 for database in wal.db rollback.db; do
   sqlite3 "$database" 'CREATE TABLE commits (id INTEGER PRIMARY KEY, data BLOB, hash BLOB)'
 done
-for setting in user.name=guest user.email=guest@example.com init.defaultBranch=main core.fsync=all \
-  core.logAllRefUpdates=false maintenance.auto=false; do
-  git config --global "${setting%=*}" "${setting#*=}"
-done
-git init -q --template= repository
 sync
 rm trimmed
 sync

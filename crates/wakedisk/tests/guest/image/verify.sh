@@ -2,11 +2,14 @@
 # Checks that the filesystem of the scenario `commit` is clean, and has its first $COMMIT_COUNT commits.
 set -x
 
-# Mounting replays the journal. After that, e2fsck must find nothing to repair.
-mount -t ext4 "/dev/$DEVICE" /mnt
+# Mounting replays the journal. After that, the checker must find nothing to repair.
+mount -t "$FILESYSTEM" "$DEVICE_PATH" /mnt
 umount /mnt
-/bin/e2fsck -f -n "/dev/$DEVICE"
-mount -t ext4 "/dev/$DEVICE" /mnt
+case $FILESYSTEM in
+ext4) /bin/e2fsck -f -n "$DEVICE_PATH" ;;
+xfs) /bin/xfs_repair -n "$DEVICE_PATH" ;;
+esac
+mount -t "$FILESYSTEM" "$DEVICE_PATH" /mnt
 cd /mnt || exit
 
 md5sum -c bulk.md5
