@@ -1,6 +1,6 @@
 //! The cluster's object store.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::Result;
@@ -14,6 +14,8 @@ pub enum StoreConfig {
     InMemory(Settings),
     /// A `dev-store` that keeps objects in the cluster's directory.
     OnDisk(Settings),
+    /// A `dev-store` in memory that starts with the objects in this directory of an earlier `OnDisk` cluster.
+    Overlay(Settings, PathBuf),
     /// An S3 server that is already running. All hosts share its credentials.
     External(StoreAccess),
 }
@@ -65,21 +67,18 @@ pub(crate) struct Store {
 impl Store {
     pub async fn start(config: &StoreConfig, binary: &Path, directory: &Path) -> Result<Self> {
         let settings = match config {
-            StoreConfig::InMemory(settings) | StoreConfig::OnDisk(settings) => settings,
+            StoreConfig::InMemory(settings) | StoreConfig::OnDisk(settings) | StoreConfig::Overlay(settings, _) => {
+                settings
+            }
             StoreConfig::External(access) => return Ok(Self { access: access.clone(), server: None }),
         };
         let port = ReservedPort::reserve()?;
         let mut command = Command::new(binary);
-        command.arg("dev-store").args([
-            format!("--listen={}", port.address()),
-            format!("--latency={}", settings.latency),
-            format!("--error-rate={}", settings.error_rate),
-            format!("--partitions={}", settings.partition_count),
-            format!("--write-rate={}", settings.write_rate),
-            format!("--read-rate={}", settings.read_rate),
-        ]);
-        if matches!(config, StoreConfig::OnDisk(_)) {
+        command.arg("dev-store").arg(format!("--listen={}", port.address())).args(settings.format_flags());
+        if let StoreConfig::OnDisk(_) = config {
             command.arg("--dir").arg(directory.join("store"));
+        } else if let StoreConfig::Overlay(_, base_directory) = config {
+            command.arg("--base-dir").arg(base_directory.join("store"));
         }
         let process = Process::spawn("dev-store", command, &directory.join("dev-store.log"))?;
         process.wait_until_ready(|| port.is_listening()).await?;

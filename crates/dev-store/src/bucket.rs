@@ -2,6 +2,7 @@
 //!
 //! In a directory, an object is one file named by the hash of its key: the body, the metadata as JSON, and the length
 //! of that JSON. A rename commits it, so it survives a killed process. Nothing is synced against power loss.
+//! A bucket in memory can start with the objects of such a directory, which it only reads.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -39,8 +40,8 @@ pub(crate) struct Metadata {
 #[derive(Clone)]
 pub(crate) struct Object {
     pub metadata: Arc<Metadata>,
-    /// Empty if the bucket is in a directory.
-    body: Bytes,
+    /// `None` if the body is in a file.
+    body: Option<Bytes>,
 }
 
 /// An uploaded object that is not visible yet.
@@ -70,6 +71,8 @@ impl Content {
 
 pub(crate) struct Bucket {
     directory: Option<PathBuf>,
+    /// Whether changes go to `directory` instead of memory.
+    is_persistent: bool,
     index: RwLock<BTreeMap<String, Object>>,
     stored_bytes: AtomicUsize,
     /// A key's lock makes its precondition, its file and its index entry change together.
@@ -77,26 +80,29 @@ pub(crate) struct Bucket {
 }
 
 impl Bucket {
-    pub fn open(directory: Option<PathBuf>) -> io::Result<Self> {
+    pub fn open(directory: Option<PathBuf>, is_persistent: bool) -> io::Result<Self> {
         let mut index = BTreeMap::new();
-        if let Some(directory) = &directory {
+        if let Some(directory) = directory.as_ref().filter(|directory| is_persistent || directory.exists()) {
             fs::create_dir_all(directory)?;
             for entry in fs::read_dir(directory)? {
                 let entry = entry?;
                 let path = entry.path();
                 if entry.file_name().to_string_lossy().starts_with(STAGED_FILE_PREFIX) {
-                    fs::remove_file(path)?;
+                    if is_persistent {
+                        fs::remove_file(path)?;
+                    }
                     continue;
                 }
                 let metadata = read_metadata(&path).map_err(|error| {
                     io::Error::new(error.kind(), format!("{} is not a valid object file: {error}", path.display()))
                 })?;
-                index.insert(metadata.key.clone(), Object { metadata: Arc::new(metadata), body: Bytes::new() });
+                index.insert(metadata.key.clone(), Object { metadata: Arc::new(metadata), body: None });
             }
         }
         let stored_bytes = AtomicUsize::new(index.values().map(|object| object.metadata.size).sum());
         Ok(Self {
             directory,
+            is_persistent,
             index: RwLock::new(index),
             stored_bytes,
             key_locks: [const { Mutex::new(()) }; KEY_LOCK_COUNT],
@@ -112,15 +118,15 @@ impl Bucket {
     ) -> io::Result<StagedObject> {
         let metadata =
             Arc::new(Metadata { key: key.to_owned(), etag, size: body.len(), modified_at: SystemTime::now(), headers });
-        let Some(directory) = &self.directory else {
-            return Ok(StagedObject { object: Object { metadata, body }, file: None });
+        let Some(directory) = self.directory.as_ref().filter(|_| self.is_persistent) else {
+            return Ok(StagedObject { object: Object { metadata, body: Some(body) }, file: None });
         };
         let mut trailer = serde_json::to_vec(&metadata)?;
         trailer.extend((trailer.len() as u64).to_le_bytes());
         let mut file = tempfile::Builder::new().prefix(STAGED_FILE_PREFIX).tempfile_in(directory)?;
         file.write_all(&body)?;
         file.write_all(&trailer)?;
-        Ok(StagedObject { object: Object { metadata, body: Bytes::new() }, file: Some(file.into_temp_path()) })
+        Ok(StagedObject { object: Object { metadata, body: None }, file: Some(file.into_temp_path()) })
     }
 
     /// Atomically checks the preconditions and makes `staged` visible.
@@ -149,9 +155,9 @@ impl Bucket {
     pub fn get_object(&self, key: &str) -> Result<(Arc<Metadata>, Content), S3Error> {
         let _guard = self.lock_key(key);
         let object = self.index.read().get(key).cloned().ok_or_else(|| S3Error::no_such_key(key))?;
-        let content = match self.get_path(key) {
-            Some(path) => Content::File(File::open(path)?),
-            None => Content::Memory(object.body),
+        let content = match (object.body, self.get_path(key)) {
+            (None, Some(path)) => Content::File(File::open(path)?),
+            (body, _) => Content::Memory(body.unwrap_or_default()),
         };
         Ok((object.metadata, content))
     }
@@ -159,12 +165,17 @@ impl Bucket {
     pub fn delete_object(&self, key: &str) -> io::Result<()> {
         let _guard = self.lock_key(key);
         let Some(current) = self.index.read().get(key).cloned() else { return Ok(()) };
-        if let Some(path) = self.get_path(key) {
+        if let Some(path) = self.get_path(key).filter(|_| self.is_persistent) {
             fs::remove_file(path)?;
         }
         self.index.write().remove(key);
         self.stored_bytes.fetch_sub(current.metadata.size, Ordering::Relaxed);
         Ok(())
+    }
+
+    pub fn delete_all_objects(&self) -> io::Result<()> {
+        let keys: Vec<_> = self.index.read().keys().cloned().collect();
+        keys.iter().try_for_each(|key| self.delete_object(key))
     }
 
     pub fn list_objects(&self, query: &ListQuery) -> Listing {

@@ -10,6 +10,7 @@ use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::TokioExecutor;
 
+use crate::operations::parse_bucket_name;
 use crate::{Counters, Fault, FaultId, Settings};
 
 /// No bucket name starts with an underscore.
@@ -51,6 +52,12 @@ impl ControlClient {
 
     pub async fn clear_faults(&self) -> Result<()> {
         self.send_request(Method::DELETE, "faults", Bytes::new()).await.map(drop)
+    }
+
+    /// Deletes every object of `bucket`, as the loss of its zone would.
+    pub async fn empty_bucket(&self, bucket: &str) -> Result<()> {
+        let bucket = parse_bucket_name(bucket).map_err(anyhow::Error::msg)?;
+        self.send_request(Method::DELETE, &format!("buckets/{bucket}/objects"), Bytes::new()).await.map(drop)
     }
 
     pub async fn get_counters(&self) -> Result<Counters> {

@@ -1,5 +1,6 @@
 //! Counts of requests and bytes.
 
+use std::collections::BTreeMap;
 use std::ops::AddAssign;
 
 use serde::{Deserialize, Serialize};
@@ -45,6 +46,8 @@ impl AddAssign for Totals {
 pub struct CounterRow {
     /// The access key id; empty if the request failed authentication.
     pub client: String,
+    /// Empty if the request was rejected before its bucket was known.
+    pub bucket: String,
     pub kind: RequestKind,
     /// The HTTP status, or [`STATUS_NO_RESPONSE`].
     pub status: u16,
@@ -56,6 +59,8 @@ pub struct CounterRow {
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Counters {
     pub rows: Vec<CounterRow>,
+    /// Bytes of PUT bodies, by the first two directories of their key, such as `dev/packs`.
+    pub uploaded_bytes_by_prefix: BTreeMap<String, u64>,
     /// Responses that started more than 5 ms after their modelled time: the store or its network is overloaded.
     pub late_response_count: u64,
     /// The current number of objects, which a reset does not change.
@@ -82,13 +87,21 @@ impl Counters {
         self.late_response_count += other.late_response_count;
         self.object_count += other.object_count;
         self.stored_bytes += other.stored_bytes;
+        for (prefix, byte_count) in other.uploaded_bytes_by_prefix {
+            *self.uploaded_bytes_by_prefix.entry(prefix).or_default() += byte_count;
+        }
         other.rows.into_iter().for_each(|row| self.add_row(row));
     }
 
-    /// Keeps `rows` sorted, with one row for each client, kind and status.
+    pub(crate) fn add_upload(&mut self, key: &str, byte_count: u64) {
+        let prefix_length = key.match_indices('/').take(2).last().map_or(0, |(index, _)| index);
+        *self.uploaded_bytes_by_prefix.entry(key[..prefix_length].to_owned()).or_default() += byte_count;
+    }
+
+    /// Keeps `rows` sorted, with one row for each client, bucket, kind and status.
     pub(crate) fn add_row(&mut self, new: CounterRow) {
-        let key = (&new.client, new.kind, new.status);
-        match self.rows.binary_search_by(|row| (&row.client, row.kind, row.status).cmp(&key)) {
+        let key = (&new.client, &new.bucket, new.kind, new.status);
+        match self.rows.binary_search_by(|row| (&row.client, &row.bucket, row.kind, row.status).cmp(&key)) {
             Ok(index) => self.rows[index].totals += new.totals,
             Err(index) => self.rows.insert(index, new),
         }

@@ -6,10 +6,11 @@ use anyhow::{Context, ensure};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio_util::sync::{CancellationToken, DropGuard};
+use wakedisk_store_model::MAX_DELAY;
 
 use crate::counters::RequestKind;
 use crate::request::S3Request;
-use crate::settings::{MAX_DELAY, validate_fraction};
+use crate::settings::validate_fraction;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -44,6 +45,8 @@ pub struct Fault {
     pub probability: Option<f64>,
     /// The access key id to match; every client if `None`.
     pub client: Option<String>,
+    /// The bucket to match; every bucket if `None`.
+    pub bucket: Option<String>,
     /// The kind of request to match; every kind if `None`.
     pub request_kind: Option<RequestKind>,
     /// A substring of the key, of a listing's prefix or of any key in a bulk delete.
@@ -55,7 +58,15 @@ pub struct Fault {
 impl Fault {
     /// A fault that affects every request.
     pub fn new(kind: FaultKind) -> Self {
-        Self { kind, probability: None, client: None, request_kind: None, key_contains: None, limit: None }
+        Self {
+            kind,
+            probability: None,
+            client: None,
+            bucket: None,
+            request_kind: None,
+            key_contains: None,
+            limit: None,
+        }
     }
 
     pub fn with_probability(self, probability: f64) -> Self {
@@ -64,6 +75,10 @@ impl Fault {
 
     pub fn with_client(self, access_key_id: impl Into<String>) -> Self {
         Self { client: Some(access_key_id.into()), ..self }
+    }
+
+    pub fn with_bucket(self, bucket: impl Into<String>) -> Self {
+        Self { bucket: Some(bucket.into()), ..self }
     }
 
     pub fn with_request_kind(self, request_kind: RequestKind) -> Self {
@@ -87,6 +102,7 @@ impl Fault {
         is_applicable
             && self.limit != Some(0)
             && self.client.as_ref().is_none_or(|expected| expected == client)
+            && self.bucket.as_ref().is_none_or(|expected| *expected == request.bucket)
             && self.request_kind.is_none_or(|expected| expected == request.get_kind())
             && self.key_contains.as_ref().is_none_or(|part| request.get_keys().iter().any(|key| key.contains(part)))
             && self.probability.is_none_or(rand::random_bool)

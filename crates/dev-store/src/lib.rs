@@ -19,12 +19,15 @@ mod shard;
 mod signature;
 mod throttle;
 mod timer;
+mod zonal;
 
 pub use control_client::ControlClient;
 pub use counters::{CounterRow, Counters, RequestKind, STATUS_NO_RESPONSE, Totals};
 pub use fault::{Fault, FaultId, FaultKind};
 pub use server::{DevStore, DevStoreArgs, reserve_descriptor_table, run};
-pub use settings::{Latency, Settings};
+pub use settings::Settings;
+pub use wakedisk_store_model::{Latency, LinkRate};
+pub use zonal::is_zonal_bucket;
 
 /// The bucket that exists from the start.
 pub const DEFAULT_BUCKET: &str = "wakedisk";

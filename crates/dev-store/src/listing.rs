@@ -11,25 +11,32 @@ use serde::{Deserialize, Serialize};
 
 use crate::bucket::{Metadata, Object};
 use crate::error::S3Error;
+use crate::is_zonal_bucket;
 use crate::request::S3Request;
 use crate::response::XmlDocument;
 use crate::signature::RESERVED_CHARACTERS;
 
 const MAX_PAGE_SIZE: usize = 1000;
+const HASH_DIGIT_COUNT: usize = 16;
 const ENCODED_KEY_CHARACTERS: &AsciiSet = &RESERVED_CHARACTERS.remove(b'/');
 
 pub(crate) struct ListQuery {
     prefix: String,
     delimiter: Option<String>,
-    /// Only entries that sort after this string are listed.
+    /// Only entries whose sort key is greater than this are listed.
     after: String,
     max_keys: usize,
+    is_zonal: bool,
 }
 
 impl ListQuery {
     pub fn parse(request: &S3Request) -> Result<Self, S3Error> {
         let reject = |name, value| S3Error::bad_request("InvalidArgument", format!("{name} {value:?} is invalid"));
-        // A continuation token is the previous page's last entry in hexadecimal, so it is valid on every shard.
+        let is_zonal = is_zonal_bucket(&request.bucket);
+        if is_zonal {
+            validate_zonal_query(request)?;
+        }
+        // A continuation token is the previous page's last sort key in hexadecimal, so it is valid on every shard.
         let after = match request.get_parameter("continuation-token") {
             Some(token) => hex::decode(token)
                 .ok()
@@ -42,7 +49,12 @@ impl ListQuery {
             None => MAX_PAGE_SIZE,
         };
         let delimiter = request.get_parameter("delimiter").filter(|text| !text.is_empty()).map(str::to_owned);
-        Ok(Self { prefix: request.get_key().to_owned(), delimiter, after, max_keys })
+        Ok(Self { prefix: request.get_key().to_owned(), delimiter, after, max_keys, is_zonal })
+    }
+
+    /// An entry's sort key is its name, in a zonal bucket preceded by the name's hash.
+    fn get_entry_name<'a>(&self, sort_key: &'a str) -> &'a str {
+        if self.is_zonal { &sort_key[HASH_DIGIT_COUNT..] } else { sort_key }
     }
 
     fn get_common_prefix<'a>(&self, key: &'a str) -> Option<&'a str> {
@@ -52,13 +64,32 @@ impl ListQuery {
     }
 }
 
-/// Up to `max_keys + 1` entries from each shard; an entry beyond `max_keys` shows that the page is truncated.
+fn validate_zonal_query(request: &S3Request) -> Result<(), S3Error> {
+    let prefix = request.get_key();
+    let feature = if request.get_parameter("list-type") != Some("2") {
+        "ListObjects V1"
+    } else if request.get_parameter("start-after").is_some() {
+        "start-after"
+    } else if !prefix.is_empty() && !prefix.ends_with('/') {
+        "a prefix that does not end in /"
+    } else if request.get_parameter("delimiter").is_some_and(|delimiter| !matches!(delimiter, "" | "/")) {
+        "a delimiter other than /"
+    } else {
+        return Ok(());
+    };
+    Err(S3Error::bad_request("InvalidRequest", format!("a zonal bucket does not support {feature}")))
+}
+
+/// By sort key, up to `max_keys + 1` entries from each shard; an entry beyond `max_keys` shows that the page is truncated.
 /// An entry without metadata is a common prefix.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Listing(BTreeMap<String, Option<Arc<Metadata>>>);
 
 impl Listing {
     pub fn scan(index: &BTreeMap<String, Object>, query: &ListQuery) -> Self {
+        if query.is_zonal {
+            return Self::scan_in_hash_order(index, query);
+        }
         let seek = |bound: Bound<&str>| index.range::<str, _>((bound, Bound::Unbounded));
         let mut objects = seek(if query.after < query.prefix {
             Bound::Included(&query.prefix)
@@ -78,6 +109,22 @@ impl Listing {
                 entries.insert(common_prefix.to_owned(), None);
             }
             objects = seek(Bound::Excluded(key.max(&format!("{common_prefix}{}", char::MAX))));
+        }
+        Self(entries)
+    }
+
+    fn scan_in_hash_order(index: &BTreeMap<String, Object>, query: &ListQuery) -> Self {
+        let mut entries = BTreeMap::new();
+        for (key, object) in index.range(query.prefix.clone()..).take_while(|(key, _)| key.starts_with(&query.prefix)) {
+            let common_prefix = query.get_common_prefix(key);
+            let name = common_prefix.unwrap_or(key);
+            let sort_key = format!("{:0HASH_DIGIT_COUNT$x}{name}", xxhash_rust::xxh3::xxh3_64(name.as_bytes()));
+            if sort_key > query.after {
+                entries.insert(sort_key, common_prefix.is_none().then(|| object.metadata.clone()));
+            }
+            if entries.len() > query.max_keys + 1 {
+                entries.pop_last();
+            }
         }
         Self(entries)
     }
@@ -117,8 +164,8 @@ impl Listing {
                 .add("StorageClass", "STANDARD")
                 .close();
         }
-        for (common_prefix, _) in page.iter().filter(|(_, metadata)| metadata.is_none()) {
-            document = document.open("CommonPrefixes").add("Prefix", encode(common_prefix)).close();
+        for (sort_key, _) in page.iter().filter(|(_, metadata)| metadata.is_none()) {
+            document = document.open("CommonPrefixes").add("Prefix", encode(query.get_entry_name(sort_key))).close();
         }
         document.into_response()
     }

@@ -21,6 +21,7 @@ use crate::multipart::Uploads;
 use crate::request::{Operation, S3Request};
 use crate::response::{XmlDocument, create_response};
 use crate::shard::Shard;
+use crate::zonal::{create_session, is_zonal_bucket};
 
 const STORED_HEADERS: [&str; 4] = ["cache-control", "content-disposition", "content-encoding", "content-type"];
 /// Hashing a larger body would delay the other requests of a runtime thread.
@@ -34,25 +35,30 @@ pub(crate) struct Prepared {
 }
 
 pub(crate) struct Store {
-    /// The directory that has a subdirectory for each bucket, and the file that locks it.
-    directory: Option<(PathBuf, File)>,
+    /// Has a subdirectory for each bucket.
+    directory: Option<PathBuf>,
+    /// Held if changes go to `directory`. Otherwise they stay in memory.
+    directory_lock: Option<File>,
     buckets: RwLock<BTreeMap<String, Arc<Bucket>>>,
     uploads: Uploads,
 }
 
 impl Store {
-    pub fn open(directory: Option<&Path>, bucket_names: &[String]) -> anyhow::Result<Self> {
-        let mut store = Self { directory: None, buckets: RwLock::default(), uploads: Uploads::default() };
+    pub fn open(directory: Option<&Path>, is_persistent: bool, bucket_names: &[String]) -> anyhow::Result<Self> {
+        let mut store =
+            Self { directory: None, directory_lock: None, buckets: RwLock::default(), uploads: Uploads::default() };
         let mut bucket_names = bucket_names.to_vec();
         if let Some(directory) = directory {
             let buckets_directory = directory.join("buckets");
-            fs::create_dir_all(&buckets_directory)?;
-            let lock = File::open(&buckets_directory)?;
-            lock.try_lock().context("another dev-store uses the directory")?;
+            if is_persistent {
+                fs::create_dir_all(&buckets_directory)?;
+                let lock = store.directory_lock.insert(File::open(&buckets_directory)?);
+                lock.try_lock().context("another dev-store uses the directory")?;
+            }
             for entry in fs::read_dir(&buckets_directory)? {
                 bucket_names.push(entry?.file_name().to_string_lossy().into_owned());
             }
-            store.directory = Some((buckets_directory, lock));
+            store.directory = Some(buckets_directory);
         }
         for name in bucket_names {
             store.create_bucket(&parse_bucket_name(&name).map_err(anyhow::Error::msg)?)?;
@@ -66,9 +72,15 @@ impl Store {
         buckets.values().map(|bucket| bucket.get_usage()).fold((0, 0), |sum, usage| (sum.0 + usage.0, sum.1 + usage.1))
     }
 
+    pub fn empty_bucket(&self, name: &str) -> anyhow::Result<()> {
+        let bucket = self.buckets.read().get(name).cloned();
+        Ok(bucket.with_context(|| format!("bucket {name:?} does not exist"))?.delete_all_objects()?)
+    }
+
     /// Whether `prepare` and `apply` can block a thread for long.
     pub fn may_block(&self, request: &S3Request) -> bool {
-        self.directory.is_some()
+        self.directory_lock.is_some()
+            || (self.directory.is_some() && request.operation == Operation::GetObject)
             || request.body.len() > MAX_INLINE_BODY_SIZE
             || request.operation == Operation::CompleteUpload
     }
@@ -85,6 +97,7 @@ impl Store {
             Operation::UploadPart => return Ok(Prepared { etag: verify_body()?, object: None }),
             _ => return Ok(Prepared::default()),
         };
+        let etag = if is_zonal_bucket(&request.bucket) { compute_etag(&rand::random::<[u8; 16]>()) } else { etag };
         let object = self.get_bucket(request)?.stage_object(request.get_key(), etag.clone(), headers, body)?;
         Ok(Prepared { etag, object: Some(object) })
     }
@@ -111,6 +124,7 @@ impl Store {
                 self.create_bucket(&name.map_err(|message| S3Error::bad_request("InvalidBucketName", message))?)?;
                 Response::default()
             }
+            Operation::CreateSession => bucket.and_then(|_| create_session(request))?,
             Operation::HeadBucket => bucket.map(|_| Response::default())?,
             Operation::GetBucketLocation => bucket.map(|_| XmlDocument::new("LocationConstraint").into_response())?,
             Operation::ListObjects => {
@@ -157,7 +171,10 @@ impl Store {
     fn create_bucket(&self, name: &str) -> std::io::Result<()> {
         let mut buckets = self.buckets.write();
         if !buckets.contains_key(name) {
-            let bucket = Bucket::open(self.directory.as_ref().map(|(directory, _)| directory.join(name)))?;
+            let bucket = Bucket::open(
+                self.directory.as_ref().map(|directory| directory.join(name)),
+                self.directory_lock.is_some(),
+            )?;
             buckets.insert(name.to_owned(), Arc::new(bucket));
         }
         Ok(())

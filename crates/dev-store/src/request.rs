@@ -10,14 +10,14 @@ use hyper::{Method, Uri};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
-use crate::RequestKind;
 use crate::error::S3Error;
+use crate::{RequestKind, is_zonal_bucket};
 
 pub(crate) const MAX_OBJECT_SIZE: usize = 5 << 30;
 const MAX_KEY_LENGTH: usize = 1024;
 const MAX_DELETE_KEY_COUNT: usize = 1000;
 /// Any other query parameter selects a feature that is not implemented, such as `acl` or `versionId`.
-const KNOWN_PARAMETERS: [&str; 15] = [
+const KNOWN_PARAMETERS: [&str; 16] = [
     "continuation-token",
     "delete",
     "delimiter",
@@ -29,6 +29,7 @@ const KNOWN_PARAMETERS: [&str; 15] = [
     "max-keys",
     "partNumber",
     "prefix",
+    "session",
     "start-after",
     "uploadId",
     "uploads",
@@ -39,6 +40,7 @@ const KNOWN_PARAMETERS: [&str; 15] = [
 pub(crate) enum Operation {
     ListBuckets,
     CreateBucket,
+    CreateSession,
     HeadBucket,
     GetBucketLocation,
     ListObjects,
@@ -86,6 +88,8 @@ impl S3Request {
         reject_unimplemented_features(&parts, &parameters)?;
         let has = |name: &str| parameters.contains_key(name);
         let operation = match (&parts.method, key.is_empty()) {
+            (&Method::GET, true) if has("session") && is_zonal_bucket(&bucket) => Operation::CreateSession,
+            _ if has("session") => return Err(S3Error::not_implemented("sessions except on a zonal bucket")),
             (&Method::GET, true) if bucket.is_empty() => Operation::ListBuckets,
             (&Method::GET, true) if has("location") => Operation::GetBucketLocation,
             (&Method::GET, true) if !has("uploads") => Operation::ListObjects,
@@ -142,7 +146,7 @@ impl S3Request {
             PutObject | CreateUpload | UploadPart | CompleteUpload => RequestKind::Put,
             ListObjects => RequestKind::List,
             DeleteObject | DeleteObjects | AbortUpload => RequestKind::Delete,
-            ListBuckets | CreateBucket | HeadBucket | GetBucketLocation => RequestKind::Other,
+            ListBuckets | CreateBucket | CreateSession | HeadBucket | GetBucketLocation => RequestKind::Other,
         }
     }
 

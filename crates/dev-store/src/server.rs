@@ -1,5 +1,6 @@
 //! The command line and the HTTP listener.
 
+use std::io::Write;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -37,14 +38,17 @@ pub struct DevStoreArgs {
     /// Keep objects in this directory instead of in memory
     #[arg(long = "dir", value_name = "DIR")]
     pub directory: Option<PathBuf>,
-    /// Bucket to create at start; can be repeated
+    /// Start with the objects that --dir left in this directory, and keep all changes in memory
+    #[arg(long = "base-dir", value_name = "DIR", conflicts_with = "directory")]
+    pub base_directory: Option<PathBuf>,
+    /// Bucket to create at start; can be repeated. One named NAME--ZONE--x-s3 is zonal
     #[arg(long = "bucket", value_name = "NAME", default_value = DEFAULT_BUCKET, value_parser = parse_bucket_name)]
     pub buckets: Vec<String>,
     #[command(flatten)]
     pub settings: Settings,
     /// Store nothing, and route requests to these dev-stores. Every router must list them in the same order
     #[arg(long, value_name = "ADDR,...", value_delimiter = ',', value_parser = parse_shard_address)]
-    #[arg(conflicts_with_all = ["directory", "buckets", "Settings"])]
+    #[arg(conflicts_with_all = ["directory", "base_directory", "buckets", "Settings"])]
     pub shards: Vec<Authority>,
 }
 
@@ -54,6 +58,7 @@ impl DevStoreArgs {
         Self {
             listen: "127.0.0.1:0".to_owned(),
             directory: None,
+            base_directory: None,
             buckets: vec![DEFAULT_BUCKET.to_owned()],
             settings: Settings::UNLIMITED,
             shards: Vec::new(),
@@ -79,9 +84,9 @@ impl DevStore {
             bind_listener(&args.listen).await.with_context(|| format!("cannot listen on {:?}", args.listen))?;
         let address = listener.local_addr()?;
         let acceptor = if args.shards.is_empty() {
-            let store = Store::open(args.directory.as_deref(), &args.buckets).with_context(|| {
-                format!("cannot open the store in {:?}", args.directory.clone().unwrap_or("memory".into()))
-            })?;
+            let directory = args.directory.as_deref().or(args.base_directory.as_deref());
+            let store = Store::open(directory, args.directory.is_some(), &args.buckets)
+                .with_context(|| format!("cannot open the store in {:?}", directory.unwrap_or("memory".as_ref())))?;
             spawn_acceptor(serve_connections(listener, Service::new(store, args.settings), Service::handle_request))
         } else {
             spawn_acceptor(serve_connections(listener, Router::new(args.shards.clone())?, Router::handle_request))
@@ -116,7 +121,7 @@ pub fn reserve_descriptor_table() {
 pub async fn run(args: DevStoreArgs) -> Result<()> {
     reserve_descriptor_table();
     let store = DevStore::start(&args).await?;
-    println!("{LISTENING_PREFIX}{}", store.endpoint());
+    writeln!(std::io::stdout(), "{LISTENING_PREFIX}{}", store.endpoint())?;
     std::future::pending().await
 }
 

@@ -1,7 +1,8 @@
 //! Serves requests from a store, with modelled latency, throttling and faults.
 
+use std::collections::HashMap;
 use std::sync::{Arc, OnceLock};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, bail};
 use bytes::Bytes;
@@ -13,6 +14,7 @@ use hyper::http::request::Parts;
 use hyper::{Method, Request, Response, StatusCode};
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
+use wakedisk_store_model::{Link, RequestContext};
 
 use crate::control_client::CONTROL_PREFIX;
 use crate::error::S3Error;
@@ -25,7 +27,7 @@ use crate::throttle::{Demand, Throttle};
 use crate::timer::sleep_until;
 use crate::{
     CounterRow, Counters, Fault, FaultId, FaultKind, Latency, RequestKind, STATUS_NO_RESPONSE, Settings, Totals,
-    signature,
+    signature, zonal,
 };
 
 const LATE_RESPONSE_THRESHOLD: Duration = Duration::from_millis(5);
@@ -38,9 +40,18 @@ pub(crate) struct Service {
     settings: Mutex<Settings>,
     throttle: Mutex<Throttle>,
     faults: FaultTable,
+    /// By access key id.
+    clients: Mutex<HashMap<String, Arc<ClientState>>>,
+    started_at: Instant,
     counters: Mutex<Counters>,
     /// Fixed by the first request. A request that assumes another role would miss objects, and is rejected.
     shard: OnceLock<Shard>,
+}
+
+struct ClientState {
+    seed: u64,
+    uplink: Link,
+    downlink: Link,
 }
 
 /// An authenticated request that has been received completely.
@@ -66,6 +77,8 @@ impl Service {
             settings: Mutex::new(settings),
             throttle: Mutex::default(),
             faults: FaultTable::default(),
+            clients: Mutex::default(),
+            started_at: Instant::now(),
             counters: Mutex::default(),
             shard: OnceLock::new(),
         }
@@ -85,19 +98,46 @@ impl Service {
                 let response = error.into_response();
                 let totals = Totals { request_count: 1, ..Totals::default() };
                 let status = response.status().as_u16();
-                let row = CounterRow { client: String::new(), kind: RequestKind::Other, status, totals };
+                let row = CounterRow {
+                    client: String::new(),
+                    bucket: String::new(),
+                    kind: RequestKind::Other,
+                    status,
+                    totals,
+                };
                 self.counters.lock().add_row(row);
                 return Ok(response.map(create_body));
             }
         };
 
-        let latency = if accepted.is_secondary { Latency::Zero } else { self.settings.lock().latency };
-        let duration = latency.draw_sample() + latency.get_transfer_time(accepted.request.body.len());
-        let effect_at = arrived_at + duration.mul_f64(rand::random());
-        let respond_at = arrived_at + duration;
+        let settings = if accepted.is_secondary { Settings::UNLIMITED } else { *self.settings.lock() };
+        let (latency, client) =
+            (settings.get_latency(&accepted.request.bucket), self.get_client_state(&accepted.client));
+        let context = RequestContext {
+            body_size: accepted.request.body.len(),
+            client_seed: client.seed,
+            start_time: arrived_at - self.started_at,
+            is_cross_zone: zonal::is_cross_zone(&accepted.request.bucket),
+        };
+        let received_at = match settings.link_rate {
+            Some(rate) => client.uplink.transfer_bytes(rate, context.body_size, arrived_at, sleep_until).await,
+            None => arrived_at,
+        };
+        let duration = latency.draw_remaining_time(&context, received_at - arrived_at, &mut rand::rng());
+        let effect_at = received_at + duration.mul_f64(rand::random());
+        let respond_at = received_at + duration;
         // Its own task, because this future is dropped when the client disconnects.
         match tokio::spawn(self.clone().take_effect(accepted, effect_at)).await? {
-            Outcome::Respond(response) => Ok(self.pace_response(response, respond_at, latency).await),
+            Outcome::Respond(response) => {
+                let size = response.body().len();
+                let Some(rate) = settings.link_rate.filter(|_| size > 0) else {
+                    return Ok(self.pace_response(response, respond_at, latency).await);
+                };
+                sleep_until(respond_at).await;
+                client.downlink.transfer_bytes(rate, size, respond_at, sleep_until).await;
+                sleep_until(respond_at + latency.get_transfer_time(size)).await;
+                Ok(response.map(create_body))
+            }
             Outcome::Disconnect => {
                 sleep_until(respond_at).await;
                 bail!("injected disconnect")
@@ -107,6 +147,12 @@ impl Service {
                 bail!("injected network partition")
             }
         }
+    }
+
+    fn get_client_state(&self, access_key_id: &str) -> Arc<ClientState> {
+        let create_state =
+            || Arc::new(ClientState { seed: rand::random(), uplink: Link::default(), downlink: Link::default() });
+        self.clients.lock().entry(access_key_id.to_owned()).or_insert_with(create_state).clone()
     }
 
     fn accept_request(&self, parts: Parts, body: Bytes) -> Result<Accepted, S3Error> {
@@ -121,7 +167,9 @@ impl Service {
             )));
         }
         let is_secondary = parts.headers.contains_key(SECONDARY_HEADER);
-        Ok(Accepted { request: S3Request::parse(parts, body)?, client, shard, is_secondary })
+        let request = S3Request::parse(parts, body)?;
+        zonal::validate_session(request.get_header("x-amz-s3session-token"), &request.bucket, SystemTime::now())?;
+        Ok(Accepted { request, client, shard, is_secondary })
     }
 
     async fn take_effect(self: Arc<Self>, accepted: Arc<Accepted>, effect_at: Instant) -> Outcome {
@@ -193,6 +241,9 @@ impl Service {
 
     fn admit_request(&self, accepted: &Accepted) -> bool {
         let (request, shard) = (&accepted.request, accepted.shard.unwrap_or(Shard::WHOLE));
+        if zonal::is_zonal_bucket(&request.bucket) {
+            return true;
+        }
         // Every shard receives a whole bulk delete, and charges only its own keys.
         let keys = request.get_keys().iter().map(String::as_str).filter(|key| match request.operation {
             Operation::DeleteObjects => shard.owns_key(key),
@@ -227,8 +278,18 @@ impl Service {
         let request = &accepted.request;
         let (key_count, received_bytes) = (request.get_keys().len() as u64, request.body.len() as u64);
         let totals = Totals { request_count: 1, key_count, received_bytes, sent_bytes };
-        let row = CounterRow { client: accepted.client.clone(), kind: request.get_kind(), status, totals };
-        self.counters.lock().add_row(row);
+        let row = CounterRow {
+            client: accepted.client.clone(),
+            bucket: request.bucket.clone(),
+            kind: request.get_kind(),
+            status,
+            totals,
+        };
+        let mut counters = self.counters.lock();
+        if row.kind == RequestKind::Put {
+            counters.add_upload(request.get_key(), received_bytes);
+        }
+        counters.add_row(row);
     }
 
     /// Delivers the last byte of `response` at `respond_at` plus the transfer time of its body.
@@ -287,6 +348,7 @@ impl Service {
             }
             (&Method::DELETE, ["faults", id]) => self.faults.remove(parse_fault_id(id)?),
             (&Method::DELETE, ["faults"]) => self.faults.clear(),
+            (&Method::DELETE, ["buckets", name, "objects"]) => self.store.empty_bucket(name)?,
             (&Method::GET, ["counters"]) => {
                 let mut counters = self.counters.lock().clone();
                 (counters.object_count, counters.stored_bytes) = self.store.get_usage();

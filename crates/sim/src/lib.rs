@@ -13,6 +13,7 @@ mod host;
 mod layout;
 mod lifecycle;
 mod memory_store;
+mod network;
 mod operations;
 mod oracle;
 mod process;
@@ -25,6 +26,7 @@ mod store_observer;
 mod world;
 
 pub use memory_store::{Connection, Fault, FaultRates, MemoryStore, Request};
+pub use network::{Network, NetworkProfile};
 pub use process::{Process, ProcessOptions};
 pub use random::Random;
 pub use recorder::Outcome;

@@ -23,6 +23,10 @@ impl Random {
         self.0.lock().random_range(range)
     }
 
+    pub fn draw_with<T>(&self, draw: impl FnOnce(&mut SmallRng) -> T) -> T {
+        draw(&mut self.0.lock())
+    }
+
     pub fn draw_bool(&self, probability: f64) -> bool {
         probability > 0.0 && self.0.lock().random_bool(probability)
     }

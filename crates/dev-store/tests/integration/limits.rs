@@ -84,3 +84,19 @@ async fn counts_each_request_once() {
         assert_eq!((counters.object_count, counters.stored_bytes), (6, 27));
     }
 }
+
+#[tokio::test]
+async fn concurrent_requests_of_a_client_share_its_link_in_each_direction() {
+    let fixture = Fixture::start(0).await;
+    let Fixture { control, backend, .. } = &fixture;
+    control.set_settings(&Settings { link_rate: "80Mbit".parse().ok(), ..Settings::UNLIMITED }).await.unwrap();
+    let (keys, expected, start) = (["a", "b", "c"], Duration::from_millis(300), Instant::now());
+    join_all(
+        keys.map(async |key| backend.put(key, vec![vec![7; 1_000_000].into()], PutCondition::None).await.unwrap()),
+    )
+    .await;
+    assert!(start.elapsed() >= expected);
+    let start = Instant::now();
+    join_all(keys.map(async |key| assert_eq!(read_object(backend, key).await.unwrap().len(), 1_000_000))).await;
+    assert!(start.elapsed() >= expected);
+}

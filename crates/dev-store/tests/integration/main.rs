@@ -5,6 +5,7 @@ mod directory;
 mod faults;
 mod limits;
 mod shards;
+mod zonal;
 
 use std::time::Duration;
 

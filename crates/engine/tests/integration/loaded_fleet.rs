@@ -17,7 +17,7 @@ use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep};
 use wakedisk_block::BlockDevice;
 use wakedisk_engine::{Disk, EngineConfig};
-use wakedisk_sim::{Connection, Random};
+use wakedisk_sim::{Connection, Network, NetworkProfile, Random};
 use wakedisk_store::{Backend, ETag, ListPage, Object, PutCondition, StoreError};
 
 use crate::fixture::{BLOCK_BYTES, Cluster, Host, generate_block, sleep_seconds};
@@ -25,13 +25,14 @@ use crate::fixture::{BLOCK_BYTES, Cluster, Host, generate_block, sleep_seconds};
 const DISKS_PER_HOST: usize = 100;
 const FLUSHES_PER_SECOND: f64 = 400.0;
 const SIZE_DIVISOR: u64 = 50;
-const TRANSFER_BYTES_PER_SECOND: f64 = 100e6 / SIZE_DIVISOR as f64;
 const BLOCKS_PER_DISK: u64 = 256;
 const SHARD_COUNT: u64 = 30;
 
 /// The behaviour of the store, which a test may change at any time.
 #[derive(Clone, Copy, Default)]
 pub struct Conditions {
+    /// Applies to the sizes of the full load. Downloads take no transfer time.
+    pub profile: NetworkProfile,
     /// Writes per second for all hosts, as in `dev-store`: each deleted key counts, and the burst is one second.
     pub write_rate: Option<f64>,
     /// The fraction of requests that get 503 regardless of `write_rate`.
@@ -84,6 +85,7 @@ impl Activity {
 
 struct LimitedBackend {
     connection: Arc<Connection>,
+    network: Network,
     random: Random,
     sent_slot_keys: Mutex<BTreeSet<String>>,
     limit: Arc<Mutex<WriteLimit>>,
@@ -101,9 +103,9 @@ impl LimitedBackend {
         if self.random.draw_bool(conditions.hanging_fraction) {
             return std::future::pending().await;
         }
+        let full_size = byte_count * usize::try_from(SIZE_DIVISOR).unwrap();
         let latency =
-            Duration::from_secs_f64(self.random.draw(0.02..0.2) + byte_count as f64 / TRANSFER_BYTES_PER_SECOND)
-                + conditions.added_latency;
+            self.network.send_body(conditions.profile, full_size, &self.random).await + conditions.added_latency;
         let request_delay = latency.mul_f64(self.random.draw(0.0..1.0));
         let response = sleep(latency);
         sleep(request_delay).await;
@@ -206,6 +208,7 @@ impl LoadedFleet {
             let (random, limit) = (Random::new(2 * index), self.limit.clone());
             Arc::new(LimitedBackend {
                 connection,
+                network: Network::new(index),
                 random,
                 sent_slot_keys: Mutex::default(),
                 limit,
