@@ -106,7 +106,7 @@ impl Drop for Permit {
             }
             match waiter.send(Permit { queue: Some(shared_queue.clone()), class: self.class }) {
                 Ok(()) => return,
-                Err(mut unwanted) => unwanted.queue = None,
+                Err(mut undelivered_permit) => undelivered_permit.queue = None,
             }
         }
         queue.running_count -= 1;

@@ -12,48 +12,48 @@ const MAX_INCREASE: f64 = 0.08;
 /// The weight of one response in that fraction.
 const RESPONSE_WEIGHT: f64 = 0.25;
 const HALF_LIFE_SECONDS: f64 = 15.0;
-/// An increase lasts only if accepted requests have earned the credit for it. A long run of 503s, as after a bulk delete,
-/// says little about the store's limit, so the rest of its increase is a *surge*.
+/// An increase goes to `lasting_factor` only if accepted requests have earned the credit for it. A long run of 503s,
+/// as after a bulk delete, does not indicate the store's limit, so the remainder goes to `transient_factor`.
 const CREDIT_PER_ACCEPTED_REQUEST: f64 = 0.01;
 const MAX_CREDIT: f64 = 0.4;
-const SURGE_HALF_LIFE_SECONDS: f64 = 0.7;
-/// Once there has been no 503 for half as long as the episode lasted, within these bounds, recovery speeds up.
+const TRANSIENT_HALF_LIFE_SECONDS: f64 = 0.7;
+/// Once there has been no 503 for half the length of `overload_period`, within these bounds, recovery speeds up.
 const MIN_RECOVERY_SECONDS: f64 = 2.0;
 const MAX_RECOVERY_SECONDS: f64 = 30.0;
-/// An episode consists of runs of 503s. The gap that ends it is longer than a throttled host takes to overrun the limit
-/// again, or that host would recover too fast and oscillate.
-const EPISODE_GAP: Duration = Duration::from_secs(60);
+/// The time without a run of 503s that ends `overload_period`. It exceeds the time that a throttled host takes to reach
+/// the limit again, or that host would recover too fast and oscillate.
+const OVERLOAD_TIMEOUT: Duration = Duration::from_secs(60);
 const MIN_RUN_FRACTION: f64 = 0.1;
 
 /// 503s raise the factor, and only time lowers it. Every host recovers equally fast, and the busiest gets the most
 /// 503s, so hosts that share a limit converge on equal request rates.
 pub(crate) struct Throttle {
-    factor: f64,
-    /// The part of `factor` that decays quickly, at least 1.
-    surge: f64,
-    /// The increases that may still go to the lasting part of `factor`.
+    /// The factor is `lasting_factor * transient_factor`. Both are at least 1.
+    lasting_factor: f64,
+    transient_factor: f64,
+    /// The sum of the increases that may still go to `lasting_factor`.
     increase_credit: f64,
     throttled_fraction: f64,
     updated_at: Instant,
-    /// When the first and the last 503 of the latest episode arrived.
-    episode: Option<(Instant, Instant)>,
+    /// When the first and the last 503 of the latest overload arrived.
+    overload_period: Option<(Instant, Instant)>,
 }
 
 impl Throttle {
     pub fn new() -> Self {
         Self {
-            factor: 1.0,
-            surge: 1.0,
+            lasting_factor: 1.0,
+            transient_factor: 1.0,
             increase_credit: 0.0,
             throttled_fraction: 0.0,
             updated_at: Instant::now(),
-            episode: None,
+            overload_period: None,
         }
     }
 
-    /// Returns the halvings, beyond those of the half-life, between the episode's last 503 and `time`.
+    /// Returns the halvings, beyond those of the half-life, between the end of `overload_period` and `time`.
     fn count_extra_halvings(&self, time: Instant) -> f64 {
-        let Some((first_at, last_at)) = self.episode else { return 0.0 };
+        let Some((first_at, last_at)) = self.overload_period else { return 0.0 };
         let recovery_seconds =
             ((last_at - first_at).as_secs_f64() / 2.0).clamp(MIN_RECOVERY_SECONDS, MAX_RECOVERY_SECONDS);
         ((time - last_at).as_secs_f64() / recovery_seconds).powi(3)
@@ -64,27 +64,27 @@ impl Throttle {
         let seconds = (now - self.updated_at).as_secs_f64();
         let halving_count =
             seconds / HALF_LIFE_SECONDS + self.count_extra_halvings(now) - self.count_extra_halvings(self.updated_at);
-        let lasting_factor = (self.factor / self.surge / halving_count.exp2()).max(1.0);
-        self.surge = (self.surge / (seconds / SURGE_HALF_LIFE_SECONDS).exp2()).max(1.0);
-        (self.factor, self.updated_at) = (lasting_factor * self.surge, now);
-        self.factor
+        self.lasting_factor = (self.lasting_factor / halving_count.exp2()).max(1.0);
+        self.transient_factor = (self.transient_factor / (seconds / TRANSIENT_HALF_LIFE_SECONDS).exp2()).max(1.0);
+        self.updated_at = now;
+        self.lasting_factor * self.transient_factor
     }
 
     pub fn record_response(&mut self, is_throttled: bool) {
         if is_throttled {
             let increase = (INCREASE_GAIN * self.throttled_fraction).min(MAX_INCREASE);
-            let factor = self.update_factor();
+            let factor = (self.update_factor() * (1.0 + increase)).min(MAX_FACTOR);
             let lasting_increase = increase.min(self.increase_credit);
             self.increase_credit -= lasting_increase;
-            self.factor = (factor * (1.0 + increase)).min(MAX_FACTOR);
-            self.surge = (self.factor / (factor / self.surge * (1.0 + lasting_increase))).max(1.0);
+            self.lasting_factor = (self.lasting_factor * (1.0 + lasting_increase)).min(factor);
+            self.transient_factor = factor / self.lasting_factor;
         } else {
             self.increase_credit = (self.increase_credit + CREDIT_PER_ACCEPTED_REQUEST).min(MAX_CREDIT);
         }
         if is_throttled && self.throttled_fraction > MIN_RUN_FRACTION {
             let now = self.updated_at;
-            let current_episode = self.episode.filter(|(_, last_at)| now - *last_at < EPISODE_GAP);
-            self.episode = Some((current_episode.map_or(now, |(first_at, _)| first_at), now));
+            let current_period = self.overload_period.filter(|(_, last_at)| now - *last_at < OVERLOAD_TIMEOUT);
+            self.overload_period = Some((current_period.map_or(now, |(first_at, _)| first_at), now));
         }
         self.throttled_fraction += RESPONSE_WEIGHT * (f64::from(is_throttled) - self.throttled_fraction);
     }
@@ -109,10 +109,10 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn recovers_sooner_after_a_short_episode() {
-        for (episode_seconds, is_recovered) in [(2, true), (60, false)] {
+    async fn recovers_sooner_after_a_short_overload() {
+        for (overload_seconds, is_recovered) in [(2, true), (60, false)] {
             let mut throttle = Throttle::new();
-            assert_eq!(record_responses(&mut throttle, episode_seconds, 2).await, MAX_FACTOR);
+            assert_eq!(record_responses(&mut throttle, overload_seconds, 2).await, MAX_FACTOR);
             assert_eq!(record_responses(&mut throttle, 4, u32::MAX).await == 1.0, is_recovered);
             assert_eq!(record_responses(&mut throttle, 40, u32::MAX).await, 1.0);
         }
