@@ -2,15 +2,17 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
-use reqwest::header::{AUTHORIZATION, HeaderMap, HeaderValue};
+use reqwest::header::{AUTHORIZATION, HeaderValue};
 use reqwest::{Certificate, Method, Request, RequestBuilder, Response, StatusCode, Url};
 use serde::de::DeserializeOwned;
+use tokio::time::Instant;
 
 use crate::probe::{ProbeResult, SharedProbe};
+use crate::transport::{Transport, TransportError, get_root_cause};
 use crate::{
     ApiError, Attachment, CLOCK_HEADER, CreateRequest, Creation, DEADLINE_HEADER, Disk, DiskPage, DiskStatus,
     DrainReport, ErrorKind, Host, HostList, HostTime, Limits, ListQuery, SleepQuery, WakeRequest,
@@ -31,18 +33,23 @@ pub struct ClientOptions {
     pub tls_ca: Option<PathBuf>,
     /// The time limit of one call. The default exceeds a host's own limit, whose error names the cause.
     pub timeout: Duration,
+    /// Replaces HTTP.
+    pub transport: Option<Arc<dyn Transport>>,
 }
 
 impl Default for ClientOptions {
     fn default() -> Self {
-        Self { tls_ca: None, timeout: Duration::from_secs(90) }
+        Self { tls_ca: None, timeout: Duration::from_secs(90), transport: None }
     }
 }
 
 /// A client of one host. Clones share their connections and their probes of the host's clock.
 #[derive(Debug, Clone)]
 pub struct Client {
+    /// Builds the requests that `transport` sends.
     http: reqwest::Client,
+    transport: Arc<dyn Transport>,
+    authorization: HeaderValue,
     api_url: String,
     timeout: Duration,
     probe_timeout: Option<Duration>,
@@ -88,10 +95,8 @@ impl Client {
         validate_token(token)?;
         let mut authorization = HeaderValue::try_from(format!("Bearer {token}")).expect("the token is printable ASCII");
         authorization.set_sensitive(true);
-        let headers = HeaderMap::from_iter([(AUTHORIZATION, authorization)]);
 
         let mut builder = reqwest::Client::builder()
-            .default_headers(headers)
             .no_proxy()
             .pool_idle_timeout(IDLE_TIMEOUT / 2)
             .redirect(reqwest::redirect::Policy::none())
@@ -106,7 +111,9 @@ impl Client {
             ApiError::invalid_argument(format!("cannot create a client for {api_url}: {}", get_root_cause(&error)))
         })?;
         Ok(Self {
+            transport: options.transport.clone().unwrap_or_else(|| Arc::new(http.clone())),
             http,
+            authorization,
             api_url,
             timeout: options.timeout,
             probe_timeout: None,
@@ -290,8 +297,10 @@ impl Client {
         Ok(now)
     }
 
-    async fn execute_request(&self, request: Request) -> Result<Response, ApiError> {
-        let response = self.http.execute(request).await.map_err(|error| self.convert_transport_error(&error))?;
+    async fn execute_request(&self, mut request: Request) -> Result<Response, ApiError> {
+        request.headers_mut().insert(AUTHORIZATION, self.authorization.clone());
+        let response =
+            self.transport.send_request(request).await.map_err(|error| self.convert_transport_error(error))?;
         let status = response.status();
         if self.peer_binding.is_some() {
             self.check_peer_response(&response)?;
@@ -319,12 +328,13 @@ impl Client {
         Err(ApiError::new(ErrorKind::PeerRefused, format!("the host at {} {cause}", self.api_url)))
     }
 
-    pub(crate) fn convert_transport_error(&self, error: &reqwest::Error) -> ApiError {
-        if error.is_timeout() && !error.is_connect() {
-            return self.describe_timeout(self.timeout);
+    pub(crate) fn convert_transport_error(&self, error: impl Into<TransportError>) -> ApiError {
+        match error.into() {
+            TransportError::Timeout => self.describe_timeout(self.timeout),
+            TransportError::Connection(cause) => {
+                ApiError::new(ErrorKind::HostUnreachable, format!("cannot reach the host at {}: {cause}", self.api_url))
+            }
         }
-        let message = format!("cannot reach the host at {}: {}", self.api_url, get_root_cause(error));
-        ApiError::new(ErrorKind::HostUnreachable, message)
     }
 
     fn describe_timeout(&self, timeout: Duration) -> ApiError {
@@ -350,10 +360,6 @@ fn load_certificates(path: &Path) -> Result<Vec<Certificate>, ApiError> {
     let certificates = Certificate::from_pem_bundle(crate::trim_setting(&String::from_utf8_lossy(&pem)).as_bytes())
         .map_err(|error| describe_error(get_root_cause(&error)))?;
     if certificates.is_empty() { Err(describe_error("it has no PEM certificate".into())) } else { Ok(certificates) }
-}
-
-fn get_root_cause(error: &dyn std::error::Error) -> String {
-    error.source().map_or_else(|| error.to_string(), get_root_cause)
 }
 
 #[cfg(test)]

@@ -10,6 +10,7 @@ mod maintenance;
 mod probe;
 mod size;
 mod transfer;
+mod transport;
 mod types;
 
 pub use client::{
@@ -23,4 +24,5 @@ pub use lifecycle::*;
 pub use maintenance::*;
 pub use size::{format_size, parse_bandwidth, parse_iops, parse_size};
 pub use transfer::*;
+pub use transport::{Transport, TransportError};
 pub use types::*;

@@ -1,13 +1,14 @@
 //! Accepts the connections of one export, and waits for them when it closes.
 
 use std::io;
+use std::os::unix::fs::FileTypeExt;
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::net::UnixListener;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, mpsc};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
@@ -22,6 +23,8 @@ pub struct Listener {
     path: PathBuf,
     shutdown: CancellationToken,
     tasks: TaskTracker,
+    /// Passes a new socket to the task that accepts connections.
+    replacements: mpsc::UnboundedSender<(SocketFile, UnixListener)>,
 }
 
 impl Listener {
@@ -34,15 +37,24 @@ impl Listener {
     where
         F: Future<Output = io::Result<()>> + Send + 'static,
     {
-        let (socket_file, listener) = SocketFile::bind(path)?;
-        let listener = UnixListener::from_std(listener)?;
+        let (mut socket_file, mut listener) = bind_socket(path)?;
+        let (replacements, mut replacement_receiver) = mpsc::unbounded_channel();
         let (path, shutdown, tasks) = (socket_file.path().to_owned(), CancellationToken::new(), TaskTracker::new());
-        let result = Self { path, shutdown: shutdown.clone(), tasks: tasks.clone() };
+        let result = Self { path, shutdown: shutdown.clone(), tasks: tasks.clone(), replacements };
         result.tasks.spawn(async move {
             let permits = Arc::new(Semaphore::new(MAX_CONNECTION_COUNT));
             let accept_connections = async {
-                while let Ok(permit) = permits.clone().acquire_owned().await {
-                    let connection = serve_connection(accept_stream(&listener).await, shutdown.clone());
+                loop {
+                    let accept = async { (permits.clone().acquire_owned().await, accept_stream(&listener).await) };
+                    let (permit, stream) = tokio::select! {
+                        accepted = accept => accepted,
+                        Some((new_file, new_listener)) = replacement_receiver.recv() => {
+                            socket_file.replace_with(new_file);
+                            listener = new_listener;
+                            continue;
+                        }
+                    };
+                    let connection = serve_connection(stream, shutdown.clone());
                     let path = socket_file.path().to_owned();
                     tasks.spawn(async move {
                         log_connection_end(&path, connection.await);
@@ -63,6 +75,14 @@ impl Listener {
         &self.path
     }
 
+    /// Listens again if the socket's file has been deleted. Existing connections are not affected.
+    pub fn restore_socket(&self) -> io::Result<()> {
+        if self.path.metadata().is_ok_and(|metadata| metadata.file_type().is_socket()) {
+            return Ok(());
+        }
+        self.replacements.send(bind_socket(&self.path)?).map_err(|_| io::Error::other("the export is closed"))
+    }
+
     /// Removes the socket and waits until every connection has ended. Idempotent and cancel-safe.
     pub async fn close(&self) {
         self.shutdown.cancel();
@@ -74,6 +94,11 @@ impl Drop for Listener {
     fn drop(&mut self) {
         self.shutdown.cancel();
     }
+}
+
+fn bind_socket(path: &Path) -> io::Result<(SocketFile, UnixListener)> {
+    let (socket_file, listener) = SocketFile::bind(path)?;
+    Ok((socket_file, UnixListener::from_std(listener)?))
 }
 
 async fn accept_stream(listener: &UnixListener) -> UnixStream {

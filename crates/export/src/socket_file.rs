@@ -47,6 +47,13 @@ impl SocketFile {
         Ok((file, socket.into()))
     }
 
+    /// Replaces this file, which has been deleted, with `successor` at the same path.
+    pub fn replace_with(&mut self, successor: Self) {
+        // Dropping `self` with its path would remove the file of `successor`.
+        self.path.clear();
+        *self = successor;
+    }
+
     /// The absolute path.
     pub fn path(&self) -> &Path {
         &self.path

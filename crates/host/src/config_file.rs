@@ -9,9 +9,11 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, anyhow, bail};
 use clap::builder::Resettable;
 use clap::parser::ValueSource;
-use clap::{Arg, ArgMatches, Args, Command, FromArgMatches};
+use clap::{Arg, ArgAction, ArgMatches, Args, Command, FromArgMatches};
 
-use crate::settings::Settings;
+use crate::settings::{Settings, TUNING_HEADING};
+
+const HELP_TUNING_FLAG: &str = "help-tuning";
 
 /// The arguments of `wakedisk host`, before the configuration file is read.
 #[derive(Debug, Clone)]
@@ -27,8 +29,15 @@ impl Args for HostArgs {
             .help(
                 "TOML file with these flags' names as keys. Flags override the environment, which overrides the file",
             );
+        let help_tuning = Arg::new(HELP_TUNING_FLAG)
+            .long(HELP_TUNING_FLAG)
+            .action(ArgAction::SetTrue)
+            .help("Print the engine's tuning options, which a host does not normally need");
         // The file can supply a required setting, so `load_settings` checks those.
-        Settings::augment_args(command.arg(config)).mut_args(|arg| arg.required(false).requires(Resettable::Reset))
+        Settings::augment_args(command.arg(config).arg(help_tuning.display_order(usize::MAX))).mut_args(|arg| {
+            let is_hidden = is_tuning_option(&arg);
+            arg.required(false).requires(Resettable::Reset).hide(is_hidden)
+        })
     }
 
     fn augment_args_for_update(command: Command) -> Command {
@@ -48,6 +57,20 @@ impl FromArgMatches for HostArgs {
 }
 
 impl HostArgs {
+    /// Returns the text to print instead of running, if `--help-tuning` was given.
+    pub fn get_tuning_help(&self) -> Option<String> {
+        self.0.get_flag(HELP_TUNING_FLAG).then(|| {
+            let settings = Settings::augment_args(Command::new("host"));
+            let options = settings.get_arguments().filter(|arg| is_tuning_option(arg));
+            Command::new("host")
+                .disable_help_flag(true)
+                .help_template("{all-args}")
+                .args(options)
+                .render_help()
+                .to_string()
+        })
+    }
+
     pub(crate) fn load_settings(&self) -> anyhow::Result<Settings> {
         let Some(path) = self.0.get_one::<PathBuf>("config") else { return self.merge_values(BTreeMap::new()) };
         let settings = read_values(path).and_then(|values| self.merge_values(values));
@@ -79,7 +102,7 @@ impl HostArgs {
         }
         match file_values.keys().next().map(String::as_str) {
             Some("token") => bail!("the token is not a setting: use token-file, or set WAKEDISK_TOKEN"),
-            Some(key) => bail!("unknown setting {key:?}; `wakedisk host --help` lists the settings"),
+            Some(key) => bail!("unknown setting {key:?}; `wakedisk host --help` and `--help-tuning` list the settings"),
             None => {}
         }
         let matches = command.try_get_matches_from(flags).map_err(|error| {
@@ -88,6 +111,10 @@ impl HostArgs {
         })?;
         Ok(Settings::from_arg_matches(&matches)?)
     }
+}
+
+fn is_tuning_option(arg: &Arg) -> bool {
+    arg.get_help_heading() == Some(TUNING_HEADING)
 }
 
 /// Returns the file's values as text, by flag name.

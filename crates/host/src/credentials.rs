@@ -20,6 +20,10 @@ const POLL_INTERVAL: Duration = Duration::from_secs(2);
 pub struct AcceptedTokens(RwLock<Vec<String>>);
 
 impl AcceptedTokens {
+    pub fn new(tokens: Vec<String>) -> Arc<Self> {
+        Arc::new(Self(RwLock::new(tokens)))
+    }
+
     pub fn contains(&self, token: &str) -> bool {
         self.0.read().iter().any(|expected| token.as_bytes().ct_eq(expected.as_bytes()).into())
     }
@@ -41,16 +45,16 @@ pub struct Credentials {
 impl Credentials {
     pub async fn load(settings: &Settings) -> anyhow::Result<Self> {
         let file_contents = read_files(settings).await;
-        let tokens = Arc::new(AcceptedTokens(RwLock::new(settings.load_tokens().await?)));
+        let tokens = AcceptedTokens::new(settings.load_tokens().await?);
         Ok(Self { tokens, tls_config: load_tls_config(settings).await?, file_contents })
     }
 
     /// Reloads on `hangup`, and whenever a file differs from the one in use. Never returns.
-    pub async fn reload_on_change(mut self, daemon: Arc<Daemon>, mut hangup: Signal) {
+    pub async fn reload_on_change(mut self, daemon: Arc<Daemon>, settings: Settings, mut hangup: Signal) {
         loop {
             let is_requested = tokio::time::timeout(POLL_INTERVAL, hangup.recv()).await.is_ok();
-            if is_requested || read_files(&daemon.settings).await != self.file_contents {
-                match self.reload(&daemon).await {
+            if is_requested || read_files(&settings).await != self.file_contents {
+                match self.reload(&daemon, &settings).await {
                     Ok(()) => tracing::info!("reloaded the API tokens and TLS files"),
                     Err(error) => {
                         tracing::error!(error = format!("{error:#}"), "keeping the previous API tokens and TLS files");
@@ -61,8 +65,8 @@ impl Credentials {
     }
 
     /// Changes nothing unless every file is valid.
-    async fn reload(&mut self, daemon: &Daemon) -> anyhow::Result<()> {
-        let loaded = Self::load(&daemon.settings).await?;
+    async fn reload(&mut self, daemon: &Daemon, settings: &Settings) -> anyhow::Result<()> {
+        let loaded = Self::load(settings).await?;
         daemon.peers.replace_credentials(&loaded.tokens.get_first())?;
         if let (Some(current), Some(loaded)) = (&self.tls_config, loaded.tls_config) {
             current.reload_from_config(loaded.get_inner());

@@ -1,13 +1,21 @@
 //! The exports of one host, and the operations that open and close them.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
+use anyhow::Context;
 use futures::future::join_all;
 use parking_lot::Mutex;
-use wakedisk_api::{Attachment, ErrorKind, Host, HostState, Limits, Protocol, WakeRequest};
-use wakedisk_engine::{AttachmentId, Disk, DiskInfo, DiskName, Engine, EngineError, RequestScope, WakeMode};
+use tokio::sync::Semaphore;
+use tokio::time::Instant;
+use wakedisk_api::{Attachment, ErrorKind, Host, HostState, Limits, Protocol, Transport, WakeRequest};
+use wakedisk_cache::Cache;
+use wakedisk_engine::{
+    AttachmentId, Dependencies, Disk, DiskInfo, DiskName, Engine, EngineConfig, EngineError, RequestScope, WakeMode,
+};
+use wakedisk_store::{Backend, Environment};
 
 use crate::error::{HostError, HostResult};
 use crate::export::Export;
@@ -15,36 +23,64 @@ use crate::metered_device::MeteredDevice;
 use crate::metrics::Metrics;
 use crate::peers::PeerClients;
 use crate::placement::HostDirectory;
-use crate::settings::Settings;
-use crate::socket_directory::SocketDirectory;
+use crate::sockets::Sockets;
 use crate::transfers::Transfers;
 
 /// How long the client of a lost disk stays connected, so that its requests get errors instead of a disconnection.
 const LOST_EXPORT_LINGER: Duration = Duration::from_secs(60);
+/// A check of the socket directory that takes longer than this has failed.
+const SOCKET_CHECK_TIMEOUT: Duration = Duration::from_secs(10);
+/// The most gc and fsck requests that run at once.
+pub const MAX_MAINTENANCE_JOB_COUNT: usize = 4;
+
+pub struct DaemonConfig {
+    pub engine: EngineConfig,
+    /// Identifies the store in resume records.
+    pub store_name: String,
+    pub api_timeout: Duration,
+    pub tls_ca: Option<PathBuf>,
+    pub max_awake_disks: usize,
+    pub default_limits: Limits,
+}
+
+/// Everything through which the daemon reaches the outside, so that the simulator can replace it.
+pub struct DaemonDependencies {
+    pub backend: Arc<dyn Backend>,
+    pub cache: Arc<Cache>,
+    pub environment: Arc<dyn Environment>,
+    pub sockets: Arc<dyn Sockets>,
+    /// Replaces HTTP for requests to other hosts.
+    pub transport: Option<Arc<dyn Transport>>,
+}
 
 pub struct Daemon {
     pub name: String,
     pub api_url: String,
     /// Tells this process's clock from any other.
     pub clock_id: u64,
-    pub settings: Settings,
+    pub config: DaemonConfig,
+    /// The source of all tasks and randomness.
+    pub environment: Arc<dyn Environment>,
     pub engine: Arc<Engine>,
     pub peers: Arc<PeerClients>,
-    pub sockets: SocketDirectory,
+    pub sockets: Arc<dyn Sockets>,
     pub hosts: HostDirectory,
     pub metrics: Metrics,
     pub transfers: Transfers,
-    pub state: Mutex<State>,
+    pub maintenance_permits: Arc<Semaphore>,
+    state: Mutex<State>,
 }
 
 #[derive(Default)]
-pub struct State {
-    exports: HashMap<DiskName, Arc<Export>>,
+struct State {
+    exports: BTreeMap<DiskName, Arc<Export>>,
     /// Has an entry only while an operation on that disk runs or waits.
-    disk_locks: HashMap<DiskName, Arc<tokio::sync::Mutex<()>>>,
+    disk_locks: BTreeMap<DiskName, Arc<tokio::sync::Mutex<()>>>,
     /// Wakes that were admitted and have no export yet.
     pending_wake_count: usize,
     is_shutting_down: bool,
+    /// Why the latest check of `sockets` failed.
+    socket_error: Option<String>,
 }
 
 /// Runs a closure when dropped.
@@ -57,6 +93,48 @@ impl<F: FnMut()> Drop for DropGuard<F> {
 }
 
 impl Daemon {
+    /// Starts the engine. `token` is sent to other hosts.
+    pub async fn start(
+        config: DaemonConfig,
+        token: &str,
+        dependencies: DaemonDependencies,
+    ) -> anyhow::Result<Arc<Self>> {
+        let DaemonDependencies { backend, cache, environment, sockets, transport } = dependencies;
+        let peers = Arc::new(PeerClients::new(&config, token, transport)?);
+        let dependencies = Dependencies { backend, cache, environment: environment.clone(), peers: peers.clone() };
+        let engine = Engine::start(config.engine.clone(), dependencies).await;
+        Ok(Arc::new(Self {
+            engine: engine.with_context(|| format!("cannot use {}", config.store_name))?,
+            name: config.engine.host_name.clone(),
+            api_url: config.engine.api_url.clone(),
+            clock_id: environment.generate_random(),
+            config,
+            environment,
+            peers,
+            sockets,
+            hosts: HostDirectory::default(),
+            metrics: Metrics::new(),
+            transfers: Transfers::default(),
+            maintenance_permits: Arc::new(Semaphore::new(MAX_MAINTENANCE_JOB_COUNT)),
+            state: Mutex::default(),
+        }))
+    }
+
+    /// Checks that a new export would work, and keeps the result for [`Self::get_host`].
+    pub async fn check_sockets(&self) -> HostResult<()> {
+        let error = match tokio::time::timeout(SOCKET_CHECK_TIMEOUT, self.sockets.check_usable()).await {
+            Ok(result) => result.err().map(|error| format!("{error:#}")),
+            Err(_) => Some(format!("--socket-dir did not respond within {SOCKET_CHECK_TIMEOUT:?}")),
+        };
+        if std::mem::replace(&mut self.state.lock().socket_error, error.clone()) != error {
+            match &error {
+                Some(error) => tracing::error!(error, "refusing wakes"),
+                None => tracing::info!("accepting wakes again"),
+            }
+        }
+        error.map_or(Ok(()), |message| Err(HostError::new(ErrorKind::HostUnavailable, message)))
+    }
+
     /// Runs `operation` when no other operation on the disk `name` runs. Once started, it finishes even if this
     /// future is dropped, so a timeout or a disconnected client cannot leave a disk open without its export.
     pub async fn run_exclusively<T, F>(
@@ -78,12 +156,12 @@ impl Daemon {
         let lock = self.state.lock().disk_locks.entry(name.clone()).or_default().clone();
         let lock_guard = lock.lock_owned().await;
         let (engine, operation) = (self.engine.clone(), operation(self.clone(), name.clone()));
-        tokio::spawn(RequestScope::propagate_to(async move {
+        let task = self.environment.run_detached(RequestScope::propagate_to(async move {
             let _guards = (lock_guard, entry_guard);
             engine.check_request_scope()?;
             operation.await
-        }))
-        .await?
+        }));
+        task.await
     }
 
     pub fn get_export(&self, name: &DiskName) -> Option<Arc<Export>> {
@@ -91,7 +169,7 @@ impl Daemon {
     }
 
     pub fn get_host(&self) -> Host {
-        let error = self.engine.get_store_error().or_else(|| self.sockets.get_error());
+        let error = self.engine.get_store_error().or_else(|| self.state.lock().socket_error.clone());
         let state = self.state.lock();
         Host {
             name: self.name.clone(),
@@ -115,17 +193,21 @@ impl Daemon {
             let start = Instant::now();
             let _admission = daemon.admit_wake(&name)?;
             if daemon.get_export(&name).is_none() {
-                daemon.sockets.check_usable()?;
+                daemon.check_sockets().await?;
             }
             let disk = daemon.engine.wake_disk_if(&name, mode, expected_version).await?;
             let export = match daemon.get_export(&name) {
                 Some(export) if Arc::ptr_eq(export.disk(), &disk) && !export.is_closed() => {
+                    let restoration = export.socket.clone().restore_file().await;
+                    restoration.map_err(|error| {
+                        HostError::new(ErrorKind::Conflict, format!("disk {name} is awake without a socket: {error:#}"))
+                    })?;
                     daemon.engine.check_request_scope()?;
                     update_export(&export, protocol, limits)?;
                     export
                 }
                 _ => {
-                    let limits = merge_limits(limits, daemon.settings.get_default_limits());
+                    let limits = merge_limits(limits, daemon.config.default_limits);
                     let export = daemon.open_export(disk, protocol, limits).await?;
                     daemon.metrics.wake_duration.observe(start.elapsed().as_secs_f64());
                     export
@@ -140,7 +222,7 @@ impl Daemon {
     fn admit_wake(&self, name: &DiskName) -> HostResult<impl Sized + use<'_>> {
         let mut state = self.state.lock();
         let added_count = usize::from(!state.exports.contains_key(name));
-        let max_count = self.settings.max_awake_disks;
+        let max_count = self.config.max_awake_disks;
         let refusal = if state.is_shutting_down {
             "is shutting down".to_owned()
         } else if self.engine.is_draining() {
@@ -162,17 +244,20 @@ impl Daemon {
         limits: Limits,
     ) -> HostResult<Arc<Export>> {
         let name = disk.name().clone();
-        let socket_path = self.sockets.get_socket_path(disk.attachment_id());
-        let export = match Export::bind(MeteredDevice::new(disk, limits, &self.metrics), protocol, socket_path) {
+        let export = match Export::bind(&*self.sockets, MeteredDevice::new(disk, limits, &self.metrics), protocol).await
+        {
             Ok(export) => Arc::new(export),
             Err(error) => {
                 self.engine.sleep_disk(&name).await?;
-                return Err(HostError::new(ErrorKind::HostUnavailable, format!("cannot export disk {name}: {error}")));
+                return Err(HostError::new(
+                    ErrorKind::HostUnavailable,
+                    format!("cannot export disk {name}: {error:#}"),
+                ));
             }
         };
         tracing::info!(disk = %name, epoch = export.disk().get_status().epoch, %protocol, "disk is awake");
         self.state.lock().exports.insert(name, export.clone());
-        tokio::spawn(self.clone().remove_export_when_closed(export.clone()));
+        self.environment.spawn(self.clone().remove_export_when_closed(export.clone()));
         Ok(export)
     }
 
@@ -182,8 +267,8 @@ impl Daemon {
         if !export.is_closed() {
             tracing::error!(disk = %export.disk().name(), reason, "export failed permanently");
             self.metrics.lost_exports.inc();
-            if let Err(error) = std::fs::remove_file(&export.socket_path) {
-                tracing::warn!(path = %export.socket_path.display(), %error, "cannot remove the socket");
+            if let Err(error) = export.socket.clone().remove_file().await {
+                tracing::warn!(path = %export.socket.path().display(), %error, "cannot remove the socket");
             }
             tokio::time::sleep(LOST_EXPORT_LINGER).await;
             export.close().await;
@@ -208,8 +293,8 @@ impl Daemon {
             epoch: status.epoch,
             generation: status.generation,
             protocol: export.protocol,
-            uri: export.uri().to_owned(),
-            socket_path: export.socket_path.clone(),
+            uri: export.socket.uri().to_owned(),
+            socket_path: export.socket.path().to_owned(),
         }
     }
 
@@ -304,7 +389,6 @@ fn merge_limits(limits: Limits, fallback: Limits) -> Limits {
 
 /// Applies a repeated wake to the existing `export`.
 fn update_export(export: &Export, protocol: Protocol, limits: Limits) -> HostResult<()> {
-    export.check_socket()?;
     if export.protocol != protocol {
         let (name, current) = (export.disk().name(), export.protocol);
         let message =

@@ -66,12 +66,6 @@ impl From<EngineError> for HostError {
     }
 }
 
-impl From<tokio::task::JoinError> for HostError {
-    fn from(error: tokio::task::JoinError) -> Self {
-        Self::new(ErrorKind::Internal, error.to_string())
-    }
-}
-
 impl IntoResponse for HostError {
     fn into_response(self) -> Response {
         let error = self.into_api_error();

@@ -1,63 +1,30 @@
 //! One awake disk and the socket that serves it.
 
-use std::io;
-use std::os::unix::fs::FileTypeExt;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use wakedisk_api::{ErrorKind, ExportStatus, Limits, Protocol};
+use wakedisk_api::{ExportStatus, Limits, Protocol};
 use wakedisk_engine::Disk;
 
-use crate::error::{HostError, HostResult};
 use crate::metered_device::MeteredDevice;
-use crate::resume_record::RecordReservation;
-
-enum Server {
-    Nbd(wakedisk_nbd::Server),
-    Vhost(wakedisk_vhost::Server),
-}
+use crate::sockets::{GuestSocket, Sockets};
 
 pub struct Export {
     pub device: Arc<MeteredDevice>,
     pub protocol: Protocol,
-    pub socket_path: PathBuf,
-    pub reservation: RecordReservation,
-    server: Server,
+    pub socket: Arc<dyn GuestSocket>,
     is_closed: AtomicBool,
 }
 
 impl Export {
-    pub fn bind(device: MeteredDevice, protocol: Protocol, socket_path: PathBuf) -> io::Result<Self> {
-        let reservation = RecordReservation::create(&socket_path)?;
+    pub async fn bind(sockets: &dyn Sockets, device: MeteredDevice, protocol: Protocol) -> anyhow::Result<Self> {
         let device = Arc::new(device);
-        let name = device.disk.name().as_str();
-        let server = match protocol {
-            Protocol::Nbd => Server::Nbd(wakedisk_nbd::Server::bind(&socket_path, name, device.clone())?),
-            Protocol::VhostUserBlk => Server::Vhost(wakedisk_vhost::Server::bind(&socket_path, name, device.clone())?),
-        };
-        Ok(Self { device, protocol, socket_path, reservation, server, is_closed: AtomicBool::new(false) })
+        let socket = sockets.bind_socket(device.disk.clone(), device.clone(), protocol).await?;
+        Ok(Self { device, protocol, socket, is_closed: AtomicBool::new(false) })
     }
 
     pub fn disk(&self) -> &Arc<Disk> {
         &self.device.disk
-    }
-
-    pub fn uri(&self) -> &str {
-        match &self.server {
-            Server::Nbd(server) => server.uri(),
-            Server::Vhost(server) => server.uri(),
-        }
-    }
-
-    /// Fails if the socket's file is gone. Existing connections still work then.
-    pub fn check_socket(&self) -> HostResult<()> {
-        if self.socket_path.metadata().is_ok_and(|metadata| metadata.file_type().is_socket()) {
-            return Ok(());
-        }
-        let (name, path) = (self.disk().name(), self.socket_path.display());
-        let message = format!("disk {name} is awake, but its socket {path} was deleted: sleep it, then wake it again");
-        Err(HostError::new(ErrorKind::Conflict, message))
     }
 
     /// Whether [`Self::close`] has been called.
@@ -69,17 +36,14 @@ impl Export {
     pub async fn close(&self) {
         self.is_closed.store(true, Ordering::Release);
         self.device.limiter.set_limits(Limits::default());
-        match &self.server {
-            Server::Nbd(server) => server.close().await,
-            Server::Vhost(server) => server.close().await,
-        }
+        self.socket.close().await;
     }
 
     pub fn get_status(&self) -> ExportStatus {
         let status = self.disk().get_status();
         ExportStatus {
             protocol: self.protocol,
-            uri: self.uri().to_owned(),
+            uri: self.socket.uri().to_owned(),
             limits: self.device.limiter.get_limits(),
             durable_generation: status.durable_generation,
             checkpoint_generation: status.checkpoint_generation,

@@ -18,9 +18,16 @@ mod routes;
 mod settings;
 mod signals;
 mod socket_directory;
+mod sockets;
 mod timeouts;
 mod transfers;
+mod unix_sockets;
 
 pub use config_file::HostArgs;
+pub use credentials::AcceptedTokens;
+pub use daemon::{Daemon, DaemonConfig, DaemonDependencies};
 pub use process::run;
+pub use restart::{resume_export, shut_down};
+pub use routes::build_router;
 pub use signals::TerminationSignals;
+pub use sockets::{GuestSocket, Sockets};

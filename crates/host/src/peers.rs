@@ -1,16 +1,16 @@
 //! Clients of the other hosts' APIs.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
 use axum::body::Bytes;
 use parking_lot::Mutex;
-use wakedisk_api::{ApiError, Client, ClientOptions, ErrorKind, SleepQuery};
+use wakedisk_api::{ApiError, Client, ClientOptions, ErrorKind, SleepQuery, Transport};
 use wakedisk_engine::{AttachmentId, DiskName, LogId, Peer, Peers};
 
-use crate::daemon::Daemon;
-use crate::settings::Settings;
+use crate::daemon::{Daemon, DaemonConfig};
 
 /// How long a takeover waits for another host to answer a probe. A host that does is given time for the request.
 const TAKEOVER_PROBE_TIMEOUT: Duration = Duration::from_millis(300);
@@ -33,9 +33,9 @@ pub struct PeerClients {
 }
 
 impl PeerClients {
-    pub fn new(settings: &Settings, own_url: &str, token: &str) -> Result<Self, ApiError> {
-        let timeout = settings.api_timeout + FORWARDING_MARGIN;
-        let options = ClientOptions { tls_ca: settings.tls_ca.clone(), timeout };
+    pub fn new(config: &DaemonConfig, token: &str, transport: Option<Arc<dyn Transport>>) -> Result<Self, ApiError> {
+        let (own_url, timeout) = (&config.engine.api_url, config.api_timeout + FORWARDING_MARGIN);
+        let options = ClientOptions { tls_ca: config.tls_ca.clone(), timeout, transport };
         // Reports an unusable `tls_ca` at start.
         Client::with_options(own_url, token, &options)?;
         Ok(Self {

@@ -1,11 +1,14 @@
 //! The health of the other hosts, and the choice of a host for `wake --on`.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use futures::future::join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
+use tokio::time::Instant;
 use wakedisk_api::{ApiError, Attachment, ErrorKind, Host, HostState, WakeRequest};
 use wakedisk_engine::{DiskName, HostInfo, LogId};
 
@@ -88,7 +91,7 @@ impl Daemon {
         let mut hosts: Vec<_> = candidates.take_until(tokio::time::sleep(PROBE_GRACE)).collect().await;
         hosts.push(first);
         // Concurrent wakes see the same counts, and must not all choose the same one of several equal hosts.
-        hosts.shuffle(&mut rand::rng());
+        hosts.shuffle(&mut SmallRng::seed_from_u64(self.environment.generate_random()));
         hosts.sort_by_key(|(host, _)| (host.state != HostState::Healthy, host.awake_disk_count));
         hosts
     }
@@ -168,7 +171,7 @@ impl Daemon {
         for max_age in [MAX_LISTING_AGE, Duration::ZERO] {
             let hosts = self.list_registered_hosts(max_age).await?;
             let mut hosts = group_logs_by_host(&hosts);
-            hosts.shuffle(&mut rand::rng());
+            hosts.shuffle(&mut SmallRng::seed_from_u64(self.environment.generate_random()));
             for sample in hosts.chunks(SAMPLE_SIZE) {
                 for (host, log_id) in self.rank_hosts(sample).await {
                     match self.wake_at_url(&host.api_url, log_id, name, request).await {

@@ -9,17 +9,15 @@ use anyhow::{Context, bail};
 use tokio::net::TcpSocket;
 use tokio::signal::unix::{SignalKind, signal};
 use wakedisk_cache::{Cache, FileStorage};
-use wakedisk_engine::{Dependencies, Engine};
 use wakedisk_store::{S3Backend, S3Options, SystemEnvironment};
 
 use crate::api_server::serve_api;
 use crate::credentials::Credentials;
-use crate::daemon::Daemon;
-use crate::metrics::Metrics;
-use crate::peers::PeerClients;
+use crate::daemon::{Daemon, DaemonConfig, DaemonDependencies};
 use crate::settings::Settings;
 use crate::signals::TerminationSignals;
 use crate::socket_directory::SocketDirectory;
+use crate::unix_sockets::UnixSockets;
 use crate::{HostArgs, restart, routes};
 
 /// Thousands of wakes can arrive at once. The kernel caps this at `net.core.somaxconn`.
@@ -49,10 +47,10 @@ pub async fn run(args: HostArgs) -> anyhow::Result<()> {
 
     let token = tokens.get_first();
     let daemon = tokio::select! {
-        result = start_daemon(settings, address, &token) => result?,
+        result = start_daemon(&settings, address, &token) => result?,
         name = signals.receive() => bail!("interrupted by {name} during start-up"),
     };
-    tokio::spawn(credentials.reload_on_change(daemon.clone(), hangup));
+    tokio::spawn(credentials.reload_on_change(daemon.clone(), settings.clone(), hangup));
     tokio::spawn(monitor_socket_directory(daemon.clone()));
     if let Ok(result) = tokio::time::timeout(RESUME_WAIT, tokio::spawn(restart::resume_exports(daemon.clone()))).await {
         result??;
@@ -62,7 +60,7 @@ pub async fn run(args: HostArgs) -> anyhow::Result<()> {
     let mut server = tokio::spawn(serve_api(listener, tls_config, router, handle.clone(), wakedisk_api::IDLE_TIMEOUT));
     tracing::info!(host = daemon.name, api_url = daemon.api_url, version = env!("CARGO_PKG_VERSION"), "host is ready");
     // Nobody may be reading standard output, so the write can fail or block.
-    let line = format!("listening on {}\n", daemon.settings.format_url(address));
+    let line = format!("listening on {}\n", settings.format_url(address));
     tokio::task::spawn_blocking(move || std::io::stdout().write_all(line.as_bytes()));
 
     let server_result = tokio::select! {
@@ -83,34 +81,24 @@ pub async fn run(args: HostArgs) -> anyhow::Result<()> {
     .context("the API server failed")
 }
 
-async fn start_daemon(settings: Settings, address: SocketAddr, token: &str) -> anyhow::Result<Arc<Daemon>> {
+async fn start_daemon(settings: &Settings, address: SocketAddr, token: &str) -> anyhow::Result<Arc<Daemon>> {
     let (name, api_url) = (settings.get_host_name(address), settings.get_advertised_url(address)?);
     let mut store_options = S3Options::from_environment();
     store_options.use_instance_credentials = settings.instance_credentials;
     let backend = Arc::new(S3Backend::new(&settings.store, &store_options)?);
-    let peers = Arc::new(PeerClients::new(&settings, &api_url, token)?);
-    let sockets = SocketDirectory::open(&settings.socket_dir)?;
-    let cache = Arc::new(open_cache(&settings).await?);
+    let sockets = Arc::new(UnixSockets::new(SocketDirectory::open(&settings.socket_dir)?));
+    let cache = Arc::new(open_cache(settings).await?);
 
-    let config = settings.engine.to_config(name.clone(), api_url.clone());
-    let dependencies =
-        Dependencies { backend, cache, environment: Arc::new(SystemEnvironment::new()), peers: peers.clone() };
-    let engine = Engine::start(config, dependencies).await.with_context(|| format!("cannot use {}", settings.store))?;
-    let (hosts, transfers, state, metrics) =
-        (Default::default(), Default::default(), Default::default(), Metrics::new());
-    Ok(Arc::new(Daemon {
-        name,
-        api_url,
-        clock_id: rand::random(),
-        settings,
-        engine,
-        peers,
-        sockets,
-        hosts,
-        metrics,
-        transfers,
-        state,
-    }))
+    let config = DaemonConfig {
+        engine: settings.engine.to_config(name, api_url),
+        store_name: settings.describe_store(),
+        api_timeout: settings.api_timeout,
+        tls_ca: settings.tls_ca.clone(),
+        max_awake_disks: settings.max_awake_disks,
+        default_limits: settings.get_default_limits(),
+    };
+    let environment = Arc::new(SystemEnvironment::new());
+    Daemon::start(config, token, DaemonDependencies { backend, cache, environment, sockets, transport: None }).await
 }
 
 async fn open_cache(settings: &Settings) -> anyhow::Result<Cache> {
@@ -127,8 +115,7 @@ async fn open_cache(settings: &Settings) -> anyhow::Result<Cache> {
 /// Keeps the host's state current while no wake arrives.
 async fn monitor_socket_directory(daemon: Arc<Daemon>) {
     loop {
-        let daemon = daemon.clone();
-        let _ = tokio::task::spawn_blocking(move || daemon.sockets.check_usable()).await;
+        let _ = daemon.check_sockets().await;
         tokio::time::sleep(SOCKET_CHECK_INTERVAL).await;
     }
 }

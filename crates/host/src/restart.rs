@@ -3,8 +3,6 @@
 //! A record states that every write that the guest saw complete is durable. It is therefore written only after a
 //! successful sleep, and removed before the guest can write again.
 
-use std::fs;
-use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::Context;
@@ -16,7 +14,7 @@ use wakedisk_engine::{AttachmentId, DiskName, WakeMode};
 use crate::daemon::Daemon;
 use crate::error::{HostError, HostResult};
 use crate::export::Export;
-use crate::resume_record::{RECORD_EXTENSION, RESERVATION_EXTENSION, ResumeRecord};
+use crate::resume_record::ResumeRecord;
 
 /// Makes every completed write durable, releases every disk and retires the host.
 pub async fn shut_down(daemon: &Arc<Daemon>) -> anyhow::Result<()> {
@@ -45,37 +43,36 @@ async fn suspend_export(daemon: Arc<Daemon>, export: Arc<Export>) -> HostResult<
         disk: disk.name().to_string(),
         protocol: export.protocol,
         limits,
-        store: Some(daemon.settings.describe_store()),
+        store: Some(daemon.config.store_name.clone()),
         generation: Some(info.generation),
     };
-    let result = daemon.sockets.restore().and_then(|()| Ok(export.reservation.save_record(&record)?));
+    let result =
+        export.socket.clone().save_record(serde_json::to_string(&record).expect("records always serialize")).await;
     result.map_err(|error| HostError::new(ErrorKind::Internal, format!("cannot save the resume record: {error:#}")))
 }
 
 /// Serves again the disks that the previous process suspended, unless they have been woken or changed since.
 pub async fn resume_exports(daemon: Arc<Daemon>) -> anyhow::Result<()> {
-    let records = daemon.sockets.list_files(RECORD_EXTENSION).context("cannot list --socket-dir")?;
+    let records = daemon.sockets.list_records().await?;
     let daemon = &daemon;
-    join_all(records.into_iter().map(async |(attachment_id, path)| {
-        if let Err(error) = resume_export(daemon, attachment_id, path.clone()).await {
-            tracing::warn!(record = %path.display(), error = format!("{error:#}"), "disk was not resumed");
+    join_all(records.into_iter().map(async |attachment_id| {
+        if let Err(error) = resume_export(daemon, attachment_id).await {
+            tracing::warn!(%attachment_id, error = format!("{error:#}"), "disk was not resumed");
         }
     }))
     .await;
     Ok(())
 }
 
-async fn resume_export(daemon: &Arc<Daemon>, attachment_id: AttachmentId, path: PathBuf) -> anyhow::Result<()> {
-    let record: ResumeRecord = serde_json::from_slice(&fs::read(&path)?)?;
-    let store = daemon.settings.describe_store();
-    if let Some(expected) = record.store.as_ref().filter(|expected| **expected != store) {
+pub async fn resume_export(daemon: &Arc<Daemon>, attachment_id: AttachmentId) -> anyhow::Result<()> {
+    let record: ResumeRecord = serde_json::from_str(&daemon.sockets.read_record(attachment_id).await?)?;
+    let store = &daemon.config.store_name;
+    if let Some(expected) = record.store.as_ref().filter(|expected| *expected != store) {
         anyhow::bail!("disk {} is in {expected}, not in {store}: restart with that store to resume it", record.disk);
     }
     let name: DiskName = record.disk.parse().map_err(|error| anyhow::anyhow!("{error}"))?;
-    // If the process is killed from here on, its successor finds no record and the guest is refused. Renaming passes
-    // the record's space on to the new export.
-    let reservation_path = path.with_extension(RESERVATION_EXTENSION);
-    fs::rename(&path, &reservation_path)?;
+    // If the process is killed from here on, its successor finds no record and the guest is refused.
+    daemon.sockets.claim_record(attachment_id).await?;
     let resumption = daemon.run_exclusively(&name, async move |daemon, name| {
         let generation = daemon.engine.get_disk_info(&name).await?.generation;
         if daemon.get_export(&name).is_some() || record.generation.is_some_and(|expected| expected != generation) {
@@ -84,6 +81,10 @@ async fn resume_export(daemon: &Arc<Daemon>, attachment_id: AttachmentId, path: 
         let disk = daemon.engine.wake_disk(&name, WakeMode::Resume(attachment_id)).await?;
         daemon.open_export(disk, record.protocol, record.limits).await.map(drop)
     });
-    let result = resumption.await.inspect_err(|_| drop(fs::remove_file(&reservation_path)));
+    let result = resumption.await;
+    if result.is_err() {
+        // The next process releases space that remains reserved.
+        let _ = daemon.sockets.release_record(attachment_id).await;
+    }
     result.map_err(HostError::into_api_error).with_context(|| format!("disk {name}"))
 }

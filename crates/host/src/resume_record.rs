@@ -37,8 +37,8 @@ impl RecordReservation {
         Ok(reservation)
     }
 
-    pub fn save_record(&self, record: &ResumeRecord) -> io::Result<()> {
-        self.overwrite_file(&serde_json::to_string(record)?)?;
+    pub fn save_record(&self, text: &str) -> io::Result<()> {
+        self.overwrite_file(text)?;
         fs::rename(&self.path, self.path.with_extension(RECORD_EXTENSION))
     }
 

@@ -13,6 +13,10 @@ use wakedisk_api::{
     read_token_variable, trim_setting, validate_token,
 };
 use wakedisk_engine::{Codec, EngineConfig, GcConfig};
+use wakedisk_store::S3Options;
+
+/// The heading of the settings that only `--help-tuning` lists.
+pub const TUNING_HEADING: &str = "Engine tuning";
 
 #[derive(Debug, Clone, clap::Args)]
 pub struct Settings {
@@ -86,15 +90,17 @@ pub struct Settings {
 }
 
 #[derive(Debug, Clone, clap::Args)]
-#[command(next_help_heading = "Engine")]
+#[command(next_help_heading = TUNING_HEADING)]
 pub struct EngineSettings {
     /// Maximum of written data held in memory. Beyond it, writes wait
     #[arg(long, env = "WAKEDISK_MEMORY_LIMIT", value_name = "SIZE", value_parser = parse_size_in(1 << 20..=1 << 40))]
     #[arg(default_value = format_exact_size(EngineConfig::default().memory_limit))]
+    #[arg(help_heading = "Limits")]
     memory_limit: u64,
     // Off by default: see `EngineConfig::request_deadline` and journal/safe-defaults.md.
     /// Fail a guest request that has waited this long. One failed flush makes ext4 read-only [default: wait]
     #[arg(long, env = "WAKEDISK_REQUEST_DEADLINE", value_name = "DURATION", value_parser = parse_duration)]
+    #[arg(help_heading = "Failures")]
     request_deadline: Option<Duration>,
     /// Maximum size of the decoded manifest pages held in memory
     #[arg(long, env = "WAKEDISK_PAGE_CACHE_SIZE", value_name = "SIZE", value_parser = parse_size)]
@@ -135,12 +141,13 @@ pub struct EngineSettings {
     /// PUTs per second for commits, checkpoints and heartbeats together
     #[arg(long, env = "WAKEDISK_PUT_BUDGET", value_name = "RATE", value_parser = parse_count_in(5..=10_000))]
     #[arg(default_value_t = EngineConfig::default().put_budget)]
+    #[arg(help_heading = "Limits")]
     put_budget: usize,
     /// Commit objects that may be in flight at once
     #[arg(long, env = "WAKEDISK_LANE_COUNT", value_name = "COUNT", value_parser = parse_count_in(1..=256))]
     #[arg(default_value_t = EngineConfig::default().lane_count)]
     lane_count: usize,
-    /// Commit objects that carry one flush while the PUT budget has requests to spare; up to twice as many if
+    /// Commit objects that carry one flush while the PUT budget is not used up; up to twice as many if
     /// flushes share them. 1 is cheapest
     #[arg(long, env = "WAKEDISK_FLUSH_HEDGE_COUNT", value_name = "COUNT", value_parser = parse_count_in(1..=16))]
     #[arg(default_value_t = EngineConfig::default().flush_hedge_count)]
@@ -164,15 +171,18 @@ pub struct EngineSettings {
     /// Time without a heartbeat after which this host takes over a peer's disks
     #[arg(long, env = "WAKEDISK_FAILURE_TIMEOUT", value_name = "DURATION", value_parser = parse_failure_timeout)]
     #[arg(default_value = humantime::format_duration(EngineConfig::default().failure_timeout).to_string())]
+    #[arg(help_heading = "Failures")]
     failure_timeout: Duration,
     // Removes the assumption about clock rates. Off, because each empty flush would wait for a PUT. Turn it on where a
     // host's clock can stop, as in a suspended VM. See journal/safe-defaults.md.
     /// Confirm empty flushes with the store instead of a lease. Safe however clocks drift, but as slow as other flushes
     #[arg(long, env = "WAKEDISK_NO_LEASE", value_parser = BoolishValueParser::new())]
+    #[arg(help_heading = "Failures")]
     no_lease: bool,
     /// Most GC operations per second: each deleted object, GET and LIST is one. 0 turns automatic GC off
     #[arg(long, env = "WAKEDISK_GC_RATE", value_name = "RATE", value_parser = parse_count_in(0..=1_000_000))]
     #[arg(default_value_t = GcConfig::default().rate as usize)]
+    #[arg(help_heading = "Limits")]
     gc_rate: usize,
     /// Time between GC passes over this host's share of the sleeping and deleted disks
     #[arg(long, env = "WAKEDISK_GC_INTERVAL", value_name = "DURATION", value_parser = parse_duration)]
@@ -267,9 +277,7 @@ impl Settings {
     /// Identifies the store by `store` and the endpoint. Its contents cannot, since a copy of the bucket has the same.
     pub fn describe_store(&self) -> String {
         let normalize = |url: &str| trim_setting(url).trim_end_matches('/').to_owned();
-        let endpoint = ["AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL", "AWS_ENDPOINT"]
-            .into_iter()
-            .find_map(|name| Some(normalize(&std::env::var(name).ok()?)).filter(|url| !url.is_empty()));
+        let endpoint = S3Options::from_environment().get_endpoint().map(normalize);
         format!("{} at {}", normalize(&self.store), endpoint.as_deref().unwrap_or("the default endpoint"))
     }
 }

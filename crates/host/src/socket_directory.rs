@@ -8,10 +8,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
 use parking_lot::Mutex;
-use wakedisk_api::ErrorKind;
 use wakedisk_engine::AttachmentId;
 
-use crate::error::{HostError, HostResult};
 use crate::resume_record::{RESERVATION_EXTENSION, RecordReservation};
 
 /// A socket path has at most 107 bytes, of which a separator, 32 hex digits and `.sock` take 38.
@@ -26,8 +24,6 @@ const MIN_FREE_DESCRIPTOR_COUNT: usize = 64;
 pub struct SocketDirectory {
     path: PathBuf,
     lock_file: Mutex<File>,
-    /// Why the latest check failed.
-    error: Mutex<Option<String>>,
 }
 
 impl SocketDirectory {
@@ -43,7 +39,7 @@ impl SocketDirectory {
             length <= MAX_DIRECTORY_LENGTH,
             "its absolute path has {length} bytes, and the length limit of Unix sockets allows {MAX_DIRECTORY_LENGTH}"
         );
-        let directory = Self { lock_file: Mutex::new(lock_directory(&path)?), path, error: Mutex::default() };
+        let directory = Self { lock_file: Mutex::new(lock_directory(&path)?), path };
         for (_, path) in directory.list_files(RESERVATION_EXTENSION)? {
             fs::remove_file(path)?;
         }
@@ -67,22 +63,10 @@ impl SocketDirectory {
         Ok(())
     }
 
-    /// Checks that a new export would work, and keeps the result for [`Self::get_error`].
-    pub fn check_usable(&self) -> HostResult<()> {
+    /// Checks that a new export would work.
+    pub fn check_usable(&self) -> anyhow::Result<()> {
         let result = self.restore().and_then(|()| self.probe_resources());
-        let error =
-            result.err().map(|error| format!("cannot serve disks in --socket-dir {}: {error:#}", self.path.display()));
-        if std::mem::replace(&mut *self.error.lock(), error.clone()) != error {
-            match &error {
-                Some(error) => tracing::error!(error, "refusing wakes"),
-                None => tracing::info!("accepting wakes again"),
-            }
-        }
-        error.map_or(Ok(()), |message| Err(HostError::new(ErrorKind::HostUnavailable, message)))
-    }
-
-    pub fn get_error(&self) -> Option<String> {
-        self.error.lock().clone()
+        result.with_context(|| format!("cannot serve disks in --socket-dir {}", self.path.display()))
     }
 
     /// Allocates and releases what an export needs.

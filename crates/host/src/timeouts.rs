@@ -33,7 +33,7 @@ impl Daemon {
         &self,
         operation: impl Future<Output = Result<T, E>>,
     ) -> HostResult<T> {
-        let timeout = self.limit_timeout(self.settings.api_timeout);
+        let timeout = self.limit_timeout(self.config.api_timeout);
         let result = tokio::time::timeout(timeout, operation).await.map_err(|_| {
             let cause = self.engine.get_store_error().map_or(String::new(), |error| format!(": {error}"));
             let (name, timeout) = (&self.name, humantime::format_duration(timeout));

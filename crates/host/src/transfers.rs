@@ -2,10 +2,11 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::time::Instant;
 use wakedisk_api::ErrorKind;
 use wakedisk_engine::Import;
 
@@ -65,7 +66,7 @@ impl Daemon {
         let (daemon, id) = (self.clone(), import.get_disk_id());
         self.transfers.imports.lock().insert(id.clone(), (Arc::new(import), Instant::now()));
         let task_id = id.clone();
-        tokio::spawn(async move {
+        self.environment.spawn(async move {
             let get_entry = || daemon.transfers.imports.lock().get(&task_id).cloned();
             while let Some((import, used_at)) = get_entry() {
                 if used_at.elapsed() >= IMPORT_IDLE_TIMEOUT {
@@ -74,7 +75,7 @@ impl Daemon {
                     return tracing::warn!(id = task_id, ?error, "cancelled an idle import");
                 }
                 drop(import);
-                tokio::time::sleep_until((used_at + IMPORT_IDLE_TIMEOUT).into()).await;
+                tokio::time::sleep_until(used_at + IMPORT_IDLE_TIMEOUT).await;
             }
         });
         id

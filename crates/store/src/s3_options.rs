@@ -63,6 +63,11 @@ impl S3Options {
         Self { variables, use_instance_credentials: false }
     }
 
+    /// Returns `None` for the default endpoint of the region.
+    pub fn get_endpoint(&self) -> Option<&str> {
+        ["AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL", "AWS_ENDPOINT"].into_iter().find_map(|name| self.get_variable(name))
+    }
+
     fn get_variable(&self, name: &str) -> Option<&str> {
         self.variables.get(name).map(String::as_str)
     }
@@ -103,8 +108,7 @@ impl S3Options {
     }
 
     fn validate_endpoint(&self) -> Result<(), S3ConfigError> {
-        let endpoint_names = ["AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL", "AWS_ENDPOINT"];
-        let Some(endpoint) = endpoint_names.iter().find_map(|name| self.get_variable(name)) else { return Ok(()) };
+        let Some(endpoint) = self.get_endpoint() else { return Ok(()) };
         let allows_http = self
             .get_variable("AWS_ALLOW_HTTP")
             .is_some_and(|value| matches!(value.to_ascii_lowercase().as_str(), "1" | "true" | "on" | "yes" | "y"));

@@ -54,6 +54,11 @@ impl Server {
         &self.uri
     }
 
+    /// Listens again if the socket's file has been deleted. Existing connections are not affected.
+    pub fn restore_socket(&self) -> io::Result<()> {
+        self.listener.restore_socket()
+    }
+
     /// Removes the socket, completes the requests in flight and disconnects. Afterwards the device gets no more calls.
     ///
     /// Requests that have not started stay in their queue, where the next server finds them. This is idempotent and

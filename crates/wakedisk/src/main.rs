@@ -98,7 +98,10 @@ async fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Hosts(command) => command.run().await,
         Command::Drain(command) => command.run().await,
         Command::Metrics(command) => command.run().await,
-        Command::Host(args) => wakedisk_host::run(args).await,
+        Command::Host(args) => match args.get_tuning_help() {
+            Some(help) => output::print_text(&help),
+            None => wakedisk_host::run(args).await,
+        },
         Command::Demo => dev::run_until_interrupted(demo::run()).await?,
         Command::Dev(args) => dev::run(args).await,
         Command::Bench(args) => dev::run_until_interrupted(wakedisk_bench::run(args)).await?,

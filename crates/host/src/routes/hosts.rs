@@ -75,7 +75,9 @@ async fn list_hosts(State(daemon): State<Arc<Daemon>>) -> HostResult<Json<HostLi
 async fn drain_host(State(daemon): State<Arc<Daemon>>) -> HostResult<Json<DrainReport>> {
     daemon.set_draining(true);
     let draining_daemon = daemon.clone();
-    let drain = tokio::spawn(async move { draining_daemon.run_on_exports(drain_export).await });
+    let drain = daemon
+        .environment
+        .run_detached(async move { HostResult::Ok(draining_daemon.run_on_exports(drain_export).await) });
     let mut slept_disks = Vec::new();
     for (name, result) in daemon.run_with_timeout(drain).await? {
         match result {

@@ -2,7 +2,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::State;
@@ -10,20 +10,18 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use parking_lot::Mutex;
 use serde::Serialize;
-use tokio::sync::{Semaphore, mpsc};
+use tokio::sync::mpsc;
+use tokio::time::Instant;
 use utoipa_axum::routes;
 use wakedisk_api::{ApiError, ErrorKind, FsckReport, FsckRequest, GcReport, GcRequest, Progress};
 use wakedisk_engine::{self as engine, FsckOptions, GcOptions};
 
 use super::Routes;
 use super::extract::{JsonBody, parse_name};
-use crate::daemon::Daemon;
+use crate::daemon::{Daemon, MAX_MAINTENANCE_JOB_COUNT};
 use crate::error::{HostError, HostResult};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
-const MAX_JOB_COUNT: usize = 4;
-
-static JOB_PERMITS: Semaphore = Semaphore::const_new(MAX_JOB_COUNT);
 
 pub fn build_routes() -> Routes {
     Routes::new().routes(routes!(collect_garbage)).routes(routes!(check_disks))
@@ -35,16 +33,16 @@ fn stream_progress<T: Serialize + Send + 'static>(
     job: impl Future<Output = HostResult<()>> + Send + 'static,
     get_report: impl Fn() -> T + Send + Sync + 'static,
 ) -> HostResult<Response> {
-    let permit = JOB_PERMITS.try_acquire().map_err(|_| {
+    let permit = daemon.maintenance_permits.clone().try_acquire_owned().map_err(|_| {
         HostError::new(
             ErrorKind::HostUnavailable,
-            format!("the host already runs {MAX_JOB_COUNT} gc and fsck requests"),
+            format!("the host already runs {MAX_MAINTENANCE_JOB_COUNT} gc and fsck requests"),
         )
     })?;
     let (sender, mut receiver) = mpsc::channel(1);
     let format_line =
         |progress: Progress<T>| serde_json::to_string(&progress).expect("reports always serialize") + "\n";
-    tokio::spawn(async move {
+    daemon.environment.clone().spawn(async move {
         let report_progress = async {
             let mut healthy_at = Instant::now();
             loop {
@@ -52,7 +50,7 @@ fn stream_progress<T: Serialize + Send + 'static>(
                 tokio::time::sleep(PROGRESS_INTERVAL).await;
                 match daemon.engine.get_store_error() {
                     None => healthy_at = Instant::now(),
-                    Some(_) if healthy_at.elapsed() < daemon.settings.api_timeout => {}
+                    Some(_) if healthy_at.elapsed() < daemon.config.api_timeout => {}
                     Some(error) => {
                         return HostError::new(ErrorKind::Timeout, format!("host {} gave up: {error}", daemon.name));
                     }

@@ -1,4 +1,4 @@
-//! The HTTP API. Each submodule returns its routes, and `build_router` merges them with their OpenAPI description.
+//! The HTTP API. Each submodule returns its routes, and `ROUTER` merges them with their OpenAPI description.
 
 mod binding;
 mod deadline;
@@ -12,7 +12,7 @@ mod openapi;
 mod repack;
 mod transfers;
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use axum::extract::{Request, State};
 use axum::http::header::{AUTHORIZATION, WWW_AUTHENTICATE};
@@ -29,7 +29,8 @@ use crate::error::HostError;
 
 type Routes = OpenApiRouter<Arc<Daemon>>;
 
-pub fn build_router(daemon: Arc<Daemon>, tokens: Arc<AcceptedTokens>) -> Router {
+/// Built once, because the simulator starts many daemons.
+static ROUTER: LazyLock<Router<Arc<Daemon>>> = LazyLock::new(|| {
     let (router, document) = openapi::build_routes()
         .merge(disks::build_routes())
         .merge(hosts::build_routes())
@@ -44,6 +45,11 @@ pub fn build_router(daemon: Arc<Daemon>, tokens: Arc<AcceptedTokens>) -> Router 
         .layer(Extension(document))
         .fallback(reject_path)
         .method_not_allowed_fallback(reject_method)
+});
+
+pub fn build_router(daemon: Arc<Daemon>, tokens: Arc<AcceptedTokens>) -> Router {
+    ROUTER
+        .clone()
         .layer(middleware::from_fn_with_state(binding::BindingVerifier::new(daemon.clone()), binding::check_binding))
         .layer(middleware::from_fn_with_state(daemon.clone(), deadline::enforce_deadline))
         .layer(middleware::from_fn_with_state(tokens, check_token))

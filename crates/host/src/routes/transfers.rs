@@ -122,7 +122,7 @@ async fn read_export(
     let read = async {
         let _permit = daemon.transfers.admit_data_request().await;
         let extents = daemon.engine.read_export(&id, offset..offset.saturating_add(length)).await?;
-        Ok::<_, HostError>(tokio::task::spawn_blocking(move || encode_extents(&extents)).await?)
+        Ok::<_, HostError>(daemon.environment.run_blocking(move || encode_extents(&extents)).await)
     };
     daemon.run_with_timeout(read).await
 }

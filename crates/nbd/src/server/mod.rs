@@ -46,6 +46,11 @@ impl Server {
         &self.uri
     }
 
+    /// Listens again if the socket's file has been deleted. Existing connections are not affected.
+    pub fn restore_socket(&self) -> io::Result<()> {
+        self.listener.restore_socket()
+    }
+
     /// Removes the socket, completes the requests in flight and disconnects. Afterwards the device gets no more calls.
     ///
     /// Requests that have not started get no reply, so a reconnecting client sends them again. This waits for the device

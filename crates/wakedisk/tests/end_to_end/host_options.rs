@@ -59,3 +59,19 @@ async fn empty_flush_needs_a_commit_object_only_with_no_lease() {
         async || matches!(tokio::time::timeout(Duration::from_secs(1), guest.session.flush()).await, Ok(Ok(())));
     wait_until("a flush under the lease", is_flushed).await;
 }
+
+#[test]
+fn help_lists_operator_settings_and_help_tuning_lists_the_rest() {
+    let get_help = |flag| {
+        let output = std::process::Command::new(crate::fixture::BINARY).args(["host", flag]).output().unwrap();
+        assert!(output.status.success(), "{flag}: {output:?}");
+        String::from_utf8(output.stdout).unwrap()
+    };
+    let (help, tuning_help) = (get_help("--help"), get_help("--help-tuning"));
+    for flag in ["--store <", "--memory-limit <", "--put-budget <", "--no-lease", "--help-tuning"] {
+        assert!(help.contains(flag) && !tuning_help.contains(flag), "{flag}");
+    }
+    for flag in ["--pack-size <", "--lane-count <", "--gc-grace-period <"] {
+        assert!(!help.contains(flag) && tuning_help.contains(flag), "{flag}");
+    }
+}

@@ -67,7 +67,7 @@ impl StoreOutage {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn stalled_delete_spares_a_later_disk_of_the_same_name() {
+async fn stalled_delete_does_not_affect_a_later_disk_of_the_same_name() {
     for is_host_timeout in [true, false] {
         let outage = StoreOutage::start(is_host_timeout).await;
         assert_outcome_unknown(outage.stalled.delete_disk("disk").await);
@@ -78,7 +78,7 @@ async fn stalled_delete_spares_a_later_disk_of_the_same_name() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn stalled_restore_spares_later_writes() {
+async fn stalled_restore_does_not_affect_later_writes() {
     let outage = StoreOutage::start(true).await;
     assert_outcome_unknown(outage.stalled.restore_snapshot("disk", "base").await);
     outage.healthy.restore_snapshot("disk", "base").await.unwrap();
@@ -86,7 +86,7 @@ async fn stalled_restore_spares_later_writes() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn restore_whose_swap_stalls_spares_later_writes() {
+async fn restore_whose_swap_stalls_does_not_affect_later_writes() {
     let fault = Fault::new(FaultKind::InternalError).with_request_kind(RequestKind::Put);
     let outage = StoreOutage::start_with_fault(true, fault).await;
     assert_outcome_unknown(outage.stalled.restore_snapshot("disk", "base").await);
@@ -94,7 +94,7 @@ async fn restore_whose_swap_stalls_spares_later_writes() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn stalled_snapshot_deletion_spares_a_later_snapshot_of_the_same_name() {
+async fn stalled_snapshot_deletion_does_not_affect_a_later_snapshot_of_the_same_name() {
     let outage = StoreOutage::start(true).await;
     assert_outcome_unknown(outage.stalled.delete_snapshot("disk", "base").await);
     outage.healthy.delete_snapshot("disk", "base").await.unwrap();
@@ -104,7 +104,7 @@ async fn stalled_snapshot_deletion_spares_a_later_snapshot_of_the_same_name() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn stalled_forced_wake_spares_a_later_guest() {
+async fn stalled_forced_wake_does_not_affect_a_later_guest() {
     let outage = StoreOutage::start(true).await;
     assert_outcome_unknown(outage.stalled.wake_disk("disk", &WakeRequest { force: true, ..Default::default() }).await);
     let guest = outage.fixture.connect_guest("disk", 0, true).await;
@@ -121,7 +121,7 @@ async fn caller_that_disconnects_ends_its_stalled_request() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn stalled_drain_spares_a_guest_once_it_is_undone() {
+async fn stalled_drain_does_not_affect_a_guest_once_it_is_undone() {
     let fixture = Fixture::start(StoreKind::DevStore, 1).await;
     // Without a lease, a repeated wake waits for the store, and the drain waits behind it.
     let host = fixture.cluster.add_host(&["--no-lease"]).await.unwrap();
@@ -138,7 +138,7 @@ async fn stalled_drain_spares_a_guest_once_it_is_undone() {
 
 /// A snapshot does not end an attachment, so the holder re-attaches the disk and finds the later snapshots in its head.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn requests_that_stalled_on_the_holder_spare_later_changes_to_snapshots() {
+async fn requests_that_stalled_on_the_holder_do_not_affect_later_changes_to_snapshots() {
     let fixture = Fixture::start(StoreKind::DevStore, 0).await;
     let healthy = fixture.cluster.add_host(&["--failure-timeout=2s"]).await.unwrap().client().clone();
     let holder = fixture.cluster.add_host(&["--checkpoint-interval=1s"]).await.unwrap();
@@ -256,7 +256,7 @@ impl Partition {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn delayed_forwarded_sleep_spares_a_later_guest() {
+async fn delayed_forwarded_sleep_does_not_affect_a_later_guest() {
     let partition = Partition::start().await;
     partition.fixture.wake_disk("disk", 1, false).await;
     partition.delay_and_repeat(&partition.forwarder, async |client| client.sleep_disk("disk").await).await;
@@ -267,7 +267,7 @@ async fn delayed_forwarded_sleep_spares_a_later_guest() {
 
 /// This request arrives before its deadline, since a forced wake stops waiting long before that.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn delayed_sleep_request_of_a_forced_wake_spares_a_later_attachment() {
+async fn delayed_sleep_request_of_a_forced_wake_does_not_affect_a_later_attachment() {
     let partition = Partition::start().await;
     let (fixture, proxy) = (&partition.fixture, &partition.proxy);
     proxy.is_armed.store(true, SeqCst);
@@ -283,7 +283,7 @@ async fn delayed_sleep_request_of_a_forced_wake_spares_a_later_attachment() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn delayed_forwarded_wake_spares_a_later_guest() {
+async fn delayed_forwarded_wake_does_not_affect_a_later_guest() {
     let partition = Partition::start().await;
     let request = WakeRequest { force: true, on: Some(partition.target.name().to_owned()), ..Default::default() };
     partition.delay_and_repeat(&partition.forwarder, async |client| client.wake_disk("disk", &request).await).await;
@@ -294,7 +294,7 @@ async fn delayed_forwarded_wake_spares_a_later_guest() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn delayed_forwarded_snapshot_deletion_spares_a_later_snapshot_of_the_same_name() {
+async fn delayed_forwarded_snapshot_deletion_does_not_affect_a_later_snapshot_of_the_same_name() {
     let partition = Partition::start().await;
     let client = &partition.forwarder;
     partition.fixture.wake_disk("disk", 1, false).await;
@@ -306,7 +306,7 @@ async fn delayed_forwarded_snapshot_deletion_spares_a_later_snapshot_of_the_same
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn delayed_forwarded_resize_spares_a_later_disk_of_the_same_name() {
+async fn delayed_forwarded_resize_does_not_affect_a_later_disk_of_the_same_name() {
     let partition = Partition::start().await;
     let client = &partition.forwarder;
     partition.fixture.wake_disk("disk", 1, false).await;
@@ -319,7 +319,7 @@ async fn delayed_forwarded_resize_spares_a_later_disk_of_the_same_name() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn delayed_forwarded_limits_spare_later_limits() {
+async fn delayed_forwarded_limits_do_not_affect_later_limits() {
     let partition = Partition::start().await;
     let client = &partition.forwarder;
     partition.fixture.wake_disk("disk", 1, false).await;
@@ -331,7 +331,7 @@ async fn delayed_forwarded_limits_spare_later_limits() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn delayed_delete_spares_a_later_disk_of_the_same_name() {
+async fn delayed_delete_does_not_affect_a_later_disk_of_the_same_name() {
     let partition = Partition::start().await;
     partition.delay_and_repeat(&partition.proxied, async |client| client.delete_disk("disk").await).await;
     let created = partition.forwarder.create_disk("disk", DISK_SIZE).await.unwrap();
@@ -340,7 +340,7 @@ async fn delayed_delete_spares_a_later_disk_of_the_same_name() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn delayed_drain_spares_a_host_that_accepts_wakes_again() {
+async fn delayed_drain_does_not_affect_a_host_that_accepts_wakes_again() {
     let partition = Partition::start().await;
     let client = &partition.proxied;
     partition.delay_and_repeat(client, async |client| client.drain_host().await).await;

@@ -54,13 +54,16 @@ async fn blocked_or_failing_log_stops_neither_io_nor_shutdown() {
 }
 
 #[tokio::test]
-async fn deleted_socket_directory_is_recreated_and_no_wake_returns_a_deleted_socket() {
+async fn deleted_socket_directory_is_recreated_and_a_repeated_wake_rebinds_the_socket() {
     let fixture = Fixture::start(StoreKind::DevStore, 1).await;
     let host = fixture.get_host(0);
-    let (attachment, _client) = write_unflushed(&fixture, Protocol::Nbd).await;
+    let (attachment, client) = write_unflushed(&fixture, Protocol::Nbd).await;
     fs::rename(attachment.socket_path.parent().unwrap(), fixture.cluster.directory().join("deleted")).unwrap();
-    let error = host.client().wake_disk(&attachment.disk, &WakeRequest::default()).await.unwrap_err();
-    assert!(error.kind == ErrorKind::Conflict && error.message.contains("was deleted"), "{error}");
+    let repeated = host.client().wake_disk(&attachment.disk, &WakeRequest::default()).await.unwrap();
+    assert_eq!((&repeated.id, &repeated.uri), (&attachment.id, &attachment.uri));
+    assert_eq!(client.read(0, DATA.len()).await.unwrap(), DATA, "the existing connection");
+    drop(client);
+    assert_eq!(connect_client(&repeated).await.read(0, DATA.len()).await.unwrap(), DATA, "a new connection");
     write_and_flush(&fixture.create_guest("other", 0).await, 0, 1).await;
     assert!(host.terminate().await.unwrap().success());
     assert_restart_resumes(&fixture, &attachment).await;
