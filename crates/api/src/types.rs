@@ -148,17 +148,22 @@ pub struct Limits {
 }
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize, ToSchema)]
-#[serde(default, deny_unknown_fields)]
+#[serde(deny_unknown_fields)]
 pub struct WakeRequest {
     /// Takes the disk from the host that holds it.
+    #[serde(default)]
     pub force: bool,
     /// A host name, or `auto`. By default, the host that receives the request.
+    #[serde(default)]
     pub on: Option<String>,
+    #[serde(default)]
     pub protocol: Protocol,
     /// Replaces the host's default limits. If the disk is already awake, a limit given here replaces the current one.
+    #[serde(default)]
     pub limits: Limits,
     /// Fails with `content_changed` unless the disk has exactly the content for which a sleep returned this version.
-    #[serde(skip_serializing_if = "Option::is_none", deserialize_with = "deserialize_non_null")]
+    // A `default` on the struct would give this field the default null in its schema, which it does not accept.
+    #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "deserialize_non_null")]
     #[schema(nullable = false)]
     pub if_content_version: Option<String>,
 }
