@@ -3,10 +3,10 @@
 use std::path::{Path, PathBuf};
 
 const SOURCE_PATHS: &[&str] = &[
-    "../engine/src/disk/progress.rs",
-    "../engine/src/in_flight.rs",
-    "../engine/src/memory.rs",
-    "../engine/src/name_locks.rs",
+    "../engine/src/log/progress.rs",
+    "../engine/src/packs/in_flight.rs",
+    "../engine/src/util/memory.rs",
+    "../engine/src/util/name_locks.rs",
     "../export/src/budget.rs",
     "../export/src/transmission_lock.rs",
     "../store/src/scheduler.rs",

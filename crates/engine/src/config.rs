@@ -1,14 +1,8 @@
-//! What an engine is given at start.
+//! An engine's settings.
 
-use std::sync::Arc;
 use std::time::Duration;
 
-use wakedisk_cache::Cache;
 use wakedisk_format::Codec;
-use wakedisk_store::{Backend, Environment};
-
-use crate::gc::GcConfig;
-use crate::peers::Peers;
 
 #[derive(Debug, Clone)]
 pub struct EngineConfig {
@@ -93,9 +87,38 @@ impl Default for EngineConfig {
     }
 }
 
-pub struct Dependencies {
-    pub backend: Arc<dyn Backend>,
-    pub cache: Arc<Cache>,
-    pub environment: Arc<dyn Environment>,
-    pub peers: Arc<dyn Peers>,
+#[derive(Debug, Clone)]
+pub struct GcConfig {
+    /// Whether this host collects by itself. [`crate::Engine::collect_garbage`] works regardless.
+    pub is_enabled: bool,
+    /// The rate limit, in operations per second. A deleted object, a GET and a LIST are one operation each, and a
+    /// page of 1,000 heads is 100. On sleeping disks, a PUT is ten, and each 256 KiB that compaction moves is one.
+    pub rate: f64,
+    /// The time between passes over this host's share of the sleeping and deleted disks.
+    pub pass_interval: Duration,
+    /// How often each awake disk is checked for a new checkpoint, and their garbage is deleted.
+    pub awake_interval: Duration,
+    /// How long an import, export or fork must show no progress before GC cancels it. Zero is safe.
+    pub grace_period: Duration,
+    /// How long after a takeover GC keeps what the old holder needs to re-attach a disk. Zero loses no flushed data.
+    pub reattach_timeout: Duration,
+    /// The mean time between examinations of an unchanged disk, which find the late uploads of fenced hosts.
+    pub audit_interval: Duration,
+    /// A disk is compacted only if that frees at least this many bytes.
+    pub min_compaction_bytes: u64,
+}
+
+impl Default for GcConfig {
+    fn default() -> Self {
+        Self {
+            is_enabled: true,
+            rate: 200.0,
+            pass_interval: Duration::from_secs(300),
+            awake_interval: Duration::from_secs(2),
+            grace_period: Duration::from_secs(600),
+            reattach_timeout: Duration::from_secs(24 * 3600),
+            audit_interval: Duration::from_secs(24 * 3600),
+            min_compaction_bytes: 256 << 10,
+        }
+    }
 }

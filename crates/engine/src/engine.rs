@@ -1,31 +1,71 @@
-//! One host's engine: its start, its open disks and its shutdown.
+//! One host's engine: the construction of its components, their supervision, and its shutdown.
 
-use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, Weak};
+mod metrics;
+
+use std::ops::Deref;
+use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
-use wakedisk_format::DiskName;
-use wakedisk_store::{Class, Method, probe_store};
+use wakedisk_cache::Cache;
+use wakedisk_format::LogId;
+use wakedisk_store::{Backend, Class, Environment, Method, Store, probe_store};
 
-use crate::config::{Dependencies, EngineConfig};
-use crate::context::Context;
+use crate::bucket::{Deleter, DescriptorStore, HeadStore, SlotStore};
+use crate::config::EngineConfig;
+use crate::disk::{DiskServices, OpenDisks};
 use crate::error::{EngineError, Result};
-use crate::name_locks::NameLocks;
-use crate::{Disk, RequestScope, catalog, gc, log, takeover, writeback};
+use crate::fsck::{Fsck, FsckOptions, FsckReport};
+use crate::gc::{Collector, GcOptions, GcReport, GcState, start_collector};
+use crate::lifecycle::DiskManager;
+use crate::log::{LogCleaner, LogWriter, OwnLogs, run_logs};
+use crate::metrics::Counters;
+use crate::pacing::hedging::HedgeBudget;
+use crate::pacing::window::Window;
+use crate::packs::PackStore;
+use crate::packs::fetcher::Fetcher;
+use crate::packs::reader::PackReader;
+use crate::prefetch::Prefetcher;
+use crate::takeover::{BindingError, Peer, PeerBinding, Peers, Recoverer, Recoveries, run_watcher};
+use crate::util::memory::MemoryBudget;
+use crate::util::request_scope::{check_request_scope, get_remaining_request_time};
+use crate::util::supervisor::Supervisor;
+use crate::writeback::run_writeback;
 
 const CLEAN_UP_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// Every operation is cancel-safe, and retries store failures without end.
+pub struct Dependencies {
+    pub backend: Arc<dyn Backend>,
+    pub cache: Arc<Cache>,
+    pub environment: Arc<dyn Environment>,
+    pub peers: Arc<dyn Peers>,
+}
+
+/// Dereferences to its [`DiskManager`]. Every operation is cancel-safe, and retries store failures without end.
 pub struct Engine {
-    this: Weak<Engine>,
-    pub(crate) context: Arc<Context>,
-    pub(crate) head_cache: catalog::HeadCache,
-    disks: Mutex<BTreeMap<DiskName, Arc<Disk>>>,
-    name_locks: NameLocks,
-    is_draining: AtomicBool,
-    is_retiring: AtomicBool,
+    environment: Arc<dyn Environment>,
+    supervisor: Arc<Supervisor>,
+    counters: Arc<Counters>,
+    memory: Arc<MemoryBudget>,
+    store: Arc<Store>,
+    window: Arc<Window>,
+    descriptors: Arc<DescriptorStore>,
+    fetcher: Arc<Fetcher>,
+    logs: Arc<OwnLogs>,
+    cleaner: Arc<LogCleaner>,
+    recoverer: Arc<Recoverer>,
+    collector: Arc<Collector>,
+    manager: Arc<DiskManager>,
+    fsck: Fsck,
+}
+
+impl Deref for Engine {
+    type Target = DiskManager;
+
+    fn deref(&self) -> &DiskManager {
+        &self.manager
+    }
 }
 
 impl Engine {
@@ -34,105 +74,234 @@ impl Engine {
         probe_store(&*dependencies.backend, &*dependencies.environment)
             .await
             .map_err(|error| EngineError::Store(error.to_string()))?;
-        let context = Context::new(config, dependencies);
-        let engine = Arc::new_cyclic(|this| Self {
-            this: this.clone(),
-            context,
-            head_cache: catalog::HeadCache::default(),
-            disks: Mutex::default(),
-            name_locks: NameLocks::default(),
-            is_draining: AtomicBool::new(false),
-            is_retiring: AtomicBool::new(false),
+        let engine = Self::start_components(Arc::new(config), dependencies);
+        engine.logs.wait_for_active().await;
+        Ok(Arc::new(engine))
+    }
+
+    /// Constructs the components, from the lowest layer up, and spawns their services.
+    fn start_components(config: Arc<EngineConfig>, dependencies: Dependencies) -> Self {
+        let Dependencies { backend, cache, environment, peers } = dependencies;
+        let supervisor = Supervisor::new(environment.clone());
+        let counters = Arc::new(Counters::default());
+        let memory = Arc::new(MemoryBudget::new(config.memory_limit));
+        let store = Arc::new(Store::new(backend, environment.clone()));
+        let window = Window::new();
+        let hedges = HedgeBudget::new(config.read_hedge_count, store.clone(), window.clone());
+
+        let deleter = Deleter::new(store.clone());
+        let heads = HeadStore::new(store.clone(), hedges.clone(), environment.clone());
+        let descriptors = DescriptorStore::new(store.clone(), hedges.clone(), environment.clone());
+        let slots = SlotStore::new(store.clone(), deleter.clone(), memory.clone());
+
+        let reader =
+            PackReader { store: store.clone(), hedges, memory: memory.clone(), environment: environment.clone() };
+        let packs = PackStore::new(config.clone(), reader, cache);
+        let (reader, fetcher) = (packs.reader.clone(), packs.fetcher.clone());
+
+        let (logs, disks) = (Arc::new(OwnLogs::default()), Arc::new(OpenDisks::default()));
+        let cleaner = Arc::new(LogCleaner {
+            config: config.clone(),
+            environment: environment.clone(),
+            supervisor: supervisor.clone(),
+            heads: heads.clone(),
+            descriptors: descriptors.clone(),
+            slots: slots.clone(),
+            running_clean_ups: Mutex::default(),
         });
-        engine.context.spawn_background(log::run_logs(engine.clone()));
-        engine.context.spawn_background(takeover::run_watcher(engine.context.clone()));
-        engine.context.spawn_background(writeback::run_writeback(engine.clone()));
-        gc::start_collector(&engine.context);
-        engine.context.logs.wait_for_active().await;
-        Ok(engine)
+        let counted_disks = disks.clone();
+        let log_writer = Arc::new(LogWriter {
+            config: config.clone(),
+            environment: environment.clone(),
+            supervisor: supervisor.clone(),
+            counters: counters.clone(),
+            store: store.clone(),
+            window: window.clone(),
+            descriptors: descriptors.clone(),
+            slots: slots.clone(),
+            cleaner: cleaner.clone(),
+            logs: logs.clone(),
+            count_awake_disks: Box::new(move || counted_disks.get_all().len() as u64),
+        });
+
+        let prefetcher = Arc::new(Prefetcher::new(
+            &config,
+            environment.clone(),
+            supervisor.clone(),
+            store.clone(),
+            window.clone(),
+            packs.clone(),
+        ));
+        let recoverer = Arc::new(Recoverer {
+            config: config.clone(),
+            environment: environment.clone(),
+            counters: counters.clone(),
+            memory: memory.clone(),
+            heads: heads.clone(),
+            descriptors: descriptors.clone(),
+            slots: slots.clone(),
+            packs: packs.clone(),
+            logs: logs.clone(),
+            cleaner: cleaner.clone(),
+            peers: peers.clone(),
+            recoveries: Recoveries::default(),
+        });
+        let disk_services = Arc::new(DiskServices {
+            config: config.clone(),
+            environment: environment.clone(),
+            supervisor: supervisor.clone(),
+            counters: counters.clone(),
+            memory: memory.clone(),
+            store: store.clone(),
+            heads: heads.clone(),
+            packs: packs.clone(),
+            logs: logs.clone(),
+            prefetcher: prefetcher.clone(),
+            recoverer: recoverer.clone(),
+        });
+
+        let collector = Arc::new(Collector {
+            config: config.clone(),
+            environment: environment.clone(),
+            store: store.clone(),
+            deleter,
+            heads: heads.clone(),
+            descriptors: descriptors.clone(),
+            packs: packs.clone(),
+            logs: logs.clone(),
+            state: GcState::new(&config.gc),
+        });
+        let fsck = Fsck {
+            environment: environment.clone(),
+            memory: memory.clone(),
+            store: store.clone(),
+            heads: heads.clone(),
+            descriptors: descriptors.clone(),
+            slots,
+            reader,
+        };
+
+        supervisor.spawn_service("log writer", run_logs(log_writer));
+        supervisor.spawn_service("log watcher", run_watcher(recoverer.clone()));
+        supervisor.spawn_service("writeback", run_writeback(disk_services.clone(), disks.clone()));
+        start_collector(&collector, &supervisor);
+
+        let manager = Arc::new_cyclic(|this| DiskManager {
+            config,
+            environment: environment.clone(),
+            supervisor: supervisor.clone(),
+            store: store.clone(),
+            heads,
+            descriptors: descriptors.clone(),
+            packs,
+            logs: logs.clone(),
+            cleaner: cleaner.clone(),
+            prefetcher,
+            peers,
+            recoverer: recoverer.clone(),
+            disks,
+            disk_services,
+            collector: collector.clone(),
+            this: this.clone(),
+            head_cache: Default::default(),
+            name_locks: Default::default(),
+        });
+        Self {
+            environment,
+            supervisor,
+            counters,
+            memory,
+            store,
+            window,
+            descriptors,
+            fetcher,
+            logs,
+            cleaner,
+            recoverer,
+            collector,
+            manager,
+            fsck,
+        }
     }
 
     /// Puts the remaining disks to sleep and retires this host's log.
     pub async fn shut_down(&self) -> Result<()> {
         let disks = self.get_open_disks();
         let results = futures::future::join_all(disks.iter().map(|disk| self.sleep_disk(disk.name()))).await;
-        let log_id = self.context.logs.wait_for_active().await.id;
-        self.is_retiring.store(true, Relaxed);
-        let descriptor = self.context.start_recovery(log_id, None, None).await?;
+        let log_id = self.logs.wait_for_active().await.id;
+        self.logs.begin_retirement();
+        let descriptor = self.recoverer.start_recovery(log_id, None, None).await?;
         // Deleting is slow after throttling, and guests wait for a restart. The log's watchers finish what is left.
-        let clean_up = self.context.clean_up_log(Class::Control, log_id, &descriptor);
+        let clean_up = self.cleaner.clean_up_log(Class::Control, log_id, &descriptor);
         _ = tokio::time::timeout(CLEAN_UP_TIMEOUT, clean_up).await;
-        self.context.shutdown.cancel();
+        self.supervisor.stop_tasks();
         results.into_iter().try_for_each(|result| result.map(drop))
     }
 
-    pub(crate) fn is_retiring(&self) -> bool {
-        self.is_retiring.load(Relaxed)
+    /// Waits until a background task panics or exits unexpectedly, and returns a description. The engine has then
+    /// stopped as in a crash: flushes stall, and another host takes the disks over. The caller should exit.
+    pub async fn wait_for_failure(&self) -> String {
+        self.supervisor.wait_for_failure().await
     }
 
     /// The next heartbeat records `is_draining` in the log's descriptor.
     pub fn set_draining(&self, is_draining: bool) {
-        self.is_draining.store(is_draining, Relaxed);
+        self.logs.set_draining(is_draining);
     }
 
     pub fn is_draining(&self) -> bool {
-        self.is_draining.load(Relaxed)
+        self.logs.is_draining()
     }
 
     /// Returns why requests wait for the store, if they do.
     pub fn get_store_error(&self) -> Option<String> {
-        self.context.store.health().get_stall_cause()
+        self.store.health().get_stall_cause()
     }
 
     /// Returns why the store does not delete garbage. That stalls no guest.
     pub fn get_deletion_error(&self) -> Option<String> {
-        let failure = self.context.store.health().find_failure(|failure| failure.method == Method::Delete);
+        let failure = self.store.health().find_failure(|failure| failure.method == Method::Delete);
         failure.map(|failure| failure.to_string())
     }
 
-    pub fn get_open_disks(&self) -> Vec<Arc<Disk>> {
-        let mut disks = self.disks.lock();
-        disks.retain(|_, disk| !disk.is_closed());
-        disks.values().cloned().collect()
+    /// Examines every disk now, within the rate limit, and keeps `report` up to date. Disks that are awake lose their
+    /// unreferenced packs; the rest of their collection is their holder's.
+    pub async fn collect_garbage(&self, options: GcOptions, report: &Mutex<GcReport>) {
+        self.collector.collect_garbage(options, report).await;
     }
 
-    pub fn get_open_disk(&self, name: &DiskName) -> Option<Arc<Disk>> {
-        self.disks.lock().get(name).filter(|disk| !disk.is_closed()).cloned()
+    /// Checks the disks and their holders' logs, and keeps `report` up to date. Damage is reported there.
+    pub async fn check_disks(&self, options: &FsckOptions, report: &Mutex<FsckReport>) -> Result<()> {
+        self.fsck.check_disks(options, report).await
     }
 
-    /// Like [`Self::get_open_disk`], but `None` too if the disk was taken over without this host having noticed. Until
-    /// that is ruled out, other hosts may have changed the head that the disk has in memory.
-    pub async fn get_owned_disk(&self, name: &DiskName) -> Option<Arc<Disk>> {
-        let disk = self.get_open_disk(name)?;
-        disk.confirm_ownership().await.is_ok().then_some(disk)
+    /// Addresses the host that registered `log_id` at `api_url`.
+    pub fn bind_peer(&self, api_url: &str, log_id: LogId) -> Option<Peer> {
+        Peer::bind(&self.logs, api_url, log_id)
     }
 
-    pub(crate) fn register_disk(&self, disk: Arc<Disk>) {
-        self.disks.lock().insert(disk.name().clone(), disk);
+    /// Checks that a request is for this process, and comes from a host of its store. Sealed logs count, because a
+    /// host outlives them, so a success stays valid for the life of the process.
+    pub async fn verify_binding(&self, binding: PeerBinding) -> Result<(), BindingError> {
+        binding.verify(&self.logs, &self.descriptors).await
     }
 
-    /// Runs `operation` after this host's earlier operations on `name`. Once it has started, it runs to completion
-    /// even if the caller stops waiting, but in the caller's [`RequestScope`].
-    pub(crate) async fn run_exclusively<T, F>(
-        &self,
-        name: &DiskName,
-        operation: impl FnOnce(Arc<Self>, DiskName) -> F,
-    ) -> T
-    where
-        T: Send + 'static,
-        F: Future<Output = T> + Send + 'static,
-    {
-        let guard = self.name_locks.lock_name(name).await;
-        let operation = operation(self.this.upgrade().expect("an Engine is only ever inside its Arc"), name.clone());
-        self.context
-            .environment
-            .run_detached(RequestScope::propagate_to(async move { (operation.await, guard).0 }))
-            .await
+    /// Answers the `request` of [`Peers::request_repack`].
+    pub async fn repack_share(&self, request: &[u8]) -> Result<Bytes> {
+        self.recoverer.repack_share(request).await
     }
-}
 
-impl Drop for Engine {
-    fn drop(&mut self) {
-        self.context.logs.clear();
+    /// Fails if the current [`crate::RequestScope`] has ended.
+    pub fn check_request_scope(&self) -> Result<()> {
+        check_request_scope(&*self.environment)
+    }
+
+    /// Returns the time left until the current scope's deadline.
+    pub fn get_remaining_request_time(&self) -> Option<Duration> {
+        get_remaining_request_time(&*self.environment)
+    }
+
+    pub fn get_boot_time(&self) -> Duration {
+        self.environment.get_boot_time()
     }
 }

@@ -3,9 +3,7 @@
 use std::fmt::Display;
 
 use wakedisk_block::BlockError;
-use wakedisk_format::DiskName;
-
-use crate::HolderInfo;
+use wakedisk_format::{DiskName, Holder, LogId};
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum EngineError {
@@ -61,3 +59,16 @@ impl From<EngineError> for BlockError {
 }
 
 pub(crate) type Result<T, E = EngineError> = std::result::Result<T, E>;
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct HolderInfo {
+    pub host_name: String,
+    pub api_url: String,
+    pub log_id: LogId,
+}
+
+impl From<Holder> for HolderInfo {
+    fn from(holder: Holder) -> Self {
+        Self { host_name: holder.host_name, api_url: holder.api_url, log_id: holder.log_id }
+    }
+}

@@ -5,21 +5,20 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use crate::context::Context;
-use crate::rate_meter::RateMeter;
-use crate::{Disk, Engine};
+use crate::disk::{Disk, DiskServices, OpenDisks};
+use crate::util::rate_meter::RateMeter;
 
 const TICK: Duration = Duration::from_millis(100);
 /// Some stores allow only one write per second to a key.
 const MIN_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
 
-pub(crate) async fn run_writeback(engine: Arc<Engine>) {
+pub(crate) async fn run_writeback(services: Arc<DiskServices>, open_disks: Arc<OpenDisks>) {
     let mut pacer = CheckpointPacer { record_bytes: RateMeter::new(Duration::from_secs(3), 0), credit: 0.0 };
     loop {
         tokio::time::sleep(TICK).await;
-        let disks = engine.get_open_disks();
-        pacer.request_due_checkpoints(&engine.context, &disks);
-        relieve_memory_pressure(&engine, &disks);
+        let disks = open_disks.get_all();
+        pacer.request_due_checkpoints(&services, &disks);
+        relieve_memory_pressure(&services, &disks);
     }
 }
 
@@ -31,18 +30,18 @@ struct CheckpointPacer {
 }
 
 impl CheckpointPacer {
-    fn choose_interval(&mut self, context: &Context) -> Duration {
-        let config = &context.config;
-        let bytes_per_second = self.record_bytes.update_rate(context.counters.record_bytes.load(Relaxed));
+    fn choose_interval(&mut self, services: &DiskServices) -> Duration {
+        let config = &services.config;
+        let bytes_per_second = self.record_bytes.update_rate(services.counters.record_bytes.load(Relaxed));
         let is_log_overfull =
-            context.logs.get_newest().is_some_and(|log| log.get_retained_bytes() > 3 * config.log_size_target);
+            services.logs.get_newest().is_some_and(|log| log.get_retained_bytes() > 3 * config.log_size_target);
         let seconds_to_fill =
             if is_log_overfull { 0.0 } else { config.log_size_target as f64 / bytes_per_second.max(1.0) };
         Duration::from_secs_f64(seconds_to_fill).max(MIN_CHECKPOINT_INTERVAL).min(config.checkpoint_interval)
     }
 
-    fn request_due_checkpoints(&mut self, context: &Context, disks: &[Arc<Disk>]) {
-        let interval = self.choose_interval(context);
+    fn request_due_checkpoints(&mut self, services: &DiskServices, disks: &[Arc<Disk>]) {
+        let interval = self.choose_interval(services);
         let mut waiting: Vec<_> =
             disks.iter().filter_map(|disk| Some((disk.get_uncheckpointed_since()?, disk))).collect();
         waiting.sort_by_key(|(since, _)| *since);
@@ -58,8 +57,8 @@ impl CheckpointPacer {
 }
 
 /// Starts uploads, largest first, until those that are running will bring memory use under its target.
-fn relieve_memory_pressure(engine: &Engine, disks: &[Arc<Disk>]) {
-    let mut excess_bytes = engine.context.memory.get_excess_bytes();
+fn relieve_memory_pressure(services: &DiskServices, disks: &[Arc<Disk>]) {
+    let mut excess_bytes = services.memory.get_excess_bytes();
     let mut candidates = Vec::new();
     for disk in disks.iter().filter(|disk| excess_bytes > 0 || disk.is_near_memory_limit()).collect::<Vec<_>>() {
         let (uploading_bytes, releasable_bytes) = disk.get_releasable_bytes();

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use anyhow::ensure;
 use parking_lot::Mutex;
 use wakedisk_engine::{
-    Engine, EngineError, Export, FsckOptions, FsckReport, GcOptions, GcReport, SnapshotName, WakeMode,
+    Engine, EngineError, FsckOptions, FsckReport, GcOptions, GcReport, ImageExport, SnapshotName, WakeMode,
 };
 use wakedisk_format::{BLOCK_SIZE, DiskId};
 
@@ -195,7 +195,7 @@ pub async fn import_disk(world: &World, host: &Host, record: &Arc<DiskRecord>) {
     attempt_operation(world, host, "lifecycle.import", record, Operation::Create(image), import).await;
 }
 
-async fn read_export(world: &World, engine: &Engine, export: &Export) -> Result<Image, EngineError> {
+async fn read_export(world: &World, engine: &Engine, export: &ImageExport) -> Result<Image, EngineError> {
     let mut image = vec![0; world.layout.get_cell_count()];
     for cells in world.layout.list_regions(export.size) {
         let bytes = world.layout.get_byte_range(cells.clone());

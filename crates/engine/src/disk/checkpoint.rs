@@ -8,12 +8,12 @@ use wakedisk_format::{Head, ManifestRef, PackPosition, RecordId};
 use wakedisk_store::{Class, Requester};
 
 use super::Disk;
+use crate::bucket::{HeadWrite, StoredHead};
 use crate::error::{EngineError, Result};
-use crate::heads::{HeadWrite, StoredHead};
-use crate::layer::Layer;
-use crate::manifest::Manifest;
-use crate::manifest_update::{ManifestUpdate, append_delta, fold_changes};
-use crate::pack_writer::PackWriter;
+use crate::packs::layer::Layer;
+use crate::packs::manifest::Manifest;
+use crate::packs::manifest_update::{ManifestUpdate, append_delta, fold_changes};
+use crate::packs::writer::PackWriter;
 
 /// What a checkpoint writes besides the committed generations.
 #[derive(Default)]
@@ -61,7 +61,7 @@ impl Disk {
             Ok(()) => drop(self.close(reason)),
             // Another host has the disk already, with every write in it.
             Err(_) if self.progress.get_durable_generation() >= generation => {
-                return self.context.read_existing_head(self.get_requester(Class::Control), &self.key).await;
+                return self.services.heads.read_existing_head(self.get_requester(Class::Control), &self.key).await;
             }
             Err(error) => return Err(error),
         }
@@ -131,7 +131,7 @@ impl Disk {
             self.request_checkpoint();
             return Err(error);
         }
-        match self.context.swap_head(requester, stored, head).await {
+        match self.services.heads.swap_head(requester, stored, head).await {
             Ok(HeadWrite::Written(written)) => *stored = written,
             Ok(HeadWrite::Conflict(conflicting)) => {
                 self.state.lock().layers.restore_frozen();
@@ -156,7 +156,7 @@ impl Disk {
         if !is_tree_changed && extras.history.is_none() {
             return base.reference.clone();
         }
-        let writer = PackWriter { context: &self.context, requester, is_cached: true };
+        let writer = PackWriter { packs: &self.services.packs, requester, is_cached: true };
         let allocate_pack = || self.get_pack_id(self.state.lock().allocate_pack());
         let (changes, mut builder) = writer.store_layer(changes, allocate_pack).await;
         let mut reference = base.reference.clone();
@@ -180,9 +180,9 @@ impl Disk {
 
     /// Switches reads to the manifest of `stored`, which replaced `base`.
     async fn install_checkpoint(&self, stored: &StoredHead, base: &Manifest, requester: Requester) {
-        let (pages, generation) = (&self.context.pages, stored.head.generation);
+        let (pages, generation) = (&self.services.packs.pages, stored.head.generation);
         self.progress.record_checkpoint(generation);
-        self.context.counters.checkpoint_count.fetch_add(1, Relaxed);
+        self.services.counters.checkpoint_count.fetch_add(1, Relaxed);
         let manifest = Manifest::new(stored.head.manifest.clone());
         // A damaged page is reported by the reads that need it.
         let new_top = manifest.load_top(pages, requester).await.ok();

@@ -12,9 +12,9 @@ use wakedisk_store::Class;
 use super::Disk;
 use super::checkpoint::CheckpointExtras;
 use crate::error::Result;
-use crate::gc::{MovedFragment, Rewrite, move_fragments, select_unchanged};
-use crate::layer::ChunkView;
-use crate::pack_writer::PackWriter;
+use crate::packs::layer::ChunkView;
+use crate::packs::rewrite::{MovedFragment, Rewrite, move_fragments, select_unchanged};
+use crate::packs::writer::PackWriter;
 
 const MAX_CHECKPOINT_DELAY: Duration = Duration::from_secs(3);
 
@@ -54,7 +54,7 @@ impl Disk {
     /// Runs `rewrite_chunks` in the background. It is abandoned if the disk sleeps first.
     pub fn request_rewrite(&self, chunks: BTreeSet<u32>) {
         let disk = self.to_arc();
-        self.context.spawn_background(async move {
+        self.services.supervisor.spawn_task("disk compaction", async move {
             if let Err(error) = disk.rewrite_chunks(&chunks).await {
                 tracing::debug!(disk = %disk.name(), %error, "rewrite abandoned");
             }
@@ -65,7 +65,7 @@ impl Disk {
     /// It costs three PUTs for each 64 MiB.
     pub(super) async fn rewrite_chunks(&self, chunks: &BTreeSet<u32>) -> Result<()> {
         let chunks: Vec<u32> = chunks.iter().copied().collect();
-        for batch in chunks.chunks((4 * self.context.config.pack_size).div_ceil(CHUNK_SIZE) as usize) {
+        for batch in chunks.chunks((4 * self.services.config.pack_size).div_ceil(CHUNK_SIZE) as usize) {
             self.rewrite_batch(batch).await?;
         }
         Ok(())
@@ -74,7 +74,7 @@ impl Disk {
     async fn rewrite_batch(&self, chunks: &[u32]) -> Result<()> {
         let mut views: Vec<ChunkView> = chunks.iter().map(|chunk| ChunkView::new(*chunk, BlockMask::MAX)).collect();
         let manifest = self.lock_open_state()?.manifest.clone();
-        manifest.resolve_views(&self.context.pages, self.get_requester(Class::Prefetch), &mut views).await?;
+        manifest.resolve_views(&self.services.packs.pages, self.get_requester(Class::Prefetch), &mut views).await?;
         let fragments = views.iter().flat_map(|view| view.fragments.iter().map(|fragment| (view.chunk, *fragment)));
         let rewrite = Rewrite { fragments: fragments.collect(), ..Rewrite::default() };
         self.publish_rewrites(vec![self.upload_rewrite(Class::Prefetch, rewrite).await?]).await;
@@ -89,7 +89,7 @@ impl Disk {
             state.layers.reserved_packs.insert(position);
             PackReservation { disk: self.this.clone(), position }
         };
-        let writer = PackWriter { context: &self.context, requester: self.get_requester(class), is_cached: true };
+        let writer = PackWriter { packs: &self.services.packs, requester: self.get_requester(class), is_cached: true };
         let moved = move_fragments(writer, self.get_pack_id(reservation.position), rewrite.fragments).await?;
         Ok(PendingRewrite { moved, leaves: rewrite.leaves, history: rewrite.history, _reservation: reservation })
     }
@@ -118,7 +118,7 @@ impl Disk {
         loop {
             // An idle disk has no checkpoint coming, and a snapshot's checkpoint resets the timer.
             self.state.lock().uncheckpointed_since.get_or_insert_with(Instant::now);
-            if let Ok(result) = tokio::time::timeout(self.context.config.checkpoint_interval, &mut due).await {
+            if let Ok(result) = tokio::time::timeout(self.services.config.checkpoint_interval, &mut due).await {
                 return result.ok();
             }
         }
@@ -130,7 +130,7 @@ impl Disk {
         let (disk, (sender, released)) = (self.to_arc(), oneshot::channel());
         self.state.lock().uncheckpointed_since = None;
         drop(deferral.send(sender));
-        self.context.spawn_background(async move {
+        self.services.supervisor.spawn_task("disk compaction", async move {
             // A message means that the rewrite has requested the checkpoint itself.
             if !matches!(tokio::time::timeout(MAX_CHECKPOINT_DELAY, released).await, Ok(Ok(()))) {
                 disk.request_checkpoint();
@@ -145,7 +145,7 @@ impl Disk {
         let mut extras: Option<CheckpointExtras> = None;
         for PendingRewrite { moved, leaves, history, .. } in rewrites {
             let (manifest, requester) = (self.state.lock().manifest.clone(), self.get_requester(Class::Checkpoint));
-            match select_unchanged(&self.context, requester, &manifest, moved).await {
+            match select_unchanged(&self.services.packs.pages, requester, &manifest, moved).await {
                 Ok(layer) => {
                     let extras = extras.get_or_insert_default();
                     extras.rewritten_blocks.apply_layer(layer);

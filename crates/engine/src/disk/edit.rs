@@ -5,9 +5,15 @@ use wakedisk_store::Class;
 
 use super::Disk;
 use super::checkpoint::CheckpointExtras;
+use crate::bucket::StoredHead;
 use crate::error::Result;
-use crate::heads::StoredHead;
-use crate::lifecycle::HeadEdit;
+use crate::util::request_scope::check_request_scope;
+
+/// Changes a head, or refuses to. A swap can land and still report a conflict, so an edit must leave a head that
+/// already has it unchanged.
+pub(crate) trait HeadEdit: Fn(&mut Head) -> Result<()> + Send + Sync + 'static {}
+
+impl<T: Fn(&mut Head) -> Result<()> + Send + Sync + 'static> HeadEdit for T {}
 
 impl Disk {
     /// Returns the last version of the head that this host wrote, once no checkpoint is running.
@@ -17,7 +23,7 @@ impl Disk {
 
     /// Returns whether `head` is still the version in the store.
     pub(crate) async fn is_head_current(&self, head: &Head) -> bool {
-        let current = self.context.read_existing_head(self.get_requester(Class::Gc), &self.key).await;
+        let current = self.services.heads.read_existing_head(self.get_requester(Class::Gc), &self.key).await;
         current.ok().is_none_or(|current| current.head == *head)
     }
 
@@ -25,14 +31,14 @@ impl Disk {
     pub(crate) async fn edit_head(&self, edit: impl HeadEdit) -> Result<StoredHead> {
         drop(self.lock_open_state()?);
         let mut head = self.get_head().await.head;
-        self.context.check_request_scope()?;
+        check_request_scope(&*self.services.environment)?;
         // An edit that is refused from the start publishes nothing.
         edit(&mut head)?;
         let epoch = head.epoch;
         let edit = |head: &mut Head| {
             // Before a re-attachment, other hosts may have changed the snapshots.
             if head.epoch != epoch {
-                self.context.check_request_scope()?;
+                check_request_scope(&*self.services.environment)?;
             }
             edit(head)
         };
@@ -54,6 +60,6 @@ impl Disk {
             disk.write_checkpoint(&mut stored, Class::Checkpoint, CheckpointExtras::default(), remove).await?;
             Ok(stored.clone())
         };
-        self.context.environment.run_detached(checkpoint).await
+        self.services.environment.run_detached(checkpoint).await
     }
 }

@@ -21,7 +21,7 @@ impl Disk {
     /// while other packs are uploading, which the record may have to wait for anyway.
     fn try_admit_inline(&self, state: &State) -> bool {
         let byte_count = state.layers.open.get_memory_bytes();
-        byte_count <= self.context.config.inline_limit
+        byte_count <= self.services.config.inline_limit
             && (byte_count <= LARGE_FLUSH_SIZE
                 || state.layers.get_uploading_bytes() == 0 && state.log.try_admit_large_record(byte_count))
     }
@@ -56,12 +56,12 @@ impl Disk {
         drop(state);
         self.generation_committed.notify_waiters();
         for (id, record, is_small) in records {
-            let (log, memory, codec) = (log.clone(), self.memory.clone(), self.context.config.log_codec);
+            let (log, memory, codec) = (log.clone(), self.memory.clone(), self.services.config.log_codec);
             let append_record = move || log.append_record(id, memory.charge_buffer(record.encode(id, codec)));
             if is_small {
                 append_record()
             } else {
-                self.context.environment.spawn_job(Pool::Compute, Box::new(append_record))
+                self.services.environment.spawn_job(Pool::Compute, Box::new(append_record))
             }
         }
     }
@@ -73,7 +73,7 @@ impl Disk {
         };
         if is_empty {
             // This flush writes nothing, so no seal would stop it.
-            self.context.counters.empty_flush_count.fetch_add(1, Relaxed);
+            self.services.counters.empty_flush_count.fetch_add(1, Relaxed);
             self.confirm_ownership().await?;
         }
         self.progress.wait_until_durable(generation).await

@@ -10,7 +10,7 @@ use wakedisk_store::Class;
 use super::Disk;
 use super::checkpoint::CheckpointExtras;
 use crate::error::Result;
-use crate::fetcher::coalesce_ranges;
+use crate::packs::reader::coalesce_ranges;
 
 /// Some stores allow only one write per second to a key.
 const MIN_SAVE_INTERVAL: Duration = Duration::from_secs(1);
@@ -49,12 +49,12 @@ impl Disk {
 
     async fn wait_until_save_is_due(&self) {
         tokio::time::sleep((self.opened_at.elapsed() / SAVE_INTERVAL_DIVISOR).max(MIN_SAVE_INTERVAL)).await;
-        self.context.prefetcher.wait_for_history_save().await;
+        self.services.prefetcher.wait_for_history_save().await;
     }
 
     /// Rewrites the history's chunks whenever their prefetch would take many small GETs.
     pub(super) async fn keep_history_contiguous(&self) {
-        let (prefetcher, mut delay) = (&self.context.prefetcher, REWRITE_DELAY);
+        let (prefetcher, mut delay) = (&self.services.prefetcher, REWRITE_DELAY);
         loop {
             tokio::time::sleep(delay).await;
             let permit = prefetcher.rewrites.acquire().await;
@@ -74,7 +74,7 @@ impl Disk {
     /// Returns the number of rewritten chunks. An ancestor's frames stay where its other forks find them cached.
     async fn rewrite_scattered_chunks(&self) -> Result<usize> {
         let history = self.tracker.lock().history.merge_histories();
-        let entries = history.entries.iter().take(self.context.prefetcher.limits.replayed_chunk_count);
+        let entries = history.entries.iter().take(self.services.prefetcher.limits.replayed_chunk_count);
         let mut views = self.resolve_chunks(entries.map(|entry| entry.chunk).collect()).await?;
         views.retain(|view| view.fragments.iter().all(|fragment| fragment.location.pack.disk_id == self.id));
         let frames =
@@ -88,14 +88,14 @@ impl Disk {
         }
         let chunks: BTreeSet<u32> = ranges.into_iter().flatten().map(|(_, chunk)| chunk).collect();
         self.rewrite_chunks(&chunks).await?;
-        self.context.counters.rewritten_chunk_count.fetch_add(chunks.len() as u64, Relaxed);
+        self.services.counters.rewritten_chunk_count.fetch_add(chunks.len() as u64, Relaxed);
         Ok(chunks.len())
     }
 
     fn take_history_page(&self) -> Vec<u8> {
         let page = self.tracker.lock().history.take_history().encode();
-        self.context.counters.history_count.fetch_add(1, Relaxed);
-        self.context.counters.history_bytes.fetch_add(page.len() as u64, Relaxed);
+        self.services.counters.history_count.fetch_add(1, Relaxed);
+        self.services.counters.history_bytes.fetch_add(page.len() as u64, Relaxed);
         page
     }
 

@@ -16,8 +16,9 @@ use std::sync::Arc;
 use wakedisk_block::BlockError;
 use wakedisk_format::PackPosition;
 
-use crate::layer::{ChunkView, Layer};
-use crate::memory::{ExtentCharge, MemoryAccount};
+use crate::error::Result;
+use crate::packs::layer::{ChunkView, Layer};
+use crate::util::memory::{ExtentCharge, MemoryAccount};
 
 /// Unflushed data is uploaded early, but its extents stay in memory until a flush. This allows 256 GiB of
 /// sequential writes, or 16 GiB of scattered 4 KiB writes, between two flushes, and bounds the size of a record.

@@ -5,11 +5,12 @@ mod compaction;
 mod edit;
 mod flush;
 mod history;
+mod info;
 mod layers;
 mod prefetch;
-mod progress;
 mod read;
 mod reattach;
+mod registry;
 mod write;
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -22,21 +23,25 @@ use tokio::sync::{Mutex as AsyncMutex, Notify};
 use tokio::time::Instant;
 use wakedisk_block::{BlockDevice, BlockError, Extent, MAX_PAYLOAD_SIZE, check_range};
 use wakedisk_format::{AttachmentId, DiskId, DiskKey, DiskName, PackId, PackPosition, RecordId};
-use wakedisk_store::{Class, Requester};
+use wakedisk_store::{Class, Environment, Requester, Store};
 
 pub(crate) use self::compaction::PendingRewrite;
+pub(crate) use self::edit::HeadEdit;
+pub use self::info::DiskInfo;
 use self::layers::Layers;
-pub(crate) use self::progress::Progress;
+pub(crate) use self::registry::OpenDisks;
 use self::write::PartialWrite;
-use crate::catalog::DiskInfo;
-use crate::context::Context;
+use crate::bucket::{ContentVersion, HeadStore, StoredHead};
+use crate::config::EngineConfig;
 use crate::error::{EngineError, Result};
-use crate::heads::StoredHead;
-use crate::lifecycle::ContentVersion;
-use crate::log::Log;
-use crate::manifest::Manifest;
-use crate::memory::MemoryAccount;
-use crate::prefetch::ReadTracker;
+use crate::log::{Log, OwnLogs, Progress};
+use crate::metrics::Counters;
+use crate::packs::PackStore;
+use crate::packs::manifest::Manifest;
+use crate::prefetch::{Prefetcher, ReadTracker};
+use crate::takeover::Recoverer;
+use crate::util::memory::{MemoryAccount, MemoryBudget};
+use crate::util::supervisor::Supervisor;
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct DiskStatus {
@@ -50,6 +55,21 @@ pub struct DiskStatus {
     pub stall_reason: Option<String>,
     /// Why every request fails.
     pub failure: Option<String>,
+}
+
+/// The components of the lower layers that awake disks use.
+pub(crate) struct DiskServices {
+    pub config: Arc<EngineConfig>,
+    pub environment: Arc<dyn Environment>,
+    pub supervisor: Arc<Supervisor>,
+    pub counters: Arc<Counters>,
+    pub memory: Arc<MemoryBudget>,
+    pub store: Arc<Store>,
+    pub heads: Arc<HeadStore>,
+    pub packs: Arc<PackStore>,
+    pub logs: Arc<OwnLogs>,
+    pub prefetcher: Arc<Prefetcher>,
+    pub recoverer: Arc<Recoverer>,
 }
 
 struct State {
@@ -77,7 +97,7 @@ impl State {
 
 pub struct Disk {
     this: Weak<Disk>,
-    context: Arc<Context>,
+    services: Arc<DiskServices>,
     key: DiskKey,
     id: DiskId,
     attachment_id: AttachmentId,
@@ -101,7 +121,12 @@ pub struct Disk {
 
 impl Disk {
     /// `stored` is the head that names `log` as the holder, and `manifest` is its manifest.
-    pub(crate) fn open(context: Arc<Context>, stored: StoredHead, manifest: Arc<Manifest>, log: Arc<Log>) -> Arc<Self> {
+    pub(crate) fn open(
+        services: Arc<DiskServices>,
+        stored: StoredHead,
+        manifest: Arc<Manifest>,
+        log: Arc<Log>,
+    ) -> Arc<Self> {
         let head = &stored.head;
         let progress = Arc::new(Progress::new(head.epoch, head.generation));
         let id = RecordId { disk_id: head.id, epoch: head.epoch, generation: head.generation };
@@ -127,17 +152,16 @@ impl Disk {
             }),
             head: AsyncMutex::new(stored.clone()),
             partial_write_lock: AsyncMutex::new(()),
-            memory: MemoryAccount::new(context.memory.clone()),
-            tracker: Mutex::new(ReadTracker::new(context.prefetcher.limits)),
+            memory: MemoryAccount::new(services.memory.clone()),
+            tracker: Mutex::new(ReadTracker::new(services.prefetcher.limits)),
             progress,
             checkpoint_requested: Notify::new(),
             generation_committed: Notify::new(),
             history_saved: Notify::new(),
             rewrites: Mutex::default(),
-            context,
+            services,
         });
-        disk.context.spawn_background(disk.clone().run_background_work());
-        disk.context.spawn_background(crate::gc::run_awake_collection(disk.context.clone(), disk.clone()));
+        disk.services.supervisor.spawn_task("disk checkpointer", disk.clone().run_background_work());
         disk
     }
 
@@ -177,7 +201,7 @@ impl Disk {
     pub fn get_status(&self) -> DiskStatus {
         let state = self.state.lock();
         let durable_generation = self.progress.get_durable_generation();
-        let (health, reader) = (self.context.store.health(), self.get_requester(Class::DemandRead));
+        let (health, reader) = (self.services.store.health(), self.get_requester(Class::DemandRead));
         let stall_reason = match health.get_stall_cause() {
             _ if state.close_reason.is_some() => None,
             _ if state.log.is_sealed() => Some("this host's log was sealed; the disk is being re-attached".to_owned()),
@@ -239,7 +263,7 @@ impl Disk {
             std::mem::replace(&mut state.layers, empty_layers)
         };
         drop(discarded);
-        self.context.fetcher.cache().release_owner(self.id.into());
+        self.services.packs.fetcher.cache().release_owner(self.id.into());
         EngineError::Fenced(reason)
     }
 
@@ -260,7 +284,7 @@ impl Disk {
     /// Closes the disk because another host has it.
     fn close_as_fenced(&self) -> EngineError {
         self.is_fenced.store(true, Relaxed);
-        self.context.counters.fenced_disk_count.fetch_add(1, Relaxed);
+        self.services.counters.fenced_disk_count.fetch_add(1, Relaxed);
         tracing::warn!(disk = %self.name(), "disk was taken over");
         self.close(format!("disk {} was opened or changed by another host", self.name()))
     }
@@ -278,7 +302,7 @@ impl Disk {
     }
 
     async fn apply_deadline<T>(&self, request: impl Future<Output = Result<T, BlockError>>) -> Result<T, BlockError> {
-        let Some(deadline) = self.context.config.request_deadline else { return request.await };
+        let Some(deadline) = self.services.config.request_deadline else { return request.await };
         let result = tokio::time::timeout(deadline, request).await;
         result.unwrap_or_else(|_| Err(BlockError::Io(format!("request exceeded the deadline of {deadline:?}"))))
     }

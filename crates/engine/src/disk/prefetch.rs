@@ -8,7 +8,7 @@ use wakedisk_store::Class;
 
 use super::Disk;
 use crate::error::Result;
-use crate::layer::ChunkView;
+use crate::packs::layer::ChunkView;
 use crate::prefetch::{
     Hint, Plan, Purpose, REGION_BYTES, REGION_CHUNKS, WakePrefetch, prefetch_leaves, select_small_fragments,
 };
@@ -30,7 +30,7 @@ impl Disk {
 
     fn spawn_until_closed<F: Future + Send + 'static>(&self, create_task: impl FnOnce(Arc<Self>) -> F) {
         let (task, progress) = (create_task(self.to_arc()), self.progress.clone());
-        self.context.spawn_background(async move {
+        self.services.supervisor.spawn_task("disk prefetch", async move {
             tokio::select! {
                 biased;
                 _ = progress.wait_until_closed() => {}
@@ -40,13 +40,13 @@ impl Disk {
     }
 
     pub(super) fn record_read(&self, blocks: &Range<u64>) {
-        let hints = self.tracker.lock().record_read(blocks, self.context.prefetcher.get_congestion());
+        let hints = self.tracker.lock().record_read(blocks, self.services.prefetcher.get_congestion());
         hints.into_iter().for_each(|hint| self.apply_hint(hint));
     }
 
     /// Records whether the read of `views` misses. Returns uncached frames nearby that its GETs may include.
     pub(super) fn record_resolved_read(&self, views: &[ChunkView]) -> Vec<Location> {
-        let (fetcher, congestion) = (&self.context.fetcher, self.context.prefetcher.get_congestion());
+        let (fetcher, congestion) = (&self.services.packs.fetcher, self.services.prefetcher.get_congestion());
         let is_missing =
             |view: &&ChunkView| view.fragments.iter().any(|fragment| fetcher.is_missing(fragment.location));
         let mut missing = views.iter().filter(is_missing);
@@ -67,9 +67,9 @@ impl Disk {
         let first_block = u64::from(chunk / NEIGHBOR_WINDOW_CHUNKS * NEIGHBOR_WINDOW_CHUNKS) * BLOCKS_PER_CHUNK;
         let blocks = first_block..first_block + u64::from(NEIGHBOR_WINDOW_CHUNKS) * BLOCKS_PER_CHUNK;
         let Ok((mut views, manifest)) = self.capture_views(&blocks) else { return Vec::new() };
-        views.iter_mut().for_each(|view| _ = manifest.try_resolve_view(&self.context.pages, view));
+        views.iter_mut().for_each(|view| _ = manifest.try_resolve_view(&self.services.packs.pages, view));
         let locations = views.iter().flat_map(|view| &view.fragments).map(|fragment| fragment.location);
-        locations.filter(|location| !self.context.fetcher.is_cached(*location)).collect()
+        locations.filter(|location| !self.services.packs.fetcher.is_cached(*location)).collect()
     }
 
     fn apply_hint(&self, hint: Hint) {
@@ -93,19 +93,23 @@ impl Disk {
             Hint::SmallFragments { group, region_count } => self.spawn_until_closed(async move |disk| {
                 let leaves = disk.load_leaf_group(group).await.unwrap_or_default();
                 let select = move || select_small_fragments(&leaves, region_count as u64 * REGION_BYTES);
-                let fragments = disk.context.environment.run_blocking(select).await;
-                let plan =
-                    Plan::claim_frames(&disk.context, disk.id.into(), fragments.into_iter(), Purpose::ReadAround);
+                let fragments = disk.services.environment.run_blocking(select).await;
+                let plan = Plan::claim_frames(
+                    &disk.services.prefetcher,
+                    disk.id.into(),
+                    fragments.into_iter(),
+                    Purpose::ReadAround,
+                );
                 disk.tracker.lock().refund_credit(region_count, plan.get_byte_count());
                 plan.send_requests().await;
             }),
-            Hint::SaveHistory => self.context.spawn_background(self.to_arc().save_history()),
+            Hint::SaveHistory => self.services.supervisor.spawn_task("disk prefetch", self.to_arc().save_history()),
         }
     }
 
     async fn load_leaf_group(&self, group: u32) -> Result<Vec<Arc<Leaf>>> {
         let manifest = self.lock_open_state()?.manifest.clone();
-        prefetch_leaves(&self.context, self.get_requester(Class::Prefetch), &manifest, group).await
+        prefetch_leaves(&self.services.packs.pages, self.get_requester(Class::Prefetch), &manifest, group).await
     }
 
     /// Resolves whole `chunks` as a read would.
@@ -121,7 +125,7 @@ impl Disk {
         }
         views.iter_mut().for_each(|view| view.memory.clear());
         if let Some(manifest) = manifest {
-            manifest.resolve_views(&self.context.pages, self.get_requester(Class::Prefetch), &mut views).await?;
+            manifest.resolve_views(&self.services.packs.pages, self.get_requester(Class::Prefetch), &mut views).await?;
         }
         Ok(views)
     }
@@ -129,7 +133,7 @@ impl Disk {
     async fn plan_prefetch(&self, chunks: Vec<u32>, purpose: Purpose) -> Result<Plan> {
         let views = self.resolve_chunks(chunks).await?;
         Ok(Plan::claim_frames(
-            &self.context,
+            &self.services.prefetcher,
             self.id.into(),
             views.into_iter().flat_map(|view| view.fragments),
             purpose,

@@ -10,9 +10,11 @@ use wakedisk_store::Class;
 
 use super::Disk;
 use crate::error::{EngineError, Result};
-use crate::layer::{ChunkAllocation, ChunkView, get_block_bit, get_block_mask, get_chunk_blocks, get_chunk_range};
-use crate::manifest::Manifest;
-use crate::reader::{read_views, try_read_view};
+use crate::packs::layer::{
+    ChunkAllocation, ChunkView, get_block_bit, get_block_mask, get_chunk_blocks, get_chunk_range,
+};
+use crate::packs::manifest::Manifest;
+use crate::packs::views::try_read_view;
 
 /// Bounds the work of one block status request.
 const MAX_EXTENT_BYTES: u64 = 8192 * CHUNK_SIZE;
@@ -41,11 +43,11 @@ impl Disk {
             {
                 let state = self.lock_open_state().ok()?;
                 state.layers.resolve_view(&mut view);
-                state.manifest.try_resolve_view(&self.context.pages, &mut view)?;
+                state.manifest.try_resolve_view(&self.services.packs.pages, &mut view)?;
             }
             let view_blocks = clamp_to_chunk(&blocks, chunk);
             let output = remaining.split_off_mut(..(view_blocks.end - view_blocks.start) as usize * BLOCK_SIZE)?;
-            try_read_view(self.context.fetcher.cache(), &view, view_blocks.start, output).then_some(())?;
+            try_read_view(self.services.packs.fetcher.cache(), &view, view_blocks.start, output).then_some(())?;
         }
         self.record_read(&blocks);
         Some(())
@@ -65,11 +67,11 @@ impl Disk {
         loop {
             let (mut views, manifest) = self.capture_views(&blocks)?;
             let mut result =
-                manifest.resolve_views(&self.context.pages, requester, &mut views).await.map(|()| Vec::new());
+                manifest.resolve_views(&self.services.packs.pages, requester, &mut views).await.map(|()| Vec::new());
             if result.is_ok() {
                 let layout: Vec<_> = views.iter().map(|view| (view, clamp_to_chunk(&blocks, view.chunk))).collect();
                 let neighbors = self.record_resolved_read(&views);
-                result = read_views(&self.context, requester, &layout, &neighbors).await;
+                result = self.services.packs.fetcher.read_views(requester, &layout, &neighbors).await;
             }
             match result {
                 // GC may have deleted a pack that a newer manifest of this holder no longer needs.
@@ -100,7 +102,10 @@ impl Disk {
                 };
                 (chunks.clone().map(resolve_chunk).collect(), state.manifest.clone())
             };
-            match manifest.resolve_allocations(&self.context.pages, requester, chunks.start, &mut allocations).await {
+            match manifest
+                .resolve_allocations(&self.services.packs.pages, requester, chunks.start, &mut allocations)
+                .await
+            {
                 Err(EngineError::Damaged(_)) if self.is_manifest_superseded(manifest.clone()).await? => {}
                 result => return result.map(|()| allocations),
             }

@@ -12,10 +12,10 @@ use wakedisk_store::Class;
 
 use super::Disk;
 use super::checkpoint::CheckpointExtras;
+use crate::bucket::{HeadWrite, StoredHead};
 use crate::error::{EngineError, Result};
-use crate::heads::{HeadWrite, StoredHead};
 use crate::log::Log;
-use crate::manifest::Manifest;
+use crate::packs::manifest::Manifest;
 
 impl Disk {
     /// Leaves a sealed log. Every error closes the disk, which reports it.
@@ -28,8 +28,8 @@ impl Disk {
         let requester = self.get_requester(Class::Control);
         let (evicted_attachment, log, current) = futures::join!(
             old_log.read_evicted_attachment(),
-            self.context.logs.wait_for_active(),
-            self.context.read_existing_head(requester, &self.key)
+            self.services.logs.wait_for_active(),
+            self.services.heads.read_existing_head(requester, &self.key)
         );
         if let Some(current) = current.ok().filter(|current| current.etag != stored.etag) {
             return self.reattach(&mut stored, current).await;
@@ -38,7 +38,7 @@ impl Disk {
         // The old log acknowledges nothing any more, so this checkpoint covers every record in it that counts.
         let move_head = |head: &mut Head| {
             if is_evicted {
-                (head.holder, head.attachment_id) = (None, self.context.environment.generate_id());
+                (head.holder, head.attachment_id) = (None, self.services.environment.generate_id());
             } else {
                 (head.holder, head.epoch) = (Some(log.get_holder()), head.epoch + 1);
             }
@@ -61,9 +61,11 @@ impl Disk {
             return Err(EngineError::Fenced(reason));
         }
         // The checkpoint that ends the guest's stall needs the recoverer's delta.
-        let (context, manifest) = (self.context.clone(), Manifest::new(current.head.manifest.clone()));
+        let (services, manifest) = (self.services.clone(), Manifest::new(current.head.manifest.clone()));
         let requester = self.get_requester(Class::Control);
-        self.context.spawn_background(async move { drop(manifest.load_top(&context.pages, requester).await) });
+        self.services.supervisor.spawn_task("disk reattach", async move {
+            drop(manifest.load_top(&services.packs.pages, requester).await)
+        });
         let log = match self.reclaim_head(stored, current).await {
             Ok(Some(log)) => log,
             Ok(None) => return Err(self.close_as_fenced()),
@@ -87,14 +89,14 @@ impl Disk {
             self.progress.begin_epoch(head.epoch, head.generation);
         }
         self.size.store(head.size, Relaxed);
-        self.context.counters.reattachment_count.fetch_add(1, Relaxed);
+        self.services.counters.reattachment_count.fetch_add(1, Relaxed);
         // Generations that missed the old log are in no log now, so only a checkpoint can make them durable.
         self.request_checkpoint();
     }
 
     /// Returns the log that the head now names, or `None` if the disk is no longer this host's to take back.
     async fn reclaim_head(&self, stored: &mut StoredHead, mut current: StoredHead) -> Result<Option<Arc<Log>>> {
-        let (context, requester) = (&self.context, self.get_requester(Class::Control));
+        let (services, requester) = (&self.services, self.get_requester(Class::Control));
         let mut recovered_log = None;
         loop {
             if (current.head.attachment_id, current.head.wake_nonce) != (self.attachment_id, stored.head.wake_nonce) {
@@ -106,19 +108,19 @@ impl Disk {
                 return Ok(None);
             }
             if let Some(holder) = current.head.holder.as_ref().filter(|holder| Some(holder.log_id) != recovered_log) {
-                if context.release_from_log(&self.key, holder.log_id, None, None).await?.evicted_attachment
+                if services.recoverer.release_from_log(&self.key, holder.log_id, None, None).await?.evicted_attachment
                     == Some(self.attachment_id)
                 {
                     return Ok(None);
                 }
                 recovered_log = Some(holder.log_id);
-                current = context.read_existing_head(requester, &self.key).await?;
+                current = services.heads.read_existing_head(requester, &self.key).await?;
                 continue;
             }
-            let log = context.logs.wait_for_active().await;
+            let log = services.logs.wait_for_active().await;
             let (epoch, holder) = (current.head.epoch + 1, Some(log.get_holder()));
             let head = Head { epoch, holder, is_resumable: false, ..current.head.clone() };
-            match context.swap_head(requester, &current, head).await? {
+            match services.heads.swap_head(requester, &current, head).await? {
                 HeadWrite::Written(written) => {
                     *stored = written;
                     return Ok(Some(log));
@@ -138,13 +140,13 @@ impl Disk {
             if !Arc::ptr_eq(&disk.lock_open_state()?.manifest, &manifest) {
                 return Ok(true);
             }
-            let current = disk.context.read_existing_head(disk.get_requester(Class::Control), &disk.key).await?;
+            let current = disk.services.heads.read_existing_head(disk.get_requester(Class::Control), &disk.key).await?;
             if current.etag == stored.etag {
                 Ok(false)
             } else {
                 disk.reattach(&mut stored, current).await.map(|()| true)
             }
         };
-        self.context.environment.run_detached(check_head).await
+        self.services.environment.run_detached(check_head).await
     }
 }

@@ -11,9 +11,9 @@ use wakedisk_store::Class;
 
 use super::read::get_block_range;
 use super::{Disk, State};
-use crate::error::EngineError;
-use crate::layer::Layer;
-use crate::pack_writer::PackWriter;
+use crate::error::{EngineError, Result};
+use crate::packs::layer::Layer;
+use crate::packs::writer::PackWriter;
 
 enum Change {
     Block(u64, Bytes),
@@ -62,7 +62,7 @@ impl Disk {
         if let Some(partial_write) = &mut state.partial_write {
             partial_write.is_overwritten |= partial_write.blocks.iter().any(|block| blocks.contains(block));
         }
-        if state.layers.open.get_memory_bytes() >= self.context.config.pack_size {
+        if state.layers.open.get_memory_bytes() >= self.services.config.pack_size {
             self.start_upload(state);
         }
         Ok(())
@@ -149,12 +149,12 @@ impl Disk {
     pub(super) fn start_upload(&self, state: &mut State) {
         let pack = state.allocate_pack();
         let layer = state.layers.begin_upload(pack);
-        self.context.spawn_background(self.to_arc().upload_layer(pack, layer));
+        self.services.supervisor.spawn_task("disk write", self.to_arc().upload_layer(pack, layer));
     }
 
     async fn upload_layer(self: Arc<Self>, pack: PackPosition, layer: Arc<Layer>) {
         let requester = self.get_requester(Class::Stream);
-        let writer = PackWriter { context: &self.context, requester, is_cached: true };
+        let writer = PackWriter { packs: &self.services.packs, requester, is_cached: true };
         let fragments = writer.upload_blocks(self.get_pack_id(pack), layer.iter_blocks().collect()).await;
         let stored = layer.with_stored_blocks(fragments);
         let mut state = self.state.lock();

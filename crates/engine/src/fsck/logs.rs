@@ -6,11 +6,10 @@ use futures::future::join_all;
 use futures::{StreamExt, stream};
 use wakedisk_format::{DiskKey, LogDescriptor, LogId, LogState, Record};
 
-use super::REQUESTER;
-use crate::context::Context;
+use super::{Fsck, REQUESTER};
+use crate::bucket::{SlotId, estimate_decoding_size};
 use crate::error::{EngineError, Result};
-use crate::memory::MemoryPool;
-use crate::takeover::{SlotId, estimate_decoding_size, index_slot, list_lane, read_records, reserve_spans};
+use crate::util::memory::MemoryPool;
 
 /// With the lanes, bounds the slot headers in memory.
 const SLOT_READS_PER_LANE: usize = 4;
@@ -26,7 +25,7 @@ enum Depth {
 }
 
 struct LogChecker<'a> {
-    context: &'a Context,
+    fsck: &'a Fsck,
     log_id: LogId,
     disks: &'a BTreeSet<DiskKey>,
     is_data_verified: bool,
@@ -34,12 +33,12 @@ struct LogChecker<'a> {
 
 /// Returns what would keep a takeover of the log from recovering `disks`.
 pub(super) async fn check_log(
-    context: &Context,
+    fsck: &Fsck,
     log_id: LogId,
     disks: &BTreeSet<DiskKey>,
     is_data_verified: bool,
 ) -> Vec<String> {
-    let result = LogChecker { context, log_id, disks, is_data_verified }.check_slots().await;
+    let result = LogChecker { fsck, log_id, disks, is_data_verified }.check_slots().await;
     let errors = result.unwrap_or_else(|error| vec![error]);
     errors.iter().map(|error| format!("commit log: {error}")).collect()
 }
@@ -68,7 +67,7 @@ impl LogChecker<'_> {
 
     /// Returns `None` once the log has released all of the disks.
     async fn read_descriptor_if_needed(&self) -> Result<Option<LogDescriptor>> {
-        let descriptor = self.context.read_descriptor(REQUESTER.class, self.log_id).await?.descriptor;
+        let descriptor = self.fsck.descriptors.read_descriptor(REQUESTER.class, self.log_id).await?.descriptor;
         let is_needed = match &descriptor.state {
             LogState::Recovered(outcome) => outcome.damaged_disks.iter().any(|key| self.disks.contains(key)),
             LogState::Active | LogState::Sealing => true,
@@ -78,7 +77,7 @@ impl LogChecker<'_> {
 
     /// Returns the damaged slots from `floor` on. A lane never skips a slot, so its last one tells which must exist.
     async fn check_lane(&self, lane: usize, floor: u64, depth: Depth) -> Vec<(u64, EngineError)> {
-        let listed = list_lane(self.context, REQUESTER.class, self.log_id, lane, floor).await;
+        let listed = self.fsck.slots.list_lane(REQUESTER.class, self.log_id, lane, floor).await;
         let end = listed.last().map_or(floor, |last| last.slot + u64::from(!last.is_seal));
         let listed: BTreeSet<u64> = listed.iter().map(|listed| listed.slot).collect();
         // A listing can miss a slot that is created while it runs, so only a read shows that one is absent.
@@ -91,25 +90,25 @@ impl LogChecker<'_> {
 
     /// Verifies the header, and the records of the disks.
     async fn check_slot(&self, slot: SlotId, depth: Depth) -> Result<()> {
-        let mut records = index_slot(self.context, REQUESTER.class, self.log_id, slot).await?;
+        let mut records = self.fsck.slots.index_slot(REQUESTER.class, self.log_id, slot).await?;
         records.retain(|record| {
             (depth == Depth::Copies || !record.entry.is_copy) && self.disks.contains(&record.entry.disk_key)
         });
         let locations: Vec<_> = records.iter().map(|record| record.location).collect();
-        let _encoded_reservation = reserve_spans(self.context, std::slice::from_ref(&locations)).await;
-        let encoded = read_records(self.context, REQUESTER.class, self.log_id, &locations).await?;
+        let _encoded_reservation = self.fsck.slots.reserve_spans(std::slice::from_ref(&locations)).await;
+        let encoded = self.fsck.slots.read_records(REQUESTER, self.log_id, &locations).await?;
         let decoding_size = encoded.iter().map(|bytes| estimate_decoding_size(bytes)).max().unwrap_or(0);
-        let _decoded_reservation = self.context.memory.reserve(MemoryPool::DecodedRecords, decoding_size).await;
-        let key = slot.format_key(self.log_id);
+        let _decoded_reservation = self.fsck.memory.reserve(MemoryPool::DecodedRecords, decoding_size).await;
+        let log_id = self.log_id;
         let verify = move || {
             records.iter().zip(encoded).try_for_each(|(record, bytes)| {
                 let (id, name) = (record.entry.id, &record.entry.disk_key.name);
                 Record::decode(id, &bytes).map(drop).map_err(|error| {
                     let cause = format!("generation {} of disk {name}: {error}", id.generation);
-                    EngineError::from_damaged_object(&key, cause)
+                    slot.describe_damage(log_id, cause)
                 })
             })
         };
-        self.context.environment.run_blocking(verify).await
+        self.fsck.environment.run_blocking(verify).await
     }
 }

@@ -9,17 +9,18 @@ use futures::StreamExt;
 use parking_lot::Mutex;
 use tokio::sync::{OnceCell, Semaphore};
 use wakedisk_format::{
-    ChangeSet, DiskId, DiskKey, DiskName, DiskState, FINAL_TOMBSTONE_SIZE, Fragment, Head, Leaf, Location, LogId,
-    ManifestRef, PackId, PackUsage, PinId, Root, keys,
+    ChangeSet, DiskId, DiskKey, DiskName, DiskState, Fragment, Head, Leaf, Location, LogId, ManifestRef, PackId,
+    PackUsage, PinId, Root, keys,
 };
-use wakedisk_store::{Class, Requester};
+use wakedisk_store::{Class, Environment, Requester, Store};
 
-use crate::Engine;
-use crate::context::Context;
+use crate::bucket::{DescriptorStore, HeadStore, SlotStore};
 use crate::error::{EngineError, Result};
-use crate::gc::{BoundedMap, Inventory, add_to_inventory, create_bounded_map, get_manifest_usage, stream_heads};
-use crate::manifest_update::iter_leaf_usage;
-use crate::scan::{decode_entry, decode_live_blocks, read_entries, read_pages};
+use crate::packs::inventory::{Inventory, add_to_inventory, get_manifest_usage};
+use crate::packs::manifest_update::iter_leaf_usage;
+use crate::packs::reader::{PackReader, decode_entry, decode_live_blocks};
+use crate::util::bounded_map::{BoundedMap, create_bounded_map};
+use crate::util::memory::MemoryBudget;
 
 const CONCURRENT_DISK_COUNT: usize = 128;
 const CONCURRENT_LOG_COUNT: usize = 4;
@@ -97,7 +98,7 @@ impl References {
 }
 
 struct Checker<'a> {
-    context: &'a Context,
+    fsck: &'a Fsck,
     is_data_verified: bool,
     read_permits: Semaphore,
     /// Leaves that are checked or being checked. Snapshots, forks and repeated attempts share most of theirs.
@@ -121,7 +122,7 @@ impl Checker<'_> {
 
     /// A problem counts only if the head that showed it is still current, or a newer head shows it too.
     async fn check_stable_head(&self, key: &DiskKey) -> Result<FsckReport> {
-        let mut stored = self.context.read_existing_head(REQUESTER, key).await?;
+        let mut stored = self.fsck.heads.read_existing_head(REQUESTER, key).await?;
         if let Some(holder) = &stored.head.holder {
             self.held_disks.lock().entry(holder.log_id).or_default().insert(key.clone());
         }
@@ -131,7 +132,7 @@ impl Checker<'_> {
             if report.problems.is_empty() {
                 return Ok(report);
             }
-            let current = self.context.read_existing_head(REQUESTER, key).await?;
+            let current = self.fsck.heads.read_existing_head(REQUESTER, key).await?;
             let is_repeated = previous_problems.iter().filter(|problems| **problems == report.problems).count() >= 2;
             if current.etag == stored.etag || is_repeated {
                 return Ok(report);
@@ -194,8 +195,8 @@ impl Checker<'_> {
         let key =
             keys::format_pin_key(PinId { disk_id: parent.disk_id, snapshot_id: parent.snapshot_id, owner_id: head.id });
         let (pin, stored) = futures::join!(
-            self.context.store.get(REQUESTER, &key, None),
-            self.context.read_existing_head(REQUESTER, &parent.key)
+            self.fsck.store.get(REQUESTER, &key, None),
+            self.fsck.heads.read_existing_head(REQUESTER, &parent.key)
         );
         pin.ok_or_else(|| EngineError::from_missing_object(&key))?;
         match stored?.head.find_snapshot(parent.snapshot_id) {
@@ -207,12 +208,12 @@ impl Checker<'_> {
     }
 
     async fn check_manifest(&self, manifest: &ManifestRef) -> Result<References> {
-        let (context, history) = (self.context, manifest.history.as_slice());
+        let (fsck, history) = (self.fsck, manifest.history.as_slice());
         let (mut root, mut usage, deltas, history_entries) = futures::try_join!(
-            read_pages::<Root>(context, REQUESTER, manifest.root.as_slice()),
-            read_pages::<PackUsage>(context, REQUESTER, manifest.usage.as_slice()),
-            read_pages::<ChangeSet>(context, REQUESTER, &manifest.deltas),
-            read_entries(context, REQUESTER, history)
+            fsck.reader.read_pages::<Root>(REQUESTER, manifest.root.as_slice()),
+            fsck.reader.read_pages::<PackUsage>(REQUESTER, manifest.usage.as_slice()),
+            fsck.reader.read_pages::<ChangeSet>(REQUESTER, &manifest.deltas),
+            fsck.reader.read_entries(REQUESTER, history)
         )?;
         history
             .iter()
@@ -228,7 +229,7 @@ impl Checker<'_> {
             }
         }
         for batch in unchecked.chunks(LEAVES_PER_BATCH) {
-            let leaves = read_pages::<Leaf>(context, REQUESTER, batch).await?;
+            let leaves = fsck.reader.read_pages::<Leaf>(REQUESTER, batch).await?;
             let checks: Vec<_> =
                 batch.iter().zip(&leaves).map(|(location, leaf)| self.check_leaf(*location, leaf)).collect();
             let cells = futures::future::try_join_all(checks).await?;
@@ -275,14 +276,14 @@ impl Checker<'_> {
         let verify_batch = |batch: Vec<Fragment>| async move {
             let _permit = self.read_permits.acquire().await;
             let locations: Vec<Location> = batch.iter().map(|fragment| fragment.location).collect();
-            let entries = read_entries(self.context, REQUESTER, &locations).await?;
+            let entries = self.fsck.reader.read_entries(REQUESTER, &locations).await?;
             let decode = move || {
                 batch
                     .into_iter()
                     .zip(entries)
                     .try_for_each(|(fragment, entry)| decode_live_blocks(fragment, &entry).map(drop))
             };
-            self.context.environment.run_blocking(decode).await
+            self.fsck.environment.run_blocking(decode).await
         };
         let batches: Vec<_> = fragments.chunks(FRAMES_PER_READ).map(|batch| verify_batch(batch.to_vec())).collect();
         futures::future::try_join_all(batches).await.map(drop)
@@ -292,7 +293,7 @@ impl Checker<'_> {
         let mut inventory = Inventory::new();
         add_to_inventory(
             &mut inventory,
-            &self.context.store.list_all(REQUESTER, &keys::format_packs_prefix(disk_id), None).await,
+            &self.fsck.store.list_all(REQUESTER, &keys::format_packs_prefix(disk_id), None).await,
         );
         inventory
     }
@@ -320,9 +321,7 @@ impl Checker<'_> {
             if inventory.get(&pack.position).is_none_or(|size| size < end) {
                 // A remembered listing can be older than the pack.
                 let key = keys::format_pack_key(*pack);
-                if pack.disk_id == disk_id
-                    || self.context.store.get(REQUESTER, &key, Some(end - 1..*end)).await.is_none()
-                {
+                if pack.disk_id == disk_id || self.fsck.reader.check_pack_size(REQUESTER, *pack, *end).await.is_err() {
                     problems.push(EngineError::from_missing_object(&key).to_string());
                 }
             }
@@ -330,18 +329,29 @@ impl Checker<'_> {
     }
 }
 
-impl Engine {
-    /// Checks the disks and their holders' logs, and keeps `report` up to date. Damage is reported there.
+pub(crate) struct Fsck {
+    pub environment: Arc<dyn Environment>,
+    pub memory: Arc<MemoryBudget>,
+    pub store: Arc<Store>,
+    pub heads: Arc<HeadStore>,
+    pub descriptors: Arc<DescriptorStore>,
+    pub slots: Arc<SlotStore>,
+    pub reader: Arc<PackReader>,
+}
+
+impl Fsck {
+    /// See [`crate::Engine::check_disks`].
     pub async fn check_disks(&self, options: &FsckOptions, report: &Mutex<FsckReport>) -> Result<()> {
-        let context = &*self.context;
         let keys = match &options.name {
-            Some(name) => futures::stream::iter([context.read_live_head(REQUESTER, name).await?.key]).boxed(),
-            None => stream_heads(context, REQUESTER.class)
-                .filter_map(|(key, object)| std::future::ready((object.size != FINAL_TOMBSTONE_SIZE).then_some(key)))
+            Some(name) => futures::stream::iter([self.heads.read_live_head(REQUESTER, name).await?.key]).boxed(),
+            None => self
+                .heads
+                .stream_heads(REQUESTER.class, || std::future::ready(()))
+                .filter_map(|listed| std::future::ready((!listed.is_final_tombstone).then_some(listed.key)))
                 .boxed(),
         };
         let checker = &Checker {
-            context,
+            fsck: self,
             is_data_verified: options.is_data_verified,
             read_permits: Semaphore::new(MAX_CONCURRENT_READS),
             leaves: create_bounded_map(MAX_REMEMBERED_LEAF_COUNT),
@@ -354,7 +364,7 @@ impl Engine {
         };
         keys.for_each_concurrent(CONCURRENT_DISK_COUNT, check_disk).await;
         let check_log = |(log_id, disks)| async move {
-            let problems = logs::check_log(context, log_id, &disks, options.is_data_verified).await;
+            let problems = logs::check_log(self, log_id, &disks, options.is_data_verified).await;
             report.lock().add_report(FsckReport { problems, ..FsckReport::default() });
         };
         let held_disks = std::mem::take(&mut *checker.held_disks.lock());

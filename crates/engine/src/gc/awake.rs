@@ -8,14 +8,13 @@ use tokio::time::Instant;
 use wakedisk_format::{Head, ManifestRef, SnapshotId};
 use wakedisk_store::{Class, Direction};
 
-use super::Collection;
 use super::compaction::{Victim, choose_victims};
-use super::limiter::Lane;
-use super::roots::{Inventory, Roots};
-use crate::Disk;
-use crate::context::Context;
-use crate::disk::PendingRewrite;
+use super::roots::Roots;
+use super::{Collection, Collector};
+use crate::disk::{Disk, PendingRewrite};
 use crate::error::{EngineError, Result};
+use crate::pacing::gc_rate::GcPriority;
+use crate::packs::inventory::Inventory;
 
 /// The packs that a host moves at once, which bounds the memory of compaction. One disk may use them all.
 pub(super) const CONCURRENT_STEP_COUNT: usize = 6;
@@ -38,11 +37,11 @@ struct AwakeCollection<'a> {
 }
 
 /// Collects `disk` after each of its checkpoints, until it is closed.
-pub(crate) async fn run_awake_collection(context: Arc<Context>, disk: Arc<Disk>) {
-    if !context.config.gc.is_enabled {
+pub(crate) async fn run_awake_collection(collector: Arc<Collector>, disk: Arc<Disk>) {
+    if !collector.config.gc.is_enabled {
         return;
     }
-    let collection = Collection::new(&context, Lane::Awake);
+    let collection = Collection::new(&collector, GcPriority::Awake);
     let (roots, snapshot_ids) = Default::default();
     let mut state = AwakeCollection {
         collection,
@@ -58,16 +57,16 @@ pub(crate) async fn run_awake_collection(context: Arc<Context>, disk: Arc<Disk>)
         _ = disk.wait_until_closed() => {}
         () = state.run() => {}
     }
-    context.collector.inventories.lock().remove(&disk.id());
+    collector.packs.inventories.lock().remove(&disk.id());
 }
 
 impl AwakeCollection<'_> {
     async fn run(&mut self) {
-        let context = self.collection.context;
-        let config = &context.config.gc;
+        let collector = self.collection.collector;
+        let config = &collector.config.gc;
         let (mut collected_etag, mut collected_at) = (self.disk.get_head().await.etag, Instant::now());
         loop {
-            tokio::time::sleep(context.environment.add_jitter(config.awake_interval)).await;
+            tokio::time::sleep(collector.environment.add_jitter(config.awake_interval)).await;
             let stored = self.disk.get_head().await;
             if stored.etag == collected_etag && collected_at.elapsed() < config.pass_interval {
                 continue;
@@ -86,10 +85,10 @@ impl AwakeCollection<'_> {
 
     /// Keeps `head` at the newest version that it works from.
     async fn collect_head(&mut self, head: &mut Head) -> Result<()> {
-        let (collection, context) = (self.collection, self.collection.context);
+        let (collection, collector) = (self.collection, self.collection.collector);
         self.drop_released_snapshots(head).await?;
         // Recovery, which a new epoch follows, writes packs that this host has not recorded.
-        let audit_interval = context.config.gc.audit_interval;
+        let audit_interval = collector.config.gc.audit_interval;
         if self.listing.is_none_or(|(time, epoch)| epoch != head.epoch || time.elapsed() >= audit_interval) {
             self.with_inventory(Inventory::clear);
             let listed = collection.list_packs(head.id).await;
@@ -104,7 +103,7 @@ impl AwakeCollection<'_> {
         if self.is_compaction_postponed() {
             return Ok(());
         }
-        let victims = self.with_inventory(|inventory| choose_victims(context, head, &self.roots, inventory));
+        let victims = self.with_inventory(|inventory| choose_victims(collector, head, &self.roots, inventory));
         if victims.is_empty() {
             return Ok(());
         }
@@ -113,11 +112,11 @@ impl AwakeCollection<'_> {
         let mut plan = collection.plan_compaction(head, victims).await?;
         // The copies take space until they are published, so they are made just before a checkpoint that is due anyway.
         // Freeing several packs is worth a checkpoint of its own.
-        let is_urgent = freed_bytes > 2 * context.config.pack_size;
+        let is_urgent = freed_bytes > 2 * collector.config.pack_size;
         let mut deferral = if is_urgent { None } else { self.disk.defer_next_checkpoint().await };
         loop {
             let steps: Vec<_> =
-                (0..CONCURRENT_STEP_COUNT).map_while(|_| plan.take_step(context.config.pack_size)).collect();
+                (0..CONCURRENT_STEP_COUNT).map_while(|_| plan.take_step(collector.config.pack_size)).collect();
             if steps.is_empty() {
                 return Ok(());
             }
@@ -135,12 +134,12 @@ impl AwakeCollection<'_> {
 
     /// While the store throttles, compaction runs less often and moves more each time, which takes fewer requests.
     fn is_compaction_postponed(&self) -> bool {
-        let excess = self.collection.context.store.get_throttle_factor(Direction::Write) - 1.0;
+        let excess = self.collection.collector.store.get_throttle_factor(Direction::Write) - 1.0;
         self.compacted_at.elapsed() < COMPACTION_PAUSE.mul_f64(excess.min(MAX_COMPACTION_PAUSE_FACTOR))
     }
 
     async fn upload_step(&self, manifest: &ManifestRef, victims: &[Victim]) -> Result<PendingRewrite> {
-        let _permit = self.collection.context.collector.awake_steps.acquire().await;
+        let _permit = self.collection.collector.state.awake_steps.acquire().await;
         let rewrite = self.collection.prepare_rewrite(manifest, victims).await?;
         let moved_bytes: u64 = rewrite.fragments.iter().map(|(_, fragment)| fragment.get_live_bytes()).sum();
         let pending_rewrite = self.disk.upload_rewrite(Class::Gc, rewrite).await?;
@@ -149,13 +148,13 @@ impl AwakeCollection<'_> {
     }
 
     fn with_inventory<T>(&self, access: impl FnOnce(&mut Inventory) -> T) -> T {
-        access(self.collection.context.collector.inventories.lock().entry(self.disk.id()).or_default())
+        access(self.collection.collector.packs.inventories.lock().entry(self.disk.id()).or_default())
     }
 
     async fn drop_released_snapshots(&mut self, head: &mut Head) -> Result<()> {
         let marked = head.snapshots.iter().filter(|snapshot| snapshot.name.is_none());
         let marked_ids: Vec<SnapshotId> = marked.map(|snapshot| snapshot.id).collect();
-        let interval = self.collection.context.config.gc.pass_interval;
+        let interval = self.collection.collector.config.gc.pass_interval;
         if self.pin_check.as_ref().is_some_and(|(time, ids)| *ids == marked_ids && time.elapsed() < interval) {
             return Ok(());
         }
@@ -174,19 +173,19 @@ impl AwakeCollection<'_> {
         }
         self.roots.current = self.collection.load_usage(head.id, &head.manifest).await?;
         let garbage = self.with_inventory(|inventory| self.roots.extract_garbage(head, inventory));
-        self.collection.context.collector.pending_deletions.lock().extend(garbage);
+        self.collection.collector.state.pending_deletions.lock().extend(garbage);
         Ok(())
     }
 }
 
 /// Deletes the garbage of all awake disks in shared requests.
-pub(super) async fn run_deletions(context: Arc<Context>) {
+pub(super) async fn run_deletions(collector: Arc<Collector>) {
     loop {
-        tokio::time::sleep(context.config.gc.awake_interval).await;
-        let objects = std::mem::take(&mut *context.collector.pending_deletions.lock());
-        if Collection::new(&context, Lane::Awake).delete_objects(&objects).await.is_err() {
+        tokio::time::sleep(collector.config.gc.awake_interval).await;
+        let objects = std::mem::take(&mut *collector.state.pending_deletions.lock());
+        if Collection::new(&collector, GcPriority::Awake).delete_objects(&objects).await.is_err() {
             // The inventories no longer have these packs. The store's health reports the rejection.
-            context.collector.pending_deletions.lock().extend(objects);
+            collector.state.pending_deletions.lock().extend(objects);
         }
     }
 }

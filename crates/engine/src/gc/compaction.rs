@@ -2,19 +2,16 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use bytes::Bytes;
-use wakedisk_format::{Fragment, Head, Leaf, Location, ManifestRef, Masks, PackBuilder, PackId, Root};
-use wakedisk_store::Requester;
+use wakedisk_format::{Fragment, Head, Leaf, Location, ManifestRef, PackId, Root};
 
-use super::Collection;
-use super::roots::{Inventory, Roots};
-use crate::context::Context;
+use super::roots::Roots;
+use super::{Collection, Collector};
 use crate::error::Result;
-use crate::fetcher::{Frames, get_frame_key};
-use crate::layer::{ChunkView, Layer};
-use crate::manifest::{LEAF_BATCH_SIZE, Manifest, estimate_leaf_memory};
-use crate::pack_writer::PackWriter;
-use crate::scan::{decode_entry, decode_live_blocks, describe_damage, peek_pages, read_entries, split_batches};
+use crate::packs::inventory::Inventory;
+use crate::packs::manifest::{LEAF_BATCH_SIZE, estimate_leaf_memory};
+use crate::packs::reader::decode_entry;
+use crate::packs::rewrite::{FRAGMENT_OVERHEAD, Rewrite};
+use crate::util::batches::split_batches;
 
 /// Compaction starts when stored bytes exceed this multiple of live bytes, and aims for `TARGET_RATIO`.
 const TRIGGER_RATIO: f64 = 1.23;
@@ -25,10 +22,6 @@ const MAX_VICTIM_COUNT: usize = 4096;
 const MAX_VICTIMS_PER_STEP: usize = 64;
 /// Bounds the `source_bytes` of a step, as a multiple of its live bytes.
 const MAX_SOURCE_FACTOR: u64 = 4;
-/// The memory that tracks one moved fragment until it is published.
-const FRAGMENT_OVERHEAD: u64 = 1 << 10;
-/// Bounds the decompressed frames in memory, however well they compress.
-const FRAMES_PER_INSERT: usize = 64;
 
 /// A pack to empty.
 pub(super) struct Victim {
@@ -42,24 +35,8 @@ pub(super) struct Victim {
     leaves: Vec<u32>,
 }
 
-/// What one step of compaction writes again.
-#[derive(Default)]
-pub(crate) struct Rewrite {
-    /// In ascending order of chunk, which becomes their order in the new pack.
-    pub fragments: Vec<(u32, Fragment)>,
-    pub leaves: BTreeSet<u32>,
-    /// The history page, with its location.
-    pub history: Option<(Location, Vec<u8>)>,
-}
-
-pub(crate) struct MovedFragment {
-    pub chunk: u32,
-    pub source: Location,
-    pub fragment: Fragment,
-}
-
 /// Returns the packs to empty, best first. Packs that a snapshot references are left out, since they stay anyway.
-pub(super) fn choose_victims(context: &Context, head: &Head, roots: &Roots, inventory: &Inventory) -> Vec<Victim> {
+pub(super) fn choose_victims(collector: &Collector, head: &Head, roots: &Roots, inventory: &Inventory) -> Vec<Victim> {
     let candidates = roots.current.iter().filter(|(position, _)| !roots.snapshots.contains(position));
     let describe_pack = |(position, live_bytes): (&_, &u64)| {
         let (pack, size) = (PackId { disk_id: head.id, position: *position }, *inventory.get(position)?);
@@ -70,7 +47,7 @@ pub(super) fn choose_victims(context: &Context, head: &Head, roots: &Roots, inve
     let stored_bytes = candidates.iter().map(|victim| victim.size).sum::<u64>() as f64;
     // Every step leaves a root page and a usage page behind as garbage, and must free more than that.
     let page_bytes: u32 = head.manifest.root.into_iter().chain(head.manifest.usage).map(|page| page.length).sum();
-    let min_freed_bytes = context.config.gc.min_compaction_bytes.max(2 * u64::from(page_bytes)) as f64;
+    let min_freed_bytes = collector.config.gc.min_compaction_bytes.max(2 * u64::from(page_bytes)) as f64;
     if stored_bytes <= live_bytes * TRIGGER_RATIO || stored_bytes - live_bytes <= min_freed_bytes {
         return Vec::new();
     }
@@ -121,14 +98,21 @@ impl Collection<'_> {
         is_selected: impl Fn(u32, Location) -> bool,
         mut visit: impl FnMut(u32, Location, &Leaf),
     ) -> Result<()> {
-        let (context, requester) = (self.context, self.get_requester());
-        let root = peek_pages::<Root>(context, requester, manifest.root.as_slice()).await?.pop().unwrap_or_default();
+        let (collector, requester) = (self.collector, self.get_requester());
+        let root = collector
+            .packs
+            .pages
+            .peek_pages::<Root>(requester, manifest.root.as_slice())
+            .await?
+            .pop()
+            .unwrap_or_default();
         let entries = root.iter().map(|(index, location, ())| (index, location));
         let entries: Vec<(u32, Location)> =
             entries.filter(|(index, location)| is_selected(*index, *location)).collect();
         for batch in split_batches(&entries, LEAF_BATCH_SIZE, |(_, location)| estimate_leaf_memory(*location)) {
             let locations: Vec<Location> = batch.iter().map(|(_, location)| *location).collect();
-            for ((index, location), leaf) in batch.iter().zip(peek_pages::<Leaf>(context, requester, &locations).await?)
+            for ((index, location), leaf) in
+                batch.iter().zip(collector.packs.pages.peek_pages::<Leaf>(requester, &locations).await?)
             {
                 visit(*index, *location, &leaf);
             }
@@ -176,94 +160,9 @@ impl Collection<'_> {
             rewrite.leaves.insert(0);
         }
         if let Some(location) = manifest.history.filter(|location| packs.contains(&location.pack)) {
-            let entry = read_entries(self.context, self.get_requester(), &[location]).await?.remove(0);
+            let entry = self.collector.packs.reader.read_entries(self.get_requester(), &[location]).await?.remove(0);
             rewrite.history = Some((location, decode_entry(location, &entry)?.into()));
         }
         Ok(rewrite)
     }
-}
-
-/// Copies the live blocks of `fragments` to the new pack `pack`, in the same order. Whole frames are copied without
-/// decompressing them. With `writer.is_cached`, frames that are in the local cache stay there under their new keys.
-pub(crate) async fn move_fragments(
-    writer: PackWriter<'_>,
-    pack: PackId,
-    fragments: Vec<(u32, Fragment)>,
-) -> Result<Vec<MovedFragment>> {
-    let Context { config, memory, .. } = writer.context;
-    let live_bytes: u64 = fragments.iter().map(|(_, fragment)| fragment.get_live_bytes()).sum();
-    let mut builder = PackBuilder::new(pack, config.pack_codec, live_bytes as usize);
-    let mut moved = Vec::with_capacity(fragments.len());
-    let get_frame_size = |(_, fragment): &(u32, Fragment)| u64::from(fragment.location.length);
-    for batch in split_batches(&fragments, config.pack_size, get_frame_size) {
-        // The frames of the batch are in memory twice: as they were read, and in `builder`.
-        let batch_size: u64 = batch.iter().map(get_frame_size).sum();
-        let _reservation =
-            memory.charge(builder.get_size() + 2 * batch_size + fragments.len() as u64 * FRAGMENT_OVERHEAD);
-        (builder, moved) = copy_fragments(writer, batch.to_vec(), builder, moved).await?;
-    }
-    writer.upload_pack(builder).await;
-    Ok(moved)
-}
-
-/// Appends the live blocks of `fragments` to `builder`, and their new locations to `moved`.
-async fn copy_fragments(
-    writer: PackWriter<'_>,
-    fragments: Vec<(u32, Fragment)>,
-    mut builder: PackBuilder,
-    mut moved: Vec<MovedFragment>,
-) -> Result<(PackBuilder, Vec<MovedFragment>)> {
-    let PackWriter { context, requester: Requester { owner, .. }, is_cached } = writer;
-    let locations: Vec<Location> = fragments.iter().map(|(_, fragment)| fragment.location).collect();
-    let entries = read_entries(context, writer.requester, &locations).await?;
-    let fetcher = context.fetcher.clone();
-    let copy_frames = move || -> Result<_> {
-        let mut frames = Frames::new();
-        for ((chunk, old), entry) in fragments.into_iter().zip(entries) {
-            let (source, live) = (old.location, old.masks.live);
-            let is_cached = is_cached && fetcher.is_cached(source);
-            let blocks: Vec<Bytes> = match is_cached || live != old.masks.stored {
-                true => decode_live_blocks(old, &entry)?.map(|(_, data)| data).collect(),
-                false => Vec::new(),
-            };
-            let location = match live == old.masks.stored {
-                true => builder.copy_entry(source, &entry).map_err(|error| describe_damage(source, error))?,
-                false => builder.append_frame(&blocks.concat()),
-            };
-            if is_cached {
-                frames.push((get_frame_key(location), blocks));
-            }
-            moved.push(MovedFragment {
-                chunk,
-                source,
-                fragment: Fragment { location, masks: Masks { stored: live, live } },
-            });
-            if frames.len() >= FRAMES_PER_INSERT {
-                fetcher.spawn_insert(owner, std::mem::take(&mut frames));
-            }
-        }
-        fetcher.spawn_insert(owner, frames);
-        Ok((builder, moved))
-    };
-    context.environment.run_blocking(copy_frames).await
-}
-
-/// Returns a layer that redirects to `moved` those blocks that `manifest` still has at their source.
-pub(crate) async fn select_unchanged(
-    context: &Context,
-    requester: Requester,
-    manifest: &Manifest,
-    moved: Vec<MovedFragment>,
-) -> Result<Layer> {
-    let mut views: Vec<ChunkView> =
-        moved.iter().map(|moved| ChunkView::new(moved.chunk, moved.fragment.masks.live)).collect();
-    manifest.resolve_views(&context.pages, requester, &mut views).await?;
-    let mut layer = Layer::default();
-    for (MovedFragment { chunk, source, mut fragment }, view) in moved.into_iter().zip(views) {
-        if let Some(current) = view.fragments.iter().find(|current| current.location == source) {
-            fragment.masks.live = current.masks.live;
-            layer.write_fragment(chunk, fragment);
-        }
-    }
-    Ok(layer)
 }

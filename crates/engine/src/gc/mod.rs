@@ -5,39 +5,34 @@
 
 mod awake;
 mod compaction;
-mod deletion;
-mod limiter;
 mod pass;
 mod pins;
 mod roots;
 mod sleeping;
-mod slots;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::hash::{BuildHasher, Hash};
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use quick_cache::UnitWeighter;
-use quick_cache::unsync::{Cache, DefaultLifecycle};
 use rustc_hash::FxBuildHasher;
 use tokio::sync::{Notify, Semaphore};
 use tokio::time::Instant;
-use wakedisk_format::{DiskId, DiskKey, LogId, PackId};
-use wakedisk_store::{Class, Direction, ListedObject, MAX_KEYS_PER_REQUEST, Requester};
+use wakedisk_format::DiskKey;
+use wakedisk_store::{Class, Direction, Environment, ListedObject, MAX_KEYS_PER_REQUEST, Requester, Store};
 
 pub(crate) use self::awake::run_awake_collection;
-pub(crate) use self::compaction::{MovedFragment, Rewrite, move_fragments, select_unchanged};
-use self::deletion::DeletionPacer;
-use self::limiter::{Lane, RateLimiter};
 pub use self::pass::GcOptions;
-pub(crate) use self::pass::{start_collector, stream_heads};
-pub(crate) use self::roots::{Inventory, add_to_inventory, get_manifest_usage};
-pub(crate) use self::slots::delete_truncated_slots;
-use crate::Metric;
-use crate::context::Context;
+pub(crate) use self::pass::start_collector;
+use crate::bucket::{Deleter, DescriptorStore, HeadStore};
+use crate::config::{EngineConfig, GcConfig};
 use crate::error::{EngineError, Result};
+use crate::log::OwnLogs;
+use crate::metrics::Metric;
+use crate::pacing::gc_rate::{GcPriority, RateLimiter};
+use crate::packs::PackStore;
+use crate::util::bounded_map::{BoundedMap, create_bounded_map};
 
 /// Bounds the heads that are remembered as having no garbage, at about 50 bytes each.
 const MAX_SETTLED_COUNT: u64 = 1 << 20;
@@ -47,42 +42,6 @@ const MAX_REQUEST_COUNT: usize = 1 << 16;
 const MAX_REPORTED_ERROR_COUNT: usize = 100;
 /// The most by which throttling divides the rate limit for sleeping disks.
 const MAX_THROTTLED_COST: f64 = 16.0;
-
-#[derive(Debug, Clone)]
-pub struct GcConfig {
-    /// Whether this host collects by itself. [`crate::Engine::collect_garbage`] works regardless.
-    pub is_enabled: bool,
-    /// The rate limit, in operations per second. A deleted object, a GET and a LIST are one operation each, and a
-    /// page of 1,000 heads is 100. On sleeping disks, a PUT is ten, and each 256 KiB that compaction moves is one.
-    pub rate: f64,
-    /// The time between passes over this host's share of the sleeping and deleted disks.
-    pub pass_interval: Duration,
-    /// How often each awake disk is checked for a new checkpoint, and their garbage is deleted.
-    pub awake_interval: Duration,
-    /// How long an import, export or fork must show no progress before GC cancels it. Zero is safe.
-    pub grace_period: Duration,
-    /// How long after a takeover GC keeps what the old holder needs to re-attach a disk. Zero loses no flushed data.
-    pub reattach_timeout: Duration,
-    /// The mean time between examinations of an unchanged disk, which find the late uploads of fenced hosts.
-    pub audit_interval: Duration,
-    /// A disk is compacted only if that frees at least this many bytes.
-    pub min_compaction_bytes: u64,
-}
-
-impl Default for GcConfig {
-    fn default() -> Self {
-        Self {
-            is_enabled: true,
-            rate: 200.0,
-            pass_interval: Duration::from_secs(300),
-            awake_interval: Duration::from_secs(2),
-            grace_period: Duration::from_secs(600),
-            reattach_timeout: Duration::from_secs(24 * 3600),
-            audit_interval: Duration::from_secs(24 * 3600),
-            min_compaction_bytes: 256 << 10,
-        }
-    }
-}
 
 /// What a collection has done so far, or in a dry run would have done.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -108,16 +67,9 @@ impl GcReport {
     }
 }
 
-pub(crate) type BoundedMap<K, T> = Mutex<Cache<K, T, UnitWeighter, FxBuildHasher>>;
-
-pub(crate) fn create_bounded_map<K: Eq + Hash, T>(capacity: u64) -> BoundedMap<K, T> {
-    Mutex::new(Cache::with(1024, capacity, UnitWeighter, FxBuildHasher, DefaultLifecycle::default()))
-}
-
 /// A host's GC state. Losing it costs only requests.
-pub(crate) struct Collector {
+pub(crate) struct GcState {
     limiter: RateLimiter,
-    deletions: DeletionPacer,
     totals: Mutex<GcReport>,
     /// The hashes of head versions that have no garbage.
     settled: BoundedMap<u64, ()>,
@@ -125,10 +77,6 @@ pub(crate) struct Collector {
     observations: BoundedMap<u64, Instant>,
     requests: Mutex<BTreeSet<DiskKey>>,
     request_added: Notify,
-    /// The `Recovered` logs whose slots this host is deleting.
-    running_clean_ups: Mutex<BTreeSet<LogId>>,
-    /// The packs of each awake disk.
-    inventories: Mutex<BTreeMap<DiskId, Inventory>>,
     /// The keys and sizes of awake disks' garbage, which is deleted in shared requests.
     pending_deletions: Mutex<Vec<(String, u64)>>,
     /// Bound the memory of compaction.
@@ -136,42 +84,46 @@ pub(crate) struct Collector {
     sleeping_steps: Semaphore,
 }
 
-impl Collector {
+impl GcState {
     pub fn new(config: &GcConfig) -> Self {
         Self {
             limiter: RateLimiter::new(config.rate),
-            deletions: DeletionPacer::new(),
             totals: Mutex::default(),
             settled: create_bounded_map(MAX_SETTLED_COUNT),
             observations: create_bounded_map(MAX_OBSERVATION_COUNT),
             requests: Mutex::default(),
             request_added: Notify::new(),
-            running_clean_ups: Mutex::default(),
-            inventories: Mutex::default(),
             pending_deletions: Mutex::default(),
             awake_steps: Semaphore::new(awake::CONCURRENT_STEP_COUNT),
             sleeping_steps: Semaphore::new(4),
         }
     }
+}
 
+pub(crate) struct Collector {
+    pub config: Arc<EngineConfig>,
+    pub environment: Arc<dyn Environment>,
+    pub store: Arc<Store>,
+    pub deleter: Arc<Deleter>,
+    pub heads: Arc<HeadStore>,
+    pub descriptors: Arc<DescriptorStore>,
+    pub packs: Arc<PackStore>,
+    pub logs: Arc<OwnLogs>,
+    pub state: GcState,
+}
+
+impl Collector {
     /// Asks for the disk to be collected soon, whichever host's share it is in.
     pub fn request_collection(&self, key: &DiskKey) {
-        let mut requests = self.requests.lock();
+        let mut requests = self.state.requests.lock();
         if requests.len() < MAX_REQUEST_COUNT {
             requests.insert(key.clone());
-            self.request_added.notify_one();
-        }
-    }
-
-    /// Records an uploaded pack, so that the holder of a disk need not list its packs again.
-    pub fn record_upload(&self, pack: PackId, size: u64) {
-        if let Some(inventory) = self.inventories.lock().get_mut(&pack.disk_id) {
-            inventory.insert(pack.position, size);
+            self.state.request_added.notify_one();
         }
     }
 
     pub fn get_metrics(&self) -> [Metric; 5] {
-        let totals = self.totals.lock();
+        let totals = self.state.totals.lock();
         [
             Metric::from_count("gc_examined_disks", "Sleeping and deleted disks that GC examined", totals.disk_count),
             Metric::from_count("gc_deleted_objects", "Packs and pins that GC deleted", totals.deleted_object_count),
@@ -197,24 +149,24 @@ fn compute_hash(value: impl Hash) -> u64 {
 /// One collection's rate-limited access to the store.
 #[derive(Clone, Copy)]
 struct Collection<'a> {
-    context: &'a Arc<Context>,
-    lane: Lane,
+    collector: &'a Arc<Collector>,
+    priority: GcPriority,
     is_dry_run: bool,
     /// Receives the figures besides the host's totals.
     report: Option<&'a Mutex<GcReport>>,
 }
 
 impl<'a> Collection<'a> {
-    fn new(context: &'a Arc<Context>, lane: Lane) -> Self {
-        Self { context, lane, is_dry_run: false, report: None }
+    fn new(collector: &'a Arc<Collector>, priority: GcPriority) -> Self {
+        Self { collector, priority, is_dry_run: false, report: None }
     }
 
     fn get_requester(self) -> Requester {
-        Requester { class: Class::Gc, owner: self.lane as u128 }
+        Requester { class: Class::Gc, owner: self.priority as u128 }
     }
 
     fn update_reports(self, update: impl Fn(&mut GcReport)) {
-        let totals = (!self.is_dry_run).then_some(&self.context.collector.totals);
+        let totals = (!self.is_dry_run).then_some(&self.collector.state.totals);
         totals.into_iter().chain(self.report).for_each(|report| update(&mut report.lock()));
     }
 
@@ -225,14 +177,15 @@ impl<'a> Collection<'a> {
 
     async fn charge_operations(self, count: usize) {
         // Sleeping disks make no new garbage, so they are the first to give way when the store throttles.
-        let factor = self.context.store.get_throttle_factor(Direction::Write);
-        let multiplier = if self.lane == Lane::Sleeping { factor.powi(3).min(MAX_THROTTLED_COST) as usize } else { 1 };
-        self.context.collector.limiter.take_tokens(self.lane, count * multiplier).await;
+        let factor = self.collector.store.get_throttle_factor(Direction::Write);
+        let multiplier =
+            if self.priority == GcPriority::Sleeping { factor.powi(3).min(MAX_THROTTLED_COST) as usize } else { 1 };
+        self.collector.state.limiter.take_tokens(self.priority, count * multiplier).await;
     }
 
     /// Returns whether the object version `version` was first seen at least `timeout` ago.
     fn is_unchanged_for(self, version: impl Hash, timeout: Duration) -> bool {
-        let (hash, mut observations) = (compute_hash(version), self.context.collector.observations.lock());
+        let (hash, mut observations) = (compute_hash(version), self.collector.state.observations.lock());
         let first_seen = observations.get(&hash).copied().unwrap_or_else(Instant::now);
         observations.insert(hash, first_seen);
         first_seen.elapsed() >= timeout
@@ -243,7 +196,7 @@ impl<'a> Collection<'a> {
         let mut after = None;
         loop {
             self.charge_operations(1).await;
-            let store = &self.context.store;
+            let store = &self.collector.store;
             let mut page = store.list_page(self.get_requester(), prefix, after.as_deref(), MAX_KEYS_PER_REQUEST).await;
             visit(&page.objects);
             if !page.is_truncated {
@@ -259,7 +212,7 @@ impl<'a> Collection<'a> {
             if !self.is_dry_run {
                 self.charge_operations(batch.len()).await;
                 let keys: Vec<String> = batch.iter().map(|(key, _)| key.clone()).collect();
-                let result = self.context.try_delete_keys(self.get_requester(), self.lane, &keys).await;
+                let result = self.collector.deleter.try_delete_keys(self.get_requester(), self.priority, &keys).await;
                 result.map_err(|error| EngineError::Store(format!("cannot delete garbage: {error}")))?;
             }
             self.update_reports(|report| {
@@ -269,7 +222,7 @@ impl<'a> Collection<'a> {
             Ok::<_, EngineError>(())
         };
         // Eight batches are enough for one disk to use the whole rate at the store's usual latency.
-        let batch_size = self.context.collector.limiter.get_batch_size();
+        let batch_size = self.collector.state.limiter.get_batch_size();
         for batches in objects.chunks(batch_size * 8) {
             futures::future::try_join_all(batches.chunks(batch_size).map(delete_batch)).await?;
         }

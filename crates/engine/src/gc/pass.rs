@@ -6,13 +6,14 @@ use std::sync::Arc;
 
 use futures::{Stream, StreamExt, stream};
 use parking_lot::Mutex;
-use wakedisk_format::{DiskKey, FINAL_TOMBSTONE_SIZE, keys};
-use wakedisk_store::{Class, ListedObject, MAX_KEYS_PER_REQUEST};
+use wakedisk_format::DiskKey;
+use wakedisk_store::Class;
 
-use super::limiter::Lane;
-use super::{Collection, GcReport, awake, compute_hash};
-use crate::Engine;
-use crate::context::Context;
+use super::awake::run_deletions;
+use super::{Collection, Collector, GcReport, compute_hash};
+use crate::bucket::ListedHead;
+use crate::pacing::gc_rate::GcPriority;
+use crate::util::supervisor::Supervisor;
 
 const CONCURRENT_DISK_COUNT: usize = 64;
 /// Every host lists all heads. This cost keeps its request rate low, and independent of the fleet's size.
@@ -33,60 +34,50 @@ impl Default for GcOptions {
     }
 }
 
-/// Lists every head. With `Class::Gc`, the requests count against the rate limit.
-pub(crate) fn stream_heads(context: &Context, class: Class) -> impl Stream<Item = (DiskKey, ListedObject)> + Send {
-    let list_page = move |cursor: Option<Option<String>>| async move {
-        let after = cursor?;
-        if class == Class::Gc && after.is_some() {
-            context.collector.limiter.take_tokens(Lane::Sleeping, HEAD_PAGE_COST).await;
-        }
-        let page =
-            context.store.list_page(class.into(), keys::HEADS_PREFIX, after.as_deref(), MAX_KEYS_PER_REQUEST).await;
-        let cursor = page.is_truncated.then(|| page.objects.last().map(|object| object.key.clone()).or(after));
-        let parse_object = |object: ListedObject| Some((keys::parse_head_key(&object.key)?, object));
-        Some((stream::iter(page.objects.into_iter().filter_map(parse_object).collect::<Vec<_>>()), cursor))
-    };
-    stream::unfold(Some(None), list_page).flatten()
+/// Lists every head, within the rate limit.
+fn stream_heads(collector: &Collector) -> impl Stream<Item = ListedHead> + Send {
+    collector
+        .heads
+        .stream_heads(Class::Gc, || collector.state.limiter.take_tokens(GcPriority::Sleeping, HEAD_PAGE_COST))
 }
 
-pub(crate) fn start_collector(context: &Arc<Context>) {
-    if context.config.gc.is_enabled {
-        context.spawn_background(run_passes(context.clone()));
-        context.spawn_background(run_requests(context.clone()));
-        context.spawn_background(awake::run_deletions(context.clone()));
+pub(crate) fn start_collector(collector: &Arc<Collector>, supervisor: &Arc<Supervisor>) {
+    if collector.config.gc.is_enabled {
+        supervisor.spawn_service("GC passes", run_passes(collector.clone()));
+        supervisor.spawn_service("GC requests", run_requests(collector.clone()));
+        supervisor.spawn_service("GC deletions", run_deletions(collector.clone()));
     }
 }
 
 /// Collects this host's share of the disks, by rendezvous hashing, and skips those that have not changed.
-async fn run_passes(context: Arc<Context>) {
-    let (context, config) = (&context, &context.config.gc);
+async fn run_passes(collector: Arc<Collector>) {
+    let (collector, config) = (&collector, &collector.config.gc);
     let audit_probability = config.pass_interval.div_duration_f64(config.audit_interval);
     loop {
-        tokio::time::sleep(context.environment.add_jitter(config.pass_interval * 4 / 3)).await;
-        let (own_log_id, log_ids) = (context.logs.wait_for_active().await.id, context.list_logs(Class::Gc).await);
-        let select_head = |(key, object): (DiskKey, ListedObject)| {
+        tokio::time::sleep(collector.environment.add_jitter(config.pass_interval * 4 / 3)).await;
+        let (own_log_id, log_ids) =
+            (collector.logs.wait_for_active().await.id, collector.descriptors.list_logs(Class::Gc).await);
+        let select_head = |ListedHead { key, etag, is_final_tombstone }| {
             let name_hash = compute_hash(&key.name);
             let own_score = compute_hash((name_hash, own_log_id));
             let is_own = log_ids.iter().all(|log_id| compute_hash((name_hash, log_id)) <= own_score);
-            let is_settled = || {
-                object.size == FINAL_TOMBSTONE_SIZE
-                    || context.collector.settled.lock().get(&compute_hash((&key, &object.etag))).is_some()
-            };
-            let is_audited = || context.environment.generate_random() as f64 / (u64::MAX as f64) < audit_probability;
+            let is_settled =
+                || is_final_tombstone || collector.state.settled.lock().get(&compute_hash((&key, &etag))).is_some();
+            let is_audited = || collector.environment.generate_random() as f64 / (u64::MAX as f64) < audit_probability;
             std::future::ready((is_own && (!is_settled() || is_audited())).then_some(key))
         };
-        let keys = stream_heads(context, Class::Gc).filter_map(select_head);
-        Collection::new(context, Lane::Sleeping).collect_disks(keys.boxed(), false).await;
+        let keys = stream_heads(collector).filter_map(select_head);
+        Collection::new(collector, GcPriority::Sleeping).collect_disks(keys.boxed(), false).await;
     }
 }
 
 /// Collects the disks that this host's operations have left garbage on.
-async fn run_requests(context: Arc<Context>) {
+async fn run_requests(collector: Arc<Collector>) {
     loop {
-        context.collector.request_added.notified().await;
-        tokio::time::sleep(context.config.gc.awake_interval).await;
-        let keys = std::mem::take(&mut *context.collector.requests.lock());
-        Collection::new(&context, Lane::Sleeping).collect_disks(stream::iter(keys).boxed(), false).await;
+        collector.state.request_added.notified().await;
+        tokio::time::sleep(collector.config.gc.awake_interval).await;
+        let keys = std::mem::take(&mut *collector.state.requests.lock());
+        Collection::new(&collector, GcPriority::Sleeping).collect_disks(stream::iter(keys).boxed(), false).await;
     }
 }
 
@@ -101,7 +92,7 @@ impl<'a> Collection<'a> {
                 if !self.is_dry_run {
                     parents.extend(outcome.unpinned_parent);
                     if let Some(etag) = outcome.settled {
-                        self.context.collector.settled.lock().insert(compute_hash((&key, &etag)), ());
+                        self.collector.state.settled.lock().insert(compute_hash((&key, &etag)), ());
                     }
                 }
             }
@@ -113,17 +104,16 @@ impl<'a> Collection<'a> {
     }
 }
 
-impl Engine {
-    /// Examines every disk now, within the rate limit, and keeps `report` up to date. Disks that are awake lose their
-    /// unreferenced packs; the rest of their collection is their holder's.
-    pub async fn collect_garbage(&self, options: GcOptions, report: &Mutex<GcReport>) {
-        let select_head = move |(key, _): (DiskKey, ListedObject)| {
+impl Collector {
+    /// See [`crate::Engine::collect_garbage`].
+    pub async fn collect_garbage(self: &Arc<Self>, options: GcOptions, report: &Mutex<GcReport>) {
+        let select_head = move |ListedHead { key, .. }| {
             std::future::ready((compute_hash(&key.name) % options.shard_count == options.shard_index).then_some(key))
         };
-        let keys = stream_heads(&self.context, Class::Gc).filter_map(select_head);
+        let keys = stream_heads(self).filter_map(select_head);
         let collection = Collection {
-            context: &self.context,
-            lane: Lane::Sleeping,
+            collector: self,
+            priority: GcPriority::Sleeping,
             is_dry_run: options.is_dry_run,
             report: Some(report),
         };

@@ -4,8 +4,8 @@ use wakedisk_format::{DiskState, Head, Pin, PinId, SnapshotId, decode_object, ke
 
 use super::Collection;
 use super::sleeping::PUT_COST;
+use crate::bucket::HeadWrite;
 use crate::error::{EngineError, Result};
-use crate::heads::HeadWrite;
 
 /// The first pin is usually needed, and then the others are of no interest.
 const PINS_PER_PAGE: usize = 16;
@@ -31,7 +31,7 @@ impl Collection<'_> {
         loop {
             self.charge_operations(1).await;
             let page =
-                self.context.store.list_page(self.get_requester(), prefix, after.as_deref(), PINS_PER_PAGE).await;
+                self.collector.store.list_page(self.get_requester(), prefix, after.as_deref(), PINS_PER_PAGE).await;
             for object in page.objects {
                 if let Some(pin) = keys::parse_pin_key(&object.key) {
                     if self.is_pin_needed(pin, &object.key).await? {
@@ -48,24 +48,24 @@ impl Collection<'_> {
     }
 
     async fn is_pin_needed(self, pin: PinId, key: &str) -> Result<bool> {
-        let (context, requester) = (self.context, self.get_requester());
+        let (collector, requester) = (self.collector, self.get_requester());
         self.charge_operations(2).await;
-        let Some(body) = context.store.get(requester, key, None).await else { return Ok(false) };
-        let is_abandoned = || self.is_unchanged_for((key, &body.etag), self.context.config.gc.grace_period);
+        let Some(body) = collector.store.get(requester, key, None).await else { return Ok(false) };
+        let is_abandoned = || self.is_unchanged_for((key, &body.etag), self.collector.config.gc.grace_period);
         let fork_key = match decode_object(key, &body.bytes) {
             Ok(Pin::Fork(fork_key)) => fork_key,
             Ok(Pin::Export { .. }) => return Ok(!is_abandoned()),
             Err(error) => return Err(EngineError::from_damaged_object(key, error)),
         };
-        let fork = match context.read_head(requester, &fork_key).await? {
+        let fork = match collector.heads.read_head(requester, &fork_key).await? {
             Some(stored) => stored.head,
             None if self.is_dry_run || !is_abandoned() => return Ok(true),
             None => {
                 // The fork may only be slow. Occupying its key makes its create fail, and it then starts again.
                 self.charge_operations(PUT_COST).await;
-                let tombstone = Head::new_final_tombstone(context.environment.generate_id());
+                let tombstone = Head::new_final_tombstone(collector.environment.generate_id());
                 let (HeadWrite::Written(stored) | HeadWrite::Conflict(stored)) =
-                    context.create_head(requester, fork_key, tombstone).await?;
+                    collector.heads.create_head(requester, fork_key, tombstone).await?;
                 stored.head
             }
         };

@@ -3,38 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use wakedisk_format::{ChangeSet, DiskId, Head, ManifestRef, PackId, PackPosition, PackUsage, keys};
-use wakedisk_store::ListedObject;
 
 use super::Collection;
 use crate::error::Result;
-use crate::scan::peek_pages;
+use crate::packs::inventory::{Inventory, add_to_inventory, get_manifest_usage};
 
 /// Bounds the usage pages that are in memory at once.
 const SNAPSHOTS_PER_BATCH: usize = 16;
-
-/// The size of each stored pack of one disk.
-pub(crate) type Inventory = BTreeMap<PackPosition, u64>;
-
-pub(crate) fn add_to_inventory(inventory: &mut Inventory, objects: &[ListedObject]) {
-    let parse_object = |object: &ListedObject| Some((keys::parse_pack_key(&object.key)?.position, object.size));
-    inventory.extend(objects.iter().filter_map(parse_object));
-}
-
-/// Returns every pack that `manifest` references, with its live bytes. Data that a delta overwrites counts as live.
-pub(crate) fn get_manifest_usage<'a>(
-    manifest: &ManifestRef,
-    mut usage: PackUsage,
-    deltas: impl Iterator<Item = &'a ChangeSet>,
-) -> PackUsage {
-    let pages = [manifest.root, manifest.usage, manifest.history].into_iter().flatten();
-    for location in pages.chain(manifest.deltas.iter().copied()) {
-        *usage.entry(location.pack).or_default() += u64::from(location.length);
-    }
-    for (_, fragment) in deltas.flat_map(|changes| changes.fragments.iter_fragments(0..u32::MAX)) {
-        *usage.entry(fragment.location.pack).or_default() += fragment.get_live_bytes();
-    }
-    usage
-}
 
 /// The packs of its own disk that one version of a head references.
 #[derive(Default)]
@@ -74,12 +49,12 @@ impl Collection<'_> {
         let is_own = |location: &wakedisk_format::Location| location.pack.disk_id == disk_id;
         let usage_location = manifest.usage.filter(is_own);
         let delta_locations: Vec<_> = manifest.deltas.iter().copied().filter(is_own).collect();
-        let is_usage_read =
-            usage_location.is_some_and(|location| self.context.pages.get_cached_page::<PackUsage>(location).is_none());
+        let is_usage_read = usage_location
+            .is_some_and(|location| self.collector.packs.pages.get_cached_page::<PackUsage>(location).is_none());
         self.charge_operations(usize::from(is_usage_read) + delta_locations.len()).await;
         let (mut usage, deltas) = futures::try_join!(
-            peek_pages::<PackUsage>(self.context, self.get_requester(), usage_location.as_slice()),
-            peek_pages::<ChangeSet>(self.context, self.get_requester(), &delta_locations)
+            self.collector.packs.pages.peek_pages::<PackUsage>(self.get_requester(), usage_location.as_slice()),
+            self.collector.packs.pages.peek_pages::<ChangeSet>(self.get_requester(), &delta_locations)
         )?;
         let usage = usage.pop().map(std::sync::Arc::unwrap_or_clone).unwrap_or_default();
         let usage = get_manifest_usage(manifest, usage, deltas.iter().map(AsRef::as_ref));

@@ -6,13 +6,13 @@ use wakedisk_format::{DiskKey, DiskState, Head, LogState, PackBuilder, PackId, P
 use wakedisk_store::{Class, ETag, ListedObject};
 
 use super::Collection;
-use super::compaction::{Rewrite, Victim, choose_victims, move_fragments, select_unchanged};
+use super::compaction::{Victim, choose_victims};
+use crate::bucket::{HeadWrite, StoredHead, mark_deleted};
 use crate::error::{EngineError, Result};
-use crate::heads::{HeadWrite, StoredHead};
-use crate::lifecycle::mark_deleted;
-use crate::manifest::Manifest;
-use crate::manifest_update::{ManifestUpdate, fold_changes};
-use crate::pack_writer::PackWriter;
+use crate::packs::manifest::Manifest;
+use crate::packs::manifest_update::{ManifestUpdate, fold_changes};
+use crate::packs::rewrite::{Rewrite, move_fragments, select_unchanged};
+use crate::packs::writer::PackWriter;
 
 /// A PUT costs about ten times as much as a GET, and competes with commits.
 pub(super) const PUT_COST: usize = 10;
@@ -37,7 +37,7 @@ impl Collection<'_> {
         let mut version = None;
         let result = async {
             self.charge_operations(1).await;
-            let stored = self.context.read_existing_head(self.get_requester(), key).await?;
+            let stored = self.collector.heads.read_existing_head(self.get_requester(), key).await?;
             version = Some(stored.etag.clone());
             self.collect_head(stored, is_awake_swept, &mut version).await
         };
@@ -48,7 +48,7 @@ impl Collection<'_> {
             Err(error) => error,
         };
         // The pages of a head version that has been replaced are garbage, so their absence is no damage.
-        let current = self.context.read_existing_head(self.get_requester(), key).await;
+        let current = self.collector.heads.read_existing_head(self.get_requester(), key).await;
         if matches!(error, EngineError::Store(_)) || current.ok().is_none_or(|current| Some(current.etag) == version) {
             self.report_error(key, &error);
         }
@@ -62,7 +62,7 @@ impl Collection<'_> {
         is_awake_swept: bool,
         version: &mut Option<ETag>,
     ) -> Result<Outcome> {
-        let config = &self.context.config.gc;
+        let config = &self.collector.config.gc;
         if stored.head.state == DiskState::Importing {
             if self.is_dry_run || !self.is_unchanged_for((&stored.key, &stored.etag), config.grace_period) {
                 return Ok(Outcome::default());
@@ -103,7 +103,8 @@ impl Collection<'_> {
             // After a crash, deltas hide how much of the tree is live, and the watermark is behind.
             let has_deltas = head.manifest.deltas.iter().any(|location| location.pack.disk_id == head.id);
             let has_orphans = inventory.keys().any(|position| !roots.contains(*position));
-            let victims = if has_deltas { Vec::new() } else { choose_victims(self.context, head, &roots, &inventory) };
+            let victims =
+                if has_deltas { Vec::new() } else { choose_victims(self.collector, head, &roots, &inventory) };
             if victims.is_empty() && !has_deltas && !has_orphans {
                 let is_settled = head.snapshots.iter().all(|snapshot| snapshot.name.is_some());
                 return Ok(Outcome { settled: is_settled.then_some(stored.etag), unpinned_parent: None });
@@ -126,7 +127,7 @@ impl Collection<'_> {
     async fn is_held(self, stored: &StoredHead) -> Result<bool> {
         let Some(holder) = &stored.head.holder else { return Ok(false) };
         self.charge_operations(1).await;
-        match self.context.read_descriptor(Class::Gc, holder.log_id).await?.descriptor.state {
+        match self.collector.descriptors.read_descriptor(Class::Gc, holder.log_id).await?.descriptor.state {
             LogState::Recovered(outcome) => Ok(outcome.damaged_disks.contains(&stored.key)),
             LogState::Active | LogState::Sealing => Ok(true),
         }
@@ -139,7 +140,7 @@ impl Collection<'_> {
             return Ok(true);
         }
         self.charge_operations(PUT_COST).await;
-        match self.context.swap_head(self.get_requester(), stored, Head { holder: None, ..head }).await? {
+        match self.collector.heads.swap_head(self.get_requester(), stored, Head { holder: None, ..head }).await? {
             HeadWrite::Written(written) => *stored = written,
             HeadWrite::Conflict(_) => return Ok(false),
         }
@@ -185,13 +186,13 @@ impl Collection<'_> {
         victims: Vec<Victim>,
         version: &mut Option<ETag>,
     ) -> Result<bool> {
-        let _permit = self.context.collector.sleeping_steps.acquire().await;
+        let _permit = self.collector.state.sleeping_steps.acquire().await;
         if victims.is_empty() {
             return self.publish_rewrite(stored, Rewrite::default()).await;
         }
         let mut plan = self.plan_compaction(&stored.head, victims).await?;
         let mut delay = Duration::ZERO;
-        while let Some(victims) = plan.take_step(self.context.config.pack_size) {
+        while let Some(victims) = plan.take_step(self.collector.config.pack_size) {
             tokio::time::sleep(std::mem::replace(&mut delay, STEP_INTERVAL)).await;
             let live_bytes: u64 = victims.iter().map(|victim| victim.live_bytes).sum();
             self.charge_operations(victims.len() + (live_bytes / MOVED_BYTES_PER_OPERATION) as usize).await;
@@ -209,12 +210,12 @@ impl Collection<'_> {
     /// The packs belong to the next epoch, which is above the watermark of `stored`, and have random sequence numbers,
     /// which a real wake of that epoch does not use.
     async fn publish_rewrite(self, stored: &mut StoredHead, rewrite: Rewrite) -> Result<bool> {
-        let (context, requester, mut head) = (self.context, self.get_requester(), stored.head.clone());
+        let (collector, requester, mut head) = (self.collector, self.get_requester(), stored.head.clone());
         head.epoch += 1;
-        head.wake_nonce = context.environment.generate_random();
+        head.wake_nonce = collector.environment.generate_random();
         head.watermark = PackPosition { epoch: head.epoch + 1, sequence: 0 };
         let allocate_pack = || {
-            let sequence = PackPosition::FIRST_RECOVERY_SEQUENCE | context.environment.generate_random();
+            let sequence = PackPosition::FIRST_RECOVERY_SEQUENCE | collector.environment.generate_random();
             PackId { disk_id: stored.head.id, position: PackPosition { epoch: stored.head.epoch + 1, sequence } }
         };
 
@@ -222,12 +223,12 @@ impl Collection<'_> {
             !rewrite.fragments.is_empty() || !rewrite.leaves.is_empty() || !head.manifest.deltas.is_empty();
         if is_tree_changed || rewrite.history.is_some() {
             self.charge_operations(2 * PUT_COST).await;
-            let writer = PackWriter { context, requester, is_cached: false };
-            let mut builder = PackBuilder::new(allocate_pack(), context.config.pack_codec, 0);
+            let writer = PackWriter { packs: &collector.packs, requester, is_cached: false };
+            let mut builder = PackBuilder::new(allocate_pack(), collector.config.pack_codec, 0);
             if is_tree_changed {
                 let base = Manifest::new(head.manifest.clone());
                 let moved = move_fragments(writer, allocate_pack(), rewrite.fragments).await?;
-                let changes = &select_unchanged(context, requester, &base, moved).await?;
+                let changes = &select_unchanged(&collector.packs.pages, requester, &base, moved).await?;
                 let update =
                     ManifestUpdate { base: &base, changes, rewritten_leaves: &rewrite.leaves, disk_size: head.size };
                 let result;

@@ -4,9 +4,10 @@ use wakedisk_block::SECTOR_SIZE;
 use wakedisk_format::{DiskKey, DiskName, DiskState, Head, MAX_DISK_SIZE, ManifestRef, PackPosition};
 use wakedisk_store::Class;
 
+use super::DiskManager;
+use crate::bucket::StoredHead;
+use crate::disk::DiskInfo;
 use crate::error::{EngineError, Result};
-use crate::heads::StoredHead;
-use crate::{DiskInfo, Engine};
 
 pub(super) fn check_disk_size(size: u64) -> Result<()> {
     let problem = match size {
@@ -30,7 +31,7 @@ pub(super) enum NameState {
     Taken(Box<StoredHead>),
 }
 
-impl Engine {
+impl DiskManager {
     /// Creates an empty disk, or returns the existing one if it has the same size.
     pub async fn create_disk(&self, name: &DiskName, size: u64) -> Result<Creation> {
         check_disk_size(size)?;
@@ -45,7 +46,7 @@ impl Engine {
     }
 
     pub(super) fn build_empty_head(&self, size: u64) -> Head {
-        let environment = &self.context.environment;
+        let environment = &self.environment;
         Head {
             swap_count: 0,
             nonce: environment.generate_random(),
@@ -72,12 +73,12 @@ impl Engine {
     pub(super) async fn claim_name(&self, name: &DiskName, head: Head) -> Result<StoredHead> {
         let requester = Class::Control.into();
         loop {
-            let incarnation = match self.free_name(self.context.list_newest_head(requester, name).await?).await? {
+            let incarnation = match self.free_name(self.heads.list_newest_head(requester, name).await?).await? {
                 NameState::Free { incarnation } => incarnation,
                 NameState::Taken(stored) => return Ok(*stored),
             };
             let key = DiskKey { name: name.clone(), incarnation };
-            let stored = self.context.create_head(requester, key, head.clone()).await?.into_current();
+            let stored = self.heads.create_head(requester, key, head.clone()).await?.into_current();
             if stored.head.state == DiskState::Live || stored.head.id == head.id {
                 return Ok(stored);
             }
@@ -90,7 +91,7 @@ impl Engine {
         let Some(newest) = newest else {
             return Ok(NameState::Free { incarnation: 0 });
         };
-        let newest = self.context.cancel_import(requester, newest).await?;
+        let newest = self.cancel_import(requester, newest).await?;
         Ok(match newest.head.state {
             DiskState::Deleted => NameState::Free { incarnation: newest.key.incarnation + 1 },
             _ => NameState::Taken(Box::new(newest)),

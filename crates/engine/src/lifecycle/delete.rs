@@ -1,37 +1,24 @@
 //! Deleting disks and cancelling imports, both of which leave a tombstone.
 
-use wakedisk_format::{DiskName, DiskState, Head, ManifestRef, PackPosition};
+use wakedisk_format::{DiskName, DiskState, Head};
 use wakedisk_store::{Class, Requester};
 
-use crate::Engine;
-use crate::context::Context;
+use super::DiskManager;
+use crate::bucket::{StoredHead, mark_deleted};
 use crate::error::{EngineError, Result};
-use crate::heads::StoredHead;
 
-pub(crate) fn mark_deleted(head: &mut Head) {
-    head.state = DiskState::Deleted;
-    head.attachment_id = 0.into();
-    head.is_resumable = false;
-    head.wake_nonce = 0;
-    head.manifest = ManifestRef::default();
-    head.watermark = PackPosition::MAX;
-    head.snapshots.iter_mut().for_each(|snapshot| snapshot.name = None);
-}
-
-impl Context {
+impl DiskManager {
     /// Makes a tombstone of `stored` if it is an unfinished import. Returns the head's newest known version.
-    pub(crate) async fn cancel_import(&self, requester: Requester, mut stored: StoredHead) -> Result<StoredHead> {
+    pub(super) async fn cancel_import(&self, requester: Requester, mut stored: StoredHead) -> Result<StoredHead> {
         while stored.head.state == DiskState::Importing {
             let mut head = stored.head.clone();
             mark_deleted(&mut head);
-            stored = self.swap_head(requester, &stored, head).await?.into_current();
+            stored = self.heads.swap_head(requester, &stored, head).await?.into_current();
             self.collector.request_collection(&stored.key);
         }
         Ok(stored)
     }
-}
 
-impl Engine {
     /// Deletes a sleeping disk and its snapshots, or cancels an import. Forks keep the data that they need.
     pub async fn delete_disk(&self, name: &DiskName) -> Result<()> {
         let delete = |head: &mut Head| {
@@ -39,12 +26,12 @@ impl Engine {
             Ok(())
         };
         match self.replace_content(name, "delete", delete).await {
-            Ok(stored) => self.context.collector.request_collection(&stored.key),
+            Ok(stored) => self.collector.request_collection(&stored.key),
             Err(error @ EngineError::NotFound(_)) => {
                 let requester = Class::Control.into();
-                let stored = self.context.read_newest_head(requester, name).await?;
+                let stored = self.heads.read_newest_head(requester, name).await?;
                 let import = stored.filter(|stored| stored.head.state == DiskState::Importing).ok_or(error)?;
-                if self.context.cancel_import(requester, import).await?.head.state == DiskState::Live {
+                if self.cancel_import(requester, import).await?.head.state == DiskState::Live {
                     return Err(EngineError::Conflict(format!("the import of {name} just finished; delete it again")));
                 }
             }

@@ -5,24 +5,19 @@ use std::sync::{Arc, OnceLock};
 use wakedisk_format::{AttachmentId, DiskName, Head};
 use wakedisk_store::Class;
 
+use super::DiskManager;
 use super::create::check_disk_size;
-use crate::error::{EngineError, Result};
-use crate::heads::{HeadWrite, StoredHead};
-use crate::wake::ReleaseOptions;
-use crate::{ContentVersion, DiskInfo, Engine, HolderInfo};
+use super::wake::ReleaseOptions;
+use crate::bucket::{ContentVersion, HeadWrite, StoredHead};
+use crate::disk::{DiskInfo, HeadEdit};
+use crate::error::{EngineError, HolderInfo, Result};
 
-/// Changes a head, or refuses to. A swap can land and still report a conflict, so an edit must leave a head that
-/// already has it unchanged.
-pub(crate) trait HeadEdit: Fn(&mut Head) -> Result<()> + Send + Sync + 'static {}
-
-impl<T: Fn(&mut Head) -> Result<()> + Send + Sync + 'static> HeadEdit for T {}
-
-impl Engine {
+impl DiskManager {
     /// Grows a disk that sleeps or is awake on this host.
     pub async fn resize_disk(&self, name: &DiskName, size: u64) -> Result<DiskInfo> {
         check_disk_size(size)?;
-        let (disk_name, attachment_id) = (name.clone(), self.context.environment.generate_id());
-        let wake_nonce = self.context.environment.generate_random();
+        let (disk_name, attachment_id) = (name.clone(), self.environment.generate_id());
+        let wake_nonce = self.environment.generate_random();
         let resize = move |head: &mut Head, is_awake: bool| {
             if size < head.size {
                 let message = format!("cannot shrink disk {disk_name} from {} to {size} bytes", head.size);
@@ -34,9 +29,9 @@ impl Engine {
             head.size = size;
             Ok(())
         };
-        let stored = self.run_exclusively(name, async move |engine, name| match engine.get_owned_disk(&name).await {
+        let stored = self.run_exclusively(name, async move |manager, name| match manager.get_owned_disk(&name).await {
             Some(disk) => disk.edit_head(move |head| resize(head, true)).await,
-            None => engine.edit_released_head(&name, ReleaseOptions::default(), move |head| resize(head, false)).await,
+            None => manager.edit_released_head(&name, ReleaseOptions::default(), move |head| resize(head, false)).await,
         });
         Ok(DiskInfo::from(&stored.await?))
     }
@@ -56,8 +51,8 @@ impl Engine {
             }
             Ok(())
         };
-        let stored = self.run_exclusively(name, async move |engine, name| {
-            engine.edit_released_head(&name, ReleaseOptions::default(), end).await
+        let stored = self.run_exclusively(name, async move |manager, name| {
+            manager.edit_released_head(&name, ReleaseOptions::default(), end).await
         });
         let mut info = self.describe_disk(&stored.await?).await?;
         info.content_version.take_if(|version| attachment_id.is_some() && slept_version.get() != Some(version));
@@ -66,9 +61,9 @@ impl Engine {
 
     /// Edits a disk that sleeps or is awake on this host. The edit sees every write that completed before the call.
     pub(super) async fn edit_disk(&self, name: &DiskName, edit: impl HeadEdit) -> Result<StoredHead> {
-        let stored = self.run_exclusively(name, async move |engine, name| match engine.get_owned_disk(&name).await {
+        let stored = self.run_exclusively(name, async move |manager, name| match manager.get_owned_disk(&name).await {
             Some(disk) => disk.edit_head(edit).await,
-            None => engine.edit_released_head(&name, ReleaseOptions::default(), edit).await,
+            None => manager.edit_released_head(&name, ReleaseOptions::default(), edit).await,
         });
         stored.await
     }
@@ -79,15 +74,15 @@ impl Engine {
         let refuse = |host_name: &str| {
             EngineError::Conflict(format!("cannot {verb} disk {name}: it is awake on host {host_name}; sleep it first"))
         };
-        let result = self.run_exclusively(name, async move |engine, name| match engine.get_open_disk(&name) {
+        let result = self.run_exclusively(name, async move |manager, name| match manager.get_open_disk(&name) {
             Some(_) => None,
             None => {
                 let options = ReleaseOptions { is_content_discarded: true, ..ReleaseOptions::default() };
-                Some(engine.edit_released_head(&name, options, edit).await)
+                Some(manager.edit_released_head(&name, options, edit).await)
             }
         });
         match result.await {
-            None => Err(refuse(&self.context.config.host_name)),
+            None => Err(refuse(&self.config.host_name)),
             Some(Err(EngineError::HeldElsewhere { holder: HolderInfo { host_name, .. }, .. })) => {
                 Err(refuse(&host_name))
             }
@@ -105,17 +100,17 @@ impl Engine {
             let mut head = stored.head.clone();
             edit(&mut head).map(|()| Some(head).filter(|head| *head != stored.head))
         };
-        let mut stored = self.read_released_head(name, options).await?;
+        let mut stored = self.ensure_released(name, options).await?;
         while let Some(head) = apply_edit(&stored)? {
-            let write = self.context.swap_head(Class::Control.into(), &stored, Head { holder: None, ..head }).await?;
+            let write = self.heads.swap_head(Class::Control.into(), &stored, Head { holder: None, ..head }).await?;
             if let Some(holder) = stored.head.holder.as_ref().filter(|_| options.is_content_discarded) {
-                self.context.start_damaged_log_clean_up(holder.log_id);
+                self.cleaner.start_damaged_log_clean_up(holder.log_id);
             }
             match write {
                 HeadWrite::Written(written) => return Ok(written),
                 HeadWrite::Conflict(current) if apply_edit(&current) == Ok(None) => return Ok(current),
                 HeadWrite::Conflict(current) => {
-                    stored = self.read_released_head(name, options).await?;
+                    stored = self.ensure_released(name, options).await?;
                     if stored.key != current.key {
                         return Err(EngineError::from_missing_disk(name));
                     }

@@ -1,65 +1,36 @@
 //! Exports: reading a pinned snapshot. All their state is in the bucket, so any host can serve any read.
 
-use std::fmt;
 use std::ops::Range;
-use std::str::FromStr;
 
 use bytes::Bytes;
 use wakedisk_format::{
-    BLOCK_SIZE, BlockMask, CHUNK_SIZE, CHUNKS_PER_LEAF, DiskKey, DiskName, Pin, PinId, Snapshot, SnapshotName, keys,
+    BLOCK_SIZE, BlockMask, CHUNK_SIZE, CHUNKS_PER_LEAF, DiskName, Pin, PinId, Snapshot, SnapshotName,
 };
 use wakedisk_store::{Class, Requester};
 
-use super::MAX_TRANSFER_SIZE;
-use crate::Engine;
+use super::{DiskManager, MAX_TRANSFER_SIZE};
+use crate::bucket::ExportId;
 use crate::error::{EngineError, Result};
-use crate::layer::{ChunkView, get_chunk_blocks};
-use crate::manifest::Manifest;
-use crate::scan::{decode_live_blocks, read_entries};
+use crate::packs::layer::{ChunkView, get_chunk_blocks};
+use crate::packs::manifest::Manifest;
+use crate::packs::reader::decode_live_blocks;
 
 const LEAF_SIZE: u64 = CHUNKS_PER_LEAF as u64 * CHUNK_SIZE;
 
-/// Identifies an export. Its text form is safe in a URL.
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub struct ExportId {
-    key: DiskKey,
-    pin: PinId,
-}
-
-impl fmt::Display for ExportId {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let text = format!("{}~~{}", keys::format_head_key(&self.key), keys::format_pin_key(self.pin));
-        formatter.write_str(&text.replace('/', "~"))
-    }
-}
-
-impl FromStr for ExportId {
-    type Err = EngineError;
-
-    fn from_str(text: &str) -> Result<Self> {
-        let parse = |(head_key, pin_key)| {
-            Some(Self { key: keys::parse_head_key(head_key)?, pin: keys::parse_pin_key(pin_key)? })
-        };
-        let object_keys = text.replace('~', "/");
-        let id = object_keys.split_once("//").and_then(parse);
-        id.ok_or_else(|| EngineError::InvalidArgument(format!("invalid export id {text:?}")))
-    }
-}
-
 #[derive(Debug, Clone)]
-pub struct Export {
+pub struct ImageExport {
     pub id: ExportId,
     pub size: u64,
     /// Byte ranges in ascending order. Everything outside them is zeros.
     pub ranges: Vec<Range<u64>>,
 }
 
-impl Engine {
+impl DiskManager {
     /// Pins the snapshot `snapshot_name`, or else the current content of a disk that sleeps or is awake on this host.
     /// The pin lasts for GC's grace period after this call or [`Self::renew_export`].
-    pub async fn begin_export(&self, name: &DiskName, snapshot_name: Option<&SnapshotName>) -> Result<Export> {
-        let (context, environment) = (&self.context, &self.context.environment);
-        let source = context.read_live_head(Class::Control.into(), name).await?;
+    pub async fn begin_export(&self, name: &DiskName, snapshot_name: Option<&SnapshotName>) -> Result<ImageExport> {
+        let environment = &self.environment;
+        let source = self.heads.read_live_head(Class::Control.into(), name).await?;
         let (owner_id, body) = (environment.generate_id(), Pin::Export { nonce: 0 });
         let pin = match snapshot_name {
             Some(snapshot_name) => self.pin_snapshot(&source, snapshot_name, owner_id, &body).await?,
@@ -77,7 +48,7 @@ impl Engine {
         let id = ExportId { key: source.key, pin };
         let Snapshot { size, manifest, .. } = self.read_exported_snapshot(&id).await?;
         let manifest = Manifest::new(manifest);
-        let top = manifest.load_top(&context.pages, Class::Control.into()).await;
+        let top = manifest.load_top(&self.packs.pages, Class::Control.into()).await;
         let top = self.explain_export_error(&id, top).await?;
         let delta_leaves = top.delta.iter_fragments(0..u32::MAX).map(|(chunk, _)| chunk / CHUNKS_PER_LEAF);
         let mut leaves: Vec<u64> =
@@ -85,7 +56,7 @@ impl Engine {
         leaves.sort_unstable();
         let runs = leaves.chunk_by(|left, right| *right <= left + 1);
         let ranges = runs.map(|run| run[0] * LEAF_SIZE..size.min((run[run.len() - 1] + 1) * LEAF_SIZE)).collect();
-        Ok(Export { id, size, ranges })
+        Ok(ImageExport { id, size, ranges })
     }
 
     /// Returns the data within `bytes`, which starts on a block boundary, as ascending pairs of a byte offset and
@@ -122,11 +93,11 @@ impl Engine {
     ) -> Result<Vec<(u64, Bytes)>> {
         let chunks = (bytes.start / CHUNK_SIZE) as u32..bytes.end.div_ceil(CHUNK_SIZE) as u32;
         let mut views: Vec<ChunkView> = chunks.map(|chunk| ChunkView::new(chunk, BlockMask::MAX)).collect();
-        manifest.resolve_views(&self.context.pages, requester, &mut views).await?;
+        manifest.resolve_views(&self.packs.pages, requester, &mut views).await?;
         let fragments: Vec<_> =
             views.iter().flat_map(|view| view.fragments.iter().map(|fragment| (view.chunk, *fragment))).collect();
         let locations: Vec<_> = fragments.iter().map(|(_, fragment)| fragment.location).collect();
-        let entries = read_entries(&self.context, requester, &locations).await?;
+        let entries = self.packs.reader.read_entries(requester, &locations).await?;
         let decode = move || {
             let mut extents = Vec::new();
             for ((chunk, fragment), entry) in fragments.into_iter().zip(entries) {
@@ -141,24 +112,24 @@ impl Engine {
             extents.sort_by_key(|(offset, _)| *offset);
             Ok(extents)
         };
-        self.context.environment.run_blocking(decode).await
+        self.environment.run_blocking(decode).await
     }
 
     /// Restarts the grace period of the export's pin.
     pub async fn renew_export(&self, id: &ExportId) -> Result<()> {
         self.read_exported_snapshot(id).await?;
-        self.write_pin(id.pin, &Pin::Export { nonce: self.context.environment.generate_random() }).await;
+        self.write_pin(id.pin, &Pin::Export { nonce: self.environment.generate_random() }).await;
         Ok(())
     }
 
     /// Releases the export's pin.
     pub async fn end_export(&self, id: &ExportId) {
         self.delete_pin(id.pin).await;
-        self.context.collector.request_collection(&id.key);
+        self.collector.request_collection(&id.key);
     }
 
     async fn read_exported_snapshot(&self, id: &ExportId) -> Result<Snapshot> {
-        let stored = self.context.read_head(Class::Control.into(), &id.key).await?;
+        let stored = self.heads.read_head(Class::Control.into(), &id.key).await?;
         let snapshot = stored.and_then(|stored| stored.head.find_snapshot(id.pin.snapshot_id).cloned());
         snapshot.ok_or_else(|| EngineError::NotFound(format!("the export of {} has ended or expired", id.key.name)))
     }

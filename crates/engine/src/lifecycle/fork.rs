@@ -6,13 +6,13 @@
 use wakedisk_format::{DiskId, DiskKey, DiskName, Head, Parent, Pin, PinId, SnapshotName, encode_object, keys};
 use wakedisk_store::Class;
 
+use super::DiskManager;
 use super::create::{Creation, NameState};
 use super::snapshots::{get_snapshot, refuse_missing_snapshot};
-use crate::Engine;
+use crate::bucket::StoredHead;
 use crate::error::{EngineError, Result};
-use crate::heads::StoredHead;
 
-impl Engine {
+impl DiskManager {
     /// Creates the disk `name` from a snapshot, or returns it if it is already a fork of that snapshot.
     pub async fn create_fork(
         &self,
@@ -21,9 +21,9 @@ impl Engine {
         snapshot_name: &SnapshotName,
     ) -> Result<Creation> {
         let (parent_name, snapshot_name) = (parent_name.clone(), snapshot_name.clone());
-        let result = self.run_exclusively(name, async move |engine, name| {
+        let result = self.run_exclusively(name, async move |manager, name| {
             loop {
-                if let Some(result) = engine.try_create_fork(&name, &parent_name, &snapshot_name).await? {
+                if let Some(result) = manager.try_create_fork(&name, &parent_name, &snapshot_name).await? {
                     return Ok::<_, EngineError>(result);
                 }
             }
@@ -40,10 +40,10 @@ impl Engine {
         parent_name: &DiskName,
         snapshot_name: &SnapshotName,
     ) -> Result<Option<(StoredHead, bool)>> {
-        let (context, requester) = (&self.context, Class::Control.into());
+        let requester = Class::Control.into();
         let (source, existing) = futures::try_join!(
-            context.read_live_head(requester, parent_name),
-            context.list_newest_head(requester, name)
+            self.heads.read_live_head(requester, parent_name),
+            self.heads.list_newest_head(requester, name)
         )?;
         let snapshot = get_snapshot(parent_name, &source.head, snapshot_name)?;
         let parent = Some(Parent { key: source.key.clone(), disk_id: source.head.id, snapshot_id: snapshot.id });
@@ -56,7 +56,7 @@ impl Engine {
         let key = DiskKey { name: name.clone(), incarnation };
         let head = Head { manifest: snapshot.manifest.clone(), parent, ..self.build_empty_head(snapshot.size) };
         let pin = self.pin_snapshot(&source, snapshot_name, head.id, &Pin::Fork(key.clone())).await?;
-        let stored = context.create_head(requester, key, head).await?.into_current();
+        let stored = self.heads.create_head(requester, key, head).await?.into_current();
         if stored.head.id == pin.owner_id {
             return Ok(Some((stored, false)));
         }
@@ -75,7 +75,7 @@ impl Engine {
         let snapshot_id = get_snapshot(&source.key.name, &source.head, name)?.id;
         let pin = PinId { disk_id: source.head.id, snapshot_id, owner_id };
         self.write_pin(pin, body).await;
-        let current = self.context.read_existing_head(Class::Control.into(), &source.key).await?;
+        let current = self.heads.read_existing_head(Class::Control.into(), &source.key).await?;
         if current.head.find_snapshot(snapshot_id).is_some_and(|snapshot| snapshot.name.is_some()) {
             return Ok(pin);
         }
@@ -85,11 +85,11 @@ impl Engine {
 
     pub(super) async fn write_pin(&self, pin: PinId, body: &Pin) {
         let key = keys::format_pin_key(pin);
-        self.context.store.put_immutable(Class::Control.into(), &key, encode_object(&key, body)).await;
+        self.store.put_immutable(Class::Control.into(), &key, encode_object(&key, body)).await;
     }
 
     pub(super) async fn delete_pin(&self, pin: PinId) {
         // GC deletes a pin that stays, and the store's health reports the rejection.
-        _ = self.context.store.try_delete(Class::Control.into(), &[keys::format_pin_key(pin)]).await;
+        _ = self.store.try_delete(Class::Control.into(), &[keys::format_pin_key(pin)]).await;
     }
 }

@@ -11,16 +11,15 @@ use tokio::time::Instant;
 use wakedisk_format::{BLOCK_SIZE, DiskId, DiskName, DiskState, Head, ManifestRef, PackBuilder, PackId, PackPosition};
 use wakedisk_store::{Class, Requester};
 
-use super::MAX_TRANSFER_SIZE;
 use super::create::check_disk_size;
-use crate::context::Context;
+use super::{DiskManager, MAX_TRANSFER_SIZE};
+use crate::bucket::{HeadWrite, StoredHead};
+use crate::disk::DiskInfo;
 use crate::error::{EngineError, Result};
-use crate::heads::{HeadWrite, StoredHead};
-use crate::layer::Layer;
-use crate::manifest::Manifest;
-use crate::manifest_update::{ManifestUpdate, fold_changes};
-use crate::pack_writer::PackWriter;
-use crate::{DiskInfo, Engine};
+use crate::packs::layer::Layer;
+use crate::packs::manifest::Manifest;
+use crate::packs::manifest_update::{ManifestUpdate, fold_changes};
+use crate::packs::writer::PackWriter;
 
 /// Bounds the fragments in memory, whatever the image's size.
 const MAX_UNFOLDED_FRAGMENT_COUNT: usize = 1 << 17;
@@ -37,14 +36,14 @@ struct ImportState {
 
 /// A running import. Its methods are cancel-safe. If it is dropped unfinished, GC removes what it uploaded.
 pub struct Import {
-    context: Arc<Context>,
+    manager: Arc<DiskManager>,
     id: DiskId,
     size: u64,
     next_sequence: AtomicU64,
     state: AsyncMutex<ImportState>,
 }
 
-impl Engine {
+impl DiskManager {
     /// Starts importing a disk of `size` bytes. An unfinished import of the same name is cancelled.
     pub async fn begin_import(&self, name: &DiskName, size: u64) -> Result<Import> {
         check_disk_size(size)?;
@@ -56,7 +55,7 @@ impl Engine {
         }
         let manifest = Manifest::new(ManifestRef::default());
         let state = ImportState { stored, swapped_at: Instant::now(), manifest, changes: Layer::default() };
-        Ok(Import { context: self.context.clone(), id, size, next_sequence: 0.into(), state: state.into() })
+        Ok(Import { manager: self.to_arc(), id, size, next_sequence: 0.into(), state: state.into() })
     }
 }
 
@@ -105,7 +104,7 @@ impl Import {
     /// Discards the import, unless it has finished.
     pub async fn cancel(&self) -> Result<()> {
         let mut state = self.state.lock().await;
-        state.stored = self.context.cancel_import(Class::Control.into(), state.stored.clone()).await?;
+        state.stored = self.manager.cancel_import(Class::Control.into(), state.stored.clone()).await?;
         Ok(())
     }
 
@@ -141,7 +140,7 @@ impl Import {
 
     fn get_writer(&self) -> PackWriter<'_> {
         let requester = Requester { class: Class::Stream, owner: self.id.into() };
-        PackWriter { context: &self.context, requester, is_cached: false }
+        PackWriter { packs: &self.manager.packs, requester, is_cached: false }
     }
 
     fn allocate_pack(&self) -> PackId {
@@ -158,7 +157,7 @@ impl Import {
         let (writer, rewritten_leaves) = (self.get_writer(), &BTreeSet::new());
         let update =
             ManifestUpdate { base: &state.manifest, changes: &state.changes, rewritten_leaves, disk_size: self.size };
-        let builder = PackBuilder::new(self.allocate_pack(), self.context.config.pack_codec, 0);
+        let builder = PackBuilder::new(self.allocate_pack(), self.manager.config.pack_codec, 0);
         let (reference, builder) = fold_changes(writer, update, builder, || self.allocate_pack()).await;
         let reference = reference?;
         writer.upload_pack(builder).await;
@@ -171,7 +170,7 @@ impl Import {
         while state.stored.head.state == DiskState::Importing {
             let mut head = state.stored.head.clone();
             edit(&mut head);
-            match self.context.swap_head(Class::Control.into(), &state.stored, head).await? {
+            match self.manager.heads.swap_head(Class::Control.into(), &state.stored, head).await? {
                 HeadWrite::Conflict(current) => state.stored = current,
                 HeadWrite::Written(written) => {
                     (state.stored, state.swapped_at) = (written, Instant::now());

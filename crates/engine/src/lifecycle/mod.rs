@@ -1,23 +1,95 @@
-//! Creating, deleting, resizing, snapshots, forks, import and export. `docs/lifecycle.md` describes them.
+//! Creating, waking, listing, deleting, snapshots, forks, import and export. `docs/lifecycle.md` describes them.
 
-mod content_version;
+mod catalog;
 mod create;
-mod damaged_log;
 mod delete;
 mod edit;
 mod export;
 mod fork;
+mod hosts;
 mod import;
 mod snapshots;
+mod wake;
 
-pub use self::content_version::ContentVersion;
-pub(crate) use self::content_version::check_content_version;
+use std::sync::{Arc, Weak};
+
+use wakedisk_format::DiskName;
+use wakedisk_store::{Environment, Store};
+
+pub use self::catalog::DiskPage;
+use self::catalog::HeadCache;
 pub use self::create::Creation;
-pub(crate) use self::delete::mark_deleted;
-pub(crate) use self::edit::HeadEdit;
-pub use self::export::{Export, ExportId};
+pub use self::export::ImageExport;
+pub use self::hosts::HostInfo;
 pub use self::import::Import;
 pub use self::snapshots::SnapshotInfo;
+pub use self::wake::WakeMode;
+use crate::bucket::{DescriptorStore, HeadStore};
+use crate::config::EngineConfig;
+use crate::disk::{Disk, DiskServices, OpenDisks};
+use crate::gc::Collector;
+use crate::log::{LogCleaner, OwnLogs};
+use crate::packs::PackStore;
+use crate::prefetch::Prefetcher;
+use crate::takeover::{Peers, Recoverer};
+use crate::util::name_locks::NameLocks;
+use crate::util::request_scope::RequestScope;
+use crate::util::supervisor::Supervisor;
 
 /// The most bytes in one import write or export read.
 pub const MAX_TRANSFER_SIZE: u64 = 32 << 20;
+
+/// The operations on disks by name. Each is cancel-safe, and retries store failures without end.
+pub struct DiskManager {
+    pub(crate) config: Arc<EngineConfig>,
+    pub(crate) environment: Arc<dyn Environment>,
+    pub(crate) supervisor: Arc<Supervisor>,
+    pub(crate) store: Arc<Store>,
+    pub(crate) heads: Arc<HeadStore>,
+    pub(crate) descriptors: Arc<DescriptorStore>,
+    pub(crate) packs: Arc<PackStore>,
+    pub(crate) logs: Arc<OwnLogs>,
+    pub(crate) cleaner: Arc<LogCleaner>,
+    pub(crate) prefetcher: Arc<Prefetcher>,
+    pub(crate) peers: Arc<dyn Peers>,
+    pub(crate) recoverer: Arc<Recoverer>,
+    pub(crate) disks: Arc<OpenDisks>,
+    pub(crate) disk_services: Arc<DiskServices>,
+    pub(crate) collector: Arc<Collector>,
+    pub(crate) this: Weak<Self>,
+    pub(crate) head_cache: HeadCache,
+    pub(crate) name_locks: NameLocks,
+}
+
+impl DiskManager {
+    pub fn get_open_disks(&self) -> Vec<Arc<Disk>> {
+        self.disks.get_all()
+    }
+
+    pub fn get_open_disk(&self, name: &DiskName) -> Option<Arc<Disk>> {
+        self.disks.get(name)
+    }
+
+    /// Like [`Self::get_open_disk`], but `None` too if the disk was taken over without this host having noticed. Until
+    /// that is ruled out, other hosts may have changed the head that the disk has in memory.
+    pub async fn get_owned_disk(&self, name: &DiskName) -> Option<Arc<Disk>> {
+        let disk = self.get_open_disk(name)?;
+        disk.confirm_ownership().await.is_ok().then_some(disk)
+    }
+
+    fn to_arc(&self) -> Arc<Self> {
+        self.this.upgrade().expect("a DiskManager is only ever inside its Arc")
+    }
+
+    /// Runs `operation` after this host's earlier operations on `name`. Once it has started, it runs to completion
+    /// even if the caller stops waiting, but in the caller's [`RequestScope`].
+    async fn run_exclusively<T, F>(&self, name: &DiskName, operation: impl FnOnce(Arc<Self>, DiskName) -> F) -> T
+    where
+        T: Send + 'static,
+        F: Future<Output = T> + Send + 'static,
+    {
+        let guard = self.name_locks.lock_name(name).await;
+        let operation = operation(self.to_arc(), name.clone());
+        self.environment.run_detached(RequestScope::propagate_to(async move { (operation.await, guard).0 })).await
+    }
+}

@@ -5,9 +5,10 @@ use std::sync::OnceLock;
 use wakedisk_format::{DiskName, Head, Snapshot, SnapshotId, SnapshotName};
 use wakedisk_store::Class;
 
+use super::DiskManager;
+use crate::bucket::StoredHead;
+use crate::disk::DiskInfo;
 use crate::error::{EngineError, Result};
-use crate::heads::StoredHead;
-use crate::{DiskInfo, Engine};
 
 /// Bounds the size of a head, which every checkpoint rewrites.
 const MAX_SNAPSHOT_COUNT: usize = 1000;
@@ -35,10 +36,10 @@ pub(super) fn get_snapshot<'a>(disk_name: &DiskName, head: &'a Head, name: &Snap
     snapshot.ok_or_else(|| refuse_missing_snapshot(disk_name, name))
 }
 
-impl Engine {
+impl DiskManager {
     /// Snapshots a disk that sleeps or is awake on this host, with every write that completed before the call.
     pub async fn create_snapshot(&self, disk_name: &DiskName, name: &SnapshotName) -> Result<SnapshotInfo> {
-        let id = self.context.environment.generate_id();
+        let id = self.environment.generate_id();
         let stored = self.add_snapshot(disk_name, id, Some(name.clone())).await?;
         let info = stored.head.find_snapshot(id).and_then(describe_snapshot);
         info.ok_or_else(|| EngineError::Conflict(format!("snapshot {disk_name}@{name} was deleted as it was created")))
@@ -50,7 +51,7 @@ impl Engine {
         id: SnapshotId,
         name: Option<SnapshotName>,
     ) -> Result<StoredHead> {
-        let (disk, created_at) = (disk_name.clone(), self.context.environment.get_unix_time().as_secs());
+        let (disk, created_at) = (disk_name.clone(), self.environment.get_unix_time().as_secs());
         let add = move |head: &mut Head| {
             if head.find_snapshot(id).is_some() {
                 return Ok(());
@@ -73,7 +74,7 @@ impl Engine {
 
     /// Lists a disk's snapshots, oldest first.
     pub async fn list_snapshots(&self, disk_name: &DiskName) -> Result<Vec<SnapshotInfo>> {
-        let stored = self.context.read_live_head(Class::Control.into(), disk_name).await?;
+        let stored = self.heads.read_live_head(Class::Control.into(), disk_name).await?;
         Ok(stored.head.snapshots.iter().filter_map(describe_snapshot).collect())
     }
 
@@ -90,13 +91,13 @@ impl Engine {
             Ok(())
         };
         let stored = self.edit_disk(disk_name, mark).await?;
-        self.context.collector.request_collection(&stored.key);
+        self.collector.request_collection(&stored.key);
         Ok(())
     }
 
     /// Gives a sleeping disk the content and size of one of its snapshots. All snapshots are kept.
     pub async fn restore_snapshot(&self, disk_name: &DiskName, name: &SnapshotName) -> Result<DiskInfo> {
-        let environment = &self.context.environment;
+        let environment = &self.environment;
         let (nonce, attachment_id) = (environment.generate_random(), environment.generate_id());
         let (disk, name, previous_nonce) = (disk_name.clone(), name.clone(), OnceLock::new());
         let restore = move |head: &mut Head| {
@@ -113,7 +114,7 @@ impl Engine {
             Ok(())
         };
         let stored = self.replace_content(disk_name, "restore", restore).await?;
-        self.context.collector.request_collection(&stored.key);
+        self.collector.request_collection(&stored.key);
         Ok(DiskInfo::from(&stored))
     }
 }

@@ -6,24 +6,19 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::Instant;
-use wakedisk_format::{CommitHeader, encode_object, keys};
-use wakedisk_store::{Class, Direction, Method, WriteOutcome};
+use wakedisk_store::{Class, Direction, Method, Store};
 
-use super::Log;
 use super::queue::{Batch, CopyPolicy, RESEND_DELAY};
-use crate::context::Context;
-use crate::rate_meter::RateMeter;
-use crate::token_bucket::TokenBucket;
+use super::{Log, LogWriter};
+use crate::bucket::SlotId;
+use crate::pacing::commit::{CongestionControl, MAX_RESERVE, get_required_requests};
+use crate::util::rate_meter::RateMeter;
+use crate::util::token_bucket::TokenBucket;
 
 /// Commits keep this share of the PUT budget however many checkpoints there are.
 const MIN_BUDGET_SHARE: f64 = 0.6;
 const BUDGET_WARNING_INTERVAL: Duration = Duration::from_secs(600);
 
-/// An object that gains this much needs no saved requests. See `journal/commit-pacing.md`.
-const FULL_GAIN: f64 = 100.0;
-/// The further saved requests that an object needs for each factor of e by which it gains less.
-const RESERVE_SLOPE: f64 = 4.0;
-const MAX_RESERVE: f64 = 28.0;
 /// A record's first send waits this long at most for requests to be saved.
 const MAX_RESERVE_WAIT: Duration = Duration::from_millis(50);
 
@@ -31,71 +26,20 @@ const MAX_RESERVE_WAIT: Duration = Duration::from_millis(50);
 const POLLING_MIN_RECORDS: usize = 160;
 const POLLING_INTERVAL: Duration = Duration::from_millis(2);
 
-/// Returns how many requests must be unspent before an object with `gain` is sent. Scarce requests thus go to the
-/// objects that many flushes share, and the balance settles wherever the load spends exactly the budget.
-fn get_required_requests(gain: f64) -> f64 {
-    (RESERVE_SLOPE * (FULL_GAIN / gain).ln()).clamp(1.0, MAX_RESERVE + 1.0)
-}
-
-/// Scales copies down when they fill the host's network link. A queue on the link delays every request, so it
-/// shows in the *fastest* of several, which the store's own tail latency does not.
-///
-/// An overloaded part of the store instead holds up a few requests for long, and would end up with every lane.
-struct CongestionControl {
-    copy_scale: f64,
-    overdue_lane_count: usize,
-    max_overdue_lane_count: usize,
-    base_latency: Duration,
-    window_minimum: Duration,
-    window_count: u32,
-}
-
-impl CongestionControl {
-    const WINDOW_SIZE: u32 = 16;
-    const MAX_QUEUEING_DELAY: Duration = Duration::from_millis(90);
-    /// Lets the base follow a store that has become slower permanently.
-    const BASE_DRIFT: Duration = Duration::from_micros(500);
-
-    const OVERDUE_LATENCY: Duration = Duration::from_secs(1);
-
-    fn new(lane_count: usize) -> Self {
-        Self {
-            copy_scale: 1.0,
-            overdue_lane_count: 0,
-            max_overdue_lane_count: lane_count.div_ceil(8),
-            base_latency: Duration::MAX,
-            window_minimum: Duration::MAX,
-            window_count: 0,
-        }
-    }
-
-    fn record_latency(&mut self, latency: Duration) {
-        self.window_minimum = self.window_minimum.min(latency);
-        self.window_count += 1;
-        if self.window_count == Self::WINDOW_SIZE {
-            self.base_latency = self.base_latency.saturating_add(Self::BASE_DRIFT).min(self.window_minimum);
-            let is_congested = self.window_minimum > self.base_latency + Self::MAX_QUEUEING_DELAY
-                || self.overdue_lane_count > self.max_overdue_lane_count;
-            self.copy_scale = if is_congested { self.copy_scale * 0.7 } else { (self.copy_scale + 0.02).min(1.0) };
-            (self.window_minimum, self.window_count) = (Duration::MAX, 0);
-        }
-    }
-}
-
-fn count_background_puts(context: &Context) -> u64 {
+fn count_background_puts(store: &Store) -> u64 {
     let classes = [Class::Heartbeat, Class::Checkpoint, Class::Gc];
-    classes.iter().map(|class| context.store.get_counters(*class, Method::Put).request_count.load(Relaxed)).sum()
+    classes.iter().map(|class| store.get_counters(*class, Method::Put).request_count.load(Relaxed)).sum()
 }
 
-pub(super) async fn run_committer(context: &Arc<Context>, log: &Arc<Log>) {
-    let config = &context.config;
+pub(super) async fn run_committer(writer: &Arc<LogWriter>, log: &Arc<Log>) {
+    let config = &writer.config;
     let put_budget = config.put_budget as f64;
     let congestion = Arc::new(Mutex::new(CongestionControl::new(config.lane_count)));
-    let mut background_puts = RateMeter::new(Duration::from_secs(3), count_background_puts(context));
+    let mut background_puts = RateMeter::new(Duration::from_secs(3), count_background_puts(&writer.store));
     let mut requests = TokenBucket::new(put_budget, MAX_RESERVE + config.flush_hedge_count as f64);
     let mut next_warning_at = Instant::now();
     loop {
-        let spare_rate = put_budget - background_puts.update_rate(count_background_puts(context));
+        let spare_rate = put_budget - background_puts.update_rate(count_background_puts(&writer.store));
         if spare_rate < 0.0 && Instant::now() >= next_warning_at {
             next_warning_at = Instant::now() + BUDGET_WARNING_INTERVAL;
             tracing::warn!(
@@ -103,7 +47,7 @@ pub(super) async fn run_committer(context: &Arc<Context>, log: &Arc<Log>) {
                 "checkpoints alone exceed --put-budget; a larger --log-size-target and --memory-limit make them rarer"
             );
         }
-        let throttle_factor = context.store.get_throttle_factor(Direction::Write);
+        let throttle_factor = writer.store.get_throttle_factor(Direction::Write);
         let request_rate = spare_rate.max(put_budget * MIN_BUDGET_SHARE) / throttle_factor;
         requests.set_rate(request_rate);
         if let Some(wait) = requests.get_wait(1.0) {
@@ -132,7 +76,9 @@ pub(super) async fn run_committer(context: &Arc<Context>, log: &Arc<Log>) {
                     requests.take(1.0);
                     spare_bytes.take(selection.total_bytes.min(policy.spare_bytes) as f64);
                     let batch = queue.take_batch(selection, now);
-                    context.spawn_background(write_slot(context.clone(), log.clone(), batch, congestion.clone()));
+                    writer
+                        .supervisor
+                        .spawn_task("commit", write_slot(writer.clone(), log.clone(), batch, congestion.clone()));
                     continue;
                 }
                 Some(send_at)
@@ -151,16 +97,20 @@ pub(super) async fn run_committer(context: &Arc<Context>, log: &Arc<Log>) {
 }
 
 /// Writes one slot. The lane stays busy until the slot is decided, so it never skips one.
-async fn write_slot(context: Arc<Context>, log: Arc<Log>, mut batch: Batch, congestion: Arc<Mutex<CongestionControl>>) {
-    let counters = &context.counters;
+async fn write_slot(
+    writer: Arc<LogWriter>,
+    log: Arc<Log>,
+    mut batch: Batch,
+    congestion: Arc<Mutex<CongestionControl>>,
+) {
+    let counters = &writer.counters;
     counters.commit_count.fetch_add(1, Relaxed);
     counters.commit_record_count.fetch_add(batch.entries.len() as u64, Relaxed);
-    let key = keys::format_slot_key(log.id, batch.lane, batch.slot);
-    let header = encode_object(&key, &CommitHeader::Records(std::mem::take(&mut batch.entries)));
-    let body = [header].into_iter().chain(batch.records.drain(..)).collect();
+    let slot = SlotId { lane: batch.lane, slot: batch.slot };
+    let (entries, records) = (std::mem::take(&mut batch.entries), std::mem::take(&mut batch.records));
     let started_at = Instant::now();
     let mut write =
-        std::pin::pin!(log.sealed.run_until_cancelled(context.store.create(Class::Commit.into(), &key, body)));
+        std::pin::pin!(log.sealed.run_until_cancelled(writer.slots.create_commit(log.id, slot, entries, records)));
     let outcome = match tokio::time::timeout(CongestionControl::OVERDUE_LATENCY, &mut write).await {
         Ok(outcome) => outcome,
         Err(_) => {
@@ -171,11 +121,11 @@ async fn write_slot(context: Arc<Context>, log: Arc<Log>, mut batch: Batch, cong
         }
     };
     match outcome {
-        Some(WriteOutcome::Written(_)) => {
+        Some(true) => {
             let landed = log.queue.lock().complete_batch(batch, Instant::now());
             landed.into_iter().for_each(|(progress, id)| progress.record_landed(id.epoch, id.generation));
             congestion.lock().record_latency(started_at.elapsed());
-            context.fetcher.window.record_commit(started_at.elapsed());
+            writer.window.record_commit(started_at.elapsed());
             log.has_work.notify_one();
         }
         _ => log.mark_sealed(),

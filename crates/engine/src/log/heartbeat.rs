@@ -5,40 +5,38 @@ use tokio::time::Instant;
 use wakedisk_format::LogDescriptor;
 use wakedisk_store::Class;
 
-use super::Log;
-use super::descriptor::{DescriptorWrite, StoredDescriptor};
-use crate::Engine;
-use crate::gc::delete_truncated_slots;
+use super::{Log, LogWriter};
+use crate::bucket::{DescriptorWrite, StoredDescriptor};
 
 /// Returns when the log has been sealed.
-pub(super) async fn run_heartbeats(engine: &Engine, log: &Log, stored: StoredDescriptor) {
+pub(super) async fn run_heartbeats(writer: &LogWriter, log: &Log, stored: StoredDescriptor) {
     let (floor_sender, floor_receiver) = watch::channel(stored.descriptor.floors.clone());
     tokio::select! {
         biased;
-        () = send_heartbeats(engine, log, stored, floor_sender) => {}
-        () = delete_truncated_slots(&engine.context, log.id, floor_receiver) => {}
+        () = send_heartbeats(writer, log, stored, floor_sender) => {}
+        () = writer.cleaner.delete_truncated_slots( log.id, floor_receiver) => {}
     }
 }
 
-async fn send_heartbeats(engine: &Engine, log: &Log, mut stored: StoredDescriptor, floors: watch::Sender<Vec<u64>>) {
-    let (context, interval) = (&engine.context, engine.context.config.heartbeat_interval);
+async fn send_heartbeats(writer: &LogWriter, log: &Log, mut stored: StoredDescriptor, floors: watch::Sender<Vec<u64>>) {
+    let interval = writer.config.heartbeat_interval;
     let mut delay = interval / 2;
     loop {
         tokio::time::sleep(delay).await;
         let descriptor = LogDescriptor {
             floors: log.queue.lock().raise_floors(),
-            awake_disk_count: engine.get_open_disks().len() as u64,
-            is_draining: engine.is_draining(),
+            awake_disk_count: (writer.count_awake_disks)(),
+            is_draining: writer.logs.is_draining(),
             ..stored.descriptor.clone()
         };
         log.has_work.notify_one();
-        let (started_at, first_sent_at) = (Instant::now(), context.environment.get_boot_time());
-        match context.swap_descriptor(Class::Heartbeat, &stored, descriptor).await {
+        let (started_at, first_sent_at) = (Instant::now(), writer.environment.get_boot_time());
+        match writer.descriptors.swap_descriptor(Class::Heartbeat, &stored, descriptor).await {
             Ok(DescriptorWrite::Written(written)) => stored = written,
             Ok(DescriptorWrite::Conflict(_)) => return,
             Err(error) => return tracing::error!(%error, "heartbeat failed"),
         }
-        log.record_heartbeat(first_sent_at, &context.config);
+        log.record_heartbeat(first_sent_at, &writer.config);
         floors.send_replace(stored.descriptor.floors.clone());
         // Even on a slow store there is a gap in which another host can swap the descriptor.
         delay = interval.saturating_sub(started_at.elapsed()).max(interval / 2);

@@ -1,12 +1,14 @@
 //! This host's commit log: one PUT makes the waiting flushes of all its disks durable.
 
 mod committer;
-mod descriptor;
 mod heartbeat;
+mod progress;
 mod queue;
+mod truncation;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
@@ -16,14 +18,17 @@ use tokio::sync::{Notify, OnceCell, oneshot, watch};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use wakedisk_format::{AttachmentId, DiskId, DiskKey, Holder, LogDescriptor, LogId, LogState, RecordId};
-use wakedisk_store::Class;
+use wakedisk_store::{Class, Environment, Store};
 
-pub(crate) use self::descriptor::{DescriptorWrite, StoredDescriptor};
+pub(crate) use self::progress::Progress;
 use self::queue::LogQueue;
-use crate::context::Context;
-use crate::disk::Progress;
-use crate::token_bucket::TokenBucket;
-use crate::{Engine, EngineConfig};
+pub(crate) use self::truncation::LogCleaner;
+use crate::bucket::{DescriptorStore, SlotStore};
+use crate::config::EngineConfig;
+use crate::metrics::Counters;
+use crate::pacing::window::Window;
+use crate::util::supervisor::Supervisor;
+use crate::util::token_bucket::TokenBucket;
 
 /// New records wait while the log holds this many times its size target.
 const MAX_LOG_SIZE_FACTOR: u64 = 4;
@@ -43,7 +48,10 @@ struct Heartbeats {
 
 pub(crate) struct Log {
     pub id: LogId,
-    context: Arc<Context>,
+    config: Arc<EngineConfig>,
+    environment: Arc<dyn Environment>,
+    counters: Arc<Counters>,
+    descriptors: Arc<DescriptorStore>,
     queue: Mutex<LogQueue>,
     /// Bytes by which commit objects have stayed below their size target at the full request rate.
     spare_bytes: Mutex<TokenBucket>,
@@ -55,7 +63,7 @@ pub(crate) struct Log {
 
 impl Log {
     pub fn get_holder(&self) -> Holder {
-        let config = &self.context.config;
+        let config = &self.config;
         Holder { log_id: self.id, host_name: config.host_name.clone(), api_url: config.api_url.clone() }
     }
 
@@ -74,8 +82,8 @@ impl Log {
 
     /// Queues a record. The disk's [`Progress`] learns when it has landed; on a sealed log it never does.
     pub fn append_record(&self, id: RecordId, bytes: Bytes) {
-        self.context.counters.record_count.fetch_add(1, Relaxed);
-        self.context.counters.record_bytes.fetch_add(bytes.len() as u64, Relaxed);
+        self.counters.record_count.fetch_add(1, Relaxed);
+        self.counters.record_bytes.fetch_add(bytes.len() as u64, Relaxed);
         self.queue.lock().push_record(id, bytes, Instant::now());
         self.has_work.notify_one();
     }
@@ -98,7 +106,7 @@ impl Log {
         if self.is_sealed() {
             return false;
         }
-        if self.context.environment.get_boot_time() < self.heartbeats.lock().lease_end {
+        if self.environment.get_boot_time() < self.heartbeats.lock().lease_end {
             return true;
         }
         let (sender, receiver) = oneshot::channel();
@@ -108,7 +116,7 @@ impl Log {
     }
 
     fn record_heartbeat(&self, first_sent_at: Duration, config: &EngineConfig) {
-        let now = self.context.environment.get_boot_time();
+        let now = self.environment.get_boot_time();
         let mut heartbeats = self.heartbeats.lock();
         if now > heartbeats.run_end {
             heartbeats.run_start = now;
@@ -120,7 +128,7 @@ impl Log {
     /// Returns the boot time since which this host's heartbeats have succeeded without a gap.
     pub fn get_healthy_since(&self) -> Option<Duration> {
         let heartbeats = self.heartbeats.lock();
-        (self.context.environment.get_boot_time() <= heartbeats.run_end).then_some(heartbeats.run_start)
+        (self.environment.get_boot_time() <= heartbeats.run_end).then_some(heartbeats.run_start)
     }
 
     pub fn is_sealed(&self) -> bool {
@@ -133,8 +141,9 @@ impl Log {
 
     /// Returns the attachment that a forced wake sealed this log to end, if any.
     pub async fn read_evicted_attachment(&self) -> Option<AttachmentId> {
-        let read =
-            async || self.context.read_descriptor(Class::Control, self.id).await.ok()?.descriptor.evicted_attachment;
+        let read = async || {
+            self.descriptors.read_descriptor(Class::Control, self.id).await.ok()?.descriptor.evicted_attachment
+        };
         *self.evicted_attachment.get_or_init(read).await
     }
 
@@ -150,6 +159,8 @@ impl Log {
 pub(crate) struct OwnLogs {
     newest: watch::Sender<Option<Arc<Log>>>,
     ids: Mutex<BTreeSet<LogId>>,
+    is_draining: AtomicBool,
+    is_retiring: AtomicBool,
 }
 
 impl OwnLogs {
@@ -178,35 +189,62 @@ impl OwnLogs {
         self.contains(log_id)
     }
 
-    /// Breaks the reference cycle between the newest log and the context.
-    pub fn clear(&self) {
-        self.newest.send_replace(None);
+    /// Keeps another log from being opened when the newest is sealed.
+    pub fn begin_retirement(&self) {
+        self.is_retiring.store(true, Relaxed);
+    }
+
+    pub fn set_draining(&self, is_draining: bool) {
+        self.is_draining.store(is_draining, Relaxed);
+    }
+
+    pub fn is_draining(&self) -> bool {
+        self.is_draining.load(Relaxed)
     }
 }
 
+/// Opens this host's logs, and sends their commits and heartbeats.
+pub(crate) struct LogWriter {
+    pub config: Arc<EngineConfig>,
+    pub environment: Arc<dyn Environment>,
+    pub supervisor: Arc<Supervisor>,
+    pub counters: Arc<Counters>,
+    pub store: Arc<Store>,
+    pub window: Arc<Window>,
+    pub descriptors: Arc<DescriptorStore>,
+    pub slots: Arc<SlotStore>,
+    pub cleaner: Arc<LogCleaner>,
+    pub logs: Arc<OwnLogs>,
+    /// Supplies the count that heartbeats publish.
+    pub count_awake_disks: Box<dyn Fn() -> u64 + Send + Sync>,
+}
+
 /// Keeps this host supplied with an active log: whenever one is sealed, opens another.
-pub(crate) async fn run_logs(engine: Arc<Engine>) {
-    let (context, config) = (&engine.context, &engine.context.config);
-    while !engine.is_retiring() {
+pub(crate) async fn run_logs(writer: Arc<LogWriter>) {
+    let config = &writer.config;
+    while !writer.logs.is_retiring.load(Relaxed) {
         let descriptor = LogDescriptor {
             swap_count: 0,
-            nonce: context.environment.generate_random(),
+            nonce: writer.environment.generate_random(),
             state: LogState::Active,
             floors: vec![0; config.lane_count],
             lease_milliseconds: config.lease_duration.as_micros().div_ceil(1000) as u64,
             evicted_attachment: None,
             host_name: config.host_name.clone(),
             api_url: config.api_url.clone(),
-            awake_disk_count: engine.get_open_disks().len() as u64,
-            is_draining: engine.is_draining(),
+            awake_disk_count: (writer.count_awake_disks)(),
+            is_draining: writer.logs.is_draining(),
         };
-        let first_sent_at = context.environment.get_boot_time();
-        let stored = context.create_descriptor(descriptor).await;
+        let first_sent_at = writer.environment.get_boot_time();
+        let stored = writer.descriptors.create_descriptor(descriptor).await;
         let mut spare_bytes = TokenBucket::new(0.0, MAX_SPARE_BYTES);
         spare_bytes.take(MAX_SPARE_BYTES);
         let log = Arc::new(Log {
             id: stored.log_id,
-            context: context.clone(),
+            config: config.clone(),
+            environment: writer.environment.clone(),
+            counters: writer.counters.clone(),
+            descriptors: writer.descriptors.clone(),
             queue: Mutex::new(LogQueue::new(config.lane_count, config.log_size_target * MAX_LOG_SIZE_FACTOR)),
             spare_bytes: Mutex::new(spare_bytes),
             has_work: Notify::new(),
@@ -215,18 +253,20 @@ pub(crate) async fn run_logs(engine: Arc<Engine>) {
             evicted_attachment: OnceCell::new(),
         });
         log.record_heartbeat(first_sent_at, config);
-        context.logs.ids.lock().insert(log.id);
-        context.logs.newest.send_replace(Some(log.clone()));
+        writer.logs.ids.lock().insert(log.id);
+        writer.logs.newest.send_replace(Some(log.clone()));
         tokio::select! {
             biased;
             () = log.wait_until_sealed() => {}
-            () = committer::run_committer(context, &log) => {}
-            () = heartbeat::run_heartbeats(&engine, &log, stored) => {}
+            () = committer::run_committer(&writer, &log) => {}
+            () = heartbeat::run_heartbeats(&writer, &log, stored) => {}
         }
         log.mark_sealed();
-        if !engine.is_retiring() {
+        if !writer.logs.is_retiring.load(Relaxed) {
             tracing::warn!(log = %log.id, "this host's log was sealed; opening another");
-            context.counters.sealed_log_count.fetch_add(1, Relaxed);
+            writer.counters.sealed_log_count.fetch_add(1, Relaxed);
         }
     }
+    // The engine stops this task once it has recovered the last log.
+    std::future::pending().await
 }

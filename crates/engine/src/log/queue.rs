@@ -10,7 +10,7 @@ use tokio::sync::oneshot;
 use tokio::time::Instant;
 use wakedisk_format::{CommitEntry, DiskId, DiskKey, RecordId};
 
-use crate::disk::Progress;
+use super::progress::Progress;
 
 /// Bounds the new records of one commit object. A single record may exceed it.
 const MAX_NEW_BYTES: usize = 8 << 20;

@@ -5,7 +5,7 @@ use std::ops::Range;
 use wakedisk_format::BLOCKS_PER_CHUNK;
 
 use super::REGION_CHUNKS;
-use crate::layer::get_chunk_index;
+use crate::packs::layer::get_chunk_index;
 
 const STREAM_COUNT: usize = 4;
 /// Read-around covers streams that are shorter than this, which is 8 MiB.

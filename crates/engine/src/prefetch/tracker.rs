@@ -10,7 +10,7 @@ use wakedisk_format::{AccessHistory, CHUNK_SIZE};
 use super::history::HistoryRecorder;
 use super::streams::Streams;
 use super::{PrefetchLimits, REGION_BYTES, REGION_CHUNKS, get_leaf_group};
-use crate::layer::get_chunk_range;
+use crate::packs::layer::get_chunk_range;
 
 /// Bounds the tracker's memory. Beyond it, all regions count as unread again.
 const MAX_REGION_COUNT: usize = 14_000;
@@ -154,11 +154,11 @@ impl ReadTracker {
 
     /// Returns the regions to prefetch on each side of a read, or `None` if the read should fetch only what it needs.
     pub fn choose_radius(&self, congestion: u32) -> Option<u32> {
-        let affordable_radius = (self.credit >= REGION_BYTES as i64).then_some(self.credit / CREDIT_PER_RADIUS)?;
+        let credit_radius = (self.credit >= REGION_BYTES as i64).then_some(self.credit / CREDIT_PER_RADIUS)?;
         let radius = self.limits.read_around_radius?;
         // A single miss is no sign that others will follow.
-        let justified_radius = affordable_radius.min(self.miss_count as i64 - 1).max(0) as u32;
-        (congestion <= radius + 4).then_some(radius.saturating_sub(congestion).min(justified_radius))
+        let max_radius = credit_radius.min(self.miss_count as i64 - 1).max(0) as u32;
+        (congestion <= radius + 4).then_some(radius.saturating_sub(congestion).min(max_radius))
     }
 
     fn read_around(&mut self, chunk: u32, congestion: u32, hints: &mut Hints) {

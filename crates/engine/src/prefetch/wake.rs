@@ -4,13 +4,12 @@ use std::sync::Arc;
 
 use tokio::sync::oneshot;
 use tokio_util::sync::{CancellationToken, DropGuard};
-use wakedisk_format::{AccessHistory, BlockMask, DiskId, MAX_DISK_SIZE};
+use wakedisk_format::{AccessHistory, BlockMask, CHUNK_SIZE, DiskId, MAX_DISK_SIZE};
 use wakedisk_store::{Class, Requester};
 
-use super::{CHUNK_SIZE, Plan, Purpose, prefetch_leaves};
-use crate::context::Context;
-use crate::layer::ChunkView;
-use crate::manifest::Manifest;
+use super::{Plan, Prefetcher, Purpose, prefetch_leaves};
+use crate::packs::layer::ChunkView;
+use crate::packs::manifest::Manifest;
 
 pub(crate) struct WakePrefetch {
     /// Receives the history once its frames are claimed. It is empty if the disk has none that is readable.
@@ -20,23 +19,25 @@ pub(crate) struct WakePrefetch {
 }
 
 impl WakePrefetch {
-    pub fn start(context: &Arc<Context>, disk_id: DiskId, manifest: Arc<Manifest>) -> Self {
+    pub fn start(prefetcher: &Arc<Prefetcher>, disk_id: DiskId, manifest: Arc<Manifest>) -> Self {
         let (sender, history) = oneshot::channel();
         let cancellation = CancellationToken::new();
-        let prefetch = prefetch_history(context.clone(), disk_id, manifest, sender);
+        let prefetch = prefetch_history(prefetcher.clone(), disk_id, manifest, sender);
         let guard = cancellation.clone().drop_guard();
-        context.spawn_background(async move { _ = cancellation.run_until_cancelled(prefetch).await });
+        prefetcher
+            .supervisor
+            .spawn_task("wake prefetch", async move { _ = cancellation.run_until_cancelled(prefetch).await });
         Self { history, guard }
     }
 }
 
 async fn prefetch_history(
-    context: Arc<Context>,
+    prefetcher: Arc<Prefetcher>,
     disk_id: DiskId,
     manifest: Arc<Manifest>,
     sender: oneshot::Sender<Arc<AccessHistory>>,
 ) {
-    let (pages, limits) = (&context.pages, context.prefetcher.limits);
+    let (pages, limits) = (&prefetcher.packs.pages, prefetcher.limits);
     // The guest's first read needs these pages, so they are as urgent as that read.
     let requester = Requester { class: Class::DemandRead, owner: disk_id.into() };
     let location = manifest.reference.history.filter(|_| limits.recorded_chunk_count > 0);
@@ -58,7 +59,7 @@ async fn prefetch_history(
         // After an error, the views that remain unresolved have no frames.
         drop(manifest.resolve_views(pages, requester, &mut views).await);
         let plan = Plan::claim_frames(
-            &context,
+            &prefetcher,
             requester.owner,
             views.into_iter().flat_map(|view| view.fragments),
             Purpose::History,
@@ -68,7 +69,7 @@ async fn prefetch_history(
     };
     let fetch_leaves = async {
         if is_unrecorded {
-            drop(prefetch_leaves(&context, requester, &manifest, 0).await);
+            drop(prefetch_leaves(&prefetcher.packs.pages, requester, &manifest, 0).await);
         }
     };
     futures::join!(fetch_leaves, fetch_frames);

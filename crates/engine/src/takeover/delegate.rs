@@ -8,15 +8,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
-use wakedisk_format::{ChangeSet, LogId, LogState, PackId, PackPosition, RecordId, decode_object, encode_object, keys};
+use wakedisk_format::{ChangeSet, LogId, LogState, PackId, PackPosition, RecordId, decode_object, encode_object};
 use wakedisk_store::{Class, Requester};
 
-use super::repack::{LoggedRecord, RepackedRecords, Share, group_by_slot};
-use super::slots::{SlotId, get_span};
-use crate::Engine;
-use crate::context::Context;
+use super::Recoverer;
+use super::peers::Peer;
+use super::repack::{LoggedRecord, RepackShare, RepackedRecords, group_by_slot};
+use crate::bucket::{SlotId, get_span};
 use crate::error::{EngineError, Result};
-use crate::peers::Peer;
 
 /// Checksum contexts of the messages. A release that changes a message must change its context.
 const REQUEST_CONTEXT: &str = "repack request 1";
@@ -36,21 +35,22 @@ const PEER_SEARCH_TIMEOUT: Duration = Duration::from_secs(1);
 const PEER_HEDGE_DELAY: Duration = Duration::from_millis(1500);
 
 /// Returns some random other hosts.
-pub(super) async fn find_peers(context: &Context, log_id: LogId) -> Vec<Peer> {
+pub(super) async fn find_peers(recoverer: &Recoverer, log_id: LogId) -> Vec<Peer> {
     let search = async {
-        let mut log_ids = context.list_logs(Class::Control).await;
-        log_ids.retain(|id| *id != log_id && !context.logs.contains(*id));
-        log_ids.sort_by_cached_key(|_| context.environment.generate_random());
-        let reads = log_ids.iter().take(SHARES_PER_LOG).map(|id| context.read_descriptor(Class::Control, *id));
+        let mut log_ids = recoverer.descriptors.list_logs(Class::Control).await;
+        log_ids.retain(|id| *id != log_id && !recoverer.logs.contains(*id));
+        log_ids.sort_by_cached_key(|_| recoverer.environment.generate_random());
+        let reads =
+            log_ids.iter().take(SHARES_PER_LOG).map(|id| recoverer.descriptors.read_descriptor(Class::Control, *id));
         let descriptors = join_all(reads).await.into_iter().flatten();
         let active = descriptors.filter(|stored| stored.descriptor.state == LogState::Active);
-        active.filter_map(|stored| context.bind_peer(&stored.descriptor.api_url, stored.log_id)).collect()
+        active.filter_map(|stored| Peer::bind(&recoverer.logs, &stored.descriptor.api_url, stored.log_id)).collect()
     };
     tokio::time::timeout(PEER_SEARCH_TIMEOUT, search).await.unwrap_or_default()
 }
 
-fn get_share_size(context: &Context) -> u64 {
-    (context.config.log_size_target / SHARES_PER_LOG as u64).min(MAX_SHARE_SIZE)
+fn get_share_size(recoverer: &Recoverer) -> u64 {
+    (recoverer.config.log_size_target / SHARES_PER_LOG as u64).min(MAX_SHARE_SIZE)
 }
 
 /// Returns the bytes that `records`, which are in one slot, add to a share.
@@ -59,8 +59,9 @@ fn compute_slot_weight(records: &[&LoggedRecord]) -> u64 {
     (span.end - span.start).max(records.len() as u64 * MIN_RECORD_WEIGHT)
 }
 
-pub(super) fn fits_in_one_share<'a>(context: &Context, records: impl Iterator<Item = &'a LoggedRecord>) -> bool {
-    group_by_slot(records).values().map(|records| compute_slot_weight(records)).sum::<u64>() <= get_share_size(context)
+pub(super) fn fits_in_one_share<'a>(recoverer: &Recoverer, records: impl Iterator<Item = &'a LoggedRecord>) -> bool {
+    group_by_slot(records).values().map(|records| compute_slot_weight(records)).sum::<u64>()
+        <= get_share_size(recoverer)
 }
 
 /// Repacks `records` on `peers` and on this host. Damaged records are left out, with others of their disk.
@@ -68,32 +69,32 @@ pub(super) fn fits_in_one_share<'a>(context: &Context, records: impl Iterator<It
 /// `get_age` estimates the order in which the slots were written. Slots of similar age share a host, so that blocks
 /// which were written together stay together.
 pub(super) async fn repack_records(
-    context: &Context,
+    recoverer: &Recoverer,
     log_id: LogId,
     records: &[LoggedRecord],
     peers: &[Peer],
     get_age: impl Fn(SlotId) -> u64,
 ) -> BTreeMap<RecordId, ChangeSet> {
-    let share_size = get_share_size(context);
+    let share_size = get_share_size(recoverer);
     let delegated_count = peers.len() * MAX_SHARES_PER_PEER;
     let mut slots = Vec::from_iter(group_by_slot(records));
     slots.sort_by_key(|(slot, _)| get_age(*slot));
     let (mut shares, mut last_size) = (Vec::new(), u64::MAX);
     for (_, records) in slots {
         if last_size >= share_size * if shares.len() > delegated_count { OWN_SHARE_FACTOR } else { 1 } {
-            shares.push(Share { log_id, records: Vec::new() });
+            shares.push(RepackShare { log_id, records: Vec::new() });
             last_size = 0;
         }
         last_size += compute_slot_weight(&records);
         shares.last_mut().expect("a share was pushed").records.extend(records.into_iter().cloned());
     }
 
-    let repack_share = async |(index, share): (usize, &Share)| {
-        let repack_locally = || async { share.repack(context).await.into_iter().flatten().flatten().collect() };
+    let repack_share = async |(index, share): (usize, &RepackShare)| {
+        let repack_locally = || async { share.repack(recoverer).await.into_iter().flatten().flatten().collect() };
         if index >= delegated_count || shares.len() == 1 {
             return repack_locally().await;
         }
-        let mut request = std::pin::pin!(request_repack(context, &peers[index % peers.len()], share));
+        let mut request = std::pin::pin!(request_repack(recoverer, &peers[index % peers.len()], share));
         match tokio::time::timeout(PEER_HEDGE_DELAY, &mut request).await {
             Ok(Some(repacked)) => repacked,
             Ok(None) => repack_locally().await,
@@ -108,14 +109,14 @@ pub(super) async fn repack_records(
 }
 
 /// Returns `None` unless the peer has repacked the whole share into this host's store.
-async fn request_repack(context: &Context, peer: &Peer, share: &Share) -> Option<RepackedRecords> {
-    let response = context.peers.request_repack(peer, encode_object(REQUEST_CONTEXT, share)).await?;
+async fn request_repack(recoverer: &Recoverer, peer: &Peer, share: &RepackShare) -> Option<RepackedRecords> {
+    let response = recoverer.peers.request_repack(peer, encode_object(REQUEST_CONTEXT, share)).await?;
     let repacked: RepackedRecords = decode_object(RESPONSE_CONTEXT, &response).ok()?;
-    (repacked.len() == share.records.len() && are_packs_stored(context, peer, &repacked).await).then_some(repacked)
+    (repacked.len() == share.records.len() && are_packs_stored(recoverer, peer, &repacked).await).then_some(repacked)
 }
 
 /// Reads the last byte that `repacked` names in each pack that `peer` wrote.
-async fn are_packs_stored(context: &Context, peer: &Peer, repacked: &RepackedRecords) -> bool {
+async fn are_packs_stored(recoverer: &Recoverer, peer: &Peer, repacked: &RepackedRecords) -> bool {
     let mut pack_ends: BTreeMap<PackId, u64> = BTreeMap::new();
     for (_, location, _) in repacked.iter().flat_map(|(_, changes)| changes.fragments.iter()) {
         if location.pack.position.sequence >= PackPosition::FIRST_RECOVERY_SEQUENCE {
@@ -124,29 +125,23 @@ async fn are_packs_stored(context: &Context, peer: &Peer, repacked: &RepackedRec
         }
     }
     let is_pack_stored = async |(pack, end): (PackId, u64)| {
-        let (key, requester) =
-            (keys::format_pack_key(pack), Requester { class: Class::Control, owner: pack.disk_id.into() });
-        let copy_count = context.fetcher.choose_copy_count(Class::Control, 0);
-        let is_stored = context.store.get_hedged(requester, &key, Some(end - 1..end), copy_count).await.is_some();
-        if !is_stored {
-            tracing::warn!(peer = peer.api_url, key, "ignoring a peer's share: its pack is missing or truncated");
-        }
-        is_stored
+        let requester = Requester { class: Class::Control, owner: pack.disk_id.into() };
+        let result = recoverer.packs.reader.check_pack_size(requester, pack, end).await;
+        result.inspect_err(|error| tracing::warn!(peer = peer.api_url, %error, "ignoring a peer's share")).is_ok()
     };
     join_all(pack_ends.into_iter().map(is_pack_stored)).await.into_iter().all(|is_stored| is_stored)
 }
 
-impl Engine {
+impl Recoverer {
     /// Answers the `request` of [`Peers::request_repack`](crate::Peers::request_repack).
     pub async fn repack_share(&self, request: &[u8]) -> Result<Bytes> {
-        let context = &self.context;
-        let _permit = context.recoveries.peer_shares.try_acquire().map_err(|_| {
+        let _permit = self.recoveries.peer_shares.try_acquire().map_err(|_| {
             EngineError::Conflict(format!("this host is at its limit of {MAX_SHARES_PER_PEER} concurrent shares"))
         })?;
-        let share: Share = decode_object(REQUEST_CONTEXT, request)
+        let share: RepackShare = decode_object(REQUEST_CONTEXT, request)
             .map_err(|error| EngineError::InvalidArgument(format!("invalid repack request: {error}")))?;
-        let repacked = share.repack(context).await.into_iter().collect::<Result<Vec<_>>>()?.concat();
-        context.counters.peer_share_count.fetch_add(1, Relaxed);
+        let repacked = share.repack(self).await.into_iter().collect::<Result<Vec<_>>>()?.concat();
+        self.counters.peer_share_count.fetch_add(1, Relaxed);
         Ok(encode_object(RESPONSE_CONTEXT, &repacked))
     }
 }

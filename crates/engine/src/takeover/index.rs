@@ -2,14 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 use wakedisk_format::{DiskKey, RecordId};
 
 use super::repack::LoggedRecord;
-use super::slots::{RecordCopy, RecordLocation};
-use crate::context::Context;
-use crate::memory::Reservation;
+use crate::bucket::{RecordCopy, RecordLocation};
+use crate::util::memory::{MemoryBudget, Reservation};
 
 /// The index, the list of needed records and the shares each hold every record.
 const INDEX_COPY_COUNT: usize = 3;
@@ -24,8 +24,8 @@ pub(super) struct LogIndex {
 }
 
 impl LogIndex {
-    pub fn new(context: &Context) -> Self {
-        Self { disks: FxHashMap::default(), byte_count: 0, reservation: context.memory.charge(0) }
+    pub fn new(memory: &Arc<MemoryBudget>) -> Self {
+        Self { disks: FxHashMap::default(), byte_count: 0, reservation: memory.charge(0) }
     }
 
     pub fn insert_copies(&mut self, copies: Vec<RecordCopy>) {

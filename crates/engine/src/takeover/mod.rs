@@ -5,10 +5,10 @@
 
 mod delegate;
 mod index;
+mod peers;
 mod repack;
 mod replay;
 mod seal;
-mod slots;
 mod watcher;
 
 use std::collections::BTreeMap;
@@ -21,13 +21,17 @@ use futures::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, broadcast};
 use wakedisk_format::{AttachmentId, DiskKey, LogDescriptor, LogId, LogState, RecoveryOutcome};
-use wakedisk_store::Class;
+use wakedisk_store::{Class, Environment};
 
-pub(crate) use self::slots::{SlotId, estimate_decoding_size, index_slot, list_lane, read_records, reserve_spans};
+pub use self::peers::{BindingError, Peer, PeerBinding, Peers};
 pub(crate) use self::watcher::run_watcher;
-use crate::context::Context;
+use crate::bucket::{DescriptorStore, DescriptorWrite, HeadStore, SlotStore, StoredDescriptor};
+use crate::config::EngineConfig;
 use crate::error::{EngineError, Result};
-use crate::log::{DescriptorWrite, StoredDescriptor};
+use crate::log::{LogCleaner, OwnLogs};
+use crate::metrics::Counters;
+use crate::packs::PackStore;
+use crate::util::memory::MemoryBudget;
 
 /// A recoverer waits this much longer than the lease, to allow for clocks that run at different rates.
 const LEASE_MARGIN: f64 = 1.1;
@@ -62,7 +66,23 @@ impl Default for Recoveries {
     }
 }
 
-impl Context {
+/// Seals logs, and releases their disks.
+pub(crate) struct Recoverer {
+    pub config: Arc<EngineConfig>,
+    pub environment: Arc<dyn Environment>,
+    pub counters: Arc<Counters>,
+    pub memory: Arc<MemoryBudget>,
+    pub heads: Arc<HeadStore>,
+    pub descriptors: Arc<DescriptorStore>,
+    pub slots: Arc<SlotStore>,
+    pub packs: Arc<PackStore>,
+    pub logs: Arc<OwnLogs>,
+    pub cleaner: Arc<LogCleaner>,
+    pub peers: Arc<dyn Peers>,
+    pub recoveries: Recoveries,
+}
+
+impl Recoverer {
     /// Starts recovering a log, unless this host is doing so already. The result is its `Recovered` descriptor.
     ///
     /// `observed` is a version of the descriptor that was read earlier: time since then counts towards the lease.
@@ -75,13 +95,13 @@ impl Context {
     ) -> Recovery {
         let mut running = self.recoveries.running.lock();
         let recovery = running.entry(log_id).or_insert_with(|| {
-            let context = self.clone();
+            let recoverer = self.clone();
             let task = async move {
-                let result = recover_log(&context, log_id, observed, evicted_attachment).await;
+                let result = recover_log(&recoverer, log_id, observed, evicted_attachment).await;
                 if let Err(error) = &result {
                     tracing::error!(log = %log_id, %error, "recovery failed");
                 }
-                context.recoveries.running.lock().remove(&log_id);
+                recoverer.recoveries.running.lock().remove(&log_id);
                 result
             };
             self.environment.run_detached(task).boxed().shared()
@@ -112,17 +132,17 @@ impl Context {
 }
 
 async fn recover_log(
-    context: &Arc<Context>,
+    recoverer: &Arc<Recoverer>,
     log_id: LogId,
     observed: Option<StoredDescriptor>,
     evicted_attachment: Option<AttachmentId>,
 ) -> Result<LogDescriptor> {
-    let is_own = context.logs.revoke_if_own(log_id);
+    let is_own = recoverer.logs.revoke_if_own(log_id);
     let observed = match observed {
         Some(observed) => observed,
-        None => context.read_descriptor(Class::Control, log_id).await?,
+        None => recoverer.descriptors.read_descriptor(Class::Control, log_id).await?,
     };
-    let (mut stored, lease_start) = begin_sealing(context, observed, evicted_attachment, is_own).await?;
+    let (mut stored, lease_start) = begin_sealing(recoverer, observed, evicted_attachment, is_own).await?;
     if stored.is_recovered() {
         return Ok(stored.descriptor);
     }
@@ -133,37 +153,37 @@ async fn recover_log(
     let descriptor = stored.descriptor.clone();
     let result = tokio::select! {
         biased;
-        result = replay::release_disks(context, log_id, &descriptor, lease_end) => result,
-        result = renew_claim(context, &mut stored) => return result,
+        result = replay::release_disks(recoverer, log_id, &descriptor, lease_end) => result,
+        result = renew_claim(recoverer, &mut stored) => return result,
     };
     let outcome = match result {
         Ok(outcome) => outcome,
         Err(error) => {
             // Slots are missing, without any damage, if another host has finished and cleaned up meanwhile.
-            let current = context.read_descriptor(Class::Control, log_id).await?;
+            let current = recoverer.descriptors.read_descriptor(Class::Control, log_id).await?;
             return if current.is_recovered() { Ok(current.descriptor) } else { Err(error) };
         }
     };
     // Only the first recoverer to finish may publish its seals: a later one may have found slots already deleted.
     while !stored.is_recovered() {
         let descriptor = LogDescriptor { state: LogState::Recovered(outcome.clone()), ..descriptor.clone() };
-        stored = context.swap_descriptor(Class::Control, &stored, descriptor).await?.into_current();
+        stored = recoverer.descriptors.swap_descriptor(Class::Control, &stored, descriptor).await?.into_current();
     }
     tracing::info!(log = %log_id, host = stored.descriptor.host_name, "recovered log");
-    context.counters.recovery_count.fetch_add(1, Relaxed);
-    context.start_log_clean_up(log_id, stored.descriptor.clone());
+    recoverer.counters.recovery_count.fetch_add(1, Relaxed);
+    recoverer.cleaner.start_log_clean_up(log_id, stored.descriptor.clone());
     Ok(stored.descriptor)
 }
 
 /// Returns once the log is `Recovered`, or is `Sealing` with this host to do the work. Also returns a boot time that
 /// is later than the sending of the last heartbeat that succeeded.
 async fn begin_sealing(
-    context: &Context,
+    recoverer: &Recoverer,
     mut stored: StoredDescriptor,
     evicted_attachment: Option<AttachmentId>,
     is_own: bool,
 ) -> Result<(StoredDescriptor, Duration)> {
-    let claim_duration = context.config.heartbeat_interval * CLAIM_INTERVAL_COUNT;
+    let claim_duration = recoverer.config.heartbeat_interval * CLAIM_INTERVAL_COUNT;
     let mut lease_start = None;
     loop {
         let mut descriptor = stored.descriptor.clone();
@@ -173,9 +193,9 @@ async fn begin_sealing(
             LogState::Sealing if is_own => return Ok((stored, Duration::ZERO)),
             LogState::Sealing => {
                 lease_start.get_or_insert(stored.observed_at);
-                if context.environment.get_boot_time() < stored.observed_at + claim_duration {
-                    tokio::time::sleep(context.environment.add_jitter(CLAIM_POLL_DELAY)).await;
-                    stored = context.refresh_descriptor(Class::Heartbeat, stored).await?;
+                if recoverer.environment.get_boot_time() < stored.observed_at + claim_duration {
+                    tokio::time::sleep(recoverer.environment.add_jitter(CLAIM_POLL_DELAY)).await;
+                    stored = recoverer.descriptors.refresh_descriptor(Class::Heartbeat, stored).await?;
                     continue;
                 }
             }
@@ -183,7 +203,7 @@ async fn begin_sealing(
                 (descriptor.state, descriptor.evicted_attachment) = (LogState::Sealing, evicted_attachment)
             }
         }
-        match context.swap_descriptor(Class::Control, &stored, descriptor).await? {
+        match recoverer.descriptors.swap_descriptor(Class::Control, &stored, descriptor).await? {
             DescriptorWrite::Written(written) => return Ok((written, lease_start.unwrap_or(stored.observed_at))),
             DescriptorWrite::Conflict(current) => stored = current,
         }
@@ -191,10 +211,14 @@ async fn begin_sealing(
 }
 
 /// Keeps swapping the descriptor, and returns it if another host marks it `Recovered`.
-async fn renew_claim(context: &Context, stored: &mut StoredDescriptor) -> Result<LogDescriptor> {
+async fn renew_claim(recoverer: &Recoverer, stored: &mut StoredDescriptor) -> Result<LogDescriptor> {
     while !stored.is_recovered() {
-        tokio::time::sleep(context.config.heartbeat_interval).await;
-        *stored = context.swap_descriptor(Class::Control, stored, stored.descriptor.clone()).await?.into_current();
+        tokio::time::sleep(recoverer.config.heartbeat_interval).await;
+        *stored = recoverer
+            .descriptors
+            .swap_descriptor(Class::Control, stored, stored.descriptor.clone())
+            .await?
+            .into_current();
     }
     Ok(stored.descriptor.clone())
 }

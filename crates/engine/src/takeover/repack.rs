@@ -13,13 +13,13 @@ use serde::{Deserialize, Serialize};
 use wakedisk_format::{ChangeSet, DiskId, LogId, PackId, PackPosition, Record, RecordId};
 use wakedisk_store::{Class, Requester};
 
-use super::slots::{RecordLocation, SlotId, estimate_decoding_size, read_records, reserve_spans};
-use crate::context::Context;
+use super::Recoverer;
+use crate::bucket::{RecordLocation, SlotId, estimate_decoding_size};
 use crate::error::{EngineError, Result};
-use crate::layer::{ChunkView, Layer, get_block_bit, get_chunk_index};
-use crate::manifest::Page;
-use crate::memory::{MemoryPool, Reservation};
-use crate::pack_writer::PackWriter;
+use crate::packs::layer::{ChunkView, Layer, get_block_bit, get_chunk_index};
+use crate::packs::manifest::Page;
+use crate::packs::writer::PackWriter;
+use crate::util::memory::{MemoryPool, Reservation};
 
 /// The bytes of change sets that a share's result may hold for each record.
 const RESULT_SIZE_PER_RECORD: u64 = 256;
@@ -40,17 +40,17 @@ pub(super) type RepackedRecords = Vec<(RecordId, ChangeSet)>;
 
 /// Some records of one log, in any order.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Share {
+pub(super) struct RepackShare {
     pub log_id: LogId,
     pub records: Vec<LoggedRecord>,
 }
 
-impl Share {
+impl RepackShare {
     /// Returns a result for each disk of each batch. The recoverer holds the results of all shares at once, so a disk
     /// whose change sets are too large gets an error, and is left to [`Repacker::stream_chain`].
-    pub async fn repack(&self, context: &Context) -> Vec<Result<RepackedRecords>> {
-        let repacker = Repacker { context, log_id: self.log_id };
-        let spare_bytes = &AtomicU64::new(context.config.memory_limit / SPARE_RESULT_DIVISOR);
+    pub async fn repack(&self, recoverer: &Recoverer) -> Vec<Result<RepackedRecords>> {
+        let repacker = Repacker { recoverer, log_id: self.log_id };
+        let spare_bytes = &AtomicU64::new(recoverer.config.memory_limit / SPARE_RESULT_DIVISOR);
         let batches = repacker.split_into_batches(group_by_slot(&self.records).into_values().flatten());
         let results = batches.into_iter().map(|batch| async move {
             let mut disks: BTreeMap<DiskId, Vec<_>> = BTreeMap::new();
@@ -76,7 +76,7 @@ type GroupStream<'a> = BoxStream<'a, Result<(RepackedRecords, Reservation)>>;
 /// Reads records in *batches*, bounded by stored size, and decodes them in *groups*, bounded by decompressed size.
 #[derive(Clone, Copy)]
 pub(super) struct Repacker<'a> {
-    pub context: &'a Context,
+    pub recoverer: &'a Recoverer,
     pub log_id: LogId,
 }
 
@@ -93,7 +93,7 @@ impl<'a> Repacker<'a> {
         let (mut batches, mut batch_size) = (Vec::<Vec<_>>::new(), u64::MAX);
         let mut spans: BTreeMap<SlotId, Range<u64>> = BTreeMap::new();
         for record in records {
-            if batch_size >= self.context.memory.get_pool_size() / 4 {
+            if batch_size >= self.recoverer.memory.get_pool_size() / 4 {
                 batches.push(Vec::new());
                 spans.clear();
                 batch_size = 0;
@@ -113,9 +113,9 @@ impl<'a> Repacker<'a> {
         let slots = group_by_slot(batch);
         let locations: Vec<Vec<_>> =
             slots.values().map(|records| records.iter().map(|record| record.location).collect()).collect();
-        let reservation = Arc::new(reserve_spans(self.context, &locations).await);
+        let reservation = Arc::new(self.recoverer.slots.reserve_spans(&locations).await);
         let reads = locations.into_iter().map(|locations| async move {
-            let encoded = read_records(self.context, Class::Control, self.log_id, &locations).await;
+            let encoded = self.recoverer.slots.read_records(Class::Control.into(), self.log_id, &locations).await;
             // Records of a missing slot fail verification later, like damaged ones.
             encoded.unwrap_or_else(|_| vec![Bytes::new(); locations.len()])
         });
@@ -142,7 +142,7 @@ impl<'a> Repacker<'a> {
 
     /// `records` belong to one disk and epoch, and are in order.
     fn stream_groups(self, records: Vec<EncodedRecord<'a>>) -> GroupStream<'a> {
-        let memory = &self.context.memory;
+        let memory = &self.recoverer.memory;
         let mut groups: Vec<(Vec<_>, u64)> = Vec::new();
         for encoded in records {
             let size = estimate_decoding_size(&encoded.bytes);
@@ -167,22 +167,22 @@ impl<'a> Repacker<'a> {
         mut records: Vec<EncodedRecord<'a>>,
         mut reservation: Reservation,
     ) -> Result<(RepackedRecords, Reservation)> {
-        let (context, RecordId { disk_id, epoch, .. }) = (self.context, records[0].record.id);
+        let (recoverer, RecordId { disk_id, epoch, .. }) = (self.recoverer, records[0].record.id);
         let requester = Requester { class: Class::Control, owner: disk_id.into() };
         let (blocks, outlines) = loop {
             let input: Vec<_> = records.iter().map(|encoded| (encoded.record.id, encoded.bytes.clone())).collect();
             // The job owns the reservation, because it keeps running if this future is dropped.
             let result;
             (result, reservation) =
-                context.environment.run_blocking(move || (merge_records(&input), reservation)).await;
+                recoverer.environment.run_blocking(move || (merge_records(&input), reservation)).await;
             match result {
                 Ok(merged) => break merged,
                 Err(index) => records[index].bytes = self.read_intact_copy(requester, records[index].record).await?,
             }
         };
         drop(records);
-        let writer = PackWriter { context, requester, is_cached: false };
-        let (stored, builder) = writer.store_layer(&blocks, || allocate_pack(context, disk_id, epoch)).await;
+        let writer = PackWriter { packs: &recoverer.packs, requester, is_cached: false };
+        let (stored, builder) = writer.store_layer(&blocks, || allocate_pack(recoverer, disk_id, epoch)).await;
         drop(blocks);
         let repacked = outlines.into_iter().map(|outline| (outline.id, outline.locate_blocks(&stored))).collect();
         reservation.resize(builder.get_size() + compute_result_size(&repacked));
@@ -192,15 +192,14 @@ impl<'a> Repacker<'a> {
 
     async fn read_intact_copy(self, requester: Requester, record: &LoggedRecord) -> Result<Bytes> {
         for copy in std::iter::once(&record.location).chain(&record.other_copies) {
-            let key = copy.slot.format_key(self.log_id);
-            if let Some(object) = self.context.store.get(requester, &key, Some(copy.get_range())).await
-                && Record::decode(record.id, &object.bytes).is_ok()
+            if let Ok(mut encoded) = self.recoverer.slots.read_records(requester, self.log_id, &[*copy]).await
+                && Record::decode(record.id, &encoded[0]).is_ok()
             {
-                return Ok(object.bytes);
+                return Ok(encoded.remove(0));
             }
         }
         let cause = format!("no copy of generation {} is intact", record.id.generation);
-        Err(EngineError::from_damaged_object(&record.location.slot.format_key(self.log_id), cause))
+        Err(record.location.slot.describe_damage(self.log_id, cause))
     }
 }
 
@@ -217,8 +216,8 @@ pub(super) fn group_by_slot<'a>(
 }
 
 /// The pack lies above any watermark of `epoch`, and its name is unique among racing hosts.
-pub(super) fn allocate_pack(context: &Context, disk_id: DiskId, epoch: u64) -> PackId {
-    let sequence = context.environment.generate_random() | PackPosition::FIRST_RECOVERY_SEQUENCE;
+pub(super) fn allocate_pack(recoverer: &Recoverer, disk_id: DiskId, epoch: u64) -> PackId {
+    let sequence = recoverer.environment.generate_random() | PackPosition::FIRST_RECOVERY_SEQUENCE;
     PackId { disk_id, position: PackPosition { epoch, sequence } }
 }
 

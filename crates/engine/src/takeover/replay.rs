@@ -12,20 +12,19 @@ use wakedisk_format::{
 };
 use wakedisk_store::{Class, Requester};
 
+use super::Recoverer;
 use super::delegate::{find_peers, fits_in_one_share, repack_records};
 use super::index::{DiskRecords, LogIndex};
+use super::peers::Peer;
 use super::repack::{LoggedRecord, Repacker, allocate_pack};
 use super::seal::seal_lane;
-use super::slots::SlotId;
-use crate::context::Context;
+use crate::bucket::{SlotId, StoredHead};
 use crate::error::Result;
-use crate::heads::StoredHead;
-use crate::layer::Layer;
-use crate::manifest::Page;
-use crate::manifest_update::append_delta;
-use crate::memory::Reservation;
-use crate::pack_writer::PackWriter;
-use crate::peers::Peer;
+use crate::packs::layer::Layer;
+use crate::packs::manifest::Page;
+use crate::packs::manifest_update::append_delta;
+use crate::packs::writer::PackWriter;
+use crate::util::memory::Reservation;
 
 /// The memory of one fragment or zeroed range in a [`Layer`], at most.
 const EXTENT_SIZE: u64 = 192;
@@ -42,16 +41,20 @@ struct LoggedDisk {
 /// Seals every lane, and swaps the head of each disk with records to its newest generation with no holder. No head
 /// is swapped before the boot time `lease_end`.
 pub(super) async fn release_disks(
-    context: &Arc<Context>,
+    recoverer: &Arc<Recoverer>,
     log_id: LogId,
     descriptor: &LogDescriptor,
     lease_end: Duration,
 ) -> Result<RecoveryOutcome> {
-    let index = Mutex::new(LogIndex::new(context));
-    let lanes =
-        descriptor.floors.iter().enumerate().map(|(lane, floor)| seal_lane(context, log_id, lane, *floor, &index));
+    let index = Mutex::new(LogIndex::new(&recoverer.memory));
+    let lanes = descriptor
+        .floors
+        .iter()
+        .enumerate()
+        .map(|(lane, floor)| seal_lane(&recoverer.slots, log_id, lane, *floor, &index));
     // A host that retires its own log has checkpointed its disks.
-    let peers = async { if context.logs.contains(log_id) { Vec::new() } else { find_peers(context, log_id).await } };
+    let peers =
+        async { if recoverer.logs.contains(log_id) { Vec::new() } else { find_peers(recoverer, log_id).await } };
     let (lanes, peers) = futures::join!(try_join_all(lanes), peers);
     let seals = lanes?;
     tracing::debug!(log = %log_id, "sealed and indexed the lanes");
@@ -59,14 +62,14 @@ pub(super) async fn release_disks(
 
     // Heads are read only now that no record can be added, so each has the newest epoch that the log knows.
     let read_disk = async |(key, records): (DiskKey, DiskRecords)| {
-        let stored = context.read_existing_head(Class::Control.into(), &key).await;
+        let stored = recoverer.heads.read_existing_head(Class::Control.into(), &key).await;
         LoggedDisk { key, stored, records }
     };
     let disks = join_all(records_by_disk.into_iter().map(read_disk)).await;
     tracing::debug!(log = %log_id, disk_count = disks.len(), "read the heads");
 
     let evicted_attachment = descriptor.evicted_attachment;
-    let replay = Replay { context, log_id, evicted_attachment, lease_end, seals: &seals, peers };
+    let replay = Replay { recoverer, log_id, evicted_attachment, lease_end, seals: &seals, peers };
     let (urgent, others): (Vec<_>, Vec<_>) = disks.into_iter().partition(|disk| replay.is_urgent(disk));
     let damaged_disks = join_all([replay.release_group(&urgent), replay.release_group(&others)]).await.concat();
     // Disks without records are released by the `Recovered` state itself, so that must wait for the lease too.
@@ -85,7 +88,7 @@ fn iter_chain<'a>(head: &Head, records: &'a DiskRecords) -> impl Iterator<Item =
 }
 
 struct Replay<'a> {
-    context: &'a Context,
+    recoverer: &'a Recoverer,
     log_id: LogId,
     evicted_attachment: Option<AttachmentId>,
     lease_end: Duration,
@@ -103,7 +106,7 @@ impl Replay<'_> {
     /// Returns whether a forced wake waits for `disk`, and gains from repacking it apart from the other disks.
     fn is_urgent(&self, disk: &LoggedDisk) -> bool {
         disk.stored.as_ref().is_ok_and(|stored| self.evicted_attachment == Some(stored.head.attachment_id))
-            && fits_in_one_share(self.context, self.iter_needed_records(disk))
+            && fits_in_one_share(self.recoverer, self.iter_needed_records(disk))
     }
 
     /// Repacks the records of `disks` together, and releases them. Returns those that are damaged.
@@ -111,10 +114,10 @@ impl Replay<'_> {
         let (log_id, disk_count) = (self.log_id, disks.len());
         let records: Vec<_> = disks.iter().flat_map(|disk| self.iter_needed_records(disk)).cloned().collect();
         let get_age = |SlotId { lane, slot }| self.seals[lane] - slot;
-        let repacked = repack_records(self.context, log_id, &records, &self.peers, get_age).await;
+        let repacked = repack_records(self.recoverer, log_id, &records, &self.peers, get_age).await;
         tracing::debug!(log = %log_id, disk_count, record_count = records.len(), "repacked the records");
         let _reservation =
-            self.context.memory.charge(repacked.values().map(|changes| changes.get_memory_size() as u64).sum());
+            self.recoverer.memory.charge(repacked.values().map(|changes| changes.get_memory_size() as u64).sum());
         let release = async |disk: &LoggedDisk| {
             let error =
                 async { self.release_disk(disk.stored.clone()?, &disk.records, &repacked).await }.await.err()?;
@@ -128,7 +131,7 @@ impl Replay<'_> {
     }
 
     async fn wait_for_lease_end(&self) {
-        while let Some(remaining) = self.lease_end.checked_sub(self.context.environment.get_boot_time())
+        while let Some(remaining) = self.lease_end.checked_sub(self.recoverer.environment.get_boot_time())
             && !remaining.is_zero()
         {
             tokio::time::sleep(remaining).await;
@@ -148,12 +151,12 @@ impl Replay<'_> {
             let (generation, manifest) = self.write_delta(requester, &stored.head, records, repacked).await?;
             let mut head = Head { holder: None, generation, manifest, ..stored.head.clone() };
             if self.evicted_attachment == Some(head.attachment_id) {
-                head.attachment_id = self.context.environment.generate_id();
+                head.attachment_id = self.recoverer.environment.generate_id();
             }
             self.wait_for_lease_end().await;
-            stored = self.context.swap_head(requester, &stored, head).await?.into_current();
+            stored = self.recoverer.heads.swap_head(requester, &stored, head).await?.into_current();
         }
-        _ = self.context.recoveries.released_disks.send(stored.key);
+        _ = self.recoverer.recoveries.released_disks.send(stored.key);
         Ok(())
     }
 
@@ -165,14 +168,14 @@ impl Replay<'_> {
         records: &DiskRecords,
         repacked: &ChangesByRecord,
     ) -> Result<(Layer, Reservation)> {
-        let context = self.context;
+        let recoverer = self.recoverer;
         let (available, missing): (Vec<_>, Vec<_>) =
             iter_chain(head, records).partition(|record| repacked.contains_key(&record.id));
         let mut available = available.into_iter().peekable();
-        let (mut merged, mut reservation) = (Layer::default(), context.memory.charge(0));
+        let (mut merged, mut reservation) = (Layer::default(), recoverer.memory.charge(0));
         if !missing.is_empty() {
-            let _permit = context.recoveries.streamed_disks.acquire().await;
-            let mut groups = Repacker { context, log_id: self.log_id }.stream_chain(missing);
+            let _permit = recoverer.recoveries.streamed_disks.acquire().await;
+            let mut groups = Repacker { recoverer, log_id: self.log_id }.stream_chain(missing);
             while let Some((group, _group_reservation)) = groups.try_next().await? {
                 let mut change_sets = Vec::new();
                 for (id, changes) in group {
@@ -185,7 +188,7 @@ impl Replay<'_> {
                     change_sets.iter().for_each(|changes| merged.apply_change_set(changes));
                     merged
                 };
-                merged = context.environment.run_blocking(apply_changes).await;
+                merged = recoverer.environment.run_blocking(apply_changes).await;
                 reservation.resize(merged.get_metadata_count() as u64 * EXTENT_SIZE);
             }
         }
@@ -205,16 +208,17 @@ impl Replay<'_> {
         records: &DiskRecords,
         repacked: &ChangesByRecord,
     ) -> Result<(u64, ManifestRef)> {
-        let context = self.context;
+        let recoverer = self.recoverer;
         let Some(last) = iter_chain(head, records).last() else {
             return Ok((head.generation, head.manifest.clone()));
         };
         let (changes, mut reservation) = self.merge_chain(head, records, repacked).await?;
-        let mut builder = PackBuilder::new(allocate_pack(context, head.id, head.epoch), context.config.pack_codec, 0);
+        let mut builder =
+            PackBuilder::new(allocate_pack(recoverer, head.id, head.epoch), recoverer.config.pack_codec, 0);
         let manifest = append_delta(&head.manifest, &changes, &mut builder);
         drop(changes);
         reservation.resize(builder.get_size());
-        PackWriter { context, requester, is_cached: false }.upload_pack(builder).await;
+        PackWriter { packs: &recoverer.packs, requester, is_cached: false }.upload_pack(builder).await;
         Ok((last.id.generation, manifest))
     }
 }

@@ -7,8 +7,8 @@ use futures::future::join_all;
 use wakedisk_format::LogId;
 use wakedisk_store::Class;
 
-use crate::context::Context;
-use crate::log::StoredDescriptor;
+use super::Recoverer;
+use crate::bucket::StoredDescriptor;
 
 /// Logs that are `Recovered` and not yet cleaned up are watched on top of these.
 const WATCHED_LOG_COUNT: usize = 3;
@@ -18,19 +18,19 @@ const CHECKS_PER_LISTING: u32 = 8;
 /// A recoverer has this many failure timeouts to clean up a log before the log's watchers do.
 const CLEAN_UP_TIMEOUT_COUNT: u32 = 3;
 
-pub(crate) async fn run_watcher(context: Arc<Context>) {
+pub(crate) async fn run_watcher(recoverer: Arc<Recoverer>) {
     let mut watched: BTreeMap<LogId, Option<StoredDescriptor>> = BTreeMap::new();
     loop {
-        let own_id = context.logs.wait_for_active().await.id;
-        let mut log_ids = context.list_logs(Class::Heartbeat).await;
+        let own_id = recoverer.logs.wait_for_active().await.id;
+        let mut log_ids = recoverer.descriptors.list_logs(Class::Heartbeat).await;
         log_ids.retain(|log_id| *log_id != own_id);
         log_ids.sort_by_key(|log_id| u128::from(*log_id).wrapping_sub(own_id.into()));
         let recovered_count = watched.values().flatten().filter(|stored| stored.is_recovered()).count();
         log_ids.truncate(WATCHED_LOG_COUNT + recovered_count);
         watched = log_ids.into_iter().map(|log_id| (log_id, watched.remove(&log_id).flatten())).collect();
         for _ in 0..CHECKS_PER_LISTING {
-            join_all(watched.iter_mut().map(|(log_id, observed)| check_log(&context, *log_id, observed))).await;
-            tokio::time::sleep(context.config.failure_timeout / CHECKS_PER_FAILURE_TIMEOUT).await;
+            join_all(watched.iter_mut().map(|(log_id, observed)| check_log(&recoverer, *log_id, observed))).await;
+            tokio::time::sleep(recoverer.config.failure_timeout / CHECKS_PER_FAILURE_TIMEOUT).await;
             if watched.values().flatten().any(StoredDescriptor::is_recovered) {
                 break;
             }
@@ -39,24 +39,24 @@ pub(crate) async fn run_watcher(context: Arc<Context>) {
 }
 
 /// Recovers or cleans up the log if its descriptor was unchanged while this host could reach the store.
-async fn check_log(context: &Arc<Context>, log_id: LogId, observed: &mut Option<StoredDescriptor>) {
-    let started_at = context.environment.get_boot_time();
+async fn check_log(recoverer: &Arc<Recoverer>, log_id: LogId, observed: &mut Option<StoredDescriptor>) {
+    let started_at = recoverer.environment.get_boot_time();
     let result = match observed.take() {
-        Some(previous) => context.refresh_descriptor(Class::Heartbeat, previous).await,
-        None => context.read_descriptor(Class::Heartbeat, log_id).await,
+        Some(previous) => recoverer.descriptors.refresh_descriptor(Class::Heartbeat, previous).await,
+        None => recoverer.descriptors.read_descriptor(Class::Heartbeat, log_id).await,
     };
     let stored = match result {
         Ok(stored) => observed.insert(stored),
         Err(error) => return tracing::error!(log = %log_id, %error, "cannot watch log"),
     };
-    let Some(healthy_since) = context.logs.get_newest().and_then(|log| log.get_healthy_since()) else { return };
-    let timeout = context.config.failure_timeout * if stored.is_recovered() { CLEAN_UP_TIMEOUT_COUNT } else { 1 };
+    let Some(healthy_since) = recoverer.logs.get_newest().and_then(|log| log.get_healthy_since()) else { return };
+    let timeout = recoverer.config.failure_timeout * if stored.is_recovered() { CLEAN_UP_TIMEOUT_COUNT } else { 1 };
     if started_at < stored.observed_at.max(healthy_since) + timeout {
         return;
     }
     if stored.is_recovered() {
-        context.start_log_clean_up(log_id, stored.descriptor.clone());
+        recoverer.cleaner.start_log_clean_up(log_id, stored.descriptor.clone());
     } else {
-        drop(context.start_recovery(log_id, observed.take(), None));
+        drop(recoverer.start_recovery(log_id, observed.take(), None));
     }
 }

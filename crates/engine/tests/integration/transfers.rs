@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use wakedisk_block::BlockDevice;
-use wakedisk_engine::{EngineError, Export, MAX_TRANSFER_SIZE};
+use wakedisk_engine::{EngineError, ImageExport, MAX_TRANSFER_SIZE};
 
 use crate::fixture::{BLOCK_BYTES, Cluster, DISK_SIZE, Host, Image, generate_block, parse_name};
 
-async fn read_export(host: &Host, export: &Export) -> Result<BTreeMap<u64, Bytes>, EngineError> {
+async fn read_export(host: &Host, export: &ImageExport) -> Result<BTreeMap<u64, Bytes>, EngineError> {
     let (id, mut extents) = (export.id.to_string().parse()?, BTreeMap::new());
     for range in &export.ranges {
         for start in range.clone().step_by(MAX_TRANSFER_SIZE as usize) {

@@ -1,12 +1,13 @@
 //! Reads and swaps log descriptors.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use wakedisk_format::{LogDescriptor, LogId, LogState, decode_object, encode_object, keys};
-use wakedisk_store::{Class, ETag, Object, WriteOutcome};
+use wakedisk_store::{Class, ETag, Environment, Object, Store, WriteOutcome};
 
-use crate::context::Context;
 use crate::error::{EngineError, Result};
+use crate::pacing::hedging::HedgeBudget;
 
 /// One version of a descriptor.
 #[derive(Debug, Clone)]
@@ -37,7 +38,17 @@ impl StoredDescriptor {
     }
 }
 
-impl Context {
+pub(crate) struct DescriptorStore {
+    store: Arc<Store>,
+    hedges: Arc<HedgeBudget>,
+    environment: Arc<dyn Environment>,
+}
+
+impl DescriptorStore {
+    pub fn new(store: Arc<Store>, hedges: Arc<HedgeBudget>, environment: Arc<dyn Environment>) -> Arc<Self> {
+        Arc::new(Self { store, hedges, environment })
+    }
+
     fn observe_descriptor(&self, log_id: LogId, descriptor: LogDescriptor, etag: ETag) -> StoredDescriptor {
         StoredDescriptor { log_id, descriptor, etag, observed_at: self.environment.get_boot_time() }
     }
@@ -51,7 +62,7 @@ impl Context {
 
     pub async fn read_descriptor(&self, class: Class, log_id: LogId) -> Result<StoredDescriptor> {
         let key = keys::format_descriptor_key(log_id);
-        let object = self.store.get_hedged(class.into(), &key, None, self.fetcher.choose_copy_count(class, 0)).await;
+        let object = self.store.get_hedged(class.into(), &key, None, self.hedges.choose_copy_count(class, 0)).await;
         self.decode_descriptor(log_id, object.ok_or_else(|| EngineError::from_missing_object(&key))?)
     }
 
@@ -92,6 +103,11 @@ impl Context {
             WriteOutcome::Conflict(object) => Ok(DescriptorWrite::Conflict(self.decode_descriptor(log_id, object)?)),
             WriteOutcome::Missing => Err(EngineError::from_missing_object(&key)),
         }
+    }
+
+    /// Removes `log_id` from the result of [`Self::list_logs`].
+    pub async fn delete_marker(&self, class: Class, log_id: LogId) {
+        self.store.delete(class.into(), &[keys::format_log_marker_key(log_id)]).await;
     }
 
     /// Lists the logs that have not been recovered and cleaned up, in order of id.

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use smallvec::SmallVec;
@@ -9,12 +10,11 @@ use wakedisk_cache::{Cache, Lookup};
 use wakedisk_format::{BLOCK_SIZE, CHUNK_SIZE, Location, keys};
 use wakedisk_store::Requester;
 
-use crate::context::Context;
+use super::fetcher::{EntryKind, Fetcher, get_frame_key};
+use super::layer::{ChunkView, get_chunk_blocks};
 use crate::error::{EngineError, Result};
-use crate::fetcher::{EntryKind, get_frame_key};
-use crate::layer::{ChunkView, get_chunk_blocks};
-use crate::memory::MemoryPool;
-use crate::scan::split_batches;
+use crate::util::batches::split_batches;
+use crate::util::memory::MemoryPool;
 
 /// The frames of an unfragmented read exceed its output by less than this.
 const MAX_EDGE_BYTES: u64 = 2 * CHUNK_SIZE;
@@ -77,48 +77,6 @@ pub(crate) fn try_read_view(cache: &Cache, view: &ChunkView, first_block: u64, o
     copy_available_blocks(cache, view, first_block, output, 0).is_empty()
 }
 
-/// Reads resolved views into one buffer. Each view comes with the range of its chunk's blocks that it is given in
-/// the buffer, and the ranges are laid out one after another. GETs may extend to the frames at `neighbors`.
-pub(crate) async fn read_views(
-    context: &Context,
-    requester: Requester,
-    views: &[(&ChunkView, Range<u64>)],
-    neighbors: &[Location],
-) -> Result<Vec<u8>> {
-    let get_byte_count = |blocks: &Range<u64>| (blocks.end - blocks.start) as usize * BLOCK_SIZE;
-    let mut output = vec![0; views.iter().map(|(_, blocks)| get_byte_count(blocks)).sum()];
-    let (mut missing_runs, mut slow_runs, mut output_start) = (Vec::new(), Vec::new(), 0);
-    for (view, blocks) in views {
-        for (run, lookup) in
-            copy_available_blocks(context.fetcher.cache(), view, blocks.start, &mut output, output_start)
-        {
-            if matches!(lookup, Lookup::WouldBlock) { &mut slow_runs } else { &mut missing_runs }.push(run);
-        }
-        output_start += get_byte_count(blocks);
-    }
-    if !slow_runs.is_empty() {
-        missing_runs.extend(read_slow_runs(context, slow_runs, &mut output).await);
-    }
-    missing_runs.sort_by_key(|run| run.location);
-    let runs_by_frame: Vec<&[Run]> = missing_runs.chunk_by(|left, right| left.location == right.location).collect();
-    for batch in split_batches(&runs_by_frame, FRAME_BATCH_SIZE, |runs| runs[0].frame_size) {
-        let locations: Vec<Location> = batch.iter().map(|runs| runs[0].location).collect();
-        let cached = context.fetcher.decode_cached_frames(requester.owner, &locations).await;
-        let uncached = copy_frames(batch, cached, &mut output)?;
-
-        // The protocol server has admitted the read by its length, so only the amplification is reserved here.
-        let frame_bytes: u64 = uncached.iter().map(|runs| runs[0].frame_size).sum();
-        let _reservation = match frame_bytes.saturating_sub(output.len() as u64 + MAX_EDGE_BYTES) {
-            0 => None,
-            excess_bytes => Some(context.memory.reserve(MemoryPool::FragmentedReads, excess_bytes).await),
-        };
-        let locations: Vec<Location> = uncached.iter().map(|runs| runs[0].location).collect();
-        let fetched = context.fetcher.fetch_with_neighbors(requester, EntryKind::Frame, &locations, neighbors).await?;
-        copy_frames(&uncached, locations.into_iter().zip(fetched).collect(), &mut output)?;
-    }
-    Ok(output)
-}
-
 /// Copies to `output` the runs whose frames are in `frames`, and returns the others.
 fn copy_frames<'a>(
     runs_by_frame: &[&'a [Run]],
@@ -137,23 +95,65 @@ fn copy_frames<'a>(
     Ok(remaining)
 }
 
-/// Reads runs from the cache device, and returns those that it did not have.
-async fn read_slow_runs(context: &Context, runs: Vec<Run>, output: &mut [u8]) -> Vec<Run> {
-    let job_runs = runs.clone();
-    let read_runs = move |cache: &Cache| -> Vec<Option<Vec<u8>>> {
-        let read_run = |run: Run| {
-            let mut data = vec![0; run.output.len()];
-            cache.read(&get_frame_key(run.location), run.frame_position, &mut data).then_some(data)
-        };
-        job_runs.into_iter().map(read_run).collect()
-    };
-    let Some(results) = context.fetcher.read_cache(read_runs).await else { return runs };
-    let mut missing_runs = Vec::new();
-    for (run, result) in runs.into_iter().zip(results) {
-        match result {
-            Some(data) => output[run.output].copy_from_slice(&data),
-            None => missing_runs.push(run),
+impl Fetcher {
+    /// Reads resolved views into one buffer. Each view comes with the range of its chunk's blocks that it is given in
+    /// the buffer, and the ranges are laid out one after another. GETs may extend to the frames at `neighbors`.
+    pub async fn read_views(
+        self: &Arc<Self>,
+        requester: Requester,
+        views: &[(&ChunkView, Range<u64>)],
+        neighbors: &[Location],
+    ) -> Result<Vec<u8>> {
+        let get_byte_count = |blocks: &Range<u64>| (blocks.end - blocks.start) as usize * BLOCK_SIZE;
+        let mut output = vec![0; views.iter().map(|(_, blocks)| get_byte_count(blocks)).sum()];
+        let (mut missing_runs, mut slow_runs, mut output_start) = (Vec::new(), Vec::new(), 0);
+        for (view, blocks) in views {
+            for (run, lookup) in copy_available_blocks(self.cache(), view, blocks.start, &mut output, output_start) {
+                if matches!(lookup, Lookup::WouldBlock) { &mut slow_runs } else { &mut missing_runs }.push(run);
+            }
+            output_start += get_byte_count(blocks);
         }
+        if !slow_runs.is_empty() {
+            missing_runs.extend(self.read_slow_runs(slow_runs, &mut output).await);
+        }
+        missing_runs.sort_by_key(|run| run.location);
+        let runs_by_frame: Vec<&[Run]> = missing_runs.chunk_by(|left, right| left.location == right.location).collect();
+        for batch in split_batches(&runs_by_frame, FRAME_BATCH_SIZE, |runs| runs[0].frame_size) {
+            let locations: Vec<Location> = batch.iter().map(|runs| runs[0].location).collect();
+            let cached = self.decode_cached_frames(requester.owner, &locations).await;
+            let uncached = copy_frames(batch, cached, &mut output)?;
+
+            // The protocol server has admitted the read by its length, so only the amplification is reserved here.
+            let frame_bytes: u64 = uncached.iter().map(|runs| runs[0].frame_size).sum();
+            let _reservation = match frame_bytes.saturating_sub(output.len() as u64 + MAX_EDGE_BYTES) {
+                0 => None,
+                excess_bytes => Some(self.reader.memory.reserve(MemoryPool::FragmentedReads, excess_bytes).await),
+            };
+            let locations: Vec<Location> = uncached.iter().map(|runs| runs[0].location).collect();
+            let fetched = self.fetch_with_neighbors(requester, EntryKind::Frame, &locations, neighbors).await?;
+            copy_frames(&uncached, locations.into_iter().zip(fetched).collect(), &mut output)?;
+        }
+        Ok(output)
     }
-    missing_runs
+
+    /// Reads runs from the cache device, and returns those that it did not have.
+    async fn read_slow_runs(&self, runs: Vec<Run>, output: &mut [u8]) -> Vec<Run> {
+        let job_runs = runs.clone();
+        let read_runs = move |cache: &Cache| -> Vec<Option<Vec<u8>>> {
+            let read_run = |run: Run| {
+                let mut data = vec![0; run.output.len()];
+                cache.read(&get_frame_key(run.location), run.frame_position, &mut data).then_some(data)
+            };
+            job_runs.into_iter().map(read_run).collect()
+        };
+        let Some(results) = self.read_cache(read_runs).await else { return runs };
+        let mut missing_runs = Vec::new();
+        for (run, result) in runs.into_iter().zip(results) {
+            match result {
+                Some(data) => output[run.output].copy_from_slice(&data),
+                None => missing_runs.push(run),
+            }
+        }
+        missing_runs
+    }
 }

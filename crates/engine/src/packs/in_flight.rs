@@ -8,7 +8,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, SetOnce};
-use wakedisk_format::{Location, keys};
+use wakedisk_format::{Location, PackId};
 
 use crate::error::Result;
 
@@ -20,9 +20,9 @@ pub(crate) enum EntryData {
 }
 
 /// An entry's data, set by the first request that has it. `None` tells the waiters to claim the entry again.
-pub(crate) type Slot = Arc<SetOnce<Option<Result<EntryData>>>>;
+pub(crate) type EntryCell = Arc<SetOnce<Option<Result<EntryData>>>>;
 
-/// The most urgent request that will fill a slot.
+/// The most urgent request that will fill a cell.
 #[derive(Clone)]
 pub(crate) enum Source {
     /// A request that a guest or an operator waits for.
@@ -34,7 +34,7 @@ pub(crate) enum Source {
 }
 
 struct Claim {
-    slot: Slot,
+    cell: EntryCell,
     source: Source,
 }
 
@@ -46,12 +46,12 @@ pub(crate) struct InFlight {
 /// Entries of one pack, in order of offset, that one GET fetches. Dropping it releases them.
 pub(crate) struct ClaimedRange {
     in_flight: Arc<InFlight>,
-    pub entries: Vec<(Location, Slot)>,
+    pub entries: Vec<(Location, EntryCell)>,
 }
 
 impl ClaimedRange {
-    pub fn get_key(&self) -> String {
-        keys::format_pack_key(self.entries[0].0.pack)
+    pub fn get_pack(&self) -> PackId {
+        self.entries[0].0.pack
     }
 
     pub fn get_bytes(&self) -> Range<u64> {
@@ -62,13 +62,13 @@ impl ClaimedRange {
 impl Drop for ClaimedRange {
     fn drop(&mut self) {
         let mut claims = self.in_flight.claims.lock();
-        for (location, slot) in &self.entries {
+        for (location, cell) in &self.entries {
             if let Entry::Occupied(claim) = claims.entry(*location)
-                && Arc::ptr_eq(&claim.get().slot, slot)
+                && Arc::ptr_eq(&claim.get().cell, cell)
             {
                 claim.remove();
             }
-            drop(slot.set(None));
+            drop(cell.set(None));
         }
     }
 }
@@ -78,7 +78,7 @@ impl InFlight {
         self.claims.lock().contains_key(&location)
     }
 
-    /// Returns a slot for each of `locations`, and the entries that the caller has to fetch. Those include, for a
+    /// Returns a cell for each of `locations`, and the entries that the caller has to fetch. Those include, for a
     /// [`Source::Demand`], entries that only a less urgent request is fetching: always if that is a background
     /// request, and if `may_overtake_prefetch` if it is a prefetch. A prefetch that is not overtaken is sent at once.
     pub fn claim_entries(
@@ -86,17 +86,17 @@ impl InFlight {
         locations: &[Location],
         source: &Source,
         may_overtake_prefetch: bool,
-    ) -> (Vec<Slot>, Vec<(Location, Slot)>) {
+    ) -> (Vec<EntryCell>, Vec<(Location, EntryCell)>) {
         let mut claimed = Vec::new();
         let mut claims = self.claims.lock();
         let claim_entry = |location: &Location| {
             let mut is_claimed = false;
             let claim = claims.entry(*location).or_insert_with(|| {
                 is_claimed = true;
-                Claim { slot: Slot::default(), source: source.clone() }
+                Claim { cell: EntryCell::default(), source: source.clone() }
             });
             match (source, &claim.source) {
-                _ if claim.slot.initialized() => {}
+                _ if claim.cell.initialized() => {}
                 (Source::Demand, Source::Prefetch(demanded)) if !may_overtake_prefetch => demanded.notify_one(),
                 (Source::Demand, Source::Prefetch(_) | Source::Background) => {
                     claim.source = Source::Demand;
@@ -105,15 +105,15 @@ impl InFlight {
                 _ => {}
             }
             if is_claimed {
-                claimed.push((*location, claim.slot.clone()));
+                claimed.push((*location, claim.cell.clone()));
             }
-            claim.slot.clone()
+            claim.cell.clone()
         };
         (locations.iter().map(claim_entry).collect(), claimed)
     }
 
     /// `entries` come from [`Self::claim_entries`], and are not empty.
-    pub fn guard_range(self: &Arc<Self>, entries: Vec<(Location, Slot)>) -> ClaimedRange {
+    pub fn guard_range(self: &Arc<Self>, entries: Vec<(Location, EntryCell)>) -> ClaimedRange {
         ClaimedRange { in_flight: self.clone(), entries }
     }
 }

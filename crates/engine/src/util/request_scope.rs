@@ -8,9 +8,8 @@
 use std::time::Duration;
 
 use tokio_util::sync::CancellationToken;
+use wakedisk_store::Environment;
 
-use crate::Engine;
-use crate::context::Context;
 use crate::error::{EngineError, Result};
 
 tokio::task_local! {
@@ -38,33 +37,26 @@ impl RequestScope {
         CURRENT_SCOPE.scope(Self::get_current(), task)
     }
 
-    fn get_current() -> Self {
-        CURRENT_SCOPE.try_with(Self::clone).unwrap_or_default()
-    }
-}
-
-impl Context {
-    pub fn check_request_scope(&self) -> Result<()> {
-        let RequestScope { ended, deadline } = RequestScope::get_current();
-        if ended.is_cancelled() || deadline.is_some_and(|deadline| self.environment.get_boot_time() >= deadline) {
+    /// Fails if the scope has ended.
+    pub(crate) fn check_deadline(&self, environment: &dyn Environment) -> Result<()> {
+        let Self { ended, deadline } = self;
+        if ended.is_cancelled() || deadline.is_some_and(|deadline| environment.get_boot_time() >= deadline) {
             return Err(EngineError::Expired);
         }
         Ok(())
     }
+
+    pub(crate) fn get_current() -> Self {
+        CURRENT_SCOPE.try_with(Self::clone).unwrap_or_default()
+    }
 }
 
-impl Engine {
-    /// Fails if the current scope has ended.
-    pub fn check_request_scope(&self) -> Result<()> {
-        self.context.check_request_scope()
-    }
+/// Fails if the current scope has ended.
+pub(crate) fn check_request_scope(environment: &dyn Environment) -> Result<()> {
+    RequestScope::get_current().check_deadline(environment)
+}
 
-    /// Returns the time left until the current scope's deadline.
-    pub fn get_remaining_request_time(&self) -> Option<Duration> {
-        Some(RequestScope::get_current().deadline?.saturating_sub(self.get_boot_time()))
-    }
-
-    pub fn get_boot_time(&self) -> Duration {
-        self.context.environment.get_boot_time()
-    }
+/// Returns the time left until the current scope's deadline.
+pub(crate) fn get_remaining_request_time(environment: &dyn Environment) -> Option<Duration> {
+    Some(RequestScope::get_current().deadline?.saturating_sub(environment.get_boot_time()))
 }

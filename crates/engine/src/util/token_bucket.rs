@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
+use crate::error::Result;
+
 pub(crate) struct TokenBucket {
     tokens_per_second: f64,
     capacity: f64,

@@ -6,7 +6,7 @@ use futures::future::try_join_all;
 use wakedisk_format::{LogDescriptor, LogId, LogState};
 use wakedisk_store::Class;
 
-use crate::Engine;
+use super::DiskManager;
 use crate::error::Result;
 
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -17,7 +17,7 @@ pub struct HostInfo {
     pub awake_disk_count: u64,
 }
 
-impl Engine {
+impl DiskManager {
     /// Lists the registered hosts. One that was killed stays listed until it is taken over.
     ///
     /// A host in `known_hosts` costs no GET: it is returned unchanged for as long as its log is listed.
@@ -28,10 +28,10 @@ impl Engine {
                 return Ok(Some(host.clone()));
             }
             let LogDescriptor { state, host_name: name, api_url, awake_disk_count, .. } =
-                self.context.read_descriptor(Class::Control, log_id).await?.descriptor;
+                self.descriptors.read_descriptor(Class::Control, log_id).await?.descriptor;
             Ok((state == LogState::Active).then_some(HostInfo { name, api_url, log_id, awake_disk_count }))
         };
-        let log_ids = self.context.list_logs(Class::Control).await;
+        let log_ids = self.descriptors.list_logs(Class::Control).await;
         try_join_all(log_ids.into_iter().map(describe_host)).await.map(|hosts| hosts.into_iter().flatten().collect())
     }
 }

@@ -5,15 +5,15 @@ use futures::{StreamExt, stream};
 use wakedisk_format::{BLOCK_SIZE, CHUNK_SIZE, Fragment, Masks, PackBuilder, PackId, keys};
 use wakedisk_store::Requester;
 
-use crate::context::Context;
-use crate::fetcher::{Frames, get_frame_key};
-use crate::layer::{Layer, get_block_bit, get_chunk_index};
+use super::PackStore;
+use super::fetcher::{Frames, get_frame_key};
+use super::layer::{Layer, get_block_bit, get_chunk_index};
 
 const MAX_CONCURRENT_PACKS: usize = 8;
 
 #[derive(Clone, Copy)]
 pub(crate) struct PackWriter<'a> {
-    pub context: &'a Context,
+    pub packs: &'a PackStore,
     pub requester: Requester,
     /// Whether the frames also go to the local cache.
     pub is_cached: bool,
@@ -22,7 +22,7 @@ pub(crate) struct PackWriter<'a> {
 impl PackWriter<'_> {
     /// Encodes `blocks`, which are in ascending order, as one frame per chunk.
     pub async fn encode_blocks(self, id: PackId, blocks: Vec<(u64, Bytes)>) -> (PackBuilder, Vec<(u32, Fragment)>) {
-        let (codec, is_cached) = (self.context.config.pack_codec, self.is_cached);
+        let (codec, is_cached) = (self.packs.config.pack_codec, self.is_cached);
         let encode = move || {
             let mut builder = PackBuilder::new(id, codec, blocks.len() * (BLOCK_SIZE + 32));
             let (mut fragments, mut frames) = (Vec::new(), Frames::new());
@@ -40,8 +40,8 @@ impl PackWriter<'_> {
             }
             (builder, fragments, frames)
         };
-        let (builder, fragments, frames) = self.context.environment.run_blocking(encode).await;
-        self.context.fetcher.spawn_insert(self.requester.owner, frames);
+        let (builder, fragments, frames) = self.packs.environment.run_blocking(encode).await;
+        self.packs.fetcher.spawn_insert(self.requester.owner, frames);
         (builder, fragments)
     }
 
@@ -51,8 +51,8 @@ impl PackWriter<'_> {
         if size == 0 {
             return;
         }
-        self.context.store.put_immutable(self.requester, &keys::format_pack_key(id), bytes).await;
-        self.context.collector.record_upload(id, size);
+        self.packs.store.put_immutable(self.requester, &keys::format_pack_key(id), bytes).await;
+        self.packs.record_upload(id, size);
     }
 
     /// Uploads `blocks` as one pack, and returns their fragments.
@@ -65,7 +65,7 @@ impl PackWriter<'_> {
     /// Moves the layer's blocks from memory to packs. The last pack is returned unfinished, so that metadata can
     /// share its PUT: the returned layer must not be published before that pack is uploaded.
     pub async fn store_layer(self, layer: &Layer, allocate_pack: impl Fn() -> PackId) -> (Layer, PackBuilder) {
-        let blocks_per_pack = (self.context.config.pack_size as usize / BLOCK_SIZE).max(1);
+        let blocks_per_pack = (self.packs.config.pack_size as usize / BLOCK_SIZE).max(1);
         let mut groups: Vec<Vec<(u64, Bytes)>> = Vec::new();
         for (block, data) in layer.iter_blocks() {
             match groups.last_mut() {

@@ -12,18 +12,18 @@ use bytes::Bytes;
 use wakedisk_format::{AttachmentId, DiskName, LogId};
 use wakedisk_store::Class;
 
-use crate::Engine;
-use crate::context::Context;
+use crate::bucket::DescriptorStore;
 use crate::error::{EngineError, Result};
+use crate::log::OwnLogs;
 
-/// The transport to the other hosts. The receiver runs a request only if [`Engine::verify_binding`] succeeds.
+/// The transport to the other hosts. The receiver runs a request only if [`crate::Engine::verify_binding`] succeeds.
 #[async_trait]
 pub trait Peers: Send + Sync + 'static {
     /// Asks `peer` to end `attachment_id` by putting the disk to sleep, and returns whether it has ended. The request
     /// may arrive at any later time, so it must not affect another attachment.
     async fn request_sleep(&self, peer: &Peer, name: &DiskName, attachment_id: AttachmentId) -> bool;
 
-    /// Returns the result of [`Engine::repack_share`] on `peer`, or `None` if that fails or is not available.
+    /// Returns the result of [`crate::Engine::repack_share`] on `peer`, or `None` if that fails or is not available.
     async fn request_repack(&self, _peer: &Peer, _request: Bytes) -> Option<Bytes> {
         None
     }
@@ -70,26 +70,21 @@ pub enum BindingError {
     UnknownSender(EngineError),
 }
 
-impl Context {
-    pub fn bind_peer(&self, api_url: &str, receiver_log_id: LogId) -> Option<Peer> {
-        let binding = PeerBinding { sender_log_id: self.logs.get_newest()?.id, receiver_log_id };
-        Some(Peer { api_url: api_url.to_owned(), binding })
+impl Peer {
+    /// Addresses the host that registered `receiver_log_id` at `api_url`. Returns `None` if `logs` is empty.
+    pub(crate) fn bind(logs: &OwnLogs, api_url: &str, receiver_log_id: LogId) -> Option<Self> {
+        let binding = PeerBinding { sender_log_id: logs.get_newest()?.id, receiver_log_id };
+        Some(Self { api_url: api_url.to_owned(), binding })
     }
 }
 
-impl Engine {
-    /// Addresses the host that registered `log_id` at `api_url`. Returns `None` once this engine has shut down.
-    pub fn bind_peer(&self, api_url: &str, log_id: LogId) -> Option<Peer> {
-        self.context.bind_peer(api_url, log_id)
-    }
-
-    /// Checks that a request is for this process, and comes from a host of its store. Sealed logs count, because a
-    /// host outlives them, so a success stays valid for the life of the process.
-    pub async fn verify_binding(&self, binding: PeerBinding) -> Result<(), BindingError> {
-        if !self.context.logs.contains(binding.receiver_log_id) {
-            return Err(BindingError::WrongReceiver(binding.receiver_log_id));
+impl PeerBinding {
+    /// Checks that `logs` has the receiver's log, and `descriptors` the sender's.
+    pub(crate) async fn verify(self, logs: &OwnLogs, descriptors: &DescriptorStore) -> Result<(), BindingError> {
+        if !logs.contains(self.receiver_log_id) {
+            return Err(BindingError::WrongReceiver(self.receiver_log_id));
         }
-        let descriptor = self.context.read_descriptor(Class::Control, binding.sender_log_id).await;
+        let descriptor = descriptors.read_descriptor(Class::Control, self.sender_log_id).await;
         descriptor.map(drop).map_err(BindingError::UnknownSender)
     }
 }

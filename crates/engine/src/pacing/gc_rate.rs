@@ -3,19 +3,20 @@
 use parking_lot::Mutex;
 use tokio::sync::Mutex as AsyncMutex;
 
-use crate::token_bucket::TokenBucket;
+use crate::error::Result;
+use crate::util::token_bucket::TokenBucket;
 
 /// Every deleted key counts against its partition's write rate, so a larger request could get commits throttled.
 const MAX_BATCH_SIZE: usize = 100;
 
-/// Each lane has its own queue, so that a backlog of sleeping disks does not delay the awake ones.
+/// Each priority has its own queue, so that a backlog of sleeping disks does not delay the awake ones.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(super) enum Lane {
+pub(crate) enum GcPriority {
     Awake,
     Sleeping,
 }
 
-pub(super) struct RateLimiter {
+pub(crate) struct RateLimiter {
     batch_size: usize,
     bucket: Mutex<TokenBucket>,
     queues: [AsyncMutex<()>; 2],
@@ -33,9 +34,9 @@ impl RateLimiter {
         self.batch_size
     }
 
-    pub async fn take_tokens(&self, lane: Lane, mut count: usize) {
+    pub async fn take_tokens(&self, priority: GcPriority, mut count: usize) {
         while count > 0 {
-            let _turn = self.queues[lane as usize].lock().await;
+            let _turn = self.queues[priority as usize].lock().await;
             let part = count.min(self.batch_size);
             while let Err(delay) = self.try_take(part) {
                 tokio::time::sleep(delay).await;

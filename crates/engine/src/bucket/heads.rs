@@ -1,10 +1,16 @@
 //! Reads and swaps heads.
 
-use wakedisk_format::{DiskKey, DiskName, DiskState, Head, keys};
-use wakedisk_store::{ETag, Object, Requester, WriteOutcome};
+use std::sync::Arc;
 
-use crate::context::Context;
+use futures::{Stream, StreamExt, stream};
+use wakedisk_format::{DiskKey, DiskName, DiskState, FINAL_TOMBSTONE_SIZE, Head, ManifestRef, PackPosition, keys};
+use wakedisk_store::{
+    Class, ETag, Environment, ListedObject, MAX_KEYS_PER_REQUEST, Object, Requester, Store, WriteOutcome,
+};
+
 use crate::error::{EngineError, Result};
+use crate::pacing::hedging::HedgeBudget;
+use crate::util::request_scope::check_request_scope;
 
 /// One version of a head.
 #[derive(Debug, Clone)]
@@ -36,9 +42,37 @@ impl StoredHead {
     }
 }
 
-impl Context {
+/// What a listing shows of a head.
+pub(crate) struct ListedHead {
+    pub key: DiskKey,
+    pub etag: ETag,
+    pub is_final_tombstone: bool,
+}
+
+/// A position in the listing of all heads. The default is its start.
+#[derive(Default)]
+pub(crate) struct HeadCursor(Option<String>);
+
+impl HeadCursor {
+    /// Returns the position after all incarnations of `name`.
+    pub fn from_last_name(name: &DiskName) -> Self {
+        Self(Some(keys::format_head_key(&DiskKey { name: name.clone(), incarnation: u32::MAX })))
+    }
+}
+
+pub(crate) struct HeadStore {
+    store: Arc<Store>,
+    hedges: Arc<HedgeBudget>,
+    environment: Arc<dyn Environment>,
+}
+
+impl HeadStore {
+    pub fn new(store: Arc<Store>, hedges: Arc<HedgeBudget>, environment: Arc<dyn Environment>) -> Arc<Self> {
+        Arc::new(Self { store, hedges, environment })
+    }
+
     pub async fn read_head(&self, requester: Requester, key: &DiskKey) -> Result<Option<StoredHead>> {
-        let copy_count = self.fetcher.choose_copy_count(requester.class, 0);
+        let copy_count = self.hedges.choose_copy_count(requester.class, 0);
         let object = self.store.get_hedged(requester, &keys::format_head_key(key), None, copy_count).await;
         object.map(|object| StoredHead::decode(key, object)).transpose()
     }
@@ -53,7 +87,9 @@ impl Context {
     /// Fails if the request's scope has ended by then, because the head may be newer than the request.
     pub async fn read_newest_head(&self, requester: Requester, name: &DiskName) -> Result<Option<StoredHead>> {
         match self.read_head(requester, &DiskKey { name: name.clone(), incarnation: 0 }).await? {
-            Some(first) if first.head.state != DiskState::Deleted => self.check_request_scope().map(|()| Some(first)),
+            Some(first) if first.head.state != DiskState::Deleted => {
+                check_request_scope(&*self.environment).map(|()| Some(first))
+            }
             // An absent incarnation 0 may be a lost tombstone, so only a listing shows that no later one exists.
             _ => self.list_newest_head(requester, name).await,
         }
@@ -66,12 +102,40 @@ impl Context {
             Some(key) => Some(self.read_existing_head(requester, &key).await?),
             None => None,
         };
-        self.check_request_scope().map(|()| stored)
+        check_request_scope(&*self.environment).map(|()| stored)
     }
 
     pub async fn read_live_head(&self, requester: Requester, name: &DiskName) -> Result<StoredHead> {
         let stored = self.read_newest_head(requester, name).await?;
         stored.filter(|stored| stored.head.state == DiskState::Live).ok_or_else(|| EngineError::from_missing_disk(name))
+    }
+
+    /// Sends one LIST. Returns the heads after `cursor`, and the next page's cursor unless this page is the last.
+    pub async fn list_page(&self, requester: Requester, cursor: HeadCursor) -> (Vec<ListedHead>, Option<HeadCursor>) {
+        let page = self.store.list_page(requester, keys::HEADS_PREFIX, cursor.0.as_deref(), MAX_KEYS_PER_REQUEST).await;
+        let next_cursor = HeadCursor(page.objects.last().map(|object| object.key.clone()).or(cursor.0));
+        let parse_object = |object: ListedObject| {
+            let key = keys::parse_head_key(&object.key)?;
+            Some(ListedHead { key, etag: object.etag, is_final_tombstone: object.size == FINAL_TOMBSTONE_SIZE })
+        };
+        (page.objects.into_iter().filter_map(parse_object).collect(), page.is_truncated.then_some(next_cursor))
+    }
+
+    /// Lists every head, and awaits `wait_between_pages` before each LIST but the first.
+    pub fn stream_heads<F: Future<Output = ()> + Send>(
+        &self,
+        class: Class,
+        wait_between_pages: impl Fn() -> F + Copy + Send,
+    ) -> impl Stream<Item = ListedHead> + Send {
+        let list_page = move |cursor: Option<HeadCursor>| async move {
+            let cursor = cursor?;
+            if cursor.0.is_some() {
+                wait_between_pages().await;
+            }
+            let (heads, next_cursor) = self.list_page(class.into(), cursor).await;
+            Some((stream::iter(heads), next_cursor))
+        };
+        stream::unfold(Some(HeadCursor::default()), list_page).flatten()
     }
 
     pub async fn create_head(&self, requester: Requester, key: DiskKey, head: Head) -> Result<HeadWrite> {
@@ -96,4 +160,14 @@ fn interpret_outcome(key: DiskKey, head: Head, outcome: WriteOutcome) -> Result<
         WriteOutcome::Conflict(object) => Ok(HeadWrite::Conflict(StoredHead::decode(&key, object)?)),
         WriteOutcome::Missing => Err(EngineError::from_missing_object(&keys::format_head_key(&key))),
     }
+}
+
+pub(crate) fn mark_deleted(head: &mut Head) {
+    head.state = DiskState::Deleted;
+    head.attachment_id = 0.into();
+    head.is_resumable = false;
+    head.wake_nonce = 0;
+    head.manifest = ManifestRef::default();
+    head.watermark = PackPosition::MAX;
+    head.snapshots.iter_mut().for_each(|snapshot| snapshot.name = None);
 }

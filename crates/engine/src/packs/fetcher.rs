@@ -9,30 +9,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use wakedisk_cache::{Cache, FrameKey, Lookup};
-use wakedisk_format::{BLOCK_SIZE, CHUNK_SIZE, Location};
-use wakedisk_store::{Class, Direction, Environment, Requester, Store};
+use wakedisk_format::{BLOCK_SIZE, CHUNK_SIZE, Location, keys};
+use wakedisk_store::{Environment, Requester};
 
 use self::cache_jobs::{CacheJobs, STALL_THRESHOLD};
+use super::in_flight::{ClaimedRange, EntryData, InFlight, Source};
+use super::reader::{MAX_GAP_BYTES, PackReader, coalesce_ranges, decode_entry};
 use crate::config::EngineConfig;
 use crate::error::{EngineError, Result};
-use crate::in_flight::{ClaimedRange, EntryData, InFlight, Source};
-use crate::prefetch::Window;
-use crate::scan::decode_entry;
-use crate::token_bucket::TokenBucket;
+use crate::pacing::hedging::{MAX_HEDGED_BYTES, is_urgent};
 
-/// Transferring a gap of this size takes far less time than another request.
-const MAX_GAP_BYTES: u64 = 256 << 10;
-const MAX_RANGE_BYTES: u64 = 4 << 20;
-/// Larger reads are limited by bandwidth, which hedging wastes.
-const MAX_HEDGED_BYTES: u64 = 512 << 10;
-/// Bounds the additional requests of a whole host, so that hedging cannot overload a busy store.
-const HEDGES_PER_SECOND: f64 = 150.0;
-const MAX_HEDGE_BURST: f64 = 600.0;
-/// A smaller prefetch window shows that the link is nearly full, and reduces the hedging budget in proportion.
-const MIN_UNCONGESTED_WINDOW: f64 = (48 << 20) as f64;
 /// Decoding this many frames takes about as long as handing them to another thread.
 const MAX_INLINE_DECODE_COUNT: usize = 4;
 /// An encoded frame is also cached decoded after this many reads on average. Most frames are read only once or twice.
@@ -70,7 +58,7 @@ pub(crate) fn get_frame_key(location: Location) -> FrameKey {
     }
 }
 
-/// No epoch reaches the inverse of another.
+/// Inverts `epoch`. Every real epoch is below 2^63, so the result never equals the key of a decoded frame.
 fn get_encoded_key(location: Location) -> FrameKey {
     FrameKey { epoch: !location.pack.position.epoch, ..get_frame_key(location) }
 }
@@ -90,25 +78,6 @@ fn pad_entry(location: Location, bytes: Bytes) -> Bytes {
     padded.into()
 }
 
-/// Groups items into runs that one GET each can fetch.
-pub(crate) fn coalesce_ranges<T>(mut items: Vec<(Location, T)>) -> Vec<Vec<(Location, T)>> {
-    items.sort_by_key(|(location, _)| *location);
-    let mut ranges: Vec<Vec<(Location, T)>> = Vec::new();
-    for item in items {
-        match ranges.last_mut() {
-            Some(range)
-                if range[0].0.pack == item.0.pack
-                    && u64::from(item.0.offset) <= range[range.len() - 1].0.get_end() + MAX_GAP_BYTES
-                    && item.0.get_end() <= u64::from(range[0].0.offset) + MAX_RANGE_BYTES =>
-            {
-                range.push(item);
-            }
-            _ => ranges.push(vec![item]),
-        }
-    }
-    ranges
-}
-
 /// Returns the frames at `locations` that `read_frame` finds in encoded form, unless they are damaged.
 fn decode_frames(
     locations: &BTreeSet<Location>,
@@ -122,42 +91,37 @@ fn decode_frames(
     locations.iter().filter_map(decode_frame).collect()
 }
 
-fn is_urgent(class: Class) -> bool {
-    matches!(class, Class::DemandRead | Class::Control)
-}
-
 fn count_frame_bytes(frames: &Frames) -> usize {
     frames.iter().flat_map(|(_, parts)| parts).map(Bytes::len).sum()
 }
 
 pub(crate) struct Fetcher {
-    store: Arc<Store>,
+    pub(super) reader: Arc<PackReader>,
     cache: Arc<Cache>,
     environment: Arc<dyn Environment>,
     /// A frame stays here until it is in the cache.
     pub in_flight: Arc<InFlight>,
-    pub window: Arc<Window>,
     cache_reads: CacheJobs,
     cache_writes: CacheJobs,
     /// Bounds the bytes waiting to be written to the cache.
     insert_bytes: Arc<Semaphore>,
-    hedge_count: usize,
-    hedges: Mutex<TokenBucket>,
 }
 
 impl Fetcher {
-    pub fn new(config: &EngineConfig, store: Arc<Store>, cache: Arc<Cache>, environment: Arc<dyn Environment>) -> Self {
+    pub fn new(
+        config: &EngineConfig,
+        reader: Arc<PackReader>,
+        cache: Arc<Cache>,
+        environment: Arc<dyn Environment>,
+    ) -> Self {
         Self {
-            store,
+            reader,
             cache,
             environment,
             in_flight: Arc::default(),
-            window: Window::new(),
             cache_reads: CacheJobs::new("read", MAX_CACHE_READS, CACHE_READ_TIMEOUT),
             cache_writes: CacheJobs::new("write", MAX_CACHE_WRITES, STALL_THRESHOLD),
             insert_bytes: Arc::new(Semaphore::new((config.memory_limit / 4) as usize)),
-            hedge_count: config.read_hedge_count,
-            hedges: Mutex::new(TokenBucket::new(HEDGES_PER_SECOND, MAX_HEDGE_BURST)),
         }
     }
 
@@ -169,21 +133,6 @@ impl Fetcher {
     /// For the methods that do not block. [`Self::read_cache`] and [`Self::insert_frames`] run the others.
     pub fn cache(&self) -> &Cache {
         &self.cache
-    }
-
-    /// Returns how many identical requests to send for a read of `byte_count` bytes. The count falls as the host's
-    /// budget runs low, and while the store throttles reads.
-    pub fn choose_copy_count(&self, class: Class, byte_count: u64) -> usize {
-        if !is_urgent(class) || byte_count > MAX_HEDGED_BYTES {
-            return 1;
-        }
-        let copy_cost = (MIN_UNCONGESTED_WINDOW / self.window.get_limit() as f64).max(1.0);
-        let mut hedges = self.hedges.lock();
-        let share = (hedges.get_token_count() / (MAX_HEDGE_BURST / 2.0)).clamp(0.0, 1.0);
-        let throttle_factor = self.store.get_throttle_factor(Direction::Read);
-        let extra_count = (self.hedge_count.saturating_sub(1) as f64 * share / throttle_factor).round();
-        hedges.take(extra_count * copy_cost);
-        1 + extra_count as usize
     }
 
     pub fn is_cached(&self, location: Location) -> bool {
@@ -220,10 +169,8 @@ impl Fetcher {
         let source = if is_urgent(requester.class) { Source::Demand } else { Source::Background };
         let is_small = locations.iter().map(|location| u64::from(location.length)).sum::<u64>() <= MAX_GAP_BYTES;
         'claim: loop {
-            // Overtaking a prefetch is a form of hedging, and has the same budget.
-            let may_overtake =
-                is_small && self.hedge_count > 1 && self.hedges.lock().get_token_count() >= MAX_HEDGE_BURST / 4.0;
-            let (slots, mut claimed) = self.in_flight.claim_entries(locations, &source, may_overtake);
+            let may_overtake = is_small && self.reader.hedges.may_overtake_prefetch();
+            let (cells, mut claimed) = self.in_flight.claim_entries(locations, &source, may_overtake);
             if may_overtake {
                 let is_close = |neighbor: &&Location| {
                     claimed.iter().any(|(location, _)| {
@@ -237,9 +184,9 @@ impl Fetcher {
             for entries in coalesce_ranges(claimed) {
                 self.environment.spawn(self.clone().fetch_range(requester, kind, self.in_flight.guard_range(entries)));
             }
-            let mut entries = Vec::with_capacity(slots.len());
-            for (location, slot) in locations.iter().zip(slots) {
-                let Some(entry) = slot.wait().await else { continue 'claim };
+            let mut entries = Vec::with_capacity(cells.len());
+            for (location, cell) in locations.iter().zip(cells) {
+                let Some(entry) = cell.wait().await else { continue 'claim };
                 entries.push(match entry.clone()? {
                     EntryData::Decoded(data) => data,
                     EntryData::Encoded(encoded) => decode_entry(*location, &encoded)?,
@@ -257,9 +204,8 @@ impl Fetcher {
             && byte_count <= MAX_HEDGED_BYTES
             && !range.entries.iter().any(|(location, _)| self.is_cached(*location));
         let form = if is_encoded { Form::Encoded } else { Form::Decoded };
-        let copy_count = self.choose_copy_count(requester.class, byte_count);
-        let object = self.store.get_hedged(requester, &range.get_key(), Some(bytes), copy_count).await;
-        let (frames, _range) = self.complete_range(range, object.map(|object| object.bytes), form).await;
+        let bytes = self.reader.read_range(requester, range.get_pack(), bytes).await;
+        let (frames, _range) = self.complete_range(range, bytes, form).await;
         if kind == EntryKind::Frame {
             self.insert_frames(requester.owner, frames).await;
         }
@@ -274,10 +220,10 @@ impl Fetcher {
         form: Form,
     ) -> (Frames, ClaimedRange) {
         let complete_entries = move || {
-            let (key, start) = (range.get_key(), range.entries[0].0.offset);
+            let (key, start) = (keys::format_pack_key(range.get_pack()), range.entries[0].0.offset);
             let mut frames = Frames::new();
             // A request that has overtaken this one also caches its entries.
-            for (location, slot) in range.entries.iter().filter(|(_, slot)| !matches!(slot.get(), Some(Some(Ok(_))))) {
+            for (location, cell) in range.entries.iter().filter(|(_, cell)| !matches!(cell.get(), Some(Some(Ok(_))))) {
                 let offset = (location.offset - start) as usize;
                 let entry =
                     match bytes.as_ref().filter(|bytes| offset <= bytes.len()).map(|bytes| bytes.slice(offset..)) {
@@ -294,7 +240,7 @@ impl Fetcher {
                             EntryData::Decoded(data)
                         }),
                     };
-                drop(slot.set(Some(entry)));
+                drop(cell.set(Some(entry)));
             }
             (frames, range)
         };

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use smallvec::SmallVec;
 use wakedisk_format::{BLOCK_SIZE, BLOCKS_PER_CHUNK, BlockMask, ChangeSet, Fragment, Masks, PackPosition};
 
-use crate::range_set::RangeSet;
+use crate::util::range_set::RangeSet;
 
 /// The memory of one entry of a `BTreeMap`, whose nodes are half full after insertions in ascending order.
 const FRAGMENT_MEMORY_SIZE: usize = 160;

@@ -4,19 +4,16 @@
 //! which this host creates objects: any slower and garbage grows without bound, any faster and flushes lose requests
 //! that they need. A backlog uses only the *spare rate*, which grows while the store does not throttle.
 
-use std::ops::Range;
 use std::time::Duration;
 
-use futures::{Stream, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::Mutex as AsyncMutex;
 use tokio::time::Instant;
-use wakedisk_store::{Direction, MAX_KEYS_PER_REQUEST, Requester, Store, StoreError};
+use wakedisk_store::{Direction, MAX_KEYS_PER_REQUEST, Store};
 
-use super::limiter::Lane;
-use crate::context::Context;
-use crate::rate_meter::RateMeter;
-use crate::token_bucket::TokenBucket;
+use super::gc_rate::GcPriority;
+use crate::util::rate_meter::RateMeter;
+use crate::util::token_bucket::TokenBucket;
 
 /// The excess over one lets deletions catch up.
 const KEYS_PER_CREATED_OBJECT: f64 = 1.02;
@@ -30,7 +27,6 @@ const SPARE_RATE_HALVING_SECONDS: f64 = 0.5;
 const MIN_THROTTLE_FACTOR: f64 = 1.15;
 /// One request deletes the keys of this interval. The store refuses all writes until it has absorbed them.
 const BATCH_INTERVAL: Duration = Duration::from_millis(50);
-const CONCURRENT_BATCH_COUNT: usize = 32;
 
 struct DeletionRate {
     creations: RateMeter,
@@ -59,7 +55,7 @@ impl DeletionRate {
     }
 }
 
-pub(super) struct DeletionPacer {
+pub(crate) struct DeletionPacer {
     rate: Mutex<DeletionRate>,
     queues: [AsyncMutex<()>; 2],
 }
@@ -76,10 +72,10 @@ impl DeletionPacer {
     }
 
     /// Waits until some of `key_count` keys may be deleted, and returns how many.
-    async fn admit_batch(&self, store: &Store, lane: Lane, key_count: usize) -> usize {
+    pub async fn admit_batch(&self, store: &Store, priority: GcPriority, key_count: usize) -> usize {
         // Sleeping disks wait for a fuller bucket, so they get only what the garbage of awake disks leaves unused.
-        let required_tokens = if lane == Lane::Sleeping { 1.5 } else { 1.0 };
-        let _turn = self.queues[lane as usize].lock().await;
+        let required_tokens = if priority == GcPriority::Sleeping { 1.5 } else { 1.0 };
+        let _turn = self.queues[priority as usize].lock().await;
         loop {
             let wait = {
                 let mut rate = self.rate.lock();
@@ -93,38 +89,5 @@ impl DeletionPacer {
             };
             tokio::time::sleep(wait).await;
         }
-    }
-}
-
-impl Context {
-    /// Deletes `keys` at the pace that the store allows, ahead of the garbage of sleeping disks.
-    pub async fn delete_keys(&self, requester: Requester, keys: &[String]) {
-        self.admit_batches(Lane::Awake, keys)
-            .for_each_concurrent(CONCURRENT_BATCH_COUNT, |batch| self.store.delete(requester, &keys[batch]))
-            .await;
-    }
-
-    /// Like [`Self::delete_keys`], but stops at the first request that the store rejects.
-    pub(super) async fn try_delete_keys(
-        &self,
-        requester: Requester,
-        lane: Lane,
-        keys: &[String],
-    ) -> Result<(), StoreError> {
-        self.admit_batches(lane, keys)
-            .map(Ok)
-            .try_for_each_concurrent(CONCURRENT_BATCH_COUNT, |batch| self.store.try_delete(requester, &keys[batch]))
-            .await
-    }
-
-    /// Yields consecutive index ranges of `keys`, each when it may be deleted.
-    fn admit_batches(&self, lane: Lane, keys: &[String]) -> impl Stream<Item = Range<usize>> {
-        stream::unfold(0, move |start: usize| async move {
-            if start == keys.len() {
-                return None;
-            }
-            let end = start + self.collector.deletions.admit_batch(&self.store, lane, keys.len() - start).await;
-            Some((start..end, end))
-        })
     }
 }

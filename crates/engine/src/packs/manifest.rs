@@ -15,10 +15,10 @@ use wakedisk_format::{
 };
 use wakedisk_store::Requester;
 
+use super::fetcher::{EntryKind, Fetcher};
+use super::layer::{ChunkAllocation, ChunkView, Layer};
 use crate::error::{EngineError, Result};
-use crate::fetcher::{EntryKind, Fetcher};
-use crate::layer::{ChunkAllocation, ChunkView, Layer};
-use crate::scan::split_batches;
+use crate::util::batches::split_batches;
 
 /// Bounds the decoded leaves that one lookup or scan holds at once.
 pub(crate) const LEAF_BATCH_SIZE: u64 = 32 << 20;
@@ -116,6 +116,15 @@ impl PageCache {
             pages[index] = Some(self.insert_page(location, page));
         }
         Ok(pages.into_iter().flatten().collect())
+    }
+
+    /// Like `PackReader::read_pages`, but takes the pages that are in the page cache from there.
+    pub async fn peek_pages<T: Page>(&self, requester: Requester, locations: &[Location]) -> Result<Vec<Arc<T>>> {
+        let cached: Vec<Option<Arc<T>>> = locations.iter().map(|location| self.get_cached_page(*location)).collect();
+        let missing: Vec<Location> =
+            locations.iter().zip(&cached).filter(|(_, page)| page.is_none()).map(|(location, _)| *location).collect();
+        let mut loaded = self.fetcher.reader.read_pages::<T>(requester, &missing).await?.into_iter().map(Arc::new);
+        Ok(cached.into_iter().filter_map(|page| page.or_else(|| loaded.next())).collect())
     }
 
     /// Returns the page at `location`, or an empty page for `None`.

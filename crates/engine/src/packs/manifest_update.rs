@@ -8,10 +8,10 @@ use wakedisk_format::{
     PackId, PackUsage, Root,
 };
 
+use super::layer::{ChunkView, Layer, get_chunk_blocks};
+use super::manifest::{Manifest, estimate_leaf_memory, get_leaf_chunks};
+use super::writer::PackWriter;
 use crate::error::{EngineError, Result};
-use crate::layer::{ChunkView, Layer, get_chunk_blocks};
-use crate::manifest::{Manifest, estimate_leaf_memory, get_leaf_chunks};
-use crate::pack_writer::PackWriter;
 
 /// Keeps a delta page far below the size limit of a section.
 const MAX_EXTENTS_PER_DELTA: usize = 1 << 20;
@@ -58,8 +58,8 @@ async fn write_tree(
     builder: &mut Option<PackBuilder>,
     allocate_pack: impl Fn() -> PackId,
 ) -> Result<ManifestRef> {
-    let PackWriter { context, requester, .. } = writer;
-    let pages = &context.pages;
+    let PackWriter { packs, requester, .. } = writer;
+    let pages = &packs.pages;
     let disk_blocks = 0..disk_size.div_ceil(BLOCK_SIZE as u64);
     // Trimming the whole disk discards the old tree without reading it.
     let empty_manifest = Manifest::new(ManifestRef::default());
@@ -77,11 +77,11 @@ async fn write_tree(
     let layers = [&top.delta, changes];
     let mut leaf_indices = tree.find_changed_leaves(layers, rewritten_leaves);
     // Bounds both the memory of a batch and the pack that it is appended to, which may start with `pack_size` of data.
-    let max_size = 2 * context.config.pack_size;
+    let max_size = 2 * packs.config.pack_size;
     while !leaf_indices.is_empty() {
         if let Some(full_builder) = builder.take_if(|builder| builder.get_size() >= max_size) {
-            *builder = Some(PackBuilder::new(allocate_pack(), context.config.pack_codec, 0));
-            let _reservation = context.memory.charge(full_builder.get_size());
+            *builder = Some(PackBuilder::new(allocate_pack(), packs.config.pack_codec, 0));
+            let _reservation = packs.memory.charge(full_builder.get_size());
             writer.upload_pack(full_builder).await;
         }
         let (mut batch, mut locations, mut batch_size) = (Vec::new(), Vec::new(), 0);
@@ -95,7 +95,7 @@ async fn write_tree(
             locations.extend(location);
             batch.push((index, merged));
         }
-        let _reservation = context.memory.charge(batch_size + builder.as_ref().map_or(0, PackBuilder::get_size));
+        let _reservation = packs.memory.charge(batch_size + builder.as_ref().map_or(0, PackBuilder::get_size));
         let mut old_leaves = pages.load_pages::<Leaf>(requester, &locations).await?.into_iter();
         let mut job_builder = builder.take().expect("the builder is returned after each batch");
         let write_leaves = move || {
@@ -106,7 +106,7 @@ async fn write_tree(
             let new_leaves: Result<Vec<_>> = batch.into_iter().map(write_leaf).collect();
             (new_leaves, tree, job_builder)
         };
-        let (new_leaves, job_tree, job_builder) = context.environment.run_blocking(write_leaves).await;
+        let (new_leaves, job_tree, job_builder) = packs.environment.run_blocking(write_leaves).await;
         (tree, *builder) = (job_tree, Some(job_builder));
         for (location, leaf) in new_leaves?.into_iter().flatten() {
             pages.insert_page(location, leaf);

@@ -6,13 +6,15 @@ use std::time::Duration;
 use wakedisk_format::{AttachmentId, DiskKey, DiskName, Head, Holder, LogState};
 use wakedisk_store::Class;
 
+use super::DiskManager;
+use crate::bucket::{ContentVersion, HeadWrite, StoredDescriptor, StoredHead, check_content_version};
+use crate::disk::{Disk, DiskInfo};
 use crate::error::{EngineError, Result};
-use crate::heads::{HeadWrite, StoredHead};
-use crate::lifecycle::{ContentVersion, check_content_version};
-use crate::log::StoredDescriptor;
-use crate::manifest::Manifest;
+use crate::gc::run_awake_collection;
+use crate::packs::manifest::Manifest;
 use crate::prefetch::WakePrefetch;
-use crate::{Disk, DiskInfo, Engine};
+use crate::takeover::Peer;
+use crate::util::request_scope::check_request_scope;
 
 /// How long a forced wake waits for the holder to put the disk to sleep.
 const SLEEP_REQUEST_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -28,7 +30,7 @@ pub enum WakeMode {
     Resume(AttachmentId),
 }
 
-/// How [`Engine::read_released_head`] treats a disk whose head names a holder.
+/// How [`Engine::ensure_released`] treats a disk whose head names a holder.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct ReleaseOptions {
     /// Begins a takeover if the holder does not release the disk.
@@ -43,7 +45,7 @@ fn refuse_held_disk(name: &DiskName, holder: &Holder) -> EngineError {
     EngineError::HeldElsewhere { name: name.clone(), holder: holder.clone().into() }
 }
 
-impl Engine {
+impl DiskManager {
     /// Opens the disk on this host, or returns it if it is open here.
     pub async fn wake_disk(&self, name: &DiskName, mode: WakeMode) -> Result<Arc<Disk>> {
         self.wake_disk_if(name, mode, None).await
@@ -56,35 +58,34 @@ impl Engine {
         mode: WakeMode,
         expected_version: Option<ContentVersion>,
     ) -> Result<Arc<Disk>> {
-        self.run_exclusively(name, async move |engine, name| engine.open_disk(&name, mode, expected_version).await)
+        self.run_exclusively(name, async move |manager, name| manager.open_disk(&name, mode, expected_version).await)
             .await
     }
 
     /// Makes every completed write durable and releases the disk. The caller drains the disk's export first.
     pub async fn sleep_disk(&self, name: &DiskName) -> Result<DiskInfo> {
-        let stored = self.run_exclusively(name, async |engine, name| match engine.get_open_disk(&name) {
+        let stored = self.run_exclusively(name, async |manager, name| match manager.get_open_disk(&name) {
             Some(disk) => disk.sleep().await,
-            None => engine.read_released_head(&name, ReleaseOptions::default()).await,
+            None => manager.ensure_released(&name, ReleaseOptions::default()).await,
         });
         self.describe_disk(&stored.await?).await
     }
 
-    /// Reads the head of a disk that nobody holds; it may still name a `Recovered` log. Finishes a takeover that has
-    /// begun.
-    pub(crate) async fn read_released_head(&self, name: &DiskName, options: ReleaseOptions) -> Result<StoredHead> {
+    /// Finishes any takeover of the disk, or begins one if `options.is_forced`, and returns the head once nobody holds
+    /// the disk. The head may still name a `Recovered` log.
+    pub(crate) async fn ensure_released(&self, name: &DiskName, options: ReleaseOptions) -> Result<StoredHead> {
         let ReleaseOptions { is_forced, is_content_discarded, expected_version } = options;
-        let context = &self.context;
         let mut recovered_log = None;
         loop {
-            let stored = context.read_live_head(Class::Control.into(), name).await?;
+            let stored = self.heads.read_live_head(Class::Control.into(), name).await?;
             check_content_version(name, expected_version, Some((&stored.head).into()))?;
             let holder = stored.head.holder.as_ref().filter(|holder| Some(holder.log_id) != recovered_log);
             let Some(holder) = holder else { return Ok(stored) };
-            let mut observed = context.read_descriptor(Class::Control, holder.log_id).await?;
+            let mut observed = self.descriptors.read_descriptor(Class::Control, holder.log_id).await?;
             // An eviction cannot be cancelled once it has begun.
-            context.check_request_scope()?;
+            check_request_scope(&*self.environment)?;
             if observed.descriptor.state == LogState::Active {
-                let is_own = context.logs.contains(holder.log_id);
+                let is_own = self.logs.contains(holder.log_id);
                 if !is_forced && !is_own {
                     return Err(refuse_held_disk(name, holder));
                 } else if !is_forced {
@@ -96,9 +97,16 @@ impl Engine {
             let evicted_attachment = is_forced.then_some(stored.head.attachment_id);
             let release = async {
                 if is_content_discarded {
-                    return context.start_recovery(holder.log_id, Some(observed), evicted_attachment).await.map(drop);
+                    return self
+                        .recoverer
+                        .start_recovery(holder.log_id, Some(observed), evicted_attachment)
+                        .await
+                        .map(drop);
                 }
-                context.release_from_log(&stored.key, holder.log_id, Some(observed), evicted_attachment).await.map(drop)
+                self.recoverer
+                    .release_from_log(&stored.key, holder.log_id, Some(observed), evicted_attachment)
+                    .await
+                    .map(drop)
             };
             tokio::select! {
                 biased;
@@ -113,16 +121,16 @@ impl Engine {
     }
 
     async fn wait_for_local_release(&self, key: &DiskKey) {
-        let mut released_disks = self.context.recoveries.released_disks.subscribe();
+        let mut released_disks = self.recoverer.recoveries.released_disks.subscribe();
         while released_disks.recv().await.as_ref() != Ok(key) {}
     }
 
     /// A sealed host that is still alive releases the disk long before a recovery would. The polls are not hedged.
     async fn wait_for_holder_change(&self, stored: &StoredHead) {
-        let _permit = self.context.recoveries.polling_wakes.acquire().await;
+        let _permit = self.recoverer.recoveries.polling_wakes.acquire().await;
         loop {
             tokio::time::sleep(POLL_DELAY).await;
-            let current = self.context.read_existing_head(Class::Heartbeat.into(), &stored.key).await;
+            let current = self.heads.read_existing_head(Class::Heartbeat.into(), &stored.key).await;
             if current.is_ok_and(|current| current.head.holder != stored.head.holder) {
                 return;
             }
@@ -132,10 +140,10 @@ impl Engine {
     /// Keeps `observed` up to date, and never returns. The wait for the lease counts from the first read of the last
     /// heartbeat, which may have been in flight when the wake began.
     async fn poll_descriptor(&self, observed: &mut StoredDescriptor) -> ! {
-        let _permit = self.context.recoveries.polling_wakes.acquire().await;
+        let _permit = self.recoverer.recoveries.polling_wakes.acquire().await;
         loop {
             tokio::time::sleep(POLL_DELAY).await;
-            if let Ok(current) = self.context.refresh_descriptor(Class::Heartbeat, observed.clone()).await {
+            if let Ok(current) = self.descriptors.refresh_descriptor(Class::Heartbeat, observed.clone()).await {
                 *observed = current;
             }
         }
@@ -149,8 +157,8 @@ impl Engine {
         attachment_id: AttachmentId,
         observed: &mut StoredDescriptor,
     ) -> bool {
-        let Some(peer) = self.bind_peer(&holder.api_url, holder.log_id) else { return false };
-        let request = self.context.peers.request_sleep(&peer, name, attachment_id);
+        let Some(peer) = Peer::bind(&self.logs, &holder.api_url, holder.log_id) else { return false };
+        let request = self.peers.request_sleep(&peer, name, attachment_id);
         let result = tokio::select! {
             biased;
             result = tokio::time::timeout(SLEEP_REQUEST_TIMEOUT, request) => result,
@@ -160,7 +168,7 @@ impl Engine {
             return false;
         }
         // The answer may come from a later process at the holder's address, so only the head counts.
-        let stored = self.context.read_live_head(Class::Control.into(), name).await;
+        let stored = self.heads.read_live_head(Class::Control.into(), name).await;
         stored.map_or(true, |StoredHead { head, .. }| {
             head.holder.as_ref() != Some(holder) || head.attachment_id != attachment_id
         })
@@ -176,13 +184,12 @@ impl Engine {
             check_content_version(name, expected_version, disk.get_content_version())?;
             return Ok(disk);
         }
-        let context = &self.context;
         let options =
             ReleaseOptions { is_forced: mode == WakeMode::Force, expected_version, ..ReleaseOptions::default() };
         // A swap that landed has ended the previous attachment, so the wake can no longer be reported as refused.
         let mut may_have_landed = false;
         loop {
-            let stored = match self.read_released_head(name, options).await {
+            let stored = match self.ensure_released(name, options).await {
                 Err(error @ EngineError::HeldElsewhere { .. }) if may_have_landed => {
                     return Err(EngineError::Fenced(format!(
                         "this host may have held the disk briefly, but now {error}"
@@ -197,26 +204,27 @@ impl Engine {
                 WakeMode::Resume(_) => {
                     return Err(EngineError::Conflict(format!("disk {name} was opened or changed since it slept")));
                 }
-                WakeMode::Normal | WakeMode::Force => context.environment.generate_id(),
+                WakeMode::Normal | WakeMode::Force => self.environment.generate_id(),
             };
             let manifest = Manifest::new(stored.head.manifest.clone());
-            let prefetch = WakePrefetch::start(context, stored.head.id, manifest.clone());
+            let prefetch = WakePrefetch::start(&self.prefetcher, stored.head.id, manifest.clone());
 
-            let log = context.logs.wait_for_active().await;
+            let log = self.logs.wait_for_active().await;
             let head = Head {
                 epoch: stored.head.epoch + 1,
                 holder: Some(log.get_holder()),
                 attachment_id,
                 is_resumable: false,
-                wake_nonce: context.environment.generate_random(),
+                wake_nonce: self.environment.generate_random(),
                 ..stored.head.clone()
             };
             let (epoch, wake_nonce) = (head.epoch, head.wake_nonce);
-            match context.swap_head(Class::Control.into(), &stored, head).await? {
+            match self.heads.swap_head(Class::Control.into(), &stored, head).await? {
                 HeadWrite::Written(stored) => {
-                    let disk = Disk::open(context.clone(), stored, manifest, log);
+                    let disk = Disk::open(self.disk_services.clone(), stored, manifest, log);
+                    self.supervisor.spawn_task("awake GC", run_awake_collection(self.collector.clone(), disk.clone()));
                     disk.adopt_prefetch(prefetch);
-                    self.register_disk(disk.clone());
+                    self.disks.insert(disk.clone());
                     return Ok(disk);
                 }
                 HeadWrite::Conflict(StoredHead { head, .. }) => {

@@ -1,0 +1,177 @@
+//! Creates, reads and deletes the slots of a log.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use wakedisk_format::{CommitEntry, CommitHeader, FormatError, LogId, Record, encode_object, keys};
+use wakedisk_store::{Class, ListedObject, Requester, Store, WriteOutcome};
+
+use super::deleter::Deleter;
+use crate::error::{EngineError, Result};
+use crate::util::memory::{MemoryBudget, MemoryPool, Reservation};
+
+/// Holds the header of a commit object with about a thousand entries.
+const HEADER_READ_SIZE: u64 = 16 << 10;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct SlotId {
+    pub lane: usize,
+    pub slot: u64,
+}
+
+impl SlotId {
+    pub fn describe_damage(self, log_id: LogId, cause: impl std::fmt::Display) -> EngineError {
+        EngineError::from_damaged_object(&self.format_key(log_id), cause)
+    }
+
+    fn format_key(self, log_id: LogId) -> String {
+        keys::format_slot_key(log_id, self.lane, self.slot)
+    }
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct RecordLocation {
+    pub slot: SlotId,
+    offset: u64,
+    length: u32,
+}
+
+impl RecordLocation {
+    pub fn get_range(&self) -> Range<u64> {
+        self.offset..self.offset.saturating_add(self.length.into())
+    }
+}
+
+/// One copy of a record.
+pub(crate) struct RecordCopy {
+    pub entry: CommitEntry,
+    pub location: RecordLocation,
+}
+
+pub(crate) struct ListedSlot {
+    pub slot: u64,
+    pub is_seal: bool,
+}
+
+/// Returns the bytes from the first to the last of `locations`, which are in one slot.
+pub(crate) fn get_span(locations: impl Iterator<Item = RecordLocation>) -> Range<u64> {
+    let ranges = locations.map(|location| location.get_range());
+    ranges.reduce(|left, right| left.start.min(right.start)..left.end.max(right.end)).unwrap_or_default()
+}
+
+/// Returns the memory for a record's decompressed payload, and for the change set or pack that is built from it.
+pub(crate) fn estimate_decoding_size(encoded: &[u8]) -> u64 {
+    2 * Record::get_decompressed_size(encoded)
+}
+
+pub(crate) struct SlotStore {
+    store: Arc<Store>,
+    deleter: Arc<Deleter>,
+    memory: Arc<MemoryBudget>,
+}
+
+impl SlotStore {
+    pub fn new(store: Arc<Store>, deleter: Arc<Deleter>, memory: Arc<MemoryBudget>) -> Arc<Self> {
+        Arc::new(Self { store, deleter, memory })
+    }
+
+    /// Writes a commit object, in which `entries` describe `records`. Returns false if `slot` has another object.
+    pub async fn create_commit(
+        &self,
+        log_id: LogId,
+        slot: SlotId,
+        entries: Vec<CommitEntry>,
+        records: Vec<Bytes>,
+    ) -> bool {
+        let key = slot.format_key(log_id);
+        let body = [encode_object(&key, &CommitHeader::Records(entries))].into_iter().chain(records).collect();
+        matches!(self.store.create(Class::Commit.into(), &key, body).await, WriteOutcome::Written(_))
+    }
+
+    /// Returns false if `slot` has a commit object. Every recoverer's seal has the same bytes, so finding another's
+    /// counts as having written it.
+    pub async fn create_seal(&self, log_id: LogId, slot: SlotId) -> bool {
+        let key = slot.format_key(log_id);
+        let seal = vec![encode_object(&key, &CommitHeader::Seal)];
+        !matches!(self.store.create(Class::Control.into(), &key, seal).await, WriteOutcome::Conflict(_))
+    }
+
+    /// Lists the slots of all `lane_count` lanes, including seals and slots below the floors.
+    pub async fn list_slots(&self, class: Class, log_id: LogId, lane_count: usize) -> Vec<SlotId> {
+        let objects = self.store.list_all(class.into(), &keys::format_log_prefix(log_id), None).await;
+        let prefixes: Vec<String> = (0..lane_count).map(|lane| keys::format_lane_prefix(log_id, lane)).collect();
+        let parse_object = |object: &ListedObject| {
+            let lane = prefixes.iter().position(|prefix| object.key.starts_with(prefix))?;
+            Some(SlotId { lane, slot: keys::parse_slot_key(&object.key)? })
+        };
+        objects.iter().filter_map(parse_object).collect()
+    }
+
+    pub async fn delete_slots(&self, class: Class, log_id: LogId, slots: &[SlotId]) {
+        let slot_keys: Vec<String> = slots.iter().map(|slot| slot.format_key(log_id)).collect();
+        self.deleter.delete_keys(class.into(), &slot_keys).await;
+    }
+
+    /// Lists the slots from `floor` on, in order. The result may lack a slot that is created meanwhile.
+    pub async fn list_lane(&self, class: Class, log_id: LogId, lane: usize, floor: u64) -> Vec<ListedSlot> {
+        let below_floor = floor.checked_sub(1).map(|slot| keys::format_slot_key(log_id, lane, slot));
+        let prefix = keys::format_lane_prefix(log_id, lane);
+        let objects = self.store.list_all(class.into(), &prefix, below_floor.as_deref()).await;
+        // A seal is shorter than any commit object.
+        let seal_size = encode_object("", &CommitHeader::Seal).len() as u64;
+        let slots = objects.iter().filter_map(|object| Some((keys::parse_slot_key(&object.key)?, object.size)));
+        slots.map(|(slot, size)| ListedSlot { slot, is_seal: size == seal_size }).collect()
+    }
+
+    /// Reads the header of `slot`.
+    pub async fn index_slot(&self, class: Class, log_id: LogId, slot: SlotId) -> Result<Vec<RecordCopy>> {
+        let (key, mut read_size) = (slot.format_key(log_id), HEADER_READ_SIZE);
+        let (entries, header_size) = loop {
+            let object = self.store.get(class.into(), &key, Some(0..read_size)).await;
+            match CommitHeader::decode(&key, &object.ok_or_else(|| EngineError::from_missing_object(&key))?.bytes) {
+                Ok((CommitHeader::Records(entries), header_size)) => break (entries, header_size),
+                Ok((CommitHeader::Seal, _)) => return Err(EngineError::from_damaged_object(&key, "unexpected seal")),
+                Err(FormatError::Truncated { expected, .. }) if expected as u64 > read_size => {
+                    read_size = expected as u64
+                }
+                Err(error) => return Err(EngineError::from_damaged_object(&key, error)),
+            }
+        };
+        let mut offset = header_size as u64;
+        let locate_record = |entry: CommitEntry| {
+            let location = RecordLocation { slot, offset, length: entry.length };
+            offset = location.get_range().end;
+            RecordCopy { entry, location }
+        };
+        Ok(entries.into_iter().map(locate_record).collect())
+    }
+
+    /// Reserves the memory that [`Self::read_records`] needs for each element of `slots`.
+    pub async fn reserve_spans(&self, slots: &[Vec<RecordLocation>]) -> Reservation {
+        let spans = slots.iter().map(|locations| get_span(locations.iter().copied()));
+        let byte_count = spans.map(|span| span.end - span.start).fold(0, u64::saturating_add);
+        self.memory.reserve(MemoryPool::EncodedRecords, byte_count).await
+    }
+
+    /// Reads the records at `locations`, which are in one slot, with one GET. Originals lie together at the start of their
+    /// slot. The records are not verified, and one that extends beyond the end of the object is empty.
+    pub async fn read_records(
+        &self,
+        requester: Requester,
+        log_id: LogId,
+        locations: &[RecordLocation],
+    ) -> Result<Vec<Bytes>> {
+        let Some(first) = locations.first() else { return Ok(Vec::new()) };
+        let (key, span) = (first.slot.format_key(log_id), get_span(locations.iter().copied()));
+        let object = self.store.get(requester, &key, Some(span.clone())).await;
+        let bytes = object.ok_or_else(|| EngineError::from_missing_object(&key))?.bytes;
+        let slice_record = |location: &RecordLocation| {
+            let range = location.get_range();
+            let slice = bytes.get((range.start - span.start) as usize..(range.end - span.start) as usize);
+            slice.map(|slice| bytes.slice_ref(slice)).unwrap_or_default()
+        };
+        Ok(locations.iter().map(slice_record).collect())
+    }
+}

@@ -1,0 +1,8 @@
+//! The control loops, which decide when and how many requests are sent. They send none themselves.
+
+pub mod backlog;
+pub mod commit;
+pub mod deletion;
+pub mod gc_rate;
+pub mod hedging;
+pub mod window;

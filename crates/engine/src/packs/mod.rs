@@ -1,0 +1,57 @@
+//! Packs, the manifests in them, and the caches in front of them.
+
+pub mod fetcher;
+pub mod in_flight;
+pub mod inventory;
+pub mod layer;
+pub mod manifest;
+pub mod manifest_update;
+pub mod reader;
+pub mod rewrite;
+pub mod views;
+pub mod writer;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use wakedisk_cache::Cache;
+use wakedisk_format::{DiskId, PackId};
+use wakedisk_store::{Environment, Store};
+
+use self::fetcher::Fetcher;
+use self::inventory::Inventory;
+use self::manifest::PageCache;
+use self::reader::PackReader;
+use crate::config::EngineConfig;
+use crate::util::memory::MemoryBudget;
+
+/// A host's access to packs. [`writer::PackWriter`] writes through it.
+pub(crate) struct PackStore {
+    pub reader: Arc<PackReader>,
+    pub fetcher: Arc<Fetcher>,
+    pub pages: PageCache,
+    /// The packs of each awake disk that GC has registered.
+    pub inventories: Mutex<BTreeMap<DiskId, Inventory>>,
+    config: Arc<EngineConfig>,
+    environment: Arc<dyn Environment>,
+    store: Arc<Store>,
+    memory: Arc<MemoryBudget>,
+}
+
+impl PackStore {
+    pub fn new(config: Arc<EngineConfig>, reader: PackReader, cache: Arc<Cache>) -> Arc<Self> {
+        let (environment, store, memory) = (reader.environment.clone(), reader.store.clone(), reader.memory.clone());
+        let reader = Arc::new(reader);
+        let fetcher = Arc::new(Fetcher::new(&config, reader.clone(), cache, environment.clone()));
+        let pages = PageCache::new(fetcher.clone(), config.page_cache_size);
+        Arc::new(Self { reader, fetcher, pages, inventories: Mutex::default(), config, environment, store, memory })
+    }
+
+    /// Records an uploaded pack, so that the holder of a disk need not list its packs again.
+    fn record_upload(&self, pack: PackId, size: u64) {
+        if let Some(inventory) = self.inventories.lock().get_mut(&pack.disk_id) {
+            inventory.insert(pack.position, size);
+        }
+    }
+}

@@ -1,0 +1,144 @@
+//! Sends every GET of a pack, and decodes the entries.
+//!
+//! It has no cache. Compaction, export and fsck, which read data once, use it directly; other reads go through `Fetcher`.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use serde::de::DeserializeOwned;
+use wakedisk_format::{BLOCK_SIZE, BlockMask, Fragment, Location, PackId, decode_pack_entry, deserialize_value, keys};
+use wakedisk_store::{Environment, Requester, Store};
+
+use crate::error::{EngineError, Result};
+use crate::pacing::hedging::HedgeBudget;
+use crate::util::memory::{MemoryBudget, MemoryPool};
+
+/// Transferring a gap of this size takes far less time than another request.
+pub(super) const MAX_GAP_BYTES: u64 = 256 << 10;
+const MAX_RANGE_BYTES: u64 = 4 << 20;
+
+/// Groups items into runs that one GET each can fetch.
+pub(crate) fn coalesce_ranges<T>(mut items: Vec<(Location, T)>) -> Vec<Vec<(Location, T)>> {
+    items.sort_by_key(|(location, _)| *location);
+    let mut ranges: Vec<Vec<(Location, T)>> = Vec::new();
+    for item in items {
+        match ranges.last_mut() {
+            Some(range)
+                if range[0].0.pack == item.0.pack
+                    && u64::from(item.0.offset) <= range[range.len() - 1].0.get_end() + MAX_GAP_BYTES
+                    && item.0.get_end() <= u64::from(range[0].0.offset) + MAX_RANGE_BYTES =>
+            {
+                range.push(item);
+            }
+            _ => ranges.push(vec![item]),
+        }
+    }
+    ranges
+}
+
+pub(crate) struct PackReader {
+    pub store: Arc<Store>,
+    pub hedges: Arc<HedgeBudget>,
+    pub memory: Arc<MemoryBudget>,
+    pub environment: Arc<dyn Environment>,
+}
+
+impl PackReader {
+    /// Returns `bytes` of `pack`, which may be cut short by its end, or `None` if it has none of them. Hedges the GET if
+    /// `requester.class` is urgent and the budget allows it.
+    pub async fn read_range(&self, requester: Requester, pack: PackId, bytes: Range<u64>) -> Option<Bytes> {
+        let copy_count = self.hedges.choose_copy_count(requester.class, bytes.end - bytes.start);
+        Some(self.store.get_hedged(requester, &keys::format_pack_key(pack), Some(bytes), copy_count).await?.bytes)
+    }
+
+    /// Like [`Self::read_range`], but makes a single attempt, under a `permit` that the caller has waited for.
+    pub async fn try_read_range(
+        &self,
+        permit: wakedisk_store::Permit,
+        pack: PackId,
+        bytes: Range<u64>,
+    ) -> Option<Bytes> {
+        self.store.try_get_range(permit, &keys::format_pack_key(pack), bytes).await.ok()
+    }
+
+    /// Fails unless `pack` exists and has at least `min_size` bytes. `min_size` must be positive.
+    pub async fn check_pack_size(&self, requester: Requester, pack: PackId, min_size: u64) -> Result<()> {
+        self.read_exact_range(requester, pack, min_size - 1..min_size).await.map(drop)
+    }
+
+    async fn read_exact_range(&self, requester: Requester, pack: PackId, bytes: Range<u64>) -> Result<Bytes> {
+        let byte_count = bytes.end - bytes.start;
+        let data = self.read_range(requester, pack, bytes).await.filter(|data| data.len() as u64 == byte_count);
+        data.ok_or_else(|| EngineError::from_missing_object(&keys::format_pack_key(pack)))
+    }
+
+    /// Returns the entries at `locations` as they are stored, unverified, in the same order.
+    pub async fn read_entries(&self, requester: Requester, locations: &[Location]) -> Result<Vec<Bytes>> {
+        let read_range = async |range: Vec<(Location, usize)>| {
+            let (pack, start) = (range[0].0.pack, range[0].0.offset);
+            let bytes = u64::from(start)..range[range.len() - 1].0.get_end();
+            let range_size = bytes.end - bytes.start;
+            let _reservation = self.memory.reserve(MemoryPool::Scans, range_size).await;
+            // A slice would keep the gaps between the entries in memory.
+            let has_gaps = range.iter().map(|(location, _)| u64::from(location.length)).sum::<u64>() < range_size;
+            let bytes = self.read_exact_range(requester, pack, bytes).await?;
+            let slice_entry = |(location, index): (Location, usize)| {
+                let offset = (location.offset - start) as usize;
+                let entry = bytes.slice(offset..offset + location.length as usize);
+                (index, if has_gaps { Bytes::copy_from_slice(&entry) } else { entry })
+            };
+            Ok::<Vec<_>, EngineError>(range.into_iter().map(slice_entry).collect())
+        };
+        let ranges = coalesce_ranges(locations.iter().copied().zip(0..).collect());
+        let mut entries = vec![Bytes::new(); locations.len()];
+        for (index, entry) in try_join_all(ranges.into_iter().map(read_range)).await?.into_iter().flatten() {
+            entries[index] = entry;
+        }
+        Ok(entries)
+    }
+
+    /// Returns the pages at `locations` from the store, in the same order.
+    pub async fn read_pages<T: DeserializeOwned + Send + 'static>(
+        &self,
+        requester: Requester,
+        locations: &[Location],
+    ) -> Result<Vec<T>> {
+        if locations.is_empty() {
+            return Ok(Vec::new());
+        }
+        let (entries, locations) = (self.read_entries(requester, locations).await?, locations.to_vec());
+        let decode_page = |(location, entry): (Location, Bytes)| {
+            deserialize_value(&decode_entry(location, &entry)?).map_err(|error| describe_damage(location, error))
+        };
+        self.environment.run_blocking(move || locations.into_iter().zip(entries).map(decode_page).collect()).await
+    }
+}
+
+pub(crate) fn describe_damage(location: Location, cause: impl std::fmt::Display) -> EngineError {
+    EngineError::from_damaged_object(
+        &keys::format_pack_key(location.pack),
+        format!("offset {}: {cause}", location.offset),
+    )
+}
+
+pub(crate) fn decode_entry(location: Location, entry: &[u8]) -> Result<Bytes> {
+    decode_pack_entry(location, entry).map_err(|error| describe_damage(location, error))
+}
+
+/// Returns the live blocks of `fragment`, each with its index within the chunk.
+pub(crate) fn decode_live_blocks(
+    fragment: Fragment,
+    entry: &[u8],
+) -> Result<impl Iterator<Item = (u32, Bytes)> + use<>> {
+    let (frame, masks) = (decode_entry(fragment.location, entry)?, fragment.masks);
+    if frame.len() != masks.stored.count_ones() as usize * BLOCK_SIZE || masks.live & !masks.stored != 0 {
+        return Err(describe_damage(fragment.location, format!("a frame of {} bytes has {masks:?}", frame.len())));
+    }
+    let block_offsets = (0..BlockMask::BITS).filter(move |block_offset| masks.live >> block_offset & 1 == 1);
+    Ok(block_offsets.map(move |block_offset| {
+        let start = fragment.get_frame_position(block_offset) * BLOCK_SIZE;
+        (block_offset, frame.slice(start..start + BLOCK_SIZE))
+    }))
+}

@@ -1,0 +1,11 @@
+//! Building blocks that know nothing of the protocol.
+
+pub mod batches;
+pub mod bounded_map;
+pub mod memory;
+pub mod name_locks;
+pub mod range_set;
+pub mod rate_meter;
+pub mod request_scope;
+pub mod supervisor;
+pub mod token_bucket;

@@ -1,0 +1,59 @@
+//! Runs the engine's background tasks, and stops all of them when one fails.
+//!
+//! A host that had lost one task could keep sending heartbeats while its disks stall, so that no peer would take them
+//! over. Stopping every task makes the failure a crash, which the protocol handles.
+
+use std::panic::AssertUnwindSafe;
+use std::sync::Arc;
+
+use futures::FutureExt;
+use tokio::sync::SetOnce;
+use tokio_util::sync::CancellationToken;
+use wakedisk_store::Environment;
+
+pub(crate) struct Supervisor {
+    environment: Arc<dyn Environment>,
+    stopped: CancellationToken,
+    failure: SetOnce<String>,
+}
+
+impl Supervisor {
+    pub fn new(environment: Arc<dyn Environment>) -> Arc<Self> {
+        Arc::new(Self { environment, stopped: CancellationToken::new(), failure: SetOnce::new() })
+    }
+
+    /// Runs `task` until it returns or all tasks are stopped. A panic is a failure.
+    pub fn spawn_task(self: &Arc<Self>, name: &'static str, task: impl Future<Output = ()> + Send + 'static) {
+        // Boxing keeps the wrappers from holding several copies of a large future.
+        let (supervisor, task) = (self.clone(), AssertUnwindSafe(task.boxed()).catch_unwind());
+        self.environment.spawn(async move {
+            if let Some(Err(_)) = supervisor.stopped.run_until_cancelled(task).await {
+                supervisor.report_failure(format!("background task {name:?} panicked"));
+            }
+        });
+    }
+
+    /// Like [`Self::spawn_task`], but returning is a failure too.
+    pub fn spawn_service(self: &Arc<Self>, name: &'static str, service: impl Future<Output = ()> + Send + 'static) {
+        let supervisor = self.clone();
+        self.spawn_task(
+            name,
+            service.map(move |()| supervisor.report_failure(format!("background task {name:?} exited"))),
+        );
+    }
+
+    pub fn stop_tasks(&self) {
+        self.stopped.cancel();
+    }
+
+    /// Returns the description of the first failure.
+    pub async fn wait_for_failure(&self) -> String {
+        self.failure.wait().await.clone()
+    }
+
+    fn report_failure(&self, failure: String) {
+        tracing::error!(failure, "stopping the engine");
+        self.stop_tasks();
+        drop(self.failure.set(failure));
+    }
+}
