@@ -6,4 +6,5 @@
 pub mod check;
 pub mod forks;
 pub mod packs;
+pub mod quorum;
 pub mod takeover;

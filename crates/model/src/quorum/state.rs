@@ -1,0 +1,90 @@
+//! The state of the quorum model.
+
+pub const ZONE_COUNT: usize = 3;
+/// The index of the main bucket. Lower indices are zonal buckets.
+pub const MAIN_BUCKET: usize = ZONE_COUNT;
+pub const ALL_ZONES: BucketMask = (1 << ZONE_COUNT) - 1;
+pub const MAX_LANE_COUNT: usize = 4;
+/// The last slot of a lane only ever holds a seal.
+pub const SLOT_COUNT: usize = 3;
+pub const RECORD_COUNT: usize = 2;
+
+/// One bit for each bucket.
+pub type BucketMask = u8;
+/// One bit for each lane.
+pub type LaneMask = u8;
+/// One bit for each record.
+pub type RecordMask = u8;
+
+#[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
+pub enum Slot {
+    #[default]
+    Empty,
+    Record(u8),
+    Seal,
+}
+
+#[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
+pub enum LogState {
+    #[default]
+    Active,
+    Sealing,
+    Recovered,
+}
+
+/// The host's request on one lane. The values are record indices.
+#[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
+pub enum Request {
+    #[default]
+    Idle,
+    /// The PUT may be sent, and applied, any number of times.
+    Undecided(u8),
+    /// The PUT has succeeded, and does not count yet.
+    Written(u8),
+}
+
+#[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
+pub struct Lane {
+    pub slots: [Slot; SLOT_COUNT],
+    pub floor: u8,
+    pub next_slot: u8,
+    pub request: Request,
+}
+
+#[derive(Clone, Copy, Debug, Default, Hash, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Sealing {
+    /// Each lane's floor when this recoverer read the descriptor.
+    pub floors: [u8; MAX_LANE_COUNT],
+    pub seals: [Option<u8>; MAX_LANE_COUNT],
+    pub read_lanes: LaneMask,
+    pub found_records: RecordMask,
+    pub marked_zones: BucketMask,
+    pub has_waited: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, Hash, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Recoverer {
+    #[default]
+    Idle,
+    Sealing(Sealing),
+    /// The records are in packs of the main bucket.
+    Releasing(RecordMask),
+}
+
+/// The buckets, the host's memory and the recoverers.
+#[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
+pub struct State {
+    pub(super) lanes: [Lane; MAX_LANE_COUNT],
+    pub(super) unmarked_zones: BucketMask,
+    pub(super) has_erased: bool,
+    pub(super) log_state: LogState,
+    /// The records whose data the heads include.
+    pub(super) published_records: RecordMask,
+    /// The records of the disks whose heads no longer name the log.
+    pub(super) released_records: RecordMask,
+    /// For each record, the buckets whose PUTs the host has counted.
+    pub(super) confirmations: [BucketMask; RECORD_COUNT],
+    pub(super) acknowledged_records: RecordMask,
+    pub(super) has_valid_lease: bool,
+    pub(super) recoverers: [Recoverer; 2],
+}

@@ -1,0 +1,73 @@
+//! Scenarios of the quorum model, and a counterexample for the removal of each rule.
+
+use wakedisk_model::check::assert_properties;
+use wakedisk_model::define_rule_tests;
+use wakedisk_model::quorum::{MAIN_BUCKET, QuorumModel, RELEASED_HEADS_HAVE_EVERY_FLUSH as DURABILITY, Rule};
+
+const ERASURE: QuorumModel = QuorumModel {
+    lane_buckets: &[0, 1, 2],
+    commits_per_lane: 1,
+    has_two_disks: false,
+    uses_lease: true,
+    has_erasure: true,
+    has_truncation: false,
+    recoverer_count: 1,
+    removed_rule: None,
+};
+const INTACT: QuorumModel = QuorumModel { has_erasure: false, uses_lease: false, ..ERASURE };
+const MAIN_LANE: QuorumModel = QuorumModel { lane_buckets: &[0, 1, 2, MAIN_BUCKET], ..INTACT };
+const TWO_LANES: QuorumModel = QuorumModel { lane_buckets: &[0, 0, 1, 2], ..INTACT };
+const TRUNCATION: QuorumModel = QuorumModel { has_truncation: true, ..INTACT };
+const LONG_LANES: QuorumModel = QuorumModel { lane_buckets: &[0, 1], commits_per_lane: 2, ..TRUNCATION };
+
+#[test]
+fn verifies_truncation_and_erasure_of_longer_lanes() {
+    assert_properties(QuorumModel { has_erasure: true, uses_lease: true, ..LONG_LANES });
+}
+
+#[test]
+fn verifies_erasure_with_the_lease() {
+    assert_properties(ERASURE);
+}
+
+#[test]
+fn verifies_erasure_with_marker_reads() {
+    assert_properties(QuorumModel { uses_lease: false, ..ERASURE });
+}
+
+#[test]
+fn verifies_a_lane_in_the_main_bucket() {
+    assert_properties(MAIN_LANE);
+}
+
+#[test]
+fn verifies_two_lanes_in_one_bucket() {
+    assert_properties(TWO_LANES);
+}
+
+#[test]
+fn verifies_truncation_with_two_disks() {
+    assert_properties(QuorumModel { has_two_disks: true, ..TRUNCATION });
+}
+
+#[test]
+fn verifies_racing_recoverers() {
+    assert_properties(QuorumModel { recoverer_count: 2, ..INTACT });
+}
+
+define_rule_tests! {
+    QuorumModel;
+    requires_count_distinct_buckets: CountDistinctBuckets, TWO_LANES, DURABILITY;
+    requires_durable_ancestors: RequireDurableAncestors, INTACT, DURABILITY;
+    requires_validate_zonal_write: ValidateZonalWrite, ERASURE, DURABILITY;
+    requires_renew_lease_only_by_heartbeat: RenewLeaseOnlyByHeartbeat, ERASURE, DURABILITY;
+    requires_seal_main_bucket: SealMainBucket, MAIN_LANE, DURABILITY;
+    requires_seal_zonal_quorum: SealZonalQuorum, INTACT, DURABILITY;
+    requires_refuse_missing_zonal_slot: RefuseMissingZonalSlot, ERASURE, DURABILITY;
+    requires_check_markers: CheckMarkers, ERASURE, DURABILITY;
+    requires_wait_for_heartbeat_lease: WaitForHeartbeatLease, ERASURE, DURABILITY;
+    requires_check_markers_after_lease: CheckMarkersAfterLease, ERASURE, DURABILITY;
+    requires_write_marker_once: WriteMarkerOnce, ERASURE, DURABILITY;
+    requires_raise_zonal_floors_only_while_active: RaiseZonalFloorsOnlyWhileActive, LONG_LANES, DURABILITY;
+    requires_keep_zonal_seals: KeepZonalSeals, TRUNCATION, DURABILITY;
+}
