@@ -2,6 +2,8 @@
 
 use std::num::NonZeroU64;
 
+use az::SaturatingAs;
+
 const UNIT_LETTERS: &str = "KMGTPE";
 
 /// A fraction of MiB or a larger unit is rounded up to a multiple of this, so that `1.1G` is a valid disk size.
@@ -25,7 +27,7 @@ pub fn parse_size(text: &str) -> Result<u64, String> {
     }
     let mantissa: u128 = format!("{integer}{fraction}").parse().map_err(|_| describe_overflow())?;
     let numerator = mantissa.checked_mul(unit_size).ok_or_else(describe_overflow)?;
-    let denominator = 10u128.checked_pow(fraction.len() as u32).ok_or_else(describe_syntax)?;
+    let denominator = 10u128.checked_pow(fraction.len().saturating_as::<u32>()).ok_or_else(describe_syntax)?;
 
     let size = if unit_size >= 1 << 20 && !fraction.is_empty() {
         numerator.div_ceil(denominator).next_multiple_of(FRACTION_ALIGNMENT)

@@ -1,5 +1,6 @@
 //! Import and export: their bodies and client calls.
 
+use az::StrictAs;
 use bytes::{Buf, BufMut, Bytes};
 use reqwest::{Method, RequestBuilder};
 use serde::{Deserialize, Serialize};
@@ -64,7 +65,7 @@ pub fn decode_extents(mut body: Bytes) -> Result<Vec<DataExtent>, ApiError> {
     while !body.is_empty() {
         match (body.try_get_u64_le(), body.try_get_u64_le()) {
             (Ok(offset), Ok(length)) if (1..=body.len() as u64).contains(&length) => {
-                extents.push((offset, body.split_to(length as usize)));
+                extents.push((offset, body.split_to(length.strict_as::<usize>())));
             }
             _ => return Err(ApiError::invalid_argument(format!("extent {} is empty or truncated", extents.len()))),
         }

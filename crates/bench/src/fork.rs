@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
+use az::StrictAs;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -36,7 +37,7 @@ pub struct ForkArgs {
 /// Returns what [`import_disk`] puts at `offset`.
 pub(crate) fn generate_imported_data(offset: u64, length: u64) -> Bytes {
     let payload = Payload { disk_id: 0, write_number: 1, compressibility: Compressibility::TWO_TO_ONE };
-    payload.generate(offset / BLOCK_SIZE as u64, length as usize / BLOCK_SIZE)
+    payload.generate(offset / BLOCK_SIZE as u64, length.strict_as::<usize>() / BLOCK_SIZE)
 }
 
 /// Creates a sleeping disk of `size` bytes whose first `data_size` bytes have data.
@@ -48,7 +49,7 @@ pub(crate) async fn import_disk(client: &Client, name: &str, size: u64, data_siz
             tokio::task::spawn_blocking(move || encode_extents(&[(offset, generate_imported_data(offset, length))]));
         anyhow::Ok(client.write_import(id, body.await?).await?)
     };
-    let offsets = stream::iter((0..data_size).step_by(IMPORT_BATCH_SIZE as usize));
+    let offsets = stream::iter((0..data_size).step_by(IMPORT_BATCH_SIZE.strict_as::<usize>()));
     offsets.map(Ok).try_for_each_concurrent(IMPORT_CONCURRENCY, write_batch).await?;
     Ok(client.finish_import(id).await?)
 }

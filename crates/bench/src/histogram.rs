@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use az::SaturatingAs;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use hdrhistogram::Histogram;
 use hdrhistogram::serialization::{Deserializer, Serializer, V2DeflateSerializer};
@@ -34,7 +35,9 @@ impl Default for LatencyHistogram {
 
 impl LatencyHistogram {
     pub fn record(&mut self, latency: Duration) {
-        self.nanoseconds.record(latency.as_nanos() as u64).expect("the histogram resizes automatically");
+        self.nanoseconds
+            .record(latency.as_nanos().saturating_as::<u64>())
+            .expect("the histogram resizes automatically");
     }
 
     pub fn merge(&mut self, other: &Self) {

@@ -3,6 +3,7 @@
 use std::fmt;
 
 use anyhow::{Result, bail, ensure};
+use az::CheckedAs;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
@@ -127,7 +128,7 @@ impl Report {
 /// Formats at least three significant digits.
 fn format_number(value: f64) -> String {
     let decimal_count = if value.fract() == 0.0 { 0.0 } else { (2.0 - value.abs().log10().floor()).clamp(0.0, 6.0) };
-    format!("{value:.*}", decimal_count as usize)
+    format!("{value:.*}", decimal_count.checked_as::<usize>().unwrap_or(0))
 }
 
 impl fmt::Display for Report {

@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use async_trait::async_trait;
+use az::StrictAs;
 use bytes::Bytes;
 use parking_lot::RwLock;
 
@@ -91,7 +92,8 @@ impl BlockDevice for MemoryDevice {
         let indexes = offset / BLOCK_BYTES..end.div_ceil(BLOCK_BYTES);
         let zero_block = |index: &u64, block: &mut Box<[u8; BLOCK_SIZE]>| {
             let block_offset = index * BLOCK_BYTES;
-            let range = offset.saturating_sub(block_offset) as usize..(end - block_offset).min(BLOCK_BYTES) as usize;
+            let range = offset.saturating_sub(block_offset).strict_as::<usize>()
+                ..(end - block_offset).min(BLOCK_BYTES) as usize;
             let is_whole_block = range.len() == BLOCK_SIZE;
             block[range].fill(0);
             is_whole_block

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
+use az::SaturatingAs;
 use bytes::Bytes;
 use clap::{Parser, ValueEnum};
 use tokio::task::JoinSet;
@@ -59,7 +60,7 @@ async fn main() -> Result<()> {
     control.reset_counters().await?;
 
     let expected = LATENCY.as_secs_f64() + size as f64 / BYTES_PER_SECOND;
-    let warmup_count = (f64::from(rate) * WARMUP_SECONDS / 2.0) as u32;
+    let warmup_count = (f64::from(rate) * WARMUP_SECONDS / 2.0).saturating_as::<u32>();
     let request_count = warmup_count + rate * seconds;
     let mut requests = JoinSet::new();
     let start = Instant::now();

@@ -14,6 +14,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::SystemTime;
 
+use az::{StrictAs, WrappingAs};
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard, RwLock};
 use serde::{Deserialize, Serialize};
@@ -188,7 +189,7 @@ impl Bucket {
     }
 
     fn lock_key(&self, key: &str) -> MutexGuard<'_, ()> {
-        self.key_locks[xxh3_64(key.as_bytes()) as usize % KEY_LOCK_COUNT].lock()
+        self.key_locks[xxh3_64(key.as_bytes()).wrapping_as::<usize>() % KEY_LOCK_COUNT].lock()
     }
 
     fn get_path(&self, key: &str) -> Option<PathBuf> {
@@ -202,5 +203,5 @@ fn read_metadata(path: &Path) -> io::Result<Metadata> {
     let end = file.metadata()?.len().checked_sub(8).ok_or(io::ErrorKind::InvalidData)?;
     file.read_exact_at(&mut length, end)?;
     let start = end.checked_sub(u64::from_le_bytes(length)).ok_or(io::ErrorKind::InvalidData)?;
-    Ok(serde_json::from_slice(&Content::File(file).read_range(start as usize..end as usize)?)?)
+    Ok(serde_json::from_slice(&Content::File(file).read_range(start.strict_as::<usize>()..end.strict_as::<usize>())?)?)
 }

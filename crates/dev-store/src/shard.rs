@@ -3,6 +3,7 @@
 use std::fmt;
 use std::str::FromStr;
 
+use az::StrictAs;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// `index/count` of the receiving shard.
@@ -28,7 +29,7 @@ impl Shard {
 }
 
 pub(crate) fn get_shard_index(key: &str, shard_count: usize) -> usize {
-    (xxh3_64_with_seed(key.as_bytes(), SHARD_SEED) % shard_count as u64) as usize
+    (xxh3_64_with_seed(key.as_bytes(), SHARD_SEED) % shard_count as u64).strict_as::<usize>()
 }
 
 impl fmt::Display for Shard {

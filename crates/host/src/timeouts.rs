@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use az::SaturatingAs;
 use wakedisk_api::{ApiError, Client, ErrorKind, HostTime};
 use wakedisk_engine::LogId;
 
@@ -18,7 +19,7 @@ impl Daemon {
 
     /// Shortens `timeout` to end by the deadline of the current request, in whole milliseconds.
     fn limit_timeout(&self, timeout: Duration) -> Duration {
-        let round_down = |remaining: Duration| Duration::from_millis(remaining.as_millis() as u64);
+        let round_down = |remaining: Duration| Duration::from_millis(remaining.as_millis().saturating_as::<u64>());
         self.engine.get_remaining_request_time().map_or(timeout, |remaining| timeout.min(round_down(remaining)))
     }
 

@@ -1,5 +1,6 @@
 //! Constants and frame headers of the NBD protocol, named as in its specification.
 
+use az::StrictAs;
 use bytes::{Buf, BufMut};
 
 pub const INIT_MAGIC: u64 = u64::from_be_bytes(*b"NBDMAGIC");
@@ -120,6 +121,6 @@ impl Request {
 
 /// Appends `string` after its 32-bit length.
 pub fn put_string(buffer: &mut Vec<u8>, string: &[u8]) {
-    buffer.put_u32(string.len() as u32);
+    buffer.put_u32(string.len().strict_as::<u32>());
     buffer.put_slice(string);
 }

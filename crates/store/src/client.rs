@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
+use az::SaturatingAs;
 use bytes::Bytes;
 use futures::TryFutureExt;
 
@@ -141,7 +142,9 @@ impl Store {
         match (class, method.get_direction()) {
             (Class::Heartbeat, Direction::Write) => attempt.min(MAX_HEARTBEAT_BACKOFF_EXPONENT),
             // A host has up to a thousand reads in flight, and each would otherwise find the store's limit by itself.
-            (_, Direction::Read) => attempt.max(self.get_throttle_factor(Direction::Read).log2().round() as u32),
+            (_, Direction::Read) => {
+                attempt.max(self.get_throttle_factor(Direction::Read).log2().round().saturating_as::<u32>())
+            }
             (_, Direction::Write) => attempt,
         }
     }

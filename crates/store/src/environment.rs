@@ -3,6 +3,7 @@
 use std::pin::Pin;
 use std::time::Duration;
 
+use az::StrictAs;
 use tokio::sync::oneshot;
 
 /// The threads that run a blocking job.
@@ -99,7 +100,7 @@ impl SystemEnvironment {
 impl Environment for SystemEnvironment {
     fn get_boot_time(&self) -> Duration {
         let time = rustix::time::clock_gettime(rustix::time::ClockId::Boottime);
-        Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+        Duration::new(time.tv_sec.strict_as::<u64>(), time.tv_nsec.strict_as::<u32>())
     }
 
     fn get_unix_time(&self) -> Duration {

@@ -7,6 +7,7 @@ use std::os::fd::{BorrowedFd, OwnedFd};
 use std::task::{Context, Poll};
 
 use async_trait::async_trait;
+use az::StrictAs;
 use blkio::{Blkio, Blkioq, MemoryRegion, ReqFlags};
 use bytes::Bytes;
 use futures::future::try_join_all;
@@ -84,7 +85,7 @@ impl Client {
             return self.execute(create_command(offset, length)).await;
         }
         let end = offset + length;
-        let starts = (offset..end).step_by(max_length as usize);
+        let starts = (offset..end).step_by(max_length.strict_as::<usize>());
         let parts = starts.map(|start| self.execute(create_command(start, max_length.min(end - start))));
         Ok(try_join_all(parts).await?.concat().into())
     }
@@ -97,14 +98,14 @@ impl BlockDevice for Client {
     }
 
     async fn read(&self, offset: u64, length: usize) -> Result<Bytes, BlockError> {
-        let create_command = |offset, length| Command::Read { offset, length: length as usize };
+        let create_command = |offset, length: u64| Command::Read { offset, length: length.strict_as::<usize>() };
         self.execute_range(offset, length as u64, SLOT_SIZE as u64, create_command).await
     }
 
     async fn write(&self, offset: u64, data: Bytes) -> Result<(), BlockError> {
-        let create_command = |start, length| {
-            let position = (start - offset) as usize;
-            Command::Write { offset: start, data: data.slice(position..position + length as usize) }
+        let create_command = |start: u64, length: u64| {
+            let position = (start - offset).strict_as::<usize>();
+            Command::Write { offset: start, data: data.slice(position..position + length.strict_as::<usize>()) }
         };
         self.execute_range(offset, data.len() as u64, SLOT_SIZE as u64, create_command).await.map(drop)
     }

@@ -1,5 +1,6 @@
 //! The features and configuration space of the virtio-blk device.
 
+use az::StrictAs;
 use bytes::BufMut;
 use vhost::vhost_user::message::VhostUserVirtioFeatures;
 use virtio_bindings::virtio_blk::*;
@@ -19,7 +20,8 @@ pub const MAX_ZEROED_SECTOR_COUNT: u32 = 1 << 22;
 /// The advertised write-zeroes limit. This exact value declares ordered publication: `docs/guest-driver.md`.
 const ORDERED_PUBLICATION_SIGNATURE: u32 = 4_085_320;
 const _: () = assert!(ORDERED_PUBLICATION_SIGNATURE <= MAX_ZEROED_SECTOR_COUNT);
-const SECTORS_PER_BLOCK: u32 = BLOCK_SIZE as u32 / SECTOR_SIZE as u32;
+const SECTORS_PER_BLOCK: u32 = 8;
+const _: () = assert!(SECTORS_PER_BLOCK as u64 * SECTOR_SIZE == BLOCK_SIZE as u64);
 
 /// `VIRTIO_BLK_F_CONFIG_WCE` is absent on purpose: with it, a guest can come to treat the disk as write-through and
 /// send no flushes.
@@ -43,10 +45,10 @@ pub fn encode_config(device_size: u64) -> Vec<u8> {
     config.put_u32_le(MAX_SEGMENT_SIZE); // size_max
     config.put_u32_le(MAX_SEGMENT_COUNT); // seg_max
     config.put_u32_le(0); // geometry
-    config.put_u32_le(SECTOR_SIZE as u32); // blk_size
-    config.put_u8(SECTORS_PER_BLOCK.ilog2() as u8); // physical_block_exp
+    config.put_u32_le(SECTOR_SIZE.strict_as::<u32>()); // blk_size
+    config.put_u8(SECTORS_PER_BLOCK.ilog2().strict_as::<u8>()); // physical_block_exp
     config.put_u8(0); // alignment_offset
-    config.put_u16_le(SECTORS_PER_BLOCK as u16); // min_io_size
+    config.put_u16_le(SECTORS_PER_BLOCK.strict_as::<u16>()); // min_io_size
     config.put_u32_le(0); // opt_io_size
     config.put_u8(1); // writeback
     config.put_u8(0); // unused0

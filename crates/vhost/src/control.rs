@@ -7,6 +7,7 @@ use std::fs::File;
 use std::io;
 use std::sync::Arc;
 
+use az::StrictAs;
 use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
 use tokio_util::sync::CancellationToken;
@@ -218,7 +219,7 @@ impl VhostUserBackendReqHandlerMut for Controller {
             let message = format!("the queue size {size} is not a power of two up to {MAX_QUEUE_SIZE}");
             return Err(Error::ReqHandlerError(io::Error::other(message)));
         }
-        self.update_ring(index, |ring| ring.size = size as u16)
+        self.update_ring(index, |ring| ring.size = size.strict_as::<u16>())
     }
 
     fn set_vring_addr(
@@ -234,7 +235,8 @@ impl VhostUserBackendReqHandlerMut for Controller {
     }
 
     fn set_vring_base(&mut self, index: u32, base: u32) -> Result<()> {
-        self.update_ring(index, |ring| ring.next_available_index = base as u16)
+        let base = base.try_into().map_err(|_| Error::InvalidParam)?;
+        self.update_ring(index, |ring| ring.next_available_index = base)
     }
 
     fn get_vring_base(&mut self, index: u32) -> Result<VhostUserVringState> {

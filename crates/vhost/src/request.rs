@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use az::StrictAs;
 use bytes::{Buf, Bytes};
 use smallvec::SmallVec;
 use virtio_bindings::virtio_blk::*;
@@ -31,10 +32,10 @@ impl Disk {
 }
 
 #[derive(Debug, Clone, Copy)]
-#[repr(u8)]
+#[repr(u32)]
 pub enum Failure {
-    Io = VIRTIO_BLK_S_IOERR as u8,
-    Unsupported = VIRTIO_BLK_S_UNSUPP as u8,
+    Io = VIRTIO_BLK_S_IOERR,
+    Unsupported = VIRTIO_BLK_S_UNSUPP,
 }
 
 #[derive(Clone, Copy)]
@@ -173,10 +174,10 @@ impl Request {
     /// Writes the data and status to the guest. Returns the number of bytes written.
     pub fn complete(&self, memory: &GuestMemoryMmap, result: Result<&[u8], Failure>) -> u32 {
         let (status, length) = match result.and_then(|data| self.output.write_all(memory, data).map(|()| data.len())) {
-            Ok(length) => (VIRTIO_BLK_S_OK as u8, length as u32),
-            Err(failure) => (failure as u8, 0),
+            Ok(length) => (VIRTIO_BLK_S_OK, length.strict_as::<u32>()),
+            Err(failure) => (failure as u32, 0),
         };
-        length + u32::from(memory.write_obj(status, self.status_address).is_ok())
+        length + u32::from(memory.write_obj(status.strict_as::<u8>(), self.status_address).is_ok())
     }
 }
 

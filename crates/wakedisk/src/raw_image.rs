@@ -6,6 +6,7 @@ use std::os::unix::fs::{FileExt, FileTypeExt};
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
+use az::StrictAs;
 use rustix::io::Errno;
 use wakedisk_api::DataExtent;
 use wakedisk_block::{BLOCK_BYTES, BLOCK_SIZE, SECTOR_SIZE};
@@ -63,8 +64,8 @@ impl RawImage {
             && let Some((start, end)) = self.find_data()?
         {
             let end = end.min(start + (byte_count - read_bytes).next_multiple_of(BLOCK_BYTES));
-            let mut data = vec![0; (end - start) as usize];
-            let file_bytes = (end.min(self.length) - start) as usize;
+            let mut data = vec![0; (end - start).strict_as::<usize>()];
+            let file_bytes = (end.min(self.length) - start).strict_as::<usize>();
             self.file
                 .read_exact_at(&mut data[..file_bytes], start)
                 .with_context(|| format!("cannot read at offset {start}"))?;

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
+use az::StrictAs;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
@@ -87,7 +88,7 @@ fn corrupt_cache(files: Vec<File>) -> bool {
         let block_count = file.metadata().map_or(0, |metadata| metadata.len() / 4096);
         let choose_offset = || rand::random_range(0..block_count) * 4096;
         let mut block = [0; 4096];
-        for _ in 0..CORRUPTION_COUNT_PER_FILE.min(block_count as usize / 4) {
+        for _ in 0..CORRUPTION_COUNT_PER_FILE.min(block_count.strict_as::<usize>() / 4) {
             let byte_result = file.write_all_at(&[rand::random()], choose_offset() + rand::random_range(0..4096));
             let block_result = file
                 .read_exact_at(&mut block, choose_offset())

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use az::SaturatingAs;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
@@ -151,7 +152,7 @@ async fn count_shares(host: &SupervisedHost, stream: &RecordStream) -> Result<()
         let metrics = host.get_client().get_metrics().await.unwrap_or_default();
         let value = metrics.lines().find_map(|line| line.strip_prefix("wakedisk_repacked_shares_total "));
         let Some(value) = value.filter(|_| !host.has_stopped_since(incarnation)) else { continue };
-        let count = value.parse::<f64>()? as u64;
+        let count = value.parse::<f64>()?.saturating_as::<u64>();
         let counted = if incarnation == last_incarnation { last_count } else { 0 };
         (counted..count).for_each(|_| stream.add_count("repacked_share"));
         (last_incarnation, last_count) = (incarnation, count);

@@ -11,6 +11,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use az::{SaturatingAs, StrictAs};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -181,7 +182,8 @@ impl RecordStream {
 
     /// Returns a strictly increasing time in nanoseconds, which a change of the wall clock does not affect.
     pub fn get_time(&self) -> u64 {
-        self.last_time.fetch_max(self.origin + self.start.elapsed().as_nanos() as u64, Ordering::SeqCst);
+        self.last_time
+            .fetch_max(self.origin + self.start.elapsed().as_nanos().saturating_as::<u64>(), Ordering::SeqCst);
         self.last_time.fetch_add(1, Ordering::SeqCst) + 1
     }
 
@@ -232,7 +234,7 @@ impl RecordStream {
 }
 
 fn build_frame(body: &[u8]) -> Vec<u8> {
-    [&(body.len() as u32).to_be_bytes(), body].concat()
+    [&body.len().strict_as::<u32>().to_be_bytes(), body].concat()
 }
 
 /// Appends the batches of all streams to one compressed file, in the order in which it acknowledges them.

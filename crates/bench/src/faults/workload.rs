@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use az::{SaturatingAs, StrictAs};
 use futures::future::{join_all, try_join_all};
 use rand::{random_bool, random_range};
 use rustc_hash::FxBuildHasher;
@@ -47,7 +48,8 @@ pub struct Connection {
 /// Returns a random subrange of `region` with up to `max_count` blocks. Low blocks are far more likely, so that high
 /// ones keep old data across many checkpoints and compactions.
 fn choose_blocks(region: &Range<u64>, max_count: u64) -> Range<u64> {
-    let start = region.start + ((region.end - region.start) as f64 * rand::random::<f64>().powi(4)) as u64;
+    let start =
+        region.start + ((region.end - region.start) as f64 * rand::random::<f64>().powi(4)).saturating_as::<u64>();
     start..region.end.min(start + random_range(1..=max_count))
 }
 
@@ -71,7 +73,9 @@ impl Connection {
                 let first_index = if LARGE_RECORD_BLOCK_COUNTS.contains(&block_count) { 6 } else { 0 };
                 let compressibility = Compressibility([3, 31, 31, 63, 63, 63, 127, 255][random_range(first_index..8)]);
                 let payload = Payload { disk_id: self.disk.into(), write_number: id, compressibility };
-                self.client.write(first_block * BLOCK_BYTES, payload.generate(first_block, block_count as usize)).await
+                self.client
+                    .write(first_block * BLOCK_BYTES, payload.generate(first_block, block_count.strict_as::<usize>()))
+                    .await
             }
             Request::WriteZeroes { first_block, block_count } if random_bool(0.5) => {
                 self.client.trim(first_block * BLOCK_BYTES, block_count * BLOCK_BYTES).await
@@ -98,7 +102,7 @@ impl Connection {
 
     async fn read_blocks(&self, blocks: Range<u64>) -> Result<(), BlockError> {
         let start_time = self.stream.get_time();
-        let length = (blocks.end - blocks.start) as usize * BLOCK_SIZE;
+        let length = (blocks.end - blocks.start).strict_as::<usize>() * BLOCK_SIZE;
         let data = self.client.read(blocks.start * BLOCK_BYTES, length).await?;
         let end_time = self.stream.get_time();
         let mut runs: Vec<(u64, Content)> = Vec::new();
@@ -134,7 +138,9 @@ impl Connection {
     /// Hashes the blocks that `read_all_blocks` reads, without recording them.
     pub async fn compute_digest(&self) -> Result<u64, BlockError> {
         let read_region = async |region: Range<u64>| {
-            self.client.read(region.start * BLOCK_BYTES, (region.end - region.start) as usize * BLOCK_SIZE).await
+            self.client
+                .read(region.start * BLOCK_BYTES, (region.end - region.start).strict_as::<usize>() * BLOCK_SIZE)
+                .await
         };
         Ok(FxBuildHasher.hash_one(try_join_all(self.list_regions().map(read_region)).await?))
     }

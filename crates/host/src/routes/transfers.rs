@@ -6,6 +6,7 @@ use axum::Json;
 use axum::body::{Body, Bytes};
 use axum::extract::State;
 use axum::http::StatusCode;
+use az::StrictAs;
 use utoipa_axum::routes;
 use wakedisk_api::{
     ApiError, ByteRange, Disk, ExportRequest, ImageExport, ImageImport, ImportRequest, decode_extents, encode_extents,
@@ -63,7 +64,7 @@ async fn write_import(
     let import = daemon.transfers.get_import(&id)?;
     let write = async {
         let _permit = daemon.transfers.admit_data_request().await;
-        let body = axum::body::to_bytes(body, MAX_TRANSFER_SIZE as usize).await.map_err(|error| {
+        let body = axum::body::to_bytes(body, MAX_TRANSFER_SIZE.strict_as::<usize>()).await.map_err(|error| {
             HostError::invalid_argument(format!("cannot read a body of at most {MAX_TRANSFER_SIZE} bytes: {error}"))
         })?;
         Ok::<_, HostError>(import.write_extents(&decode_extents(body)?).await?)

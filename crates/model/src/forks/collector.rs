@@ -1,5 +1,7 @@
 //! The steps of a collector: a pass over one disk's packs, and the release of one pin.
 
+use az::StrictAs;
+
 use super::state::{Collector, DISK_COUNT, Head, Snapshot, State};
 use super::{ForkModel, Rule};
 
@@ -21,7 +23,7 @@ impl ForkModel {
         if state.collectors[index] != Collector::Idle {
             return add(CollectorStep::Continue);
         }
-        (0..DISK_COUNT as u8).for_each(|key| add(CollectorStep::StartPass { key }));
+        (0..DISK_COUNT.strict_as::<u8>()).for_each(|key| add(CollectorStep::StartPass { key }));
         state.get_present_pins().for_each(|(owner, _)| add(CollectorStep::StartRelease { owner }));
     }
 
@@ -117,7 +119,7 @@ impl ForkModel {
         loop {
             let previous_state = state;
             let releases = previous_state.get_present_pins().map(|(owner, _)| CollectorStep::StartRelease { owner });
-            for step in releases.chain((0..DISK_COUNT as u8).map(|key| CollectorStep::StartPass { key })) {
+            for step in releases.chain((0..DISK_COUNT.strict_as::<u8>()).map(|key| CollectorStep::StartPass { key })) {
                 let mut collector = self.apply_collector_step(&mut state, Collector::Idle, step);
                 while let Some(current) = collector {
                     collector = self.apply_collector_step(&mut state, current, CollectorStep::Continue);

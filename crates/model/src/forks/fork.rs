@@ -1,5 +1,7 @@
 //! The steps of `create --from`. A fork may pause or crash between any two.
 
+use az::StrictAs;
+
 use super::state::{ATTEMPT_COUNT, Fork, ForkStatus, Pin, State};
 use super::{ForkModel, Rule};
 
@@ -36,7 +38,7 @@ impl ForkModel {
 
     pub(super) fn apply_fork_step(&self, state: &mut State, index: usize, step: ForkStep) -> Option<()> {
         let mut fork = state.forks[index];
-        let disk = (1 + index * ATTEMPT_COUNT) as u8 + fork.attempt;
+        let disk = (1 + index * ATTEMPT_COUNT).strict_as::<u8>() + fork.attempt;
         match step {
             ForkStep::ResolveNames { parent_key } => {
                 let parent = state.heads[usize::from(parent_key)]?;
@@ -83,6 +85,6 @@ impl ForkModel {
         (first_key..first_key + ATTEMPT_COUNT)
             .find(|&key| state.heads[key].is_none_or(|head| !head.is_tombstone))
             .filter(|&key| state.heads[key].is_none())
-            .map(|key| key as u8)
+            .map(|key| key.strict_as::<u8>())
     }
 }

@@ -9,6 +9,7 @@ mod rule;
 mod state;
 mod step;
 
+use az::StrictAs;
 use stateright::{Model, Property};
 
 pub use self::rule::Rule;
@@ -83,7 +84,7 @@ impl PackModel {
         let State { head, holder, .. } = state;
         if !holder.is_sleeping() && state.write_count < self.write_count {
             let last_change = holder.get_changes(0, holder.change_count).last();
-            for block in 0..BLOCK_COUNT as u8 {
+            for block in 0..BLOCK_COUNT.strict_as::<u8>() {
                 actions.push(Action::Write { block, is_new_pack: true });
                 // A pack accepts more changes until a checkpoint or its upload closes it.
                 if last_change.is_some_and(|last| state.uploading_packs & (1 << last.pack) != 0)
@@ -165,7 +166,8 @@ impl Model for PackModel {
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
-        let uploading_packs = (0..PackSet::BITS as u8).filter(|pack| state.uploading_packs & (1 << pack) != 0);
+        let uploading_packs =
+            (0..PackSet::BITS.strict_as::<u8>()).filter(|pack| state.uploading_packs & (1 << pack) != 0);
         actions.extend(uploading_packs.map(Action::FinishUpload));
         match state.head.status {
             HeadStatus::Awake => actions.push(Action::SealLog),

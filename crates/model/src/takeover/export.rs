@@ -1,5 +1,7 @@
 //! The steps of one host on one disk: flushes, checkpoints, sleep, wake, resume, log switches and re-attachment.
 
+use az::StrictAs;
+
 use super::state::{
     Checkpoint, CheckpointKind, EmptyFlush, Export, ExportStatus, LogStatus, State, UNUSED_ATTACHMENT_ID, WriteSet,
 };
@@ -130,7 +132,7 @@ impl TakeoverModel {
                 let checkpoint = export.checkpoint.as_mut()?;
                 checkpoint.is_applied = true;
                 head.content = checkpoint.content;
-                head.generation = checkpoint.content.count_ones() as u8;
+                head.generation = checkpoint.content.count_ones().strict_as::<u8>();
                 head.is_resumable = checkpoint.kind == CheckpointKind::Sleep;
                 head.holder_log = match checkpoint.kind {
                     CheckpointKind::Ordinary => Some(export.log),

@@ -1,5 +1,7 @@
 //! The steps on one log: commits, truncation, deletion of slots, and heartbeats.
 
+use az::StrictAs;
+
 use super::state::{Heartbeat, Log, LogStatus, NEW_TIMER, RecordSet, SLOT_COUNT, Slot, State};
 use super::{Feature, Rule, TakeoverModel};
 
@@ -69,7 +71,7 @@ impl TakeoverModel {
                 subset = (subset - 1) & available_records;
             }
             let mut flushes = state.get_open_exports().filter_map(|(_, export)| export.empty_flush);
-            if accepts_barriers && flushes.any(|flush| flush.barrier_log == Some(log_index as u8)) {
+            if accepts_barriers && flushes.any(|flush| flush.barrier_log == Some(log_index.strict_as::<u8>())) {
                 add(LaneStep::SendCommit(RecordSet(0)));
             }
         }
@@ -107,7 +109,7 @@ impl TakeoverModel {
     ) -> Option<()> {
         let Log { lanes, is_abandoned, .. } = &mut state.logs[log_index];
         let lane = &mut lanes[lane_index];
-        let log_id = log_index as u8;
+        let log_id = log_index.strict_as::<u8>();
         let exports = state.exports.iter_mut().flatten().filter(|export| export.is_open());
         match step {
             LaneStep::SendCommit(records) => {
@@ -166,7 +168,7 @@ impl TakeoverModel {
             HeartbeatStep::Apply => {
                 log.heartbeat = Heartbeat::Applied;
                 if self.has_rule(Rule::UseUniqueSwapBodies) {
-                    state.invalidate_observations(log_index as u8);
+                    state.invalidate_observations(log_index.strict_as::<u8>());
                 }
             }
             HeartbeatStep::Confirm => {

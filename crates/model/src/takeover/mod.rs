@@ -12,6 +12,7 @@ mod recovery;
 mod rule;
 mod state;
 
+use az::StrictAs;
 use stateright::{Model, Property};
 
 pub use self::export::ExportStep;
@@ -112,7 +113,7 @@ impl Model for TakeoverModel {
     fn init_states(&self) -> Vec<State> {
         let mut state = State::default();
         for host in 0..self.host_count {
-            state.host_logs[host] = host as u8;
+            state.host_logs[host] = host.strict_as::<u8>();
             state.logs[host].status = LogStatus::Active;
         }
         for disk in 0..self.disk_count {
@@ -164,7 +165,7 @@ impl Model for TakeoverModel {
                     self.abandon_log(&mut state.logs[usize::from(state.host_logs[0])]);
                 }
                 state.logs[log].status = LogStatus::Active;
-                state.host_logs[0] = log as u8;
+                state.host_logs[0] = log.strict_as::<u8>();
                 for export in state.exports[0].iter_mut().filter(|export| is_restart && export.is_open()) {
                     export.disconnect();
                 }

@@ -1,5 +1,7 @@
 //! The steps of a recoverer. Any delay may separate two steps, so a recoverer can outlive the recovery of its log.
 
+use az::StrictAs;
+
 use super::state::{
     Delta, Eviction, LogStatus, NEW_TIMER, Recoverer, RecovererStatus, Slot, State, UNUSED_ATTACHMENT_ID,
 };
@@ -115,7 +117,7 @@ impl TakeoverModel {
                     && (is_base_unchanged || !self.has_rule(Rule::RecomputeDelta))
                 {
                     head.content |= delta.writes;
-                    head.generation = delta.base_generation + delta.writes.count_ones() as u8;
+                    head.generation = delta.base_generation + delta.writes.count_ones().strict_as::<u8>();
                     head.holder_log = None;
                     if log.has_evicted(recoverer.disk.into(), head.attachment_id)
                         && self.has_rule(Rule::ReplaceForcedAttachment)

@@ -1,5 +1,7 @@
 //! The object store, the memory of each process, and the history variables.
 
+use az::StrictAs;
+
 pub(super) const MAX_DISK_COUNT: usize = 2;
 pub(super) const MAX_HOST_COUNT: usize = 2;
 pub(super) const MAX_LOG_COUNT: usize = 3;
@@ -24,7 +26,7 @@ impl RecordSet {
     }
 
     pub(super) fn get_writes(self, epoch: u8) -> WriteSet {
-        (self.0 >> (usize::from(epoch) * MAX_WRITE_COUNT)) as u8 & 0xf
+        (self.0 >> (usize::from(epoch) * MAX_WRITE_COUNT) & 0xf).strict_as()
     }
 
     pub(super) fn get_all_writes(self) -> WriteSet {
@@ -238,14 +240,14 @@ impl State {
 
     /// Returns the subset of `writes` whose generation number exceeds that of the head of `disk`.
     pub(super) fn filter_uncheckpointed(&self, writes: WriteSet, disk: usize) -> WriteSet {
-        (self.heads[disk].generation + 1..=MAX_WRITE_COUNT as u8).fold(0, |selected, generation| {
+        (self.heads[disk].generation + 1..=MAX_WRITE_COUNT.strict_as::<u8>()).fold(0, |selected, generation| {
             selected | self.filter_by_generation(writes & self.disk_writes[disk], generation)
         })
     }
 
     /// Returns the longest run of consecutive generations in `writes` that follows the head of `disk`.
     pub(super) fn find_chain(&self, writes: WriteSet, disk: usize) -> WriteSet {
-        (self.heads[disk].generation + 1..=MAX_WRITE_COUNT as u8)
+        (self.heads[disk].generation + 1..=MAX_WRITE_COUNT.strict_as::<u8>())
             .map(|generation| self.filter_by_generation(writes & self.disk_writes[disk], generation))
             .take_while(|&selected| selected != 0)
             .fold(0, |chain, selected| chain | selected)
@@ -271,7 +273,7 @@ impl State {
     pub(super) fn normalize(&mut self) {
         let positions = self.get_timers().fold(0_u32, |positions, timer| positions | 1 << *timer) & !1;
         for timer in self.get_timers() {
-            *timer = (positions & ((2 << *timer) - 1)).count_ones() as u8;
+            *timer = (positions & ((2 << *timer) - 1)).count_ones().strict_as::<u8>();
         }
         self.recoverers.sort_unstable_by(|left, right| right.cmp(left));
     }

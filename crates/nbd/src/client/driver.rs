@@ -4,6 +4,7 @@ use std::future::poll_fn;
 use std::io;
 use std::task::{Context, Poll, ready};
 
+use az::WrappingAs;
 use bytes::{Buf, Bytes};
 use rustc_hash::FxHashMap;
 use tokio::sync::{mpsc, oneshot};
@@ -235,7 +236,7 @@ fn join_parts(request: &Request, mut parts: Vec<(u64, Bytes)>) -> Result<Bytes, 
 fn convert_error(error_code: u32, message: &[u8]) -> BlockError {
     let message = match message {
         // NBD error codes equal those of Linux.
-        [] => io::Error::from_raw_os_error(error_code as i32).to_string(),
+        [] => io::Error::from_raw_os_error(error_code.wrapping_as::<i32>()).to_string(),
         _ => String::from_utf8_lossy(message).into_owned(),
     };
     match error_code {

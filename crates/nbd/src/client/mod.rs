@@ -7,6 +7,7 @@ use std::io;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use az::StrictAs;
 use bytes::{Buf, Bytes};
 use tokio::net::{TcpStream, UnixStream};
 use tokio::sync::{mpsc, oneshot};
@@ -111,7 +112,7 @@ impl Client {
         check_range(offset, length as u64, self.export.size)?;
         match length {
             0 => Ok(Bytes::new()),
-            1..=MAX_PAYLOAD_SIZE => self.execute(command, flags, offset, length as u32, data).await,
+            1..=MAX_PAYLOAD_SIZE => self.execute(command, flags, offset, length.strict_as::<u32>(), data).await,
             _ => Err(BlockError::LimitExceeded(format!(
                 "length {length} exceeds the maximum payload of {MAX_PAYLOAD_SIZE} bytes"
             ))),
@@ -121,7 +122,7 @@ impl Client {
     async fn clear_range(&self, command: u16, offset: u64, length: u64) -> Result<(), BlockError> {
         check_range(offset, length, self.export.size)?;
         let end = offset + length;
-        for start in (offset..end).step_by(MAX_RANGE_LENGTH as usize) {
+        for start in (offset..end).step_by(MAX_RANGE_LENGTH.strict_as::<usize>()) {
             self.execute(command, 0, start, (end - start).min(MAX_RANGE_LENGTH) as u32, Bytes::new()).await?;
         }
         Ok(())
@@ -173,7 +174,8 @@ impl BlockDevice for Client {
             return Ok(vec![Extent { length, is_allocated: true }]);
         }
         let mut remaining_length = length.min(MAX_RANGE_LENGTH);
-        let mut descriptors = self.execute(CMD_BLOCK_STATUS, 0, offset, remaining_length as u32, Bytes::new()).await?;
+        let mut descriptors =
+            self.execute(CMD_BLOCK_STATUS, 0, offset, remaining_length.strict_as::<u32>(), Bytes::new()).await?;
         let mut extents = Vec::new();
         while let (Ok(length), Ok(state)) = (descriptors.try_get_u32(), descriptors.try_get_u32()) {
             // The last extent may extend past the requested range.

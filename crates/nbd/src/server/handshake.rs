@@ -4,6 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use az::StrictAs;
 use bytes::{Buf, BufMut, TryGetError};
 use tokio::time::timeout;
 use wakedisk_block::{BLOCK_SIZE, MAX_PAYLOAD_SIZE};
@@ -157,7 +158,7 @@ impl Handshake<'_> {
         self.put_reply(option, REP_INFO, &[&INFO_EXPORT.to_be_bytes()[..], &self.encode_size_and_flags()].concat());
         let mut block_sizes = INFO_BLOCK_SIZE.to_be_bytes().to_vec();
         for size in [1, BLOCK_SIZE, MAX_PAYLOAD_SIZE] {
-            block_sizes.put_u32(size as u32);
+            block_sizes.put_u32(size.strict_as::<u32>());
         }
         self.put_reply(option, REP_INFO, &block_sizes);
         Ok(())

@@ -1,5 +1,6 @@
 //! Encoding of replies. Structured replies have one chunk, and are used only where they carry a payload.
 
+use az::StrictAs;
 use bytes::{BufMut, Bytes, BytesMut};
 use wakedisk_block::{BlockDevice, Extent};
 
@@ -36,7 +37,7 @@ pub fn put_reply(output: &mut OutputQueue, options: Options, request: &Request, 
             put_chunk_header(buffer, request, REPLY_TYPE_BLOCK_STATUS, length);
             buffer.put_u32(ALLOCATION_CONTEXT_ID);
             for extent in extents {
-                buffer.put_u32(extent.length as u32);
+                buffer.put_u32(extent.length.strict_as::<u32>());
                 buffer.put_u32(if extent.is_allocated { 0 } else { STATE_HOLE | STATE_ZERO });
             }
         }
@@ -45,7 +46,7 @@ pub fn put_reply(output: &mut OutputQueue, options: Options, request: &Request, 
             let buffer = output.reserve(MAX_HEADER_SIZE + message.len());
             put_chunk_header(buffer, request, REPLY_TYPE_ERROR, 6 + message.len());
             buffer.put_u32(code);
-            buffer.put_u16(message.len() as u16);
+            buffer.put_u16(message.len().strict_as::<u16>());
             buffer.put_slice(message.as_bytes());
         }
         Reply::Failed(failure) => put_simple_header(output.reserve(MAX_HEADER_SIZE), request, failure.code),
@@ -86,5 +87,5 @@ fn put_chunk_header(buffer: &mut BytesMut, request: &Request, reply_type: u16, l
     buffer.put_u16(REPLY_FLAG_DONE);
     buffer.put_u16(reply_type);
     buffer.put_u64(request.cookie);
-    buffer.put_u32(length as u32);
+    buffer.put_u32(length.strict_as::<u32>());
 }

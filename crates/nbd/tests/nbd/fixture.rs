@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use az::StrictAs;
 use bytes::{BufMut, Bytes};
 use rand::rngs::SmallRng;
 use rand::{RngCore, SeedableRng};
@@ -66,7 +67,7 @@ pub fn encode_option(option: u32, data: &[u8]) -> Vec<u8> {
 }
 
 pub fn encode_request(command: u16, flags: u16, offset: u64, length: usize) -> Vec<u8> {
-    Request { flags, command, cookie: 7, offset, length: length as u32 }.encode().to_vec()
+    Request { flags, command, cookie: 7, offset, length: length.strict_as::<u32>() }.encode().to_vec()
 }
 
 /// Reads the header of a simple reply, and returns its error code.

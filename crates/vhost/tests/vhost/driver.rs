@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
+use az::StrictAs;
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
 use vhost::vhost_user::message::VhostUserHeaderFlag;
@@ -75,7 +76,8 @@ impl Guest {
     pub fn new(queue_count: u64) -> Self {
         let memory_file = Arc::new(tempfile::tempfile().unwrap());
         memory_file.set_len(MEMORY_SIZE).unwrap();
-        let range = (GuestAddress(0), MEMORY_SIZE as usize, Some(FileOffset::from_arc(memory_file.clone(), 0)));
+        let range =
+            (GuestAddress(0), MEMORY_SIZE.strict_as::<usize>(), Some(FileOffset::from_arc(memory_file.clone(), 0)));
         let memory = GuestMemoryMmap::from_ranges_with_files([range]).unwrap();
         let create_queue = |index| GuestQueue {
             memory: memory.clone(),
@@ -143,7 +145,7 @@ impl GuestQueue {
             self.next_descriptor_index = (self.next_descriptor_index + 1) % QUEUE_SIZE;
             let flags = (u32::from(is_writable) * VRING_DESC_F_WRITE)
                 | (u32::from(position + 1 < buffers.len()) * VRING_DESC_F_NEXT);
-            let descriptor = Descriptor::new(address, length, flags as u16, self.next_descriptor_index);
+            let descriptor = Descriptor::new(address, length, flags.strict_as::<u16>(), self.next_descriptor_index);
             self.memory.write_obj(descriptor, descriptor_address).unwrap();
         }
         self.available_index = self.available_index.wrapping_add(1);

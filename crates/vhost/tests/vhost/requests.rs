@@ -1,5 +1,6 @@
 //! Valid and invalid requests.
 
+use az::StrictAs;
 use futures::future::try_join_all;
 use rand::rngs::SmallRng;
 use rand::{Rng, RngCore, SeedableRng};
@@ -108,7 +109,7 @@ fn accepts_any_descriptor_layout_on_any_queue() {
     let fixture = Fixture::new(MemoryDevice::new(SIZE));
     let mut guest = Guest::new(4);
     let _frontend = guest.connect(&fixture.socket_path, 0).unwrap();
-    let data: Vec<u8> = (0..512).map(|index| (index % 251) as u8).collect();
+    let data: Vec<u8> = (0..512).map(|index| (index % 251).strict_as::<u8>()).collect();
     guest.memory.write_obj([VIRTIO_BLK_T_OUT.into(), 3u64], GuestAddress(DATA_ADDRESS)).unwrap();
     guest.memory.write_slice(&data, GuestAddress(DATA_ADDRESS + 16)).unwrap();
     let (status_address, output_address) = (DATA_ADDRESS + 1024, DATA_ADDRESS + 2048);

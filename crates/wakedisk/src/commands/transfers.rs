@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use az::StrictAs;
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde::Serialize;
@@ -155,7 +156,7 @@ async fn download_image(
     let batches = export.ranges.iter().flat_map(|range| {
         let end = range.offset + range.length;
         (range.offset..end)
-            .step_by(BATCH_SIZE as usize)
+            .step_by(BATCH_SIZE.strict_as::<usize>())
             .map(move |offset| ByteRange { offset, length: BATCH_SIZE.min(end - offset) })
     });
     let download_batch = async |range: ByteRange| {

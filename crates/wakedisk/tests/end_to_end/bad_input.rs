@@ -2,6 +2,7 @@
 
 use std::process::Command;
 
+use az::StrictAs;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::UnixStream;
 use wakedisk_api::{TOKEN_VARIABLE, WakeRequest};
@@ -80,7 +81,8 @@ async fn malformed_nbd_frames_end_only_their_connection() {
     // NBD_FLAG_C_FIXED_NEWSTYLE, then NBD_OPT_EXPORT_NAME.
     let export_name = attachment.uri.trim_start_matches("nbd+unix:///").split('?').next().unwrap().as_bytes();
     let handshake =
-        [b"\0\0\0\x01IHAVEOPT\0\0\0\x01", &(export_name.len() as u32).to_be_bytes()[..], export_name].concat();
+        [b"\0\0\0\x01IHAVEOPT\0\0\0\x01", &export_name.len().strict_as::<u32>().to_be_bytes()[..], export_name]
+            .concat();
     // NBD_CMD_WRITE at offset 0, of which the payload is missing.
     let encode_write = |length: u32| [b"\x25\x60\x95\x13\0\0\0\x01", &[0; 16][..], &length.to_be_bytes()].concat();
     for bytes in [

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use az::{StrictAs, WrappingAs};
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use wakedisk_block::{BLOCK_BYTES, BLOCK_SIZE, BlockDevice};
@@ -59,7 +60,7 @@ async fn compaction_of_sparse_packs_stays_under_the_cap() {
     let expected = client.read(STRIDE, BLOCK_SIZE).await.unwrap();
 
     let scenario = async {
-        for offset in (0..SIZE).step_by(STRIDE as usize) {
+        for offset in (0..SIZE).step_by(STRIDE.strict_as::<usize>()) {
             client.trim(offset + BLOCK_BYTES, STRIDE - BLOCK_BYTES).await.unwrap();
         }
         client.flush().await.unwrap();
@@ -80,7 +81,7 @@ async fn reads_of_fragmented_chunks_stay_under_the_cap() {
     let writer = Client::connect(&fixture.wake_disk("disk", 0, false).await.uri).await.unwrap();
     // Each block of a chunk ends up as the only live one of its frame, so a read decompresses 8.5 times its length.
     for block_offset in 0..16 {
-        let data = Bytes::from(vec![block_offset as u8 + 1; (16 - block_offset) * BLOCK_SIZE]);
+        let data = Bytes::from(vec![block_offset.strict_as::<u8>() + 1; (16 - block_offset) * BLOCK_SIZE]);
         let offsets = stream::iter((block_offset as u64 * BLOCK_BYTES..SIZE).step_by(16 * BLOCK_SIZE));
         offsets.for_each_concurrent(64, async |offset| writer.write(offset, data.clone()).await.unwrap()).await;
         first_host.client().create_snapshot("disk", &format!("pass-{block_offset}")).await.unwrap();
@@ -89,7 +90,7 @@ async fn reads_of_fragmented_chunks_stay_under_the_cap() {
 
     let reads = stream::iter((0..SIZE).step_by(READ_SIZE)).for_each_concurrent(None, async |offset| {
         for (index, block) in client.read(offset, READ_SIZE).await.unwrap().chunks(BLOCK_SIZE).enumerate() {
-            assert!(block == [index as u8 % 16 + 1; BLOCK_SIZE], "offset={offset} index={index}");
+            assert!(block == [index.wrapping_as::<u8>() % 16 + 1; BLOCK_SIZE], "offset={offset} index={index}");
         }
     });
     run_with_memory_cap(&hosts, MEMORY_CAP, reads).await;

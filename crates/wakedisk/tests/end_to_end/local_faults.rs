@@ -3,6 +3,7 @@
 use std::fs;
 use std::process::Command;
 
+use az::StrictAs;
 use rustix::fs::{CWD, Mode, OFlags};
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
 use wakedisk_api::{Attachment, Client, DiskState, ErrorKind, HostState, Protocol, WakeRequest};
@@ -73,7 +74,7 @@ async fn deleted_socket_directory_is_recreated_and_a_repeated_wake_rebinds_the_s
 async fn host_near_its_descriptor_limit_refuses_wakes() {
     let fixture = Fixture::start(StoreKind::DevStore, 1).await;
     let pid = fixture.get_host(0).get_process().pid();
-    let set_limit = |limit| prlimit(Pid::from_raw(pid as i32), Resource::Nofile, limit).unwrap();
+    let set_limit = |limit| prlimit(Pid::from_raw(pid.strict_as::<i32>()), Resource::Nofile, limit).unwrap();
     let original_limit = set_limit(Rlimit { current: Some(64), ..getrlimit(Resource::Nofile) });
     assert_unavailable_until_repair(&fixture, "file descriptors", || _ = set_limit(original_limit)).await;
 }

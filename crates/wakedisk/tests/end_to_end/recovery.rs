@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use az::StrictAs;
 use wakedisk_api::{DiskState, ErrorKind, SleepQuery, WakeRequest};
 use wakedisk_bench::Guest;
 use wakedisk_bench::load::{Load, LoadArgs, collect_samples};
@@ -111,7 +112,7 @@ async fn store_outage_seals_nobody() {
         tokio::time::sleep(OUTAGE_DURATION).await;
         control.clear_faults().await.unwrap();
         // This includes 5 s of new arrivals, in which a watcher that counted the outage would have sealed a peer.
-        wait_for_flushes(&load, 20 * (OUTAGE_DURATION.as_secs() as usize + 5)).await;
+        wait_for_flushes(&load, 20 * (OUTAGE_DURATION.as_secs().strict_as::<usize>() + 5)).await;
     }
     collect_samples(&guests, load.stop().await).unwrap();
     for guest in &guests {

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use futures::future::join_all;
-use wakedisk_block::{BLOCK_BYTES, BlockDevice};
+use wakedisk_block::{BLOCK_BYTES, BLOCK_SIZE, BlockDevice};
 
 use crate::fixture::*;
 use crate::memory_cap::run_with_memory_cap;
@@ -10,7 +10,7 @@ use crate::memory_cap::run_with_memory_cap;
 const MEMORY_CAP: u64 = 512 << 20;
 const FLUSH_COUNT: u8 = 200;
 /// With one more block, this is the largest flush that always goes into its record.
-const REGION_SIZE: usize = (4 << 20) - BLOCK_BYTES as usize;
+const REGION_SIZE: usize = (4 << 20) - BLOCK_SIZE;
 
 fn get_marker_offset(generation: u8) -> u64 {
     (1 << 30) + u64::from(generation) * BLOCK_BYTES
@@ -27,7 +27,7 @@ async fn fill_log(fixture: &Fixture, host_index: usize) {
     let client = connect_client(fixture, &name, host_index).await;
     for generation in 1..=FLUSH_COUNT {
         client.write(0, vec![generation; REGION_SIZE].into()).await.unwrap();
-        client.write_fua(get_marker_offset(generation), vec![generation; BLOCK_BYTES as usize].into()).await.unwrap();
+        client.write_fua(get_marker_offset(generation), vec![generation; BLOCK_SIZE].into()).await.unwrap();
     }
     assert_eq!(read_metric(host.client(), "checkpoints_total").await, 0.0);
     host.destroy().unwrap();
@@ -36,7 +36,7 @@ async fn fill_log(fixture: &Fixture, host_index: usize) {
 async fn take_over_and_verify(fixture: &Fixture, holder_index: usize, recoverer_index: usize) {
     let client = connect_client(fixture, &format!("disk-{holder_index}"), recoverer_index).await;
     assert!(client.read(0, REGION_SIZE).await.unwrap() == vec![FLUSH_COUNT; REGION_SIZE]);
-    let expected: Bytes = (1..=FLUSH_COUNT).flat_map(|generation| [generation; BLOCK_BYTES as usize]).collect();
+    let expected: Bytes = (1..=FLUSH_COUNT).flat_map(|generation| [generation; BLOCK_SIZE]).collect();
     assert!(client.read(get_marker_offset(1), expected.len()).await.unwrap() == expected);
 }
 
