@@ -14,7 +14,7 @@ use wakedisk_store::{Backend, Class, Environment, Method, Store, probe_store};
 
 use crate::bucket::{Deleter, DescriptorStore, HeadStore, SlotStore};
 use crate::config::EngineConfig;
-use crate::disk::{DiskServices, OpenDisks};
+use crate::disk::{DiskServices, OpenDisks, run_writeback};
 use crate::error::{EngineError, Result};
 use crate::fsck::{Fsck, FsckOptions, FsckReport};
 use crate::gc::{Collector, GcOptions, GcReport, GcState, start_collector};
@@ -31,7 +31,6 @@ use crate::takeover::{BindingError, Peer, PeerBinding, Peers, Recoverer, Recover
 use crate::util::memory::MemoryBudget;
 use crate::util::request_scope::{check_request_scope, get_remaining_request_time};
 use crate::util::supervisor::Supervisor;
-use crate::writeback::run_writeback;
 
 const CLEAN_UP_TIMEOUT: Duration = Duration::from_secs(3);
 

@@ -18,7 +18,6 @@ mod packs;
 mod prefetch;
 mod takeover;
 mod util;
-mod writeback;
 
 pub use bucket::{ContentVersion, ExportId};
 pub use config::{EngineConfig, GcConfig};

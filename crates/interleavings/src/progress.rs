@@ -6,7 +6,7 @@ fn acknowledges_a_generation_only_after_all_its_ancestors() {
         let (progress, landed_count) = (Progress::new(1, 0), shuttle_parking_lot_impl::Mutex::new(0));
         crate::run_threads(4, async |index| {
             if index == 0 {
-                progress.wait_until_durable(3).await.unwrap();
+                progress.wait_until_durable(3).await;
                 assert_eq!(*landed_count.lock(), 3);
             } else {
                 *landed_count.lock() += 1;
@@ -17,17 +17,16 @@ fn acknowledges_a_generation_only_after_all_its_ancestors() {
 }
 
 #[test]
-fn never_acknowledges_a_record_of_an_earlier_epoch_and_fails_waiters_on_close() {
+fn never_acknowledges_a_record_of_an_earlier_epoch() {
     crate::check_schedules(|| {
         let progress = Progress::new(1, 0);
         crate::run_threads(4, async |index| match index {
-            0 => assert!(progress.wait_until_durable(2).await.is_err()),
-            1 => assert_eq!(progress.wait_until_closed().await, "fenced"),
+            0 => progress.wait_until_durable(1).await,
+            1 => progress.wait_for_epoch_after(1).await,
             2 => progress.record_landed(1, 2),
             _ => {
                 progress.begin_epoch(2, 0);
                 progress.record_landed(2, 1);
-                progress.close("fenced".to_owned());
             }
         });
         assert_eq!(progress.get_durable_generation(), 1);

@@ -8,7 +8,8 @@ use tokio::time::Instant;
 use wakedisk_format::{Record, RecordId};
 use wakedisk_store::Pool;
 
-use super::{Disk, State};
+use super::Disk;
+use super::state::State;
 use crate::error::Result;
 
 /// Records with more blocks and extents than this are encoded on a blocking thread.
@@ -42,7 +43,7 @@ impl Disk {
 
     /// Appends to the log a record for every generation whose uploads have finished.
     pub(super) fn publish_generations(&self, mut state: MutexGuard<'_, State>) {
-        let (log, epoch) = (state.log.clone(), state.next_pack.epoch);
+        let (log, epoch) = (state.log.clone(), state.epoch());
         let mut records = SmallVec::<[_; 1]>::new();
         state.layers.commit_ready_generations(|generation, layer| {
             let record = Record { changes: layer.to_change_set(), blocks: layer.iter_blocks().collect() };
@@ -76,18 +77,18 @@ impl Disk {
             self.services.counters.empty_flush_count.fetch_add(1, Relaxed);
             self.confirm_ownership().await?;
         }
-        self.progress.wait_until_durable(generation).await
+        self.run_until_closed(self.progress.wait_until_durable(generation)).await
     }
 
     /// Succeeds only if no other host had opened the disk when this was called.
     pub(crate) async fn confirm_ownership(&self) -> Result<()> {
         loop {
             // Only the log that this disk's head names says anything about this disk.
-            let (log, epoch) = self.lock_open_state().map(|state| (state.log.clone(), state.next_pack.epoch))?;
+            let (log, epoch) = self.lock_open_state().map(|state| (state.log.clone(), state.epoch()))?;
             if log.confirm_ownership().await {
                 return Ok(());
             }
-            self.progress.wait_for_epoch_after(epoch).await?;
+            self.run_until_closed(self.progress.wait_for_epoch_after(epoch)).await?;
         }
     }
 }

@@ -1,14 +1,10 @@
 //! Stores the access history, so that it survives a crash as well as a sleep.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use wakedisk_store::Class;
-
 use super::Disk;
-use super::checkpoint::CheckpointExtras;
 use crate::error::Result;
 use crate::packs::reader::coalesce_ranges;
 
@@ -27,21 +23,11 @@ const MAX_SMALL_RANGE_COUNT: usize = 32;
 
 impl Disk {
     /// Checkpoints the history until it is no longer stale.
-    pub(super) async fn save_history(self: Arc<Self>) {
+    pub(super) async fn save_stale_history(&self) {
         loop {
-            tokio::select! {
-                biased;
-                _ = self.wait_until_closed() => return,
-                () = self.wait_until_save_is_due() => {}
-            }
-            let mut stored = self.head.lock().await;
-            if self.lock_open_state().is_err() {
-                return;
-            }
-            let extras = CheckpointExtras { history: Some(self.take_history_page()), ..CheckpointExtras::default() };
-            // Every error closes the disk, which reports it.
-            let result = self.write_checkpoint(&mut stored, Class::Checkpoint, extras, |_| Ok(())).await;
-            if result.is_err() || self.tracker.lock().finish_saving() {
+            self.wait_until_save_is_due().await;
+            // It fails only if the disk is no longer open.
+            if self.save_history().await.is_err() || self.state.lock().tracker.finish_saving() {
                 return self.history_saved.notify_one();
             }
         }
@@ -58,7 +44,7 @@ impl Disk {
         loop {
             tokio::time::sleep(delay).await;
             let permit = prefetcher.rewrites.acquire().await;
-            if !prefetcher.is_idle() || self.tracker.lock().history.is_stale() {
+            if !prefetcher.is_idle() || self.state.lock().tracker.history.is_stale() {
                 continue;
             }
             match self.rewrite_scattered_chunks().await {
@@ -73,7 +59,7 @@ impl Disk {
 
     /// Returns the number of rewritten chunks. An ancestor's frames stay where its other forks find them cached.
     async fn rewrite_scattered_chunks(&self) -> Result<usize> {
-        let history = self.tracker.lock().history.merge_histories();
+        let history = self.state.lock().tracker.history.merge_histories();
         let entries = history.entries.iter().take(self.services.prefetcher.limits.replayed_chunk_count);
         let mut views = self.resolve_chunks(entries.map(|entry| entry.chunk).collect()).await?;
         views.retain(|view| view.fragments.iter().all(|fragment| fragment.location.pack.disk_id == self.id));
@@ -92,8 +78,9 @@ impl Disk {
         Ok(chunks.len())
     }
 
-    fn take_history_page(&self) -> Vec<u8> {
-        let page = self.tracker.lock().history.take_history().encode();
+    pub(super) fn take_history_page(&self) -> Vec<u8> {
+        let history = self.state.lock().tracker.history.take_history();
+        let page = history.encode();
         self.services.counters.history_count.fetch_add(1, Relaxed);
         self.services.counters.history_bytes.fetch_add(page.len() as u64, Relaxed);
         page
@@ -101,9 +88,9 @@ impl Disk {
 
     /// Returns the page that the checkpoint of a sleep should store, if any.
     pub(super) fn take_final_history(&self) -> Option<Vec<u8>> {
-        let has_pack = self.state.lock().layers.has_committed_changes();
         let is_useful = {
-            let history = &self.tracker.lock().history;
+            let state = self.state.lock();
+            let (history, has_pack) = (&state.tracker.history, state.layers.has_committed_changes());
             history.is_stale() || (has_pack && history.is_representative())
         };
         is_useful.then(|| self.take_history_page())

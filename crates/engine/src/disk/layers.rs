@@ -124,8 +124,19 @@ impl Layers {
         }
     }
 
+    fn assert_invariants(&self) {
+        let cut_count = self.queue.iter().filter(|entry| matches!(entry, QueueEntry::Cut)).count() as u64;
+        assert_eq!(self.generation, self.committed_generation + cut_count, "each uncommitted generation has one cut");
+        let uploading_packs = self.queue.iter().filter_map(|entry| match entry {
+            QueueEntry::Uploading(pack, _) => Some(pack),
+            _ => None,
+        });
+        assert!(uploading_packs.is_sorted_by(|older, newer| older < newer), "queued packs are not in write order");
+    }
+
     /// Must follow every change of a layer other than `open`.
     fn update_totals(&mut self) {
+        self.assert_invariants();
         let last_cut = self.queue.iter().rev().position(|entry| matches!(entry, QueueEntry::Cut));
         // Without a queued cut, `staged` is unflushed too.
         let unflushed_layer_count = last_cut.unwrap_or(self.queue.len() + 1);
@@ -140,6 +151,11 @@ impl Layers {
         }
         self.totals = totals;
         self.update_charge();
+    }
+
+    /// Returns whether the next checkpoint would include every completed write.
+    pub fn is_fully_committed(&self) -> bool {
+        self.open.is_empty() && self.queue.is_empty() && self.staged.is_empty()
     }
 
     pub fn has_committed_changes(&self) -> bool {
@@ -181,9 +197,8 @@ impl Layers {
 
     pub fn finish_upload(&mut self, pack: PackPosition, stored: Layer) {
         let is_upload = |entry: &&mut QueueEntry| matches!(entry, QueueEntry::Uploading(other, _) if *other == pack);
-        if let Some(entry) = self.queue.iter_mut().find(is_upload) {
-            *entry = QueueEntry::Ready(stored);
-        }
+        assert_eq!(stored.get_memory_bytes(), 0, "the layer of pack {pack:?} still has blocks in memory");
+        *self.queue.iter_mut().find(is_upload).expect("begin_upload queued the pack") = QueueEntry::Ready(stored);
         self.update_totals();
     }
 
@@ -201,6 +216,8 @@ impl Layers {
                 self.staged.apply_layer(layer);
             } else {
                 self.committed_generation += 1;
+                // A checkpoint is skipped while `committed` is empty, so it would never publish an empty generation.
+                assert!(!self.staged.is_empty(), "generation {} has no changes", self.committed_generation);
                 publish(self.committed_generation, &self.staged);
                 self.committed.apply_layer(take(&mut self.staged));
             }
@@ -219,13 +236,13 @@ impl Layers {
 
     /// Ends a checkpoint whose manifest is now in use.
     pub fn release_frozen(&mut self) {
-        self.frozen = None;
+        self.frozen.take().expect("a checkpoint is running");
         self.update_totals();
     }
 
     /// Ends a checkpoint that failed.
     pub fn restore_frozen(&mut self) {
-        let mut restored = self.frozen.take().map(Arc::unwrap_or_clone).unwrap_or_default();
+        let mut restored = Arc::unwrap_or_clone(self.frozen.take().expect("a checkpoint is running"));
         restored.apply_layer(take(&mut self.committed));
         self.committed = restored;
         self.update_totals();

@@ -1,36 +1,44 @@
 //! A disk that is awake on this host.
+//!
+//! [`Disk`] serves guest I/O under one lock, which is never held across an `await`. Whatever involves the head is a
+//! request to the disk's [`Checkpointer`].
 
-mod checkpoint;
+mod checkpointer;
 mod compaction;
-mod edit;
 mod flush;
 mod history;
 mod info;
 mod layers;
 mod prefetch;
 mod read;
-mod reattach;
 mod registry;
+mod requests;
+mod state;
 mod write;
+mod writeback;
 
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
-use tokio::sync::{Mutex as AsyncMutex, Notify};
+use tokio::sync::{Notify, mpsc};
 use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
 use wakedisk_block::{BlockDevice, BlockError, Extent, MAX_PAYLOAD_SIZE, check_range};
 use wakedisk_format::{AttachmentId, DiskId, DiskKey, DiskName, PackId, PackPosition, RecordId};
 use wakedisk_store::{Class, Environment, Requester, Store};
 
+use self::checkpointer::Checkpointer;
 pub(crate) use self::compaction::PendingRewrite;
-pub(crate) use self::edit::HeadEdit;
 pub use self::info::DiskInfo;
 use self::layers::Layers;
 pub(crate) use self::registry::OpenDisks;
-use self::write::PartialWrite;
+pub(crate) use self::requests::HeadEdit;
+use self::state::{CloseCause, Phase, State};
+pub(crate) use self::writeback::run_writeback;
 use crate::bucket::{ContentVersion, HeadStore, StoredHead};
 use crate::config::EngineConfig;
 use crate::error::{EngineError, Result};
@@ -72,29 +80,6 @@ pub(crate) struct DiskServices {
     pub recoverer: Arc<Recoverer>,
 }
 
-struct State {
-    layers: Layers,
-    manifest: Arc<Manifest>,
-    /// The log that the head names.
-    log: Arc<Log>,
-    checkpoint_generation: u64,
-    /// When the oldest generation that no checkpoint has been requested for was committed.
-    uncheckpointed_since: Option<Instant>,
-    /// Its epoch is the disk's current epoch.
-    next_pack: PackPosition,
-    partial_write: Option<PartialWrite>,
-    /// Once set, new requests are refused.
-    close_reason: Option<String>,
-}
-
-impl State {
-    fn allocate_pack(&mut self) -> PackPosition {
-        let pack = self.next_pack;
-        self.next_pack.sequence += 1;
-        pack
-    }
-}
-
 pub struct Disk {
     this: Weak<Disk>,
     services: Arc<DiskServices>,
@@ -104,19 +89,15 @@ pub struct Disk {
     created_at: u64,
     opened_at: Instant,
     size: AtomicU64,
-    is_fenced: AtomicBool,
     state: Mutex<State>,
-    /// The last version that this host wrote. Locked for the whole of a checkpoint.
-    head: AsyncMutex<StoredHead>,
-    /// Serializes the writes that have to read part of a block first.
-    partial_write_lock: AsyncMutex<()>,
     memory: Arc<MemoryAccount>,
-    tracker: Mutex<ReadTracker>,
     progress: Arc<Progress>,
-    checkpoint_requested: Notify,
+    /// The queue of the disk's checkpointer.
+    requests: mpsc::UnboundedSender<checkpointer::Request>,
     generation_committed: Notify,
     history_saved: Notify,
-    rewrites: Mutex<compaction::Rewrites>,
+    /// Signals the change to [`Phase::Closed`].
+    closed: CancellationToken,
 }
 
 impl Disk {
@@ -131,6 +112,7 @@ impl Disk {
         let progress = Arc::new(Progress::new(head.epoch, head.generation));
         let id = RecordId { disk_id: head.id, epoch: head.epoch, generation: head.generation };
         log.add_disk(stored.key.clone(), id, progress.clone());
+        let (requests, request_receiver) = mpsc::unbounded_channel();
         let disk = Arc::new_cyclic(|this| Self {
             this: this.clone(),
             key: stored.key.clone(),
@@ -139,29 +121,28 @@ impl Disk {
             created_at: head.created_at,
             opened_at: Instant::now(),
             size: AtomicU64::new(head.size),
-            is_fenced: AtomicBool::new(false),
             state: Mutex::new(State {
+                phase: Phase::Open,
                 layers: Layers::new(head.generation),
                 manifest,
                 log,
                 uncheckpointed_since: None,
                 checkpoint_generation: head.generation,
                 next_pack: PackPosition { epoch: head.epoch, sequence: 0 },
-                partial_write: None,
-                close_reason: None,
+                is_checkpoint_queued: false,
+                watched_blocks: BTreeMap::new(),
+                tracker: ReadTracker::new(services.prefetcher.limits),
             }),
-            head: AsyncMutex::new(stored.clone()),
-            partial_write_lock: AsyncMutex::new(()),
             memory: MemoryAccount::new(services.memory.clone()),
-            tracker: Mutex::new(ReadTracker::new(services.prefetcher.limits)),
             progress,
-            checkpoint_requested: Notify::new(),
+            requests,
             generation_committed: Notify::new(),
             history_saved: Notify::new(),
-            rewrites: Mutex::default(),
-            services,
+            closed: CancellationToken::new(),
+            services: services.clone(),
         });
-        disk.services.supervisor.spawn_task("disk checkpointer", disk.clone().run_background_work());
+        let checkpointer = Checkpointer::new(services, disk.clone(), stored);
+        disk.services.supervisor.spawn_task("disk checkpointer", checkpointer.serve_requests(request_receiver));
         disk
     }
 
@@ -177,13 +158,17 @@ impl Disk {
         self.attachment_id
     }
 
+    pub(crate) fn key(&self) -> &DiskKey {
+        &self.key
+    }
+
     pub(crate) fn get_info(&self) -> DiskInfo {
         let state = self.state.lock();
         DiskInfo {
             name: self.name().clone(),
             id: self.id.to_string(),
             size: self.size(),
-            epoch: state.next_pack.epoch,
+            epoch: state.epoch(),
             generation: state.checkpoint_generation,
             holder: Some(state.log.get_holder().into()),
             content_version: None,
@@ -203,7 +188,7 @@ impl Disk {
         let durable_generation = self.progress.get_durable_generation();
         let (health, reader) = (self.services.store.health(), self.get_requester(Class::DemandRead));
         let stall_reason = match health.get_stall_cause() {
-            _ if state.close_reason.is_some() => None,
+            _ if state.phase != Phase::Open => None,
             _ if state.log.is_sealed() => Some("this host's log was sealed; the disk is being re-attached".to_owned()),
             Some(error) if !self.memory.has_capacity() => Some(format!("writes wait for memory: {error}")),
             None if !self.memory.has_capacity() => Some("writes wait for uploads to free memory".to_owned()),
@@ -213,23 +198,44 @@ impl Disk {
                 .map(|failure| format!("reads wait: {failure}")),
         };
         DiskStatus {
-            epoch: state.next_pack.epoch,
+            epoch: state.epoch(),
             generation: state.layers.generation,
             durable_generation,
             checkpoint_generation: state.checkpoint_generation,
             dirty_bytes: self.memory.get_used_bytes(),
             stall_reason,
-            failure: state.close_reason.clone(),
+            failure: state.phase.describe_failure(self.name()),
         }
     }
 
     /// Waits until the disk is asleep or lost to another host, and returns the reason.
     pub async fn wait_until_closed(&self) -> String {
-        self.progress.wait_until_closed().await
+        self.closed.cancelled().await;
+        self.get_close_error().to_string()
     }
 
     pub(crate) fn is_closed(&self) -> bool {
-        self.progress.is_closed()
+        self.closed.is_cancelled()
+    }
+
+    /// Returns whether the disk was closed because another host had opened or changed it.
+    pub fn is_fenced(&self) -> bool {
+        self.state.lock().phase == Phase::Closed(CloseCause::Fenced)
+    }
+
+    /// Fails if the disk is closed while `future` is pending.
+    async fn run_until_closed<T>(&self, future: impl Future<Output = T>) -> Result<T> {
+        tokio::select! {
+            biased;
+            output = future => Ok(output),
+            reason = self.wait_until_closed() => Err(EngineError::Fenced(reason)),
+        }
+    }
+
+    /// Returns why the checkpointer has ended. Only the engine's shutdown ends it while the disk is open.
+    fn get_close_error(&self) -> EngineError {
+        let failure = self.state.lock().phase.describe_failure(self.name());
+        EngineError::Fenced(failure.unwrap_or_else(|| format!("the host of disk {} has shut down", self.name())))
     }
 
     fn to_arc(&self) -> Arc<Self> {
@@ -246,58 +252,9 @@ impl Disk {
 
     fn lock_open_state(&self) -> Result<MutexGuard<'_, State>> {
         let state = self.state.lock();
-        match &state.close_reason {
-            Some(reason) => Err(EngineError::Fenced(reason.clone())),
+        match state.phase.describe_failure(self.name()) {
+            Some(reason) => Err(EngineError::Fenced(reason)),
             None => Ok(state),
-        }
-    }
-
-    /// Fails every waiting and future request, and discards whatever is not durable.
-    fn close(&self, reason: String) -> EngineError {
-        let discarded = {
-            let mut state = self.state.lock();
-            state.close_reason = Some(reason.clone());
-            self.progress.close(reason.clone());
-            state.log.remove_disk(self.id, state.next_pack.epoch);
-            let empty_layers = Layers::new(state.layers.generation);
-            std::mem::replace(&mut state.layers, empty_layers)
-        };
-        drop(discarded);
-        self.services.packs.fetcher.cache().release_owner(self.id.into());
-        EngineError::Fenced(reason)
-    }
-
-    /// Closes the disk although its head may still name the log. Its records must not be truncated then, so the log
-    /// is abandoned and left to recovery, which keeps them.
-    fn close_as_damaged(&self, error: &EngineError) -> EngineError {
-        tracing::error!(disk = %self.name(), %error, "closing disk");
-        let log = self.state.lock().log.clone();
-        log.mark_sealed();
-        self.close(error.to_string())
-    }
-
-    /// Returns whether the disk was closed because another host had opened or changed it.
-    pub fn is_fenced(&self) -> bool {
-        self.is_fenced.load(Relaxed)
-    }
-
-    /// Closes the disk because another host has it.
-    fn close_as_fenced(&self) -> EngineError {
-        self.is_fenced.store(true, Relaxed);
-        self.services.counters.fenced_disk_count.fetch_add(1, Relaxed);
-        tracing::warn!(disk = %self.name(), "disk was taken over");
-        self.close(format!("disk {} was opened or changed by another host", self.name()))
-    }
-
-    async fn run_background_work(self: Arc<Self>) {
-        while !self.is_closed() {
-            let log = self.state.lock().log.clone();
-            tokio::select! {
-                biased;
-                _ = self.wait_until_closed() => {}
-                () = log.wait_until_sealed() => drop(self.leave_sealed_log().await),
-                () = self.checkpoint_requested.notified() => self.run_requested_checkpoint().await,
-            }
         }
     }
 

@@ -22,25 +22,25 @@ impl Disk {
         self.spawn_until_closed(async move |disk| {
             let _guard = guard;
             if let Ok(history) = history.await {
-                disk.tracker.lock().set_history(history);
+                disk.state.lock().tracker.set_history(history);
             }
             disk.keep_history_contiguous().await;
         });
     }
 
-    fn spawn_until_closed<F: Future + Send + 'static>(&self, create_task: impl FnOnce(Arc<Self>) -> F) {
-        let (task, progress) = (create_task(self.to_arc()), self.progress.clone());
+    fn spawn_until_closed<F: Future<Output = ()> + Send + 'static>(&self, create_task: impl FnOnce(Arc<Self>) -> F) {
+        let (task, disk) = (create_task(self.to_arc()), self.to_arc());
         self.services.supervisor.spawn_task("disk prefetch", async move {
             tokio::select! {
                 biased;
-                _ = progress.wait_until_closed() => {}
-                _ = task => {}
+                _ = disk.wait_until_closed() => {}
+                () = task => {}
             }
         });
     }
 
     pub(super) fn record_read(&self, blocks: &Range<u64>) {
-        let hints = self.tracker.lock().record_read(blocks, self.services.prefetcher.get_congestion());
+        let hints = self.state.lock().tracker.record_read(blocks, self.services.prefetcher.get_congestion());
         hints.into_iter().for_each(|hint| self.apply_hint(hint));
     }
 
@@ -52,13 +52,15 @@ impl Disk {
         let mut missing = views.iter().filter(is_missing);
         if let Some(first) = missing.next() {
             let chunk_count = 1 + missing.count();
-            let hints = self.tracker.lock().record_miss(first.chunk, chunk_count, congestion);
+            let hints = self.state.lock().tracker.record_miss(first.chunk, chunk_count, congestion);
             hints.into_iter().for_each(|hint| self.apply_hint(hint));
         }
         let is_uncached =
             |view: &&ChunkView| view.fragments.iter().any(|fragment| !fetcher.is_cached(fragment.location));
         match views.iter().find(is_uncached) {
-            Some(view) if self.tracker.lock().choose_radius(congestion) > Some(0) => self.find_neighbors(view.chunk),
+            Some(view) if self.state.lock().tracker.choose_radius(congestion) > Some(0) => {
+                self.find_neighbors(view.chunk)
+            }
             _ => Vec::new(),
         }
     }
@@ -83,7 +85,7 @@ impl Disk {
             Hint::ReadAround(regions) => self.spawn_until_closed(async move |disk| {
                 let chunks = regions.iter().flat_map(|region| region * REGION_CHUNKS..(region + 1) * REGION_CHUNKS);
                 if let Ok(plan) = disk.plan_prefetch(chunks.collect(), Purpose::ReadAround).await {
-                    disk.tracker.lock().refund_credit(regions.len(), plan.get_byte_count());
+                    disk.state.lock().tracker.refund_credit(regions.len(), plan.get_byte_count());
                     plan.send_requests().await;
                 }
             }),
@@ -100,10 +102,10 @@ impl Disk {
                     fragments.into_iter(),
                     Purpose::ReadAround,
                 );
-                disk.tracker.lock().refund_credit(region_count, plan.get_byte_count());
+                disk.state.lock().tracker.refund_credit(region_count, plan.get_byte_count());
                 plan.send_requests().await;
             }),
-            Hint::SaveHistory => self.services.supervisor.spawn_task("disk prefetch", self.to_arc().save_history()),
+            Hint::SaveHistory => self.spawn_until_closed(async |disk| disk.save_stale_history().await),
         }
     }
 

@@ -75,7 +75,7 @@ impl Disk {
             }
             match result {
                 // GC may have deleted a pack that a newer manifest of this holder no longer needs.
-                Err(EngineError::Damaged(_)) if self.is_manifest_superseded(manifest.clone()).await? => {}
+                Err(EngineError::Damaged(_)) if self.refresh_manifest(manifest.clone()).await? => {}
                 result => return result,
             }
         }
@@ -106,7 +106,7 @@ impl Disk {
                 .resolve_allocations(&self.services.packs.pages, requester, chunks.start, &mut allocations)
                 .await
             {
-                Err(EngineError::Damaged(_)) if self.is_manifest_superseded(manifest.clone()).await? => {}
+                Err(EngineError::Damaged(_)) if self.refresh_manifest(manifest.clone()).await? => {}
                 result => return result.map(|()| allocations),
             }
         }

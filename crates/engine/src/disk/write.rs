@@ -9,8 +9,9 @@ use wakedisk_block::{BLOCK_BYTES, BlockError};
 use wakedisk_format::{BLOCK_SIZE, CHUNK_SIZE, PackPosition};
 use wakedisk_store::Class;
 
+use super::Disk;
 use super::read::get_block_range;
-use super::{Disk, State};
+use super::state::State;
 use crate::error::{EngineError, Result};
 use crate::packs::layer::Layer;
 use crate::packs::writer::PackWriter;
@@ -22,10 +23,47 @@ enum Change {
 
 type Changes = SmallVec<[Change; 4]>;
 
-/// The blocks that a partial write has read and is about to replace.
-pub(super) struct PartialWrite {
-    blocks: SmallVec<[u64; 2]>,
-    is_overwritten: bool,
+#[derive(Default)]
+pub(super) struct WatchedBlock {
+    watcher_count: usize,
+    /// The writes to the block since `watcher_count` was last zero.
+    write_count: u64,
+}
+
+/// Optimistic concurrency control for a read-modify-write: detects whether another request has written to `blocks`.
+struct BlockWatch<'a> {
+    disk: &'a Disk,
+    blocks: &'a [u64],
+    initial_write_count: u64,
+}
+
+impl<'a> BlockWatch<'a> {
+    fn new(disk: &'a Disk, blocks: &'a [u64]) -> Self {
+        let mut state = disk.state.lock();
+        blocks.iter().for_each(|block| state.watched_blocks.entry(*block).or_default().watcher_count += 1);
+        Self { disk, blocks, initial_write_count: Self::count_writes(&state, blocks) }
+    }
+
+    fn count_writes(state: &State, blocks: &[u64]) -> u64 {
+        blocks.iter().map(|block| state.watched_blocks[block].write_count).sum()
+    }
+
+    fn has_conflict(&self, state: &State) -> bool {
+        Self::count_writes(state, self.blocks) != self.initial_write_count
+    }
+}
+
+impl Drop for BlockWatch<'_> {
+    fn drop(&mut self) {
+        let mut state = self.disk.state.lock();
+        for block in self.blocks {
+            let watched = state.watched_blocks.get_mut(block).expect("watcher_count includes this watch");
+            watched.watcher_count -= 1;
+            if watched.watcher_count == 0 {
+                state.watched_blocks.remove(block);
+            }
+        }
+    }
 }
 
 impl Disk {
@@ -59,9 +97,7 @@ impl Disk {
                 }
             }
         })?;
-        if let Some(partial_write) = &mut state.partial_write {
-            partial_write.is_overwritten |= partial_write.blocks.iter().any(|block| blocks.contains(block));
-        }
+        state.watched_blocks.range_mut(blocks).for_each(|(_, watched)| watched.write_count += 1);
         if state.layers.open.get_memory_bytes() >= self.services.config.pack_size {
             self.start_upload(state);
         }
@@ -83,11 +119,7 @@ impl Disk {
         if self.memory.has_capacity() {
             return Ok(());
         }
-        tokio::select! {
-            biased;
-            reason = self.wait_until_closed() => Err(EngineError::Fenced(reason)),
-            () = self.memory.wait_for_capacity() => Ok(()),
-        }
+        self.run_until_closed(self.memory.wait_for_capacity()).await
     }
 
     /// Writes `data`, or zeros for `None`, to `bytes`.
@@ -107,9 +139,11 @@ impl Disk {
             data.map(|data| &data[(range.start - bytes.start) as usize..(range.end - bytes.start) as usize])
         };
 
-        let _guard = if partial_blocks.is_empty() { None } else { Some(self.partial_write_lock.lock().await) };
+        // An attempt is repeated only if another write has succeeded, after which its read is served from memory.
         loop {
-            let old_blocks = self.read_partial_blocks(&partial_blocks).await?;
+            let watch = (!partial_blocks.is_empty()).then(|| BlockWatch::new(self, &partial_blocks));
+            let reads = partial_blocks.iter().map(|block| self.read_bytes(block * BLOCK_BYTES, BLOCK_SIZE));
+            let old_blocks = futures::future::try_join_all(reads).await?;
             self.wait_for_memory().await?;
             let mut changes = Changes::new();
             for (block, old_data) in partial_blocks.iter().zip(old_blocks) {
@@ -130,26 +164,17 @@ impl Disk {
                 }
             }
             let mut state = self.lock_open_state()?;
-            if partial_blocks.is_empty() || state.partial_write.take().is_some_and(|write| !write.is_overwritten) {
+            if watch.as_ref().is_none_or(|watch| !watch.has_conflict(&state)) {
                 return self.apply_changes(&mut state, blocks, changes);
             }
         }
-    }
-
-    /// Reads `blocks`, and from now on notes whether another request overwrites them.
-    async fn read_partial_blocks(&self, blocks: &[u64]) -> Result<Vec<Bytes>, EngineError> {
-        if blocks.is_empty() {
-            return Ok(Vec::new());
-        }
-        self.lock_open_state()?.partial_write = Some(PartialWrite { blocks: blocks.into(), is_overwritten: false });
-        futures::future::try_join_all(blocks.iter().map(|block| self.read_bytes(block * BLOCK_BYTES, BLOCK_SIZE))).await
     }
 
     /// Starts uploading the open layer as a pack. Nothing references the pack until a flush.
     pub(super) fn start_upload(&self, state: &mut State) {
         let pack = state.allocate_pack();
         let layer = state.layers.begin_upload(pack);
-        self.services.supervisor.spawn_task("disk write", self.to_arc().upload_layer(pack, layer));
+        self.services.supervisor.spawn_task("pack upload", self.to_arc().upload_layer(pack, layer));
     }
 
     async fn upload_layer(self: Arc<Self>, pack: PackPosition, layer: Arc<Layer>) {
@@ -158,8 +183,10 @@ impl Disk {
         let fragments = writer.upload_blocks(self.get_pack_id(pack), layer.iter_blocks().collect()).await;
         let stored = layer.with_stored_blocks(fragments);
         let mut state = self.state.lock();
-        state.layers.finish_upload(pack, stored);
-        self.publish_generations(state);
+        if !state.phase.is_closed() {
+            state.layers.finish_upload(pack, stored);
+            self.publish_generations(state);
+        }
     }
 
     /// Returns the bytes that running uploads will free, and the bytes that [`Self::release_memory`] would.

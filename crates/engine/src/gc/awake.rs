@@ -55,19 +55,20 @@ pub(crate) async fn run_awake_collection(collector: Arc<Collector>, disk: Arc<Di
     tokio::select! {
         biased;
         _ = disk.wait_until_closed() => {}
-        () = state.run() => {}
+        _ = state.collect_periodically() => {}
     }
     collector.packs.inventories.lock().remove(&disk.id());
 }
 
 impl AwakeCollection<'_> {
-    async fn run(&mut self) {
+    /// Ends only by failing, once the disk is closed.
+    async fn collect_periodically(&mut self) -> Result<()> {
         let collector = self.collection.collector;
         let config = &collector.config.gc;
-        let (mut collected_etag, mut collected_at) = (self.disk.get_head().await.etag, Instant::now());
+        let (mut collected_etag, mut collected_at) = (self.disk.get_head().await?.etag, Instant::now());
         loop {
             tokio::time::sleep(collector.environment.add_jitter(config.awake_interval)).await;
-            let stored = self.disk.get_head().await;
+            let stored = self.disk.get_head().await?;
             if stored.etag == collected_etag && collected_at.elapsed() < config.pass_interval {
                 continue;
             }
@@ -75,12 +76,19 @@ impl AwakeCollection<'_> {
             let mut head = stored.head;
             if let Err(error @ EngineError::Damaged(_)) = self.collect_head(&mut head).await
                 // The pages of a head version that has been replaced are garbage, so their absence is no damage.
-                && self.disk.is_head_current(&head).await
+                && self.is_head_current(&head).await
             {
                 self.collection.report_error(&stored.key, &error);
                 tokio::time::sleep(config.pass_interval).await;
             }
         }
+    }
+
+    /// Returns whether `head` is still the version in the store.
+    async fn is_head_current(&self, head: &Head) -> bool {
+        let current =
+            self.collection.collector.heads.read_existing_head(self.collection.get_requester(), self.disk.key()).await;
+        current.ok().is_none_or(|current| current.head == *head)
     }
 
     /// Keeps `head` at the newest version that it works from.
@@ -112,22 +120,20 @@ impl AwakeCollection<'_> {
         let mut plan = collection.plan_compaction(head, victims).await?;
         // The copies take space until they are published, so they are made just before a checkpoint that is due anyway.
         // Freeing several packs is worth a checkpoint of its own.
-        let is_urgent = freed_bytes > 2 * collector.config.pack_size;
-        let mut deferral = if is_urgent { None } else { self.disk.defer_next_checkpoint().await };
+        if freed_bytes <= 2 * collector.config.pack_size {
+            self.disk.defer_next_checkpoint().await?;
+        }
         loop {
             let steps: Vec<_> =
                 (0..CONCURRENT_STEP_COUNT).map_while(|_| plan.take_step(collector.config.pack_size)).collect();
             if steps.is_empty() {
                 return Ok(());
             }
-            *head = self.disk.get_head().await.head;
+            *head = self.disk.get_head().await?.head;
             let uploads: Vec<_> = steps.iter().map(|victims| self.upload_step(&head.manifest, victims)).collect();
             let rewrites = try_join_all(uploads).await?;
-            if let Some(deferral) = deferral.take() {
-                _ = deferral.send(());
-            }
-            self.disk.publish_rewrites(rewrites).await;
-            *head = self.disk.get_head().await.head;
+            self.disk.publish_rewrites(rewrites).await?;
+            *head = self.disk.get_head().await?.head;
             self.queue_garbage(head).await?;
         }
     }

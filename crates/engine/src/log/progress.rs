@@ -3,9 +3,6 @@
 use std::collections::BTreeSet;
 
 use tokio::sync::watch;
-use tokio_util::sync::CancellationToken;
-
-use crate::error::{EngineError, Result};
 
 struct ProgressState {
     epoch: u64,
@@ -13,7 +10,6 @@ struct ProgressState {
     durable_generation: u64,
     /// Later generations of `epoch` that have landed ahead of an ancestor.
     landed_generations: BTreeSet<u64>,
-    close_reason: Option<String>,
 }
 
 impl ProgressState {
@@ -28,27 +24,17 @@ impl ProgressState {
 
 pub(crate) struct Progress {
     state: watch::Sender<ProgressState>,
-    /// Separate from `state`, so that a flush does not wake the disk's background tasks.
-    closed: CancellationToken,
 }
 
 impl Progress {
     pub fn new(epoch: u64, durable_generation: u64) -> Self {
         let landed_generations = BTreeSet::new();
-        let state = ProgressState { epoch, durable_generation, landed_generations, close_reason: None };
-        Self { state: watch::Sender::new(state), closed: CancellationToken::new() }
+        let state = ProgressState { epoch, durable_generation, landed_generations };
+        Self { state: watch::Sender::new(state) }
     }
 
     pub fn get_durable_generation(&self) -> u64 {
         self.state.borrow().durable_generation
-    }
-
-    pub fn get_close_reason(&self) -> Option<String> {
-        self.state.borrow().close_reason.clone()
-    }
-
-    pub fn is_closed(&self) -> bool {
-        self.state.borrow().close_reason.is_some()
     }
 
     /// Records that the head has `generation`.
@@ -78,32 +64,15 @@ impl Progress {
         });
     }
 
-    pub fn close(&self, reason: String) {
-        self.state.send_modify(|state| state.close_reason = state.close_reason.take().or(Some(reason)));
-        self.closed.cancel();
+    async fn wait_until(&self, is_reached: impl Fn(&ProgressState) -> bool) {
+        drop(self.state.subscribe().wait_for(is_reached).await.expect("self holds the sender"));
     }
 
-    /// Waits until `is_reached`. Fails if the disk is closed first.
-    async fn wait_until(&self, is_reached: impl Fn(&ProgressState) -> bool) -> Result<()> {
-        let mut receiver = self.state.subscribe();
-        let state = receiver.wait_for(|state| is_reached(state) || state.close_reason.is_some()).await;
-        let state = state.expect("self holds the sender");
-        match &state.close_reason {
-            Some(reason) if !is_reached(&state) => Err(EngineError::Fenced(reason.clone())),
-            _ => Ok(()),
-        }
+    pub async fn wait_until_durable(&self, generation: u64) {
+        self.wait_until(|state| state.durable_generation >= generation).await;
     }
 
-    pub async fn wait_until_durable(&self, generation: u64) -> Result<()> {
-        self.wait_until(|state| state.durable_generation >= generation).await
-    }
-
-    pub async fn wait_for_epoch_after(&self, epoch: u64) -> Result<()> {
-        self.wait_until(|state| state.epoch > epoch).await
-    }
-
-    pub async fn wait_until_closed(&self) -> String {
-        self.closed.cancelled().await;
-        self.wait_until(|_| false).await.expect_err("only closing ends the wait").to_string()
+    pub async fn wait_for_epoch_after(&self, epoch: u64) {
+        self.wait_until(|state| state.epoch > epoch).await;
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use crate::disk::{Disk, DiskServices, OpenDisks};
+use super::{Disk, DiskServices, OpenDisks};
 use crate::util::rate_meter::RateMeter;
 
 const TICK: Duration = Duration::from_millis(100);

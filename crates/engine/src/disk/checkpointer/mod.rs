@@ -1,0 +1,207 @@
+//! The one task that owns an awake disk's head.
+//!
+//! It serves [`Request`]s one at a time, in order, each to completion whether or not its sender still waits. Only it
+//! swaps the head, freezes layers, replaces the disk's manifest, log or epoch, and closes the disk.
+
+mod checkpoint;
+mod reattach;
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use futures::future::OptionFuture;
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::{Instant, sleep_until};
+use wakedisk_format::{Head, PackPosition};
+use wakedisk_store::Class;
+
+use self::checkpoint::CheckpointExtras;
+use super::compaction::PendingRewrite;
+use super::layers::Layers;
+use super::requests::HeadEdit;
+use super::state::{CloseCause, Phase};
+use super::{Disk, DiskServices};
+use crate::bucket::StoredHead;
+use crate::error::{EngineError, Result};
+use crate::packs::manifest::Manifest;
+use crate::packs::rewrite::select_unchanged;
+
+/// The longest that a due checkpoint waits for compaction to upload its packs.
+const MAX_CHECKPOINT_DELAY: Duration = Duration::from_secs(3);
+
+/// Dropped without a value if the disk is closed before its request is served.
+pub(super) type Reply<T> = oneshot::Sender<Result<T>>;
+
+pub(super) enum Request {
+    /// Publishes the committed generations, if there are any.
+    Checkpoint,
+    /// A checkpoint that is due by age, and that `DeferCheckpoint` may therefore delay.
+    DueCheckpoint,
+    /// Replies at the next background checkpoint. A `DueCheckpoint` then waits for `PublishRewrites`.
+    DeferCheckpoint(Reply<()>),
+    PublishRewrites(Vec<PendingRewrite>, Reply<()>),
+    SaveHistory(Reply<()>),
+    GetHead(Reply<StoredHead>),
+    EditHead(Class, Box<dyn HeadEdit>, Reply<StoredHead>),
+    /// Re-attaches the disk if its head has changed. Replies whether the disk's manifest differs from the given one.
+    RefreshManifest(Arc<Manifest>, Reply<bool>),
+    /// Publishes the last checkpoint of a disk in [`Phase::Closing`], and closes it.
+    Release(Reply<StoredHead>),
+}
+
+pub(super) struct Checkpointer {
+    services: Arc<DiskServices>,
+    disk: Arc<Disk>,
+    /// The last version of the head that this host wrote.
+    stored: StoredHead,
+    /// The pending [`Request::DeferCheckpoint`].
+    deferral: Option<Reply<()>>,
+    /// When a deferred checkpoint starts without its rewrites.
+    deferral_deadline: Option<Instant>,
+}
+
+impl Checkpointer {
+    pub fn new(services: Arc<DiskServices>, disk: Arc<Disk>, stored: StoredHead) -> Self {
+        Self { services, disk, stored, deferral: None, deferral_deadline: None }
+    }
+
+    /// Returns once it has closed the disk.
+    pub async fn serve_requests(mut self, mut requests: mpsc::UnboundedReceiver<Request>) {
+        while !self.disk.is_closed() {
+            let log = self.disk.state.lock().log.clone();
+            let deferral_timer = OptionFuture::from(self.deferral_deadline.map(sleep_until));
+            tokio::select! {
+                biased;
+                // Every error closes the disk, which reports it.
+                () = log.wait_until_sealed() => drop(self.leave_sealed_log(&log).await),
+                Some(()) = deferral_timer => drop(self.write_background_checkpoint(Vec::new()).await),
+                Some(request) = requests.recv() => self.serve_request(request).await,
+            }
+        }
+    }
+
+    async fn serve_request(&mut self, request: Request) {
+        match request {
+            Request::Checkpoint => {
+                self.disk.state.lock().is_checkpoint_queued = false;
+                drop(self.write_background_checkpoint(Vec::new()).await);
+            }
+            Request::DueCheckpoint => {
+                if self.complete_deferral() {
+                    self.deferral_deadline.get_or_insert(Instant::now() + MAX_CHECKPOINT_DELAY);
+                } else {
+                    self.disk.request_checkpoint();
+                }
+            }
+            Request::DeferCheckpoint(reply) => self.deferral = Some(reply),
+            Request::PublishRewrites(rewrites, reply) => {
+                drop(reply.send(self.write_background_checkpoint(rewrites).await))
+            }
+            Request::SaveHistory(reply) => drop(reply.send(self.save_history().await)),
+            Request::GetHead(reply) => drop(reply.send(Ok(self.stored.clone()))),
+            Request::EditHead(class, edit, reply) => {
+                let result = self.write_checkpoint(class, CheckpointExtras::default(), &edit).await;
+                drop(reply.send(result.map(|()| self.stored.clone())));
+            }
+            Request::RefreshManifest(manifest, reply) => drop(reply.send(self.refresh_manifest(&manifest).await)),
+            Request::Release(reply) => drop(reply.send(self.release_head().await)),
+        }
+    }
+
+    /// Replies to the pending [`Request::DeferCheckpoint`]. Returns whether its sender was waiting.
+    fn complete_deferral(&mut self) -> bool {
+        self.deferral.take().is_some_and(|reply| reply.send(Ok(())).is_ok())
+    }
+
+    async fn write_background_checkpoint(&mut self, rewrites: Vec<PendingRewrite>) -> Result<()> {
+        self.complete_deferral();
+        self.deferral_deadline = None;
+        let extras = self.merge_rewrites(rewrites).await;
+        if extras.is_none() && !self.disk.state.lock().layers.has_committed_changes() {
+            return Ok(());
+        }
+        self.write_checkpoint(Class::Checkpoint, extras.unwrap_or_default(), &|_| Ok(())).await
+    }
+
+    /// Returns the moved data that has not been overwritten since it was copied. The reservations of its packs end
+    /// here, so the next checkpoint, which may raise the watermark above them, must publish the result.
+    async fn merge_rewrites(&self, rewrites: Vec<PendingRewrite>) -> Option<CheckpointExtras> {
+        let (manifest, requester) =
+            (self.disk.state.lock().manifest.clone(), self.disk.get_requester(Class::Checkpoint));
+        let mut extras: Option<CheckpointExtras> = None;
+        for PendingRewrite { moved, leaves, history, .. } in rewrites {
+            match select_unchanged(&self.services.packs.pages, requester, &manifest, moved).await {
+                Ok(layer) => {
+                    let extras = extras.get_or_insert_default();
+                    extras.rewritten_blocks.apply_layer(layer);
+                    extras.rewritten_leaves.extend(leaves);
+                    if let Some((_, page)) = history.filter(|(source, _)| manifest.reference.history == Some(*source)) {
+                        extras.history = Some(page);
+                    }
+                }
+                Err(error) => tracing::warn!(disk = %self.disk.name(), %error, "rewrite abandoned"),
+            }
+        }
+        extras
+    }
+
+    async fn save_history(&mut self) -> Result<()> {
+        drop(self.disk.lock_open_state()?);
+        let extras = CheckpointExtras { history: Some(self.disk.take_history_page()), ..CheckpointExtras::default() };
+        self.write_checkpoint(Class::Checkpoint, extras, &|_| Ok(())).await
+    }
+
+    async fn release_head(&mut self) -> Result<StoredHead> {
+        {
+            let state = self.disk.state.lock();
+            assert_eq!(state.phase, Phase::Closing, "a disk must refuse writes before its head is released");
+            assert!(state.layers.is_fully_committed(), "the last checkpoint must include every completed write");
+        }
+        let release = |head: &mut Head| {
+            head.holder = None;
+            head.is_resumable = true;
+            head.watermark = PackPosition { epoch: head.epoch + 1, sequence: 0 };
+            Ok(())
+        };
+        let extras = CheckpointExtras { history: self.disk.take_final_history(), ..CheckpointExtras::default() };
+        self.write_checkpoint(Class::Control, extras, &release).await?;
+        self.close_disk(CloseCause::Released);
+        Ok(self.stored.clone())
+    }
+
+    /// Discards whatever is not durable. Returns the error with which every waiting and future request fails.
+    fn close_disk(&self, cause: CloseCause) -> EngineError {
+        let disk = &self.disk;
+        match &cause {
+            CloseCause::Released => {}
+            CloseCause::Fenced => {
+                tracing::warn!(disk = %disk.name(), "disk was taken over");
+                self.services.counters.fenced_disk_count.fetch_add(1, Relaxed);
+            }
+            CloseCause::Damaged(error) => {
+                tracing::error!(disk = %disk.name(), %error, "closing disk");
+                // The head may still name the log, so the disk's records must not be truncated. Recovery keeps them.
+                let log = disk.state.lock().log.clone();
+                log.mark_sealed();
+            }
+        }
+        let discarded_layers = {
+            let mut state = disk.state.lock();
+            assert!(
+                !state.phase.is_closed(),
+                "disk {} is closed twice: {:?}, then {cause:?}",
+                disk.name(),
+                state.phase
+            );
+            state.phase = Phase::Closed(cause);
+            disk.closed.cancel();
+            state.log.remove_disk(disk.id, state.epoch());
+            let empty_layers = Layers::new(state.layers.generation);
+            std::mem::replace(&mut state.layers, empty_layers)
+        };
+        drop(discarded_layers);
+        self.services.packs.fetcher.cache().release_owner(disk.id.into());
+        disk.get_close_error()
+    }
+}

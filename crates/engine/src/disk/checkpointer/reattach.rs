@@ -1,0 +1,146 @@
+//! Re-attachment: continuing under a new log after this host's log was sealed.
+//!
+//! Memory still has every change since this host's last checkpoint, so the guest sees only a stall. If the head is
+//! unchanged, one checkpoint publishes those changes and moves the disk to the new log. If a recoverer was faster,
+//! applying the changes again on its manifest gives the same disk.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use wakedisk_format::{Head, PackPosition, RecordId};
+use wakedisk_store::Class;
+
+use crate::bucket::{HeadWrite, StoredHead};
+use crate::disk::checkpointer::Checkpointer;
+use crate::disk::checkpointer::checkpoint::CheckpointExtras;
+use crate::disk::state::CloseCause;
+use crate::error::Result;
+use crate::log::Log;
+use crate::packs::manifest::Manifest;
+
+impl Checkpointer {
+    /// Moves the disk from `old_log`, which is sealed, to an active log. Every error closes the disk.
+    pub(super) async fn leave_sealed_log(&mut self, old_log: &Log) -> Result<()> {
+        let requester = self.disk.get_requester(Class::Control);
+        let (evicted_attachment, log, current) = futures::join!(
+            old_log.read_evicted_attachment(),
+            self.services.logs.wait_for_active(),
+            self.services.heads.read_existing_head(requester, &self.disk.key)
+        );
+        if let Some(current) = current.ok().filter(|current| current.etag != self.stored.etag) {
+            return self.reattach_disk(current).await;
+        }
+        let is_evicted = evicted_attachment == Some(self.disk.attachment_id);
+        let environment = self.services.environment.clone();
+        // The old log acknowledges nothing any more, so this checkpoint covers every record in it that counts.
+        let move_head = |head: &mut Head| {
+            if is_evicted {
+                (head.holder, head.attachment_id) = (None, environment.generate_id());
+            } else {
+                (head.holder, head.epoch) = (Some(log.get_holder()), head.epoch + 1);
+            }
+            Ok(())
+        };
+        let extras = &mut CheckpointExtras::default();
+        if let Some(conflicting) = self.attempt_checkpoint(requester, extras, &move_head).await? {
+            return self.reattach_disk(conflicting).await;
+        } else if is_evicted {
+            return Err(self.close_disk(CloseCause::Fenced));
+        }
+        self.begin_epoch(&self.stored.head, log);
+        Ok(())
+    }
+
+    /// Reclaims the head in a new epoch, or closes the disk. `current` is a newer version than `self.stored`.
+    pub(super) async fn reattach_disk(&mut self, current: StoredHead) -> Result<()> {
+        // The checkpoint that ends the guest's stall needs the recoverer's delta.
+        let (services, manifest) = (self.services.clone(), Manifest::new(current.head.manifest.clone()));
+        let requester = self.disk.get_requester(Class::Control);
+        self.services
+            .supervisor
+            .spawn_task("disk", async move { drop(manifest.load_top(&services.packs.pages, requester).await) });
+        let log = match self.reclaim_head(current).await {
+            Ok(Some(log)) => log,
+            Ok(None) => return Err(self.close_disk(CloseCause::Fenced)),
+            Err(error) => return Err(self.close_disk(CloseCause::Damaged(error.to_string()))),
+        };
+        self.begin_epoch(&self.stored.head, log);
+        Ok(())
+    }
+
+    /// Continues from `head`, which names `log` in a new epoch.
+    fn begin_epoch(&self, head: &Head, log: Arc<Log>) {
+        {
+            let mut state = self.disk.state.lock();
+            assert!(head.epoch > state.epoch(), "epoch {} does not follow epoch {}", head.epoch, state.epoch());
+            state.log.remove_disk(self.disk.id, state.epoch());
+            let id = RecordId { disk_id: self.disk.id, epoch: head.epoch, generation: head.generation };
+            log.add_disk(self.disk.key.clone(), id, self.disk.progress.clone());
+            state.log = log;
+            state.next_pack = PackPosition { epoch: head.epoch, sequence: 0 };
+            state.manifest = Manifest::new(head.manifest.clone());
+            state.checkpoint_generation = head.generation;
+            self.disk.progress.begin_epoch(head.epoch, head.generation);
+        }
+        self.disk.size.store(head.size, Relaxed);
+        self.services.counters.reattachment_count.fetch_add(1, Relaxed);
+        // Generations that missed the old log are in no log now, so only a checkpoint can make them durable.
+        self.disk.request_checkpoint();
+    }
+
+    /// Returns the log that the head now names, or `None` if the disk is no longer this host's to take back.
+    async fn reclaim_head(&mut self, mut current: StoredHead) -> Result<Option<Arc<Log>>> {
+        let (services, requester) = (&self.services, self.disk.get_requester(Class::Control));
+        let mut recovered_log = None;
+        loop {
+            if (current.head.attachment_id, current.head.wake_nonce)
+                != (self.disk.attachment_id, self.stored.head.wake_nonce)
+            {
+                return Ok(None);
+            }
+            if current.head.is_resumable {
+                // This host's own sleep landed, although the response was lost.
+                self.disk.progress.record_checkpoint(current.head.generation);
+                return Ok(None);
+            }
+            if let Some(holder) = current.head.holder.as_ref().filter(|holder| Some(holder.log_id) != recovered_log) {
+                if services
+                    .recoverer
+                    .release_from_log(&self.disk.key, holder.log_id, None, None)
+                    .await?
+                    .evicted_attachment
+                    == Some(self.disk.attachment_id)
+                {
+                    return Ok(None);
+                }
+                recovered_log = Some(holder.log_id);
+                current = services.heads.read_existing_head(requester, &self.disk.key).await?;
+                continue;
+            }
+            let log = services.logs.wait_for_active().await;
+            let (epoch, holder) = (current.head.epoch + 1, Some(log.get_holder()));
+            let head = Head { epoch, holder, is_resumable: false, ..current.head.clone() };
+            match services.heads.swap_head(requester, &current, head).await? {
+                HeadWrite::Written(written) => {
+                    self.stored = written;
+                    return Ok(Some(log));
+                }
+                HeadWrite::Conflict(conflicting) => current = conflicting,
+            }
+        }
+    }
+
+    /// Serves [`super::Request::RefreshManifest`]. A checkpoint may be in the store, and its garbage collected, before
+    /// this host has seen the response, so the manifests can only be compared between checkpoints.
+    pub(super) async fn refresh_manifest(&mut self, manifest: &Arc<Manifest>) -> Result<bool> {
+        if !Arc::ptr_eq(&self.disk.lock_open_state()?.manifest, manifest) {
+            return Ok(true);
+        }
+        let current =
+            self.services.heads.read_existing_head(self.disk.get_requester(Class::Control), &self.disk.key).await?;
+        if current.etag == self.stored.etag {
+            return Ok(false);
+        }
+        self.reattach_disk(current).await.map(|()| true)
+    }
+}

@@ -1,0 +1,137 @@
+//! The operations of a disk that its checkpointer carries out.
+
+use std::pin::pin;
+use std::sync::Arc;
+
+use tokio::sync::oneshot;
+use tokio::time::Instant;
+use wakedisk_format::{Head, SnapshotId};
+use wakedisk_store::Class;
+
+use super::Disk;
+use super::checkpointer::{Reply, Request};
+use super::compaction::PendingRewrite;
+use super::state::Phase;
+use crate::bucket::StoredHead;
+use crate::error::Result;
+use crate::packs::manifest::Manifest;
+use crate::util::request_scope::RequestScope;
+
+/// Changes a head, or refuses to. A swap can land and still report a conflict, so an edit must leave a head that
+/// already has it unchanged.
+pub(crate) trait HeadEdit: Fn(&mut Head) -> Result<()> + Send + Sync + 'static {}
+
+impl<T: Fn(&mut Head) -> Result<()> + Send + Sync + 'static> HeadEdit for T {}
+
+impl Disk {
+    async fn call_checkpointer<T>(&self, create_request: impl FnOnce(Reply<T>) -> Request) -> Result<T> {
+        let (reply, response) = oneshot::channel();
+        drop(self.requests.send(create_request(reply)));
+        response.await.unwrap_or_else(|_| Err(self.get_close_error()))
+    }
+
+    pub(crate) fn get_uncheckpointed_since(&self) -> Option<Instant> {
+        self.state.lock().uncheckpointed_since
+    }
+
+    pub(super) fn request_checkpoint(&self) {
+        let mut state = self.state.lock();
+        state.uncheckpointed_since = None;
+        if !std::mem::replace(&mut state.is_checkpoint_queued, true) {
+            drop(self.requests.send(Request::Checkpoint));
+        }
+    }
+
+    /// Requests a checkpoint that is due by age.
+    pub(crate) fn request_due_checkpoint(&self) {
+        self.state.lock().uncheckpointed_since = None;
+        drop(self.requests.send(Request::DueCheckpoint));
+    }
+
+    /// Waits until the next background checkpoint is due. That checkpoint then waits briefly for
+    /// [`Self::publish_rewrites`], so that both share one swap.
+    pub(crate) async fn defer_next_checkpoint(&self) -> Result<()> {
+        let mut response = pin!(self.call_checkpointer(Request::DeferCheckpoint));
+        loop {
+            // An idle disk has no checkpoint coming, and a snapshot's checkpoint resets the timer.
+            self.state.lock().uncheckpointed_since.get_or_insert_with(Instant::now);
+            if let Ok(result) = tokio::time::timeout(self.services.config.checkpoint_interval, &mut response).await {
+                return result;
+            }
+        }
+    }
+
+    /// Publishes `rewrites` in a checkpoint now.
+    pub(crate) async fn publish_rewrites(&self, rewrites: Vec<PendingRewrite>) -> Result<()> {
+        self.call_checkpointer(|reply| Request::PublishRewrites(rewrites, reply)).await
+    }
+
+    pub(super) async fn save_history(&self) -> Result<()> {
+        self.call_checkpointer(Request::SaveHistory).await
+    }
+
+    /// Re-attaches the disk if another host has changed its head, and fails if that host has opened it. Returns
+    /// whether `manifest` has been replaced, in which case a read that found an object missing must be repeated.
+    pub(super) async fn refresh_manifest(&self, manifest: Arc<Manifest>) -> Result<bool> {
+        self.call_checkpointer(|reply| Request::RefreshManifest(manifest, reply)).await
+    }
+
+    /// Returns the last version of the head that this host wrote, once no checkpoint is running.
+    pub(crate) async fn get_head(&self) -> Result<StoredHead> {
+        self.call_checkpointer(Request::GetHead).await
+    }
+
+    /// Checkpoints every completed write, and applies `edit` in the same swap.
+    pub(crate) async fn edit_head(&self, edit: impl HeadEdit) -> Result<StoredHead> {
+        drop(self.lock_open_state()?);
+        let mut head = self.get_head().await?.head;
+        let (scope, environment) = (RequestScope::get_current(), self.services.environment.clone());
+        scope.check_deadline(&*environment)?;
+        // An edit that is refused from the start publishes nothing.
+        edit(&mut head)?;
+        let epoch = head.epoch;
+        let edit = move |head: &mut Head| {
+            // Before a re-attachment, other hosts may have changed the snapshots.
+            if head.epoch != epoch {
+                scope.check_deadline(&*environment)?;
+            }
+            edit(head)
+        };
+        self.commit_completed_writes().await?;
+        self.call_checkpointer(|reply| Request::EditHead(Class::Control, Box::new(edit), reply)).await
+    }
+
+    /// Removes marked snapshots that have no pin. Unlike [`Self::edit_head`], it cuts no generation.
+    pub(crate) async fn drop_snapshots(&self, ids: Vec<SnapshotId>) -> Result<StoredHead> {
+        let remove = move |head: &mut Head| {
+            head.snapshots.retain(|snapshot| !ids.contains(&snapshot.id));
+            Ok(())
+        };
+        self.call_checkpointer(|reply| Request::EditHead(Class::Checkpoint, Box::new(remove), reply)).await
+    }
+
+    /// Makes every completed write durable and releases the disk. Must not be cancelled.
+    pub(crate) async fn sleep(&self) -> Result<StoredHead> {
+        self.lock_open_state()?.phase = Phase::Closing;
+        let generation = self.commit_completed_writes().await?;
+        match self.call_checkpointer(Request::Release).await {
+            // Another host has the disk already, with every write in it.
+            Err(_) if self.progress.get_durable_generation() >= generation => {
+                self.services.heads.read_existing_head(self.get_requester(Class::Control), &self.key).await
+            }
+            result => result,
+        }
+    }
+
+    /// Cuts a generation, and waits until the next checkpoint would include it. Returns its number.
+    async fn commit_completed_writes(&self) -> Result<u64> {
+        let generation = self.cut_generation(self.state.lock());
+        loop {
+            let committed = self.generation_committed.notified();
+            if self.state.lock().layers.committed_generation >= generation {
+                return Ok(generation);
+            }
+            self.run_until_closed(committed).await?;
+        }
+    }
+}

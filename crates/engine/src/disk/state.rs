@@ -1,0 +1,78 @@
+//! Everything mutable about a disk, behind its one lock.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use tokio::time::Instant;
+use wakedisk_format::{DiskName, PackPosition};
+
+use super::layers::Layers;
+use super::write::WatchedBlock;
+use crate::log::Log;
+use crate::packs::manifest::Manifest;
+use crate::prefetch::ReadTracker;
+
+/// Changes only in the order of the variants. Only the checkpointer sets `Closed`.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub(super) enum Phase {
+    Open,
+    /// New requests fail. Completed writes are being published, so waiting flushes still succeed.
+    Closing,
+    /// Every waiting and future request fails.
+    Closed(CloseCause),
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub(super) enum CloseCause {
+    /// The head has every completed write, and no holder.
+    Released,
+    /// Another host has opened or changed the disk.
+    Fenced,
+    Damaged(String),
+}
+
+impl Phase {
+    pub fn is_closed(&self) -> bool {
+        matches!(self, Self::Closed(_))
+    }
+
+    /// Returns why new requests to the disk `name` fail, unless it is open.
+    pub fn describe_failure(&self, name: &DiskName) -> Option<String> {
+        match self {
+            Self::Open => None,
+            Self::Closing | Self::Closed(CloseCause::Released) => Some(format!("disk {name} was put to sleep")),
+            Self::Closed(CloseCause::Fenced) => Some(format!("disk {name} was opened or changed by another host")),
+            Self::Closed(CloseCause::Damaged(message)) => Some(message.clone()),
+        }
+    }
+}
+
+pub(super) struct State {
+    pub phase: Phase,
+    pub layers: Layers,
+    pub manifest: Arc<Manifest>,
+    /// The log that the head names.
+    pub log: Arc<Log>,
+    pub checkpoint_generation: u64,
+    /// When the oldest generation that no checkpoint has been requested for was committed.
+    pub uncheckpointed_since: Option<Instant>,
+    /// Whether a `Request::Checkpoint` is in the checkpointer's queue, which holds at most one.
+    pub is_checkpoint_queued: bool,
+    /// Its epoch is the disk's current epoch.
+    pub next_pack: PackPosition,
+    /// The blocks that running read-modify-write requests have read.
+    pub watched_blocks: BTreeMap<u64, WatchedBlock>,
+    pub tracker: ReadTracker,
+}
+
+impl State {
+    pub fn epoch(&self) -> u64 {
+        self.next_pack.epoch
+    }
+
+    pub fn allocate_pack(&mut self) -> PackPosition {
+        let pack = self.next_pack;
+        self.next_pack.sequence += 1;
+        pack
+    }
+}

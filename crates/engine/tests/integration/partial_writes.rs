@@ -1,0 +1,45 @@
+//! Concurrent writes that each have to read the rest of their block first.
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::try_join_all;
+use wakedisk_block::BlockDevice;
+
+use crate::fixture::{BLOCK_BYTES, Cluster};
+
+const SECTOR_SIZE: usize = 512;
+
+#[tokio::test(start_paused = true)]
+async fn merges_concurrent_writes_to_the_sectors_of_uncached_blocks() {
+    let cluster = Cluster::default();
+    let image = cluster.start_host().await.create_filled_disk("disk", 2).await;
+    let host = cluster.start_host().await;
+    let disk = host.wake_disk("disk").await;
+    let mut expected = [image.get_block(0), image.get_block(1)].concat();
+    let write_sector = |sector: usize| {
+        // Sector 7 thus spans both blocks.
+        let (offset, data) = (sector * SECTOR_SIZE + 1, vec![sector as u8 + 1; SECTOR_SIZE]);
+        expected[offset..][..SECTOR_SIZE].copy_from_slice(&data);
+        disk.write(offset as u64, data.into())
+    };
+    try_join_all((0..15).map(write_sector)).await.unwrap();
+    assert!(disk.read(0, expected.len()).await.unwrap() == expected);
+}
+
+#[tokio::test(start_paused = true)]
+async fn preserves_a_whole_block_write_that_completes_during_a_partial_write() {
+    let cluster = Cluster::default();
+    cluster.start_host().await.create_filled_disk("disk", 1).await;
+    let host = cluster.start_host().await;
+    let disk = host.wake_disk("disk").await;
+    let mut partial_write = disk.write(0, Bytes::from_static(&[1; SECTOR_SIZE]));
+    assert!((&mut partial_write).now_or_never().is_none());
+    let cancelled_write = disk.write(SECTOR_SIZE as u64, Bytes::from_static(&[3; SECTOR_SIZE]));
+    assert!(cancelled_write.now_or_never().is_none());
+
+    let mut expected = vec![2; BLOCK_BYTES as usize];
+    assert!(disk.try_write(0, &expected));
+    partial_write.await.unwrap();
+    expected[..SECTOR_SIZE].fill(1);
+    assert!(disk.read(0, expected.len()).await.unwrap() == expected);
+}
