@@ -66,11 +66,13 @@ pub async fn run(args: HostArgs) -> anyhow::Result<()> {
     let server_result = tokio::select! {
         _ = signals.receive() => None,
         result = &mut server => Some(result),
+        failure = daemon.engine.wait_for_failure() => bail!("the engine stopped: {failure}"),
     };
     tracing::info!("shutting down: making every completed write durable");
     tokio::select! {
         result = restart::shut_down(&daemon) => result?,
         () = report_shutdown_progress(&daemon) => {}
+        failure = daemon.engine.wait_for_failure() => bail!("the engine stopped: {failure}"),
         _ = signals.receive() => bail!("stopped by a second signal; writes that were not flushed may be lost"),
     }
     handle.graceful_shutdown(Some(RESPONSE_GRACE));

@@ -4,20 +4,11 @@ use std::ops::Range;
 
 /// Sorted, disjoint, non-empty ranges. Collecting ranges into a set takes their union.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
-pub struct RangeSet(Vec<Range<u64>>);
+pub struct RangeSet(rangemap::RangeSet<u64>);
 
 impl FromIterator<Range<u64>> for RangeSet {
     fn from_iter<I: IntoIterator<Item = Range<u64>>>(ranges: I) -> Self {
-        let mut ranges: Vec<_> = ranges.into_iter().filter(|range| !range.is_empty()).collect();
-        ranges.sort_unstable_by_key(|range| range.start);
-        ranges.dedup_by(|next, previous| {
-            let is_adjacent = next.start <= previous.end;
-            if is_adjacent {
-                previous.end = previous.end.max(next.end);
-            }
-            is_adjacent
-        });
-        Self(ranges)
+        Self(ranges.into_iter().filter(|range| !range.is_empty()).collect())
     }
 }
 
@@ -26,7 +17,7 @@ impl RangeSet {
         std::iter::once(range).collect()
     }
 
-    pub fn ranges(&self) -> &[Range<u64>] {
+    pub fn ranges(&self) -> &rangemap::RangeSet<u64> {
         &self.0
     }
 
@@ -56,9 +47,6 @@ impl RangeSet {
     }
 
     fn clip_to_range(&self, range: &Range<u64>) -> impl Iterator<Item = Range<u64>> {
-        self.0[self.0.partition_point(|own| own.end <= range.start)..]
-            .iter()
-            .take_while(|own| own.start < range.end)
-            .map(|own| own.start.max(range.start)..own.end.min(range.end))
+        self.0.overlapping(range).map(|own| own.start.max(range.start)..own.end.min(range.end))
     }
 }

@@ -86,7 +86,8 @@ fn compute_seen_fraction(trace: &Trace, previous: &Trace) -> f64 {
         blocks.map(|blocks| blocks.start / CHUNK_BLOCK_COUNT..blocks.end.div_ceil(CHUNK_BLOCK_COUNT)).collect()
     };
     let chunks = find_chunks(trace);
-    chunks.intersect(find_chunks(previous).ranges()).count_elements() as f64 / chunks.count_elements().max(1) as f64
+    let previous_chunks: Vec<_> = find_chunks(previous).ranges().iter().cloned().collect();
+    chunks.intersect(&previous_chunks).count_elements() as f64 / chunks.count_elements().max(1) as f64
 }
 
 fn choose_other_start(trace: &Trace) -> Result<NamedTrace> {

@@ -57,3 +57,46 @@ impl Supervisor {
         drop(self.failure.set(failure));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tokio::sync::oneshot;
+    use wakedisk_store::SystemEnvironment;
+
+    use super::*;
+
+    /// Returns a supervisor with one service, and a receiver that fails once that service has been stopped.
+    fn start_supervisor() -> (Arc<Supervisor>, oneshot::Receiver<()>) {
+        let supervisor = Supervisor::new(Arc::new(SystemEnvironment::new()));
+        let (mut sender, receiver) = oneshot::channel();
+        supervisor.spawn_service("heartbeat", async move { sender.closed().await });
+        (supervisor, receiver)
+    }
+
+    #[tokio::test]
+    async fn stops_all_tasks_when_a_service_exits() {
+        let (supervisor, service) = start_supervisor();
+        supervisor.spawn_service("writeback", async {});
+        assert_eq!(supervisor.wait_for_failure().await, r#"background task "writeback" exited"#);
+        assert!(service.await.is_err());
+    }
+
+    #[tokio::test]
+    async fn stops_all_tasks_when_a_task_panics() {
+        let (supervisor, service) = start_supervisor();
+        supervisor.spawn_task("commit", async { panic!("injected panic") });
+        assert_eq!(supervisor.wait_for_failure().await, r#"background task "commit" panicked"#);
+        assert!(service.await.is_err());
+    }
+
+    #[tokio::test]
+    async fn reports_no_failure_for_a_finished_task_or_a_shutdown() {
+        let (supervisor, service) = start_supervisor();
+        let (sender, finished) = oneshot::channel();
+        supervisor.spawn_task("commit", async { sender.send(()).unwrap() });
+        finished.await.unwrap();
+        supervisor.stop_tasks();
+        assert!(service.await.is_err());
+        assert_eq!(supervisor.wait_for_failure().now_or_never(), None);
+    }
+}

@@ -78,7 +78,7 @@ async fn fails_a_fork_that_is_overtaken_by_collection() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn spares_a_slow_fork_for_the_grace_period() {
+async fn retains_a_slow_fork_for_the_grace_period() {
     let cluster = Cluster::default();
     let host = cluster.start_configured_host(|config| config.gc.grace_period = Duration::from_secs(600)).await;
     let forking_host = cluster.start_host().await;

@@ -51,7 +51,7 @@ async fn half_of_the_put_budget_at_most_doubles_the_p99() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn backlog_of_a_short_episode_drains_without_delaying_flushes() {
+async fn backlog_of_brief_throttling_drains_without_delaying_flushes() {
     let conditions = Conditions { write_rate: Some(300.0), ..Conditions::default() };
     let fleet = start_loaded_host(conditions).await;
     sleep_seconds(20).await;
