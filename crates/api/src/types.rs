@@ -98,6 +98,8 @@ pub struct DiskStatus {
     pub stall_reason: Option<String>,
     /// Why requests to the disk fail.
     pub failure: Option<String>,
+    /// Why the holder bypasses its local cache, which slows reads.
+    pub cache_error: Option<String>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -227,7 +229,7 @@ pub struct Host {
     pub api_url: String,
     pub state: HostState,
     pub awake_disk_count: u64,
-    /// Why the host is stalled, incompatible or unreachable.
+    /// Why the host is stalled, incompatible or unreachable, bypasses its cache, or cannot delete garbage.
     pub error: Option<String>,
 }
 

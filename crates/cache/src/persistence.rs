@@ -8,6 +8,7 @@
 
 use std::io::IoSlice;
 use std::ops::Range;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytemuck::{Pod, Zeroable, bytes_of, bytes_of_mut, cast_slice_mut};
@@ -54,10 +55,10 @@ impl Header {
     }
 }
 
-/// Saved segments. Inserts cannot use their space until they are restored or discarded.
-#[must_use]
+/// Saved segments. Inserts cannot use their space until they are restored. Dropping this frees the remaining ones.
 pub struct SavedCache {
     pub store_version: StoreVersion,
+    cache: Arc<Cache>,
     secrets: Vec<Secret>,
     segment_indexes: Range<u32>,
 }
@@ -81,7 +82,7 @@ impl Cache {
     }
 
     /// Returns what an earlier cache saved, if its header is intact. Call it once, before any insert. May block.
-    pub fn find_saved(&self) -> Option<SavedCache> {
+    pub fn find_saved(self: &Arc<Self>) -> Option<SavedCache> {
         let (mut header, layout) = (Header::zeroed(), self.tables.layout);
         self.storage.read(HEADER_POSITION, bytes_of_mut(&mut header)).ok()?;
         let is_valid = header.checksum == header.compute_checksum(&self.store_name)
@@ -89,33 +90,38 @@ impl Cache {
             && header.segment_blocks == layout.segment_blocks;
         is_valid.then(|| SavedCache {
             store_version: StoreVersion { log_id: header.log_id, nonce: header.nonce },
+            cache: self.clone(),
             secrets: header.secrets.into_iter().take(header.secret_count.into()).collect(),
             segment_indexes: self.allocator.lock().pin_saved_segments(layout.segment_count.min(header.segment_count)),
         })
     }
+}
 
-    /// Restores the next segments of `saved`, and returns whether any remain. May block. The caller has verified that
-    /// its store has `saved.store_version`.
-    pub fn restore_batch(&self, saved: &mut SavedCache) -> bool {
-        let secrets = self.restored_secrets.get_or_init(|| saved.secrets.clone());
+impl SavedCache {
+    /// Restores the next segments, and returns whether any remain. May block. The caller has verified that
+    /// its store has `store_version`.
+    pub fn restore_batch(&mut self) -> bool {
+        let cache = &self.cache;
+        let secrets = cache.restored_secrets.get_or_init(|| self.secrets.clone());
         let find_secret_index =
             |id| secrets.iter().zip(1..).find(|(secret, _)| secret.id == id).map(|(_, index)| index);
-        let layout = self.tables.layout;
+        let layout = cache.tables.layout;
         let mut records = vec![Record::zeroed(); layout.segment_blocks as usize];
-        for segment_index in saved.segment_indexes.by_ref().take(RESTORE_BATCH_SEGMENTS) {
+        for segment_index in self.segment_indexes.by_ref().take(RESTORE_BATCH_SEGMENTS) {
             let address = layout.get_addresses(segment_index).start;
             records.fill(Record::zeroed());
             // The records of a partly filled segment can end early. Those that were read are usable.
-            let _ = self.storage.read(layout.locate_record(address), cast_slice_mut(&mut records));
-            let kind = self.link_records(address, &records, find_secret_index);
-            self.allocator.lock().adopt_segment(&self.tables, segment_index, kind);
+            let _ = cache.storage.read(layout.locate_record(address), cast_slice_mut(&mut records));
+            let kind = cache.link_records(address, &records, find_secret_index);
+            cache.allocator.lock().adopt_segment(&cache.tables, segment_index, kind);
         }
-        !saved.segment_indexes.is_empty()
+        !self.segment_indexes.is_empty()
     }
+}
 
-    /// Frees the remaining segments of `saved`, without accessing the storage.
-    pub fn discard_saved(&self, saved: SavedCache) {
-        let mut allocator = self.allocator.lock();
-        saved.segment_indexes.rev().for_each(|index| allocator.adopt_segment(&self.tables, index, None));
+impl Drop for SavedCache {
+    fn drop(&mut self) {
+        let mut allocator = self.cache.allocator.lock();
+        self.segment_indexes.clone().rev().for_each(|index| allocator.adopt_segment(&self.cache.tables, index, None));
     }
 }

@@ -1,6 +1,7 @@
 //! One host's engine: the construction of its components, their supervision, and its shutdown.
 
 mod metrics;
+mod saved_cache;
 
 use std::ops::Deref;
 use std::sync::Arc;
@@ -180,6 +181,7 @@ impl Engine {
             reader,
         };
 
+        supervisor.spawn_task("cache restore", saved_cache::restore_cache(fetcher.clone(), descriptors.clone()));
         supervisor.spawn_service("log writer", run_logs(log_writer));
         supervisor.spawn_service("log watcher", run_watcher(recoverer.clone()));
         supervisor.spawn_service("writeback", run_writeback(disk_services.clone(), disks.clone()));
@@ -232,7 +234,8 @@ impl Engine {
         let descriptor = self.recoverer.start_recovery(log_id, None, None).await?;
         // Deleting is slow after throttling, and guests wait for a restart. The log's watchers finish what is left.
         let clean_up = self.cleaner.clean_up_log(Class::Control, log_id, &descriptor);
-        _ = tokio::time::timeout(CLEAN_UP_TIMEOUT, clean_up).await;
+        let save_cache = saved_cache::save_cache(&self.fetcher, log_id, &descriptor);
+        _ = tokio::join!(save_cache, tokio::time::timeout(CLEAN_UP_TIMEOUT, clean_up));
         self.supervisor.stop_tasks();
         results.into_iter().try_for_each(|result| result.map(drop))
     }
@@ -255,6 +258,12 @@ impl Engine {
     /// Returns why requests wait for the store, if they do.
     pub fn get_store_error(&self) -> Option<String> {
         self.store.health().get_stall_cause()
+    }
+
+    /// Returns why the cache is bypassed. That slows reads, but stalls no guest.
+    pub fn get_cache_error(&self) -> Option<String> {
+        let seconds = self.fetcher.detect_cache_stall()?.as_secs();
+        Some(format!("the cache device has not responded for {seconds} s, and is bypassed"))
     }
 
     /// Returns why the store does not delete garbage. That stalls no guest.

@@ -180,7 +180,7 @@ impl Daemon {
                 None => HostState::Healthy,
             },
             awake_disk_count: (state.exports.len() + state.pending_wake_count) as u64,
-            error: error.or_else(|| self.engine.get_deletion_error()),
+            error: error.or_else(|| self.engine.get_cache_error()).or_else(|| self.engine.get_deletion_error()),
         }
     }
 

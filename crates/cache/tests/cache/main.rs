@@ -50,10 +50,10 @@ fn create_memory_cache(capacity: u64) -> (Cache, Arc<MemoryStorage>) {
     (Cache::with_storage(storage.clone(), capacity), storage)
 }
 
-fn open_cache(directory: &Path, capacity: u64) -> io::Result<Cache> {
+fn open_cache(directory: &Path, capacity: u64) -> io::Result<Arc<Cache>> {
     let storage = FileStorage::new(directory, capacity);
     storage.open_directory()?;
-    Ok(Cache::with_storage(Arc::new(storage), capacity))
+    Ok(Arc::new(Cache::with_storage(Arc::new(storage), capacity)))
 }
 
 fn list_files(directory: &Path) -> Vec<PathBuf> {

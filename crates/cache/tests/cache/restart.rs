@@ -9,11 +9,11 @@ use super::*;
 const CAPACITY: u64 = 8 * MIB;
 const VERSION: StoreVersion = StoreVersion { log_id: 1, nonce: 2 };
 
-fn restore_cache(directory: &Path, capacity: u64) -> Cache {
+fn restore_cache(directory: &Path, capacity: u64) -> Arc<Cache> {
     let cache = open_cache(directory, capacity).unwrap();
     if let Some(mut saved) = cache.find_saved() {
         assert_eq!(saved.store_version, VERSION);
-        while cache.restore_batch(&mut saved) {}
+        while saved.restore_batch() {}
     }
     cache
 }
@@ -61,9 +61,9 @@ fn overwrites_saved_segments_only_after_they_are_restored_or_discarded() {
         insert_frames(&cache, 2, 0..16, 16);
         assert_eq!(count_hits(&cache, 1, 0..128, 16), 0);
         if is_restored {
-            assert!(!cache.restore_batch(&mut saved))
+            assert!(!saved.restore_batch())
         } else {
-            cache.discard_saved(saved)
+            drop(saved)
         }
         assert_eq!(count_hits(&cache, 1, 0..128, 16), if is_restored { 128 } else { 0 });
         insert_frames(&cache, 2, 0..128, 16);
@@ -74,14 +74,15 @@ fn overwrites_saved_segments_only_after_they_are_restored_or_discarded() {
 #[test]
 fn ignores_the_cache_of_another_store() {
     let directory = save_full_cache();
-    assert!(open_cache(directory.path(), CAPACITY).unwrap().with_store_name("other".into()).find_saved().is_none());
+    let cache = Arc::into_inner(open_cache(directory.path(), CAPACITY).unwrap()).unwrap();
+    assert!(Arc::new(cache.with_store_name("other".into())).find_saved().is_none());
 }
 
 #[test]
 fn does_not_pass_on_discarded_entries() {
     let directory = save_full_cache();
     let cache = open_cache(directory.path(), CAPACITY).unwrap();
-    cache.discard_saved(cache.find_saved().unwrap());
+    drop(cache.find_saved().unwrap());
     cache.save(VERSION);
     drop(cache);
     assert_eq!(count_hits(&restore_cache(directory.path(), CAPACITY), 1, 0..128, 16), 0);

@@ -298,13 +298,21 @@ impl Fetcher {
 
     async fn write_cache(&self, owner: u128, frames: Frames, reservation: Option<OwnedSemaphorePermit>) {
         if !frames.is_empty() {
-            let cache = self.cache.clone();
-            let job = move || {
+            let job = move |cache: &Arc<Cache>| {
                 cache.insert(owner, &frames);
                 drop((frames, reservation));
             };
-            self.cache_writes.run_job(&self.environment, job).await;
+            self.update_cache(job).await;
         }
+    }
+
+    /// Runs a blocking job that changes the cache. Returns `None` if the cache device is stalled.
+    pub async fn update_cache<T: Send + 'static>(
+        &self,
+        job: impl FnOnce(&Arc<Cache>) -> T + Send + 'static,
+    ) -> Option<T> {
+        let cache = self.cache.clone();
+        self.cache_writes.run_job(&self.environment, move || job(&cache)).await
     }
 
     /// Runs blocking cache reads. Returns `None` if the cache device is too slow.

@@ -11,6 +11,7 @@ use std::sync::Arc;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::sync::{Mutex, Notify, Semaphore};
+use wakedisk_cache::Cache;
 use wakedisk_format::{BLOCK_SIZE, CHUNK_SIZE, CHUNKS_PER_LEAF, Fragment, Leaf, Location};
 use wakedisk_store::{Class, Direction, Environment, Requester, Store};
 
@@ -57,7 +58,8 @@ pub(crate) struct PrefetchLimits {
 }
 
 impl PrefetchLimits {
-    fn new(config: &EngineConfig, cache_capacity: u64) -> Self {
+    fn new(config: &EngineConfig, cache: &Cache) -> Self {
+        let cache_capacity = cache.capacity();
         // In a smaller cache, a wider window evicts the data of earlier windows before it is read.
         let radius = config.read_around_size.min(cache_capacity / 32) / REGION_BYTES;
         let has_read_around = config.read_around_size > 0 && cache_capacity >= 4 * REGION_BYTES;
@@ -66,7 +68,7 @@ impl PrefetchLimits {
             replayed_chunk_count: (config.history_size.min(cache_capacity / 4 * 3) / CHUNK_SIZE) as usize,
             read_around_radius: has_read_around.then_some(radius as u32),
             read_around_credit: (2 * cache_capacity).min(MAX_READ_AROUND_CREDIT),
-            readahead_chunk_count: (config.readahead_size.min(cache_capacity / 2) / CHUNK_SIZE) as u32,
+            readahead_chunk_count: (config.readahead_size.min(cache.get_probation_capacity()) / CHUNK_SIZE) as u32,
         }
     }
 }
@@ -100,7 +102,7 @@ impl Prefetcher {
     ) -> Self {
         let memory_block_count = (config.memory_limit / 2 / BLOCK_SIZE as u64).clamp(1, 1 << 18) as u32;
         Self {
-            limits: PrefetchLimits::new(config, packs.fetcher.cache().capacity()),
+            limits: PrefetchLimits::new(config, packs.fetcher.cache()),
             environment,
             supervisor,
             store,

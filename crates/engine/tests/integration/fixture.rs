@@ -61,6 +61,8 @@ pub struct Cluster {
     pub store: MemoryStore,
     /// Zero by default. Without a cache, every read shows whether its pack exists.
     pub cache_capacity: u64,
+    /// For hosts that run one after another on the same cache. By default, each host has a new one.
+    pub cache_storage: Option<Arc<MemoryStorage>>,
     /// Also the random seed of the next host.
     pub host_count: AtomicU64,
     pub registry: Arc<HostRegistry>,
@@ -112,7 +114,7 @@ impl Cluster {
         configure(&mut config);
         let dependencies = Dependencies {
             backend: wrap_connection(connection.clone()),
-            cache: Arc::new(Cache::with_storage(Arc::new(MemoryStorage::new()), self.cache_capacity)),
+            cache: Arc::new(Cache::with_storage(self.cache_storage.clone().unwrap_or_default(), self.cache_capacity)),
             environment: Arc::new(process.clone()),
             peers: self.registry.clone(),
         };

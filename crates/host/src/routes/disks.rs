@@ -94,13 +94,20 @@ async fn get_disk_status(
     origin: Origin,
 ) -> HostResult<Json<DiskStatus>> {
     let info = daemon.run_query(daemon.engine.get_disk_info(&name)).await?;
-    let mut status = DiskStatus { disk: describe_disk(info.clone()), export: None, stall_reason: None, failure: None };
+    let mut status = DiskStatus {
+        disk: describe_disk(info.clone()),
+        export: None,
+        stall_reason: None,
+        failure: None,
+        cache_error: None,
+    };
     if let Some(export) = daemon.get_export(&name) {
         let engine_status = export.disk().get_status();
         (status.disk.epoch, status.disk.generation) = (engine_status.epoch, engine_status.generation);
         status.export = Some(export.get_status());
         status.stall_reason = engine_status.stall_reason.or_else(|| export.get_stall_reason());
         status.failure = engine_status.failure;
+        status.cache_error = daemon.engine.get_cache_error();
     } else if info.holder.is_some() && !origin.is_forwarded {
         let send_request = async |client: wakedisk_api::Client| client.get_disk_status(name.as_str()).await;
         match origin.forward_to_holder(&daemon, Err(describe_missing_export(&info)), send_request).await {

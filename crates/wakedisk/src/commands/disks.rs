@@ -204,6 +204,7 @@ impl Action for StatusArgs {
         }
         fields.extend(status.stall_reason.clone().map(|reason| ("stalled", reason)));
         fields.extend(status.failure.clone().map(|failure| ("failed", failure)));
+        fields.extend(status.cache_error.clone().map(|error| ("cache", error)));
         format_fields(fields)
     }
 }

@@ -1,5 +1,6 @@
 //! Promise 4: the state of the local cache never changes what is read.
 
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 
 use wakedisk_bench::Guest;
@@ -58,6 +59,50 @@ async fn corrupting_the_cache_changes_no_read(store_kind: StoreKind) {
         }
     })
     .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn graceful_restart_keeps_the_cache_and_detects_damage_to_it() {
+    let fixture = Fixture::start(StoreKind::DevStore, 2).await;
+    let (guests, host) = (read_into_cache(&fixture).await, fixture.get_host(1));
+    wait_until("a cache fill", async || read_metric(host.client(), "cache_bytes").await > 4e6).await;
+    host.client().sleep_disk(&guests[0].disk.name).await.unwrap();
+    for is_damaged in [false, true] {
+        let cached_bytes = read_metric(host.client(), "cache_bytes").await;
+        assert!(host.terminate().await.unwrap().success());
+        if is_damaged {
+            std::fs::write(host.get_cache_directory().join("frames-01.cache"), vec![1; 100_000]).unwrap();
+        }
+        host.restart().await.unwrap();
+        wait_until("the restore", async || read_metric(host.client(), "cache_bytes").await >= cached_bytes).await;
+    }
+    fixture.take_over(&guests, 1).await;
+    assert!(read_metric(host.client(), "cache_corruptions_total").await > 0.0);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn starts_with_a_hung_cache_and_reports_it() {
+    let fixture = Fixture::start(StoreKind::DevStore, 1).await;
+    let host = fixture.get_host(0);
+    assert!(host.terminate().await.unwrap().success());
+    // A lease blocks the host's `open` of the file for 45 s, or until it is closed. Without an owner it sends no SIGIO.
+    let leased_file = std::fs::File::open(host.get_cache_directory().join("index.cache")).unwrap();
+    for (command, argument) in [(libc::F_SETLEASE, libc::F_RDLCK), (libc::F_SETOWN, 0)] {
+        // SAFETY: both commands take an integer, and the descriptor is open.
+        assert_eq!(unsafe { libc::fcntl(leased_file.as_raw_fd(), command, argument) }, 0);
+    }
+    host.restart().await.unwrap();
+    let guests = fixture.create_guests(1, 0).await;
+    write_and_flush(&guests[0], 0, 512).await;
+    let count_cache_errors = async || {
+        let status = host.client().get_disk_status(&guests[0].disk.name).await.unwrap();
+        let errors = [status.cache_error, host.client().list_hosts().await.unwrap().remove(0).error];
+        errors.iter().flatten().filter(|error| error.contains("the cache device has not responded")).count()
+    };
+    wait_until("the reports", async || count_cache_errors().await == 2).await;
+    fixture.verify_disks(&guests).await;
+    drop(leased_file);
+    wait_until("the end of the reports", async || count_cache_errors().await == 0).await;
 }
 
 mod privileged {
