@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use az::StrictAs;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rustc_hash::FxBuildHasher;
@@ -256,7 +257,9 @@ impl Backend for Connection {
                 if range.start >= object.bytes.len() as u64 {
                     return Err(StoreError::InvalidRange);
                 }
-                object.bytes = object.bytes.slice(range.start as usize..object.bytes.len().min(range.end as usize));
+                object.bytes = object
+                    .bytes
+                    .slice(range.start.strict_as::<usize>()..object.bytes.len().min(range.end.strict_as::<usize>()));
             }
             Ok(object)
         })

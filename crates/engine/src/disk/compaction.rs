@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Weak;
 
+use az::StrictAs;
 use wakedisk_format::{BlockMask, CHUNK_SIZE, Location, PackPosition};
 use wakedisk_store::Class;
 
@@ -49,7 +50,7 @@ impl Disk {
     /// It costs three PUTs for each 64 MiB.
     pub(super) async fn rewrite_chunks(&self, chunks: &BTreeSet<u32>) -> Result<()> {
         let chunks: Vec<u32> = chunks.iter().copied().collect();
-        for batch in chunks.chunks((4 * self.services.config.pack_size).div_ceil(CHUNK_SIZE) as usize) {
+        for batch in chunks.chunks((4 * self.services.config.pack_size).div_ceil(CHUNK_SIZE).strict_as::<usize>()) {
             self.rewrite_batch(batch).await?;
         }
         Ok(())

@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use az::StrictAs;
 use bytes::Bytes;
 use wakedisk_block::{BLOCK_BYTES, Extent};
 use wakedisk_format::{BLOCK_SIZE, CHUNK_SIZE};
@@ -46,7 +47,8 @@ impl Disk {
                 state.manifest.try_resolve_view(&self.services.packs.pages, &mut view)?;
             }
             let view_blocks = clamp_to_chunk(&blocks, chunk);
-            let output = remaining.split_off_mut(..(view_blocks.end - view_blocks.start) as usize * BLOCK_SIZE)?;
+            let output =
+                remaining.split_off_mut(..(view_blocks.end - view_blocks.start).strict_as::<usize>() * BLOCK_SIZE)?;
             try_read_view(self.services.packs.fetcher.cache(), &view, view_blocks.start, output).then_some(())?;
         }
         self.record_read(&blocks);

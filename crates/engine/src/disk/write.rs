@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use az::StrictAs;
 use bytes::Bytes;
 use smallvec::SmallVec;
 use wakedisk_block::{BLOCK_BYTES, BlockError};
@@ -71,7 +72,7 @@ impl Disk {
     fn append_blocks(&self, changes: &mut Changes, first_block: u64, data: &[u8]) {
         let mut block = first_block;
         // Small buffers keep one surviving block from holding on to a whole large write.
-        for part in data.chunks(CHUNK_SIZE as usize) {
+        for part in data.chunks(CHUNK_SIZE.strict_as::<usize>()) {
             let mut buffer = None;
             for (index, block_data) in part.chunks(BLOCK_SIZE).enumerate() {
                 match changes.last_mut() {
@@ -136,7 +137,9 @@ impl Disk {
         partial_blocks.dedup();
         partial_blocks.retain(|block| !whole_blocks.contains(block));
         let get_data = |range: Range<u64>| {
-            data.map(|data| &data[(range.start - bytes.start) as usize..(range.end - bytes.start) as usize])
+            data.map(|data| {
+                &data[(range.start - bytes.start).strict_as::<usize>()..(range.end - bytes.start).strict_as::<usize>()]
+            })
         };
 
         // An attempt is repeated only if another write has succeeded, after which its read is served from memory.
@@ -150,7 +153,8 @@ impl Disk {
                 let block_start = block * BLOCK_BYTES;
                 let overlap = bytes.start.max(block_start)..bytes.end.min(block_start + BLOCK_BYTES);
                 let mut merged = old_data.to_vec();
-                let target = &mut merged[(overlap.start - block_start) as usize..(overlap.end - block_start) as usize];
+                let target = &mut merged[(overlap.start - block_start).strict_as::<usize>()
+                    ..(overlap.end - block_start).strict_as::<usize>()];
                 match get_data(overlap) {
                     Some(data) => target.copy_from_slice(data),
                     None => target.fill(0),

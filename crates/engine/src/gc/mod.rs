@@ -15,6 +15,7 @@ use std::hash::{BuildHasher, Hash};
 use std::sync::Arc;
 use std::time::Duration;
 
+use az::SaturatingAs;
 use parking_lot::Mutex;
 use rustc_hash::FxBuildHasher;
 use tokio::sync::{Notify, Semaphore};
@@ -178,8 +179,11 @@ impl<'a> Collection<'a> {
     async fn charge_operations(self, count: usize) {
         // Sleeping disks make no new garbage, so they are the first to give way when the store throttles.
         let factor = self.collector.store.get_throttle_factor(Direction::Write);
-        let multiplier =
-            if self.priority == GcPriority::Sleeping { factor.powi(3).min(MAX_THROTTLED_COST) as usize } else { 1 };
+        let multiplier = if self.priority == GcPriority::Sleeping {
+            factor.powi(3).min(MAX_THROTTLED_COST).saturating_as::<usize>()
+        } else {
+            1
+        };
         self.collector.state.limiter.take_tokens(self.priority, count * multiplier).await;
     }
 

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use az::StrictAs;
 use bytes::Bytes;
 use wakedisk_format::{
     BLOCK_SIZE, BlockMask, CHUNK_SIZE, CHUNKS_PER_LEAF, DiskName, Pin, PinId, Snapshot, SnapshotName,
@@ -91,7 +92,7 @@ impl DiskManager {
         manifest: &Manifest,
         bytes: Range<u64>,
     ) -> Result<Vec<(u64, Bytes)>> {
-        let chunks = (bytes.start / CHUNK_SIZE) as u32..bytes.end.div_ceil(CHUNK_SIZE) as u32;
+        let chunks = (bytes.start / CHUNK_SIZE).strict_as::<u32>()..bytes.end.div_ceil(CHUNK_SIZE).strict_as::<u32>();
         let mut views: Vec<ChunkView> = chunks.map(|chunk| ChunkView::new(chunk, BlockMask::MAX)).collect();
         manifest.resolve_views(&self.packs.pages, requester, &mut views).await?;
         let fragments: Vec<_> =
@@ -104,7 +105,7 @@ impl DiskManager {
                 for (block_offset, mut data) in decode_live_blocks(fragment, &entry)? {
                     let offset = (get_chunk_blocks(chunk).start + u64::from(block_offset)) * BLOCK_SIZE as u64;
                     if bytes.contains(&offset) {
-                        data.truncate((bytes.end - offset) as usize);
+                        data.truncate((bytes.end - offset).strict_as::<usize>());
                         extents.push((offset, data));
                     }
                 }

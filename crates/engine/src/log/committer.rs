@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use az::SaturatingAs;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 use wakedisk_store::{Class, Direction, Method, Store};
@@ -62,8 +63,8 @@ pub(super) async fn run_committer(writer: &Arc<LogWriter>, log: &Arc<Log>) {
             is_polling = queue.get_pending_count() >= POLLING_MIN_RECORDS && queue.has_free_lane();
             spare_bytes.set_rate(request_rate * target_bytes);
             let policy = CopyPolicy {
-                target_bytes: target_bytes as usize,
-                spare_bytes: spare_bytes.get_token_count() as usize,
+                target_bytes: target_bytes.saturating_as::<usize>(),
+                spare_bytes: spare_bytes.get_token_count().saturating_as::<usize>(),
                 hedge_count: config.flush_hedge_count,
                 max_send_count: config.max_record_copies,
             };

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use az::StrictAs;
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
@@ -280,7 +281,7 @@ impl LogQueue {
         let (mut entries, mut records, mut new_bytes) = (Vec::new(), Vec::new(), 0);
         for sequence in &sequences {
             let record = self.pending.get_mut(sequence).expect("selected records are pending");
-            let (length, is_copy) = (record.bytes.len() as u32, record.send_count > 0);
+            let (length, is_copy) = (record.bytes.len().strict_as::<u32>(), record.send_count > 0);
             entries.push(CommitEntry { disk_key: record.disk_key.clone(), id: record.id, length, is_copy });
             records.push(record.bytes.clone());
             new_bytes += if is_copy { 0 } else { u64::from(length).max(MIN_RETAINED_SIZE) };

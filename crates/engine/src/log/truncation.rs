@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use az::{SaturatingAs, StrictAs};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -58,7 +59,8 @@ impl LogCleaner {
         if outcome.damaged_disks.is_empty() {
             let mut garbage = self.slots.list_slots(class, log_id, outcome.seals.len()).await;
             garbage.retain(|id| id.slot != outcome.seals[id.lane]);
-            let round_size = if class == Class::Gc { self.get_max_round_size() as usize } else { usize::MAX };
+            let round_size =
+                if class == Class::Gc { self.get_max_round_size().strict_as::<usize>() } else { usize::MAX };
             let mut remaining = &garbage[..];
             while let Some(round) = remaining.split_off(..round_size) {
                 tokio::join!(self.slots.delete_slots(class, log_id, round), self.wait_for_round());
@@ -131,7 +133,7 @@ impl LogCleaner {
 
     fn get_max_round_size(&self) -> u64 {
         let slots_per_second = MAX_BUDGET_MULTIPLE * self.config.put_budget as f64;
-        ((slots_per_second * ROUND_INTERVAL.as_secs_f64()) as u64).max(MIN_ROUND_SIZE)
+        (slots_per_second * ROUND_INTERVAL.as_secs_f64()).saturating_as::<u64>().max(MIN_ROUND_SIZE)
     }
 
     async fn wait_for_round(&self) {

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
+use az::SaturatingAs;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -44,7 +45,7 @@ impl Backlog {
 
     /// Returns by how many regions read-around should narrow, so that it uses only capacity that is spare.
     pub fn get_congestion(&self) -> u32 {
-        self.backlog_bytes.load(Relaxed).saturating_sub(BACKLOG_THRESHOLD).div_ceil(BACKLOG_STEP) as u32
+        self.backlog_bytes.load(Relaxed).saturating_sub(BACKLOG_THRESHOLD).div_ceil(BACKLOG_STEP).saturating_as::<u32>()
     }
 }
 

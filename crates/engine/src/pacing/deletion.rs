@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use az::SaturatingAs;
 use parking_lot::Mutex;
 use tokio::sync::Mutex as AsyncMutex;
 use tokio::time::Instant;
@@ -49,7 +50,7 @@ impl DeletionRate {
         self.spare_rate = spare_rate.clamp(MIN_SPARE_RATE, MAX_SPARE_RATE);
         let rate =
             KEYS_PER_CREATED_OBJECT * self.creations.update_rate(store.get_created_object_count()) + self.spare_rate;
-        let batch_size = ((rate * BATCH_INTERVAL.as_secs_f64()) as usize).clamp(1, MAX_KEYS_PER_REQUEST);
+        let batch_size = (rate * BATCH_INTERVAL.as_secs_f64()).saturating_as::<usize>().clamp(1, MAX_KEYS_PER_REQUEST);
         self.batches.set_rate(rate / batch_size as f64);
         batch_size
     }

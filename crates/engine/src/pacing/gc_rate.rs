@@ -1,5 +1,6 @@
 //! GC's rate limit.
 
+use az::SaturatingAs;
 use parking_lot::Mutex;
 use tokio::sync::Mutex as AsyncMutex;
 
@@ -24,7 +25,7 @@ pub(crate) struct RateLimiter {
 
 impl RateLimiter {
     pub fn new(rate: f64) -> Self {
-        let batch_size = (rate as usize).clamp(1, MAX_BATCH_SIZE);
+        let batch_size = rate.saturating_as::<usize>().clamp(1, MAX_BATCH_SIZE);
         let capacity = (rate / 10.0).max(2.0 * batch_size as f64);
         Self { batch_size, bucket: Mutex::new(TokenBucket::new(rate, capacity)), queues: Default::default() }
     }

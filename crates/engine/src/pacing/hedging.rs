@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use az::SaturatingAs;
 use parking_lot::Mutex;
 use wakedisk_store::{Class, Direction, Store};
 
@@ -42,7 +43,7 @@ impl HedgeBudget {
         let throttle_factor = self.store.get_throttle_factor(Direction::Read);
         let extra_count = (self.hedge_count.saturating_sub(1) as f64 * share / throttle_factor).round();
         hedges.take(extra_count * copy_cost);
-        1 + extra_count as usize
+        1 + extra_count.saturating_as::<usize>()
     }
 
     /// Overtaking a prefetch is a form of hedging, and has the same budget.

@@ -6,6 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use az::SaturatingAs;
 use parking_lot::Mutex;
 use tokio::sync::{Mutex as Queue, Notify};
 use tokio::time::Instant;
@@ -51,7 +52,7 @@ impl State {
     }
 
     fn get_limit(&self) -> u64 {
-        (if self.is_busy() { self.limit } else { MAX_LIMIT }) as u64
+        (if self.is_busy() { self.limit } else { MAX_LIMIT }).saturating_as::<u64>()
     }
 
     fn try_admit(&mut self, byte_count: u64) -> bool {
@@ -189,7 +190,7 @@ mod tests {
                 tokio::time::advance(Duration::from_millis(150)).await;
                 window.record_commit(Duration::from_millis(110));
             }
-            assert_eq!(window.get_limit(), expected_limit as u64);
+            assert_eq!(window.get_limit(), expected_limit.saturating_as::<u64>());
         }
     }
 
@@ -205,6 +206,6 @@ mod tests {
         let permits = waiting.each_mut().map(FutureExt::now_or_never);
         assert_eq!(permits.each_ref().map(Option::is_some), [true, false, true]);
         tokio::time::advance(Duration::from_secs(10)).await;
-        assert_eq!(window.get_limit(), MAX_LIMIT as u64);
+        assert_eq!(window.get_limit(), MAX_LIMIT.saturating_as::<u64>());
     }
 }

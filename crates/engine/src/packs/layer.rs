@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use az::StrictAs;
 use bytes::Bytes;
 use smallvec::SmallVec;
 use wakedisk_format::{BLOCK_SIZE, BLOCKS_PER_CHUNK, BlockMask, ChangeSet, Fragment, Masks, PackPosition};
@@ -14,7 +15,7 @@ const FRAGMENT_MEMORY_SIZE: usize = 160;
 const ZEROED_RANGE_MEMORY_SIZE: usize = 40;
 
 pub(crate) fn get_chunk_index(block: u64) -> u32 {
-    (block / BLOCKS_PER_CHUNK) as u32
+    (block / BLOCKS_PER_CHUNK).strict_as::<u32>()
 }
 
 pub(crate) fn get_chunk_blocks(chunk: u32) -> Range<u64> {
@@ -23,7 +24,7 @@ pub(crate) fn get_chunk_blocks(chunk: u32) -> Range<u64> {
 
 /// Returns the chunks that `blocks` touches.
 pub(crate) fn get_chunk_range(blocks: &Range<u64>) -> Range<u32> {
-    get_chunk_index(blocks.start)..blocks.end.div_ceil(BLOCKS_PER_CHUNK) as u32
+    get_chunk_index(blocks.start)..blocks.end.div_ceil(BLOCKS_PER_CHUNK).strict_as::<u32>()
 }
 
 pub(crate) fn get_block_bit(block: u64) -> BlockMask {
@@ -34,7 +35,7 @@ pub(crate) fn get_block_bit(block: u64) -> BlockMask {
 pub(crate) fn get_block_mask(chunk: u32, blocks: &Range<u64>) -> BlockMask {
     let first_block = get_chunk_blocks(chunk).start;
     let get_bits_below = |block: u64| (1_u32 << block.saturating_sub(first_block).min(BLOCKS_PER_CHUNK)) - 1;
-    (get_bits_below(blocks.end) & !get_bits_below(blocks.start)) as BlockMask
+    (get_bits_below(blocks.end) & !get_bits_below(blocks.start)).strict_as::<BlockMask>()
 }
 
 /// Where some blocks of one chunk are found. It is filled in from the newest layer down to the manifest; blocks

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
+use az::StrictAs;
 use bytes::Bytes;
 use smallvec::SmallVec;
 use wakedisk_cache::{Cache, Lookup};
@@ -41,7 +42,7 @@ fn copy_available_blocks(
     output_start: usize,
 ) -> SmallVec<[(Run, Lookup); 1]> {
     let get_output_range = |block: u64, block_count: u32| {
-        let start = output_start + (block - first_block) as usize * BLOCK_SIZE;
+        let start = output_start + (block - first_block).strict_as::<usize>() * BLOCK_SIZE;
         start..start + block_count as usize * BLOCK_SIZE
     };
     for (block, data) in &view.memory {
@@ -104,7 +105,7 @@ impl Fetcher {
         views: &[(&ChunkView, Range<u64>)],
         neighbors: &[Location],
     ) -> Result<Vec<u8>> {
-        let get_byte_count = |blocks: &Range<u64>| (blocks.end - blocks.start) as usize * BLOCK_SIZE;
+        let get_byte_count = |blocks: &Range<u64>| (blocks.end - blocks.start).strict_as::<usize>() * BLOCK_SIZE;
         let mut output = vec![0; views.iter().map(|(_, blocks)| get_byte_count(blocks)).sum()];
         let (mut missing_runs, mut slow_runs, mut output_start) = (Vec::new(), Vec::new(), 0);
         for (view, blocks) in views {

@@ -1,5 +1,6 @@
 //! Compresses blocks into packs and uploads them.
 
+use az::StrictAs;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use wakedisk_format::{BLOCK_SIZE, CHUNK_SIZE, Fragment, Masks, PackBuilder, PackId, keys};
@@ -26,7 +27,7 @@ impl PackWriter<'_> {
         let encode = move || {
             let mut builder = PackBuilder::new(id, codec, blocks.len() * (BLOCK_SIZE + 32));
             let (mut fragments, mut frames) = (Vec::new(), Frames::new());
-            let mut raw = Vec::with_capacity(CHUNK_SIZE as usize);
+            let mut raw = Vec::with_capacity(CHUNK_SIZE.strict_as::<usize>());
             for group in blocks.chunk_by(|left, right| get_chunk_index(left.0) == get_chunk_index(right.0)) {
                 raw.clear();
                 group.iter().for_each(|(_, data)| raw.extend_from_slice(data));
@@ -65,7 +66,7 @@ impl PackWriter<'_> {
     /// Moves the layer's blocks from memory to packs. The last pack is returned unfinished, so that metadata can
     /// share its PUT: the returned layer must not be published before that pack is uploaded.
     pub async fn store_layer(self, layer: &Layer, allocate_pack: impl Fn() -> PackId) -> (Layer, PackBuilder) {
-        let blocks_per_pack = (self.packs.config.pack_size as usize / BLOCK_SIZE).max(1);
+        let blocks_per_pack = (self.packs.config.pack_size.strict_as::<usize>() / BLOCK_SIZE).max(1);
         let mut groups: Vec<Vec<(u64, Bytes)>> = Vec::new();
         for (block, data) in layer.iter_blocks() {
             match groups.last_mut() {

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use az::StrictAs;
 use wakedisk_format::BLOCKS_PER_CHUNK;
 
 use super::REGION_CHUNKS;
@@ -58,7 +59,7 @@ impl Streams {
             return (0, 0..0);
         }
         let position = get_chunk_index(stream.blocks.end);
-        let depth = (length * DEPTH_FACTOR / BLOCKS_PER_CHUNK).min(u64::from(max_depth)) as u32;
+        let depth = (length * DEPTH_FACTOR / BLOCKS_PER_CHUNK).min(u64::from(max_depth)).strict_as::<u32>();
         let chunks = stream.next_chunk.max(position)..(position + depth) / REGION_CHUNKS * REGION_CHUNKS;
         stream.next_chunk = stream.next_chunk.max(chunks.end);
         (length, chunks)

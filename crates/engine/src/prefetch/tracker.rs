@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use az::{SaturatingAs, StrictAs};
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 use wakedisk_format::{AccessHistory, CHUNK_SIZE};
@@ -16,11 +17,11 @@ use crate::packs::layer::get_chunk_range;
 const MAX_REGION_COUNT: usize = 14_000;
 /// The credit that the first read of a chunk earns, unless it misses. Recorded cold starts read about one in twelve
 /// of the chunks around their reads.
-const CREDIT_PER_CHUNK: i64 = 16 * CHUNK_SIZE as i64;
+const CREDIT_PER_CHUNK: i64 = 16 * CHUNK_SIZE.cast_signed();
 /// The credit that a miss earns, so that a disk that has none left can still find out that it has locality.
-const CREDIT_PER_MISS: i64 = CHUNK_SIZE as i64;
+const CREDIT_PER_MISS: i64 = CHUNK_SIZE.cast_signed();
 /// The credit that each region of the read-around radius requires.
-const CREDIT_PER_RADIUS: i64 = 24 * REGION_BYTES as i64;
+const CREDIT_PER_RADIUS: i64 = 24 * REGION_BYTES.cast_signed();
 /// After this many first reads without a miss, the disk counts as warm, and hits prefetch nothing.
 const COLD_CHUNK_COUNT: u32 = 4096;
 /// Hydration starts at this read-around radius, which takes several misses, a large cache and spare capacity.
@@ -81,7 +82,7 @@ impl ReadTracker {
             streams: Streams::default(),
             leaf_groups: FxHashSet::default(),
             hydrated_groups: FxHashSet::default(),
-            credit: limits.read_around_credit as i64,
+            credit: limits.read_around_credit.strict_as::<i64>(),
             miss_count: 0,
             cold_chunk_count: 0,
         }
@@ -135,15 +136,15 @@ impl ReadTracker {
     pub fn record_miss(&mut self, chunk: u32, chunk_count: usize, congestion: u32) -> Hints {
         let mut hints = Hints::new();
         let Some(history) = self.history.previous().cloned() else { return hints };
-        self.credit = (self.credit - CREDIT_PER_CHUNK * chunk_count as i64).max(0) + CREDIT_PER_MISS;
+        self.credit = (self.credit - CREDIT_PER_CHUNK * chunk_count.strict_as::<i64>()).max(0) + CREDIT_PER_MISS;
         self.miss_count += 1;
         self.cold_chunk_count = COLD_CHUNK_COUNT;
         self.read_around(chunk, congestion, &mut hints);
         if self.choose_radius(congestion) >= Some(HYDRATION_RADIUS)
             && self.hydrated_groups.insert(get_leaf_group(chunk))
         {
-            let region_count = (self.credit as u64 / 3 / REGION_BYTES) as usize;
-            self.credit -= (region_count as u64 * REGION_BYTES) as i64;
+            let region_count = (self.credit.saturating_as::<u64>() / 3 / REGION_BYTES) as usize;
+            self.credit -= (region_count as u64 * REGION_BYTES).strict_as::<i64>();
             hints.push(Hint::SmallFragments { group: get_leaf_group(chunk), region_count });
             if self.hydrated_groups.len() == 1 {
                 self.hydrate_hot_regions(&history, &mut hints);
@@ -154,15 +155,15 @@ impl ReadTracker {
 
     /// Returns the regions to prefetch on each side of a read, or `None` if the read should fetch only what it needs.
     pub fn choose_radius(&self, congestion: u32) -> Option<u32> {
-        let credit_radius = (self.credit >= REGION_BYTES as i64).then_some(self.credit / CREDIT_PER_RADIUS)?;
+        let credit_radius = (self.credit >= REGION_BYTES.cast_signed()).then_some(self.credit / CREDIT_PER_RADIUS)?;
         let radius = self.limits.read_around_radius?;
         // A single miss is no sign that others will follow.
-        let max_radius = credit_radius.min(self.miss_count as i64 - 1).max(0) as u32;
+        let max_radius = credit_radius.min(self.miss_count.strict_as::<i64>() - 1).saturating_as::<u32>();
         (congestion <= radius + 4).then_some(radius.saturating_sub(congestion).min(max_radius))
     }
 
     fn read_around(&mut self, chunk: u32, congestion: u32, hints: &mut Hints) {
-        self.credit = self.credit.min(self.limits.read_around_credit as i64);
+        self.credit = self.credit.min(self.limits.read_around_credit.strict_as::<i64>());
         let Some(radius) = self.choose_radius(congestion) else { return };
         let center = chunk / REGION_CHUNKS;
         self.regions.entry(center).or_default().has_read_around = true;
@@ -181,12 +182,12 @@ impl ReadTracker {
         }
         let mut regions: Vec<u32> = heats.keys().copied().collect();
         regions.sort_by_key(|region| (u32::MAX - heats[region], *region));
-        regions.truncate((self.credit as u64 / 2 / REGION_BYTES) as usize);
+        regions.truncate((self.credit.saturating_as::<u64>() / 2 / REGION_BYTES) as usize);
         self.request_regions(regions, hints);
     }
 
     fn request_regions(&mut self, regions: Vec<u32>, hints: &mut Hints) {
-        self.credit -= (regions.len() as u64 * REGION_BYTES) as i64;
+        self.credit -= (regions.len() as u64 * REGION_BYTES).strict_as::<i64>();
         hints.push(Hint::ReadAround(regions));
     }
 
@@ -198,7 +199,7 @@ impl ReadTracker {
 
     /// Returns the credit for the part of `region_count` regions that did not have to be fetched.
     pub fn refund_credit(&mut self, region_count: usize, fetched_bytes: u64) {
-        self.credit += (region_count as u64 * REGION_BYTES) as i64 - fetched_bytes as i64;
+        self.credit += (region_count as u64 * REGION_BYTES).strict_as::<i64>() - fetched_bytes.strict_as::<i64>();
     }
 
     /// Ends the saving that [`Hint::SaveHistory`] started, unless the history is stale again.

@@ -5,6 +5,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 
+use az::StrictAs;
 use bytes::Bytes;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 
@@ -42,7 +43,7 @@ pub(crate) struct MemoryBudget {
 
 impl MemoryBudget {
     pub fn new(limit: u64) -> Self {
-        let pool_permit_count = (limit / 4 / PERMIT_SIZE).clamp(1, u32::MAX.into()) as u32;
+        let pool_permit_count = (limit / 4 / PERMIT_SIZE).clamp(1, u32::MAX.into()).strict_as::<u32>();
         Self {
             limit,
             used_bytes: AtomicU64::new(0),
@@ -79,7 +80,7 @@ impl MemoryBudget {
 
     /// Waits, in FIFO order, until `pool` has `byte_count` free bytes, or is unused if it is smaller than that.
     pub async fn reserve(self: &Arc<Self>, pool: MemoryPool, byte_count: u64) -> Reservation {
-        let permit_count = byte_count.div_ceil(PERMIT_SIZE).min(self.pool_permit_count.into()) as u32;
+        let permit_count = byte_count.div_ceil(PERMIT_SIZE).min(self.pool_permit_count.into()).strict_as::<u32>();
         let permits = self.pools[pool as usize].clone().acquire_many_owned(permit_count).await;
         let mut reservation = self.charge(byte_count);
         reservation.permits = Some(permits.expect("pools are never closed"));
@@ -112,7 +113,10 @@ impl Reservation {
         let previous_count = std::mem::replace(&mut self.byte_count, byte_count);
         self.budget.reserved_bytes.fetch_add(byte_count.wrapping_sub(previous_count), SeqCst);
         if let Some(permits) = &mut self.permits {
-            drop(permits.split(permits.num_permits().saturating_sub(byte_count.div_ceil(PERMIT_SIZE) as usize)));
+            drop(
+                permits
+                    .split(permits.num_permits().saturating_sub(byte_count.div_ceil(PERMIT_SIZE).strict_as::<usize>())),
+            );
         }
         if byte_count < previous_count {
             self.budget.notify_release();

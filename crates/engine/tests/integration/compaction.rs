@@ -1,5 +1,6 @@
 //! Compaction of awake and sleeping disks.
 
+use az::SaturatingAs;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rand_distr::Zipf;
@@ -19,7 +20,9 @@ fn get_space_ratio(report: &FsckReport) -> f64 {
 /// Returns blocks that are scattered over several leaves, a few of them far more often than the rest.
 fn choose_skewed_blocks(random: &mut SmallRng, count: usize) -> Vec<u64> {
     let popularity = Zipf::new(BLOCK_COUNT as f64, 0.9).unwrap();
-    (0..count).map(|_| spread_block(random.sample(popularity) as u64 * 2_654_435_761 % BLOCK_COUNT)).collect()
+    (0..count)
+        .map(|_| spread_block(random.sample(popularity).saturating_as::<u64>() * 2_654_435_761 % BLOCK_COUNT))
+        .collect()
 }
 
 fn spread_block(index: u64) -> u64 {

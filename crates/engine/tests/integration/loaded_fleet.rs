@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use az::SaturatingAs;
 use bytes::Bytes;
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -78,7 +79,7 @@ pub struct Activity {
 impl Activity {
     pub fn get_latency_milliseconds(&self, quantile: f64) -> u128 {
         let mut latencies = self.flush_latencies.clone();
-        let index = (quantile * (latencies.len() - 1) as f64) as usize;
+        let index = (quantile * (latencies.len() - 1) as f64).saturating_as::<usize>();
         latencies.select_nth_unstable(index).1.as_millis()
     }
 }

@@ -1,5 +1,6 @@
 //! Concurrent writes that each have to read the rest of their block first.
 
+use az::StrictAs;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::try_join_all;
@@ -18,7 +19,7 @@ async fn merges_concurrent_writes_to_the_sectors_of_uncached_blocks() {
     let mut expected = [image.get_block(0), image.get_block(1)].concat();
     let write_sector = |sector: usize| {
         // Sector 7 thus spans both blocks.
-        let (offset, data) = (sector * SECTOR_SIZE + 1, vec![sector as u8 + 1; SECTOR_SIZE]);
+        let (offset, data) = (sector * SECTOR_SIZE + 1, vec![sector.strict_as::<u8>() + 1; SECTOR_SIZE]);
         expected[offset..][..SECTOR_SIZE].copy_from_slice(&data);
         disk.write(offset as u64, data.into())
     };
@@ -37,7 +38,7 @@ async fn preserves_a_whole_block_write_that_completes_during_a_partial_write() {
     let cancelled_write = disk.write(SECTOR_SIZE as u64, Bytes::from_static(&[3; SECTOR_SIZE]));
     assert!(cancelled_write.now_or_never().is_none());
 
-    let mut expected = vec![2; BLOCK_BYTES as usize];
+    let mut expected = vec![2; BLOCK_BYTES.strict_as::<usize>()];
     assert!(disk.try_write(0, &expected));
     partial_write.await.unwrap();
     expected[..SECTOR_SIZE].fill(1);

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use az::SaturatingAs;
 use futures::future::join_all;
 use tokio::time::Instant;
 use wakedisk_block::{BLOCK_SIZE, BlockDevice};
@@ -58,7 +59,7 @@ fn sum_metric(host: &Host, name: &str, labels: &[&str]) -> u64 {
     metrics.retain(|metric| {
         metric.name == name && labels.iter().all(|label| metric.labels.iter().any(|(_, value)| value == label))
     });
-    metrics.iter().map(|metric| metric.value as u64).sum()
+    metrics.iter().map(|metric| metric.value.saturating_as::<u64>()).sum()
 }
 
 /// Wakes `name` on a new host, reads the scattered blocks, and returns the host and the time that the reads took.

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use az::StrictAs;
 use bytes::Bytes;
 use wakedisk_block::BlockDevice;
 use wakedisk_engine::{EngineError, ImageExport, MAX_TRANSFER_SIZE};
@@ -11,7 +12,7 @@ use crate::fixture::{BLOCK_BYTES, Cluster, DISK_SIZE, Host, Image, generate_bloc
 async fn read_export(host: &Host, export: &ImageExport) -> Result<BTreeMap<u64, Bytes>, EngineError> {
     let (id, mut extents) = (export.id.to_string().parse()?, BTreeMap::new());
     for range in &export.ranges {
-        for start in range.clone().step_by(MAX_TRANSFER_SIZE as usize) {
+        for start in range.clone().step_by(MAX_TRANSFER_SIZE.strict_as::<usize>()) {
             extents.extend(host.engine.read_export(&id, start..range.end.min(start + MAX_TRANSFER_SIZE)).await?);
         }
     }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
+use az::StrictAs;
 use wakedisk_block::BlockDevice;
 use wakedisk_cache::{CacheStorage, MemoryStorage, Position};
 
@@ -93,7 +94,7 @@ async fn releases_the_memory_of_flushed_writes() {
     let disk = create_awake_disk(&engine, "disk").await;
     let _hang = storage.start_hang();
     for byte in 1..=3 {
-        let expected = vec![byte; MEMORY_LIMIT as usize];
+        let expected = vec![byte; MEMORY_LIMIT.strict_as::<usize>()];
         expect_completion("the write", disk.write(0, expected.clone().into())).await.unwrap();
         expect_completion("the flush", disk.flush()).await.unwrap();
         assert!(expect_completion("the read", disk.read(0, expected.len())).await.unwrap() == expected);

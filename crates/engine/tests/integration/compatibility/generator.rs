@@ -6,6 +6,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use az::StrictAs;
 use sha2::{Digest, Sha256};
 use wakedisk_block::{BLOCK_SIZE, BlockDevice};
 use wakedisk_engine::{Codec, Disk, WakeMode};
@@ -45,7 +46,7 @@ impl Generator {
 
     async fn create_awake_disk(&mut self, host: &Host, name: &str, size: u64) -> Arc<Disk> {
         host.engine.create_disk(&parse_name(name), size).await.unwrap();
-        self.contents.insert(name.to_owned(), vec![0; size as usize]);
+        self.contents.insert(name.to_owned(), vec![0; size.strict_as::<usize>()]);
         host.wake_disk(name).await
     }
 
@@ -59,8 +60,8 @@ impl Generator {
             self.write_count += 1;
             // A repeated pattern keeps the compressed objects small.
             let mut data = generate_block(self.write_count)[..128].repeat(BLOCK_SIZE / 128);
-            data.truncate((disk.size() - offset) as usize);
-            self.get_content(disk)[offset as usize..][..data.len()].copy_from_slice(&data);
+            data.truncate((disk.size() - offset).strict_as::<usize>());
+            self.get_content(disk)[offset.strict_as::<usize>()..][..data.len()].copy_from_slice(&data);
             disk.write(offset, data.into()).await.unwrap();
         }
         disk.flush().await.unwrap();
@@ -69,7 +70,7 @@ impl Generator {
     /// Zeroes `blocks` without flushing.
     async fn zero_blocks(&mut self, disk: &Disk, blocks: Range<u64>) {
         let (offset, length) = (blocks.start * BLOCK_BYTES, (blocks.end - blocks.start) * BLOCK_BYTES);
-        self.get_content(disk)[offset as usize..][..length as usize].fill(0);
+        self.get_content(disk)[offset.strict_as::<usize>()..][..length.strict_as::<usize>()].fill(0);
         disk.write_zeroes(offset, length).await.unwrap();
     }
 
