@@ -34,6 +34,8 @@ impl HangingStorage {
     }
 
     fn wait_for_device(&self) -> &MemoryStorage {
+        let is_io_thread = std::thread::current().name().is_some_and(|name| name.starts_with("tokio"));
+        assert!(is_io_thread, "cache I/O runs on the compute pool, which flushes need");
         while self.is_hung.load(SeqCst) {
             std::thread::sleep(Duration::from_millis(20));
         }
@@ -75,6 +77,7 @@ async fn compacts_flushes_reads_and_reports_the_stall() {
     wait_until("the cache fill", || get_metric("cache_bytes") >= f64::from(1 << 20)).await;
 
     let hang = storage.start_hang();
+    expect_completion("the read of cached blocks", image.assert_equal(&disk)).await;
     for first_block in (0..256).step_by(16) {
         image.trim_blocks(&disk, first_block..first_block + 12).await;
     }
@@ -93,10 +96,16 @@ async fn releases_the_memory_of_flushed_writes() {
     let engine = start_engine(&Cluster::default(), 0, storage.clone(), 64 << 20).await;
     let disk = create_awake_disk(&engine, "disk").await;
     let _hang = storage.start_hang();
+    // Unlike the writes below, this fits in the budget for cache inserts, and so reaches the device.
+    Image::default().write_blocks(&disk, 0..128).await;
+    expect_completion("the first flush", disk.flush()).await.unwrap();
     for byte in 1..=3 {
         let expected = vec![byte; MEMORY_LIMIT.strict_as::<usize>()];
         expect_completion("the write", disk.write(0, expected.clone().into())).await.unwrap();
         expect_completion("the flush", disk.flush()).await.unwrap();
         assert!(expect_completion("the read", disk.read(0, expected.len())).await.unwrap() == expected);
     }
+    expect_completion("the sleep", engine.sleep_disk(disk.name())).await.unwrap();
+    let is_released = || engine.get_metrics().iter().any(|metric| metric.name == "dirty_bytes" && metric.value == 0.0);
+    wait_until("the release of the write memory", is_released).await;
 }
