@@ -1,10 +1,12 @@
 #!/bin/bash
 # Records the built-in traces on the image that build-image.sh made. The image is not changed.
-# Usage, as root: traces/record.sh IMAGE [NAME...]. Needs wakedisk on PATH, nbdkit, nbdfuse, nbdcopy and fuse3.
+# The real-* traces keep their block contents, so they use a new file system with only this project's files instead.
+# Usage, as root: traces/record.sh IMAGE [NAME...]. Needs wakedisk on PATH, nbdkit, nbdfuse, nbdcopy and fuse3,
+# and for the real-* traces sqlite3, git and dpkg.
 # shellcheck disable=SC2016  # The quoted commands are expanded in the guest.
 set -euo pipefail
 
-image=$(realpath "${1:?usage: record.sh IMAGE [NAME...]}")
+system_image=$(realpath "${1:?usage: record.sh IMAGE [NAME...]}")
 shift
 output_directory=$(dirname "$(realpath "$0")")
 scratch=$(mktemp -d)
@@ -33,6 +35,25 @@ job_setups[dpkg]='cd /srv/debs; cat ./*; dpkg -i time_*.deb'
 jobs[dpkg]='cd /srv/debs; dpkg -i cowsay_*.deb figlet_*.deb'
 job_setups[pip]='cat /srv/wheels/*; python3 -m venv /srv/app'
 jobs[pip]='/srv/app/bin/pip install --no-index --find-links /srv/wheels flask requests rich'
+
+for name in sqlite-wal sqlite-rollback; do
+    job_setups[real-$name]=${job_setups[$name]//\/srv\//}
+    jobs[real-$name]=${jobs[$name]//\/srv\//}
+done
+job_setups[real-git-fsync]='git init -q -b main --template= project; cd project; tar -xf "$SOURCES"
+    git config user.name guest; git config user.email guest@example.invalid; git add .; git commit -qm start
+    git config core.fsync all'
+jobs[real-git-fsync]='cd project; ls crates/bench/src/*.rs | head -15 | while read -r file; do
+    echo "// edit" >>"$file"; git add "$file"; git commit -qm "Edit $file"; done'
+job_setups[real-dpkg]='mkdir -p sources root/var/lib/dpkg; tar -xf "$SOURCES" -C sources
+    for path in sources/crates/* sources/docs; do
+        name=wakedisk-${path##*/}; mkdir -p "$name"/{DEBIAN,usr/share}; mv "$path" "$name/usr/share/$name"
+        printf "%s\n" "Package: $name" "Version: 1" "Architecture: all" "Description: The files of $path" \
+            "Maintainer: guest <guest@example.invalid>" >"$name/DEBIAN/control"
+        (cd "$name"; find usr -type f -exec md5sum {} + >DEBIAN/md5sums); dpkg-deb --build "$name"
+    done
+    mv wakedisk-{bench,docs}.deb sources; dpkg --root=root --log=dpkg.log -i ./*.deb'
+jobs[real-dpkg]='dpkg --root=root --log=dpkg.log -i sources/*.deb'
 
 # A cold start is recorded from the mount to the end of its command.
 cold_starts[python-import]='python -c "import pandas"'
@@ -76,7 +97,7 @@ mount_disk() {
     if [[ -v "cold_starts[$name]" ]]; then toggle_recording; fi
     # A timed journal commit would be recorded as a dependency of the request that happens to follow it.
     mount -o noatime,commit=600 "$device" "$scratch/root"
-    mount -t proc proc "$scratch/root/proc"
+    if [[ $name != real-* ]]; then mount -t proc proc "$scratch/root/proc"; fi
 }
 
 toggle_recording() {
@@ -85,6 +106,11 @@ toggle_recording() {
 }
 
 run_in_guest() {
+    if [[ $name == real-* ]]; then
+        env -i --chdir "$scratch/root" PATH=/usr/sbin:/usr/bin GIT_CONFIG_NOSYSTEM=1 SOURCES="$scratch/sources.tar" \
+            bash -ec "$1" >/dev/null
+        return
+    fi
     env -i HOME=/root PATH=/srv/venv/bin:/usr/sbin:/usr/bin /usr/sbin/chroot "$scratch/root" bash -ec "$1" >/dev/null
 }
 
@@ -101,11 +127,20 @@ trap 'stop_all; rm -rf --one-file-system "$scratch"' EXIT
 
 if (($# == 0)); then set -- image "${!jobs[@]}" "${!cold_starts[@]}"; fi
 for name in "$@"; do
+    image=$system_image
+    job_options=(--paused)
+    if [[ $name == real-* ]]; then
+        image=$scratch/$name.img
+        job_options+=(--with-data)
+        git -C "$output_directory/.." archive --output "$scratch/sources.tar" HEAD 'crates/*.rs' 'docs/*.md'
+        truncate --size 8G "$image"
+        mkfs.ext4 -q -b 4096 -E lazy_itable_init=0,lazy_journal_init=0 "$image"
+    fi
     if [[ $name == image ]]; then
         start_proxy image
         nbdcopy --connections 1 --destination-is-zero --sparse 65536 --request-size 1048576 --requests 8 "$image" "$uri"
     elif [[ -v "jobs[$name]" ]]; then
-        start_proxy "$name" --paused
+        start_proxy "$name" "${job_options[@]}"
         mount_disk
         run_in_guest "${job_setups[$name]}; sync -f /"
         toggle_recording

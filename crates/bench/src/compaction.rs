@@ -4,7 +4,6 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use tokio::time::sleep_until;
-use wakedisk_workload::Recorder;
 
 use crate::fork::check_disks;
 use crate::guest::{Guest, verify_after_move};
@@ -52,7 +51,8 @@ async fn read_uploaded_bytes(setup: &Setup) -> Result<(f64, f64)> {
 pub async fn run(args: CompactionArgs) -> Result<Report> {
     args.load.validate()?;
     ensure!(!args.duration.is_zero(), "--duration must be above zero");
-    let (setup, recorder) = (Setup::start(&args.setup).await?, Recorder::new()?);
+    let setup = Setup::start(&args.setup).await?;
+    let recorder = setup.create_recorder()?;
     let client = setup.get_client(0)?;
     let guests = Guest::connect_all(&recorder, &setup.open_disks(args.disks as usize, args.disk_size).await?).await?;
     let (load, start_time) = (Load::start(&args.load, &guests)?, Instant::now());
@@ -64,9 +64,9 @@ pub async fn run(args: CompactionArgs) -> Result<Report> {
         let ratio = space.stored_bytes as f64 / space.live_bytes.max(1) as f64;
         let (seconds, live_gib) = (start_time.elapsed().as_secs(), space.live_bytes as f64 / BYTES_PER_GIB);
         let (written_gib, moved_gib) = (uploaded_bytes.0 / BYTES_PER_GIB, uploaded_bytes.1 / BYTES_PER_GIB);
-        eprintln!(
+        crate::print_progress(format_args!(
             "{seconds} s: live {live_gib:.2} GiB, stored/live {ratio:.3}, checkpointed {written_gib:.2} GiB, moved {moved_gib:.2} GiB"
-        );
+        ));
         points.push((sample, uploaded_bytes, space, ratio));
     }
     let samples = collect_samples(&guests, load.stop().await)?;
@@ -85,7 +85,7 @@ pub async fn run(args: CompactionArgs) -> Result<Report> {
     let (written_bytes, moved_bytes) = (end_bytes.0 - start_bytes.0, end_bytes.1 - start_bytes.1);
     report.add_maximum("write_amplification", 1.0 + moved_bytes / written_bytes.max(1.0));
     report.add_usage(start, end, "flush");
-    eprintln!("verifying");
+    crate::print_progress("verifying");
     verify_after_move(&setup, &recorder, &guests, &mut report).await?;
     Ok(report)
 }

@@ -9,7 +9,6 @@ use anyhow::{Context, Result, ensure};
 use tokio::time::{sleep, sleep_until};
 use wakedisk_api::{format_size, parse_bandwidth};
 use wakedisk_block::BLOCK_SIZE;
-use wakedisk_workload::Recorder;
 
 use crate::guest::Guest;
 use crate::histogram::LatencyHistogram;
@@ -99,9 +98,11 @@ pub async fn run(args: FlushArgs) -> Result<Report> {
     ensure!(args.interval.is_none_or(|interval| interval.as_secs() > 0), "--interval must be at least 1s");
     let disk_count = args.setup.resolve_disk_count(args.run.disks, args.bulk_rate.iter().len());
     let setup = Setup::start(&args.setup).await?;
-    let recorder = Recorder::new()?;
+    let recorder = setup.create_recorder()?;
     let mut disks = setup.open_disks(disk_count, args.run.disk_size).await?;
-    disks.extend(setup.open_disks(args.bulk_rate.iter().len(), args.run.disk_size).await?);
+    if args.bulk_rate.is_some() {
+        disks.push(setup.open_empty_disk(args.run.disk_size).await?);
+    }
     let guests = Guest::connect_all(&recorder, &disks).await?;
     wait_for_start(args.run.start_at).await?;
 

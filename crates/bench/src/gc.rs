@@ -285,13 +285,13 @@ pub async fn run(args: GcArgs) -> Result<Report> {
     ensure!(!args.baseline.is_zero(), "--baseline must be above zero");
     let setup = Setup::start(&args.setup).await?;
     let store = setup.get_cluster()?.store_access().connect()?.into();
-    let benchmark = Benchmark { args, setup, store, recorder: Recorder::new()?, fork_count: Cell::new(0) };
+    let benchmark = Benchmark { args, recorder: setup.create_recorder()?, setup, store, fork_count: Cell::new(0) };
     let (dead_count, host_rate) = (benchmark.get_dead_count() as f64, benchmark.get_host_rate());
-    eprintln!("creating {dead_count} dead objects");
+    crate::print_progress(format_args!("creating {dead_count} dead objects"));
     benchmark.create_backlog().await?;
     let mut phases = Vec::new();
     for (gc_rate, description) in [(0, "without GC"), (host_rate, "with GC"), (0, "without GC again")] {
-        eprintln!("running {description}");
+        crate::print_progress(format_args!("running {description}"));
         phases.push(benchmark.run_phase(gc_rate).await?);
     }
 

@@ -17,6 +17,11 @@ use crate::setup::{AwakeDisk, Setup, collect_concurrently};
 /// The most disks that are read back at once.
 const VERIFY_CONCURRENCY: usize = 100;
 
+/// Returns the id of the disk named `name` in a history.
+pub(crate) fn compute_disk_id(name: &str) -> u64 {
+    FxBuildHasher.hash_one(name)
+}
+
 /// One connection to a disk.
 #[derive(Clone)]
 pub struct Guest {
@@ -37,7 +42,7 @@ impl Guest {
             };
             (Arc::new(client.clone()), Some(client))
         };
-        let session = recorder.open_session(FxBuildHasher.hash_one(&disk.name), disk.epoch, device);
+        let session = recorder.open_session(compute_disk_id(&disk.name), disk.epoch, device);
         Ok(Self { disk: disk.clone(), session, nbd_client })
     }
 

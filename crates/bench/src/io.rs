@@ -217,7 +217,7 @@ pub async fn run(mut args: IoArgs) -> Result<Report> {
     let (size, ratio) = (format_size(args.size), args.compressibility.get_ratio());
     let mut report =
         Report::new(format!("io: {size} at {ratio:.1}:1, depth {}; {}", args.queue_depth, setup.describe()));
-    let recorder = Recorder::new()?;
+    let recorder = setup.create_recorder()?;
     let guests = Guest::connect_all(&recorder, &setup.open_disks(1, args.size).await?).await?;
     let (write, origin) = (Operation::Write(args.compressibility), setup.take_sample().await?);
     measure_sequential_io(&args, &setup, &guests[0], write, origin, &mut report).await?;

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
 use tokio::time::sleep;
-use wakedisk_workload::{BuiltInTrace, Recorder, ReplayReport, RequestKind, Trace, TraceRole, fill_disk, replay_trace};
+use wakedisk_workload::{BuiltInTrace, ReplayReport, RequestKind, Trace, TraceRole, fill_disk, replay_trace};
 
 use crate::guest::Guest;
 use crate::load::parse_number;
@@ -26,6 +26,9 @@ pub struct JobsArgs {
     /// Built-in name or file of a job; repeatable. The disks take the jobs in turn [default: every built-in job]
     #[arg(long = "trace", value_name = "TRACE", value_delimiter = ',')]
     traces: Vec<String>,
+    /// Default to the built-in jobs that have their real block contents
+    #[arg(long, conflicts_with = "traces")]
+    real_blocks: bool,
     #[command(flatten)]
     run: RunArgs,
     /// Keep starting jobs for this long, and let them finish [default: one job for each disk]
@@ -106,10 +109,10 @@ impl Schedule {
 }
 
 pub async fn run(args: JobsArgs) -> Result<Report> {
-    let jobs = NamedTrace::load_all(&args.traces, TraceRole::Job)?;
+    let jobs = NamedTrace::load_all(&args.traces, if args.real_blocks { TraceRole::RealJob } else { TraceRole::Job })?;
     let disk_count = args.setup.resolve_disk_count(args.run.disks, 0);
     let setup = Setup::start(&args.setup).await?;
-    let recorder = Recorder::new()?;
+    let recorder = setup.create_recorder()?;
     let disks = setup.open_disks(disk_count, args.run.disk_size).await?;
     let guests = Guest::connect_all(&recorder, &disks).await?;
     let all_requests = Trace { requests: jobs.iter().flat_map(|job| job.trace.requests.clone()).collect() };

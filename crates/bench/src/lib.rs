@@ -1,5 +1,6 @@
 //! Benchmarks. Each prepares a [`Setup`], applies a load, verifies the data and returns a [`Report`].
 
+mod aged;
 mod compaction;
 mod faults;
 pub mod flush;
@@ -7,10 +8,12 @@ mod fork;
 mod gc;
 pub mod guest;
 pub mod histogram;
+mod index;
 mod io;
 mod jobs;
 pub mod load;
 mod merge;
+mod operation;
 mod populate;
 mod relay;
 pub mod report;
@@ -48,6 +51,8 @@ enum Benchmark {
     Wake(Box<wake::WakeArgs>),
     /// Sequential throughput, and warm random 4 KiB reads and writes
     Io(Box<io::IoArgs>),
+    /// Cached reads, scattered writes, a drain, a cold sequential read and fsck, on aged disks
+    Index(Box<index::IndexArgs>),
     /// Recovery from the failure of a host or the store, under load
     Takeover(Box<takeover::TakeoverArgs>),
     /// Collection of a backlog of dead objects, beside flushes, forks, wakes and host kills
@@ -60,6 +65,8 @@ enum Benchmark {
     Faults(Box<faults::FaultsArgs>),
     /// Fill a running dev-store with sleeping disks and their dead objects
     Populate(Box<populate::PopulateArgs>),
+    /// Build a reusable image of full, fragmented disks with snapshots, for --aged
+    Age(aged::build::AgeArgs),
     /// Serve the NBD sockets of this machine's host to load generators on other machines
     Relay(relay::RelayArgs),
     /// Combine the JSON reports of several load generators
@@ -72,18 +79,25 @@ pub fn parse_args<T: clap::Args>(flags: &[&str]) -> T {
     matches.and_then(|matches| T::from_arg_matches(&matches)).expect("the flags are valid")
 }
 
+/// Prints a line to stderr. Unlike `eprintln!`, it ignores a failure, which must not discard a measurement.
+fn print_progress(message: impl std::fmt::Display) {
+    let _ = writeln!(std::io::stderr(), "{message}");
+}
+
 pub async fn run(args: BenchArgs) -> Result<()> {
     let report = match args.benchmark {
         Benchmark::Flush(args) => flush::run(*args).await?,
         Benchmark::Jobs(args) => jobs::run(*args).await?,
         Benchmark::Wake(args) => wake::run(*args).await?,
         Benchmark::Io(args) => io::run(*args).await?,
+        Benchmark::Index(args) => index::run(*args).await?,
         Benchmark::Takeover(args) => takeover::run(*args).await?,
         Benchmark::Gc(args) => gc::run(*args).await?,
         Benchmark::Compaction(args) => compaction::run(*args).await?,
         Benchmark::Fork(args) => fork::run(*args).await?,
         Benchmark::Faults(args) => faults::run(*args).await?,
         Benchmark::Populate(args) => populate::run(*args).await?,
+        Benchmark::Age(args) => aged::build::run(args).await?,
         Benchmark::Relay(args) => return relay::run(args).await,
         Benchmark::Merge(args) => merge::run(args)?,
     };

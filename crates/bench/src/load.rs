@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use rand::distr::weighted::WeightedIndex;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use rand_distr::{Exp, Zipf};
+use rand_distr::Exp;
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -18,13 +18,12 @@ use wakedisk_block::{BLOCK_SIZE, BlockError, MAX_PAYLOAD_SIZE};
 use wakedisk_workload::{Compressibility, Session};
 
 use crate::guest::Guest;
+use crate::operation::{Operation, OperationSource, create_sources};
 
 /// A guest's queue depth. Later requests wait in the generator, and that time counts as latency.
 const QUEUE_DEPTH: usize = 256;
 /// The longest time that the open-loop scheduler takes to notice a stop.
 const MAX_SLEEP: Duration = Duration::from_millis(50);
-/// A prime above any number of offsets, so that multiplying by it permutes them.
-const SCATTER_MULTIPLIER: u128 = 18_446_744_073_709_551_557;
 
 pub(crate) fn parse_number(text: &str, minimum: f64, maximum: f64) -> Result<f64, String> {
     let number = text.parse().ok().filter(|number| (minimum..=maximum).contains(number));
@@ -60,6 +59,10 @@ pub struct LoadArgs {
     /// Length of the range, at the start of each disk, that receives the writes
     #[arg(long, value_name = "SIZE", default_value = "1G", value_parser = parse_aligned_size)]
     pub working_set: u64,
+    /// Before each flush, write what a recorded guest wrote before one. The disks take the traces in turn [default: the built-in real-* traces]
+    #[arg(long, value_name = "TRACE", num_args = 0.., value_delimiter = ',')]
+    #[arg(conflicts_with_all = ["write_size", "compressibility", "empty_fraction", "block_skew", "working_set"])]
+    pub real_blocks: Option<Vec<String>>,
 }
 
 impl Default for LoadArgs {
@@ -78,6 +81,10 @@ impl LoadArgs {
 
     pub fn describe(&self) -> String {
         let mode = self.rate.map_or("serial".to_owned(), |rate| format!("open loop at {rate}/s per disk"));
+        if let Some(names) = &self.real_blocks {
+            let names = if names.is_empty() { "the built-in traces".to_owned() } else { names.join(", ") };
+            return format!("{mode}, real blocks of {names}, disk skew {}", self.disk_skew);
+        }
         let skew = format!("disk skew {}, block skew {}", self.disk_skew, self.block_skew);
         let (size, ratio) = (format_size(self.write_size), self.compressibility.get_ratio());
         format!("{mode}, {size} at {ratio:.1}:1, empty fraction {}, {skew}", self.empty_fraction)
@@ -121,45 +128,26 @@ pub struct DiskProgress {
 
 struct LoadedDisk {
     session: Session,
-    offset_count: u64,
-    popularity: Zipf<f64>,
+    source: Mutex<OperationSource>,
     queue: Semaphore,
     result: Mutex<DiskResult>,
 }
 
 struct Generator {
-    args: LoadArgs,
     disks: Vec<LoadedDisk>,
     stop: CancellationToken,
     tasks: TaskTracker,
 }
 
 impl Generator {
-    /// Returns the first block to write, or `None` for an empty flush.
-    fn choose_write(&self, disk_index: usize, random: &mut SmallRng) -> Option<u64> {
-        let disk = &self.disks[disk_index];
-        let offset_index =
-            (random.sample(disk.popularity) as u128 * SCATTER_MULTIPLIER) % u128::from(disk.offset_count);
-        (!random.random_bool(self.args.empty_fraction)).then(|| offset_index as u64 * self.get_write_block_count())
-    }
-
-    fn get_write_block_count(&self) -> u64 {
-        self.args.write_size / BLOCK_SIZE as u64
-    }
-
-    async fn write_and_flush(&self, disk_index: usize, first_block: Option<u64>, scheduled_time: Instant) {
+    async fn run_operation(&self, disk_index: usize, scheduled_time: Instant) {
         let disk = &self.disks[disk_index];
         let generator_delay = scheduled_time.elapsed();
         let Ok(_permit) = disk.queue.acquire().await else { return };
-        let operation = async {
-            if let Some(first_block) = first_block {
-                disk.session.write(first_block, self.get_write_block_count(), self.args.compressibility).await?;
-            }
-            disk.session.flush().await
-        };
-        match operation.await {
+        let operation = disk.source.lock()();
+        match operation.send_requests(&disk.session).await {
             Ok(()) => {
-                let (end_time, is_empty) = (Instant::now(), first_block.is_none());
+                let (end_time, is_empty) = (Instant::now(), matches!(operation, Operation::EmptyFlush));
                 disk.result.lock().samples.push(FlushSample { scheduled_time, end_time, generator_delay, is_empty });
             }
             Err(error) => {
@@ -170,9 +158,8 @@ impl Generator {
     }
 
     async fn run_serially(self: Arc<Self>, disk_index: usize) {
-        let mut random = SmallRng::from_os_rng();
         while !self.stop.is_cancelled() && !self.disks[disk_index].queue.is_closed() {
-            self.write_and_flush(disk_index, self.choose_write(disk_index, &mut random), Instant::now()).await;
+            self.run_operation(disk_index, Instant::now()).await;
         }
     }
 
@@ -184,8 +171,8 @@ impl Generator {
             let now = Instant::now();
             while next_time <= now {
                 let disk_index = random.sample(&disk_shares);
-                let (generator, first_block) = (self.clone(), self.choose_write(disk_index, &mut random));
-                let operation = async move { generator.write_and_flush(disk_index, first_block, next_time).await };
+                let generator = self.clone();
+                let operation = async move { generator.run_operation(disk_index, next_time).await };
                 self.tasks.spawn_on(operation, &runtime);
                 next_time += Duration::from_secs_f64(random.sample(intervals));
             }
@@ -203,23 +190,30 @@ pub struct Load {
 impl Load {
     pub fn start(args: &LoadArgs, guests: &[Guest]) -> Result<Self> {
         args.validate()?;
-        let prepare_disk = |guest: &Guest| {
-            let offset_count = args.working_set.min(guest.session.device().size()) / args.write_size;
-            ensure!(offset_count > 0, "{} is smaller than --write-size {}", guest.disk.name, args.write_size);
-            let popularity = Zipf::new(offset_count as f64, args.block_skew)?;
-            let queue = Semaphore::new(QUEUE_DEPTH);
-            Ok(LoadedDisk { session: guest.session.clone(), offset_count, popularity, queue, result: Mutex::default() })
-        };
-        let disks = guests.iter().map(prepare_disk).collect::<Result<_>>()?;
-        let generator = Arc::new(Generator {
-            args: args.clone(),
-            disks,
-            stop: CancellationToken::new(),
-            tasks: TaskTracker::new(),
-        });
-        if let Some(rate) = args.rate {
+        Self::start_with_sources(args.rate, args.disk_skew, guests, create_sources(args, guests)?)
+    }
+
+    /// `rate` and `disk_skew` are as in [`LoadArgs`]. `sources` has one element for each guest.
+    pub(crate) fn start_with_sources(
+        rate: Option<f64>,
+        disk_skew: f64,
+        guests: &[Guest],
+        sources: Vec<OperationSource>,
+    ) -> Result<Self> {
+        let disks = guests
+            .iter()
+            .zip(sources)
+            .map(|(guest, source)| LoadedDisk {
+                session: guest.session.clone(),
+                source: Mutex::new(source),
+                queue: Semaphore::new(QUEUE_DEPTH),
+                result: Mutex::default(),
+            })
+            .collect();
+        let generator = Arc::new(Generator { disks, stop: CancellationToken::new(), tasks: TaskTracker::new() });
+        if let Some(rate) = rate {
             let intervals = Exp::new(rate * guests.len() as f64)?;
-            let disk_shares = WeightedIndex::new((1..=guests.len()).map(|rank| (rank as f64).powf(-args.disk_skew)))?;
+            let disk_shares = WeightedIndex::new((1..=guests.len()).map(|rank| (rank as f64).powf(-disk_skew)))?;
             let (scheduler, runtime) = (generator.clone(), Handle::current());
             generator.tasks.spawn_blocking(move || scheduler.schedule_arrivals(intervals, disk_shares, runtime));
         } else {

@@ -9,7 +9,9 @@ use futures::{StreamExt, TryStreamExt, stream};
 use wakedisk_api::{Client, ClientArgs, Protocol, WakeRequest};
 use wakedisk_dev_cluster::{Cluster, ClusterConfig, ResourceUsage, StoreAccess, StoreConfig};
 use wakedisk_dev_store::{ControlClient, Settings};
+use wakedisk_workload::Recorder;
 
+use crate::aged::AgedImage;
 use crate::relay;
 use crate::usage::UsageSample;
 
@@ -27,6 +29,9 @@ pub struct SetupArgs {
     /// Endpoint of a running dev-store. New hosts use it; with --api or --uri, its requests are counted
     #[arg(long, value_name = "URL", conflicts_with = "Settings")]
     pub store_endpoint: Option<String>,
+    /// Use the disks of this image from `bench age` instead of empty ones. The image is not changed
+    #[arg(long, value_name = "DIR", conflicts_with = "uris")]
+    pub aged: Option<PathBuf>,
     #[command(flatten, next_help_heading = "New local cluster (the default)")]
     pub cluster: NewClusterArgs,
     #[command(flatten)]
@@ -100,6 +105,8 @@ pub struct Setup {
     store_control: Option<ControlClient>,
     run_id: u32,
     next_disk_number: AtomicUsize,
+    aged_image: Option<AgedImage>,
+    next_aged_index: AtomicUsize,
 }
 
 /// Awaits `futures` with bounded concurrency, and returns their outputs in order or the first error.
@@ -108,6 +115,18 @@ pub async fn collect_concurrently<T>(futures: impl IntoIterator<Item: Future<Out
 }
 
 impl SetupArgs {
+    pub(crate) fn load_aged_image(&self) -> Result<Option<AgedImage>> {
+        self.aged.as_deref().map(AgedImage::load).transpose()
+    }
+
+    /// Describes a new cluster, for a report's title.
+    pub fn describe_cluster(&self) -> String {
+        let mut text = format!("hosts {}, store latency {}", self.cluster.hosts, self.store.latency);
+        text.extend(self.store.zonal_latency.map(|latency| format!(", zonal latency {latency}")));
+        text.extend(self.store.link_rate.map(|rate| format!(", link {rate}")));
+        text
+    }
+
     /// Returns `disks`, or by default one disk for each `--uri` beyond `reserved_uri_count`, or 100.
     pub fn resolve_disk_count(&self, disks: Option<u32>, reserved_uri_count: usize) -> usize {
         match (disks, self.running.uris.len()) {
@@ -130,16 +149,20 @@ impl SetupArgs {
 
 impl Setup {
     pub async fn start(args: &SetupArgs) -> Result<Self> {
-        let running = &args.running;
+        let (running, aged_image) = (&args.running, args.load_aged_image()?);
         let cluster = if running.api_urls.is_empty() && running.uris.is_empty() {
             ensure!(running.host_pids.is_empty(), "--host-pid requires --api or --uri");
             let running_store = args.store_endpoint.clone().map(StoreAccess::for_dev_store);
+            let new_store = match &args.aged {
+                Some(directory) => StoreConfig::Overlay(args.store, directory.clone()),
+                None => StoreConfig::InMemory(args.store),
+            };
             let defaults = ClusterConfig::new(std::env::current_exe()?);
             let config = ClusterConfig {
                 host_binary: args.cluster.host_binary.clone().unwrap_or(defaults.host_binary),
                 host_count: args.cluster.hosts.into(),
                 host_args: args.cluster.host_args.clone(),
-                store: running_store.map_or(StoreConfig::InMemory(args.store), StoreConfig::External),
+                store: running_store.map_or(new_store, StoreConfig::External),
                 directory: args.cluster.dir.clone(),
                 ..defaults
             };
@@ -161,17 +184,30 @@ impl Setup {
             cluster,
             run_id: rand::random(),
             next_disk_number: AtomicUsize::new(0),
+            aged_image,
+            next_aged_index: AtomicUsize::new(0),
         })
     }
 
     /// Describes the system, for a report's title.
     pub fn describe(&self) -> String {
-        let SetupArgs { protocol, store, .. } = &self.args;
-        match &self.cluster {
-            Some(_) => format!("{protocol}, hosts {}, store latency {}", self.get_host_count(), store.latency),
+        let protocol = self.args.protocol;
+        let mut text = match &self.cluster {
+            Some(_) => format!("{protocol}, {}", self.args.describe_cluster()),
             None if self.api_clients.is_empty() => "given URIs".to_owned(),
             None => format!("{protocol}, running hosts"),
+        };
+        text.extend(self.aged_image.map(|image| format!(", {}", image.describe())));
+        text
+    }
+
+    /// Returns a recorder that knows the content of the aged disks.
+    pub fn create_recorder(&self) -> Result<Recorder> {
+        let recorder = Recorder::new()?;
+        if let Some(image) = self.aged_image {
+            image.register_disks(&recorder);
         }
+        Ok(recorder)
     }
 
     /// Fails unless the benchmark started its own cluster.
@@ -201,7 +237,7 @@ impl Setup {
     pub async fn wait_for_host_failure(&self) -> Result<Instant> {
         let client = self.get_client(0)?.with_timeout(HEALTH_TIMEOUT);
         client.check_health().await.context("the --api host failed before the benchmark was ready")?;
-        eprintln!("waiting for the failure of {}", client.api_url());
+        crate::print_progress(format_args!("waiting for the failure of {}", client.api_url()));
         loop {
             let answer_time = Instant::now();
             tokio::time::sleep(HEALTH_INTERVAL).await;
@@ -235,8 +271,15 @@ impl Setup {
         (first_number..first_number + count).map(|number| format!("bench-{:08x}-{number}", self.run_id)).collect()
     }
 
-    /// Creates `count` sleeping disks with unique names.
+    /// Returns the names of `count` unused sleeping disks: new ones of `size`, or those of `--aged`.
     pub async fn create_disks(&self, count: usize, size: u64) -> Result<Vec<String>> {
+        match self.aged_image {
+            Some(image) => image.get_disk_names(self.next_aged_index.fetch_add(count, Ordering::Relaxed), count),
+            None => self.create_empty_disks(count, size).await,
+        }
+    }
+
+    async fn create_empty_disks(&self, count: usize, size: u64) -> Result<Vec<String>> {
         collect_concurrently(self.generate_disk_names(count).into_iter().enumerate().map(async |(index, name)| {
             self.get_client(index % self.get_host_count().max(1))?.create_disk(&name, size).await?;
             Ok(name)
@@ -272,6 +315,14 @@ impl Setup {
             names.iter().enumerate().map(|(index, name)| self.wake_disk(name, index % host_count, false)),
         )
         .await
+    }
+
+    /// Like `open_disks` for one disk, which is empty even with `--aged`.
+    pub async fn open_empty_disk(&self, size: u64) -> Result<AwakeDisk> {
+        match self.aged_image {
+            Some(_) => self.wake_disk(&self.create_empty_disks(1, size).await?[0], 0, false).await,
+            None => Ok(self.open_disks(1, size).await?.remove(0)),
+        }
     }
 
     /// Reopens `disks`, whose clients must have disconnected, as far from their hosts as the system allows.

@@ -202,7 +202,7 @@ pub async fn run(args: TakeoverArgs) -> Result<Report> {
     let host_index = if is_running { 0 } else { setup.get_host_count() };
     let names = setup.create_disks(args.disks as usize, DISK_SIZE).await?;
     let disks = collect_concurrently(names.iter().map(|name| setup.wake_disk(name, host_index, false))).await?;
-    let recorder = Recorder::new()?;
+    let recorder = setup.create_recorder()?;
     let guests = Guest::connect_all(&recorder, &disks).await?;
     // The first read after a takeover is of this block, so it must come from the store.
     try_join_all(guests.iter().map(|guest| guest.session.write(0, 1, args.load.compressibility))).await?;

@@ -8,6 +8,8 @@ use std::str::FromStr;
 use bytes::Bytes;
 use wakedisk_block::BLOCK_SIZE;
 
+use crate::recorded_block::read_trailer;
+
 const HEADER_SIZE: usize = 32;
 const PERIOD_UNIT: usize = BLOCK_SIZE / 256;
 
@@ -18,6 +20,7 @@ pub struct Compressibility(pub u8);
 impl Compressibility {
     pub const NONE: Self = Self(255);
     pub const TWO_TO_ONE: Self = Self(127);
+    pub const MAXIMUM: Self = Self(1);
 
     /// `ratio` is the original size divided by the compressed size, and is clamped to 1..=128.
     pub fn from_ratio(ratio: f64) -> Self {
@@ -64,8 +67,10 @@ impl BlockContent {
         let header = block.as_chunks::<8>().0;
         let mask = compute_block_key(disk_id, block_index);
         let write_number = u64::from_le_bytes(header[0]) ^ mask;
-        let compressibility =
-            Compressibility((u64::from_le_bytes(header[1]) ^ mix_bits(mask ^ mix_bits(write_number))) as u8);
+        let level = u64::from_le_bytes(header[1]) ^ mix_bits(mask ^ mix_bits(write_number));
+        let Ok(compressibility) = u8::try_from(level).map(Compressibility) else {
+            return read_trailer(disk_id, block_index, block).map_or(Self::Invalid, Self::Written);
+        };
         let mut expected = [0; BLOCK_SIZE];
         Payload { disk_id, write_number, compressibility }.fill_block(block_index, &mut expected);
         if block == &expected { Self::Written(write_number) } else { Self::Invalid }
@@ -118,12 +123,12 @@ impl Payload {
     }
 }
 
-fn compute_block_key(disk_id: u64, block_index: u64) -> u64 {
+pub(crate) fn compute_block_key(disk_id: u64, block_index: u64) -> u64 {
     mix_bits(mix_bits(disk_id).wrapping_add(block_index))
 }
 
 /// The SplitMix64 bijection.
-pub(crate) fn mix_bits(value: u64) -> u64 {
+pub fn mix_bits(value: u64) -> u64 {
     let mut value = value.wrapping_add(0x9e37_79b9_7f4a_7c15);
     value = (value ^ (value >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
     value = (value ^ (value >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);

@@ -13,12 +13,17 @@ use rustix::time::{ClockId, clock_gettime};
 use wakedisk_block::{BLOCK_BYTES, BLOCK_SIZE, BlockDevice, BlockError};
 
 use crate::history::{Event, EventKind, History, Outcome, SessionHistory};
+use crate::initial_content::InitialContent;
 use crate::payload::{BlockContent, Compressibility, Payload};
 use crate::range_set::RangeSet;
+use crate::recorded_block::{Substitution, write_trailer};
 
 /// The request size, in blocks, and the queue depth with which whole sets of blocks are read or written.
 pub(crate) const BULK_BLOCK_COUNT: u64 = 1024;
 pub(crate) const BULK_QUEUE_DEPTH: usize = 32;
+/// On a disk with initial content, a read-back includes this many blocks on each side of some of the written ranges.
+const MARGIN_BLOCK_COUNT: u64 = 16;
+const MARGIN_RANGE_COUNT: usize = 32;
 
 type SharedHistory = Arc<Mutex<SessionHistory>>;
 
@@ -45,6 +50,7 @@ impl Clock {
 pub struct Recorder {
     clock: Arc<Clock>,
     sessions_by_disk: Arc<Mutex<BTreeMap<u64, Vec<SharedHistory>>>>,
+    initial_contents: Arc<Mutex<BTreeMap<u64, InitialContent>>>,
 }
 
 impl Recorder {
@@ -54,12 +60,17 @@ impl Recorder {
         // Machines restored from one VM snapshot share a boot id.
         let identity = [read_file("/proc/sys/kernel/random/boot_id")?, read_file("/proc/sys/kernel/hostname")?];
         let clock = Clock { machine_id: Some(FxBuildHasher.hash_one(identity)), ..Clock::default() };
-        Ok(Self { clock: Arc::new(clock), sessions_by_disk: Arc::default() })
+        Ok(Self { clock: Arc::new(clock), ..Self::with_logical_clock() })
     }
 
     /// Orders events by a counter, for deterministic runs in one process.
     pub fn with_logical_clock() -> Self {
-        Self { clock: Arc::default(), sessions_by_disk: Arc::default() }
+        Self { clock: Arc::default(), sessions_by_disk: Arc::default(), initial_contents: Arc::default() }
+    }
+
+    /// Declares that a disk does not start as zeros. Its sessions must be opened later, with epochs other than 1.
+    pub fn set_initial_content(&self, disk_id: u64, content: InitialContent) {
+        self.initial_contents.lock().insert(disk_id, content);
     }
 
     /// Starts a session. Call it after the wake has returned.
@@ -75,14 +86,16 @@ impl Recorder {
             events: Vec::new(),
         }));
         self.sessions_by_disk.lock().entry(disk_id).or_default().push(history.clone());
-        Session { disk_id, device, recorder: self.clone(), history }
+        let initial_content = self.initial_contents.lock().get(&disk_id).cloned();
+        Session { disk_id, device, initial_content, recorder: self.clone(), history }
     }
 
     /// Copies the history. Take it while no read is running; unanswered writes and flushes are `Pending`.
     pub fn get_history(&self) -> History {
-        History {
-            sessions: self.sessions_by_disk.lock().values().flatten().map(|session| session.lock().clone()).collect(),
-        }
+        let mut sessions: Vec<_> =
+            self.initial_contents.lock().iter().map(|(&disk_id, content)| content.create_history(disk_id)).collect();
+        sessions.extend(self.sessions_by_disk.lock().values().flatten().map(|session| session.lock().clone()));
+        History { sessions }
     }
 }
 
@@ -99,6 +112,7 @@ pub struct ReadRun {
 pub struct Session {
     disk_id: u64,
     device: Arc<dyn BlockDevice>,
+    initial_content: Option<InitialContent>,
     recorder: Recorder,
     history: SharedHistory,
 }
@@ -135,6 +149,28 @@ impl Session {
         self.finish_event(event_index, result).map(|()| write_number)
     }
 
+    /// Writes the whole blocks of a recording's `data`, and returns the write number.
+    pub async fn write_recorded(
+        &self,
+        first_block: u64,
+        data: &[u8],
+        substitution: &Substitution,
+    ) -> Result<u64, BlockError> {
+        let mut data = substitution.substitute_bytes(data);
+        let blocks = data.as_chunks_mut().0;
+        let (event_index, write_number) = self.start_event(EventKind::Write, first_block, blocks.len() as u64);
+        for (block_index, block) in (first_block..).zip(blocks) {
+            write_trailer(self.disk_id, block_index, write_number, block);
+        }
+        let result = self.device.write(first_block * BLOCK_BYTES, data.into()).await;
+        self.finish_event(event_index, result).map(|()| write_number)
+    }
+
+    /// Returns a different substitution on each call.
+    pub(crate) fn create_substitution(&self) -> Substitution {
+        Substitution::new(self.recorder.clock.get_time())
+    }
+
     pub async fn write_zeroes(&self, first_block: u64, block_count: u64) -> Result<(), BlockError> {
         let (event_index, _) = self.start_event(EventKind::WriteZeroes, first_block, block_count);
         let result = self.device.write_zeroes(first_block * BLOCK_BYTES, block_count * BLOCK_BYTES).await;
@@ -159,7 +195,9 @@ impl Session {
         let mut blocks = data.chunks(BLOCK_SIZE);
         let mut runs: Vec<ReadRun> = Vec::new();
         for block_index in first_block..first_block + block_count {
-            let content = BlockContent::identify(self.disk_id, block_index, blocks.next().unwrap_or_default());
+            let block = blocks.next().unwrap_or_default();
+            let content = self.initial_content.as_ref().and_then(|initial| initial.identify_block(block_index, block));
+            let content = content.unwrap_or_else(|| BlockContent::identify(self.disk_id, block_index, block));
             match runs.last_mut() {
                 Some(run) if run.content == content => run.block_count += 1,
                 _ => runs.push(ReadRun { first_block: block_index, block_count: 1, content }),
@@ -177,11 +215,19 @@ impl Session {
         Ok(runs)
     }
 
-    /// Reads every block of this disk that any session of the recorder wrote data to.
+    /// Reads every block of this disk that any session of the recorder wrote data to, and a sample of the initial
+    /// content around them.
     pub async fn read_written_blocks(&self) -> Result<(), BlockError> {
         let sessions = self.recorder.sessions_by_disk.lock()[&self.disk_id].clone();
-        let blocks = sessions.iter().flat_map(|session| session.lock().find_written_ranges()).collect();
-        self.read_blocks(&blocks).await
+        let mut ranges: Vec<_> = sessions.iter().flat_map(|session| session.lock().find_written_ranges()).collect();
+        if let Some(InitialContent { block_count, .. }) = self.initial_content {
+            let step = ranges.len() / MARGIN_RANGE_COUNT + 1;
+            for range in ranges.iter_mut().step_by(step).filter(|range| range.end <= block_count) {
+                *range =
+                    range.start.saturating_sub(MARGIN_BLOCK_COUNT)..block_count.min(range.end + MARGIN_BLOCK_COUNT);
+            }
+        }
+        self.read_blocks(&ranges.into_iter().collect()).await
     }
 
     /// Reads `blocks` with many requests in flight.

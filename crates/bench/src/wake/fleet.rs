@@ -47,7 +47,8 @@ pub struct Fleet {
 impl Fleet {
     /// Starts or joins the system and creates `disk_count` sleeping disks.
     pub async fn start(args: &SetupArgs, disk_count: usize, disk_size: u64) -> Result<Self> {
-        let (setup, recorder) = (Arc::new(Setup::start(args).await?), Recorder::new()?);
+        let setup = Arc::new(Setup::start(args).await?);
+        let recorder = setup.create_recorder()?;
         let names = setup.create_disks(disk_count, disk_size).await?;
         let disks = names.into_iter().enumerate().map(|(index, name)| PlacedDisk {
             setup: setup.clone(),

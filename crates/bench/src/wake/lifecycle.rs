@@ -11,6 +11,7 @@ use super::WakeArgs;
 use super::fleet::Fleet;
 use crate::histogram::LatencyHistogram;
 use crate::report::Report;
+use crate::setup::SetupArgs;
 use crate::usage::{BYTES_PER_MIB, UsageSample};
 
 const SPARSE_STRIDE_BLOCK_COUNT: usize = (64 << 20) / BLOCK_SIZE;
@@ -23,8 +24,9 @@ const COMMIT_BLOCK_COUNT: u64 = 4;
 /// Covers background work that follows a wake, and the allocator's release of free memory.
 const IDLE_TIME: Duration = Duration::from_secs(10);
 
-fn get_dense_block_count(args: &WakeArgs) -> u64 {
-    args.dense_size.min(args.disk_size) / BLOCK_SIZE as u64
+fn get_dense_block_count(args: &WakeArgs) -> Result<u64> {
+    let aged_size = args.setup.load_aged_image()?.map(|image| image.disk_size);
+    Ok(aged_size.unwrap_or(args.dense_size.min(args.disk_size)) / BLOCK_SIZE as u64)
 }
 
 /// Writes 16 KiB at a random offset and flushes.
@@ -38,8 +40,11 @@ pub async fn commit_at_random_offset(session: &Session) -> Result<(), BlockError
 
 async fn start_with_full_disks(args: &WakeArgs, disk_count: usize) -> Result<Fleet> {
     let fleet = Fleet::start(&args.setup, disk_count, args.disk_size).await?;
+    if args.setup.aged.is_some() {
+        return Ok(fleet);
+    }
     let sparse_blocks = (0..args.disk_size / BLOCK_SIZE as u64).step_by(SPARSE_STRIDE_BLOCK_COUNT);
-    let dense_blocks = std::iter::once(0..get_dense_block_count(args));
+    let dense_blocks = std::iter::once(0..get_dense_block_count(args)?);
     let blocks: RangeSet = sparse_blocks.map(|block| block..block + 1).chain(dense_blocks).collect();
     let fill = fleet.run_on_disks(|disk| {
         let ranges: Vec<_> = blocks.split_ranges(FILL_BLOCK_COUNT).collect();
@@ -60,11 +65,11 @@ async fn start_with_full_disks(args: &WakeArgs, disk_count: usize) -> Result<Fle
 }
 
 pub async fn measure_first_read(args: &WakeArgs, report: &mut Report) -> Result<()> {
-    let (disk_count, dense_block_count) = (args.get_disk_count(10), get_dense_block_count(args));
+    let (disk_count, dense_block_count) = (args.get_disk_count(10), get_dense_block_count(args)?);
     for (label, is_full) in [("empty", false), ("full", true)] {
         let mut fleet = match is_full {
             true => start_with_full_disks(args, disk_count).await?,
-            false => Fleet::start(&args.setup, disk_count, args.disk_size).await?,
+            false => Fleet::start(&SetupArgs { aged: None, ..args.setup.clone() }, disk_count, args.disk_size).await?,
         };
         let mut latencies = Vec::new();
         for _ in 0..args.repeats.unwrap_or(10) {

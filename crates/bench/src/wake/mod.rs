@@ -120,14 +120,12 @@ pub async fn run(args: WakeArgs) -> Result<Report> {
     }
     let role = if cold_start.tuning { TraceRole::Tuning } else { TraceRole::HeldOut };
     let traces = NamedTrace::load_all(&cold_start.traces, role)?;
-    let system = if args.setup.running.api_urls.is_empty() {
-        format!("hosts {}, store latency {}", args.setup.cluster.hosts, args.setup.store.latency)
-    } else {
-        "running hosts".to_owned()
-    };
+    let system =
+        if args.setup.running.api_urls.is_empty() { args.setup.describe_cluster() } else { "running hosts".to_owned() };
     let think_time = if cold_start.think_time { "with" } else { "without" };
     let (fill, size) = (get_label(&cold_start.fill), wakedisk_api::format_size(args.disk_size));
-    let mut report = Report::new(format!("wake: disks of {size}, fill {fill}, {think_time} think time; {system}"));
+    let disks = args.setup.load_aged_image()?.map_or(format!("disks of {size}"), |image| image.describe());
+    let mut report = Report::new(format!("wake: {disks}, fill {fill}, {think_time} think time; {system}"));
     for case in select_variants(&args.cases) {
         match case {
             Case::FirstRead => lifecycle::measure_first_read(&args, &mut report).await?,

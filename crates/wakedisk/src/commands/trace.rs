@@ -54,6 +54,9 @@ struct RecordArgs {
     /// Start with the recording paused; SIGUSR1 resumes and pauses it
     #[arg(long)]
     paused: bool,
+    /// Include the written data in the trace, so that a replay compresses as the original did
+    #[arg(long)]
+    with_data: bool,
 }
 
 #[derive(Args)]
@@ -164,7 +167,7 @@ async fn record_trace(args: RecordArgs) -> anyhow::Result<Output> {
         .append(true)
         .open(&args.output)
         .with_context(|| format!("cannot write trace file {}", args.output.display()))?;
-    let device = Arc::new(RecordingDevice::new(Arc::new(client.clone()), args.paused));
+    let device = Arc::new(RecordingDevice::new(Arc::new(client.clone()), args.paused).with_data(args.with_data));
     let serve = async {
         let mut toggle = signal(SignalKind::user_defined1())?;
         let server = Server::bind(&args.socket, "trace", device.clone())

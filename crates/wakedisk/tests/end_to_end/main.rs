@@ -2,6 +2,7 @@
 //!
 //! They need the programs that `scripts/test.sh` installs. Tests in a module named `privileged` need root.
 
+mod aged_disks;
 mod api_schema;
 mod bad_input;
 mod cache;

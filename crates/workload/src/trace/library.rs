@@ -5,11 +5,13 @@
 pub enum TraceRole {
     /// A flush-bound job on a guest whose page cache is warm.
     Job,
+    /// A job with the contents of its written blocks, on a file system that holds only this project's files.
+    RealJob,
     /// A cold start that may be used to tune prefetching.
     Tuning,
     /// A cold start that is only used to report results.
     HeldOut,
-    /// The data of the file system that all the others were recorded on.
+    /// The data of the file system that the jobs and cold starts were recorded on.
     Image,
 }
 
@@ -48,6 +50,10 @@ pub const BUILT_IN_TRACES: &[BuiltInTrace] = embed_traces! {
     "sqlite-rollback", Job, "50 commits with a rollback journal";
     "dpkg", Job, "dpkg installs two packages";
     "pip", Job, "pip installs flask, requests and rich, then a sync";
+    "real-sqlite-wal", RealJob, "100 commits in WAL mode, with block contents";
+    "real-sqlite-rollback", RealJob, "50 commits with a rollback journal, with block contents";
+    "real-git-fsync", RealJob, "15 edits and commits with core.fsync=all, with block contents";
+    "real-dpkg", RealJob, "dpkg installs two packages, with block contents";
     "python-import", Tuning, "Python imports pandas";
     "python-solve", Tuning, "SciPy minimizes a function";
     "node-check", Tuning, "git status, then tsc on a TypeScript project";

@@ -1,4 +1,4 @@
-//! Block traces: a guest's requests with their order, think times and compressibility, but without their data.
+//! Block traces: a guest's requests with their order, think times and compressibility, and optionally the written data.
 
 mod library;
 mod record;
@@ -50,6 +50,9 @@ pub struct TraceRequest {
     /// One [`Compressibility`] for every 16 blocks that were read or written.
     #[prost(bytes = "vec", tag = "6")]
     pub compressibility: Vec<u8>,
+    /// The blocks of a write, or empty if a replay generates them.
+    #[prost(bytes = "bytes", tag = "7")]
+    pub data: bytes::Bytes,
 }
 
 impl TraceRequest {
@@ -72,6 +75,12 @@ impl TraceRequest {
             let expected = (block_count as usize).div_ceil(SAMPLE_BLOCK_COUNT);
             ensure!(sample_count == expected, "it has {sample_count} compressibility samples, expected {expected}");
         }
+        let data_size = self.data.len() as u64;
+        let is_whole_write = kind == RequestKind::Write && data_size == block_count * BLOCK_BYTES;
+        ensure!(
+            data_size == 0 || is_whole_write,
+            "data_size={data_size} does not match a write of {block_count} blocks"
+        );
         for &distance in &self.dependencies {
             ensure!((1..=index).contains(&(distance as usize)), "dependency {distance} names no earlier request");
         }
@@ -134,6 +143,15 @@ impl Trace {
     /// Returns the blocks that requests of `kind` touch.
     pub fn find_blocks(&self, kind: RequestKind) -> RangeSet {
         self.find_requests(kind).map(TraceRequest::get_blocks).collect()
+    }
+
+    /// Returns the writes between each two flushes, omitting empty groups.
+    pub fn group_writes_by_flush(&self) -> Vec<Vec<TraceRequest>> {
+        let groups = self.requests.split(|request| request.kind() == RequestKind::Flush);
+        let select_writes = |group: &[TraceRequest]| -> Vec<_> {
+            group.iter().filter(|request| request.kind() == RequestKind::Write).cloned().collect()
+        };
+        groups.map(select_writes).filter(|writes| !writes.is_empty()).collect()
     }
 
     /// Returns the size of the smallest disk that the trace fits.

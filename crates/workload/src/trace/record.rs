@@ -24,11 +24,17 @@ struct Recording {
 pub struct RecordingDevice {
     device: Arc<dyn BlockDevice>,
     recording: Mutex<Recording>,
+    has_data: bool,
 }
 
 impl RecordingDevice {
     pub fn new(device: Arc<dyn BlockDevice>, is_paused: bool) -> Self {
-        Self { device, recording: Mutex::new(Recording { is_paused, ..Recording::default() }) }
+        Self { device, has_data: false, recording: Mutex::new(Recording { is_paused, ..Recording::default() }) }
+    }
+
+    /// Sets whether the trace includes the data of writes that are aligned to blocks.
+    pub fn with_data(self, has_data: bool) -> Self {
+        Self { has_data, ..self }
     }
 
     /// Pauses or resumes the recording, and returns whether it is now paused.
@@ -59,6 +65,9 @@ impl RecordingDevice {
             data.chunks(SAMPLE_BLOCK_COUNT * BLOCK_SIZE).take(sample_count).map(measure_compressibility).collect();
         let mut recording = self.recording.lock();
         recording.trace.requests[index].compressibility[..samples.len()].copy_from_slice(&samples);
+        if self.has_data && kind == RequestKind::Write && (offset | length).is_multiple_of(BLOCK_BYTES) {
+            recording.trace.requests[index].data = Bytes::copy_from_slice(data);
+        }
         recording.completed_indexes.push(index);
         recording.last_event_time = Some(Instant::now());
         result
@@ -87,6 +96,7 @@ impl RecordingDevice {
             dependencies: recording.completed_indexes.drain(..).map(|completed| (index - completed) as u32).collect(),
             think_time_us: think_time.as_micros() as u64,
             compressibility: vec![Compressibility::NONE.0; sample_count],
+            data: Bytes::new(),
         });
         Some((index, sample_count))
     }

@@ -8,6 +8,7 @@ use tokio::time::Instant;
 use wakedisk_block::{BlockError, check_range};
 
 use super::{RequestKind, Trace, TraceRequest};
+use crate::recorded_block::Substitution;
 use crate::session::{BULK_QUEUE_DEPTH, Session};
 
 /// Think times add up until they reach the timer's resolution.
@@ -29,6 +30,7 @@ pub struct ReplayReport {
 /// The reads are verified by `check_history`.
 pub async fn replay_trace(session: &Session, trace: &Trace, has_think_time: bool) -> Result<ReplayReport, BlockError> {
     check_range(0, trace.get_required_size(), session.device().size())?;
+    let substitution = &session.create_substitution();
     let mut replay = Replay {
         trace,
         running: FuturesUnordered::new(),
@@ -51,7 +53,7 @@ pub async fn replay_trace(session: &Session, trace: &Trace, has_think_time: bool
         }
         replay.running.push(async move {
             let issue_time = Instant::now();
-            send_request(session, request).await.map(|()| (index, issue_time.elapsed()))
+            send_request(session, request, substitution).await.map(|()| (index, issue_time.elapsed()))
         });
     }
     for index in 0..trace.requests.len() {
@@ -104,10 +106,15 @@ impl<F: Future<Output = Result<(usize, Duration), BlockError>>> Replay<'_, F> {
     }
 }
 
-async fn send_request(session: &Session, request: &TraceRequest) -> Result<(), BlockError> {
+async fn send_request(
+    session: &Session,
+    request: &TraceRequest,
+    substitution: &Substitution,
+) -> Result<(), BlockError> {
     match request.kind() {
         RequestKind::Read => session.read(request.first_block, request.block_count).await.map(drop),
-        RequestKind::Write => write_request_data(session, request).await,
+        RequestKind::Write if request.data.is_empty() => write_request_data(session, request).await,
+        RequestKind::Write => session.write_recorded(request.first_block, &request.data, substitution).await.map(drop),
         RequestKind::WriteZeroes => session.write_zeroes(request.first_block, request.block_count).await,
         RequestKind::Flush => session.flush().await,
     }
