@@ -6,6 +6,7 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use az::StrictAs;
 use tokio::time::{sleep, sleep_until};
 use wakedisk_api::{format_size, parse_bandwidth};
 use wakedisk_block::BLOCK_SIZE;
@@ -83,7 +84,7 @@ impl Report {
     fn add_flush_intervals(&mut self, samples: &[FlushSample], window: &Range<Instant>, interval: Duration) {
         let mut histograms: BTreeMap<u32, LatencyHistogram> = BTreeMap::new();
         for sample in samples.iter().filter(|sample| !sample.is_empty && window.contains(&sample.scheduled_time)) {
-            let index = (sample.scheduled_time - window.start).div_duration_f64(interval) as u32;
+            let index = (sample.scheduled_time - window.start).div_duration_f64(interval).strict_as();
             histograms.entry(index).or_default().record(sample.get_latency());
         }
         for (index, histogram) in histograms {

@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
+use az::StrictAs;
 use futures::future::try_join_all;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -83,8 +84,9 @@ fn create_generated_source(args: LoadArgs, guest: &Guest) -> Result<OperationSou
         if random.random_bool(args.empty_fraction) {
             return Operation::EmptyFlush;
         }
-        let offset_index = (random.sample(popularity) as u128 * SCATTER_MULTIPLIER) % u128::from(offset_count);
-        let first_block = u64::try_from(offset_index).expect("offset_index is below offset_count") * block_count;
+        let offset_index =
+            (random.sample(popularity).strict_as::<u128>() * SCATTER_MULTIPLIER) % u128::from(offset_count);
+        let first_block = offset_index.strict_as::<u64>() * block_count;
         let blocks = first_block..first_block + block_count;
         Operation::Generated(vec![blocks], args.compressibility)
     }))

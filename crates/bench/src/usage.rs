@@ -4,13 +4,18 @@ use std::collections::BTreeMap;
 use std::time::Instant;
 
 use wakedisk_dev_cluster::ResourceUsage;
-use wakedisk_dev_store::{CounterRow, Counters, RequestKind, STATUS_NO_RESPONSE};
+use wakedisk_dev_store::{CounterRow, Counters, RequestKind, STATUS_NO_RESPONSE, is_zonal_bucket};
 
 use crate::report::Report;
 
 /// S3 Standard list prices in us-east-1. LIST costs as much as PUT, HEAD as much as GET, and DELETE is free.
 const DOLLARS_PER_PUT: f64 = 0.005 / 1000.0;
 const DOLLARS_PER_GET: f64 = 0.0004 / 1000.0;
+/// S3 Express One Zone list prices, which also charge for bytes.
+const DOLLARS_PER_ZONAL_PUT: f64 = 0.00113 / 1000.0;
+const DOLLARS_PER_ZONAL_GET: f64 = 0.00003 / 1000.0;
+const DOLLARS_PER_ZONAL_UPLOADED_MIB: f64 = 0.0032 / 1024.0;
+const DOLLARS_PER_ZONAL_DOWNLOADED_MIB: f64 = 0.0006 / 1024.0;
 const SECONDS_PER_MONTH: f64 = 730.0 * 3600.0;
 pub(crate) const BYTES_PER_MIB: f64 = 1024.0 * 1024.0;
 
@@ -23,6 +28,21 @@ pub struct UsageSample {
     /// By pid.
     pub hosts: BTreeMap<u32, ResourceUsage>,
     pub generator: ResourceUsage,
+}
+
+fn compute_dollars(row: &CounterRow) -> f64 {
+    let (request_price, mib_price, byte_count) = match (row.kind, is_zonal_bucket(&row.bucket)) {
+        (RequestKind::Put | RequestKind::List, false) => (DOLLARS_PER_PUT, 0.0, 0),
+        (RequestKind::Get | RequestKind::Head, false) => (DOLLARS_PER_GET, 0.0, 0),
+        (RequestKind::Put | RequestKind::List, true) => {
+            (DOLLARS_PER_ZONAL_PUT, DOLLARS_PER_ZONAL_UPLOADED_MIB, row.totals.received_bytes)
+        }
+        (RequestKind::Get | RequestKind::Head, true) => {
+            (DOLLARS_PER_ZONAL_GET, DOLLARS_PER_ZONAL_DOWNLOADED_MIB, row.totals.sent_bytes)
+        }
+        (RequestKind::Delete | RequestKind::Other, _) => return 0.0,
+    };
+    row.totals.request_count as f64 * request_price + byte_count as f64 / BYTES_PER_MIB * mib_price
 }
 
 impl Report {
@@ -66,7 +86,8 @@ impl Report {
         let uploaded_bytes = count_increase(&|counters| counters.sum_rows(|_| true).received_bytes);
         let downloaded_bytes = count_increase(&|counters| counters.sum_rows(|_| true).sent_bytes);
         let is_failure = |row: &CounterRow| row.status >= 500 || row.status == STATUS_NO_RESPONSE;
-        let dollars = (put_count + list_count) * DOLLARS_PER_PUT + get_count * DOLLARS_PER_GET;
+        let sum_dollars = |counters: &Counters| counters.rows.iter().map(compute_dollars).sum::<f64>();
+        let dollars = (sum_dollars(end) - sum_dollars(start)).max(0.0);
         for (name, value) in [
             ("put_count", put_count),
             ("get_count", get_count),
@@ -90,5 +111,20 @@ impl Report {
         ] {
             self.add_ratio(&format!("{prefix}_per_{operation}"), numerator, &format!("{operation}_count"));
         }
+    }
+}
+
+#[test]
+fn only_zonal_buckets_charge_for_bytes() {
+    let totals = wakedisk_dev_store::Totals { request_count: 1000, received_bytes: 1 << 30, ..Default::default() };
+    for (bucket, expected) in [("main", 0.005), ("log--az1--x-s3", 0.00113 + 0.0032)] {
+        let row = CounterRow {
+            client: String::new(),
+            bucket: bucket.to_owned(),
+            kind: RequestKind::Put,
+            status: 200,
+            totals,
+        };
+        assert!((compute_dollars(&row) - expected).abs() < 1e-9, "bucket={bucket}");
     }
 }

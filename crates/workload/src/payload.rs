@@ -5,6 +5,7 @@
 
 use std::str::FromStr;
 
+use az::{StrictAs, WrappingAs};
 use bytes::Bytes;
 use wakedisk_block::BLOCK_SIZE;
 
@@ -24,7 +25,7 @@ impl Compressibility {
 
     /// `ratio` is the original size divided by the compressed size, and is clamped to 1..=128.
     pub fn from_ratio(ratio: f64) -> Self {
-        Self(((256.0 / ratio).round().clamp(2.0, 256.0) - 1.0) as u8)
+        Self(((256.0 / ratio).round().clamp(2.0, 256.0) - 1.0).strict_as())
     }
 
     pub fn get_ratio(self) -> f64 {
@@ -112,7 +113,7 @@ impl Payload {
         for word in &mut words[2..] {
             state = state.wrapping_add(0x9e37_79b9_7f4a_7c15);
             let product = u128::from(state) * u128::from(state ^ 0xd6e8_feb8_6659_fd93);
-            *word = (product as u64 ^ (product >> 64) as u64).to_le_bytes();
+            *word = (product ^ (product >> 64)).wrapping_as::<u64>().to_le_bytes();
         }
         let mut filled_length = period;
         while filled_length < BLOCK_SIZE {

@@ -2,6 +2,8 @@
 
 use std::ops::Range;
 
+use az::SaturatingAs;
+
 /// Sorted, disjoint, non-empty ranges. Collecting ranges into a set takes their union.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct RangeSet(rangemap::RangeSet<u64>);
@@ -42,7 +44,7 @@ impl RangeSet {
     /// Yields the elements in ranges of at most `max_length`.
     pub fn split_ranges(&self, max_length: u64) -> impl Iterator<Item = Range<u64>> {
         self.0.iter().flat_map(move |range| {
-            range.clone().step_by(max_length as usize).map(move |start| start..range.end.min(start + max_length))
+            range.clone().step_by(max_length.saturating_as()).map(move |start| start..range.end.min(start + max_length))
         })
     }
 

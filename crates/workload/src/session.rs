@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use anyhow::Context;
+use az::StrictAs;
 use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use rustc_hash::FxBuildHasher;
@@ -39,7 +40,7 @@ impl Clock {
     fn get_time(&self) -> u64 {
         if self.machine_id.is_some() {
             let now = clock_gettime(ClockId::Monotonic);
-            self.last_time.fetch_max(now.tv_sec as u64 * 1_000_000_000 + now.tv_nsec as u64, Ordering::SeqCst);
+            self.last_time.fetch_max((now.tv_sec * 1_000_000_000 + now.tv_nsec).strict_as(), Ordering::SeqCst);
         }
         self.last_time.fetch_add(1, Ordering::SeqCst) + 1
     }
@@ -140,7 +141,7 @@ impl Session {
         get_compressibility: impl Fn(usize) -> Compressibility,
     ) -> Result<u64, BlockError> {
         let (event_index, write_number) = self.start_event(EventKind::Write, first_block, block_count);
-        let mut data = vec![0; block_count as usize * BLOCK_SIZE];
+        let mut data = vec![0; block_count.strict_as::<usize>() * BLOCK_SIZE];
         for (index, block) in data.chunks_exact_mut(BLOCK_SIZE).enumerate() {
             Payload { disk_id: self.disk_id, write_number, compressibility: get_compressibility(index) }
                 .fill(first_block + index as u64, block);
@@ -190,7 +191,7 @@ impl Session {
     /// Reads and identifies blocks. `check_history` decides whether they were the right ones.
     pub async fn read(&self, first_block: u64, block_count: u64) -> Result<Vec<ReadRun>, BlockError> {
         let start_time = self.recorder.clock.get_time();
-        let data = self.device.read(first_block * BLOCK_BYTES, block_count as usize * BLOCK_SIZE).await?;
+        let data = self.device.read(first_block * BLOCK_BYTES, block_count.strict_as::<usize>() * BLOCK_SIZE).await?;
         let end_time = self.recorder.clock.get_time();
         let mut blocks = data.chunks(BLOCK_SIZE);
         let mut runs: Vec<ReadRun> = Vec::new();

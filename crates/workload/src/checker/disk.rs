@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use az::StrictAs;
 use rustc_hash::FxHashMap;
 
 use super::write_index::{BlockWrite, WriteIndex, find_visible_periods, split_at_session};
@@ -74,7 +75,7 @@ pub fn check_disk(disk_id: u64, connections: Vec<&SessionHistory>, report: &mut 
                 disk_id,
                 format_args!(
                     "a flush of {} issued at time {durable_time} succeeded after a later open at time {fence_time}",
-                    describe_session(index as u32)
+                    describe_session(index.strict_as())
                 ),
             );
             fence_time = NEVER;

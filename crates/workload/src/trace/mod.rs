@@ -8,6 +8,7 @@ use std::ops::Range;
 use std::path::Path;
 
 use anyhow::{Context, ensure};
+use az::StrictAs;
 pub use library::{BUILT_IN_TRACES, BuiltInTrace, TraceRole};
 pub use record::RecordingDevice;
 pub use replay::{ReplayReport, fill_disk, replay_trace};
@@ -72,7 +73,7 @@ impl TraceRequest {
         if let RequestKind::Read | RequestKind::Write = kind {
             ensure!(block_count <= MAX_BLOCK_COUNT, "block_count={block_count} exceeds {MAX_BLOCK_COUNT}");
             let sample_count = self.compressibility.len();
-            let expected = (block_count as usize).div_ceil(SAMPLE_BLOCK_COUNT);
+            let expected = block_count.strict_as::<usize>().div_ceil(SAMPLE_BLOCK_COUNT);
             ensure!(sample_count == expected, "it has {sample_count} compressibility samples, expected {expected}");
         }
         let data_size = self.data.len() as u64;
@@ -188,7 +189,8 @@ impl Trace {
                 }
             }
             if let RequestKind::Read | RequestKind::Write = request.kind() {
-                let ratios = (0..request.block_count as usize).map(|offset| request.get_compressibility(offset));
+                let ratios =
+                    (0..request.block_count.strict_as::<usize>()).map(|offset| request.get_compressibility(offset));
                 compressed_block_count += ratios.map(|ratio| ratio.get_ratio().recip()).sum::<f64>();
             }
         }

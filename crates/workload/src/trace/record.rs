@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use async_trait::async_trait;
+use az::StrictAs;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -80,7 +81,7 @@ impl RecordingDevice {
         let mut sample_count = 0;
         if let RequestKind::Read | RequestKind::Write = kind {
             block_count = block_count.min(MAX_BLOCK_COUNT);
-            sample_count = (block_count as usize).div_ceil(SAMPLE_BLOCK_COUNT);
+            sample_count = block_count.strict_as::<usize>().div_ceil(SAMPLE_BLOCK_COUNT);
         }
         let recording = &mut *self.recording.lock();
         if recording.is_paused {
@@ -93,8 +94,12 @@ impl RecordingDevice {
             kind: kind.into(),
             first_block,
             block_count,
-            dependencies: recording.completed_indexes.drain(..).map(|completed| (index - completed) as u32).collect(),
-            think_time_us: think_time.as_micros() as u64,
+            dependencies: recording
+                .completed_indexes
+                .drain(..)
+                .map(|completed| (index - completed).strict_as())
+                .collect(),
+            think_time_us: think_time.as_micros().strict_as(),
             compressibility: vec![Compressibility::NONE.0; sample_count],
             data: Bytes::new(),
         });

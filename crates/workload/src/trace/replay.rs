@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use az::StrictAs;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt};
 use tokio::time::Instant;
@@ -48,8 +49,8 @@ pub async fn replay_trace(session: &Session, trace: &Trace, has_think_time: bool
         }
         if think_balance_us >= MIN_SLEEP_US {
             let sleep_start_time = Instant::now();
-            replay.sleep(Duration::from_micros(think_balance_us as u64)).await?;
-            think_balance_us -= sleep_start_time.elapsed().as_micros() as i64;
+            replay.sleep(Duration::from_micros(think_balance_us.unsigned_abs())).await?;
+            think_balance_us -= sleep_start_time.elapsed().as_micros().strict_as::<i64>();
         }
         replay.running.push(async move {
             let issue_time = Instant::now();
