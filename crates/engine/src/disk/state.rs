@@ -7,7 +7,6 @@ use tokio::time::Instant;
 use wakedisk_format::{DiskName, PackPosition};
 
 use super::layers::Layers;
-use super::write::WatchedBlock;
 use crate::log::Log;
 use crate::packs::manifest::Manifest;
 use crate::prefetch::ReadTracker;
@@ -75,4 +74,11 @@ impl State {
         self.next_pack.sequence += 1;
         pack
     }
+}
+
+#[derive(Default)]
+pub(super) struct WatchedBlock {
+    pub watcher_count: usize,
+    /// The writes to the block since `watcher_count` was last zero.
+    pub write_count: u64,
 }

@@ -24,13 +24,6 @@ enum Change {
 
 type Changes = SmallVec<[Change; 4]>;
 
-#[derive(Default)]
-pub(super) struct WatchedBlock {
-    watcher_count: usize,
-    /// The writes to the block since `watcher_count` was last zero.
-    write_count: u64,
-}
-
 /// Optimistic concurrency control for a read-modify-write: detects whether another request has written to `blocks`.
 struct BlockWatch<'a> {
     disk: &'a Disk,

@@ -6,8 +6,9 @@ use std::sync::Arc;
 
 use futures::{Stream, StreamExt, stream};
 use parking_lot::Mutex;
-use wakedisk_format::DiskKey;
+use wakedisk_format::{DiskKey, DiskName, LogId};
 use wakedisk_store::Class;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::awake::run_deletions;
 use super::{Collection, Collector, GcReport, compute_hash};
@@ -34,6 +35,16 @@ impl Default for GcOptions {
     }
 }
 
+/// Hosts divide the disks by this value, so it must be the same in every build. `std::hash::Hash` does not ensure that.
+fn hash_disk_name(name: &DiskName) -> u64 {
+    xxh3_64(name.as_str().as_bytes())
+}
+
+/// The host whose `log_id` has the highest score collects the disk `name`.
+fn compute_rendezvous_score(name: &DiskName, log_id: LogId) -> u64 {
+    xxh3_64_with_seed(&u128::from(log_id).to_le_bytes(), hash_disk_name(name))
+}
+
 /// Lists every head, within the rate limit.
 fn stream_heads(collector: &Collector) -> impl Stream<Item = ListedHead> + Send {
     collector
@@ -58,9 +69,8 @@ async fn run_passes(collector: Arc<Collector>) {
         let (own_log_id, log_ids) =
             (collector.logs.wait_for_active().await.id, collector.descriptors.list_logs(Class::Gc).await);
         let select_head = |ListedHead { key, etag, is_final_tombstone }| {
-            let name_hash = compute_hash(&key.name);
-            let own_score = compute_hash((name_hash, own_log_id));
-            let is_own = log_ids.iter().all(|log_id| compute_hash((name_hash, log_id)) <= own_score);
+            let own_score = compute_rendezvous_score(&key.name, own_log_id);
+            let is_own = log_ids.iter().all(|log_id| compute_rendezvous_score(&key.name, *log_id) <= own_score);
             let is_settled =
                 || is_final_tombstone || collector.state.settled.lock().get(&compute_hash((&key, &etag))).is_some();
             let is_audited = || collector.environment.generate_random() as f64 / (u64::MAX as f64) < audit_probability;
@@ -108,7 +118,7 @@ impl Collector {
     /// See [`crate::Engine::collect_garbage`].
     pub async fn collect_garbage(self: &Arc<Self>, options: GcOptions, report: &Mutex<GcReport>) {
         let select_head = move |ListedHead { key, .. }| {
-            std::future::ready((compute_hash(&key.name) % options.shard_count == options.shard_index).then_some(key))
+            std::future::ready((hash_disk_name(&key.name) % options.shard_count == options.shard_index).then_some(key))
         };
         let keys = stream_heads(self).filter_map(select_head);
         let collection = Collection {
@@ -119,4 +129,12 @@ impl Collector {
         };
         collection.collect_disks(keys.boxed(), true).await;
     }
+}
+
+/// The expected values come from the reference implementation of XXH3.
+#[test]
+fn assigns_disks_by_hashes_that_are_stable_between_builds() {
+    let name: DiskName = "agent-1".parse().unwrap();
+    assert_eq!(hash_disk_name(&name), 0xa4fa_c5cd_b831_c7ae);
+    assert_eq!(compute_rendezvous_score(&name, 7.into()), 0x4c8b_0adf_2c36_8d7d);
 }
