@@ -35,10 +35,12 @@ async fn suspend_export(daemon: Arc<Daemon>, export: Arc<Export>) -> HostResult<
     let disk = export.disk();
     let limits = export.device.limiter.get_limits();
     export.close().await;
-    // A sleep succeeds too on a disk that was lost and is asleep, so only the flush proves that no write is missing.
-    let flush_result = disk.flush().await;
+    let is_flushed = disk.flush().await.is_ok();
     let info = daemon.sleep_export(&export).await?;
-    flush_result.map_err(|error| HostError::new(ErrorKind::Fenced, error.to_string()))?;
+    // A sleep also succeeds on a disk that was lost and is asleep, and the flush also fails at `--request-deadline`.
+    if !is_flushed && !disk.is_released() {
+        return Err(HostError::new(ErrorKind::Fenced, disk.get_status().failure.unwrap_or_default()));
+    }
     let record = ResumeRecord {
         disk: disk.name().to_string(),
         protocol: export.protocol,

@@ -2,6 +2,8 @@
 
 use wakedisk_format::DiskName;
 
+use super::Disk;
+use super::state::{CloseCause, Phase};
 use crate::bucket::{ContentVersion, StoredHead};
 use crate::error::HolderInfo;
 
@@ -18,6 +20,13 @@ pub struct DiskInfo {
     pub content_version: Option<ContentVersion>,
     /// Unix seconds.
     pub created_at: u64,
+}
+
+impl Disk {
+    /// Whether this host has released the disk with every completed write in its head.
+    pub fn is_released(&self) -> bool {
+        self.state.lock().phase == Phase::Closed(CloseCause::Released)
+    }
 }
 
 impl From<&StoredHead> for DiskInfo {

@@ -3,10 +3,12 @@
 use std::pin::pin;
 use std::time::Duration;
 
+use wakedisk_api::Protocol;
 use wakedisk_bench::Guest;
 use wakedisk_dev_store::{Fault, FaultKind, RequestKind};
 
 use crate::fixture::*;
+use crate::restart::{DATA, connect_client, wait_until_resumed, write_unflushed};
 
 /// Returns a guest on host 1, which is started with `host_args`.
 async fn start_guest(host_args: &[&str]) -> (Fixture, Guest) {
@@ -63,7 +65,7 @@ async fn empty_flush_needs_a_commit_object_only_with_no_lease() {
 #[test]
 fn help_lists_operator_settings_and_help_tuning_lists_the_rest() {
     let get_help = |flag| {
-        let output = std::process::Command::new(crate::fixture::BINARY).args(["host", flag]).output().unwrap();
+        let output = std::process::Command::new(BINARY).args(["host", flag]).output().unwrap();
         assert!(output.status.success(), "{flag}: {output:?}");
         String::from_utf8(output.stdout).unwrap()
     };
@@ -74,4 +76,22 @@ fn help_lists_operator_settings_and_help_tuning_lists_the_rest() {
     for flag in ["--pack-size <", "--lane-count <", "--gc-grace-period <"] {
         assert!(!help.contains(flag) && tuning_help.contains(flag), "{flag}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn request_deadline_does_not_apply_to_a_graceful_restart() {
+    let fixture = Fixture::start(StoreKind::DevStore, 0).await;
+    fixture.cluster.add_host(&["--request-deadline", "1s"]).await.unwrap();
+    let (host, control) = (fixture.get_host(0), fixture.get_store_control());
+    let (attachment, _client) = write_unflushed(&fixture, Protocol::Nbd).await;
+    control.add_fault(&Fault::new(FaultKind::InternalError).with_client(host.access_key_id())).await.unwrap();
+    let end_outage = async {
+        wait_until("the removal of the socket", async || !attachment.socket_path.exists()).await;
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        control.clear_faults().await.unwrap();
+    };
+    assert!(tokio::join!(host.terminate(), end_outage).0.unwrap().success());
+    host.restart().await.unwrap();
+    wait_until_resumed(&fixture, &attachment).await;
+    assert_eq!(connect_client(&attachment).await.read(0, DATA.len()).await.unwrap(), DATA);
 }
