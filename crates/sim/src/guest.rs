@@ -4,11 +4,12 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use anyhow::anyhow;
+use az::StrictAs;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 use wakedisk_block::{BlockDevice, BlockError};
-use wakedisk_engine::{Disk, EngineError};
+use wakedisk_engine::Disk;
 use wakedisk_format::CHUNK_SIZE;
 use wakedisk_store::Environment;
 
@@ -63,22 +64,39 @@ struct Session {
     world: Arc<World>,
     record: Arc<DiskRecord>,
     disk: Arc<Disk>,
+    /// What the daemon serves for `disk`.
+    device: Arc<dyn BlockDevice>,
     index: SessionIndex,
 }
 
 impl Guest {
-    pub fn new(world: Arc<World>, record: Arc<DiskRecord>, disk: Arc<Disk>, index: SessionIndex) -> Self {
-        let workers = TaskTracker::new();
-        workers.close();
-        Self { session: Arc::new(Session { world, record, disk, index }), stop: CancellationToken::new(), workers }
+    pub fn start(
+        world: Arc<World>,
+        record: Arc<DiskRecord>,
+        disk: Arc<Disk>,
+        device: Arc<dyn BlockDevice>,
+        index: SessionIndex,
+        process: &Process,
+    ) -> Self {
+        let session = Arc::new(Session { world, record, disk, device, index });
+        let guest = Self { session, stop: CancellationToken::new(), workers: TaskTracker::new() };
+        guest.workers.close();
+        guest.start_workers(process);
+        guest
+    }
+
+    /// Continues the session of this guest, which has stopped, on `device`.
+    pub fn reconnect(&self, device: Arc<dyn BlockDevice>, process: &Process) -> Self {
+        let Session { world, record, disk, index, .. } = &*self.session;
+        world.recorder.record_event("guest.reconnected", &record.name);
+        Self::start(world.clone(), record.clone(), disk.clone(), device, *index, process)
     }
 
     pub fn get_disk(&self) -> &Arc<Disk> {
         &self.session.disk
     }
 
-    pub fn start(&mut self, process: &Process) {
-        self.stop = CancellationToken::new();
+    fn start_workers(&self, process: &Process) {
         let (session, stop, workers, parent) =
             (self.session.clone(), self.stop.clone(), self.workers.clone(), process.clone());
         let start_workers = async move {
@@ -122,28 +140,32 @@ impl Guest {
         self.session.index
     }
 
-    /// A successful sleep vouches for the guest's writes, unless the disk had been lost before.
-    pub fn check_sleep(&self, started_at: Time, result: &Result<(), EngineError>) {
-        let Session { world, record, disk, index } = &*self.session;
+    /// Records that every write that completed before `time` is durable.
+    pub fn acknowledge_writes(&self, time: Time) {
+        let Session { world, record, index, .. } = &*self.session;
         let mut oracle = record.oracle.lock();
-        let is_lost =
-            oracle.is_contested(*index) && disk.get_status().failure.is_some_and(|reason| !reason.contains("sleep"));
+        if oracle.has_history(*index) {
+            world.check_result(record, oracle.acknowledge_flush(*index, time));
+        }
+    }
+
+    /// A successful sleep acknowledges the guest's writes, unless the disk had been lost before.
+    pub fn check_sleep(&self, started_at: Time, result: Result<(), &str>) {
+        let Session { world, record, disk, index, .. } = &*self.session;
+        let is_contested = record.oracle.lock().is_contested(*index);
+        let is_lost = is_contested && disk.get_status().failure.is_some_and(|reason| !reason.contains("sleep"));
         match result {
-            Ok(()) if !is_lost && oracle.has_history(*index) => {
-                world.check_result(record, oracle.acknowledge_flush(*index, started_at));
-            }
-            Err(error) if !oracle.is_contested(*index) => {
-                world.report_failure(record, format!("sleep failed: {error}"))
-            }
+            Ok(()) if !is_lost => self.acknowledge_writes(started_at),
+            Err(error) if !is_contested => world.report_failure(record, format!("sleep failed: {error}")),
             _ => {}
         }
     }
 }
 
 /// Reads `cells`, which lie in one region. Wrong bytes are an error other than [`BlockError`].
-pub async fn read_stamps(world: &World, disk: &Disk, cells: Range<usize>) -> anyhow::Result<Vec<Stamp>> {
+pub async fn read_stamps(world: &World, disk: &dyn BlockDevice, cells: Range<usize>) -> anyhow::Result<Vec<Stamp>> {
     let bytes = world.layout.get_byte_range(cells.clone());
-    let mut buffer = vec![0xee; (bytes.end - bytes.start) as usize];
+    let mut buffer = vec![0xee; (bytes.end - bytes.start).strict_as()];
     if world.random.draw_bool(0.5) && disk.try_read(bytes.start, &mut buffer) {
         world.recorder.add_count("guest.try_read", 1);
         return decode_cells(cells, &buffer).map_err(|message| anyhow!(message));
@@ -186,7 +208,7 @@ impl Session {
             let mut needed = region.filter(|cell| is_complete || stamps[*cell].is_none());
             let first = needed.next()?;
             let cells = first..needed.next_back().unwrap_or(first) + 1;
-            Some(async move { anyhow::Ok((first, read_stamps(&self.world, &self.disk, cells).await?)) })
+            Some(async move { anyhow::Ok((first, read_stamps(&self.world, &*self.device, cells).await?)) })
         });
         for (first, actual) in futures::future::try_join_all(reads.collect::<Vec<_>>()).await? {
             stamps[first..].iter_mut().zip(actual).for_each(|(stamp, actual)| *stamp = Some(actual));
@@ -279,7 +301,7 @@ impl Session {
             RequestKind::Rewrite => {
                 let bytes = self.world.layout.get_byte_range(choose_any_cells());
                 let chunks = bytes.start / CHUNK_SIZE..bytes.end.div_ceil(CHUNK_SIZE);
-                self.disk.request_rewrite(chunks.map(|chunk| chunk as u32).collect());
+                self.disk.request_rewrite(chunks.map(|chunk| chunk.strict_as::<u32>()).collect());
                 Ok(())
             }
         }
@@ -307,11 +329,11 @@ impl Session {
         };
         let bytes = world.layout.get_byte_range(cells.clone());
         if is_zeroes {
-            self.disk.write_zeroes(bytes.start, bytes.end - bytes.start).await?;
+            self.device.write_zeroes(bytes.start, bytes.end - bytes.start).await?;
         } else {
             let data = encode_cells(cells.clone(), get_stamp);
-            if !(world.random.draw_bool(0.5) && self.disk.try_write(bytes.start, &data)) {
-                self.disk.write(bytes.start, data).await?;
+            if !(world.random.draw_bool(0.5) && self.device.try_write(bytes.start, &data)) {
+                self.device.write(bytes.start, data).await?;
             }
         }
         let mut oracle = self.record.oracle.lock();
@@ -325,7 +347,7 @@ impl Session {
         let (issued_at, sent_at) = (self.record.oracle.lock().open_cut_window(self.index), tokio::time::Instant::now());
         tracing::debug!(disk = %self.record.name, session = self.index, issued_at, "flush starts");
         self.world.recorder.add_count("guest.zombie_flush", self.record.oracle.lock().is_superseded(self.index).into());
-        self.disk.flush().await?;
+        self.device.flush().await?;
         let name = if sent_at.elapsed().is_zero() { "guest.flush_under_lease" } else { "guest.flush" };
         self.world.recorder.record_event(name, (&self.record.name, self.index, issued_at));
         self.record.oracle.lock().acknowledge_flush(self.index, issued_at).map_err(|message| anyhow!(message))?;
@@ -346,7 +368,7 @@ impl Session {
 
     async fn read_and_check(&self, cells: Range<usize>) -> anyhow::Result<()> {
         let issued_at = self.record.oracle.lock().advance_time();
-        let stamps = read_stamps(&self.world, &self.disk, cells.clone()).await?;
+        let stamps = read_stamps(&self.world, &*self.device, cells.clone()).await?;
         self.world.recorder.record_event("guest.read", (&self.record.name, self.index, &cells));
         self.check_stamps(issued_at, cells.zip(stamps))
     }
@@ -356,7 +378,7 @@ impl Session {
         let layout = &self.world.layout;
         let (issued_at, bytes) = (self.record.oracle.lock().advance_time(), layout.get_byte_range(cells.clone()));
         let mut offset = bytes.start;
-        for extent in self.disk.get_extents(bytes.start, bytes.end - bytes.start).await? {
+        for extent in self.device.get_extents(bytes.start, bytes.end - bytes.start).await? {
             let extent_bytes = offset..offset + extent.length;
             offset = extent_bytes.end;
             let is_in_hole = |cell: &usize| {

@@ -1,83 +1,76 @@
-//! A host process: its engine, its exports, and the operations that its API would serve.
+//! A host process, which runs the production daemon.
 
-use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
-use async_trait::async_trait;
-use bytes::Bytes;
+use axum::Router;
+use az::StrictAs;
 use futures::future::join_all;
-use parking_lot::Mutex;
-use tokio::sync::Mutex as AsyncMutex;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
+use wakedisk_api::{ApiError, Client, ClientOptions, ErrorKind};
 use wakedisk_cache::{Cache, MemoryStorage};
-use wakedisk_engine::{
-    AttachmentId, Dependencies, Disk, DiskName, Engine, EngineError, MetricKind, Peer, Peers, WakeMode,
-};
+use wakedisk_engine::{AttachmentId, Disk, Engine, MetricKind, WakeMode};
+use wakedisk_host::{AcceptedTokens, Daemon, DaemonDependencies};
 
+use crate::api_observer::{DiskRequest, observe_disk_request};
 use crate::faults::Network;
-use crate::guest::Guest;
-use crate::memory_store::MAX_DELAY_MILLISECONDS;
-use crate::oracle::{AttemptIndex, Edit, Operation, Time};
-use crate::scenario::{generate_cache_capacity, generate_engine_config, generate_process_options};
+use crate::request_trace::RequestTrace;
+use crate::scenario::{generate_cache_capacity, generate_daemon_config, generate_process_options};
+use crate::sockets::MemorySockets;
+use crate::transport::MemoryTransport;
 use crate::world::{DiskRecord, World};
 use crate::{Connection, Process};
 
+const API_TOKEN: &str = "simulator";
+
 pub struct Host {
     world: Weak<World>,
-    /// Also its API URL. A restarted process has the same name.
+    /// Also the authority of its API URL. A restarted process has the same name.
     pub name: String,
     pub process: Process,
     pub connection: Arc<Connection>,
     pub network: Arc<Network>,
     pub cache_storage: Arc<MemoryStorage>,
-    engine: OnceLock<Arc<Engine>>,
-    /// Each lock serializes the operations on one disk.
-    exports: Mutex<BTreeMap<DiskName, Arc<AsyncMutex<Option<Export>>>>>,
-    stopping: CancellationToken,
-}
-
-struct Export {
-    guest: Guest,
-    /// When the first sleep since the guest last ran was called.
-    sleep_started_at: Option<Time>,
+    pub sockets: Arc<MemorySockets>,
+    /// An operator's client of the API.
+    pub client: Client,
+    /// Whether a drain or a shutdown has ever started.
+    pub may_refuse_wakes: AtomicBool,
+    /// The requests to undo a drain that have arrived, and those that have finished.
+    pub started_undo_count: AtomicU64,
+    pub finished_undo_count: AtomicU64,
+    daemon: OnceLock<Arc<Daemon>>,
+    router: OnceLock<Router>,
+    is_stopping: AtomicBool,
 }
 
 impl Host {
-    /// Starts processes until one has a running engine. The store probe can fail while there are faults.
+    /// Starts processes until one serves its API. The store probe can fail while there are faults.
     pub async fn start(world: &Arc<World>, name: &str) -> Arc<Self> {
         loop {
-            let random = &world.random;
-            let span = tracing::info_span!(parent: None, "host", message = %name, process = world.hosts.lock().len());
-            let process = span.in_scope(|| Process::with_options(random.draw_u64(), generate_process_options(random)));
-            let connection = world.store.connect(random.draw_u64());
-            connection.set_latency(world.scenario.latency_milliseconds.clone());
-            if !world.faults_stopped.is_cancelled() {
-                connection.set_fault_rates(world.scenario.fault_rates);
-            }
-            let host = Arc::new(Self {
-                world: Arc::downgrade(world),
-                name: name.to_owned(),
-                network: Network::attach(&connection),
-                process,
-                connection,
-                cache_storage: Arc::default(),
-                engine: OnceLock::new(),
-                exports: Mutex::default(),
-                stopping: CancellationToken::new(),
-            });
-            world.hosts.lock().push(host.clone());
-            let config = generate_engine_config(random, &world.scenario, name);
-            tracing::debug!(?config, "host starts");
-            let dependencies = Dependencies {
+            let (host, random) = (Self::create_process(world, name), &world.random);
+            let config = generate_daemon_config(random, &world.scenario, name);
+            tracing::debug!(config = ?config.engine, "host starts");
+            let dependencies = DaemonDependencies {
                 backend: host.connection.clone(),
                 cache: Arc::new(Cache::with_storage(host.cache_storage.clone(), generate_cache_capacity(random))),
                 environment: Arc::new(host.process.clone()),
-                peers: Arc::new(SimulatedPeers { world: host.world.clone(), network: host.network.clone() }),
+                sockets: host.sockets.clone(),
+                transport: Some(Arc::new(MemoryTransport {
+                    world: host.world.clone(),
+                    sender: Some(host.network.clone()),
+                })),
             };
-            if let Some(Ok(engine)) = host.process.run(Engine::start(config, dependencies)).await {
-                host.engine.get_or_init(|| engine);
+            if let Some(Ok(daemon)) = host.process.run(Daemon::start(config, API_TOKEN, dependencies)).await {
+                host.daemon.get_or_init(|| daemon.clone());
+                let records = host.sockets.resume_records.lock().clone();
+                let resume = |(id, (record, _))| world.tasks.spawn(host.clone().resume_attachment(record, id));
+                // The API also starts if resuming takes long.
+                _ = timeout(random.draw_duration(1..10_000), join_all(records.into_iter().map(resume))).await;
+                let tokens = AcceptedTokens::new(vec![API_TOKEN.to_owned()]);
+                host.router.get_or_init(|| wakedisk_host::build_router(daemon, tokens));
                 return host;
             }
             host.process.crash();
@@ -85,238 +78,125 @@ impl Host {
         }
     }
 
+    fn create_process(world: &Arc<World>, name: &str) -> Arc<Self> {
+        let random = &world.random;
+        let span = tracing::info_span!(parent: None, "host", message = %name, process = world.hosts.lock().len());
+        let process = span.in_scope(|| Process::with_options(random.draw_u64(), generate_process_options(random)));
+        let connection = world.store.connect(random.draw_u64());
+        connection.set_latency(world.scenario.latency_milliseconds.clone());
+        if !world.faults_stopped.is_cancelled() {
+            connection.set_fault_rates(world.scenario.fault_rates);
+        }
+        let predecessor = world.hosts.lock().iter().find(|host| host.name == name).cloned();
+        let resume_records = predecessor.map(|host| host.sockets.resume_records.clone()).unwrap_or_default();
+        let transport = Arc::new(MemoryTransport { world: Arc::downgrade(world), sender: None });
+        let options = ClientOptions { transport: Some(transport), ..ClientOptions::default() };
+        let host = Arc::new(Self {
+            world: Arc::downgrade(world),
+            name: name.to_owned(),
+            network: Network::attach(&connection),
+            sockets: Arc::new(MemorySockets::new(Arc::downgrade(world), process.clone(), resume_records)),
+            process,
+            connection,
+            cache_storage: Arc::default(),
+            client: Client::with_options(name, API_TOKEN, &options).expect("the name and the token are valid"),
+            may_refuse_wakes: false.into(),
+            started_undo_count: 0.into(),
+            finished_undo_count: 0.into(),
+            daemon: OnceLock::new(),
+            router: OnceLock::new(),
+            is_stopping: false.into(),
+        });
+        world.hosts.lock().push(host.clone());
+        host
+    }
+
     fn get_world(&self) -> Arc<World> {
         self.world.upgrade().expect("the world outlives its tasks")
     }
 
+    pub fn get_daemon(&self) -> &Arc<Daemon> {
+        self.daemon.get().expect("only running hosts get operations")
+    }
+
     pub fn get_engine(&self) -> &Arc<Engine> {
-        self.engine.get().expect("only running hosts get operations")
+        &self.get_daemon().engine
+    }
+
+    pub fn get_router(&self) -> Router {
+        self.router.get().expect("only listening hosts get requests").clone()
+    }
+
+    pub fn is_listening(&self) -> bool {
+        self.router.get().is_some() && !self.process.is_crashed()
     }
 
     pub fn is_running(&self) -> bool {
-        self.engine.get().is_some() && !self.process.is_crashed() && !self.stopping.is_cancelled()
+        self.is_listening() && !self.is_stopping.load(Relaxed)
     }
 
     pub fn get_open_disk(&self, record: &DiskRecord) -> Option<Arc<Disk>> {
         self.get_engine().get_open_disk(&record.name)
     }
 
-    fn get_export(&self, record: &DiskRecord) -> Arc<AsyncMutex<Option<Export>>> {
-        self.exports.lock().entry(record.name.clone()).or_default().clone()
-    }
-
-    /// Ends `attempt`, whose result is unknown, once this process has crashed and its last requests have arrived.
-    pub fn abandon_attempt(&self, record: &Arc<DiskRecord>, attempt: AttemptIndex) {
-        let (process, record) = (self.process.clone(), record.clone());
-        tokio::spawn(async move {
-            process.wait_until_crashed().await;
-            sleep(Duration::from_millis(MAX_DELAY_MILLISECONDS + 1000)).await;
-            record.oracle.lock().end_attempt(attempt, false);
-        });
-    }
-
-    /// Returns `None` if the operator stops waiting for `operation`.
-    async fn run_cancellable<T>(&self, operation: impl Future<Output = T>) -> Option<T> {
-        let world = self.get_world();
-        if world.faults_stopped.is_cancelled() || !world.random.draw_bool(world.scenario.cancellation_probability) {
-            return Some(operation.await);
+    /// Runs `call` in this process. Returns `None` if the process crashes, or if `closed` completes, which drops `call`.
+    pub async fn run_request<T: Send + 'static>(
+        &self,
+        trace: Arc<RequestTrace>,
+        call: impl Future<Output = T> + Send + 'static,
+        closed: impl Future<Output = ()>,
+    ) -> Option<T> {
+        let cancellation = CancellationToken::new();
+        let _guard = cancellation.clone().drop_guard();
+        let call = cancellation.run_until_cancelled_owned(RequestTrace::attach_to(Some(trace), call));
+        tokio::select! {
+            biased;
+            result = self.process.run(call) => result.flatten(),
+            () = closed => None,
         }
-        let result = tokio::time::timeout(world.random.draw_duration(1..2000), operation).await;
-        result.inspect_err(|_| world.recorder.record_event("operation.cancelled", ())).ok()
     }
 
-    /// Wakes the disk and starts a guest on it. Returns `None` if the result is unknown.
-    pub async fn wake_disk(
-        self: &Arc<Self>,
-        record: &Arc<DiskRecord>,
-        mode: WakeMode,
-    ) -> Option<Result<(), EngineError>> {
-        let (attempt, started_at) = {
-            let mut oracle = record.oracle.lock();
-            (oracle.begin_attempt(Operation::Seize), oracle.advance_time())
+    /// Resumes `attachment_id` from its record on this machine.
+    pub async fn resume_attachment(self: Arc<Self>, record: Arc<DiskRecord>, attachment_id: AttachmentId) {
+        let daemon = self.get_daemon().clone();
+        let resume = async move {
+            let error = wakedisk_host::resume_export(&daemon, attachment_id).await.err();
+            let describe_claimed = |error: anyhow::Error| ApiError::new(ErrorKind::Conflict, error.to_string());
+            ((), error.map(|error| error.downcast().unwrap_or_else(describe_claimed)))
         };
-        let result = self.process.run(self.clone().serve_wake(record.clone(), mode, attempt)).await.flatten();
-        let world = self.get_world();
-        match (&result, mode) {
-            (None, _) => self.abandon_attempt(record, attempt),
-            (Some(Ok(())), _) => {}
-            (Some(Err(error)), _) => {
-                world.recorder.record_event("wake.refused", (&record.name, error.to_string()));
-                let mut oracle = record.oracle.lock();
-                let is_expected = match error {
-                    EngineError::HeldElsewhere { .. } | EngineError::Fenced(_) => mode != WakeMode::Force,
-                    EngineError::Conflict(_) => {
-                        matches!(mode, WakeMode::Resume(_)) || !oracle.must_exist_since(started_at)
-                    }
-                    EngineError::NotFound(_) => !oracle.must_exist_since(started_at),
-                    _ => false,
-                };
-                if !is_expected {
-                    world.report_failure(record, format!("{mode:?} wake failed: {error:?}"));
-                }
-                match (mode, error) {
-                    (WakeMode::Force, _) | (_, EngineError::Fenced(_)) => oracle.end_attempt(attempt, false),
-                    _ => oracle.discard_attempt(attempt),
-                }
-            }
-        }
-        result
+        let kind = DiskRequest::Wake { mode: WakeMode::Resume(attachment_id), is_placed: false };
+        observe_disk_request(&self.get_world(), &self, &record, kind, resume, std::future::pending()).await;
     }
 
-    async fn serve_wake(
-        self: Arc<Self>,
-        record: Arc<DiskRecord>,
-        mode: WakeMode,
-        attempt: AttemptIndex,
-    ) -> Option<Result<(), EngineError>> {
-        let (world, export) = (self.get_world(), self.get_export(&record));
-        let mut export = export.lock().await;
-        if self.stopping.is_cancelled() {
-            return None;
+    /// Suspends every disk and ends the process.
+    pub async fn shut_down(&self) {
+        self.is_stopping.store(true, Relaxed);
+        self.may_refuse_wakes.store(true, Relaxed);
+        let (daemon, trace) = (self.get_daemon().clone(), Arc::<RequestTrace>::default());
+        let shut_down = async move { wakedisk_host::shut_down(&daemon).await };
+        if self.run_request(trace.clone(), shut_down, std::future::pending()).await.is_some() {
+            // Saving a record has checked the sleep of each other socket.
+            trace.closed_sockets.lock().iter().for_each(|socket| socket.check_sleep(Err("it has no resume record")));
         }
-        tracing::debug!(disk = %record.name, ?mode, "wake starts");
-        let disk = match self.run_cancellable(self.get_engine().wake_disk(&record.name, mode)).await? {
-            Ok(disk) => disk,
-            Err(error) => return Some(Err(error)),
-        };
-        if let Some(export) = export.as_mut().filter(|export| Arc::ptr_eq(export.guest.get_disk(), &disk)) {
-            record.oracle.lock().discard_attempt(attempt);
-            if export.sleep_started_at.take().is_some() {
-                export.guest.start(&self.process);
-            }
-            return Some(Ok(()));
-        }
-        let epoch = disk.get_status().epoch;
-        let name = match mode {
-            WakeMode::Normal => "wake.normal",
-            WakeMode::Force => "wake.forced",
-            WakeMode::Resume(_) => "wake.resumed",
-        };
-        world.recorder.record_event(name, (&record.name, "epoch", epoch));
-        record.attachment_ids.lock().push(disk.attachment_id());
-        let mut oracle = record.oracle.lock();
-        oracle.end_attempt(attempt, true);
-        let session =
-            world.check_result(&record, oracle.open_session(attempt, disk.id(), epoch, disk.attachment_id()))?;
-        if mode == WakeMode::Resume(disk.attachment_id()) {
-            world.check_result(&record, oracle.record_resumption(session))?;
-        }
-        drop(oracle);
-        record.opened.notify_waiters();
-        let mut guest = Guest::new(world, record, disk, session);
-        guest.start(&self.process);
-        // A replaced guest is a zombie, which runs until its requests fail.
-        *export = Some(Export { guest, sleep_started_at: None });
-        Some(Ok(()))
-    }
-
-    /// Drains the disk's guest and puts the disk to sleep. Returns `None` if the result is unknown.
-    pub async fn sleep_disk(self: &Arc<Self>, record: &Arc<DiskRecord>) -> Option<Result<(), EngineError>> {
-        self.process.run(self.clone().serve_sleep(record.clone())).await.flatten()
-    }
-
-    async fn serve_sleep(self: Arc<Self>, record: Arc<DiskRecord>) -> Option<Result<(), EngineError>> {
-        let (world, export) = (self.get_world(), self.get_export(&record));
-        let mut export = export.lock().await;
-        if let Some(export) = export.as_mut() {
-            export.guest.stop().await;
-            export
-                .sleep_started_at
-                .get_or_insert_with(|| record.oracle.lock().open_cut_window(export.guest.get_session_index()));
-        }
-        tracing::debug!(disk = %record.name, "sleep starts");
-        let result = self.run_cancellable(self.get_engine().sleep_disk(&record.name)).await?.map(drop);
-        world.recorder.record_event(if result.is_ok() { "sleep.succeeded" } else { "sleep.failed" }, &record.name);
-        if let Some(Export { guest, sleep_started_at: Some(started_at) }) = export.take() {
-            guest.check_sleep(started_at, &result);
-        }
-        Some(result)
-    }
-
-    /// Runs an operation that cuts a generation if the disk is awake on this host.
-    pub async fn run_edit<T>(&self, record: &DiskRecord, operation: impl Future<Output = T>) -> (T, Edit) {
-        let export = self.get_export(record);
-        let export = export.lock().await;
-        let guest = export.as_ref().map(|export| &export.guest);
-        let start = match guest {
-            Some(guest) => record.oracle.lock().open_cut_window(guest.get_session_index()),
-            None => record.oracle.lock().advance_time(),
-        };
-        let result = operation.await;
-        let mut oracle = record.oracle.lock();
-        guest.inspect(|guest| oracle.close_cut_window(guest.get_session_index(), start));
-        let open_guest = guest.filter(|guest| guest.get_disk().get_status().failure.is_none());
-        (result, Edit { window: start..oracle.advance_time(), session: open_guest.map(Guest::get_session_index) })
-    }
-
-    /// Puts every disk to sleep and ends the process. Returns the attachments that were open.
-    pub async fn shut_down(self: &Arc<Self>) -> Vec<(Arc<DiskRecord>, AttachmentId)> {
-        self.stopping.cancel();
-        let records = self.get_world().get_disks();
-        let get_attachment =
-            |record: &Arc<DiskRecord>| Some((record.clone(), self.get_open_disk(record)?.attachment_id()));
-        let attachments = records.iter().filter_map(get_attachment).collect();
-        let exported = records.iter().filter(|record| self.exports.lock().contains_key(&record.name));
-        join_all(exported.map(|record| self.sleep_disk(record))).await;
-        let engine = self.get_engine().clone();
-        self.process.run(async move { engine.shut_down().await }).await;
+        self.get_world().recorder.add_count("restart.record_saved", self.sockets.resume_records.lock().len() as u64);
         self.process.crash();
-        attachments
     }
 
     /// Stops the guest of `record` once it has made a write durable or has lost its disk.
-    pub async fn finish_guest(self: &Arc<Self>, record: &DiskRecord) {
-        let export = self.get_export(record);
-        let finish = async move {
-            if let Some(export) = export.lock().await.as_mut().filter(|export| export.sleep_started_at.is_none()) {
-                export.guest.finish().await;
-            }
-        };
-        self.process.run(finish).await;
+    pub async fn finish_guest(&self, record: &DiskRecord) {
+        if let Some(socket) = self.sockets.get_socket(record) {
+            self.process.run(async move { socket.finish_guest().await }).await;
+        }
     }
 
     pub fn record_metrics(&self) {
-        let metrics = self.engine.get().into_iter().flat_map(|engine| engine.get_metrics());
+        let metrics = self.daemon.get().into_iter().flat_map(|daemon| daemon.engine.get_metrics());
         for metric in metrics.filter(|metric| matches!(metric.kind, MetricKind::Counter)) {
             let recorder = &self.get_world().recorder;
-            recorder.add_count(metric.name, metric.value as u64);
+            recorder.add_count(metric.name, metric.value.strict_as());
             if metric.name == "gc_errors" && metric.value > 0.0 {
                 recorder.record_failure(format!("GC on {} reported damage", self.name));
             }
         }
-    }
-}
-
-struct SimulatedPeers {
-    world: Weak<World>,
-    network: Arc<Network>,
-}
-
-#[async_trait]
-impl Peers for SimulatedPeers {
-    async fn request_sleep(&self, peer: &Peer, name: &DiskName, attachment_id: AttachmentId) -> bool {
-        let world = self.world.upgrade().expect("the world outlives its tasks");
-        sleep(world.random.draw_duration(1..20)).await;
-        let (Some(host), Some(record)) = (world.find_host(&peer.api_url), world.find_disk(name)) else { return false };
-        // Unreachable holders are common, because only then does a forced wake have to fence a live host.
-        if self.network.is_partitioned() || host.network.is_partitioned() || world.random.draw_bool(0.4) {
-            return world.random.draw_bool(0.5) && std::future::pending().await;
-        }
-        host.get_open_disk(&record).is_some_and(|disk| disk.attachment_id() != attachment_id)
-            || matches!(host.sleep_disk(&record).await, Some(Ok(())))
-    }
-
-    /// The peer continues when the recoverer stops waiting or crashes.
-    async fn request_repack(&self, peer: &Peer, request: Bytes) -> Option<Bytes> {
-        let world = self.world.upgrade().expect("the world outlives its tasks");
-        sleep(world.random.draw_duration(1..world.random.choose(&[20, 20, 3000]))).await;
-        let host = world.find_host(&peer.api_url).filter(|host| !host.network.is_partitioned())?;
-        let (engine, binding) = (host.get_engine().clone(), peer.binding);
-        let repack = async move {
-            engine.verify_binding(binding).await.ok()?;
-            engine.repack_share(&request).await.ok()
-        };
-        let response = host.process.run(repack).await??;
-        (!self.network.is_partitioned()).then_some(response)
     }
 }

@@ -1,10 +1,11 @@
-//! A seeded, deterministic simulator that runs the production engine on tokio's paused clock.
+//! A seeded, deterministic simulator that runs the production daemon and engine on tokio's paused clock.
 //!
 //! A seed selects a scenario: hosts, disks, engine thresholds, workloads and faults. Guests and operators run against
 //! it while an oracle checks every result. Then the faults stop, and everything has to finish.
 //!
 //! [`MemoryStore`] and [`Process`] also serve engine tests, under `#[tokio::test(start_paused = true)]`.
 
+mod api_observer;
 mod audit;
 mod faults;
 mod final_check;
@@ -19,10 +20,13 @@ mod oracle;
 mod process;
 mod random;
 mod recorder;
+mod request_trace;
 mod runner;
 mod scenario;
 mod simulation;
+mod sockets;
 mod store_observer;
+mod transport;
 mod world;
 
 pub use memory_store::{Connection, Fault, FaultRates, MemoryStore, Request};

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use anyhow::ensure;
+use az::StrictAs;
 use parking_lot::Mutex;
+use wakedisk_api::{ApiError, Client, ErrorKind};
 use wakedisk_engine::{
     Engine, EngineError, FsckOptions, FsckReport, GcOptions, GcReport, ImageExport, SnapshotName, WakeMode,
 };
@@ -14,7 +16,8 @@ use wakedisk_format::{BLOCK_SIZE, DiskId};
 use crate::audit::{inspect_store, read_image};
 use crate::host::Host;
 use crate::layout::{CELLS_PER_BLOCK, Image, decode_cells, encode_cells, make_stamp};
-use crate::oracle::Operation;
+use crate::oracle::{Edit, Operation};
+use crate::request_trace::SETTLING_TIME;
 use crate::world::{DiskRecord, World};
 
 /// A snapshot that was created, with its verified content. Snapshot names are not reused.
@@ -30,8 +33,8 @@ impl SnapshotRecord {
         !self.is_delete_attempted.load(Relaxed) && !self.disk.oracle.lock().is_delete_attempted()
     }
 
-    fn check_found<T>(&self, result: &Option<Result<T, EngineError>>) -> anyhow::Result<()> {
-        let is_missing = matches!(result, Some(Err(EngineError::NotFound(_))));
+    fn check_found<T>(&self, result: &Result<T, ApiError>) -> anyhow::Result<()> {
+        let is_missing = matches!(result, Err(ApiError { kind: ErrorKind::NotFound, .. }));
         ensure!(!is_missing || !self.must_exist(), "snapshot {}@{} is missing", self.disk.name, self.name);
         Ok(())
     }
@@ -62,48 +65,31 @@ where
     Some(result)
 }
 
-/// Like [`call_engine`], for an operation that the oracle has to know about.
-async fn attempt_operation<T, F>(
+/// Sends a request that may be refused, and counts its result. The receiving host's observer checks it.
+async fn send_request<T, F: Future<Output = Result<T, ApiError>>>(
     world: &World,
     host: &Host,
     event: &'static str,
-    record: &Arc<DiskRecord>,
-    kind: Operation,
-    operation: impl FnOnce(Arc<Engine>) -> F,
-) -> Option<Result<T, EngineError>>
-where
-    T: Send + 'static,
-    F: Future<Output = Result<T, EngineError>> + Send + 'static,
-{
-    let attempt = record.oracle.lock().begin_attempt(kind);
-    let result = call_engine(world, host, event, record, operation).await;
-    match &result {
-        None => host.abandon_attempt(record, attempt),
-        Some(Err(error)) if error.to_string().contains("is awake on") => record.oracle.lock().discard_attempt(attempt),
-        Some(result) => record.oracle.lock().end_attempt(attempt, result.is_ok()),
-    }
+    call: impl FnOnce(Client) -> F,
+) -> Result<T, ApiError> {
+    let result = world.call_api(host, call).await;
+    world.recorder.record_event(if result.is_ok() { event } else { "lifecycle.refused" }, event);
     result
 }
 
-pub async fn create_disk(world: &World, host: &Host, record: &Arc<DiskRecord>) {
-    let (name, size) = (record.name.clone(), world.layout.get_initial_size());
-    let kind = Operation::Create(vec![0; world.layout.get_cell_count()]);
-    attempt_operation(world, host, "lifecycle.create", record, kind, async move |engine| {
-        engine.create_disk(&name, size).await
-    })
-    .await;
+pub async fn create_disk(world: &World, host: &Host, record: &DiskRecord) {
+    let create = async |client: Client| client.create_disk(record.name.as_str(), world.layout.get_initial_size()).await;
+    _ = send_request(world, host, "lifecycle.create", create).await;
 }
 
-pub async fn delete_disk(world: &World, host: &Host, record: &Arc<DiskRecord>) {
-    let name = record.name.clone();
-    let delete = async move |engine: Arc<Engine>| engine.delete_disk(&name).await;
-    attempt_operation(world, host, "lifecycle.delete", record, Operation::Delete, delete).await;
+pub async fn delete_disk(world: &World, host: &Host, record: &DiskRecord) {
+    let delete = async |client: Client| client.delete_disk(record.name.as_str()).await;
+    _ = send_request(world, host, "lifecycle.delete", delete).await;
 }
 
-pub async fn resize_disk(world: &World, host: &Host, record: &Arc<DiskRecord>) {
-    let (name, size) = (record.name.clone(), world.layout.get_grown_size());
-    let resize = async move |engine: Arc<Engine>| engine.resize_disk(&name, size).await;
-    host.run_edit(record, attempt_operation(world, host, "lifecycle.resize", record, Operation::Seize, resize)).await;
+pub async fn resize_disk(world: &World, host: &Host, record: &DiskRecord) {
+    let resize = async |client: Client| client.resize_disk(record.name.as_str(), world.layout.get_grown_size()).await;
+    _ = send_request(world, host, "lifecycle.resize", resize).await;
 }
 
 /// Reads a snapshot by forking it. Returns `None` if it does not exist.
@@ -123,15 +109,18 @@ pub async fn read_snapshot(
     Ok(Some(image))
 }
 
-pub async fn create_snapshot(world: &Arc<World>, host: &Host, record: &Arc<DiskRecord>) -> anyhow::Result<()> {
-    let name: SnapshotName = format!("snapshot-{}", world.allocate_id()).parse()?;
-    let (disk_name, snapshot_name) = (record.name.clone(), name.clone());
-    let create = async move |engine: Arc<Engine>| engine.create_snapshot(&disk_name, &snapshot_name).await;
-    let (Some(Ok(_)), edit) =
-        host.run_edit(record, call_engine(world, host, "lifecycle.snapshot", record, create)).await
-    else {
-        return Ok(());
-    };
+pub async fn create_snapshot(world: &World, host: &Host, record: &DiskRecord) {
+    let name = format!("snapshot-{}", world.allocate_id());
+    let create = async |client: Client| client.create_snapshot(record.name.as_str(), &name).await;
+    _ = send_request(world, host, "lifecycle.snapshot", create).await;
+}
+
+/// Checks the content of a snapshot that a host has just reported as created.
+pub fn verify_snapshot(world: &Arc<World>, record: &Arc<DiskRecord>, name: SnapshotName, edit: Edit) {
+    // A host that forwarded the request reports it again.
+    if !world.created_snapshot_names.lock().insert(name.clone()) {
+        return;
+    }
     let (task_world, disk) = (world.clone(), record.clone());
     let verify = async move |engine: Arc<Engine>| {
         let Some(image) = read_snapshot(&task_world, &engine, &disk, &name).await? else {
@@ -148,33 +137,36 @@ pub async fn create_snapshot(world: &Arc<World>, host: &Host, record: &Arc<DiskR
         }));
         Ok(())
     };
-    inspect_store(world, world.store.copy(), verify).await
+    let (task_world, verification) = (world.clone(), inspect_store(world, world.store.copy(), verify));
+    world.tasks.spawn(async move {
+        if let Err(error) = verification.await {
+            task_world.recorder.record_failure(error.to_string());
+        }
+    });
 }
 
 pub async fn delete_snapshot(world: &World, host: &Host, snapshot: &SnapshotRecord) {
     snapshot.is_delete_attempted.store(true, Relaxed);
-    let (disk_name, name) = (snapshot.disk.name.clone(), snapshot.name.clone());
-    let delete = async move |engine: Arc<Engine>| engine.delete_snapshot(&disk_name, &name).await;
-    host.run_edit(&snapshot.disk, call_engine(world, host, "lifecycle.snapshot_delete", &snapshot.disk, delete)).await;
+    let (disk_name, name) = (snapshot.disk.name.as_str(), snapshot.name.as_str());
+    let delete = async |client: Client| client.delete_snapshot(disk_name, name).await;
+    _ = send_request(world, host, "lifecycle.snapshot_delete", delete).await;
 }
 
 pub async fn restore_snapshot(world: &World, host: &Host, snapshot: &SnapshotRecord) -> anyhow::Result<()> {
-    let (disk_name, name) = (snapshot.disk.name.clone(), snapshot.name.clone());
-    let restore = async move |engine: Arc<Engine>| engine.restore_snapshot(&disk_name, &name).await;
-    let kind = Operation::Restore(snapshot.image.clone());
-    snapshot.check_found(&attempt_operation(world, host, "lifecycle.restore", &snapshot.disk, kind, restore).await)
+    let (disk_name, name) = (snapshot.disk.name.as_str(), snapshot.name.as_str());
+    let restore = async |client: Client| client.restore_snapshot(disk_name, name).await;
+    snapshot.check_found(&send_request(world, host, "lifecycle.restore", restore).await)
 }
 
 pub async fn create_fork(
     world: &World,
     host: &Host,
-    record: &Arc<DiskRecord>,
+    record: &DiskRecord,
     snapshot: &SnapshotRecord,
 ) -> anyhow::Result<()> {
-    let (fork_name, disk_name, name) = (record.name.clone(), snapshot.disk.name.clone(), snapshot.name.clone());
-    let fork = async move |engine: Arc<Engine>| engine.create_fork(&fork_name, &disk_name, &name).await;
-    let kind = Operation::Create(snapshot.image.clone());
-    snapshot.check_found(&attempt_operation(world, host, "lifecycle.fork", record, kind, fork).await)
+    let (disk_name, name) = (snapshot.disk.name.as_str(), snapshot.name.as_str());
+    let fork = async |client: Client| client.create_fork(record.name.as_str(), disk_name, name).await;
+    snapshot.check_found(&send_request(world, host, "lifecycle.fork", fork).await)
 }
 
 pub async fn import_disk(world: &World, host: &Host, record: &Arc<DiskRecord>) {
@@ -192,7 +184,16 @@ pub async fn import_disk(world: &World, host: &Host, record: &Arc<DiskRecord>) {
         }
         import.finish().await
     };
-    attempt_operation(world, host, "lifecycle.import", record, Operation::Create(image), import).await;
+    let attempt = record.oracle.lock().begin_attempt(Operation::Create(image));
+    let result = call_engine(world, host, "lifecycle.import", record, import).await;
+    let record = record.clone();
+    match result {
+        Some(result) => record.oracle.lock().end_attempt(attempt, result.is_ok()),
+        None => drop(tokio::spawn(async move {
+            tokio::time::sleep(SETTLING_TIME).await;
+            record.oracle.lock().end_attempt(attempt, false);
+        })),
+    }
 }
 
 async fn read_export(world: &World, engine: &Engine, export: &ImageExport) -> Result<Image, EngineError> {
@@ -205,7 +206,7 @@ async fn read_export(world: &World, engine: &Engine, export: &ImageExport) -> Re
             let is_listed = export.ranges.iter().any(|range| range.contains(&offset));
             let extent = blocks.range(..=offset).next_back().filter(|_| is_listed);
             if let Some(data) =
-                extent.and_then(|(start, data)| data.get((offset - start) as usize..)?.get(..BLOCK_SIZE))
+                extent.and_then(|(start, data)| data.get((offset - start).strict_as::<usize>()..)?.get(..BLOCK_SIZE))
             {
                 let stamps = decode_cells(first..first + CELLS_PER_BLOCK, data).map_err(EngineError::Damaged)?;
                 image[first..first + CELLS_PER_BLOCK].copy_from_slice(&stamps);
@@ -229,7 +230,8 @@ pub async fn export_disk(
         let export = engine.begin_export(&disk_name, name.as_ref()).await?;
         Ok((export, Some(engine.get_disk_info(&disk_name).await?.id).filter(|id| *id == id_before)))
     };
-    let begun = host.run_edit(record, call_engine(world, host, "lifecycle.export_begin", record, begin)).await;
+    let edit = host.sockets.begin_edit(record);
+    let begun = (call_engine(world, host, "lifecycle.export_begin", record, begin).await, edit.finish());
     let ((Some(Ok((export, Some(disk_id)))), edit), Some(reader)) = (begun, world.choose_host()) else { return Ok(()) };
     let task_world = world.clone();
     let read = async move |engine: Arc<Engine>| read_export(&task_world, &engine, &export).await;

@@ -11,7 +11,7 @@ use tracing_subscriber::fmt::format::Writer;
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-/// Runs the wakedisk engine under simulated faults, and checks its promises.
+/// Runs wakedisk hosts under simulated faults, and checks their promises.
 #[derive(Parser)]
 struct Args {
     /// The first seed.

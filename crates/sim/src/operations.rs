@@ -2,8 +2,7 @@
 
 use std::sync::Arc;
 
-use futures::future::join_all;
-use wakedisk_engine::WakeMode;
+use wakedisk_api::{AUTO_HOST, ApiError, Attachment, Client, WakeRequest};
 
 use crate::host::Host;
 use crate::world::{DiskRecord, World};
@@ -24,6 +23,10 @@ pub enum OperationKind {
     /// A sleep, and then a wake on any host.
     Migrate,
     Restart,
+    /// A drain that is undone later.
+    Drain,
+    /// Lists the hosts, and gets the status of a disk from its holder.
+    Query,
     /// Resumes an attachment that may have lost writes or may have been replaced.
     ResumeOldAttachment,
     Audit,
@@ -51,6 +54,8 @@ impl OperationKind {
         (Self::Sleep, 2),
         (Self::Migrate, 6),
         (Self::Restart, 2),
+        (Self::Drain, 1),
+        (Self::Query, 1),
         (Self::ResumeOldAttachment, 2),
         (Self::Audit, 2),
     ];
@@ -83,10 +88,34 @@ fn choose_target(world: &World, existing: &Arc<DiskRecord>) -> Arc<DiskRecord> {
     if is_new { world.add_disk() } else { existing.clone() }
 }
 
-async fn wake_anywhere(world: &World, record: &Arc<DiskRecord>, mode: WakeMode) {
-    if let Some(host) = world.choose_host() {
-        host.wake_disk(record, mode).await;
+/// Sends a wake to `host`, which passes it on if `on` selects another host.
+pub async fn send_wake(
+    world: &World,
+    host: &Host,
+    record: &DiskRecord,
+    request: WakeRequest,
+) -> Result<Attachment, ApiError> {
+    let attachment =
+        world.call_api(host, async |client: Client| client.wake_disk(record.name.as_str(), &request).await).await?;
+    let expected_host = request.on.as_ref().unwrap_or(&host.name);
+    if expected_host != AUTO_HOST && *expected_host != attachment.host {
+        world.report_failure(record, format!("a wake on {expected_host} returned host {}", attachment.host));
     }
+    world.recorder.add_count("wake.placed", (expected_host == AUTO_HOST).into());
+    Ok(attachment)
+}
+
+/// Wakes the disk on a random host: directly, through another host, or by placement.
+async fn wake_disk(world: &World, record: &DiskRecord, force: bool) {
+    if let Some((host, target)) = world.choose_host().zip(world.choose_host()) {
+        let on = world.random.choose(&[None, None, None, Some(target.name.as_str()), Some(AUTO_HOST)]);
+        _ = send_wake(world, &host, record, WakeRequest { force, on: on.map(str::to_owned), ..Default::default() })
+            .await;
+    }
+}
+
+pub async fn sleep_disk(world: &World, host: &Host, record: &DiskRecord) {
+    _ = world.call_api(host, async |client: Client| client.sleep_disk(record.name.as_str()).await).await;
 }
 
 pub async fn run_operation(world: Arc<World>) {
@@ -107,46 +136,55 @@ async fn perform_operation(world: &Arc<World>, host: &Arc<Host>, kind: Operation
     }
     let (record, holder) = (&record, choose_holder(world, &record, host));
     match (kind, snapshot.as_deref()) {
-        (Wake, _) => _ = host.wake_disk(record, WakeMode::Normal).await,
-        (ForceWake, _) => _ = host.wake_disk(record, WakeMode::Force).await,
-        (RaceWakes, _) => {
-            _ = tokio::join!(host.wake_disk(record, WakeMode::Force), wake_anywhere(world, record, WakeMode::Force))
-        }
+        (Wake, _) => wake_disk(world, record, false).await,
+        (ForceWake, _) => wake_disk(world, record, true).await,
+        (RaceWakes, _) => _ = tokio::join!(wake_disk(world, record, true), wake_disk(world, record, true)),
         (FenceHolder, _) => {
             let wake = async {
                 tokio::time::sleep(random.draw_duration(0..3000)).await;
-                wake_anywhere(world, record, WakeMode::Force).await;
+                wake_disk(world, record, true).await;
             };
             tokio::join!(faults::isolate_host(world, &holder), wake);
         }
-        (Sleep, _) => _ = holder.sleep_disk(record).await,
+        (Sleep, _) => sleep_disk(world, &holder, record).await,
         (Migrate, _) => {
-            holder.sleep_disk(record).await;
-            wake_anywhere(world, record, WakeMode::Normal).await;
+            sleep_disk(world, &holder, record).await;
+            wake_disk(world, record, false).await;
         }
         (Restart, _) => {
             world.recorder.record_event("operation.restart", &host.name);
-            let attachments = host.shut_down().await;
-            let host = Host::start(world, &host.name).await;
-            join_all(attachments.iter().map(|(record, id)| host.wake_disk(record, WakeMode::Resume(*id)))).await;
+            host.shut_down().await;
+            Host::start(world, &host.name).await;
         }
+        (Drain, _) => {
+            let undo = async {
+                world.wait_during_faults(random.draw_duration(100..6000)).await;
+                world.call_api(host, async |client: Client| client.cancel_drain().await).await
+            };
+            _ = tokio::join!(world.call_api(host, async |client: Client| client.drain_host().await), undo);
+        }
+        (Query, _) => _ = tokio::join!(host.client.list_hosts(), host.client.get_disk_status(record.name.as_str())),
         (ResumeOldAttachment, _) => {
             let attachment_id = record.attachment_ids.lock().iter().rev().take(random.draw(1..=2)).next_back().copied();
             if let Some(attachment_id) = attachment_id {
-                host.wake_disk(record, WakeMode::Resume(attachment_id)).await;
+                // A record of format 1 has no generation, so only the engine can refuse it.
+                let text =
+                    serde_json::json!({"disk": record.name.as_str(), "protocol": "nbd", "limits": {}}).to_string();
+                host.sockets.resume_records.lock().entry(attachment_id).or_insert((record.clone(), text));
+                host.clone().resume_attachment(record.clone(), attachment_id).await;
             }
         }
         (Audit, _) => audit::start_audit(world, record),
         (CreateSnapshot, _) | (DeleteSnapshot | Restore | Fork | RaceFork, None) => {
-            lifecycle::create_snapshot(world, &holder, record).await?;
+            lifecycle::create_snapshot(world, &holder, record).await;
         }
         (DeleteSnapshot, Some(snapshot)) => lifecycle::delete_snapshot(world, &holder, snapshot).await,
         (Restore, Some(snapshot)) => {
             if random.draw_bool(0.8) {
-                holder.sleep_disk(record).await;
+                sleep_disk(world, &holder, record).await;
             }
             lifecycle::restore_snapshot(world, host, snapshot).await?;
-            wake_anywhere(world, record, WakeMode::Normal).await;
+            wake_disk(world, record, false).await;
         }
         (Fork | RaceFork, Some(snapshot)) => {
             let target = choose_target(world, &random.choose(&world.get_disks()));
@@ -156,12 +194,12 @@ async fn perform_operation(world: &Arc<World>, host: &Arc<Host>, kind: Operation
                 }
             };
             tokio::join!(lifecycle::create_fork(world, host, &target, snapshot), delete).0?;
-            wake_anywhere(world, &target, WakeMode::Normal).await;
+            wake_disk(world, &target, false).await;
         }
         (Create, _) => lifecycle::create_disk(world, host, record).await,
         (Delete, _) => {
             if random.draw_bool(0.8) {
-                holder.sleep_disk(record).await;
+                sleep_disk(world, &holder, record).await;
             }
             lifecycle::delete_disk(world, host, record).await;
         }

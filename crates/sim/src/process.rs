@@ -14,6 +14,7 @@ use tracing::Instrument;
 use wakedisk_store::Environment;
 
 use crate::Random;
+use crate::request_trace::RequestTrace;
 
 /// More polls than this at one instant are a busy loop, which would stop the paused clock forever.
 const MAX_POLLS_PER_INSTANT: u64 = 2_000_000;
@@ -165,7 +166,7 @@ impl Environment for Process {
                 () = poll_task => {}
             }
         };
-        tokio::spawn(gated_task.instrument(self.0.span.clone()));
+        tokio::spawn(RequestTrace::attach_to(RequestTrace::get_current(), gated_task).instrument(self.0.span.clone()));
     }
 
     fn spawn_job(&self, _: wakedisk_store::Pool, job: Box<dyn FnOnce() + Send>) {

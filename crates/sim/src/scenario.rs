@@ -1,10 +1,13 @@
 //! The parameters that a seed selects. Each seed disables a random subset of the operations and faults, so that the
 //! others occur often enough to interact.
 
+use std::num::NonZeroU64;
 use std::ops::Range;
 use std::time::Duration;
 
+use wakedisk_api::Limits;
 use wakedisk_engine::{Codec, EngineConfig, GcConfig};
+use wakedisk_host::DaemonConfig;
 
 use crate::faults::FaultKind;
 use crate::operations::OperationKind;
@@ -30,8 +33,10 @@ pub struct Scenario {
     pub fault_interval_milliseconds: u64,
     pub operation_weights: Vec<(OperationKind, u32)>,
     pub operation_interval_milliseconds: u64,
-    /// The probability that an operator stops waiting for a wake or a sleep.
+    /// The probability that an operator stops waiting for a request.
     pub cancellation_probability: f64,
+    /// The probability that a message between hosts is lost, or delayed by up to many seconds.
+    pub message_fault_probability: f64,
 }
 
 /// Scales each weight by a random factor that may be zero. The first stays positive.
@@ -74,17 +79,29 @@ impl Scenario {
             fault_interval_milliseconds: duration_seconds * 1000 / random.choose(&[2, 6, 20]),
             operation_weights,
             operation_interval_milliseconds: duration_seconds * 1000 / random.choose(&[4, 12, 40]),
-            cancellation_probability: random.choose(&[0.0, 0.0, 0.2]),
+            cancellation_probability: random.choose(&[0.0, 0.0, 0.3]),
+            message_fault_probability: random.choose(&[0.02, 0.15, 0.3, 0.7]),
         }
+    }
+}
+
+pub fn generate_daemon_config(random: &Random, scenario: &Scenario, host_name: &str) -> DaemonConfig {
+    DaemonConfig {
+        engine: generate_engine_config(random, scenario, host_name),
+        store_name: "memory".to_owned(),
+        api_timeout: Duration::from_secs(60),
+        tls_ca: None,
+        max_awake_disks: usize::MAX,
+        default_limits: Limits { iops: NonZeroU64::new(random.choose(&[0, 0, 0, 200])), bandwidth: None },
     }
 }
 
 /// Thresholds are small, so that a few hundred KiB of data reach every path.
 #[allow(clippy::needless_update, reason = "a new setting starts at its default")]
-pub fn generate_engine_config(random: &Random, scenario: &Scenario, host_name: &str) -> EngineConfig {
+fn generate_engine_config(random: &Random, scenario: &Scenario, host_name: &str) -> EngineConfig {
     let mut config = EngineConfig {
         host_name: host_name.to_owned(),
-        api_url: host_name.to_owned(),
+        api_url: format!("http://{host_name}"),
         memory_limit: random.choose(&[128, 1024, 1 << 20]) * KIB,
         page_cache_size: random.choose(&[1, 64, 1 << 16]) * KIB,
         request_deadline: random.draw_bool(0.1).then(|| random.draw_duration(200..8000)),
@@ -118,7 +135,7 @@ pub fn generate_engine_config(random: &Random, scenario: &Scenario, host_name: &
         ..EngineConfig::default()
     };
     config.gc.reattach_timeout = config.gc.grace_period;
-    // Smaller limits, or less spare bandwidth in the log, would send large flushes to packs.
+    // Smaller limits, or less unused bandwidth in the log, would send large flushes to packs.
     if scenario.has_large_records {
         let EngineConfig { memory_limit, pack_size, inline_limit, put_budget, commit_size_target, .. } =
             EngineConfig::default();

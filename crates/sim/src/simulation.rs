@@ -5,12 +5,13 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tokio::time::{sleep, timeout};
-use wakedisk_engine::{EngineError, WakeMode};
+use wakedisk_api::{ErrorKind, WakeRequest};
 use wakedisk_format::keys;
 
 use crate::host::Host;
+use crate::operations::{send_wake, sleep_disk};
 use crate::world::{DiskRecord, World};
-use crate::{FaultRates, Outcome, faults, final_check, lifecycle, operations};
+use crate::{FaultRates, Outcome, faults, final_check, operations};
 
 /// How long each step may take once faults have stopped.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(180);
@@ -37,8 +38,9 @@ async fn run_phases(world: &Arc<World>) {
     let hosts = join_all((0..scenario.host_count).map(start_host)).await;
     let start_disk = async |_| {
         let (host, record) = (world.random.choose(&hosts[..2]), world.add_disk());
-        lifecycle::create_disk(world, &host, &record).await;
-        host.wake_disk(&record, WakeMode::Normal).await;
+        // A request can be lost.
+        while host.client.create_disk(record.name.as_str(), world.layout.get_initial_size()).await.is_err() {}
+        while send_wake(world, &host, &record, WakeRequest::default()).await.is_err() {}
     };
     require_progress(world, "the first wakes", join_all((0..scenario.disk_count).map(start_disk))).await;
 
@@ -82,23 +84,25 @@ async fn flush_and_move_disks(world: &Arc<World>) {
     let pairs = || hosts.iter().flat_map(|host| records.iter().map(move |record| (host, record)));
     require_progress(world, "guests", join_all(pairs().map(|(host, record)| host.finish_guest(record)))).await;
 
+    require_progress(world, "undoing drains", join_all(hosts.iter().map(|host| host.client.cancel_drain()))).await;
+
     // Without a forced wake, the hosts have to notice the dead ones by themselves.
-    let mode = if world.random.draw_bool(0.3) { WakeMode::Normal } else { WakeMode::Force };
+    let force = world.random.draw_bool(0.7);
     let reopen = async |record: &Arc<DiskRecord>| {
         let host = world.random.choose(&hosts);
         loop {
             let holders = hosts.iter().filter(|host| host.get_open_disk(record).is_some());
-            join_all(holders.map(|host| host.sleep_disk(record))).await;
-            match host.wake_disk(record, mode).await {
-                Some(Err(EngineError::HeldElsewhere { .. })) => sleep(Duration::from_secs(2)).await,
+            join_all(holders.map(|host| sleep_disk(world, host, record))).await;
+            match send_wake(world, &host, record, WakeRequest { force, ..WakeRequest::default() }).await {
+                Err(error) if error.kind != ErrorKind::NotFound => sleep(Duration::from_secs(2)).await,
                 _ => break,
             }
         }
         host.finish_guest(record).await;
-        host.sleep_disk(record).await;
+        sleep_disk(world, &host, record).await;
     };
     require_progress(world, "the last wakes", join_all(records.iter().map(reopen))).await;
-    if mode == WakeMode::Normal {
+    if !force {
         require_progress(world, "the cleanup of dead logs", wait_for_log_cleanup(world, hosts.len())).await;
     }
 }

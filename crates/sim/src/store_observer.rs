@@ -1,6 +1,7 @@
 //! Checks and counts the changes to the bucket.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use wakedisk_format::{CommitHeader, DiskState, Head, LogDescriptor, LogState, decode_object, keys};
@@ -10,7 +11,7 @@ use crate::oracle::Operation;
 use crate::recorder::Recorder;
 use crate::world::World;
 
-/// The engine logs a larger record only while it has bandwidth to spare.
+/// The engine logs a larger record only while its log has unused bandwidth.
 const LARGE_RECORD_BYTES: u32 = 4 << 20;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
@@ -112,8 +113,11 @@ fn check_head_swap(world: &World, key: &str, old: &Head, new: &Head) -> anyhow::
     let holder = new.holder.as_ref().map(|holder| (&holder.host_name, holder.log_id));
     let disk_name = keys::parse_head_key(key).map(|key| key.name);
     world.recorder.record_event(name, (key, "epoch", new.epoch, "generation", new.generation, holder, new.watermark));
-    // Maintenance of a recovered disk ends its old holder's chance to re-attach it.
-    if let Some(record) = disk_name.filter(|_| name == "head.maintained").and_then(|name| world.find_disk(&name)) {
+    // Maintenance of a recovered disk ends its old holder's chance to re-attach it. So does a sleep on another host.
+    let is_attachment_ended = new.holder.is_none() && new.attachment_id != old.attachment_id;
+    if let Some(record) = disk_name.and_then(|name| world.find_disk(&name))
+        && (name == "head.maintained" || (is_attachment_ended && record.pending_sleep_count.load(Relaxed) > 0))
+    {
         let mut oracle = record.oracle.lock();
         let attempt = oracle.begin_attempt(Operation::Seize);
         oracle.end_attempt(attempt, true);

@@ -1,5 +1,6 @@
 //! The state that the tasks of one simulation share.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -8,7 +9,8 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
-use wakedisk_engine::{AttachmentId, DiskName};
+use wakedisk_api::{ApiError, Client, ErrorKind};
+use wakedisk_engine::{AttachmentId, DiskName, SnapshotName};
 
 use crate::host::Host;
 use crate::layout::Layout;
@@ -26,6 +28,8 @@ pub struct DiskRecord {
     pub opened: Notify,
     /// Every attachment that a guest has had, oldest first.
     pub attachment_ids: Mutex<Vec<AttachmentId>>,
+    /// The sleep requests that have reached a host and can still take effect.
+    pub pending_sleep_count: AtomicU64,
 }
 
 pub struct World {
@@ -38,6 +42,8 @@ pub struct World {
     pub hosts: Mutex<Vec<Arc<Host>>>,
     pub disks: Mutex<Vec<Arc<DiskRecord>>>,
     pub snapshots: Mutex<Vec<Arc<SnapshotRecord>>>,
+    /// Every snapshot whose creation a host has reported. It joins `snapshots` once it is verified.
+    pub created_snapshot_names: Mutex<BTreeSet<SnapshotName>>,
     /// Operations and faults in progress. All of them must end once `faults_stopped` is cancelled.
     pub tasks: TaskTracker,
     pub faults_stopped: CancellationToken,
@@ -57,6 +63,7 @@ impl World {
             hosts: Mutex::default(),
             disks: Mutex::default(),
             snapshots: Mutex::default(),
+            created_snapshot_names: Mutex::default(),
             tasks: TaskTracker::new(),
             faults_stopped: CancellationToken::new(),
             next_id: AtomicU64::new(1),
@@ -78,6 +85,7 @@ impl World {
             oracle: Mutex::default(),
             opened: Notify::new(),
             attachment_ids: Mutex::default(),
+            pending_sleep_count: 0.into(),
         });
         disks.push(record.clone());
         record
@@ -107,8 +115,28 @@ impl World {
         (!hosts.is_empty()).then(|| self.random.choose(&hosts))
     }
 
-    pub fn find_host(&self, name: &str) -> Option<Arc<Host>> {
-        self.get_running_hosts().into_iter().rfind(|host| host.name == name)
+    pub fn find_listening_host(&self, name: &str) -> Option<Arc<Host>> {
+        self.hosts.lock().iter().rfind(|host| host.name == name && host.is_listening()).cloned()
+    }
+
+    /// Sends an operator's request to `host`. While there are faults, the operator may use a short timeout, or
+    /// disconnect before its timeout.
+    pub async fn call_api<T, F: Future<Output = Result<T, ApiError>>>(
+        &self,
+        host: &Host,
+        call: impl FnOnce(Client) -> F,
+    ) -> Result<T, ApiError> {
+        if self.faults_stopped.is_cancelled() || !self.random.draw_bool(self.scenario.cancellation_probability) {
+            return call(host.client.clone()).await;
+        }
+        let timeout = self.random.draw_duration(1..2000);
+        if self.random.draw_bool(0.5) {
+            return call(host.client.with_timeout(timeout)).await;
+        }
+        tokio::time::timeout(timeout, call(host.client.clone())).await.unwrap_or_else(|_| {
+            self.recorder.record_event("operation.cancelled", ());
+            Err(ApiError::new(ErrorKind::Timeout, "the operator disconnected"))
+        })
     }
 
     pub fn report_failure(&self, record: &DiskRecord, message: impl std::fmt::Display) {

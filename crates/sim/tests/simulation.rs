@@ -4,7 +4,13 @@ use wakedisk_sim::{run_seed, run_seeds};
 
 /// Rare paths that the seeds must reach, or else their passing shows little.
 const REQUIRED_EVENTS: &[&str] = &[
+    "api.forwarded",
+    "api.late_request_refused",
+    "api.message_lost",
+    "api.timed_out",
+    "api.wrong_receiver",
     "cache_corruptions",
+    "drain.slept_disk",
     "guest.deadline_exceeded",
     "guest.fenced",
     "guest.zombie_flush",
@@ -27,7 +33,9 @@ const REQUIRED_EVENTS: &[&str] = &[
     "oracle.audit",
     "oracle.damage_reported",
     "oracle.undetermined_base",
+    "restart.record_saved",
     "wake.forced",
+    "wake.placed",
     "wake.resumed",
 ];
 

@@ -1,0 +1,279 @@
+//! Tells the oracle of each request that reaches a daemon, from an operator or a peer, and checks its result.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use anyhow::ensure;
+use axum::body::Body;
+use bytes::Bytes;
+use reqwest::{Request, Response};
+use tower::ServiceExt;
+use wakedisk_api::{
+    AUTO_HOST, ApiError, DEADLINE_HEADER, ErrorKind, FORWARDED_HEADER, ForkRequest, HostTime, WakeRequest,
+};
+use wakedisk_engine::{AttachmentId, SnapshotName, WakeMode};
+
+use crate::host::Host;
+use crate::lifecycle::verify_snapshot;
+use crate::oracle::Operation;
+use crate::request_trace::RequestTrace;
+use crate::sockets::OpenEdit;
+use crate::world::{DiskRecord, World};
+
+/// A request about one disk.
+pub enum DiskRequest {
+    /// With `is_placed`, the daemon may pass the wake on to another host.
+    Wake {
+        mode: WakeMode,
+        is_placed: bool,
+    },
+    Sleep(Option<AttachmentId>),
+    Resize,
+    CreateSnapshot(SnapshotName),
+    DeleteSnapshot,
+    /// A create, fork, restore or delete.
+    Replace(Operation),
+}
+
+/// Returns `None` for a request that changes no disk by name.
+fn classify_request(
+    world: &World,
+    host: &Host,
+    request: &Request,
+    body: &[u8],
+) -> Option<(Arc<DiskRecord>, DiskRequest)> {
+    let path = request.url().path().strip_prefix("/v1/disks/")?.replace("%2D", "-");
+    let segments: Vec<_> = path.split('/').collect();
+    let find_disk = |name: &str| world.find_disk(&name.parse().ok()?);
+    let find_image = |name: &str| {
+        world
+            .snapshots
+            .lock()
+            .iter()
+            .find(|snapshot| snapshot.name.as_str() == name)
+            .map(|snapshot| snapshot.image.clone())
+    };
+    let mut record = find_disk(segments[0])?;
+    let kind = match (request.method().as_str(), &segments[1..]) {
+        ("POST", ["wake"]) => {
+            let WakeRequest { force, on, .. } = serde_json::from_slice(body).ok()?;
+            let is_placed = on.as_deref() == Some(AUTO_HOST);
+            if !is_placed && on.is_some_and(|name| name != host.name) {
+                return None;
+            }
+            DiskRequest::Wake { mode: if force { WakeMode::Force } else { WakeMode::Normal }, is_placed }
+        }
+        ("POST", ["sleep"]) => DiskRequest::Sleep(request.url().query_pairs().find_map(|(_, id)| id.parse().ok())),
+        ("PUT", ["size"]) => DiskRequest::Resize,
+        ("PUT", ["snapshots", name]) => DiskRequest::CreateSnapshot(name.parse().ok()?),
+        ("DELETE", ["snapshots", _]) => DiskRequest::DeleteSnapshot,
+        ("PUT", []) => DiskRequest::Replace(Operation::Create(vec![0; world.layout.get_cell_count()])),
+        ("DELETE", []) => DiskRequest::Replace(Operation::Delete),
+        ("POST", ["snapshots", name, "restore"]) => DiskRequest::Replace(Operation::Restore(find_image(name)?)),
+        ("POST", ["snapshots", name, "forks"]) => {
+            record = find_disk(&serde_json::from_slice::<ForkRequest>(body).ok()?.name)?;
+            DiskRequest::Replace(Operation::Create(find_image(name)?))
+        }
+        _ => return None,
+    };
+    Some((record, kind))
+}
+
+/// Runs `request` through the host's router. Returns `None` if the host crashes, or if `closed` completes first.
+/// `is_late` means that the sender's timeout has expired.
+pub async fn serve_request(
+    world: &Arc<World>,
+    host: &Host,
+    request: Request,
+    is_late: bool,
+    closed: impl Future<Output = ()>,
+) -> Option<Response> {
+    let body = Bytes::copy_from_slice(request.body().and_then(reqwest::Body::as_bytes).unwrap_or_default());
+    let (method, url, router) = (request.method().as_str(), request.url(), host.get_router());
+    tracing::debug!("{method} {url} arrives");
+    let disk_request = classify_request(world, host, &request, &body);
+    let mut http_request = axum::http::Request::new(Body::from(body));
+    *http_request.method_mut() = request.method().clone();
+    *http_request.uri_mut() = url.as_str().parse().expect("a URL is a URI");
+    *http_request.headers_mut() = request.headers().clone();
+    let call_router = async move {
+        let Ok(response) = router.oneshot(http_request).await;
+        let (parts, body) = response.into_parts();
+        let body = axum::body::to_bytes(body, usize::MAX).await.expect("a body in memory can be read");
+        let error = (!parts.status.is_success()).then(|| serde_json::from_slice(&body).expect("an error is JSON"));
+        (axum::http::Response::from_parts(parts, body), error)
+    };
+    let (response, error): (_, Option<ApiError>) = match (disk_request, method, url.path()) {
+        (Some((record, kind)), ..) => observe_disk_request(world, host, &record, kind, call_router, closed).await,
+        (None, "POST", "/v1/host/drain") => observe_drain(world, host, call_router, closed).await,
+        (None, "DELETE", "/v1/host/drain") => {
+            host.started_undo_count.fetch_add(1, Relaxed);
+            let result = host.run_request(Arc::default(), call_router, closed).await;
+            host.finished_undo_count.fetch_add(result.is_some().into(), Relaxed);
+            result
+        }
+        _ => host.run_request(Arc::default(), call_router, closed).await,
+    }?;
+
+    let is_forwarded = request.headers().contains_key(FORWARDED_HEADER);
+    let event = match &error {
+        Some(error) if is_forwarded && error.message.contains("has been replaced") => "api.wrong_receiver",
+        Some(error) if error.kind == ErrorKind::Timeout && is_late => "api.late_request_refused",
+        Some(error) if error.kind == ErrorKind::Timeout => "api.timed_out",
+        Some(_) => "api.failed",
+        None if method == "GET" => "api.query",
+        None if url.path() == "/v1/host/repack" => "api.repack",
+        None if is_forwarded => "api.forwarded",
+        None => "api.succeeded",
+    };
+    world.recorder.record_event(event, (method, url.as_str(), error.as_ref().map(|error| &error.message)));
+    // A deadline on the clock of an earlier process is ignored.
+    let deadline =
+        request.headers().get(DEADLINE_HEADER).and_then(|value| value.to_str().ok()?.parse::<HostTime>().ok());
+    let has_other_clock = deadline.is_some_and(|deadline| deadline.clock_id != host.get_daemon().clock_id);
+    let is_expected = match error.as_ref().map(|error| error.kind) {
+        None => !is_late || method == "GET" || (has_other_clock && !is_forwarded),
+        Some(ErrorKind::Store) => is_forwarded && method == "GET",
+        Some(ErrorKind::Unauthorized | ErrorKind::PeerRefused | ErrorKind::Internal) => false,
+        // The log of a share is deleted once any host has recovered it.
+        Some(ErrorKind::Damaged | ErrorKind::InvalidArgument) => url.path() == "/v1/host/repack",
+        Some(_) => true,
+    };
+    if !is_expected {
+        world.recorder.record_failure(format!("{method} {url} (is_late={is_late}) returned the error {error:?}"));
+    }
+    Some(response.into())
+}
+
+/// Runs `call`, which returns a value and the request's error, on `host`.
+pub async fn observe_disk_request<T: Send + 'static>(
+    world: &Arc<World>,
+    host: &Host,
+    record: &Arc<DiskRecord>,
+    kind: DiskRequest,
+    call: impl Future<Output = (T, Option<ApiError>)> + Send + 'static,
+    closed: impl Future<Output = ()>,
+) -> Option<(T, Option<ApiError>)> {
+    let trace = Arc::new(begin_trace(host, record, &kind));
+    let started_at = record.oracle.lock().advance_time();
+    let sleep_count = u64::from(matches!(kind, DiskRequest::Sleep(_)));
+    record.pending_sleep_count.fetch_add(sleep_count, Relaxed);
+    let result = host.run_request(trace.clone(), call, closed).await;
+    match &result {
+        Some((_, error)) if error.as_ref().is_none_or(|error| error.kind != ErrorKind::Timeout) => {
+            record.pending_sleep_count.fetch_sub(sleep_count, Relaxed);
+            let must_exist = record.oracle.lock().must_exist_since(started_at);
+            if let Err(error) = check_result(world, host, record, kind, &trace, error.as_ref(), must_exist) {
+                world.report_failure(record, error);
+            }
+        }
+        Some((_, Some(error))) if error.message.ends_with("was not run") => {
+            trace.take_attempt().inspect(|attempt| record.oracle.lock().discard_attempt(*attempt));
+        }
+        _ => trace.abandon_attempt(record),
+    }
+    result
+}
+
+fn begin_trace(host: &Host, record: &Arc<DiskRecord>, kind: &DiskRequest) -> RequestTrace {
+    let mut trace = RequestTrace::default();
+    let operation = match kind {
+        DiskRequest::Wake { .. } | DiskRequest::Resize => Some(Operation::Seize),
+        DiskRequest::Replace(operation) => Some(operation.clone()),
+        _ => None,
+    };
+    *trace.attempt.lock() = operation.map(|operation| record.oracle.lock().begin_attempt(operation));
+    match *kind {
+        DiskRequest::Wake { mode: WakeMode::Normal, .. } => trace.wake_event = Some("wake.normal"),
+        DiskRequest::Wake { mode: WakeMode::Force, .. } => trace.wake_event = Some("wake.forced"),
+        DiskRequest::Wake { mode: WakeMode::Resume(id), .. } => {
+            (trace.wake_event, trace.attachment_id) = (Some("wake.resumed"), Some(id));
+        }
+        // A repeated sleep also reports the result of an earlier one whose caller disconnected.
+        DiskRequest::Sleep(None) => {
+            trace.closed_sockets.get_mut().extend(host.sockets.get_socket(record).filter(|socket| socket.is_closed()));
+        }
+        DiskRequest::Sleep(attachment_id) => trace.attachment_id = attachment_id,
+        DiskRequest::Resize | DiskRequest::CreateSnapshot(_) | DiskRequest::DeleteSnapshot => {
+            *trace.edit.get_mut() = Some(host.sockets.begin_edit(record));
+        }
+        DiskRequest::Replace(_) => {}
+    }
+    trace
+}
+
+/// Checks a request that has finished. `must_exist` is whether the disk existed throughout.
+fn check_result(
+    world: &Arc<World>,
+    host: &Host,
+    record: &Arc<DiskRecord>,
+    kind: DiskRequest,
+    trace: &RequestTrace,
+    error: Option<&ApiError>,
+    must_exist: bool,
+) -> anyhow::Result<()> {
+    let edit = trace.edit.lock().take().map(OpenEdit::finish);
+    let mut may_have_effect = !error.is_some_and(|error| error.message.contains("is awake on"));
+    match (kind, error, edit) {
+        // A wake that opened the disk has ended its attempt by binding a socket.
+        (DiskRequest::Wake { .. }, None, _) => may_have_effect = false,
+        (DiskRequest::Wake { mode, is_placed }, Some(error), _) => {
+            let is_expected = match error.kind {
+                ErrorKind::HeldElsewhere | ErrorKind::Fenced => mode != WakeMode::Force,
+                ErrorKind::Conflict => matches!(mode, WakeMode::Resume(_)) || !must_exist,
+                ErrorKind::NotFound => !must_exist,
+                ErrorKind::HostUnavailable => is_placed || host.may_refuse_wakes.load(Relaxed),
+                ErrorKind::HostUnreachable => is_placed || error.message.contains("has been replaced"),
+                _ => false,
+            };
+            ensure!(is_expected, "{mode:?} wake failed: {error:?}");
+            let was_admitted = !matches!(error.kind, ErrorKind::HostUnavailable | ErrorKind::HostUnreachable);
+            may_have_effect = (mode == WakeMode::Force && was_admitted) || error.kind == ErrorKind::Fenced;
+        }
+        (DiskRequest::Sleep(attachment_id), ..) => {
+            world.recorder.record_event(if error.is_none() { "sleep.succeeded" } else { "sleep.failed" }, &record.name);
+            for socket in trace.closed_sockets.lock().drain(..) {
+                ensure!(
+                    attachment_id.is_none_or(|id| id == socket.get_attachment_id()),
+                    "a sleep ended another attachment"
+                );
+                socket.check_sleep(error.map_or(Ok(()), |error| Err(&error.message)));
+            }
+        }
+        (DiskRequest::CreateSnapshot(name), None, Some(edit)) => verify_snapshot(world, record, name, edit),
+        _ => {}
+    }
+    match trace.take_attempt() {
+        Some(attempt) if may_have_effect => record.oracle.lock().end_attempt(attempt, error.is_none()),
+        Some(attempt) => record.oracle.lock().discard_attempt(attempt),
+        None => {}
+    }
+    Ok(())
+}
+
+/// A successful drain has made every guest's writes durable, and leaves no disk awake unless it was undone.
+async fn observe_drain<T: Send + 'static>(
+    world: &World,
+    host: &Host,
+    call: impl Future<Output = (T, Option<ApiError>)> + Send + 'static,
+    closed: impl Future<Output = ()>,
+) -> Option<(T, Option<ApiError>)> {
+    host.may_refuse_wakes.store(true, Relaxed);
+    let (trace, undo_count) = (Arc::<RequestTrace>::default(), host.finished_undo_count.load(Relaxed));
+    let result = host.run_request(trace.clone(), call, closed).await?;
+    let may_be_undone = host.started_undo_count.load(Relaxed) != undo_count;
+    match &result.1 {
+        None => {
+            trace.closed_sockets.lock().iter().for_each(|socket| socket.check_sleep(Ok(())));
+            world.recorder.add_count("drain.slept_disk", trace.closed_sockets.lock().len() as u64);
+            for record in world.get_disks().iter().filter(|_| !may_be_undone) {
+                if host.sockets.get_socket(record).is_some_and(|socket| socket.is_disk_open()) {
+                    world.report_failure(record, format!("it is awake on {} after a drain", host.name));
+                }
+            }
+        }
+        Some(error) if error.kind == ErrorKind::Timeout || may_be_undone => {}
+        Some(error) => world.recorder.record_failure(format!("the drain of {} failed: {error:?}", host.name)),
+    }
+    Some(result)
+}

@@ -1,0 +1,64 @@
+//! Attributes what a daemon does to its sockets to the request that caused it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio_util::sync::CancellationToken;
+use wakedisk_engine::AttachmentId;
+
+use crate::memory_store::MAX_DELAY_MILLISECONDS;
+use crate::oracle::AttemptIndex;
+use crate::sockets::{MemorySocket, OpenEdit};
+use crate::world::DiskRecord;
+
+/// The time within which every store request that has been sent takes effect or is lost.
+pub const SETTLING_TIME: Duration = Duration::from_millis(MAX_DELAY_MILLISECONDS + 1000);
+
+tokio::task_local! {
+    static CURRENT_TRACE: Option<Arc<RequestTrace>>;
+}
+
+/// Every task that a request spawns inherits its trace, so the request has ended when the trace is dropped.
+#[derive(Default)]
+pub struct RequestTrace {
+    /// The event to record if the request binds a socket. Only a wake has one.
+    pub wake_event: Option<&'static str>,
+    /// The only attachment that the request may resume or end.
+    pub attachment_id: Option<AttachmentId>,
+    /// The request's attempt in the oracle, until its result is known.
+    pub attempt: Arc<Mutex<Option<AttemptIndex>>>,
+    pub edit: Mutex<Option<Arc<OpenEdit>>>,
+    pub closed_sockets: Mutex<Vec<Arc<MemorySocket>>>,
+    ended: CancellationToken,
+}
+
+impl RequestTrace {
+    pub fn get_current() -> Option<Arc<Self>> {
+        CURRENT_TRACE.try_with(Clone::clone).ok().flatten()
+    }
+
+    pub fn attach_to<F: Future>(trace: Option<Arc<Self>>, task: F) -> impl Future<Output = F::Output> {
+        CURRENT_TRACE.scope(trace, task)
+    }
+
+    pub fn take_attempt(&self) -> Option<AttemptIndex> {
+        self.attempt.lock().take()
+    }
+
+    /// Ends the attempt, whose result is unknown, once the request's tasks have ended and their effects have arrived.
+    pub fn abandon_attempt(&self, record: &Arc<DiskRecord>) {
+        let (ended, attempt, record) = (self.ended.clone(), self.attempt.clone(), record.clone());
+        tokio::spawn(async move {
+            ended.cancelled().await;
+            tokio::time::sleep(SETTLING_TIME).await;
+            attempt.lock().take().inspect(|attempt| record.oracle.lock().end_attempt(*attempt, false));
+        });
+    }
+}
+
+impl Drop for RequestTrace {
+    fn drop(&mut self) {
+        self.ended.cancel();
+    }
+}
