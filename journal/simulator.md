@@ -3,7 +3,7 @@
 ## Problem
 
 The model checks the protocol's rules, not the code. End-to-end tests run the code, but reach a few interleavings a
-minute and cannot repeat one. The simulator runs the production engine through many interleavings, repeatably.
+minute and cannot repeat one. The simulator runs the production daemon through many interleavings, repeatably.
 
 ## Execution
 
@@ -35,6 +35,26 @@ lies within a flush, a sleep or a snapshot, and is not before the newest acknowl
 - An error is allowed only if a wake, resize, restore, delete or GC maintenance may have taken the disk. That checks that
   re-attachment is invisible to guests.
 
+## The daemon
+
+At first the simulator had its own copy of the daemon's logic: a lock per disk, sleep, shutdown, resumption and requests
+between hosts. Bugs in the real ones were out of its reach. Now it replaces three traits: `Environment`, the API client's
+`Transport`, and `Sockets`.
+
+| Option | Result |
+|---|---|
+| HTTP over simulated TCP | Not built: it would simulate hyper, and its connection tasks escape `Environment`. |
+| The oracle observes the operator | Not built: an operator does not see forwarded requests, the sleep that a forced wake asks for, or a request that runs after its timeout. |
+| Whole requests in memory, observed where they arrive | Chosen. A task-local trace attributes each socket that is bound or closed to its request. |
+
+A seed cost 50 ms of CPU instead of 46 in one pair of runs on a busy machine, and 63 instead of 43 in another.
+
+The copy refused 40% of a forced wake's sleep requests outright. With message faults instead, and with a fifth of the wakes
+placed by `auto`, fewer seeds have a superseded guest that flushes: 26% instead of 35%. Raising the fault probabilities from
+0, 0.1, 0.2 and 0.5 to 0.02, 0.15, 0.3 and 0.7 gave only 27%.
+
+The oracle needed one more rule: a sleep on another host ends a recovered attachment, so its old holder may then fail.
+
 ## Bugs found
 
 | Where | Bug | Frequency | Fix |
@@ -42,6 +62,7 @@ lies within a flush, a sleep or a snapshot, and is not before the newest acknowl
 | Takeover | A sealed log named the *disk* that a forced wake had asked for. If the holder woke that disk again before noticing the seal, the new attachment was closed for good. No flushed data was lost. | 1 of 12,000 seeds | Name the attachment id. `crates/sim/tests/regressions.rs` |
 | Export | An export that expired while it began reported a damaged object. | 1 of 20,000 seeds | Report the expiry |
 | Engine | A log and its context referenced each other, so an engine dropped without a shutdown was never freed: 28 GB after 10,000 seeds. | Every seed | `Drop for Engine`; 0.4 GB after 100,000 |
+| Restart | The flush before a resume record was subject to `--request-deadline`, so a slow store left no record. | 3 of 5,000 seeds | Accept a disk that this host released |
 | Cache | A read that raced with eviction trusted its CRC. Found by reasoning from the first mistake below. | | [cache.md](cache.md) |
 
 Mistakes in the simulator itself:
