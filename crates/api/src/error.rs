@@ -23,6 +23,8 @@ pub enum ErrorKind {
     Fenced,
     /// A stored object is missing or fails its checksum.
     Damaged,
+    /// A newer release wrote an object that the request needs. Retry on an upgraded host.
+    UnsupportedFormat,
     /// The host is draining or shutting down, or is at its limit. Retry on another host.
     HostUnavailable,
     /// A host did not answer. The request may have taken effect.
@@ -46,6 +48,7 @@ impl ErrorKind {
             Self::NotFound => 404,
             Self::AlreadyExists | Self::HeldElsewhere | Self::Conflict | Self::ContentChanged | Self::Fenced => 409,
             Self::Damaged | Self::Internal => 500,
+            Self::UnsupportedFormat => 501,
             Self::HostUnreachable | Self::PeerRefused | Self::Store => 502,
             Self::HostUnavailable => 503,
             Self::Timeout => 504,

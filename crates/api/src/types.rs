@@ -227,6 +227,9 @@ impl fmt::Display for HostState {
 pub struct Host {
     pub name: String,
     pub api_url: String,
+    /// The release that the host runs. A host of release 0.1.0 reports none, which reads as empty.
+    #[serde(default)]
+    pub version: String,
     pub state: HostState,
     pub awake_disk_count: u64,
     /// Why the host is stalled, incompatible or unreachable, bypasses its cache, or cannot delete garbage.

@@ -3,7 +3,7 @@
 use std::fmt::Display;
 
 use wakedisk_block::BlockError;
-use wakedisk_format::{DiskName, Holder, LogId};
+use wakedisk_format::{DiskName, FormatError, Holder, LogId};
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum EngineError {
@@ -27,6 +27,9 @@ pub enum EngineError {
     /// An object is missing or fails verification.
     #[error("{0}")]
     Damaged(String),
+    /// An object is intact, but a newer release wrote it. It must be neither discarded nor overwritten.
+    #[error("{0}")]
+    UnsupportedFormat(String),
     /// The operation's [`crate::RequestScope`] has ended. It may have taken effect.
     #[error("the request's deadline has passed, and it may have taken effect")]
     Expired,
@@ -38,6 +41,16 @@ pub enum EngineError {
 impl EngineError {
     pub(crate) fn from_damaged_object(key: &str, cause: impl Display) -> Self {
         Self::Damaged(format!("object {key} is damaged: {cause}"))
+    }
+
+    /// `object` is the key, and may go on to name a part of the object.
+    pub(crate) fn from_format_error(object: &str, error: FormatError) -> Self {
+        match error {
+            FormatError::UnsupportedVersion { .. } => {
+                Self::UnsupportedFormat(format!("cannot read object {object}: {error}"))
+            }
+            _ => Self::from_damaged_object(object, error),
+        }
     }
 
     pub(crate) fn from_missing_disk(name: &DiskName) -> Self {

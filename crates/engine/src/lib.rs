@@ -16,6 +16,7 @@ mod metrics;
 mod pacing;
 mod packs;
 mod prefetch;
+mod protocol;
 mod takeover;
 mod util;
 

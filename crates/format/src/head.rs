@@ -1,17 +1,13 @@
 //! Heads: the one mutable object of each disk.
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 
 use crate::{
     AttachmentId, DiskId, DiskKey, FormatError, LogId, ManifestRef, PackPosition, SnapshotId, SnapshotName,
     decode_object, encode_object,
 };
 
-/// The object size of a final tombstone. Every other head is larger, so a listing tells them apart.
-pub const FINAL_TOMBSTONE_SIZE: u64 = 34;
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum DiskState {
     Live,
     /// A tombstone. The name is free for its next incarnation.
@@ -20,7 +16,7 @@ pub enum DiskState {
     Importing,
 }
 
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Snapshot {
     pub id: SnapshotId,
     /// `None` marks the snapshot as deleted, irreversibly. It stays a GC root until no pin claims it.
@@ -33,7 +29,7 @@ pub struct Snapshot {
 }
 
 /// The snapshot that a fork was created from, and pins.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Parent {
     pub key: DiskKey,
     pub disk_id: DiskId,
@@ -41,7 +37,7 @@ pub struct Parent {
 }
 
 /// The body of a claim on a snapshot.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Pin {
     /// Where the fork's head is, or will be.
     Fork(DiskKey),
@@ -50,14 +46,14 @@ pub enum Pin {
 }
 
 /// The host that has the disk open.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Holder {
     pub log_id: LogId,
     pub host_name: String,
     pub api_url: String,
 }
 
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Head {
     /// With `nonce`, makes each body and therefore each ETag unique.
     pub swap_count: u64,
@@ -70,6 +66,8 @@ pub struct Head {
     /// Raised by every wake and re-attachment.
     pub epoch: u64,
     pub holder: Option<Holder>,
+    /// The host that slept the disk for a graceful restart. The guest is still running there.
+    pub suspended_by: Option<Holder>,
     pub attachment_id: AttachmentId,
     /// Set by a clean sleep, which loses no completed write, and cleared by every wake.
     pub is_resumable: bool,
@@ -88,27 +86,33 @@ pub struct Head {
 }
 
 impl Head {
-    /// Returns the last version of a deleted disk's head, which has no packs, snapshots or pin left.
-    pub fn new_final_tombstone(id: DiskId) -> Self {
+    /// Returns the head of an empty disk that has never been awake.
+    pub fn new(id: DiskId, size: u64) -> Self {
         Self {
             swap_count: 0,
             nonce: 0,
             id,
-            state: DiskState::Deleted,
+            state: DiskState::Live,
             created_at: 0,
-            size: 0,
+            size,
             epoch: 0,
             holder: None,
+            suspended_by: None,
             attachment_id: 0.into(),
             is_resumable: false,
             wake_nonce: 0,
             generation: 0,
             manifest: ManifestRef::default(),
-            watermark: PackPosition::MAX,
+            watermark: PackPosition::default(),
             snapshots: Vec::new(),
             parent: None,
             restore_nonce: 0,
         }
+    }
+
+    /// Returns the last version of a deleted disk's head, which has no packs, snapshots or pin left.
+    pub fn new_final_tombstone(id: DiskId) -> Self {
+        Self { state: DiskState::Deleted, watermark: PackPosition::MAX, ..Self::new(id, 0) }
     }
 
     pub fn is_final_tombstone(&self) -> bool {
@@ -119,31 +123,11 @@ impl Head {
         self.snapshots.iter().find(|snapshot| snapshot.id == id)
     }
 
-    /// A final tombstone is stored as its disk id alone.
     pub fn encode(&self, key: &str) -> Bytes {
-        if self.is_final_tombstone() { encode_object(key, &self.id) } else { encode_object(key, self) }
+        encode_object(key, self)
     }
 
     pub fn decode(key: &str, bytes: &[u8]) -> Result<Self, FormatError> {
-        if bytes.len() as u64 == FINAL_TOMBSTONE_SIZE {
-            decode_object(key, bytes).map(Self::new_final_tombstone)
-        } else {
-            decode_object(key, bytes)
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn encodes_only_final_tombstones_at_their_size() {
-        let tombstone = Head::new_final_tombstone(7.into());
-        for head in [Head { size: 512, ..tombstone.clone() }, tombstone] {
-            let bytes = head.encode("key");
-            assert_eq!(bytes.len() as u64 == FINAL_TOMBSTONE_SIZE, head.is_final_tombstone());
-            assert_eq!(Head::decode("key", &bytes), Ok(head));
-        }
+        decode_object(key, bytes)
     }
 }

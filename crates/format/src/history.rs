@@ -1,10 +1,8 @@
 //! Access histories: the chunks that a guest read after its recent wakes.
 
-use serde::{Deserialize, Serialize};
+use crate::encode_page;
 
-use crate::section::serialize_value;
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct HistoryEntry {
     pub chunk: u32,
     /// One bit for each recorded wake after which the chunk was read. The highest bit is the newest wake.
@@ -12,7 +10,7 @@ pub struct HistoryEntry {
 }
 
 /// A hint for prefetching. It never affects what a read returns.
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct AccessHistory {
     /// The chunks of the newest wake in the order of their first read, then the others by descending heat.
     pub entries: Vec<HistoryEntry>,
@@ -21,6 +19,6 @@ pub struct AccessHistory {
 impl AccessHistory {
     /// Returns the uncompressed page.
     pub fn encode(&self) -> Vec<u8> {
-        serialize_value(self)
+        encode_page(self)
     }
 }

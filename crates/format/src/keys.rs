@@ -8,6 +8,8 @@ use crate::{DiskId, DiskKey, DiskName, LogId, PackId, PackPosition, PinId, Snaps
 pub const HEADS_PREFIX: &str = "heads/";
 /// Holds one marker for each log that has not been recovered and cleaned up.
 pub const LOG_MARKERS_PREFIX: &str = "hosts/";
+/// Follows the name in the result of [`format_final_marker_key`].
+pub const FINAL_MARKER_INFIX: &str = "/-final-";
 
 pub fn format_incarnations_prefix(name: &DiskName) -> String {
     format!("{HEADS_PREFIX}{name}/")
@@ -21,6 +23,13 @@ pub fn parse_head_key(key: &str) -> Option<DiskKey> {
     let (name, incarnation) = key.strip_prefix(HEADS_PREFIX)?.split_once('/')?;
     let disk_key = DiskKey { name: name.parse().ok()?, incarnation: u32::from_str_radix(incarnation, 16).ok()? };
     (format_head_key(&disk_key) == key).then_some(disk_key)
+}
+
+/// The marker says that the head at `key` with `etag` is a final tombstone, which saves a listing the read of it. It
+/// sorts before all heads of its name, because release 0.1.0 expects the newest head last.
+pub fn format_final_marker_key(key: &DiskKey, etag: &str) -> String {
+    let etag_hash = crc_fast::checksum(crc_fast::CrcAlgorithm::Crc64Nvme, etag.trim_matches('"').as_bytes());
+    format!("{HEADS_PREFIX}{}{FINAL_MARKER_INFIX}{:08x}-{etag_hash:016x}", key.name, key.incarnation)
 }
 
 pub fn format_packs_prefix(disk_id: DiskId) -> String {

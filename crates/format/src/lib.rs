@@ -1,28 +1,41 @@
 //! The objects that wakedisk stores, and their encodings. `docs/formats.md` is the specification.
 //!
-//! Structures are encoded with postcard, which has no field tags: any change to a serialized type is a new
-//! [`FORMAT_VERSION`].
+//! The public types are what the engine works with. `schema` maps each to its protobuf message, `invariants` checks it
+//! on writing and on reading, and `format1` reads what release 0.1.0 stored.
 
+mod format1;
 mod head;
 mod history;
 mod ids;
+mod invariants;
 pub mod keys;
 mod log;
 mod manifest;
+mod object;
 mod pack;
+mod page;
+mod peer_message;
+mod schema;
 mod section;
 
-pub use head::{DiskState, FINAL_TOMBSTONE_SIZE, Head, Holder, Parent, Pin, Snapshot};
+pub use format1::FORMAT_1_FINAL_TOMBSTONE_SIZE;
+pub use head::{DiskState, Head, Holder, Parent, Pin, Snapshot};
 pub use history::{AccessHistory, HistoryEntry};
 pub use ids::{
     AttachmentId, DiskId, DiskKey, DiskName, LogId, NameError, PackId, PackPosition, PinId, SnapshotId, SnapshotName,
 };
+pub use invariants::Invariants;
 pub use log::{CommitEntry, CommitHeader, LogDescriptor, LogState, Record, RecordId, RecoveryOutcome};
 pub use manifest::{BlockMask, ChangeSet, Fragment, Leaf, LocationTable, ManifestRef, Masks, PackUsage, Root};
+pub use object::{Marker, StoredObject, decode_object, encode_object};
 pub use pack::{Location, PackBuilder, decode_pack_entry};
-pub use section::{Codec, FORMAT_VERSION, FormatError, decode_object, deserialize_value, encode_object};
+pub use page::{StoredPage, decode_page, encode_page};
+pub use peer_message::{decode_peer_message, encode_peer_message};
+pub use section::{Codec, FormatError};
 pub use wakedisk_block::BLOCK_SIZE;
 
+/// The highest version of any object that this release writes.
+pub const FORMAT_VERSION: u8 = 2;
 /// A chunk is the most that one frame holds.
 pub const BLOCKS_PER_CHUNK: u64 = 16;
 pub const CHUNK_SIZE: u64 = BLOCKS_PER_CHUNK * BLOCK_SIZE as u64;

@@ -1,20 +1,24 @@
 //! The commit log: descriptors, commit objects and records.
 
 use bytes::Bytes;
+use prost::Message;
 use serde::{Deserialize, Serialize};
 
-use crate::section::{append_section, decode_section, deserialize_value, get_raw_size, serialize_value};
-use crate::{AttachmentId, BLOCK_SIZE, ChangeSet, Codec, DiskId, DiskKey, FormatError};
+use crate::object::decode_leading_object;
+use crate::schema::{RecordMessage, Wire};
+use crate::section::{append_section, decode_section, get_raw_size};
+use crate::{AttachmentId, BLOCK_SIZE, ChangeSet, Codec, DiskId, DiskKey, FormatError, Invariants, format1};
 
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub enum LogState {
+    #[default]
     Active,
     Sealing,
     /// Every disk with records has been released, except for the damaged ones.
     Recovered(RecoveryOutcome),
 }
 
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct RecoveryOutcome {
     /// The slot of each lane's seal.
     pub seals: Vec<u64>,
@@ -22,7 +26,7 @@ pub struct RecoveryOutcome {
     pub damaged_disks: Vec<DiskKey>,
 }
 
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct LogDescriptor {
     /// With `nonce`, makes each body and therefore each ETag unique.
     pub swap_count: u64,
@@ -38,6 +42,10 @@ pub struct LogDescriptor {
     pub api_url: String,
     pub awake_disk_count: u64,
     pub is_draining: bool,
+    /// The release that the log's host runs, such as `0.2.0`.
+    pub host_version: String,
+    /// The [`FORMAT_VERSION`](crate::FORMAT_VERSION) of that release. It cannot recover a log with a higher one.
+    pub host_format_version: u8,
 }
 
 /// Names a record. Its parent is the previous generation of the same disk and epoch.
@@ -48,7 +56,18 @@ pub struct RecordId {
     pub generation: u64,
 }
 
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+impl RecordId {
+    /// Returns the checksum context of the record's section.
+    fn encode_context(self) -> Vec<u8> {
+        let mut context = Vec::with_capacity(36);
+        context.extend(u128::from(self.disk_id).to_be_bytes());
+        prost::encoding::encode_varint(self.epoch, &mut context);
+        prost::encoding::encode_varint(self.generation, &mut context);
+        context
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct CommitEntry {
     pub disk_key: DiskKey,
     pub id: RecordId,
@@ -59,7 +78,7 @@ pub struct CommitEntry {
 }
 
 /// The first section of a slot. The records follow it in the order of the entries.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub enum CommitHeader {
     Records(Vec<CommitEntry>),
     Seal,
@@ -68,8 +87,7 @@ pub enum CommitHeader {
 impl CommitHeader {
     /// Decodes the header from a prefix of the object, and returns it with the offset of the first record.
     pub fn decode(key: &str, prefix: &[u8]) -> Result<(Self, usize), FormatError> {
-        let (raw, length) = decode_section(key.as_bytes(), prefix)?;
-        Ok((deserialize_value(&raw)?, length))
+        decode_leading_object(key, prefix)
     }
 }
 
@@ -82,16 +100,22 @@ pub struct Record {
 }
 
 impl Record {
+    const VERSION: u8 = 2;
+
     /// The encoding does not depend on the slot, so every copy of a record shares one buffer.
     pub fn encode(&self, id: RecordId, codec: Codec) -> Vec<u8> {
-        let block_indices: Vec<u64> = self.blocks.iter().map(|(index, _)| *index).collect();
-        let mut raw = serialize_value(&(&self.changes, block_indices));
+        self.assert_invariants();
+        let message = RecordMessage {
+            changes: (self.changes != ChangeSet::default()).then(|| self.changes.to_wire()),
+            block_indices: self.blocks.iter().map(|(index, _)| *index).collect(),
+        };
+        let mut raw = message.encode_length_delimited_to_vec();
         raw.reserve_exact(self.blocks.len() * BLOCK_SIZE);
         for (_, data) in &self.blocks {
             raw.extend_from_slice(data);
         }
         let mut output = Vec::new();
-        append_section(&mut output, &serialize_value(&id), codec, &raw);
+        append_section(&mut output, &id.encode_context(), Self::VERSION, codec, &raw);
         output
     }
 
@@ -101,13 +125,19 @@ impl Record {
     }
 
     pub fn decode(id: RecordId, bytes: &[u8]) -> Result<Self, FormatError> {
-        let raw = Bytes::from(decode_section(&serialize_value(&id), bytes)?.0);
-        let ((changes, block_indices), data): ((ChangeSet, Vec<u64>), _) =
-            postcard::take_from_bytes(&raw).map_err(FormatError::from_cause)?;
+        let section = decode_section(&id.encode_context(), Self::VERSION, bytes)?;
+        let raw = Bytes::from(section.payload);
+        let (changes, block_indices, data) = if section.version == format1::VERSION {
+            format1::parse_record(&raw)?
+        } else {
+            let mut data = &raw[..];
+            let message = RecordMessage::decode_length_delimited(&mut data).map_err(FormatError::from_cause)?;
+            (ChangeSet::from_wire(message.changes.unwrap_or_default())?, message.block_indices, data)
+        };
         if data.len() != block_indices.len() * BLOCK_SIZE {
             return Err(FormatError::from_cause(format!("{} bytes for {} blocks", data.len(), block_indices.len())));
         }
         let blocks = block_indices.into_iter().zip(data.chunks(BLOCK_SIZE).map(|block| raw.slice_ref(block))).collect();
-        Ok(Self { changes, blocks })
+        Self { changes, blocks }.into_checked()
     }
 }

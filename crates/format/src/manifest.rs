@@ -40,7 +40,7 @@ impl Fragment {
 }
 
 /// Everything needed to read one generation of a disk.
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct ManifestRef {
     /// A [`Root`] page; `None` if the tree is empty.
     pub root: Option<Location>,
@@ -70,12 +70,12 @@ pub struct ChangeSet {
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-struct TableEntry<T> {
-    index: u32,
-    pack_index: u32,
-    offset: u32,
-    length: u32,
-    detail: T,
+pub(crate) struct TableEntry<T> {
+    pub index: u32,
+    pub pack_index: u32,
+    pub offset: u32,
+    pub length: u32,
+    pub detail: T,
 }
 
 /// A compact multimap from an index to locations, sorted by index.
@@ -127,6 +127,10 @@ impl<T: Copy> LocationTable<T> {
 
     pub fn packs(&self) -> &[PackId] {
         &self.packs
+    }
+
+    pub(crate) fn entries(&self) -> &[TableEntry<T>] {
+        &self.entries
     }
 
     pub fn get_memory_size(&self) -> usize {

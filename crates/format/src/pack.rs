@@ -1,13 +1,15 @@
 //! Packs: immutable sequences of sections, each a frame of blocks or a page of metadata.
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 
-use crate::section::{append_section, copy_section, decode_section, serialize_value};
-use crate::{Codec, FormatError, PackId};
+use crate::section::{append_section, copy_section, decode_section};
+use crate::{Codec, FormatError, PackId, StoredPage, encode_page};
+
+/// The version of the sections of a pack. A frame is the same in both versions, and a page has a version of its own.
+const ENTRY_VERSION: u8 = 2;
 
 /// The byte range of one entry of a pack.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Location {
     pub pack: PackId,
     pub offset: u32,
@@ -50,7 +52,7 @@ impl PackBuilder {
 
     pub fn append_frame(&mut self, raw: &[u8]) -> Location {
         let offset = u32::try_from(self.bytes.len()).expect("a pack is smaller than 4 GiB");
-        append_section(&mut self.bytes, &encode_context(self.id, offset), self.codec, raw);
+        append_section(&mut self.bytes, &encode_context(self.id, offset), ENTRY_VERSION, self.codec, raw);
         Location { pack: self.id, offset, length: (self.bytes.len() - offset as usize) as u32 }
     }
 
@@ -62,8 +64,8 @@ impl PackBuilder {
         Ok(Location { pack: self.id, offset, length: (self.bytes.len() - offset as usize) as u32 })
     }
 
-    pub fn append_page(&mut self, page: &impl Serialize) -> Location {
-        self.append_frame(&serialize_value(page))
+    pub fn append_page(&mut self, page: &impl StoredPage) -> Location {
+        self.append_frame(&encode_page(page))
     }
 
     pub fn into_bytes(self) -> Bytes {
@@ -73,5 +75,5 @@ impl PackBuilder {
 
 /// Verifies and decompresses the entry at `location`, which starts at `bytes[0]`.
 pub fn decode_pack_entry(location: Location, bytes: &[u8]) -> Result<Bytes, FormatError> {
-    Ok(decode_section(&encode_context(location.pack, location.offset), bytes)?.0.into())
+    Ok(decode_section(&encode_context(location.pack, location.offset), ENTRY_VERSION, bytes)?.payload.into())
 }

@@ -1,16 +1,13 @@
 //! The one envelope around everything stored: version, codec, lengths, payload and checksum.
 //!
+//! Its layout is the same in every version, so the checksum tells a newer version from a damaged version byte.
+//!
 //! The checksum also covers a *context* that is not stored: the object's key, or the entry's location in a pack.
 //! Intact bytes that are read from the wrong location therefore fail verification too.
 
 use std::cell::RefCell;
 
-use bytes::Bytes;
 use crc_fast::{CrcAlgorithm, Digest};
-use serde::Serialize;
-use serde::de::DeserializeOwned;
-
-pub const FORMAT_VERSION: u8 = 1;
 
 const HEADER_SIZE: usize = 10;
 const CHECKSUM_SIZE: usize = 8;
@@ -28,8 +25,9 @@ thread_local! {
 pub enum FormatError {
     #[error("truncated: expected {expected} bytes, found {found}")]
     Truncated { expected: usize, found: usize },
-    #[error("format version {0} is not supported; this release reads version {FORMAT_VERSION}")]
-    UnsupportedVersion(u8),
+    /// The bytes are intact, so they must never be discarded as damage.
+    #[error("it has format version {version}, and this release reads up to version {max_version}; upgrade this host")]
+    UnsupportedVersion { version: u8, max_version: u8 },
     #[error("checksum mismatch")]
     ChecksumMismatch,
     #[error("malformed: {0}")]
@@ -40,6 +38,23 @@ impl FormatError {
     pub(crate) fn from_cause(cause: impl ToString) -> Self {
         Self::Malformed(cause.to_string())
     }
+}
+
+pub(crate) fn check_version(version: u8, max_version: u8) -> Result<(), FormatError> {
+    match version {
+        0 => Err(FormatError::from_cause("version 0 does not exist")),
+        _ if version > max_version => Err(FormatError::UnsupportedVersion { version, max_version }),
+        _ => Ok(()),
+    }
+}
+
+/// A verified section.
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) struct Section {
+    pub version: u8,
+    /// Uncompressed.
+    pub payload: Vec<u8>,
+    pub encoded_length: usize,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -67,13 +82,13 @@ fn compress_payload(codec: Codec, raw: &[u8]) -> Option<Vec<u8>> {
 }
 
 /// Appends a section to `output`. The payload is stored uncompressed if `codec` does not shrink it.
-pub(crate) fn append_section(output: &mut Vec<u8>, context: &[u8], codec: Codec, raw: &[u8]) {
+pub(crate) fn append_section(output: &mut Vec<u8>, context: &[u8], version: u8, codec: Codec, raw: &[u8]) {
     assert!(raw.len() <= MAX_RAW_SIZE, "section of {} bytes exceeds MAX_RAW_SIZE", raw.len());
     let compressed = compress_payload(codec, raw);
     let (codec, payload) = compressed.as_deref().map_or((Codec::None, raw), |payload| (codec, payload));
     let start = output.len();
     output.reserve(HEADER_SIZE + payload.len() + CHECKSUM_SIZE);
-    output.extend([FORMAT_VERSION, codec as u8]);
+    output.extend([version, codec as u8]);
     output.extend((raw.len() as u32).to_le_bytes());
     output.extend((payload.len() as u32).to_le_bytes());
     output.extend_from_slice(payload);
@@ -93,9 +108,6 @@ pub(crate) fn get_raw_size(bytes: &[u8]) -> usize {
 fn verify_section<'a>(context: &[u8], bytes: &'a [u8]) -> Result<&'a [u8], FormatError> {
     let take = |expected| bytes.get(..expected).ok_or(FormatError::Truncated { expected, found: bytes.len() });
     let header = take(HEADER_SIZE)?;
-    if header[0] != FORMAT_VERSION {
-        return Err(FormatError::UnsupportedVersion(header[0]));
-    }
     let payload_length = get_header_length(header, 6);
     let section = take(HEADER_SIZE + payload_length + CHECKSUM_SIZE)?;
     let (covered, checksum) = section.split_at(HEADER_SIZE + payload_length);
@@ -118,9 +130,10 @@ pub(crate) fn copy_section(
     Ok(())
 }
 
-/// Verifies the section at the start of `bytes`. Returns its uncompressed payload and its encoded length.
-pub(crate) fn decode_section(context: &[u8], bytes: &[u8]) -> Result<(Vec<u8>, usize), FormatError> {
+/// Verifies and decompresses the section at the start of `bytes`.
+pub(crate) fn decode_section(context: &[u8], max_version: u8, bytes: &[u8]) -> Result<Section, FormatError> {
     let covered = verify_section(context, bytes)?;
+    check_version(covered[0], max_version)?;
     let (raw_length, payload) = (get_header_length(covered, 2), &covered[HEADER_SIZE..]);
     let raw = match covered[1] {
         _ if raw_length > MAX_RAW_SIZE => return Err(FormatError::from_cause(format!("raw length {raw_length}"))),
@@ -134,27 +147,7 @@ pub(crate) fn decode_section(context: &[u8], bytes: &[u8]) -> Result<(Vec<u8>, u
     if raw.len() != raw_length {
         return Err(FormatError::from_cause(format!("payload has {} bytes, expected {raw_length}", raw.len())));
     }
-    Ok((raw, covered.len() + CHECKSUM_SIZE))
-}
-
-pub(crate) fn serialize_value(value: &impl Serialize) -> Vec<u8> {
-    postcard::to_vec(value).expect("stored types always serialize")
-}
-
-/// Parses the verified payload of a section.
-pub fn deserialize_value<T: DeserializeOwned>(raw: &[u8]) -> Result<T, FormatError> {
-    postcard::from_bytes(raw).map_err(FormatError::from_cause)
-}
-
-/// Encodes an object that consists of one section.
-pub fn encode_object(key: &str, value: &impl Serialize) -> Bytes {
-    let mut output = Vec::new();
-    append_section(&mut output, key.as_bytes(), Codec::Lz4, &serialize_value(value));
-    output.into()
-}
-
-pub fn decode_object<T: DeserializeOwned>(key: &str, bytes: &[u8]) -> Result<T, FormatError> {
-    deserialize_value(&decode_section(key.as_bytes(), bytes)?.0)
+    Ok(Section { version: covered[0], payload: raw, encoded_length: covered.len() + CHECKSUM_SIZE })
 }
 
 #[cfg(test)]
@@ -166,14 +159,18 @@ mod tests {
         let raw: Vec<u8> = (0..1000).map(|index| (index % 7) as u8).collect();
         for codec in [Codec::None, Codec::Lz4, Codec::Zstd] {
             let mut encoded = Vec::new();
-            append_section(&mut encoded, b"key", codec, &raw);
-            assert_eq!(decode_section(b"key", &encoded), Ok((raw.clone(), encoded.len())));
-            assert_eq!(decode_section(b"other", &encoded), Err(FormatError::ChecksumMismatch));
+            append_section(&mut encoded, b"key", 2, codec, &raw);
+            assert_eq!(
+                decode_section(b"key", 2, &encoded),
+                Ok(Section { version: 2, payload: raw.clone(), encoded_length: encoded.len() })
+            );
+            assert_eq!(decode_section(b"other", 2, &encoded), Err(FormatError::ChecksumMismatch));
             for index in 0..encoded.len() {
-                assert!(decode_section(b"key", &encoded[..index]).is_err());
+                assert!(decode_section(b"key", 2, &encoded[..index]).is_err());
                 let mut damaged = encoded.clone();
                 damaged[index] ^= 1;
-                assert!(decode_section(b"key", &damaged).is_err(), "codec={codec:?} index={index}");
+                let error = decode_section(b"key", 2, &damaged).unwrap_err();
+                assert!(!matches!(error, FormatError::UnsupportedVersion { .. }), "codec={codec:?} index={index}");
             }
         }
     }

@@ -174,6 +174,7 @@ impl Daemon {
         Host {
             name: self.name.clone(),
             api_url: self.api_url.clone(),
+            version: env!("CARGO_PKG_VERSION").to_owned(),
             state: match error {
                 _ if self.engine.is_draining() => HostState::Draining,
                 Some(_) => HostState::Stalled,

@@ -59,6 +59,7 @@ impl From<EngineError> for HostError {
             EngineError::ContentChanged(_) => ErrorKind::ContentChanged,
             EngineError::Fenced(_) => ErrorKind::Fenced,
             EngineError::Damaged(_) => ErrorKind::Damaged,
+            EngineError::UnsupportedFormat(_) => ErrorKind::UnsupportedFormat,
             EngineError::Expired => ErrorKind::Timeout,
             EngineError::Store(_) => ErrorKind::Store,
         };

@@ -65,8 +65,8 @@ impl Daemon {
             Err(ApiError { kind: ErrorKind::Store, message }) => (HostState::Stalled, message),
             Err(error) => (HostState::Unreachable, error.message),
         };
-        let HostInfo { name, api_url, awake_disk_count, .. } = info.clone();
-        Host { name, api_url, state, awake_disk_count, error: Some(error) }
+        let HostInfo { name, api_url, version, awake_disk_count, .. } = info.clone();
+        Host { name, api_url, version, state, awake_disk_count, error: Some(error) }
     }
 
     /// Probes the `logs` of one host, and returns its state under the log of its running process.

@@ -3,11 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use wakedisk_format::{LogDescriptor, LogId, LogState, decode_object, encode_object, keys};
+use wakedisk_format::{LogDescriptor, LogId, LogState, Marker, decode_object, encode_object, keys};
 use wakedisk_store::{Class, ETag, Environment, Object, Store, WriteOutcome};
 
 use crate::error::{EngineError, Result};
 use crate::pacing::hedging::HedgeBudget;
+use crate::protocol;
 
 /// One version of a descriptor.
 #[derive(Debug, Clone)]
@@ -56,7 +57,7 @@ impl DescriptorStore {
     fn decode_descriptor(&self, log_id: LogId, object: Object) -> Result<StoredDescriptor> {
         let key = keys::format_descriptor_key(log_id);
         let descriptor =
-            decode_object(&key, &object.bytes).map_err(|error| EngineError::from_damaged_object(&key, error))?;
+            decode_object(&key, &object.bytes).map_err(|error| EngineError::from_format_error(&key, error))?;
         Ok(self.observe_descriptor(log_id, descriptor, object.etag))
     }
 
@@ -80,7 +81,7 @@ impl DescriptorStore {
             let body = vec![encode_object(&key, &descriptor)];
             if let WriteOutcome::Written(etag) = self.store.create(Class::Control.into(), &key, body).await {
                 let marker_key = keys::format_log_marker_key(log_id);
-                self.store.put_immutable(Class::Control.into(), &marker_key, encode_object(&marker_key, &())).await;
+                self.store.put_immutable(Class::Control.into(), &marker_key, encode_object(&marker_key, &Marker)).await;
                 return self.observe_descriptor(log_id, descriptor, etag);
             }
         }
@@ -93,8 +94,7 @@ impl DescriptorStore {
         current: &StoredDescriptor,
         mut descriptor: LogDescriptor,
     ) -> Result<DescriptorWrite> {
-        descriptor.swap_count = current.descriptor.swap_count + 1;
-        descriptor.nonce = self.environment.generate_random();
+        protocol::descriptor::prepare_swap(&current.descriptor, &mut descriptor, self.environment.generate_random());
         let (log_id, key) = (current.log_id, keys::format_descriptor_key(current.log_id));
         match self.store.swap(class.into(), &key, &current.etag, encode_object(&key, &descriptor)).await {
             WriteOutcome::Written(etag) => {

@@ -1,15 +1,17 @@
 //! Reads and swaps heads.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::{Stream, StreamExt, stream};
-use wakedisk_format::{DiskKey, DiskName, DiskState, FINAL_TOMBSTONE_SIZE, Head, ManifestRef, PackPosition, keys};
+use wakedisk_format::{DiskKey, DiskName, DiskState, FORMAT_1_FINAL_TOMBSTONE_SIZE, Head, Marker, encode_object, keys};
 use wakedisk_store::{
     Class, ETag, Environment, ListedObject, MAX_KEYS_PER_REQUEST, Object, Requester, Store, WriteOutcome,
 };
 
 use crate::error::{EngineError, Result};
 use crate::pacing::hedging::HedgeBudget;
+use crate::protocol;
 use crate::util::request_scope::check_request_scope;
 
 /// One version of a head.
@@ -37,7 +39,7 @@ impl StoredHead {
     fn decode(key: &DiskKey, object: Object) -> Result<Self> {
         let object_key = keys::format_head_key(key);
         let head = Head::decode(&object_key, &object.bytes)
-            .map_err(|error| EngineError::from_damaged_object(&object_key, error))?;
+            .map_err(|error| EngineError::from_format_error(&object_key, error))?;
         Ok(Self { key: key.clone(), head, etag: object.etag })
     }
 }
@@ -51,12 +53,17 @@ pub(crate) struct ListedHead {
 
 /// A position in the listing of all heads. The default is its start.
 #[derive(Default)]
-pub(crate) struct HeadCursor(Option<String>);
+pub(crate) struct HeadCursor {
+    last_key: Option<String>,
+    /// The listed markers of final tombstones whose heads are still to come.
+    marker_keys: BTreeSet<String>,
+}
 
 impl HeadCursor {
     /// Returns the position after all incarnations of `name`.
     pub fn from_last_name(name: &DiskName) -> Self {
-        Self(Some(keys::format_head_key(&DiskKey { name: name.clone(), incarnation: u32::MAX })))
+        let last_key = Some(keys::format_head_key(&DiskKey { name: name.clone(), incarnation: u32::MAX }));
+        Self { last_key, ..Self::default() }
     }
 }
 
@@ -112,13 +119,33 @@ impl HeadStore {
 
     /// Sends one LIST. Returns the heads after `cursor`, and the next page's cursor unless this page is the last.
     pub async fn list_page(&self, requester: Requester, cursor: HeadCursor) -> (Vec<ListedHead>, Option<HeadCursor>) {
-        let page = self.store.list_page(requester, keys::HEADS_PREFIX, cursor.0.as_deref(), MAX_KEYS_PER_REQUEST).await;
-        let next_cursor = HeadCursor(page.objects.last().map(|object| object.key.clone()).or(cursor.0));
-        let parse_object = |object: ListedObject| {
-            let key = keys::parse_head_key(&object.key)?;
-            Some(ListedHead { key, etag: object.etag, is_final_tombstone: object.size == FINAL_TOMBSTONE_SIZE })
-        };
-        (page.objects.into_iter().filter_map(parse_object).collect(), page.is_truncated.then_some(next_cursor))
+        let HeadCursor { last_key, mut marker_keys } = cursor;
+        let page = self.store.list_page(requester, keys::HEADS_PREFIX, last_key.as_deref(), MAX_KEYS_PER_REQUEST).await;
+        let last_key = page.objects.last().map(|object| object.key.clone()).or(last_key);
+        let mut heads = Vec::new();
+        for ListedObject { key: object_key, size, etag, .. } in page.objects {
+            if let Some(key) = keys::parse_head_key(&object_key) {
+                let is_final_tombstone = size == FORMAT_1_FINAL_TOMBSTONE_SIZE
+                    || marker_keys.remove(&keys::format_final_marker_key(&key, &etag.0));
+                heads.push(ListedHead { key, etag, is_final_tombstone });
+            } else if object_key.contains(keys::FINAL_MARKER_INFIX) {
+                marker_keys.insert(object_key);
+            }
+        }
+        (heads, page.is_truncated.then_some(HeadCursor { last_key, marker_keys }))
+    }
+
+    /// If the head at `key` is a final tombstone, makes sure that listings show it as one.
+    pub async fn mark_final_tombstone(&self, requester: Requester, key: &DiskKey) -> Result<()> {
+        let object = self.store.get(requester, &keys::format_head_key(key), None).await;
+        if let Some(object) = object.filter(|object| object.bytes.len() as u64 != FORMAT_1_FINAL_TOMBSTONE_SIZE) {
+            let StoredHead { head, etag, .. } = StoredHead::decode(key, object)?;
+            let marker_key = keys::format_final_marker_key(key, &etag.0);
+            if head.is_final_tombstone() && self.store.get(requester, &marker_key, None).await.is_none() {
+                self.store.put_immutable(requester, &marker_key, encode_object(&marker_key, &Marker)).await;
+            }
+        }
+        Ok(())
     }
 
     /// Lists every head, and awaits `wait_between_pages` before each LIST but the first.
@@ -129,7 +156,7 @@ impl HeadStore {
     ) -> impl Stream<Item = ListedHead> + Send {
         let list_page = move |cursor: Option<HeadCursor>| async move {
             let cursor = cursor?;
-            if cursor.0.is_some() {
+            if cursor.last_key.is_some() {
                 wait_between_pages().await;
             }
             let (heads, next_cursor) = self.list_page(class.into(), cursor).await;
@@ -146,8 +173,7 @@ impl HeadStore {
 
     /// Replaces the version `current` by `head`.
     pub async fn swap_head(&self, requester: Requester, current: &StoredHead, mut head: Head) -> Result<HeadWrite> {
-        head.swap_count = current.head.swap_count + 1;
-        head.nonce = self.environment.generate_random();
+        protocol::head::prepare_swap(&current.head, &mut head, self.environment.generate_random());
         let object_key = keys::format_head_key(&current.key);
         let outcome = self.store.swap(requester, &object_key, &current.etag, head.encode(&object_key)).await;
         interpret_outcome(current.key.clone(), head, outcome)
@@ -160,14 +186,4 @@ fn interpret_outcome(key: DiskKey, head: Head, outcome: WriteOutcome) -> Result<
         WriteOutcome::Conflict(object) => Ok(HeadWrite::Conflict(StoredHead::decode(&key, object)?)),
         WriteOutcome::Missing => Err(EngineError::from_missing_object(&keys::format_head_key(&key))),
     }
-}
-
-pub(crate) fn mark_deleted(head: &mut Head) {
-    head.state = DiskState::Deleted;
-    head.attachment_id = 0.into();
-    head.is_resumable = false;
-    head.wake_nonce = 0;
-    head.manifest = ManifestRef::default();
-    head.watermark = PackPosition::MAX;
-    head.snapshots.iter_mut().for_each(|snapshot| snapshot.name = None);
 }

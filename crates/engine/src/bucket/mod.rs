@@ -12,5 +12,5 @@ pub(crate) use self::content_version::check_content_version;
 pub(crate) use self::deleter::Deleter;
 pub(crate) use self::descriptors::{DescriptorStore, DescriptorWrite, StoredDescriptor};
 pub use self::export_id::ExportId;
-pub(crate) use self::heads::{HeadCursor, HeadStore, HeadWrite, ListedHead, StoredHead, mark_deleted};
+pub(crate) use self::heads::{HeadCursor, HeadStore, HeadWrite, ListedHead, StoredHead};
 pub(crate) use self::slots::{RecordCopy, RecordLocation, SlotId, SlotStore, estimate_decoding_size, get_span};

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use wakedisk_format::{CommitEntry, CommitHeader, FormatError, LogId, Record, encode_object, keys};
+use wakedisk_format::{CommitEntry, CommitHeader, FormatError, LogId, Record, RecordId, encode_object, keys};
 use wakedisk_store::{Class, ListedObject, Requester, Store, WriteOutcome};
 
 use super::deleter::Deleter;
@@ -22,8 +22,10 @@ pub(crate) struct SlotId {
 }
 
 impl SlotId {
-    pub fn describe_damage(self, log_id: LogId, cause: impl std::fmt::Display) -> EngineError {
-        EngineError::from_damaged_object(&self.format_key(log_id), cause)
+    /// Describes the failure to decode the record `id` in this slot.
+    pub fn describe_record_error(self, log_id: LogId, id: RecordId, error: FormatError) -> EngineError {
+        let record = format!("{} (generation {} of disk {})", self.format_key(log_id), id.generation, id.disk_id);
+        EngineError::from_format_error(&record, error)
     }
 
     fn format_key(self, log_id: LogId) -> String {
@@ -48,11 +50,6 @@ impl RecordLocation {
 pub(crate) struct RecordCopy {
     pub entry: CommitEntry,
     pub location: RecordLocation,
-}
-
-pub(crate) struct ListedSlot {
-    pub slot: u64,
-    pub is_seal: bool,
 }
 
 /// Returns the bytes from the first to the last of `locations`, which are in one slot.
@@ -90,12 +87,16 @@ impl SlotStore {
         matches!(self.store.create(Class::Commit.into(), &key, body).await, WriteOutcome::Written(_))
     }
 
-    /// Returns false if `slot` has a commit object. Every recoverer's seal has the same bytes, so finding another's
-    /// counts as having written it.
+    /// Returns whether `slot` has a seal afterwards, which may be that of another recoverer, in another format.
     pub async fn create_seal(&self, log_id: LogId, slot: SlotId) -> bool {
         let key = slot.format_key(log_id);
         let seal = vec![encode_object(&key, &CommitHeader::Seal)];
-        !matches!(self.store.create(Class::Control.into(), &key, seal).await, WriteOutcome::Conflict(_))
+        match self.store.create(Class::Control.into(), &key, seal).await {
+            WriteOutcome::Conflict(object) => {
+                matches!(CommitHeader::decode(&key, &object.bytes), Ok((CommitHeader::Seal, _)))
+            }
+            WriteOutcome::Written(_) | WriteOutcome::Missing => true,
+        }
     }
 
     /// Lists the slots of all `lane_count` lanes, including seals and slots below the floors.
@@ -115,28 +116,25 @@ impl SlotStore {
     }
 
     /// Lists the slots from `floor` on, in order. The result may lack a slot that is created meanwhile.
-    pub async fn list_lane(&self, class: Class, log_id: LogId, lane: usize, floor: u64) -> Vec<ListedSlot> {
+    pub async fn list_lane(&self, class: Class, log_id: LogId, lane: usize, floor: u64) -> Vec<u64> {
         let below_floor = floor.checked_sub(1).map(|slot| keys::format_slot_key(log_id, lane, slot));
         let prefix = keys::format_lane_prefix(log_id, lane);
         let objects = self.store.list_all(class.into(), &prefix, below_floor.as_deref()).await;
-        // A seal is shorter than any commit object.
-        let seal_size = encode_object("", &CommitHeader::Seal).len() as u64;
-        let slots = objects.iter().filter_map(|object| Some((keys::parse_slot_key(&object.key)?, object.size)));
-        slots.map(|(slot, size)| ListedSlot { slot, is_seal: size == seal_size }).collect()
+        objects.iter().filter_map(|object| keys::parse_slot_key(&object.key)).collect()
     }
 
-    /// Reads the header of `slot`.
-    pub async fn index_slot(&self, class: Class, log_id: LogId, slot: SlotId) -> Result<Vec<RecordCopy>> {
+    /// Reads the header of `slot`. Returns `None` for a seal.
+    pub async fn index_slot(&self, class: Class, log_id: LogId, slot: SlotId) -> Result<Option<Vec<RecordCopy>>> {
         let (key, mut read_size) = (slot.format_key(log_id), HEADER_READ_SIZE);
         let (entries, header_size) = loop {
             let object = self.store.get(class.into(), &key, Some(0..read_size)).await;
             match CommitHeader::decode(&key, &object.ok_or_else(|| EngineError::from_missing_object(&key))?.bytes) {
                 Ok((CommitHeader::Records(entries), header_size)) => break (entries, header_size),
-                Ok((CommitHeader::Seal, _)) => return Err(EngineError::from_damaged_object(&key, "unexpected seal")),
+                Ok((CommitHeader::Seal, _)) => return Ok(None),
                 Err(FormatError::Truncated { expected, .. }) if expected as u64 > read_size => {
                     read_size = expected as u64
                 }
-                Err(error) => return Err(EngineError::from_damaged_object(&key, error)),
+                Err(error) => return Err(EngineError::from_format_error(&key, error)),
             }
         };
         let mut offset = header_size as u64;
@@ -145,7 +143,7 @@ impl SlotStore {
             offset = location.get_range().end;
             RecordCopy { entry, location }
         };
-        Ok(entries.into_iter().map(locate_record).collect())
+        Ok(Some(entries.into_iter().map(locate_record).collect()))
     }
 
     /// Reserves the memory that [`Self::read_records`] needs for each element of `slots`.

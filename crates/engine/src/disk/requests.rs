@@ -15,6 +15,7 @@ use super::state::Phase;
 use crate::bucket::StoredHead;
 use crate::error::Result;
 use crate::packs::manifest::Manifest;
+use crate::protocol;
 use crate::util::request_scope::RequestScope;
 
 /// Changes a head, or refuses to. A swap can land and still report a conflict, so an edit must leave a head that
@@ -104,7 +105,7 @@ impl Disk {
     /// Removes marked snapshots that have no pin. Unlike [`Self::edit_head`], it cuts no generation.
     pub(crate) async fn drop_snapshots(&self, ids: Vec<SnapshotId>) -> Result<StoredHead> {
         let remove = move |head: &mut Head| {
-            head.snapshots.retain(|snapshot| !ids.contains(&snapshot.id));
+            protocol::head::drop_snapshots(head, &ids);
             Ok(())
         };
         self.call_checkpointer(|reply| Request::EditHead(Class::Checkpoint, Box::new(remove), reply)).await

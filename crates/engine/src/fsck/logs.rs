@@ -78,8 +78,8 @@ impl LogChecker<'_> {
     /// Returns the damaged slots from `floor` on. A lane never skips a slot, so its last one tells which must exist.
     async fn check_lane(&self, lane: usize, floor: u64, depth: Depth) -> Vec<(u64, EngineError)> {
         let listed = self.fsck.slots.list_lane(REQUESTER.class, self.log_id, lane, floor).await;
-        let end = listed.last().map_or(floor, |last| last.slot + u64::from(!last.is_seal));
-        let listed: BTreeSet<u64> = listed.iter().map(|listed| listed.slot).collect();
+        let end = listed.last().map_or(floor, |last| last + 1);
+        let listed = BTreeSet::from_iter(listed);
         // A listing can miss a slot that is created while it runs, so only a read shows that one is absent.
         let slots: Vec<u64> = (floor..end).filter(|slot| depth != Depth::Listing || !listed.contains(slot)).collect();
         let checks = slots
@@ -90,7 +90,7 @@ impl LogChecker<'_> {
 
     /// Verifies the header, and the records of the disks.
     async fn check_slot(&self, slot: SlotId, depth: Depth) -> Result<()> {
-        let mut records = self.fsck.slots.index_slot(REQUESTER.class, self.log_id, slot).await?;
+        let mut records = self.fsck.slots.index_slot(REQUESTER.class, self.log_id, slot).await?.unwrap_or_default();
         records.retain(|record| {
             (depth == Depth::Copies || !record.entry.is_copy) && self.disks.contains(&record.entry.disk_key)
         });
@@ -102,11 +102,8 @@ impl LogChecker<'_> {
         let log_id = self.log_id;
         let verify = move || {
             records.iter().zip(encoded).try_for_each(|(record, bytes)| {
-                let (id, name) = (record.entry.id, &record.entry.disk_key.name);
-                Record::decode(id, &bytes).map(drop).map_err(|error| {
-                    let cause = format!("generation {} of disk {name}: {error}", id.generation);
-                    slot.describe_damage(log_id, cause)
-                })
+                let id = record.entry.id;
+                Record::decode(id, &bytes).map(drop).map_err(|error| slot.describe_record_error(log_id, id, error))
             })
         };
         self.fsck.environment.run_blocking(verify).await

@@ -74,7 +74,7 @@ impl AwakeCollection<'_> {
             }
             (collected_etag, collected_at) = (stored.etag, Instant::now());
             let mut head = stored.head;
-            if let Err(error @ EngineError::Damaged(_)) = self.collect_head(&mut head).await
+            if let Err(error @ (EngineError::Damaged(_) | EngineError::UnsupportedFormat(_))) = self.collect_head(&mut head).await
                 // The pages of a head version that has been replaced are garbage, so their absence is no damage.
                 && self.is_head_current(&head).await
             {

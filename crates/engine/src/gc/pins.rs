@@ -55,7 +55,7 @@ impl Collection<'_> {
         let fork_key = match decode_object(key, &body.bytes) {
             Ok(Pin::Fork(fork_key)) => fork_key,
             Ok(Pin::Export { .. }) => return Ok(!is_abandoned()),
-            Err(error) => return Err(EngineError::from_damaged_object(key, error)),
+            Err(error) => return Err(EngineError::from_format_error(key, error)),
         };
         let fork = match collector.heads.read_head(requester, &fork_key).await? {
             Some(stored) => stored.head,

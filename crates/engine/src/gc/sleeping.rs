@@ -2,17 +2,18 @@
 
 use std::time::Duration;
 
-use wakedisk_format::{DiskKey, DiskState, Head, LogState, PackBuilder, PackId, PackPosition, PinId, keys};
+use wakedisk_format::{DiskKey, DiskState, Head, LogState, PackBuilder, PackId, PinId, keys};
 use wakedisk_store::{Class, ETag, ListedObject};
 
 use super::Collection;
 use super::compaction::{Victim, choose_victims};
-use crate::bucket::{HeadWrite, StoredHead, mark_deleted};
+use crate::bucket::{HeadWrite, StoredHead};
 use crate::error::{EngineError, Result};
 use crate::packs::manifest::Manifest;
 use crate::packs::manifest_update::{ManifestUpdate, fold_changes};
 use crate::packs::rewrite::{Rewrite, move_fragments, select_unchanged};
 use crate::packs::writer::PackWriter;
+use crate::protocol;
 
 /// A PUT costs about ten times as much as a GET, and competes with commits.
 pub(super) const PUT_COST: usize = 10;
@@ -68,7 +69,7 @@ impl Collection<'_> {
                 return Ok(Outcome::default());
             }
             let mut head = stored.head.clone();
-            mark_deleted(&mut head);
+            protocol::head::delete_disk(&mut head);
             if !self.swap_head(&mut stored, head).await? {
                 return Ok(Outcome::default());
             }
@@ -85,7 +86,7 @@ impl Collection<'_> {
         let released = self.find_released_snapshots(&stored.head).await?;
         if !released.is_empty() {
             let mut head = stored.head.clone();
-            head.snapshots.retain(|snapshot| !released.contains(&snapshot.id));
+            protocol::head::drop_snapshots(&mut head, &released);
             if !self.swap_head(&mut stored, head).await? {
                 return Ok(Outcome::default());
             }
@@ -134,13 +135,14 @@ impl Collection<'_> {
     }
 
     /// Replaces the head of a disk that nobody holds. Returns false if another swap preempted this one.
-    async fn swap_head(self, stored: &mut StoredHead, head: Head) -> Result<bool> {
+    async fn swap_head(self, stored: &mut StoredHead, mut head: Head) -> Result<bool> {
+        protocol::head::clear_recovered_holder(&mut head);
         if self.is_dry_run {
             stored.head = head;
             return Ok(true);
         }
         self.charge_operations(PUT_COST).await;
-        match self.collector.heads.swap_head(self.get_requester(), stored, Head { holder: None, ..head }).await? {
+        match self.collector.heads.swap_head(self.get_requester(), stored, head).await? {
             HeadWrite::Written(written) => *stored = written,
             HeadWrite::Conflict(_) => return Ok(false),
         }
@@ -167,6 +169,10 @@ impl Collection<'_> {
         self.delete_objects(&pins).await?;
         if !head.is_final_tombstone() {
             self.swap_head(&mut stored, Head::new_final_tombstone(head.id)).await?;
+        }
+        if !self.is_dry_run {
+            self.charge_operations(if head.is_final_tombstone() { 2 } else { 2 + PUT_COST }).await;
+            self.collector.heads.mark_final_tombstone(self.get_requester(), &stored.key).await?;
         }
         Ok(Outcome { settled: None, unpinned_parent: head.parent.map(|parent| parent.key) })
     }
@@ -207,16 +213,13 @@ impl Collection<'_> {
     }
 
     /// A wake, a checkpoint and a sleep in one swap, so that the disk is never held and any other swap preempts it.
-    /// The packs belong to the next epoch, which is above the watermark of `stored`, and have random sequence numbers,
-    /// which a real wake of that epoch does not use.
     async fn publish_rewrite(self, stored: &mut StoredHead, rewrite: Rewrite) -> Result<bool> {
         let (collector, requester, mut head) = (self.collector, self.get_requester(), stored.head.clone());
-        head.epoch += 1;
-        head.wake_nonce = collector.environment.generate_random();
-        head.watermark = PackPosition { epoch: head.epoch + 1, sequence: 0 };
+        let mut manifest = head.manifest.clone();
         let allocate_pack = || {
-            let sequence = PackPosition::FIRST_RECOVERY_SEQUENCE | collector.environment.generate_random();
-            PackId { disk_id: stored.head.id, position: PackPosition { epoch: stored.head.epoch + 1, sequence } }
+            let position =
+                protocol::head::get_maintenance_position(&stored.head, collector.environment.generate_random());
+            PackId { disk_id: stored.head.id, position }
         };
 
         let is_tree_changed =
@@ -233,13 +236,14 @@ impl Collection<'_> {
                     ManifestUpdate { base: &base, changes, rewritten_leaves: &rewrite.leaves, disk_size: head.size };
                 let result;
                 (result, builder) = fold_changes(writer, update, builder, allocate_pack).await;
-                head.manifest = result?;
+                manifest = result?;
             }
             if let Some((_, history)) = &rewrite.history {
-                head.manifest.history = Some(builder.append_frame(history));
+                manifest.history = Some(builder.append_frame(history));
             }
             writer.upload_pack(builder).await;
         }
+        protocol::head::publish_maintenance(&mut head, manifest, collector.environment.generate_random());
         self.swap_head(stored, head).await
     }
 }

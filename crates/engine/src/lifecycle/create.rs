@@ -1,13 +1,15 @@
 //! Creating disks.
 
 use wakedisk_block::SECTOR_SIZE;
-use wakedisk_format::{DiskKey, DiskName, DiskState, Head, MAX_DISK_SIZE, ManifestRef, PackPosition};
+use wakedisk_format::{DiskKey, DiskName, DiskState, Head, MAX_DISK_SIZE};
 use wakedisk_store::Class;
 
 use super::DiskManager;
 use crate::bucket::StoredHead;
 use crate::disk::DiskInfo;
 use crate::error::{EngineError, Result};
+use crate::protocol;
+use crate::protocol::head::Attachment;
 
 pub(super) fn check_disk_size(size: u64) -> Result<()> {
     let problem = match size {
@@ -47,25 +49,12 @@ impl DiskManager {
 
     pub(super) fn build_empty_head(&self, size: u64) -> Head {
         let environment = &self.environment;
-        Head {
-            swap_count: 0,
-            nonce: environment.generate_random(),
-            id: environment.generate_id(),
-            state: DiskState::Live,
-            created_at: environment.get_unix_time().as_secs(),
-            size,
-            epoch: 0,
-            holder: None,
-            attachment_id: environment.generate_id(),
-            is_resumable: false,
-            wake_nonce: 0,
-            generation: 0,
-            manifest: ManifestRef::default(),
-            watermark: PackPosition::default(),
-            snapshots: Vec::new(),
-            parent: None,
-            restore_nonce: 0,
-        }
+        let (nonce, created_at) = (environment.generate_random(), environment.get_unix_time().as_secs());
+        protocol::head::create_disk(nonce, environment.generate_id(), environment.generate_id(), size, created_at)
+    }
+
+    pub(super) fn generate_attachment(&self) -> Attachment {
+        Attachment { id: self.environment.generate_id(), wake_nonce: self.environment.generate_random() }
     }
 
     /// Creates `head` as the next incarnation of `name` if the name is free. Returns the head that has the name.

@@ -4,15 +4,16 @@ use wakedisk_format::{DiskName, DiskState, Head};
 use wakedisk_store::{Class, Requester};
 
 use super::DiskManager;
-use crate::bucket::{StoredHead, mark_deleted};
+use crate::bucket::StoredHead;
 use crate::error::{EngineError, Result};
+use crate::protocol;
 
 impl DiskManager {
     /// Makes a tombstone of `stored` if it is an unfinished import. Returns the head's newest known version.
     pub(super) async fn cancel_import(&self, requester: Requester, mut stored: StoredHead) -> Result<StoredHead> {
         while stored.head.state == DiskState::Importing {
             let mut head = stored.head.clone();
-            mark_deleted(&mut head);
+            protocol::head::delete_disk(&mut head);
             stored = self.heads.swap_head(requester, &stored, head).await?.into_current();
             self.collector.request_collection(&stored.key);
         }
@@ -22,7 +23,7 @@ impl DiskManager {
     /// Deletes a sleeping disk and its snapshots, or cancels an import. Forks keep the data that they need.
     pub async fn delete_disk(&self, name: &DiskName) -> Result<()> {
         let delete = |head: &mut Head| {
-            mark_deleted(head);
+            protocol::head::delete_disk(head);
             Ok(())
         };
         match self.replace_content(name, "delete", delete).await {

@@ -11,22 +11,22 @@ use super::wake::ReleaseOptions;
 use crate::bucket::{ContentVersion, HeadWrite, StoredHead};
 use crate::disk::{DiskInfo, HeadEdit};
 use crate::error::{EngineError, HolderInfo, Result};
+use crate::protocol;
 
 impl DiskManager {
     /// Grows a disk that sleeps or is awake on this host.
     pub async fn resize_disk(&self, name: &DiskName, size: u64) -> Result<DiskInfo> {
         check_disk_size(size)?;
-        let (disk_name, attachment_id) = (name.clone(), self.environment.generate_id());
-        let wake_nonce = self.environment.generate_random();
+        let (disk_name, replacement) = (name.clone(), self.generate_attachment());
         let resize = move |head: &mut Head, is_awake: bool| {
             if size < head.size {
                 let message = format!("cannot shrink disk {disk_name} from {} to {size} bytes", head.size);
                 return Err(EngineError::InvalidArgument(message));
             }
-            if size > head.size && !is_awake {
-                (head.attachment_id, head.wake_nonce, head.is_resumable) = (attachment_id, wake_nonce, false);
+            match is_awake {
+                true => protocol::head::grow_disk(head, size),
+                false => protocol::head::grow_sleeping_disk(head, size, replacement),
             }
-            head.size = size;
             Ok(())
         };
         let stored = self.run_exclusively(name, async move |manager, name| match manager.get_owned_disk(&name).await {
@@ -47,7 +47,7 @@ impl DiskManager {
                 observed_version.get_or_init(|| ContentVersion::from(&*head));
             }
             if attachment_id.is_none_or(|id| id == head.attachment_id) {
-                (head.attachment_id, head.is_resumable) = (0.into(), false);
+                protocol::head::end_attachment(head);
             }
             Ok(())
         };
@@ -101,8 +101,9 @@ impl DiskManager {
             edit(&mut head).map(|()| Some(head).filter(|head| *head != stored.head))
         };
         let mut stored = self.ensure_released(name, options).await?;
-        while let Some(head) = apply_edit(&stored)? {
-            let write = self.heads.swap_head(Class::Control.into(), &stored, Head { holder: None, ..head }).await?;
+        while let Some(mut head) = apply_edit(&stored)? {
+            protocol::head::clear_recovered_holder(&mut head);
+            let write = self.heads.swap_head(Class::Control.into(), &stored, head).await?;
             if let Some(holder) = stored.head.holder.as_ref().filter(|_| options.is_content_discarded) {
                 self.cleaner.start_damaged_log_clean_up(holder.log_id);
             }

@@ -3,7 +3,7 @@
 //! A fork creates its pin and then confirms that the snapshot is not marked. GC sees the mark and then lists the
 //! pins. One of the two therefore sees the other, and a fork never writes its parent's head.
 
-use wakedisk_format::{DiskId, DiskKey, DiskName, Head, Parent, Pin, PinId, SnapshotName, encode_object, keys};
+use wakedisk_format::{DiskId, DiskKey, DiskName, Parent, Pin, PinId, SnapshotName, encode_object, keys};
 use wakedisk_store::Class;
 
 use super::DiskManager;
@@ -11,6 +11,7 @@ use super::create::{Creation, NameState};
 use super::snapshots::{get_snapshot, refuse_missing_snapshot};
 use crate::bucket::StoredHead;
 use crate::error::{EngineError, Result};
+use crate::protocol;
 
 impl DiskManager {
     /// Creates the disk `name` from a snapshot, or returns it if it is already a fork of that snapshot.
@@ -46,15 +47,17 @@ impl DiskManager {
             self.heads.list_newest_head(requester, name)
         )?;
         let snapshot = get_snapshot(parent_name, &source.head, snapshot_name)?;
-        let parent = Some(Parent { key: source.key.clone(), disk_id: source.head.id, snapshot_id: snapshot.id });
+        let parent = Parent { key: source.key.clone(), disk_id: source.head.id, snapshot_id: snapshot.id };
         let incarnation = match self.free_name(existing).await? {
             NameState::Free { incarnation } => incarnation,
-            NameState::Taken(existing) if existing.head.parent == parent => return Ok(Some((*existing, true))),
+            NameState::Taken(existing) if existing.head.parent.as_ref() == Some(&parent) => {
+                return Ok(Some((*existing, true)));
+            }
             NameState::Taken(_) => return Err(EngineError::AlreadyExists(format!("disk {name} already exists"))),
         };
 
         let key = DiskKey { name: name.clone(), incarnation };
-        let head = Head { manifest: snapshot.manifest.clone(), parent, ..self.build_empty_head(snapshot.size) };
+        let head = protocol::head::create_fork(self.build_empty_head(snapshot.size), parent, snapshot);
         let pin = self.pin_snapshot(&source, snapshot_name, head.id, &Pin::Fork(key.clone())).await?;
         let stored = self.heads.create_head(requester, key, head).await?.into_current();
         if stored.head.id == pin.owner_id {

@@ -14,6 +14,8 @@ pub struct HostInfo {
     pub name: String,
     pub api_url: String,
     pub log_id: LogId,
+    /// The release that the host runs.
+    pub version: String,
     pub awake_disk_count: u64,
 }
 
@@ -27,9 +29,9 @@ impl DiskManager {
             if let Some(&host) = known_by_id.get(&log_id) {
                 return Ok(Some(host.clone()));
             }
-            let LogDescriptor { state, host_name: name, api_url, awake_disk_count, .. } =
+            let LogDescriptor { state, host_name: name, api_url, host_version: version, awake_disk_count, .. } =
                 self.descriptors.read_descriptor(Class::Control, log_id).await?.descriptor;
-            Ok((state == LogState::Active).then_some(HostInfo { name, api_url, log_id, awake_disk_count }))
+            Ok((state == LogState::Active).then_some(HostInfo { name, api_url, log_id, version, awake_disk_count }))
         };
         let log_ids = self.descriptors.list_logs(Class::Control).await;
         try_join_all(log_ids.into_iter().map(describe_host)).await.map(|hosts| hosts.into_iter().flatten().collect())

@@ -20,6 +20,7 @@ use crate::packs::layer::Layer;
 use crate::packs::manifest::Manifest;
 use crate::packs::manifest_update::{ManifestUpdate, fold_changes};
 use crate::packs::writer::PackWriter;
+use crate::protocol;
 
 /// Bounds the fragments in memory, whatever the image's size.
 const MAX_UNFOLDED_FRAGMENT_COUNT: usize = 1 << 17;
@@ -47,7 +48,7 @@ impl DiskManager {
     /// Starts importing a disk of `size` bytes. An unfinished import of the same name is cancelled.
     pub async fn begin_import(&self, name: &DiskName, size: u64) -> Result<Import> {
         check_disk_size(size)?;
-        let head = Head { state: DiskState::Importing, ..self.build_empty_head(size) };
+        let head = protocol::head::begin_import(self.build_empty_head(size));
         let id = head.id;
         let stored = self.claim_name(name, head).await?;
         if stored.head.id != id {
@@ -91,11 +92,7 @@ impl Import {
         let mut state = self.state.lock().await;
         self.fold_changes(&mut state).await?;
         let manifest = state.manifest.reference.clone();
-        let publish = |head: &mut Head| {
-            head.state = DiskState::Live;
-            head.manifest = manifest.clone();
-            head.watermark = PackPosition { epoch: head.epoch + 1, sequence: 0 };
-        };
+        let publish = |head: &mut Head| protocol::head::finish_import(head, manifest.clone());
         self.swap_head(&mut state, publish).await?;
         check_state(&state.stored, DiskState::Live)?;
         Ok(DiskInfo::from(&state.stored))

@@ -9,6 +9,7 @@ use super::DiskManager;
 use crate::bucket::StoredHead;
 use crate::disk::DiskInfo;
 use crate::error::{EngineError, Result};
+use crate::protocol;
 
 /// Bounds the size of a head, which every checkpoint rewrites.
 const MAX_SNAPSHOT_COUNT: usize = 1000;
@@ -65,8 +66,7 @@ impl DiskManager {
                      which includes deleted ones that forks still use"
                 )));
             }
-            let (size, generation, manifest) = (head.size, head.generation, head.manifest.clone());
-            head.snapshots.push(Snapshot { id, name: name.clone(), created_at, size, generation, manifest });
+            protocol::head::add_snapshot(head, id, name.clone(), created_at);
             Ok(())
         };
         self.edit_disk(disk_name, add).await
@@ -87,7 +87,7 @@ impl DiskManager {
                 Some(id) => *id,
                 None => get_snapshot(&disk, head, &name).map(|snapshot| *resolved_id.get_or_init(|| snapshot.id))?,
             };
-            head.snapshots.iter_mut().filter(|snapshot| snapshot.id == id).for_each(|snapshot| snapshot.name = None);
+            protocol::head::mark_snapshot(head, id);
             Ok(())
         };
         let stored = self.edit_disk(disk_name, mark).await?;
@@ -97,20 +97,16 @@ impl DiskManager {
 
     /// Gives a sleeping disk the content and size of one of its snapshots. All snapshots are kept.
     pub async fn restore_snapshot(&self, disk_name: &DiskName, name: &SnapshotName) -> Result<DiskInfo> {
-        let environment = &self.environment;
-        let (nonce, attachment_id) = (environment.generate_random(), environment.generate_id());
+        let replacement = self.generate_attachment();
         let (disk, name, previous_nonce) = (disk_name.clone(), name.clone(), OnceLock::new());
         let restore = move |head: &mut Head| {
-            if head.restore_nonce == nonce {
+            if head.restore_nonce == replacement.wake_nonce {
                 return Ok(());
             }
             if *previous_nonce.get_or_init(|| head.restore_nonce) != head.restore_nonce {
                 return Err(EngineError::Conflict(format!("disk {disk} was restored by another request meanwhile")));
             }
-            let Snapshot { size, manifest, .. } = get_snapshot(&disk, head, &name)?.clone();
-            (head.size, head.manifest, head.restore_nonce) = (size, manifest, nonce);
-            (head.attachment_id, head.wake_nonce, head.is_resumable) = (attachment_id, nonce, false);
-            head.generation += 1;
+            protocol::head::restore_snapshot(head, get_snapshot(&disk, head, &name)?.id, replacement);
             Ok(())
         };
         let stored = self.replace_content(disk_name, "restore", restore).await?;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use wakedisk_format::{AttachmentId, DiskKey, DiskName, Head, Holder, LogState};
+use wakedisk_format::{AttachmentId, DiskKey, DiskName, FORMAT_VERSION, Holder, LogState};
 use wakedisk_store::Class;
 
 use super::DiskManager;
@@ -13,6 +13,8 @@ use crate::error::{EngineError, Result};
 use crate::gc::run_awake_collection;
 use crate::packs::manifest::Manifest;
 use crate::prefetch::WakePrefetch;
+use crate::protocol;
+use crate::protocol::head::Attachment;
 use crate::takeover::Peer;
 use crate::util::request_scope::check_request_scope;
 
@@ -92,6 +94,13 @@ impl DiskManager {
                     return Err(EngineError::Conflict(format!("disk {name} is awake on this host")));
                 } else if !is_own && self.request_sleep(holder, name, stored.head.attachment_id, &mut observed).await {
                     continue;
+                } else if observed.descriptor.host_format_version < FORMAT_VERSION {
+                    // The holder could not read its eviction, and would move the disk to its next log. A head that it
+                    // cannot read either makes it close the disk instead.
+                    let write = self.heads.swap_head(Class::Control.into(), &stored, stored.head.clone()).await?;
+                    if let HeadWrite::Conflict(_) = write {
+                        continue;
+                    }
                 }
             }
             let evicted_attachment = is_forced.then_some(stored.head.attachment_id);
@@ -197,27 +206,21 @@ impl DiskManager {
                 }
                 result => result?,
             };
-            let attachment_id = match mode {
-                WakeMode::Resume(expected) if stored.head.is_resumable && expected == stored.head.attachment_id => {
-                    expected
+            let attachment = match mode {
+                WakeMode::Resume(id) if protocol::head::can_resume(&stored.head, id) => {
+                    Attachment { id, ..self.generate_attachment() }
                 }
                 WakeMode::Resume(_) => {
                     return Err(EngineError::Conflict(format!("disk {name} was opened or changed since it slept")));
                 }
-                WakeMode::Normal | WakeMode::Force => self.environment.generate_id(),
+                WakeMode::Normal | WakeMode::Force => self.generate_attachment(),
             };
             let manifest = Manifest::new(stored.head.manifest.clone());
             let prefetch = WakePrefetch::start(&self.prefetcher, stored.head.id, manifest.clone());
 
             let log = self.logs.wait_for_active().await;
-            let head = Head {
-                epoch: stored.head.epoch + 1,
-                holder: Some(log.get_holder()),
-                attachment_id,
-                is_resumable: false,
-                wake_nonce: self.environment.generate_random(),
-                ..stored.head.clone()
-            };
+            let mut head = stored.head.clone();
+            protocol::head::wake_disk(&mut head, log.get_holder(), attachment);
             let (epoch, wake_nonce) = (head.epoch, head.wake_nonce);
             match self.heads.swap_head(Class::Control.into(), &stored, head).await? {
                 HeadWrite::Written(stored) => {

@@ -2,11 +2,11 @@
 
 use tokio::sync::watch;
 use tokio::time::Instant;
-use wakedisk_format::LogDescriptor;
 use wakedisk_store::Class;
 
 use super::{Log, LogWriter};
 use crate::bucket::{DescriptorWrite, StoredDescriptor};
+use crate::protocol;
 
 /// Returns when the log has been sealed.
 pub(super) async fn run_heartbeats(writer: &LogWriter, log: &Log, stored: StoredDescriptor) {
@@ -23,12 +23,8 @@ async fn send_heartbeats(writer: &LogWriter, log: &Log, mut stored: StoredDescri
     let mut delay = interval / 2;
     loop {
         tokio::time::sleep(delay).await;
-        let descriptor = LogDescriptor {
-            floors: log.queue.lock().raise_floors(),
-            awake_disk_count: (writer.count_awake_disks)(),
-            is_draining: writer.logs.is_draining(),
-            ..stored.descriptor.clone()
-        };
+        let raised_floors = log.queue.lock().raise_floors();
+        let descriptor = protocol::descriptor::renew_lease(&stored.descriptor, raised_floors, writer.get_host_status());
         log.has_work.notify_one();
         let (started_at, first_sent_at) = (Instant::now(), writer.environment.get_boot_time());
         match writer.descriptors.swap_descriptor(Class::Heartbeat, &stored, descriptor).await {

@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, OnceCell, oneshot, watch};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
-use wakedisk_format::{AttachmentId, DiskId, DiskKey, Holder, LogDescriptor, LogId, LogState, RecordId};
+use wakedisk_format::{AttachmentId, DiskId, DiskKey, Holder, LogId, RecordId};
 use wakedisk_store::{Class, Environment, Store};
 
 pub(crate) use self::progress::Progress;
@@ -27,6 +27,8 @@ use crate::bucket::{DescriptorStore, SlotStore};
 use crate::config::EngineConfig;
 use crate::metrics::Counters;
 use crate::pacing::window::Window;
+use crate::protocol::Lease;
+use crate::protocol::descriptor::{HostStatus, open_log};
 use crate::util::supervisor::Supervisor;
 use crate::util::token_bucket::TokenBucket;
 
@@ -40,7 +42,7 @@ const MAX_HEARTBEAT_GAP: u32 = 4;
 /// Times on the boot clock.
 #[derive(Default)]
 struct Heartbeats {
-    lease_end: Duration,
+    lease: Lease,
     /// When the current unbroken run of heartbeats began, and when it ends unless there is another.
     run_start: Duration,
     run_end: Duration,
@@ -106,7 +108,7 @@ impl Log {
         if self.is_sealed() {
             return false;
         }
-        if self.environment.get_boot_time() < self.heartbeats.lock().lease_end {
+        if self.heartbeats.lock().lease.is_valid(self.environment.get_boot_time()) {
             return true;
         }
         let (sender, receiver) = oneshot::channel();
@@ -122,7 +124,7 @@ impl Log {
             heartbeats.run_start = now;
         }
         heartbeats.run_end = now + config.heartbeat_interval * MAX_HEARTBEAT_GAP;
-        heartbeats.lease_end = first_sent_at + config.lease_duration;
+        heartbeats.lease.record_heartbeat(first_sent_at, config.lease_duration);
     }
 
     /// Returns the boot time since which this host's heartbeats have succeeded without a gap.
@@ -149,6 +151,7 @@ impl Log {
 
     /// Stops using the log and its lease permanently.
     pub fn mark_sealed(&self) {
+        self.heartbeats.lock().lease = Lease::Revoked;
         self.sealed.cancel();
         self.queue.lock().abandon_waiters();
     }
@@ -219,22 +222,17 @@ pub(crate) struct LogWriter {
     pub count_awake_disks: Box<dyn Fn() -> u64 + Send + Sync>,
 }
 
+impl LogWriter {
+    fn get_host_status(&self) -> HostStatus {
+        HostStatus { awake_disk_count: (self.count_awake_disks)(), is_draining: self.logs.is_draining() }
+    }
+}
+
 /// Keeps this host supplied with an active log: whenever one is sealed, opens another.
 pub(crate) async fn run_logs(writer: Arc<LogWriter>) {
     let config = &writer.config;
     while !writer.logs.is_retiring.load(Relaxed) {
-        let descriptor = LogDescriptor {
-            swap_count: 0,
-            nonce: writer.environment.generate_random(),
-            state: LogState::Active,
-            floors: vec![0; config.lane_count],
-            lease_milliseconds: config.lease_duration.as_micros().div_ceil(1000) as u64,
-            evicted_attachment: None,
-            host_name: config.host_name.clone(),
-            api_url: config.api_url.clone(),
-            awake_disk_count: (writer.count_awake_disks)(),
-            is_draining: writer.logs.is_draining(),
-        };
+        let descriptor = open_log(config, writer.environment.generate_random(), writer.get_host_status());
         let first_sent_at = writer.environment.get_boot_time();
         let stored = writer.descriptors.create_descriptor(descriptor).await;
         let mut spare_bytes = TokenBucket::new(0.0, MAX_SPARE_BYTES);

@@ -7,11 +7,10 @@ use std::sync::Arc;
 use quick_cache::sync::DefaultLifecycle;
 use quick_cache::{OptionsBuilder, Weighter};
 use rustc_hash::FxBuildHasher;
-use serde::de::DeserializeOwned;
 use tokio::sync::OnceCell;
 use wakedisk_format::{
-    AccessHistory, CHUNKS_PER_LEAF, ChangeSet, Leaf, Location, LocationTable, ManifestRef, PackUsage, Root,
-    deserialize_value, keys,
+    AccessHistory, CHUNKS_PER_LEAF, ChangeSet, Leaf, Location, LocationTable, ManifestRef, PackUsage, Root, StoredPage,
+    decode_page, keys,
 };
 use wakedisk_store::Requester;
 
@@ -29,11 +28,14 @@ pub(crate) fn estimate_leaf_memory(location: Location) -> u64 {
 }
 
 /// A decoded page of metadata.
-pub(crate) trait Page: DeserializeOwned + Send + Sync + 'static {
+pub(crate) trait Page: StoredPage + Send + Sync + 'static {
     fn get_memory_size(&self) -> usize;
 }
 
-impl<T: Copy + DeserializeOwned + Send + Sync + 'static> Page for LocationTable<T> {
+impl<T: Copy + Send + Sync + 'static> Page for LocationTable<T>
+where
+    Self: StoredPage,
+{
     fn get_memory_size(&self) -> usize {
         LocationTable::get_memory_size(self)
     }
@@ -111,8 +113,8 @@ impl PageCache {
         let missing: Vec<Location> = missing_indices.iter().map(|index| locations[*index]).collect();
         let entries = self.fetcher.fetch_entries(requester, EntryKind::Page, &missing).await?;
         for ((index, location), raw) in missing_indices.into_iter().zip(missing).zip(entries) {
-            let page = deserialize_value(&raw)
-                .map_err(|error| EngineError::from_damaged_object(&keys::format_pack_key(location.pack), error))?;
+            let page = decode_page(&raw)
+                .map_err(|error| EngineError::from_format_error(&keys::format_pack_key(location.pack), error))?;
             pages[index] = Some(self.insert_page(location, page));
         }
         Ok(pages.into_iter().flatten().collect())

@@ -7,8 +7,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use serde::de::DeserializeOwned;
-use wakedisk_format::{BLOCK_SIZE, BlockMask, Fragment, Location, PackId, decode_pack_entry, deserialize_value, keys};
+use wakedisk_format::{
+    BLOCK_SIZE, BlockMask, FormatError, Fragment, Location, PackId, StoredPage, decode_pack_entry, decode_page, keys,
+};
 use wakedisk_store::{Environment, Requester, Store};
 
 use crate::error::{EngineError, Result};
@@ -100,7 +101,7 @@ impl PackReader {
     }
 
     /// Returns the pages at `locations` from the store, in the same order.
-    pub async fn read_pages<T: DeserializeOwned + Send + 'static>(
+    pub async fn read_pages<T: StoredPage + Send + 'static>(
         &self,
         requester: Requester,
         locations: &[Location],
@@ -109,22 +110,20 @@ impl PackReader {
             return Ok(Vec::new());
         }
         let (entries, locations) = (self.read_entries(requester, locations).await?, locations.to_vec());
-        let decode_page = |(location, entry): (Location, Bytes)| {
-            deserialize_value(&decode_entry(location, &entry)?).map_err(|error| describe_damage(location, error))
+        let parse_entry = |(location, entry): (Location, Bytes)| {
+            decode_page(&decode_entry(location, &entry)?).map_err(|error| describe_entry_error(location, error))
         };
-        self.environment.run_blocking(move || locations.into_iter().zip(entries).map(decode_page).collect()).await
+        self.environment.run_blocking(move || locations.into_iter().zip(entries).map(parse_entry).collect()).await
     }
 }
 
-pub(crate) fn describe_damage(location: Location, cause: impl std::fmt::Display) -> EngineError {
-    EngineError::from_damaged_object(
-        &keys::format_pack_key(location.pack),
-        format!("offset {}: {cause}", location.offset),
-    )
+pub(crate) fn describe_entry_error(location: Location, error: FormatError) -> EngineError {
+    let entry = format!("{} (entry at offset {})", keys::format_pack_key(location.pack), location.offset);
+    EngineError::from_format_error(&entry, error)
 }
 
 pub(crate) fn decode_entry(location: Location, entry: &[u8]) -> Result<Bytes> {
-    decode_pack_entry(location, entry).map_err(|error| describe_damage(location, error))
+    decode_pack_entry(location, entry).map_err(|error| describe_entry_error(location, error))
 }
 
 /// Returns the live blocks of `fragment`, each with its index within the chunk.
@@ -134,7 +133,10 @@ pub(crate) fn decode_live_blocks(
 ) -> Result<impl Iterator<Item = (u32, Bytes)> + use<>> {
     let (frame, masks) = (decode_entry(fragment.location, entry)?, fragment.masks);
     if frame.len() != masks.stored.count_ones() as usize * BLOCK_SIZE || masks.live & !masks.stored != 0 {
-        return Err(describe_damage(fragment.location, format!("a frame of {} bytes has {masks:?}", frame.len())));
+        return Err(describe_entry_error(
+            fragment.location,
+            FormatError::Malformed(format!("a frame of {} bytes has {masks:?}", frame.len())),
+        ));
     }
     let block_offsets = (0..BlockMask::BITS).filter(move |block_offset| masks.live >> block_offset & 1 == 1);
     Ok(block_offsets.map(move |block_offset| {

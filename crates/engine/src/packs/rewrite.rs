@@ -10,7 +10,7 @@ use super::PackStore;
 use super::fetcher::{Frames, get_frame_key};
 use super::layer::{ChunkView, Layer};
 use super::manifest::{Manifest, PageCache};
-use super::reader::{decode_live_blocks, describe_damage};
+use super::reader::{decode_live_blocks, describe_entry_error};
 use super::writer::PackWriter;
 use crate::error::Result;
 use crate::util::batches::split_batches;
@@ -80,7 +80,7 @@ async fn copy_fragments(
                 false => Vec::new(),
             };
             let location = match live == old.masks.stored {
-                true => builder.copy_entry(source, &entry).map_err(|error| describe_damage(source, error))?,
+                true => builder.copy_entry(source, &entry).map_err(|error| describe_entry_error(source, error))?,
                 false => builder.append_frame(&blocks.concat()),
             };
             if is_cached {

@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
-use wakedisk_format::{ChangeSet, LogId, LogState, PackId, PackPosition, RecordId, decode_object, encode_object};
+use wakedisk_format::{
+    ChangeSet, LogId, LogState, PackId, PackPosition, RecordId, decode_peer_message, encode_peer_message,
+};
 use wakedisk_store::{Class, Requester};
 
 use super::Recoverer;
@@ -110,8 +112,8 @@ pub(super) async fn repack_records(
 
 /// Returns `None` unless the peer has repacked the whole share into this host's store.
 async fn request_repack(recoverer: &Recoverer, peer: &Peer, share: &RepackShare) -> Option<RepackedRecords> {
-    let response = recoverer.peers.request_repack(peer, encode_object(REQUEST_CONTEXT, share)).await?;
-    let repacked: RepackedRecords = decode_object(RESPONSE_CONTEXT, &response).ok()?;
+    let response = recoverer.peers.request_repack(peer, encode_peer_message(REQUEST_CONTEXT, share)).await?;
+    let repacked: RepackedRecords = decode_peer_message(RESPONSE_CONTEXT, &response).ok()?;
     (repacked.len() == share.records.len() && are_packs_stored(recoverer, peer, &repacked).await).then_some(repacked)
 }
 
@@ -138,10 +140,10 @@ impl Recoverer {
         let _permit = self.recoveries.peer_shares.try_acquire().map_err(|_| {
             EngineError::Conflict(format!("this host is at its limit of {MAX_SHARES_PER_PEER} concurrent shares"))
         })?;
-        let share: RepackShare = decode_object(REQUEST_CONTEXT, request)
+        let share: RepackShare = decode_peer_message(REQUEST_CONTEXT, request)
             .map_err(|error| EngineError::InvalidArgument(format!("invalid repack request: {error}")))?;
         let repacked = share.repack(self).await.into_iter().collect::<Result<Vec<_>>>()?.concat();
         self.counters.peer_share_count.fetch_add(1, Relaxed);
-        Ok(encode_object(RESPONSE_CONTEXT, &repacked))
+        Ok(encode_peer_message(RESPONSE_CONTEXT, &repacked))
     }
 }

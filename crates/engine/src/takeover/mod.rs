@@ -31,10 +31,10 @@ use crate::error::{EngineError, Result};
 use crate::log::{LogCleaner, OwnLogs};
 use crate::metrics::Counters;
 use crate::packs::PackStore;
+use crate::protocol::compute_lease_expiry;
+use crate::protocol::descriptor::{claim_recovery, finish_recovery};
 use crate::util::memory::MemoryBudget;
 
-/// A recoverer waits this much longer than the lease, to allow for clocks that run at different rates.
-const LEASE_MARGIN: f64 = 1.1;
 /// A claim that has not been renewed for this many heartbeat intervals is taken over.
 const CLAIM_INTERVAL_COUNT: u32 = 4;
 /// Every host that waits for a recovery polls the same key, so they must do it rarely, and without hedging.
@@ -147,9 +147,7 @@ async fn recover_log(
         return Ok(stored.descriptor);
     }
     tracing::info!(log = %log_id, host = stored.descriptor.host_name, "recovering log");
-    // A host that has revoked its own lease has none to wait for.
-    let lease = Duration::from_millis(if is_own { 0 } else { stored.descriptor.lease_milliseconds });
-    let lease_end = lease_start + lease.mul_f64(LEASE_MARGIN);
+    let lease_end = compute_lease_expiry(&stored.descriptor, lease_start, is_own);
     let descriptor = stored.descriptor.clone();
     let result = tokio::select! {
         biased;
@@ -166,7 +164,7 @@ async fn recover_log(
     };
     // Only the first recoverer to finish may publish its seals: a later one may have found slots already deleted.
     while !stored.is_recovered() {
-        let descriptor = LogDescriptor { state: LogState::Recovered(outcome.clone()), ..descriptor.clone() };
+        let descriptor = finish_recovery(&stored.descriptor, outcome.clone());
         stored = recoverer.descriptors.swap_descriptor(Class::Control, &stored, descriptor).await?.into_current();
     }
     tracing::info!(log = %log_id, host = stored.descriptor.host_name, "recovered log");
@@ -186,8 +184,7 @@ async fn begin_sealing(
     let claim_duration = recoverer.config.heartbeat_interval * CLAIM_INTERVAL_COUNT;
     let mut lease_start = None;
     loop {
-        let mut descriptor = stored.descriptor.clone();
-        match descriptor.state {
+        match stored.descriptor.state {
             LogState::Recovered(_) => return Ok((stored, Duration::ZERO)),
             // The log's own host has no lease to wait out, so it does not defer to a claim.
             LogState::Sealing if is_own => return Ok((stored, Duration::ZERO)),
@@ -199,10 +196,9 @@ async fn begin_sealing(
                     continue;
                 }
             }
-            LogState::Active => {
-                (descriptor.state, descriptor.evicted_attachment) = (LogState::Sealing, evicted_attachment)
-            }
+            LogState::Active => {}
         }
+        let descriptor = claim_recovery(&stored.descriptor, evicted_attachment);
         match recoverer.descriptors.swap_descriptor(Class::Control, &stored, descriptor).await? {
             DescriptorWrite::Written(written) => return Ok((written, lease_start.unwrap_or(stored.observed_at))),
             DescriptorWrite::Conflict(current) => stored = current,
@@ -214,11 +210,8 @@ async fn begin_sealing(
 async fn renew_claim(recoverer: &Recoverer, stored: &mut StoredDescriptor) -> Result<LogDescriptor> {
     while !stored.is_recovered() {
         tokio::time::sleep(recoverer.config.heartbeat_interval).await;
-        *stored = recoverer
-            .descriptors
-            .swap_descriptor(Class::Control, stored, stored.descriptor.clone())
-            .await?
-            .into_current();
+        let descriptor = claim_recovery(&stored.descriptor, None);
+        *stored = recoverer.descriptors.swap_descriptor(Class::Control, stored, descriptor).await?.into_current();
     }
     Ok(stored.descriptor.clone())
 }

@@ -191,15 +191,19 @@ impl<'a> Repacker<'a> {
     }
 
     async fn read_intact_copy(self, requester: Requester, record: &LoggedRecord) -> Result<Bytes> {
+        let mut first_error = None;
         for copy in std::iter::once(&record.location).chain(&record.other_copies) {
-            if let Ok(mut encoded) = self.recoverer.slots.read_records(requester, self.log_id, &[*copy]).await
-                && Record::decode(record.id, &encoded[0]).is_ok()
-            {
-                return Ok(encoded.remove(0));
+            let read_copy = async {
+                let encoded = self.recoverer.slots.read_records(requester, self.log_id, &[*copy]).await?.remove(0);
+                let decoded = Record::decode(record.id, &encoded);
+                decoded.map(|_| encoded).map_err(|error| copy.slot.describe_record_error(self.log_id, record.id, error))
+            };
+            match read_copy.await {
+                Err(error @ EngineError::Damaged(_)) => _ = first_error.get_or_insert(error),
+                result => return result,
             }
         }
-        let cause = format!("no copy of generation {} is intact", record.id.generation);
-        Err(record.location.slot.describe_damage(self.log_id, cause))
+        Err(first_error.expect("a record has at least one copy"))
     }
 }
 

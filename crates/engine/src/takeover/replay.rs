@@ -19,11 +19,12 @@ use super::peers::Peer;
 use super::repack::{LoggedRecord, Repacker, allocate_pack};
 use super::seal::seal_lane;
 use crate::bucket::{SlotId, StoredHead};
-use crate::error::Result;
+use crate::error::{EngineError, Result};
 use crate::packs::layer::Layer;
 use crate::packs::manifest::Page;
 use crate::packs::manifest_update::append_delta;
 use crate::packs::writer::PackWriter;
+use crate::protocol::head::{is_held_by, recover_disk};
 use crate::util::memory::Reservation;
 
 /// The memory of one fragment or zeroed range in a [`Layer`], at most.
@@ -71,14 +72,16 @@ pub(super) async fn release_disks(
     let evicted_attachment = descriptor.evicted_attachment;
     let replay = Replay { recoverer, log_id, evicted_attachment, lease_end, seals: &seals, peers };
     let (urgent, others): (Vec<_>, Vec<_>) = disks.into_iter().partition(|disk| replay.is_urgent(disk));
-    let damaged_disks = join_all([replay.release_group(&urgent), replay.release_group(&others)]).await.concat();
+    let failures = join_all([replay.release_group(&urgent), replay.release_group(&others)]).await.concat();
+    // A restore or delete discards the records of a damaged disk, so an unreadable one is left to a newer host instead.
+    let check_failure = |(key, error)| match error {
+        EngineError::UnsupportedFormat(_) => Err(error),
+        _ => Ok(key),
+    };
+    let damaged_disks = failures.into_iter().map(check_failure).collect::<Result<_>>()?;
     // Disks without records are released by the `Recovered` state itself, so that must wait for the lease too.
     replay.wait_for_lease_end().await;
     Ok(RecoveryOutcome { seals, damaged_disks })
-}
-
-fn is_held_by(head: &Head, log_id: LogId) -> bool {
-    head.holder.as_ref().is_some_and(|holder| holder.log_id == log_id)
 }
 
 /// Iterates over the unbroken chain of records after the head's generation.
@@ -109,8 +112,8 @@ impl Replay<'_> {
             && fits_in_one_share(self.recoverer, self.iter_needed_records(disk))
     }
 
-    /// Repacks the records of `disks` together, and releases them. Returns those that are damaged.
-    async fn release_group(&self, disks: &[LoggedDisk]) -> Vec<DiskKey> {
+    /// Repacks the records of `disks` together, and releases them. Returns those for which that fails.
+    async fn release_group(&self, disks: &[LoggedDisk]) -> Vec<(DiskKey, EngineError)> {
         let (log_id, disk_count) = (self.log_id, disks.len());
         let records: Vec<_> = disks.iter().flat_map(|disk| self.iter_needed_records(disk)).cloned().collect();
         let get_age = |SlotId { lane, slot }| self.seals[lane] - slot;
@@ -123,7 +126,7 @@ impl Replay<'_> {
                 async { self.release_disk(disk.stored.clone()?, &disk.records, &repacked).await }.await.err()?;
             // Slots are also missing if another host has finished the recovery meanwhile.
             tracing::warn!(disk = %disk.key.name, log = %log_id, %error, "cannot replay the disk's records");
-            Some(disk.key.clone())
+            Some((disk.key.clone(), error))
         };
         let damaged_disks = join_all(disks.iter().map(release)).await;
         tracing::debug!(log = %log_id, disk_count, "swapped the heads");
@@ -149,10 +152,10 @@ impl Replay<'_> {
         let requester = Requester { class: Class::Control, owner: stored.head.id.into() };
         while is_held_by(&stored.head, self.log_id) {
             let (generation, manifest) = self.write_delta(requester, &stored.head, records, repacked).await?;
-            let mut head = Head { holder: None, generation, manifest, ..stored.head.clone() };
-            if self.evicted_attachment == Some(head.attachment_id) {
-                head.attachment_id = self.recoverer.environment.generate_id();
-            }
+            let mut head = stored.head.clone();
+            let is_evicted = self.evicted_attachment == Some(head.attachment_id);
+            let replacement_id = is_evicted.then(|| self.recoverer.environment.generate_id());
+            recover_disk(&mut head, self.log_id, generation, manifest, replacement_id);
             self.wait_for_lease_end().await;
             stored = self.recoverer.heads.swap_head(requester, &stored, head).await?.into_current();
         }

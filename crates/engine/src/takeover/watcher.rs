@@ -4,16 +4,16 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::future::join_all;
-use wakedisk_format::LogId;
+use wakedisk_format::{FORMAT_VERSION, LogId};
 use wakedisk_store::Class;
 
 use super::Recoverer;
 use crate::bucket::StoredDescriptor;
 
-/// Logs that are `Recovered` and not yet cleaned up are watched on top of these.
+/// Logs whose hosts cannot recover a host of this release are watched on top of these.
 const WATCHED_LOG_COUNT: usize = 3;
 const CHECKS_PER_FAILURE_TIMEOUT: u32 = 5;
-/// The list of logs is read again after this many checks, or as soon as a watched log is recovered.
+/// The list of logs is read again after this many checks, or as soon as a watched log turns out to be such a one.
 const CHECKS_PER_LISTING: u32 = 8;
 /// A recoverer has this many failure timeouts to clean up a log before the log's watchers do.
 const CLEAN_UP_TIMEOUT_COUNT: u32 = 3;
@@ -25,17 +25,26 @@ pub(crate) async fn run_watcher(recoverer: Arc<Recoverer>) {
         let mut log_ids = recoverer.descriptors.list_logs(Class::Heartbeat).await;
         log_ids.retain(|log_id| *log_id != own_id);
         log_ids.sort_by_key(|log_id| u128::from(*log_id).wrapping_sub(own_id.into()));
-        let recovered_count = watched.values().flatten().filter(|stored| stored.is_recovered()).count();
-        log_ids.truncate(WATCHED_LOG_COUNT + recovered_count);
+        let passive_count = count_passive_logs(&watched);
+        log_ids.truncate(WATCHED_LOG_COUNT + passive_count);
         watched = log_ids.into_iter().map(|log_id| (log_id, watched.remove(&log_id).flatten())).collect();
         for _ in 0..CHECKS_PER_LISTING {
             join_all(watched.iter_mut().map(|(log_id, observed)| check_log(&recoverer, *log_id, observed))).await;
             tokio::time::sleep(recoverer.config.failure_timeout / CHECKS_PER_FAILURE_TIMEOUT).await;
-            if watched.values().flatten().any(StoredDescriptor::is_recovered) {
+            if watched.values().flatten().any(StoredDescriptor::is_recovered)
+                || count_passive_logs(&watched) > passive_count
+            {
                 break;
             }
         }
     }
+}
+
+/// Counts the logs that are `Recovered`, or belong to a host that cannot read this release's format.
+fn count_passive_logs(watched: &BTreeMap<LogId, Option<StoredDescriptor>>) -> usize {
+    let is_passive =
+        |stored: &&StoredDescriptor| stored.is_recovered() || stored.descriptor.host_format_version < FORMAT_VERSION;
+    watched.values().flatten().filter(is_passive).count()
 }
 
 /// Recovers or cleans up the log if its descriptor was unchanged while this host could reach the store.

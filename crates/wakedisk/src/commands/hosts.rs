@@ -18,9 +18,9 @@ impl Action for HostsArgs {
     fn format_output(&self, list: &HostList) -> String {
         let rows = list.hosts.iter().map(|host| {
             let state = host.error.as_ref().map_or(host.state.to_string(), |error| format!("{}: {error}", host.state));
-            [host.name.clone(), host.api_url.clone(), host.awake_disk_count.to_string(), state]
+            [host.name.clone(), host.api_url.clone(), host.version.clone(), host.awake_disk_count.to_string(), state]
         });
-        format_table(["NAME", "API", "AWAKE", "STATE"], rows)
+        format_table(["NAME", "API", "VERSION", "AWAKE", "STATE"], rows)
     }
 }
 

@@ -14,6 +14,7 @@ use crate::packs::layer::Layer;
 use crate::packs::manifest::Manifest;
 use crate::packs::manifest_update::{ManifestUpdate, append_delta, fold_changes};
 use crate::packs::writer::PackWriter;
+use crate::protocol;
 
 /// What a checkpoint writes besides the committed generations.
 #[derive(Default)]
@@ -61,11 +62,12 @@ impl Checkpointer {
         let reference = self.upload_manifest(requester, &base, &frozen, extras).await;
         drop(frozen);
 
-        let mut head = Head { generation, manifest: reference, ..self.stored.head.clone() };
-        head.watermark = {
+        let lowest_unpublished = {
             let state = self.disk.state.lock();
-            head.watermark.max(state.layers.find_lowest_unpublished_pack().unwrap_or(state.next_pack))
+            state.layers.find_lowest_unpublished_pack().unwrap_or(state.next_pack)
         };
+        let mut head = self.stored.head.clone();
+        protocol::head::publish_checkpoint(&mut head, generation, reference, lowest_unpublished);
         if let Err(error) = transition(&mut head) {
             self.disk.state.lock().layers.restore_frozen();
             self.disk.request_checkpoint();

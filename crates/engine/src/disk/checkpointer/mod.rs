@@ -13,7 +13,7 @@ use std::time::Duration;
 use futures::future::OptionFuture;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
-use wakedisk_format::{Head, PackPosition};
+use wakedisk_format::Head;
 use wakedisk_store::Class;
 
 use self::checkpoint::CheckpointExtras;
@@ -26,6 +26,7 @@ use crate::bucket::StoredHead;
 use crate::error::{EngineError, Result};
 use crate::packs::manifest::Manifest;
 use crate::packs::rewrite::select_unchanged;
+use crate::protocol;
 
 /// The longest that a due checkpoint waits for compaction to upload its packs.
 const MAX_CHECKPOINT_DELAY: Duration = Duration::from_secs(3);
@@ -159,9 +160,7 @@ impl Checkpointer {
             assert!(state.layers.is_fully_committed(), "the last checkpoint must include every completed write");
         }
         let release = |head: &mut Head| {
-            head.holder = None;
-            head.is_resumable = true;
-            head.watermark = PackPosition { epoch: head.epoch + 1, sequence: 0 };
+            protocol::head::sleep_disk(head);
             Ok(())
         };
         let extras = CheckpointExtras { history: self.disk.take_final_history(), ..CheckpointExtras::default() };

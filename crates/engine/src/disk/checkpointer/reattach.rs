@@ -17,6 +17,8 @@ use crate::disk::state::CloseCause;
 use crate::error::Result;
 use crate::log::Log;
 use crate::packs::manifest::Manifest;
+use crate::protocol;
+use crate::protocol::head::{Attachment, Reattachment};
 
 impl Checkpointer {
     /// Moves the disk from `old_log`, which is sealed, to an active log. Every error closes the disk.
@@ -35,9 +37,9 @@ impl Checkpointer {
         // The old log acknowledges nothing any more, so this checkpoint covers every record in it that counts.
         let move_head = |head: &mut Head| {
             if is_evicted {
-                (head.holder, head.attachment_id) = (None, environment.generate_id());
+                protocol::head::release_evicted(head, environment.generate_id());
             } else {
-                (head.holder, head.epoch) = (Some(log.get_holder()), head.epoch + 1);
+                protocol::head::switch_log(head, log.get_holder());
             }
             Ok(())
         };
@@ -92,16 +94,15 @@ impl Checkpointer {
     async fn reclaim_head(&mut self, mut current: StoredHead) -> Result<Option<Arc<Log>>> {
         let (services, requester) = (&self.services, self.disk.get_requester(Class::Control));
         let mut recovered_log = None;
+        let attachment = Attachment::from(&self.stored.head);
         loop {
-            if (current.head.attachment_id, current.head.wake_nonce)
-                != (self.disk.attachment_id, self.stored.head.wake_nonce)
-            {
-                return Ok(None);
-            }
-            if current.head.is_resumable {
-                // This host's own sleep landed, although the response was lost.
-                self.disk.progress.record_checkpoint(current.head.generation);
-                return Ok(None);
+            match protocol::head::check_reattachment(&current.head, attachment) {
+                Reattachment::Allowed => {}
+                Reattachment::AlreadySlept => {
+                    self.disk.progress.record_checkpoint(current.head.generation);
+                    return Ok(None);
+                }
+                Reattachment::Fenced => return Ok(None),
             }
             if let Some(holder) = current.head.holder.as_ref().filter(|holder| Some(holder.log_id) != recovered_log) {
                 if services
@@ -118,8 +119,8 @@ impl Checkpointer {
                 continue;
             }
             let log = services.logs.wait_for_active().await;
-            let (epoch, holder) = (current.head.epoch + 1, Some(log.get_holder()));
-            let head = Head { epoch, holder, is_resumable: false, ..current.head.clone() };
+            let mut head = current.head.clone();
+            protocol::head::reattach_disk(&mut head, log.get_holder(), attachment);
             match services.heads.swap_head(requester, &current, head).await? {
                 HeadWrite::Written(written) => {
                     self.stored = written;

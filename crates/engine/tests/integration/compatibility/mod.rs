@@ -10,8 +10,8 @@ use sha2::{Digest, Sha256};
 use wakedisk_block::{BlockDevice, MAX_PAYLOAD_SIZE};
 use wakedisk_engine::WakeMode;
 use wakedisk_format::{
-    AccessHistory, CommitHeader, DiskState, Head, LogDescriptor, LogState, Pin, Record, decode_object,
-    decode_pack_entry, deserialize_value, keys,
+    AccessHistory, CommitHeader, DiskState, Head, LogDescriptor, LogState, Marker, Pin, Record, decode_object,
+    decode_pack_entry, decode_page, keys,
 };
 use wakedisk_sim::MemoryStore;
 
@@ -99,7 +99,7 @@ fn list_features(store: &MemoryStore, key: &str) -> Vec<&'static str> {
             let history = head.manifest.history.map(|location| {
                 let pack = store.get_object(&keys::format_pack_key(location.pack)).unwrap();
                 let page = decode_pack_entry(location, &pack[location.offset as usize..]).unwrap();
-                deserialize_value::<AccessHistory>(&page).unwrap()
+                decode_page::<AccessHistory>(&page).unwrap()
             });
             let history_chunks = history.iter().flat_map(|history| &history.entries).map(|entry| entry.chunk);
             vec![
@@ -120,7 +120,7 @@ fn list_features(store: &MemoryStore, key: &str) -> Vec<&'static str> {
             Pin::Fork(_) => vec![("fork pin", true)],
             Pin::Export { .. } => vec![("export pin", true)],
         },
-        "hosts" => vec![("marker", decode_object::<()>(key, &bytes).is_ok())],
+        "hosts" => vec![("marker", decode_object::<Marker>(key, &bytes).is_ok())],
         "logs" if key.ends_with("/descriptor") => {
             let descriptor: LogDescriptor = decode_object(key, &bytes).unwrap();
             vec![

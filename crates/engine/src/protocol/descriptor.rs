@@ -1,0 +1,120 @@
+//! The transitions of a log descriptor. Each returns the next version.
+
+use wakedisk_format::{AttachmentId, FORMAT_VERSION, LogDescriptor, LogState, RecoveryOutcome};
+
+use super::{Violation, check_rule};
+use crate::config::EngineConfig;
+
+/// What a host advertises in each version of its descriptor. It does not affect the protocol.
+#[derive(Debug, Clone, Copy, Default)]
+pub(crate) struct HostStatus {
+    pub awake_disk_count: u64,
+    pub is_draining: bool,
+}
+
+/// Makes `new` the version that follows `old`. Rule `UseUniqueSwapBodies`.
+///
+/// # Panics
+///
+/// If the protocol does not allow that change.
+pub(crate) fn prepare_swap(old: &LogDescriptor, new: &mut LogDescriptor, nonce: u64) {
+    (new.swap_count, new.nonce) = (old.swap_count + 1, nonce);
+    if let Err(violation) = check_transition(old, new) {
+        panic!("illegal descriptor transition ({violation}) from {old:?} to {new:?}");
+    }
+}
+
+/// Rule `WaitForLeaseExpiry`: recoverers learn `lease_duration` from the descriptor, so it is rounded up.
+pub(crate) fn open_log(config: &EngineConfig, nonce: u64, status: HostStatus) -> LogDescriptor {
+    LogDescriptor {
+        nonce,
+        floors: vec![0; config.lane_count],
+        lease_milliseconds: config.lease_duration.as_nanos().div_ceil(1_000_000).try_into().unwrap_or(u64::MAX),
+        host_name: config.host_name.clone(),
+        api_url: config.api_url.clone(),
+        awake_disk_count: status.awake_disk_count,
+        is_draining: status.is_draining,
+        host_version: env!("CARGO_PKG_VERSION").to_owned(),
+        host_format_version: FORMAT_VERSION,
+        ..LogDescriptor::default()
+    }
+}
+
+/// A heartbeat. Rules `RenewLeaseOnlyActive`, `TruncateOnlyActive` and `TruncateOnlyCheckpointed`.
+pub(crate) fn renew_lease(current: &LogDescriptor, floors: Vec<u64>, status: HostStatus) -> LogDescriptor {
+    assert_eq!(current.state, LogState::Active, "only an active log has heartbeats");
+    let HostStatus { awake_disk_count, is_draining } = status;
+    LogDescriptor { floors, awake_disk_count, is_draining, ..current.clone() }
+}
+
+/// Claims the log's recovery, or renews a claim. Only the first claim sets `evicted_attachment`, and it makes the
+/// host's next heartbeat fail. Rules `RenewLeaseOnlyActive` and `CheckEvictionOnReattach`.
+pub(crate) fn claim_recovery(current: &LogDescriptor, evicted_attachment: Option<AttachmentId>) -> LogDescriptor {
+    match current.state {
+        LogState::Active => LogDescriptor { state: LogState::Sealing, evicted_attachment, ..current.clone() },
+        LogState::Sealing => current.clone(),
+        LogState::Recovered(_) => panic!("a recovered log cannot be claimed"),
+    }
+}
+
+/// Releases every disk that still names the log, except the damaged ones. Rules `WaitForLeaseExpiry` (the caller has
+/// waited) and `KeepSeals`.
+pub(crate) fn finish_recovery(current: &LogDescriptor, outcome: RecoveryOutcome) -> LogDescriptor {
+    LogDescriptor { state: LogState::Recovered(outcome), ..current.clone() }
+}
+
+pub(crate) fn check_transition(old: &LogDescriptor, new: &LogDescriptor) -> Result<(), Violation> {
+    check_rule(new.swap_count == old.swap_count + 1, "UseUniqueSwapBodies")?;
+    let mut allowed =
+        LogDescriptor { swap_count: new.swap_count, nonce: new.nonce, state: new.state.clone(), ..old.clone() };
+    match (&old.state, &new.state) {
+        (LogState::Active, LogState::Active) => {
+            check_rule(new.floors.len() == old.floors.len(), "the lane count is constant")?;
+            check_rule(old.floors.iter().zip(&new.floors).all(|(old, new)| old <= new), "floors never fall")?;
+            allowed.floors.clone_from(&new.floors);
+            (allowed.awake_disk_count, allowed.is_draining) = (new.awake_disk_count, new.is_draining);
+        }
+        (LogState::Active, LogState::Sealing) => allowed.evicted_attachment = new.evicted_attachment,
+        (LogState::Sealing, LogState::Sealing | LogState::Recovered(_)) => {}
+        (LogState::Recovered(_), _) => return Err(Violation("KeepRecoveredDescriptor")),
+        (LogState::Sealing, LogState::Active) => return Err(Violation("RenewLeaseOnlyActive")),
+        (LogState::Active, LogState::Recovered(_)) => return Err(Violation("WaitForLeaseExpiry")),
+    }
+    check_rule(new.floors == allowed.floors, "TruncateOnlyActive")?;
+    check_rule(*new == allowed, "the other fields are constant")
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn accepts_only_the_transitions() {
+        let config =
+            EngineConfig { lane_count: 1, lease_duration: Duration::from_micros(1001), ..EngineConfig::default() };
+        let active = open_log(&config, 0, HostStatus::default());
+        assert_eq!(active.lease_milliseconds, 2);
+        let truncated = renew_lease(&active, vec![3], HostStatus { awake_disk_count: 1, is_draining: true });
+        let sealing = claim_recovery(&truncated, Some(1.into()));
+        let recovered = finish_recovery(&sealing, RecoveryOutcome { seals: vec![3], damaged_disks: Vec::new() });
+        let cases = [
+            (&active, truncated.clone(), None),
+            (&truncated, sealing.clone(), None),
+            (&sealing, claim_recovery(&sealing, Some(2.into())), None),
+            (&sealing, recovered.clone(), None),
+            (&truncated, active.clone(), Some("floors never fall")),
+            (&truncated, recovered.clone(), Some("WaitForLeaseExpiry")),
+            (&active, LogDescriptor { lease_milliseconds: 1, ..active.clone() }, Some("the other fields are constant")),
+            (&sealing, truncated.clone(), Some("RenewLeaseOnlyActive")),
+            (&sealing, LogDescriptor { floors: vec![4], ..sealing.clone() }, Some("TruncateOnlyActive")),
+            (&sealing, claim_recovery(&truncated, None), Some("the other fields are constant")),
+            (&recovered, recovered.clone(), Some("KeepRecoveredDescriptor")),
+        ];
+        for (index, (old, new, rule)) in cases.into_iter().enumerate() {
+            let result = check_transition(old, &LogDescriptor { swap_count: old.swap_count + 1, ..new });
+            assert_eq!(result.err(), rule.map(Violation), "index={index}");
+        }
+    }
+}

@@ -1,0 +1,238 @@
+//! The transitions of a head. One swap may combine several, such as a checkpoint and a sleep.
+//!
+//! A head is *released* if it has no holder, or its holder's log is `Recovered`. Only the caller can know the latter.
+
+use wakedisk_format::{
+    AttachmentId, DiskId, DiskState, Head, Holder, LogId, ManifestRef, PackPosition, Parent, Snapshot, SnapshotId,
+    SnapshotName,
+};
+
+use super::head_check::check_transition;
+
+/// The random values that tell one opening of a disk from every other.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Attachment {
+    pub id: AttachmentId,
+    pub wake_nonce: u64,
+}
+
+impl From<&Head> for Attachment {
+    fn from(head: &Head) -> Self {
+        Self { id: head.attachment_id, wake_nonce: head.wake_nonce }
+    }
+}
+
+/// Makes `new` the version that follows `old`. Rule `UseUniqueSwapBodies`.
+///
+/// # Panics
+///
+/// If the protocol does not allow that change.
+pub(crate) fn prepare_swap(old: &Head, new: &mut Head, nonce: u64) {
+    (new.swap_count, new.nonce) = (old.swap_count + 1, nonce);
+    if let Err(violation) = check_transition(old, new) {
+        panic!("illegal head transition ({violation}) from {old:?} to {new:?}");
+    }
+}
+
+/// Rule `RecheckHolder`.
+pub(crate) fn is_held_by(head: &Head, log_id: LogId) -> bool {
+    head.holder.as_ref().is_some_and(|holder| holder.log_id == log_id)
+}
+
+fn replace_attachment(head: &mut Head, attachment: Attachment) {
+    (head.attachment_id, head.wake_nonce) = (attachment.id, attachment.wake_nonce);
+    (head.is_resumable, head.suspended_by) = (false, None);
+}
+
+/// No further pack of the head's epoch will be published.
+fn close_epoch(head: &mut Head) {
+    head.watermark = PackPosition { epoch: head.epoch + 1, sequence: 0 };
+}
+
+fn begin_epoch(head: &mut Head, holder: Holder) {
+    (head.epoch, head.holder) = (head.epoch + 1, Some(holder));
+}
+
+// The first version of a head.
+
+pub(crate) fn create_disk(nonce: u64, id: DiskId, attachment_id: AttachmentId, size: u64, created_at: u64) -> Head {
+    Head { nonce, created_at, attachment_id, ..Head::new(id, size) }
+}
+
+/// The caller pins `snapshot` before it stores the head. Rule `PinEachAttempt`: `empty` has a new disk id.
+pub(crate) fn create_fork(empty: Head, parent: Parent, snapshot: &Snapshot) -> Head {
+    assert_eq!((parent.snapshot_id, empty.size), (snapshot.id, snapshot.size), "the fork is of another snapshot");
+    Head { manifest: snapshot.manifest.clone(), parent: Some(parent), ..empty }
+}
+
+pub(crate) fn begin_import(empty: Head) -> Head {
+    Head { state: DiskState::Importing, ..empty }
+}
+
+/// Rule `UploadBeforeSwap`: the caller has uploaded the packs of `manifest`.
+pub(crate) fn finish_import(head: &mut Head, manifest: ManifestRef) {
+    assert_eq!(head.state, DiskState::Importing, "the import of disk {} has ended", head.id);
+    (head.state, head.manifest) = (DiskState::Live, manifest);
+    close_epoch(head);
+}
+
+// Opening a released head.
+
+/// Rules `CompareAttachmentOnResume` and `ResumeOnlyAfterSleep`.
+pub(crate) fn can_resume(head: &Head, attachment_id: AttachmentId) -> bool {
+    head.is_resumable && head.attachment_id == attachment_id
+}
+
+/// Resumes the head's attachment if `attachment` has its id. Rule `OpenOnlyAfterRecovery`: the head is released.
+pub(crate) fn wake_disk(head: &mut Head, holder: Holder, attachment: Attachment) {
+    replace_attachment(head, attachment);
+    begin_epoch(head, holder);
+}
+
+/// What a former holder may do with a head that another swap has changed.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Reattachment {
+    Allowed,
+    /// The holder's own sleep landed, although the response was lost.
+    AlreadySlept,
+    Fenced,
+}
+
+/// Rules `CompareAttachmentOnReattach`, `CompareWakeNonceOnReattach` and `SkipSleepingDiskOnReattach`.
+pub(crate) fn check_reattachment(head: &Head, attachment: Attachment) -> Reattachment {
+    if Attachment::from(head) != attachment {
+        Reattachment::Fenced
+    } else if head.is_resumable {
+        Reattachment::AlreadySlept
+    } else {
+        Reattachment::Allowed
+    }
+}
+
+/// Rules `OpenOnlyAfterRecovery` (the head is released) and `RebaseOnReattach` (its manifest is kept).
+pub(crate) fn reattach_disk(head: &mut Head, holder: Holder, attachment: Attachment) {
+    assert_eq!(check_reattachment(head, attachment), Reattachment::Allowed, "disk {}", head.id);
+    begin_epoch(head, holder);
+}
+
+// The holder's transitions. Each is combined with a checkpoint.
+
+/// Rules `SwapOnlyOwnHead` and `UploadBeforeSwap`. `lowest_unpublished` is the lowest pack that a later checkpoint
+/// may publish: rules `ProtectUploadingPacks`, `ProtectUnflushedPacks`, `ProtectLoggedPacks` and `ProtectMovedPacks`.
+pub(crate) fn publish_checkpoint(
+    head: &mut Head,
+    generation: u64,
+    manifest: ManifestRef,
+    lowest_unpublished: PackPosition,
+) {
+    assert!(head.holder.is_some(), "disk {} has no holder to checkpoint it", head.id);
+    (head.generation, head.manifest) = (generation, manifest);
+    head.watermark = head.watermark.max(lowest_unpublished);
+}
+
+/// The checkpoint has every completed write. Rule `ResumeOnlyAfterSleep`: nothing else sets `is_resumable`.
+pub(crate) fn sleep_disk(head: &mut Head) {
+    (head.holder, head.is_resumable) = (None, true);
+    close_epoch(head);
+}
+
+/// Moves the disk from its holder's sealed log to a new one. Rules `PublishAllOnLogSwitch` and
+/// `ProtectPacksOnLogSwitch`: the watermark stays that of the checkpoint.
+pub(crate) fn switch_log(head: &mut Head, holder: Holder) {
+    assert!(!is_held_by(head, holder.log_id), "disk {} already uses log {}", head.id, holder.log_id);
+    begin_epoch(head, holder);
+}
+
+/// Replaces [`switch_log`] for the attachment that the log was sealed to end. Rules `ReleaseEvictedOnLogSwitch` and
+/// `ReplaceEvictedOnLogSwitch`.
+pub(crate) fn release_evicted(head: &mut Head, replacement_id: AttachmentId) {
+    (head.holder, head.attachment_id) = (None, replacement_id);
+}
+
+// A recoverer's transition.
+
+/// Publishes the records of the sealed log `log_id` up to `generation`. `replacement_id` is given if the log was sealed
+/// to end this attachment. Rules `RecheckHolder`, `KeepWatermarkInRecovery` and `ReplaceForcedAttachment`.
+pub(crate) fn recover_disk(
+    head: &mut Head,
+    log_id: LogId,
+    generation: u64,
+    manifest: ManifestRef,
+    replacement_id: Option<AttachmentId>,
+) {
+    assert!(is_held_by(head, log_id), "disk {} is not held by log {log_id}", head.id);
+    (head.holder, head.generation, head.manifest) = (None, generation, manifest);
+    head.attachment_id = replacement_id.unwrap_or(head.attachment_id);
+}
+
+// Transitions of a released head. Each is combined with `clear_recovered_holder`.
+
+/// Rule `KeepRecoveredDescriptor`: a `Recovered` log never holds a disk again.
+pub(crate) fn clear_recovered_holder(head: &mut Head) {
+    head.holder = None;
+}
+
+/// Rules `CompareAttachmentOnReattach` and `CompareAttachmentOnResume` then refuse the attachment.
+pub(crate) fn end_attachment(head: &mut Head) {
+    replace_attachment(head, Attachment { id: 0.into(), wake_nonce: head.wake_nonce });
+}
+
+/// A guest that knows the previous size must not continue, as in rule `ReplaceAttachmentOnRestore`.
+pub(crate) fn grow_sleeping_disk(head: &mut Head, size: u64, replacement: Attachment) {
+    if size != head.size {
+        grow_disk(head, size);
+        replace_attachment(head, replacement);
+    }
+}
+
+/// Leaves `replacement.wake_nonce` in `restore_nonce`. Rules `RestoreOnlyUnmarked` and `ReplaceAttachmentOnRestore`.
+pub(crate) fn restore_snapshot(head: &mut Head, id: SnapshotId, replacement: Attachment) {
+    let snapshot = head.find_snapshot(id).filter(|snapshot| snapshot.name.is_some());
+    let Snapshot { size, manifest, .. } = snapshot.expect("only a named snapshot is restored").clone();
+    (head.size, head.manifest, head.restore_nonce) = (size, manifest, replacement.wake_nonce);
+    head.generation += 1;
+    replace_attachment(head, replacement);
+}
+
+/// Returns the position of a pack that [`publish_maintenance`] may publish over `head`. It is above the watermark, and
+/// no holder uses it. Rules `NumberMaintenanceInNextEpoch` and `RandomizeMaintenanceSequence`.
+pub(crate) fn get_maintenance_position(head: &Head, random: u64) -> PackPosition {
+    PackPosition { epoch: head.epoch + 1, sequence: PackPosition::FIRST_RECOVERY_SEQUENCE | random }
+}
+
+/// A wake, a checkpoint of the same content and a sleep in one swap. Rules `IncrementEpochForMaintenance` and
+/// `ReplaceWakeNonceInMaintenance`.
+pub(crate) fn publish_maintenance(head: &mut Head, manifest: ManifestRef, wake_nonce: u64) {
+    (head.epoch, head.manifest, head.wake_nonce) = (head.epoch + 1, manifest, wake_nonce);
+    close_epoch(head);
+}
+
+/// Also cancels an import. Rule `RetainTombstoneSnapshots`: the snapshots are only marked.
+pub(crate) fn delete_disk(head: &mut Head) {
+    (head.state, head.manifest, head.watermark) = (DiskState::Deleted, ManifestRef::default(), PackPosition::MAX);
+    replace_attachment(head, Attachment { id: 0.into(), wake_nonce: 0 });
+    head.snapshots.iter_mut().for_each(|snapshot| snapshot.name = None);
+}
+
+// Transitions of both held and released heads.
+
+pub(crate) fn grow_disk(head: &mut Head, size: u64) {
+    assert!(size >= head.size, "disk {} cannot shrink from {} to {size} bytes", head.id, head.size);
+    head.size = size;
+}
+
+/// Rule `RetainSnapshots`: from this swap on, the manifest is a root.
+pub(crate) fn add_snapshot(head: &mut Head, id: SnapshotId, name: Option<SnapshotName>, created_at: u64) {
+    let (size, generation, manifest) = (head.size, head.generation, head.manifest.clone());
+    head.snapshots.push(Snapshot { id, name, created_at, size, generation, manifest });
+}
+
+/// Rule `RetainPinnedSnapshots`: a deleted snapshot stays in the head.
+pub(crate) fn mark_snapshot(head: &mut Head, id: SnapshotId) {
+    head.snapshots.iter_mut().filter(|snapshot| snapshot.id == id).for_each(|snapshot| snapshot.name = None);
+}
+
+/// Rule `ReadHeadBeforePins`: the caller saw each of `ids` marked, and then found no pin of it.
+pub(crate) fn drop_snapshots(head: &mut Head, ids: &[SnapshotId]) {
+    head.snapshots.retain(|snapshot| !ids.contains(&snapshot.id));
+}

@@ -1,0 +1,164 @@
+//! What holds for every single version of an object. It is checked in production, on writing and on reading.
+
+use std::collections::BTreeSet;
+
+use wakedisk_block::SECTOR_SIZE;
+
+use crate::{
+    AccessHistory, BLOCK_SIZE, CHUNK_SIZE, CHUNKS_PER_LEAF, ChangeSet, CommitHeader, DiskState, FormatError, Head,
+    Leaf, LocationTable, LogDescriptor, LogState, MAX_DISK_SIZE, ManifestRef, Marker, PackPosition, PackUsage, Pin,
+    Record, Root,
+};
+
+const MAX_BLOCK_COUNT: u64 = MAX_DISK_SIZE / BLOCK_SIZE as u64;
+const MAX_CHUNK_COUNT: u64 = MAX_DISK_SIZE / CHUNK_SIZE;
+
+macro_rules! ensure {
+    ($condition:expr, $($message:tt)+) => {
+        let is_satisfied: bool = $condition;
+        if !is_satisfied {
+            return Err(FormatError::Malformed(format!($($message)+)));
+        }
+    };
+}
+
+pub trait Invariants: Sized {
+    fn check_invariants(&self) -> Result<(), FormatError> {
+        Ok(())
+    }
+
+    fn into_checked(self) -> Result<Self, FormatError> {
+        self.check_invariants().map(|()| self)
+    }
+
+    /// Keeps a bug from storing an object that no reader would accept.
+    fn assert_invariants(&self) {
+        if let Err(error) = self.check_invariants() {
+            panic!("refusing to encode {}: {error}", std::any::type_name::<Self>());
+        }
+    }
+}
+
+impl Invariants for AccessHistory {}
+impl Invariants for CommitHeader {}
+impl Invariants for Marker {}
+impl Invariants for PackUsage {}
+impl Invariants for Pin {}
+
+fn check_disk_size(size: u64) -> Result<(), FormatError> {
+    ensure!(
+        (1..=MAX_DISK_SIZE).contains(&size) && size.is_multiple_of(SECTOR_SIZE),
+        "size {size} is not a positive multiple of {SECTOR_SIZE} up to {MAX_DISK_SIZE}"
+    );
+    Ok(())
+}
+
+impl Invariants for ManifestRef {
+    fn check_invariants(&self) -> Result<(), FormatError> {
+        ensure!(self.root.is_none() || self.usage.is_some(), "a manifest has a root page and no usage page");
+        Ok(())
+    }
+}
+
+impl Invariants for Head {
+    fn check_invariants(&self) -> Result<(), FormatError> {
+        let Self { state, holder, watermark, snapshots, .. } = self;
+        if self.is_final_tombstone() {
+            ensure!(snapshots.is_empty() && self.parent.is_none(), "a final tombstone has snapshots or a parent");
+        } else {
+            check_disk_size(self.size)?;
+        }
+        if *state == DiskState::Deleted {
+            ensure!(*watermark == PackPosition::MAX, "a tombstone has the watermark {watermark:?}");
+            ensure!(self.manifest == ManifestRef::default(), "a tombstone has a manifest");
+            ensure!(snapshots.iter().all(|snapshot| snapshot.name.is_none()), "a tombstone has a named snapshot");
+        }
+        ensure!(holder.is_none() || *state == DiskState::Live, "a head in state {state:?} has a holder");
+        ensure!(holder.is_none() || !self.is_resumable, "a head has both holder and is_resumable set");
+        ensure!(
+            self.suspended_by.is_none() || self.is_resumable && *state == DiskState::Live,
+            "suspended_by is set in state {state:?} with is_resumable={}",
+            self.is_resumable
+        );
+        let (mut ids, mut names) = (BTreeSet::new(), BTreeSet::new());
+        for snapshot in snapshots {
+            let is_unique = ids.insert(snapshot.id) && snapshot.name.as_ref().is_none_or(|name| names.insert(name));
+            ensure!(is_unique, "snapshot {} repeats an id or a name", snapshot.id);
+            check_disk_size(snapshot.size)?;
+            snapshot.manifest.check_invariants()?;
+        }
+        self.manifest.check_invariants()
+    }
+}
+
+impl Invariants for LogDescriptor {
+    fn check_invariants(&self) -> Result<(), FormatError> {
+        let floors = &self.floors;
+        ensure!(!floors.is_empty(), "a log has no lanes");
+        ensure!(
+            self.state != LogState::Active || self.evicted_attachment.is_none(),
+            "an active log has evicted_attachment set"
+        );
+        if let LogState::Recovered(outcome) = &self.state {
+            let seals = &outcome.seals;
+            ensure!(
+                seals.len() == floors.len() && seals.iter().zip(floors).all(|(seal, floor)| seal >= floor),
+                "seals {seals:?} are not at or above the floors {floors:?}"
+            );
+        }
+        Ok(())
+    }
+}
+
+/// A table is sorted by construction, so its last index is its highest.
+fn check_indices<T: Copy>(table: &LocationTable<T>, limit: u64) -> Result<(), FormatError> {
+    let last_index = table.entries().last().map_or(0, |entry| entry.index);
+    ensure!(u64::from(last_index) < limit, "table index {last_index} is not below {limit}");
+    Ok(())
+}
+
+impl Invariants for Root {
+    fn check_invariants(&self) -> Result<(), FormatError> {
+        check_indices(self, MAX_CHUNK_COUNT / u64::from(CHUNKS_PER_LEAF))
+    }
+}
+
+impl Invariants for Leaf {
+    fn check_invariants(&self) -> Result<(), FormatError> {
+        for fragments in self.entries().chunk_by(|left, right| left.index == right.index) {
+            let mut live_blocks = 0;
+            for fragment in fragments {
+                let (chunk, masks) = (fragment.index, fragment.detail);
+                ensure!(
+                    masks.live & !masks.stored == 0,
+                    "chunk {chunk} has live blocks that are not stored: {masks:?}"
+                );
+                ensure!(masks.live & live_blocks == 0, "chunk {chunk} has a block that is live in two fragments");
+                live_blocks |= masks.live;
+            }
+        }
+        check_indices(self, MAX_CHUNK_COUNT)
+    }
+}
+
+impl Invariants for ChangeSet {
+    fn check_invariants(&self) -> Result<(), FormatError> {
+        for range in &self.zeroed {
+            ensure!(
+                range.start <= range.end && range.end <= MAX_BLOCK_COUNT,
+                "zeroed range {range:?} is reversed or ends beyond block {MAX_BLOCK_COUNT}"
+            );
+        }
+        self.fragments.check_invariants()
+    }
+}
+
+impl Invariants for Record {
+    fn check_invariants(&self) -> Result<(), FormatError> {
+        for (index, data) in &self.blocks {
+            ensure!(*index < MAX_BLOCK_COUNT, "block index {index} is not below {MAX_BLOCK_COUNT}");
+            ensure!(data.len() == BLOCK_SIZE, "block {index} has {} bytes", data.len());
+        }
+        self.changes.check_invariants()
+    }
+}

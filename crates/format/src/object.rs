@@ -1,0 +1,63 @@
+//! Objects that have a key of their own. The version of the section is the version of the object.
+
+use bytes::Bytes;
+use prost::Message;
+
+use crate::schema::{self, Wire, parse_message};
+use crate::section::{append_section, decode_section};
+use crate::{Codec, CommitHeader, FormatError, Head, Invariants, LogDescriptor, Pin, format1};
+
+/// An object whose key is all its information.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Marker;
+
+pub trait StoredObject: Invariants + Wire<Self::Message> {
+    /// The version that this release writes, and the highest that it reads.
+    const VERSION: u8;
+    type Message: Message + Default;
+
+    fn parse_format_1(payload: &[u8]) -> Result<Self, FormatError>;
+}
+
+macro_rules! define_object {
+    ($name:ty, version = $version:literal, $message:ty, $parse_format_1:path) => {
+        impl StoredObject for $name {
+            const VERSION: u8 = $version;
+            type Message = $message;
+
+            fn parse_format_1(payload: &[u8]) -> Result<Self, FormatError> {
+                $parse_format_1(payload)
+            }
+        }
+    };
+}
+
+define_object!(Head, version = 2, schema::HeadMessage, format1::parse_head);
+define_object!(Pin, version = 2, schema::PinMessage, format1::parse_pin);
+define_object!(LogDescriptor, version = 2, schema::DescriptorMessage, format1::parse_descriptor);
+define_object!(CommitHeader, version = 2, schema::CommitHeaderMessage, format1::parse_commit_header);
+define_object!(Marker, version = 2, schema::EmptyMessage, format1::parse_marker);
+
+/// # Panics
+///
+/// If `value` violates its [`Invariants`].
+pub fn encode_object<T: StoredObject>(key: &str, value: &T) -> Bytes {
+    value.assert_invariants();
+    let mut output = Vec::new();
+    append_section(&mut output, key.as_bytes(), T::VERSION, Codec::Lz4, &value.to_wire().encode_to_vec());
+    output.into()
+}
+
+pub fn decode_object<T: StoredObject>(key: &str, bytes: &[u8]) -> Result<T, FormatError> {
+    Ok(decode_leading_object(key, bytes)?.0)
+}
+
+/// Returns the object at the start of `bytes`, and its encoded length.
+pub(crate) fn decode_leading_object<T: StoredObject>(key: &str, bytes: &[u8]) -> Result<(T, usize), FormatError> {
+    let section = decode_section(key.as_bytes(), T::VERSION, bytes)?;
+    let value = match section.version {
+        format1::VERSION => T::parse_format_1(&section.payload)?,
+        _ => parse_message::<T::Message, T>(&section.payload)?,
+    };
+    Ok((value.into_checked()?, section.encoded_length))
+}

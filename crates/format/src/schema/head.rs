@@ -1,0 +1,103 @@
+//! The messages of heads and pins.
+
+use super::{DiskKeyMessage, LocationMessage, PackPositionMessage, Wire, convert_field, require_field};
+use crate::{DiskState, FormatError, Head, Holder, ManifestRef, Parent, Pin, Snapshot};
+
+define_message!(Head => HeadMessage {
+    #[prost(uint64, tag = "1")] swap_count: u64,
+    #[prost(fixed64, tag = "2")] nonce: u64,
+    #[prost(bytes = "vec", tag = "3")] id: Vec<u8>,
+    #[prost(uint32, tag = "4")] state: u32,
+    #[prost(uint64, tag = "5")] created_at: u64,
+    #[prost(uint64, tag = "6")] size: u64,
+    #[prost(uint64, tag = "7")] epoch: u64,
+    #[prost(message, optional, tag = "8")] holder: Option<HolderMessage>,
+    #[prost(bytes = "vec", tag = "9")] attachment_id: Vec<u8>,
+    #[prost(bool, tag = "10")] is_resumable: bool,
+    #[prost(fixed64, tag = "11")] wake_nonce: u64,
+    #[prost(uint64, tag = "12")] generation: u64,
+    #[prost(message, optional, tag = "13")] manifest: Option<ManifestMessage>,
+    #[prost(message, optional, tag = "14")] watermark: Option<PackPositionMessage>,
+    #[prost(message, repeated, tag = "15")] snapshots: Vec<SnapshotMessage>,
+    #[prost(message, optional, tag = "16")] parent: Option<ParentMessage>,
+    #[prost(fixed64, tag = "17")] restore_nonce: u64,
+    #[prost(message, optional, tag = "18")] suspended_by: Option<HolderMessage>,
+});
+
+define_message!(Holder => HolderMessage {
+    #[prost(bytes = "vec", tag = "1")] log_id: Vec<u8>,
+    #[prost(string, tag = "2")] host_name: String,
+    #[prost(string, tag = "3")] api_url: String,
+});
+
+define_message!(ManifestRef => ManifestMessage {
+    #[prost(message, optional, tag = "1")] root: Option<LocationMessage>,
+    #[prost(message, optional, tag = "2")] usage: Option<LocationMessage>,
+    #[prost(message, repeated, tag = "3")] deltas: Vec<LocationMessage>,
+    #[prost(message, optional, tag = "4")] history: Option<LocationMessage>,
+});
+
+define_message!(Snapshot => SnapshotMessage {
+    #[prost(bytes = "vec", tag = "1")] id: Vec<u8>,
+    #[prost(string, optional, tag = "2")] name: Option<String>,
+    #[prost(uint64, tag = "3")] created_at: u64,
+    #[prost(uint64, tag = "4")] size: u64,
+    #[prost(uint64, tag = "5")] generation: u64,
+    #[prost(message, optional, tag = "6")] manifest: Option<ManifestMessage>,
+});
+
+define_message!(Parent => ParentMessage {
+    #[prost(message, optional, tag = "1")] key: Option<DiskKeyMessage>,
+    #[prost(bytes = "vec", tag = "2")] disk_id: Vec<u8>,
+    #[prost(bytes = "vec", tag = "3")] snapshot_id: Vec<u8>,
+});
+
+impl Wire<u32> for DiskState {
+    fn to_wire(&self) -> u32 {
+        match self {
+            Self::Live => 1,
+            Self::Deleted => 2,
+            Self::Importing => 3,
+        }
+    }
+
+    fn from_wire(wire: u32) -> Result<Self, FormatError> {
+        match wire {
+            1 => Ok(Self::Live),
+            2 => Ok(Self::Deleted),
+            3 => Ok(Self::Importing),
+            _ => Err(FormatError::from_cause(format!("unknown value {wire}"))),
+        }
+    }
+}
+
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct PinMessage {
+    #[prost(oneof = "PinOwner", tags = "1, 2")]
+    owner: Option<PinOwner>,
+}
+
+#[derive(Clone, PartialEq, prost::Oneof)]
+enum PinOwner {
+    #[prost(message, tag = "1")]
+    Fork(DiskKeyMessage),
+    #[prost(fixed64, tag = "2")]
+    ExportNonce(u64),
+}
+
+impl Wire<PinMessage> for Pin {
+    fn to_wire(&self) -> PinMessage {
+        let owner = match self {
+            Self::Fork(key) => PinOwner::Fork(key.to_wire()),
+            Self::Export { nonce } => PinOwner::ExportNonce(*nonce),
+        };
+        PinMessage { owner: Some(owner) }
+    }
+
+    fn from_wire(message: PinMessage) -> Result<Self, FormatError> {
+        Ok(match require_field(message.owner)? {
+            PinOwner::Fork(key) => Self::Fork(convert_field("fork", key)?),
+            PinOwner::ExportNonce(nonce) => Self::Export { nonce },
+        })
+    }
+}

@@ -1,0 +1,128 @@
+//! The messages of descriptors, commit objects and records.
+
+use super::{ChangeSetMessage, DiskKeyMessage, EmptyMessage, Wire, convert_field, require_field};
+use crate::{CommitEntry, CommitHeader, DiskKey, FormatError, LogDescriptor, LogState, RecordId, RecoveryOutcome};
+
+define_message!(LogDescriptor => DescriptorMessage {
+    #[prost(uint64, tag = "1")] swap_count: u64,
+    #[prost(fixed64, tag = "2")] nonce: u64,
+    #[prost(oneof = "StateVariant", tags = "3, 4, 5")] state: Option<StateVariant>,
+    #[prost(uint64, repeated, tag = "6")] floors: Vec<u64>,
+    #[prost(uint64, tag = "7")] lease_milliseconds: u64,
+    #[prost(bytes = "vec", optional, tag = "8")] evicted_attachment: Option<IdBytes>,
+    #[prost(string, tag = "9")] host_name: String,
+    #[prost(string, tag = "10")] api_url: String,
+    #[prost(uint64, tag = "11")] awake_disk_count: u64,
+    #[prost(bool, tag = "12")] is_draining: bool,
+    #[prost(string, tag = "13")] host_version: String,
+    #[prost(uint32, tag = "14")] host_format_version: u32,
+});
+
+type IdBytes = Vec<u8>;
+
+define_message!(RecoveryOutcome => OutcomeMessage {
+    #[prost(uint64, repeated, tag = "1")] seals: Vec<u64>,
+    #[prost(message, repeated, tag = "2")] damaged_disks: Vec<DiskKeyMessage>,
+});
+
+#[derive(Clone, PartialEq, prost::Oneof)]
+enum StateVariant {
+    #[prost(message, tag = "3")]
+    Active(EmptyMessage),
+    #[prost(message, tag = "4")]
+    Sealing(EmptyMessage),
+    #[prost(message, tag = "5")]
+    Recovered(OutcomeMessage),
+}
+
+impl Wire<Option<StateVariant>> for LogState {
+    fn to_wire(&self) -> Option<StateVariant> {
+        Some(match self {
+            Self::Active => StateVariant::Active(EmptyMessage {}),
+            Self::Sealing => StateVariant::Sealing(EmptyMessage {}),
+            Self::Recovered(outcome) => StateVariant::Recovered(outcome.to_wire()),
+        })
+    }
+
+    fn from_wire(wire: Option<StateVariant>) -> Result<Self, FormatError> {
+        Ok(match require_field(wire)? {
+            StateVariant::Active(_) => Self::Active,
+            StateVariant::Sealing(_) => Self::Sealing,
+            StateVariant::Recovered(outcome) => Self::Recovered(convert_field("recovered", outcome)?),
+        })
+    }
+}
+
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct CommitHeaderMessage {
+    #[prost(message, repeated, tag = "1")]
+    entries: Vec<CommitEntryMessage>,
+    #[prost(bool, tag = "2")]
+    is_seal: bool,
+}
+
+impl Wire<CommitHeaderMessage> for CommitHeader {
+    fn to_wire(&self) -> CommitHeaderMessage {
+        match self {
+            Self::Records(entries) => CommitHeaderMessage { entries: entries.to_wire(), is_seal: false },
+            Self::Seal => CommitHeaderMessage { entries: Vec::new(), is_seal: true },
+        }
+    }
+
+    fn from_wire(message: CommitHeaderMessage) -> Result<Self, FormatError> {
+        match (message.is_seal, message.entries.len()) {
+            (false, _) => Ok(Self::Records(convert_field("entries", message.entries)?)),
+            (true, 0) => Ok(Self::Seal),
+            (true, entry_count) => Err(FormatError::from_cause(format!("a seal has {entry_count} entries"))),
+        }
+    }
+}
+
+/// Flat, because every copy of every record has one.
+#[derive(Clone, PartialEq, prost::Message)]
+struct CommitEntryMessage {
+    #[prost(string, tag = "1")]
+    disk_name: String,
+    #[prost(uint32, tag = "2")]
+    incarnation: u32,
+    #[prost(bytes = "vec", tag = "3")]
+    disk_id: Vec<u8>,
+    #[prost(uint64, tag = "4")]
+    epoch: u64,
+    #[prost(uint64, tag = "5")]
+    generation: u64,
+    #[prost(uint32, tag = "6")]
+    length: u32,
+    #[prost(bool, tag = "7")]
+    is_copy: bool,
+}
+
+impl Wire<CommitEntryMessage> for CommitEntry {
+    fn to_wire(&self) -> CommitEntryMessage {
+        CommitEntryMessage {
+            disk_name: self.disk_key.name.to_wire(),
+            incarnation: self.disk_key.incarnation,
+            disk_id: self.id.disk_id.to_wire(),
+            epoch: self.id.epoch,
+            generation: self.id.generation,
+            length: self.length,
+            is_copy: self.is_copy,
+        }
+    }
+
+    fn from_wire(message: CommitEntryMessage) -> Result<Self, FormatError> {
+        let CommitEntryMessage { disk_name, incarnation, disk_id, epoch, generation, length, is_copy } = message;
+        let disk_key = DiskKey { name: convert_field("disk_name", disk_name)?, incarnation };
+        let id = RecordId { disk_id: convert_field("disk_id", disk_id)?, epoch, generation };
+        Ok(Self { disk_key, id, length, is_copy })
+    }
+}
+
+/// The data of the blocks follows the message, so that decoding does not copy it.
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct RecordMessage {
+    #[prost(message, optional, tag = "1")]
+    pub changes: Option<ChangeSetMessage>,
+    #[prost(uint64, repeated, tag = "2")]
+    pub block_indices: Vec<u64>,
+}

@@ -1,0 +1,184 @@
+//! The encodings against `docs/formats.md`. The engine's `compatibility` tests read a whole bucket of format 1.
+
+use std::fmt::Debug;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use crc_fast::CrcAlgorithm;
+use wakedisk_format::*;
+
+const KEY: &str = "key";
+
+fn encode_section(context: &[u8], version: u8, payload: &[u8]) -> Vec<u8> {
+    let length = u32::try_from(payload.len()).unwrap().to_le_bytes();
+    let covered = [&[version, 0], &length[..], &length, payload].concat();
+    let checksum = crc_fast::checksum(CrcAlgorithm::Crc64Nvme, &[context, &covered].concat());
+    [covered, checksum.to_le_bytes().to_vec()].concat()
+}
+
+/// Returns the payload of an uncompressed section.
+fn get_payload(section: &[u8]) -> &[u8] {
+    assert_eq!(section[..2], [2, 0]);
+    &section[10..section.len() - 8]
+}
+
+fn create_location(seed: u32) -> Location {
+    let position = PackPosition { epoch: seed.into(), sequence: u64::MAX - u64::from(seed) };
+    Location { pack: PackId { disk_id: 9.into(), position }, offset: u32::MAX - seed, length: seed + 1 }
+}
+
+fn create_disk_key() -> DiskKey {
+    DiskKey { name: "disk".parse().unwrap(), incarnation: 3 }
+}
+
+fn create_change_set() -> ChangeSet {
+    let rows = [(0, 0xffff, 0x00ff), (0, 0x0300, 0x0100), (70_000, 0x8000, 0x8000)];
+    let fragments = rows.map(|(chunk, stored, live)| (chunk, create_location(live.into()), Masks { stored, live }));
+    ChangeSet { zeroed: vec![0..1, 5..1 << 30], fragments: fragments.into_iter().collect() }
+}
+
+fn assert_object_round_trip<T: StoredObject + PartialEq + Debug>(value: T) {
+    let encoded = encode_object(KEY, &value);
+    assert_eq!(encoded[0], 2);
+    assert_eq!(decode_object(KEY, &encoded), Ok(value));
+    let newer = decode_object::<T>(KEY, &encode_section(KEY.as_bytes(), 3, b"any payload"));
+    assert_eq!(newer, Err(FormatError::UnsupportedVersion { version: 3, max_version: 2 }));
+}
+
+fn assert_page_round_trip<T: StoredPage + PartialEq + Debug>(page: T) {
+    let mut builder = PackBuilder::new(create_location(0).pack, Codec::Zstd, 0);
+    let location = builder.append_page(&page);
+    let mut payload = decode_pack_entry(location, &builder.into_bytes()).unwrap().to_vec();
+    assert_eq!(decode_page(&payload), Ok(page));
+    payload[2] += 1;
+    assert!(matches!(decode_page::<T>(&payload), Err(FormatError::Malformed(_))));
+    payload[3] = 3;
+    assert_eq!(decode_page::<T>(&payload), Err(FormatError::UnsupportedVersion { version: 3, max_version: 2 }));
+}
+
+#[test]
+fn heads_and_pins_round_trip_and_refuse_newer_versions() {
+    let [root, usage, history] = [1, 2, 3].map(create_location).map(Some);
+    let manifest = ManifestRef { root, usage, deltas: vec![create_location(4), create_location(0)], history };
+    let create_snapshot = |id: u128, name| Snapshot {
+        id: id.into(),
+        name,
+        created_at: 7,
+        size: 512,
+        generation: 8,
+        manifest: manifest.clone(),
+    };
+    let holder = Some(Holder { log_id: 4.into(), host_name: "hôte".to_owned(), api_url: "url".to_owned() });
+    let head = Head {
+        swap_count: 1,
+        nonce: u64::MAX,
+        created_at: 2,
+        epoch: 3,
+        attachment_id: u128::MAX.into(),
+        wake_nonce: 5,
+        generation: 9,
+        watermark: PackPosition { epoch: 3, sequence: 6 },
+        snapshots: vec![create_snapshot(1, None), create_snapshot(2, "name".parse().ok())],
+        manifest: manifest.clone(),
+        parent: Some(Parent { key: create_disk_key(), disk_id: 10.into(), snapshot_id: 11.into() }),
+        restore_nonce: 12,
+        ..Head::new(1.into(), MAX_DISK_SIZE)
+    };
+    assert_object_round_trip(Head { holder: holder.clone(), ..head.clone() });
+    assert_object_round_trip(Head { suspended_by: holder, is_resumable: true, ..head });
+    assert_object_round_trip(Head { state: DiskState::Importing, ..Head::new(0.into(), 512) });
+    assert_object_round_trip(Head::new_final_tombstone(1.into()));
+    assert_object_round_trip(Pin::Fork(create_disk_key()));
+    assert_object_round_trip(Pin::Export { nonce: 0 });
+    assert!(Head::new(0.into(), 512).encode(KEY).len() as u64 > FORMAT_1_FINAL_TOMBSTONE_SIZE);
+}
+
+#[test]
+fn log_objects_round_trip_and_refuse_newer_versions() {
+    let outcome = RecoveryOutcome { seals: vec![0, 5], damaged_disks: vec![create_disk_key()] };
+    for state in [LogState::Active, LogState::Sealing, LogState::Recovered(outcome)] {
+        assert_object_round_trip(LogDescriptor {
+            evicted_attachment: (state != LogState::Active).then_some(0.into()),
+            state,
+            floors: vec![0, 4],
+            lease_milliseconds: 2500,
+            host_version: "1.2.3".to_owned(),
+            host_format_version: 2,
+            ..LogDescriptor::default()
+        });
+    }
+    let id = RecordId { disk_id: 1.into(), epoch: 2, generation: 4 };
+    assert_object_round_trip(CommitHeader::Records(vec![CommitEntry {
+        disk_key: create_disk_key(),
+        id,
+        length: 5,
+        is_copy: true,
+    }]));
+    assert_object_round_trip(CommitHeader::Records(Vec::new()));
+    assert_object_round_trip(CommitHeader::Seal);
+    assert_object_round_trip(Marker);
+}
+
+#[test]
+fn pages_round_trip_and_refuse_newer_versions() {
+    assert_page_round_trip(Root::default());
+    assert_page_round_trip(Root::from_iter([(0, create_location(1), ()), (65_535, create_location(2), ())]));
+    assert_page_round_trip(create_change_set().fragments);
+    assert_page_round_trip(create_change_set());
+    assert_page_round_trip(PackUsage::from([(create_location(1).pack, 7), (create_location(2).pack, 1 << 32)]));
+    assert_page_round_trip(AccessHistory { entries: vec![HistoryEntry { chunk: 70_000, heat: 255 }] });
+}
+
+#[test]
+fn record_has_the_documented_layout() {
+    let id = RecordId { disk_id: 1.into(), epoch: 2, generation: 300 };
+    let context = [&1u128.to_be_bytes()[..], &[2, 0xac, 0x02]].concat();
+    let mut record = Record { changes: ChangeSet::default(), blocks: vec![(5, vec![7; BLOCK_SIZE].into())] };
+    let payload = [&[3, 0x12, 1, 5][..], &[7; BLOCK_SIZE]].concat();
+    assert_eq!(record.encode(id, Codec::None), encode_section(&context, 2, &payload));
+    let newer = Record::decode(id, &encode_section(&context, 3, &payload));
+    assert_eq!(newer, Err(FormatError::UnsupportedVersion { version: 3, max_version: 2 }));
+    record.changes = create_change_set();
+    assert_eq!(Record::decode(id, &record.encode(id, Codec::Zstd)), Ok(record));
+}
+
+#[test]
+fn skips_unknown_fields() {
+    let head = Head::new(1.into(), 512);
+    // Tag 1000 with the varint 1.
+    let payload = [get_payload(&head.encode(KEY)), &[0xc0, 0x3e, 1]].concat();
+    assert_eq!(Head::decode(KEY, &encode_section(KEY.as_bytes(), 2, &payload)), Ok(head));
+}
+
+#[test]
+fn checks_invariants_on_reading() {
+    let head = Head::new(1.into(), 512).encode(KEY);
+    // The last value of a repeated tag counts: `size` is tag 6, and `state` is tag 4.
+    for (field, expected) in
+        [([0x30, 1], "size 1 is not"), ([0x20, 2], "a tombstone has"), ([0x20, 9], "state: unknown")]
+    {
+        let section = encode_section(KEY.as_bytes(), 2, &[get_payload(&head), &field].concat());
+        let message = Head::decode(KEY, &section).unwrap_err().to_string();
+        assert!(message.contains(expected), "{message}");
+    }
+    let mut leaf = encode_page(&create_change_set().fragments);
+    *leaf.last_mut().unwrap() = 0xff;
+    assert!(decode_page::<Leaf>(&leaf).unwrap_err().to_string().contains("live blocks that are not stored"));
+}
+
+#[test]
+fn checks_invariants_on_writing() {
+    let outcome = RecoveryOutcome { seals: vec![1], damaged_disks: Vec::new() };
+    let descriptor = LogDescriptor { state: LogState::Recovered(outcome), floors: vec![2], ..LogDescriptor::default() };
+    let overlapping = Leaf::from_iter([(0, create_location(0), Masks { stored: 1, live: 1 }); 2]);
+    let record = Record { changes: ChangeSet::default(), blocks: vec![(0, "short".into())] };
+    let cases: [(&dyn Fn(), &str); 4] = [
+        (&|| drop(Head::new(1.into(), 0).encode(KEY)), "size 0 is not"),
+        (&|| drop(encode_object(KEY, &descriptor)), "not at or above the floors"),
+        (&|| drop(encode_page(&overlapping)), "live in two fragments"),
+        (&|| drop(record.encode(RecordId { disk_id: 1.into(), epoch: 1, generation: 1 }, Codec::None)), "has 5 bytes"),
+    ];
+    for (encode, expected) in cases {
+        let message = catch_unwind(AssertUnwindSafe(encode)).unwrap_err().downcast::<String>().unwrap();
+        assert!(message.contains(expected), "{message}");
+    }
+}
