@@ -1,0 +1,26 @@
+//! Fuzz targets for the parsers of guest, client and stored input. See `docs/testing.md`.
+
+mod import;
+mod keys;
+mod nbd;
+mod strict_device;
+mod virtio;
+
+use std::collections::BTreeSet;
+
+/// The kinds of requests or values that the code under test accepted. The replay test checks them, and so notices when
+/// a change of a format has left the corpus with only rejected inputs.
+pub type AcceptedKinds = BTreeSet<String>;
+
+/// Runs one input, and panics if that exposes a bug.
+pub type Target = fn(&[u8]) -> AcceptedKinds;
+
+pub fn find_target(name: &str) -> Option<Target> {
+    Some(match name {
+        "import" => import::check_upload,
+        "keys" => keys::check_key,
+        "nbd" => nbd::check_session,
+        "virtio" => virtio::check_queue,
+        _ => return None,
+    })
+}
