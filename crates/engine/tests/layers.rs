@@ -185,3 +185,8 @@ fn detects_upward_references_and_cycles_in_sample_modules() {
     assert_eq!(find_layer_violations(&references), ["util -> log::Log", "util -> Engine::start"]);
     assert_eq!(find_cycles(&references), ["log::committer -> log::queue", "log::queue -> log::committer"]);
 }
+
+#[test]
+fn modules_form_no_cycle() {
+    assert_eq!(find_cycles(&parse_references(read_engine_modules())), [""; 0]);
+}

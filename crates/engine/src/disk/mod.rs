@@ -6,6 +6,7 @@
 mod checkpointer;
 mod compaction;
 mod flush;
+mod head_edit;
 mod history;
 mod info;
 mod layers;
@@ -33,10 +34,10 @@ use wakedisk_store::{Class, Environment, Requester, Store};
 
 use self::checkpointer::Checkpointer;
 pub(crate) use self::compaction::PendingRewrite;
+pub(crate) use self::head_edit::HeadEdit;
 pub use self::info::DiskInfo;
 use self::layers::Layers;
 pub(crate) use self::registry::OpenDisks;
-pub(crate) use self::requests::HeadEdit;
 use self::state::{CloseCause, Phase, State};
 pub(crate) use self::writeback::run_writeback;
 use crate::bucket::{ContentVersion, HeadStore, StoredHead};

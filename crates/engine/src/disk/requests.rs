@@ -11,18 +11,13 @@ use wakedisk_store::Class;
 use super::Disk;
 use super::checkpointer::{Reply, Request};
 use super::compaction::PendingRewrite;
+use super::head_edit::HeadEdit;
 use super::state::Phase;
 use crate::bucket::StoredHead;
 use crate::error::Result;
 use crate::packs::manifest::Manifest;
 use crate::protocol;
 use crate::util::request_scope::RequestScope;
-
-/// Changes a head, or refuses to. A swap can land and still report a conflict, so an edit must leave a head that
-/// already has it unchanged.
-pub(crate) trait HeadEdit: Fn(&mut Head) -> Result<()> + Send + Sync + 'static {}
-
-impl<T: Fn(&mut Head) -> Result<()> + Send + Sync + 'static> HeadEdit for T {}
 
 impl Disk {
     async fn call_checkpointer<T>(&self, create_request: impl FnOnce(Reply<T>) -> Request) -> Result<T> {

@@ -18,8 +18,8 @@ use wakedisk_store::Class;
 
 use self::checkpoint::CheckpointExtras;
 use super::compaction::PendingRewrite;
+use super::head_edit::HeadEdit;
 use super::layers::Layers;
-use super::requests::HeadEdit;
 use super::state::{CloseCause, Phase};
 use super::{Disk, DiskServices};
 use crate::bucket::StoredHead;
