@@ -131,7 +131,7 @@ fn find_layer_violations(references: &[Reference]) -> Vec<String> {
 }
 
 /// Returns the dependencies between sibling modules, at any depth, that form cycles. A module includes its descendants,
-/// so a child may use the items that its parent defines.
+/// so a child may use the items that its parent defines. Unit tests may use any sibling, since nothing depends on them.
 fn find_cycles(references: &[Reference]) -> Vec<String> {
     let mut re_exports = BTreeMap::new();
     for (module, target) in
@@ -144,7 +144,11 @@ fn find_cycles(references: &[Reference]) -> Vec<String> {
         let depth = module.iter().zip(target).position(|(left, right)| left != right)?;
         Some((module[..=depth].to_vec(), target[..=depth].to_vec()))
     };
-    let mut edges: BTreeSet<Reference> = references.iter().filter_map(find_siblings).collect();
+    let mut edges: BTreeSet<Reference> = references
+        .iter()
+        .filter(|(module, _)| module.last().is_none_or(|name| name != "tests"))
+        .filter_map(find_siblings)
+        .collect();
     loop {
         let edge_count = edges.len();
         let (sources, targets): (BTreeSet<_>, BTreeSet<_>) = edges.iter().cloned().unzip();
