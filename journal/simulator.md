@@ -55,6 +55,14 @@ placed by `auto`, fewer seeds have a superseded guest that flushes: 26% instead 
 
 The oracle needed one more rule: a sleep on another host ends a recovered attachment, so its old holder may then fail.
 
+| Bug injected into the daemon | Failing seeds |
+|---|---|
+| A lost disk gets a resume record | 3 of 110 |
+| A sleep ignores its attachment id | 3 of 266 |
+| A request's deadline is ignored | 3 of 432 |
+| A drain or shutdown ignores admitted wakes | 3 of 794 |
+| A draining host accepts wakes | **0 of 1,000**: the host is checked only when the drain responds |
+
 ## Bugs found
 
 | Where | Bug | Frequency | Fix |
@@ -62,7 +70,8 @@ The oracle needed one more rule: a sleep on another host ends a recovered attach
 | Takeover | A sealed log named the *disk* that a forced wake had asked for. If the holder woke that disk again before noticing the seal, the new attachment was closed for good. No flushed data was lost. | 1 of 12,000 seeds | Name the attachment id. `crates/sim/tests/regressions.rs` |
 | Export | An export that expired while it began reported a damaged object. | 1 of 20,000 seeds | Report the expiry |
 | Engine | A log and its context referenced each other, so an engine dropped without a shutdown was never freed: 28 GB after 10,000 seeds. | Every seed | `Drop for Engine`; 0.4 GB after 100,000 |
-| Restart | The flush before a resume record was subject to `--request-deadline`, so a slow store left no record. | 3 of 5,000 seeds | Accept a disk that this host released |
+| Restart | The flush before a resume record was subject to `--request-deadline`, so a slow store left no record. | 3 of 5,000 seeds | Rely on the release instead |
+| Restart | If a release landed, its response was lost and the head was then edited, the disk was closed as fenced, not released. | 1 of 6,000 seeds, with the fix above | Close it as released |
 | Cache | A read that raced with eviction trusted its CRC. Found by reasoning from the first mistake below. | | [cache.md](cache.md) |
 
 Mistakes in the simulator itself:
