@@ -245,7 +245,7 @@ impl Session {
             && let Some(write_id) = write_ids.next()
         {
             let first_cell = self.choose_region().start;
-            let cell_count = world.random.choose(&LARGE_RECORD_BLOCK_COUNTS) as usize * CELLS_PER_BLOCK;
+            let cell_count = world.random.choose(&LARGE_RECORD_BLOCK_COUNTS).strict_as::<usize>() * CELLS_PER_BLOCK;
             let write_and_flush = async {
                 self.send_write(first_cell..first_cell + cell_count, write_id, false).await?;
                 self.flush_writes().await

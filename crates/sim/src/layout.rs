@@ -5,6 +5,7 @@
 
 use std::ops::Range;
 
+use az::StrictAs;
 use bytes::Bytes;
 use wakedisk_format::{BLOCK_SIZE, BLOCKS_PER_CHUNK, CHUNKS_PER_LEAF};
 
@@ -34,7 +35,7 @@ impl Layout {
         let second = BLOCKS_PER_LEAF - random.draw(1..region_blocks);
         let third = (random.choose(&[1, 2, 40]) * BLOCKS_PER_LEAF + random.draw(64..200)).max(second + region_blocks);
         let fourth = third + region_blocks + random.choose(&[0, 3, BLOCKS_PER_LEAF]);
-        Self { region_blocks: region_blocks as usize, first_blocks: [0, second, third, fourth] }
+        Self { region_blocks: region_blocks.strict_as::<usize>(), first_blocks: [0, second, third, fourth] }
     }
 
     fn get_region_cell_count(&self) -> usize {

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use az::StrictAs;
 use bytes::Bytes;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use wakedisk_cache::{Cache, FrameKey, Lookup};
@@ -229,7 +230,8 @@ impl Fetcher {
                     match bytes.as_ref().filter(|bytes| offset <= bytes.len()).map(|bytes| bytes.slice(offset..)) {
                         None => Err(EngineError::from_missing_object(&key)),
                         Some(encoded)
-                            if form == Form::Encoded && get_padded_length(*location) < CHUNK_SIZE as usize =>
+                            if form == Form::Encoded
+                                && get_padded_length(*location) < CHUNK_SIZE.strict_as::<usize>() =>
                         {
                             let encoded = pad_entry(*location, encoded);
                             frames.push((get_encoded_key(*location), vec![encoded.clone()]));
@@ -286,7 +288,9 @@ impl Fetcher {
     /// Writes `frames` to the cache, unless the cache is too far behind. A hung device keeps them indefinitely, so
     /// they must not share buffers that are charged to the memory budget for writes.
     pub async fn insert_frames(&self, owner: u128, frames: Frames) {
-        if let Ok(reservation) = self.insert_bytes.clone().try_acquire_many_owned(count_frame_bytes(&frames) as u32) {
+        if let Ok(reservation) =
+            self.insert_bytes.clone().try_acquire_many_owned(count_frame_bytes(&frames).strict_as::<u32>())
+        {
             self.write_cache(owner, frames, Some(reservation)).await;
         }
     }

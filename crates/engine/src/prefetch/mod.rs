@@ -8,6 +8,7 @@ mod wake;
 use std::cmp::Reverse;
 use std::sync::Arc;
 
+use az::SaturatingAs;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::sync::{Mutex, Notify, Semaphore};
@@ -66,9 +67,10 @@ impl PrefetchLimits {
         Self {
             recorded_chunk_count: (config.history_size / CHUNK_SIZE) as usize,
             replayed_chunk_count: (config.history_size.min(cache_capacity / 4 * 3) / CHUNK_SIZE) as usize,
-            read_around_radius: has_read_around.then_some(radius as u32),
+            read_around_radius: has_read_around.then_some(radius.saturating_as::<u32>()),
             read_around_credit: (2 * cache_capacity).min(MAX_READ_AROUND_CREDIT),
-            readahead_chunk_count: (config.readahead_size.min(cache.get_probation_capacity()) / CHUNK_SIZE) as u32,
+            readahead_chunk_count: (config.readahead_size.min(cache.get_probation_capacity()) / CHUNK_SIZE)
+                .saturating_as::<u32>(),
         }
     }
 }
