@@ -3,6 +3,7 @@
 mod import;
 mod keys;
 mod nbd;
+mod objects;
 mod strict_device;
 mod virtio;
 
@@ -20,6 +21,7 @@ pub fn find_target(name: &str) -> Option<Target> {
         "import" => import::check_upload,
         "keys" => keys::check_key,
         "nbd" => nbd::check_session,
+        "objects" => objects::check_section,
         "virtio" => virtio::check_queue,
         _ => return None,
     })

@@ -2,6 +2,7 @@
 
 use std::process::Command;
 
+use wakedisk_format::FORMAT_VERSION;
 use wakedisk_fuzz::{AcceptedKinds, find_target};
 
 const DEVICE_CALLS: [&str; 6] = ["read", "try_read", "write", "try_write", "write_zeroes", "flush"];
@@ -44,4 +45,12 @@ fn replays_uploads() {
 #[test]
 fn replays_keys() {
     replay_corpus("keys", ["head", "pack", "pin", "log marker", "slot"]);
+}
+
+#[test]
+fn replays_stored_objects_of_every_version() {
+    let kinds =
+        ["head", "pin", "descriptor", "commit header", "marker", "record", "root", "leaf", "delta", "usage", "history"];
+    let versioned_kinds = (1..=FORMAT_VERSION).flat_map(|version| kinds.map(|kind| format!("{kind} {version}")));
+    replay_corpus("objects", versioned_kinds.chain((0..3).map(|codec| format!("codec {codec}"))));
 }
