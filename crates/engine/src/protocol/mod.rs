@@ -19,3 +19,39 @@ pub(crate) struct Violation(&'static str);
 fn check_rule(is_satisfied: bool, rule: &'static str) -> Result<(), Violation> {
     if is_satisfied { Ok(()) } else { Err(Violation(rule)) }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+    use std::path::Path;
+
+    /// Recognizes an assignment to a field of a variable named `head` or `descriptor`, and a struct update from one.
+    fn is_manual_edit(line: &str) -> bool {
+        let line = line.trim();
+        let target = line.split_once(" = ").or(line.split_once(" += ")).map_or("", |(target, _)| target);
+        let base = line.split_whitespace().find_map(|word| word.strip_prefix("..")).unwrap_or("");
+        ["head", "descriptor"].iter().any(|name| target.contains(&format!("{name}.")) || base.contains(name))
+    }
+
+    fn find_manual_edits(path: &Path) -> Vec<String> {
+        if path.ends_with("protocol") {
+            Vec::new()
+        } else if path.is_dir() {
+            fs::read_dir(path).unwrap().flat_map(|entry| find_manual_edits(&entry.unwrap().path())).collect()
+        } else {
+            let source = fs::read_to_string(path).unwrap();
+            source
+                .lines()
+                .filter(|line| is_manual_edit(line))
+                .map(|line| format!("{}: {line}", path.display()))
+                .collect()
+        }
+    }
+
+    #[test]
+    fn no_other_module_edits_a_head_or_descriptor() {
+        let examples = ["head.epoch += 1;", "(stored.head.holder, x) = y;", "Head { holder, ..stored.head.clone() }"];
+        assert!(examples.into_iter().all(is_manual_edit));
+        assert_eq!(find_manual_edits(&Path::new(env!("CARGO_MANIFEST_DIR")).join("src")), [""; 0]);
+    }
+}

@@ -27,6 +27,12 @@ pub(crate) async fn run_watcher(recoverer: Arc<Recoverer>) {
         log_ids.sort_by_key(|log_id| u128::from(*log_id).wrapping_sub(own_id.into()));
         let passive_count = count_passive_logs(&watched);
         log_ids.truncate(WATCHED_LOG_COUNT + passive_count);
+        for stored in
+            watched.values().flatten().filter(|stored| has_older_host(stored) && !log_ids.contains(&stored.log_id))
+        {
+            // A recoverer of an older release keeps the slots if it cannot read the head of a disk that has moved on.
+            recoverer.cleaner.start_damaged_log_clean_up(stored.log_id);
+        }
         watched = log_ids.into_iter().map(|log_id| (log_id, watched.remove(&log_id).flatten())).collect();
         for _ in 0..CHECKS_PER_LISTING {
             join_all(watched.iter_mut().map(|(log_id, observed)| check_log(&recoverer, *log_id, observed))).await;
@@ -42,9 +48,11 @@ pub(crate) async fn run_watcher(recoverer: Arc<Recoverer>) {
 
 /// Counts the logs that are `Recovered`, or belong to a host that cannot read this release's format.
 fn count_passive_logs(watched: &BTreeMap<LogId, Option<StoredDescriptor>>) -> usize {
-    let is_passive =
-        |stored: &&StoredDescriptor| stored.is_recovered() || stored.descriptor.host_format_version < FORMAT_VERSION;
-    watched.values().flatten().filter(is_passive).count()
+    watched.values().flatten().filter(|stored| stored.is_recovered() || has_older_host(stored)).count()
+}
+
+fn has_older_host(stored: &StoredDescriptor) -> bool {
+    stored.descriptor.host_format_version < FORMAT_VERSION
 }
 
 /// Recovers or cleans up the log if its descriptor was unchanged while this host could reach the store.

@@ -62,6 +62,10 @@ impl Fixture {
         Self { cluster, recorder: Recorder::new().unwrap(), minio }
     }
 
+    pub fn from_cluster(cluster: Cluster) -> Self {
+        Self { cluster, recorder: Recorder::new().unwrap(), minio: None }
+    }
+
     pub fn get_host(&self, index: usize) -> Arc<Host> {
         self.cluster.get_host(index)
     }

@@ -31,3 +31,4 @@ mod sqlite;
 mod store_faults;
 mod takeover_memory;
 mod traces;
+mod upgrade;

@@ -1,6 +1,7 @@
 //! Opens the checked-in bucket of each format version. A failure here means that stored data no longer opens.
 
 mod generator;
+mod versions;
 
 use std::collections::BTreeSet;
 use std::fs;

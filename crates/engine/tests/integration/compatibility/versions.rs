@@ -1,0 +1,178 @@
+//! Objects of an older or a newer version among those of this release.
+
+use wakedisk_block::BlockDevice;
+use wakedisk_engine::{EngineError, GcOptions, WakeMode};
+use wakedisk_format::{
+    CommitHeader, Head, LogDescriptor, LogId, LogState, Marker, RecoveryOutcome, decode_object, encode_object, keys,
+};
+use wakedisk_sim::Method;
+
+use super::{assert_digests, get_data_directory, load_cluster};
+use crate::fixture::{Cluster, DISK_SIZE, parse_name, sleep_seconds};
+
+/// Gives the section at `offset` of the object at `key` another version and a valid checksum.
+fn set_section_version(cluster: &Cluster, key: &str, offset: usize, context: &[u8], version: u8) {
+    let mut object = cluster.store.get_object(key).unwrap().to_vec();
+    let section = &mut object[offset..];
+    section[0] = version;
+    let covered_length = 10 + u32::from_le_bytes(section[6..10].try_into().unwrap()) as usize;
+    let checksum =
+        crc_fast::checksum(crc_fast::CrcAlgorithm::Crc64Nvme, &[context, &section[..covered_length]].concat());
+    section[covered_length..][..8].copy_from_slice(&checksum.to_le_bytes());
+    cluster.store.set_object(key, Some(object.into()));
+}
+
+fn set_record_versions(cluster: &Cluster, version: u8) {
+    for key in cluster.store.list_keys("logs/").iter().filter(|key| keys::parse_slot_key(key).is_some()) {
+        let header = CommitHeader::decode(key, &cluster.store.get_object(key).unwrap()).unwrap();
+        let (CommitHeader::Records(entries), mut offset) = header else { continue };
+        for entry in entries {
+            let varints = [entry.id.epoch, entry.id.generation].map(|value| u8::try_from(value).unwrap());
+            let context = [&u128::from(entry.id.disk_id).to_be_bytes()[..], &varints].concat();
+            set_section_version(cluster, key, offset, &context, version);
+            offset += entry.length as usize;
+        }
+    }
+}
+
+fn read_descriptor(cluster: &Cluster, log_id: LogId) -> LogDescriptor {
+    let key = keys::format_descriptor_key(log_id);
+    decode_object(&key, &cluster.store.get_object(&key).unwrap()).unwrap()
+}
+
+fn list_logs(cluster: &Cluster) -> Vec<LogId> {
+    cluster.store.list_keys(keys::LOG_MARKERS_PREFIX).iter().filter_map(|key| keys::parse_log_marker_key(key)).collect()
+}
+
+#[track_caller]
+fn assert_unsupported<T>(result: Result<T, EngineError>) {
+    let error = result.map(drop).unwrap_err();
+    assert!(matches!(&error, EngineError::UnsupportedFormat(message) if message.contains("version 3")), "{error:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn keeps_a_record_of_a_newer_version_through_restore_and_delete() {
+    let (cluster, name) = (Cluster::default(), parse_name("disk"));
+    let host = cluster.start_host().await;
+    let mut image = host.create_filled_disk("disk", 4).await;
+    host.create_snapshot("disk", "snapshot").await;
+    let disk = host.wake_disk("disk").await;
+    image.write_blocks(&disk, [0]).await;
+    disk.flush().await.unwrap();
+    sleep_seconds(1).await;
+    host.process.crash();
+    set_record_versions(&cluster, 3);
+
+    let host = cluster.start_collecting_host().await;
+    assert_unsupported(host.engine.wake_disk(&name, WakeMode::Force).await);
+    assert_unsupported(host.engine.restore_snapshot(&name, &parse_name("snapshot")).await);
+    assert_unsupported(host.engine.delete_disk(&name).await);
+    sleep_seconds(120).await;
+    set_record_versions(&cluster, 2);
+    sleep_seconds(60).await;
+    cluster.assert_content("disk", &image).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn keeps_a_head_of_a_newer_version_and_its_packs() {
+    let (cluster, name, key) = (Cluster::default(), parse_name("disk"), "heads/disk/00000000");
+    let host = cluster.start_host().await;
+    let image = host.create_filled_disk("disk", 4).await;
+    set_section_version(&cluster, key, 0, key.as_bytes(), 3);
+    assert_unsupported(host.engine.wake_disk(&name, WakeMode::Force).await);
+    assert_unsupported(host.engine.create_disk(&name, DISK_SIZE).await);
+    assert_unsupported(host.engine.delete_disk(&name).await);
+    let report = host.run_collection(GcOptions::default()).await;
+    assert_eq!((report.error_count, report.deleted_object_count), (1, 0));
+    set_section_version(&cluster, key, 0, key.as_bytes(), 2);
+    cluster.assert_content("disk", &image).await;
+}
+
+/// A recoverer of release 0.1.0 takes a seal of format 2 for a commit object, and seals the next slot.
+#[tokio::test(start_paused = true)]
+async fn recovers_a_format_1_log_up_to_the_first_of_two_seals() {
+    let cluster = load_cluster(1);
+    let is_active = |log_id: &LogId| read_descriptor(&cluster, *log_id).state == LogState::Active;
+    let log_id = list_logs(&cluster).into_iter().find(is_active).unwrap();
+    let last_key = cluster.store.list_keys(&keys::format_lane_prefix(log_id, 0)).pop().unwrap();
+    let first_seal = keys::parse_slot_key(&last_key).unwrap() + 1;
+    let seal_keys = [first_seal, first_seal + 1].map(|slot| keys::format_slot_key(log_id, 0, slot));
+    for key in &seal_keys {
+        cluster.store.set_object(key, Some(encode_object(key, &CommitHeader::Seal)));
+    }
+    let _host = cluster.start_host().await;
+    sleep_seconds(120).await;
+    assert_eq!(cluster.store.list_keys(&keys::format_lane_prefix(log_id, 0)), seal_keys[..1]);
+    assert_digests(&cluster, &std::fs::read_to_string(get_data_directory(1).join("SHA256SUMS")).unwrap()).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn recovers_a_host_whose_neighbours_all_run_an_older_release() {
+    let cluster = Cluster::default();
+    let crashed_host = cluster.start_host().await;
+    let crashed_log_id = list_logs(&cluster)[0];
+    let older_descriptor = LogDescriptor { host_format_version: 1, ..read_descriptor(&cluster, crashed_log_id) };
+    let older_log_ids = Vec::from_iter((1..=10).map(|offset| LogId::from(u128::from(crashed_log_id) - offset)));
+    let _survivor = cluster.start_host().await;
+    for swap_count in 0..120 {
+        for log_id in &older_log_ids {
+            let (key, marker_key) = (keys::format_descriptor_key(*log_id), keys::format_log_marker_key(*log_id));
+            let heartbeat = LogDescriptor { swap_count, ..older_descriptor.clone() };
+            cluster.store.set_object(&key, Some(encode_object(&key, &heartbeat)));
+            cluster.store.set_object(&marker_key, Some(encode_object(&marker_key, &Marker)));
+        }
+        if swap_count == 60 {
+            crashed_host.process.crash();
+        }
+        sleep_seconds(1).await;
+    }
+    assert!(matches!(read_descriptor(&cluster, crashed_log_id).state, LogState::Recovered(_)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn lists_disks_without_reading_the_final_tombstones_of_either_format() {
+    let cluster = load_cluster(1);
+    let host = cluster.start_host().await;
+    let name = parse_name("deleted");
+    host.engine.create_disk(&name, DISK_SIZE).await.unwrap();
+    host.delete_disk("deleted").await;
+    host.collect_garbage().await;
+    let [marker_key, head_key] = &cluster.store.list_keys("heads/deleted/")[..] else {
+        panic!("expected a marker and a head")
+    };
+    // A crash before the marker was written.
+    cluster.store.set_object(marker_key, None);
+    host.collect_garbage().await;
+
+    let requests = host.record_requests();
+    host.engine.list_disks(None, 100).await.unwrap();
+    for (key, version) in [("heads/reused/00000000", 1), (head_key, 2)] {
+        let object = cluster.store.get_object(key).unwrap();
+        assert!(object[0] == version && Head::decode(key, &object).unwrap().is_final_tombstone(), "key={key}");
+        assert!(!requests.lock().contains(&(Method::Get, key.to_owned())), "key={key}");
+    }
+
+    // The marker of a tombstone that was lost does not hide the next head at its key.
+    cluster.store.set_object(head_key, None);
+    host.engine.create_disk(&name, DISK_SIZE).await.unwrap();
+    assert!(host.engine.list_disks(None, 100).await.unwrap().disks.iter().any(|disk| disk.name == name));
+}
+
+#[tokio::test(start_paused = true)]
+async fn cleans_up_a_log_in_which_an_older_release_took_a_newer_head_for_damage() {
+    let cluster = load_cluster(1);
+    let is_active = |log_id: &LogId| read_descriptor(&cluster, *log_id).state == LogState::Active;
+    let log_id = list_logs(&cluster).into_iter().find(is_active).unwrap();
+    let host = cluster.start_host().await;
+    let _disk = host.create_awake_disk("moved").await;
+    sleep_seconds(1).await;
+
+    let damaged_disks = Vec::from_iter(keys::parse_head_key("heads/moved/00000000"));
+    let state = LogState::Recovered(RecoveryOutcome { seals: vec![100; 2], damaged_disks });
+    let (key, descriptor) = (keys::format_descriptor_key(log_id), read_descriptor(&cluster, log_id));
+    cluster.store.set_object(&key, Some(encode_object(&key, &LogDescriptor { state, ..descriptor })));
+    cluster.store.set_object(&keys::format_log_marker_key(log_id), None);
+    assert!(cluster.count_objects(&keys::format_log_prefix(log_id)) > 1);
+    sleep_seconds(60).await;
+    assert_eq!(cluster.store.list_keys(&keys::format_log_prefix(log_id)), [key]);
+}

@@ -1,0 +1,270 @@
+//! Hosts of the previous release and of this one in one cluster.
+//!
+//! `WAKEDISK_PREVIOUS_BINARY` is the path that `scripts/build-previous-release.sh` prints.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use futures::future::join_all;
+use tempfile::TempDir;
+use wakedisk_api::{ApiError, Client, DiskState, FsckRequest, GcReport, GcRequest, WakeRequest};
+use wakedisk_bench::Guest;
+use wakedisk_bench::load::{Load, LoadArgs, collect_samples};
+use wakedisk_dev_cluster::{Cluster, ClusterConfig, StoreConfig};
+use wakedisk_dev_store::Settings;
+
+use crate::fixture::*;
+
+const BINARY_VARIABLE: &str = "WAKEDISK_PREVIOUS_BINARY";
+const PREVIOUS_VERSION: &str = "0.1.0";
+const CURRENT_VERSION: &str = env!("CARGO_PKG_VERSION");
+/// How the previous release refuses an object of this one.
+const REFUSAL: &str = "format version 2 is not supported";
+
+#[derive(Clone, Copy)]
+enum Release {
+    Previous,
+    Current,
+}
+
+struct MixedCluster {
+    fixture: Fixture,
+    previous_binary: PathBuf,
+    /// Holds the symbolic link through which every host is started.
+    link_directory: TempDir,
+}
+
+impl MixedCluster {
+    /// Starts a store without hosts, or returns `None` if the previous release is not available.
+    async fn start() -> Option<Self> {
+        let Some(previous_binary) = std::env::var_os(BINARY_VARIABLE) else {
+            assert!(std::env::var_os("CI").is_none(), "{BINARY_VARIABLE} must be set in CI");
+            eprintln!("skipped: {BINARY_VARIABLE} is not set");
+            return None;
+        };
+        let link_directory = tempfile::tempdir().unwrap();
+        let config = ClusterConfig {
+            host_binary: link_directory.path().join("wakedisk"),
+            host_count: 0,
+            host_args: ["--gc-interval=1s", "--gc-grace-period=5s", "--checkpoint-interval=2s"]
+                .map(String::from)
+                .into(),
+            store: StoreConfig::InMemory(Settings { latency: "2ms..20ms".parse().unwrap(), ..Settings::default() }),
+            ..ClusterConfig::new(BINARY)
+        };
+        let fixture = Fixture::from_cluster(Cluster::start(config).await.unwrap());
+        Some(Self { fixture, previous_binary: fs::canonicalize(previous_binary).unwrap(), link_directory })
+    }
+
+    fn install_release(&self, release: Release) {
+        let binary = match release {
+            Release::Previous => &self.previous_binary,
+            Release::Current => Path::new(BINARY),
+        };
+        let link = self.link_directory.path().join("wakedisk");
+        std::os::unix::fs::symlink(binary, link.with_extension("new")).unwrap();
+        fs::rename(link.with_extension("new"), link).unwrap();
+    }
+
+    async fn add_hosts(&self, release: Release, host_count: usize) {
+        self.install_release(release);
+        self.fixture.cluster.add_hosts(host_count).await.unwrap();
+    }
+
+    fn get_client(&self, host_index: usize) -> Client {
+        self.fixture.get_host(host_index).client().clone()
+    }
+
+    /// Creates two disks on a host, and starts a load on them.
+    async fn start_guests(&self, host_index: usize) -> (Vec<Guest>, Load) {
+        let create_guest =
+            async |index| self.fixture.create_guest(&format!("disk-{host_index}-{index}"), host_index).await;
+        let guests = join_all((0..2).map(create_guest)).await;
+        let load = start_load(&guests).await;
+        (guests, load)
+    }
+
+    /// Kills the host of `guests` under `load`, and verifies them on another host.
+    async fn crash_host(&self, guests: &[Guest], load: Load, next_host_index: usize) -> Vec<Guest> {
+        wait_for_flushes(&load, 10).await;
+        self.fixture.destroy_host(guests);
+        load.stop().await;
+        self.verify_after_recovery(guests, next_host_index).await
+    }
+
+    /// Waits for the automatic recovery of the disks of `guests`, and wakes them without force.
+    async fn verify_after_recovery(&self, guests: &[Guest], next_host_index: usize) -> Vec<Guest> {
+        let mut new_guests = Vec::new();
+        for name in guests.iter().map(|guest| &guest.disk.name) {
+            self.wait_for_release(name, next_host_index).await;
+            new_guests.push(self.fixture.connect_guest(name, next_host_index, false).await);
+        }
+        self.fixture.verify_disks(&new_guests).await;
+        new_guests
+    }
+
+    async fn wait_for_release(&self, name: &str, observer_index: usize) {
+        let client = self.get_client(observer_index);
+        let is_released =
+            async || client.get_disk_status(name).await.is_ok_and(|status| status.disk.state != DiskState::Awake);
+        wait_until("the recovery", is_released).await;
+    }
+
+    async fn collect_garbage(&self, host_index: usize) -> GcReport {
+        self.get_client(host_index).collect_garbage(GcRequest::default(), drop).await.unwrap()
+    }
+
+    async fn list_versions(&self, host_index: usize) -> Vec<String> {
+        let mut hosts = self.get_client(host_index).list_hosts().await.unwrap();
+        hosts.sort_by(|left, right| left.name.cmp(&right.name));
+        hosts.into_iter().map(|host| host.version).collect()
+    }
+
+    async fn assert_bucket_is_intact(&self, host_index: usize) {
+        assert_eq!(self.collect_garbage(host_index).await.errors, [""; 0]);
+        let request = FsckRequest { verify_data: true, ..FsckRequest::default() };
+        assert_eq!(self.get_client(host_index).check_disks(&request, drop).await.unwrap().problems, [""; 0]);
+    }
+}
+
+async fn start_load(guests: &[Guest]) -> Load {
+    let args = LoadArgs { rate: Some(20.0), working_set: 4 << 20, ..LoadArgs::default() };
+    let load = Load::start(&args, guests).unwrap();
+    wait_for_flushes(&load, 10).await;
+    load
+}
+
+async fn finish_load(guests: &[Guest], load: Load) {
+    wait_for_flushes(&load, 10).await;
+    collect_samples(guests, await_with_timeout("the end of the load", load.stop()).await).unwrap();
+}
+
+#[track_caller]
+fn assert_refused<T: std::fmt::Debug>(result: Result<T, ApiError>) {
+    let error = result.unwrap_err();
+    assert!(error.message.contains(REFUSAL), "{error}");
+}
+
+/// The procedure in `docs/operation.md`, with a crash of a host of each release in the middle.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn rolling_upgrade_under_load_survives_a_crash_of_each_release() {
+    let Some(cluster) = MixedCluster::start().await else { return };
+    let fixture = &cluster.fixture;
+    let [upgraded, crashed_previous, crashed_current, survivor] = [0, 1, 2, 3];
+    cluster.add_hosts(Release::Previous, 2).await;
+    let (upgraded_guests, upgraded_load) = cluster.start_guests(upgraded).await;
+    let (previous_guests, previous_load) = cluster.start_guests(crashed_previous).await;
+    cluster.add_hosts(Release::Current, 2).await;
+    let (current_guests, current_load) = cluster.start_guests(crashed_current).await;
+    let expected_versions = [PREVIOUS_VERSION, PREVIOUS_VERSION, CURRENT_VERSION, CURRENT_VERSION];
+    wait_until("the listing of all hosts", async || cluster.list_versions(survivor).await == expected_versions).await;
+
+    let recovered_guests = join_all([
+        cluster.crash_host(&previous_guests, previous_load, survivor),
+        cluster.crash_host(&current_guests, current_load, survivor),
+    ]);
+    let recovered_guests = recovered_guests.await.concat();
+    let recovered_load = start_load(&recovered_guests).await;
+
+    finish_load(&upgraded_guests, upgraded_load).await;
+    write_blocks(&upgraded_guests[0], 1 << 20, 4).await;
+    let host = fixture.get_host(upgraded);
+    assert!(upgraded_guests[0].session.record_as_flush(host.terminate()).await.unwrap().success());
+    host.restart().await.unwrap();
+    let mut resumed_guests = Vec::new();
+    for Guest { disk, .. } in &upgraded_guests {
+        let is_exported = async || host.client().get_disk_status(&disk.name).await.unwrap().export.is_some();
+        wait_until("the resumption", is_exported).await;
+        let resumed = fixture.connect_guest(&disk.name, upgraded, false).await;
+        assert_eq!(resumed.disk.uri, disk.uri);
+        resumed_guests.push(resumed);
+    }
+    fixture.verify_disks(&resumed_guests).await;
+    finish_load(&resumed_guests, start_load(&resumed_guests).await).await;
+    finish_load(&recovered_guests, recovered_load).await;
+
+    wait_until("the end of the upgrade", async || cluster.list_versions(survivor).await == [CURRENT_VERSION; 2]).await;
+    cluster.assert_bucket_is_intact(survivor).await;
+    fixture.take_over(&resumed_guests, survivor).await;
+    fixture.take_over(&recovered_guests, upgraded).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn previous_release_refuses_and_keeps_the_objects_of_this_one() {
+    let Some(cluster) = MixedCluster::start().await else { return };
+    let fixture = &cluster.fixture;
+    cluster.add_hosts(Release::Previous, 1).await;
+    let previous = cluster.get_client(0);
+    let parent = fixture.create_guest("parent", 0).await;
+    write_and_flush(&parent, 0, 64).await;
+    let expected_data = parent.session.device().read(0, 256 << 10).await.unwrap();
+    previous.create_snapshot("parent", "base").await.unwrap();
+    previous.sleep_disk("parent").await.unwrap();
+
+    // The parent keeps format 1, and only a pin of format 2 protects its packs.
+    cluster.add_hosts(Release::Current, 1).await;
+    cluster.get_client(1).create_fork("fork", "parent", "base").await.unwrap();
+    previous.delete_disk("parent").await.unwrap();
+    let (guests, load) = cluster.start_guests(1).await;
+    fixture.destroy_host(&guests);
+    load.stop().await;
+
+    for name in ["fork", &guests[0].disk.name] {
+        assert_refused(previous.wake_disk(name, &WakeRequest { force: true, ..WakeRequest::default() }).await);
+        assert_refused(previous.delete_disk(name).await);
+        assert_refused(previous.create_disk(name, DISK_SIZE).await);
+    }
+    let has_refused_log = async || {
+        let log = fs::read_to_string(fixture.cluster.directory().join("host-0/host.log")).unwrap();
+        log.lines().any(|line| line.contains("cannot watch log") && line.contains(REFUSAL))
+    };
+    wait_until("the watcher's refusal", has_refused_log).await;
+    let report = cluster.collect_garbage(0).await;
+    assert_eq!((report.deleted_object_count, report.error_count), (0, 4), "{report:?}");
+    assert!(report.errors.iter().all(|error| error.contains(REFUSAL)), "{report:?}");
+    assert!(report.errors.iter().any(|error| error.contains("pins/")), "{report:?}");
+
+    cluster.add_hosts(Release::Current, 1).await;
+    fixture.take_over(&guests, 2).await;
+    let fork = fixture.connect_guest("fork", 2, false).await;
+    assert_eq!(fork.session.device().read(0, expected_data.len()).await.unwrap(), expected_data);
+    cluster.assert_bucket_is_intact(2).await;
+}
+
+/// The holder can read neither the seals in its log, nor the eviction in its descriptor.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn forced_wake_fences_a_running_holder_of_the_previous_release() {
+    let Some(cluster) = MixedCluster::start().await else { return };
+    cluster.add_hosts(Release::Previous, 1).await;
+    cluster.add_hosts(Release::Current, 1).await;
+    let (guests, load) = cluster.start_guests(0).await;
+    for guest in guests.chunks(1) {
+        cluster.fixture.take_over(guest, 1).await;
+        assert!(await_with_timeout("the previous holder's flush", guest[0].session.flush()).await.is_err());
+    }
+    load.stop().await;
+
+    // The host continues with a new log, which only this release is left to recover.
+    let guests = [cluster.fixture.create_guest("later", 0).await];
+    cluster.crash_host(&guests, start_load(&guests).await, 1).await;
+    cluster.assert_bucket_is_intact(1).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn paused_host_of_the_previous_release_cannot_flush_after_its_recovery() {
+    let Some(cluster) = MixedCluster::start().await else { return };
+    cluster.add_hosts(Release::Previous, 1).await;
+    cluster.add_hosts(Release::Current, 1).await;
+    let (guests, load) = cluster.start_guests(0).await;
+    cluster.fixture.get_host(0).pause().unwrap();
+    let mut new_guests = cluster.verify_after_recovery(&guests[..1], 1).await;
+    cluster.wait_for_release(&guests[1].disk.name, 1).await;
+    cluster.fixture.get_host(0).resume().unwrap();
+    load.stop().await;
+    for guest in &guests {
+        assert!(await_with_timeout("the previous holder's flush", guest.session.flush()).await.is_err());
+    }
+    new_guests.extend(cluster.verify_after_recovery(&guests[1..], 1).await);
+    cluster.fixture.verify_disks(&new_guests).await;
+    cluster.assert_bucket_is_intact(1).await;
+}
