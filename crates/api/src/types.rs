@@ -18,6 +18,8 @@ pub const AUTO_HOST: &str = "auto";
 pub enum DiskState {
     Awake,
     Asleep,
+    /// Its host has stopped gracefully, and its guest continues when that host starts again.
+    Suspended,
 }
 
 impl fmt::Display for DiskState {
@@ -25,6 +27,7 @@ impl fmt::Display for DiskState {
         formatter.write_str(match self {
             Self::Awake => "awake",
             Self::Asleep => "asleep",
+            Self::Suspended => "suspended",
         })
     }
 }
@@ -37,7 +40,7 @@ pub struct Disk {
     pub id: String,
     pub size: u64,
     pub state: DiskState,
-    /// The name of the host that holds the disk.
+    /// The name of the host that holds the disk, or has suspended it.
     pub host: Option<String>,
     /// The API URL of that host.
     pub api_url: Option<String>,
@@ -45,7 +48,7 @@ pub struct Disk {
     pub epoch: u64,
     /// The number of a published state of the disk. In a list, that of the last checkpoint.
     pub generation: u64,
-    /// Opaque text that identifies the content, for a wake's `if_content_version`. Null while the disk is awake.
+    /// Opaque text that identifies the content, for a wake's `if_content_version`. Null unless the disk is asleep.
     pub content_version: Option<String>,
     /// In seconds since the Unix epoch.
     pub created_at: u64,
@@ -92,7 +95,7 @@ pub struct SleepQuery {
 pub struct DiskStatus {
     #[serde(flatten)]
     pub disk: Disk,
-    /// Null if the disk is asleep or its holder does not answer.
+    /// Null if the disk is not awake or its holder does not answer.
     pub export: Option<ExportStatus>,
     /// Why requests to the disk are waiting.
     pub stall_reason: Option<String>,

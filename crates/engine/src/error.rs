@@ -15,6 +15,9 @@ pub enum EngineError {
     AlreadyExists(String),
     #[error("disk {name} is awake on host {} ({})", holder.host_name, holder.api_url)]
     HeldElsewhere { name: DiskName, holder: HolderInfo },
+    /// Another host has suspended the disk, so a wake has to be forced.
+    #[error("{0}")]
+    Suspended(String),
     /// The operation is not possible in the disk's current state.
     #[error("{0}")]
     Conflict(String),

@@ -52,6 +52,7 @@ impl From<EngineError> for HostError {
             EngineError::HeldElsewhere { name, holder } => {
                 return Self::HeldElsewhere { name, holder };
             }
+            EngineError::Suspended(_) => ErrorKind::HeldElsewhere,
             EngineError::InvalidArgument(_) => ErrorKind::InvalidArgument,
             EngineError::NotFound(_) => ErrorKind::NotFound,
             EngineError::AlreadyExists(_) => ErrorKind::AlreadyExists,

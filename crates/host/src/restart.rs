@@ -1,14 +1,13 @@
 //! Graceful restart: a terminating daemon leaves one record per disk, from which its successor serves the same socket.
 //!
 //! A record states that every write that the guest saw complete is durable. It is therefore written only after a
-//! successful sleep, and removed before the guest can write again.
+//! successful suspension, and removed before the guest can write again.
 
 use std::sync::Arc;
 
 use anyhow::Context;
 use futures::future::join_all;
 use wakedisk_api::ErrorKind;
-use wakedisk_block::BlockDevice;
 use wakedisk_engine::{AttachmentId, DiskName, WakeMode};
 
 use crate::daemon::Daemon;
@@ -16,7 +15,7 @@ use crate::error::{HostError, HostResult};
 use crate::export::Export;
 use crate::resume_record::ResumeRecord;
 
-/// Makes every completed write durable, releases every disk and retires the host.
+/// Makes every completed write durable, suspends every disk and retires the host.
 pub async fn shut_down(daemon: &Arc<Daemon>) -> anyhow::Result<()> {
     daemon.begin_shutdown();
     let mut failure_count = 0;
@@ -35,12 +34,8 @@ async fn suspend_export(daemon: Arc<Daemon>, export: Arc<Export>) -> HostResult<
     let disk = export.disk();
     let limits = export.device.limiter.get_limits();
     export.close().await;
-    let is_flushed = disk.flush().await.is_ok();
-    let info = daemon.sleep_export(&export).await?;
-    // A sleep also succeeds on a disk that was lost and is asleep, and the flush also fails at `--request-deadline`.
-    if !is_flushed && !disk.is_released() {
-        return Err(HostError::new(ErrorKind::Fenced, disk.get_status().failure.unwrap_or_default()));
-    }
+    let info = daemon.engine.suspend_disk(disk.name()).await?;
+    tracing::info!(disk = %info.name, generation = info.generation, "disk is suspended");
     let record = ResumeRecord {
         disk: disk.name().to_string(),
         protocol: export.protocol,

@@ -94,6 +94,8 @@ async fn flush_and_move_disks(world: &Arc<World>) {
             let holders = hosts.iter().filter(|host| host.get_open_disk(record).is_some());
             join_all(holders.map(|host| sleep_disk(world, host, record))).await;
             match send_wake(world, &host, record, WakeRequest { force, ..WakeRequest::default() }).await {
+                // A suspension never expires.
+                Err(error) if error.message.contains("is suspended") => _ = sleep_disk(world, &host, record).await,
                 Err(error) if error.kind != ErrorKind::NotFound => sleep(Duration::from_secs(2)).await,
                 _ => break,
             }

@@ -27,7 +27,7 @@ pub enum KeyKind {
 impl KeyKind {
     pub fn from_key(key: &str) -> Self {
         match key.split('/').next() {
-            Some("heads") => Self::Head,
+            Some("heads") if !key.contains(keys::FINAL_MARKER_INFIX) => Self::Head,
             Some("logs") if key.ends_with("/descriptor") => Self::Descriptor,
             Some("logs") => Self::Slot,
             Some("packs") => Self::Pack,
@@ -100,6 +100,7 @@ fn check_head_swap(world: &World, key: &str, old: &Head, new: &Head) -> anyhow::
     let name = match (&old.holder, &new.holder) {
         _ if new.is_final_tombstone() => "head.finalized",
         _ if new.state == DiskState::Deleted => "head.deleted",
+        (Some(_), None) if new.suspended_by.is_some() => "head.suspended",
         (_, Some(_)) if new.epoch > old.epoch && new.wake_nonce == old.wake_nonce => "head.reattached",
         (_, Some(_)) if new.epoch > old.epoch => "head.woken",
         _ if new.epoch > old.epoch => "head.maintained",
@@ -122,6 +123,10 @@ fn check_head_swap(world: &World, key: &str, old: &Head, new: &Head) -> anyhow::
         let attempt = oracle.begin_attempt(Operation::Seize);
         oracle.end_attempt(attempt, true);
     }
+    anyhow::ensure!(
+        old.suspended_by.is_none() || (new.state, new.size, new.generation) == (old.state, old.size, old.generation),
+        "the suspended disk {old:?} was deleted, resized or restored: {new:?}"
+    );
     if new.is_final_tombstone() {
         anyhow::ensure!(old.state == DiskState::Deleted && old.id == new.id, "{old:?} was finalized");
         return Ok(());

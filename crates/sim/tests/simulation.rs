@@ -37,6 +37,7 @@ const REQUIRED_EVENTS: &[&str] = &[
     "wake.forced",
     "wake.placed",
     "wake.resumed",
+    "head.suspended",
 ];
 
 #[test]

@@ -206,7 +206,7 @@ impl Operator {
 
     async fn resize_disk(&mut self) -> Result<()> {
         let (name, size) = (self.get_name(), self.state.size + (1 << 20));
-        self.repeat_request("resize", None, async |client| client.resize_disk(&name, size).await).await?;
+        self.send_while_asleep("resize", None, async |client| client.resize_disk(&name, size).await).await?;
         self.state.size = size;
         Ok(())
     }
@@ -284,7 +284,7 @@ impl Operator {
 
     async fn sleep_disk(&self) -> Result<()> {
         let sleep = async |client: &Client| client.sleep_disk(&self.get_name()).await;
-        while self.repeat_request("sleep", None, sleep).await?.is_none_or(|disk| disk.state == DiskState::Awake) {}
+        while self.repeat_request("sleep", None, sleep).await?.is_none_or(|disk| disk.state != DiskState::Asleep) {}
         Ok(())
     }
 

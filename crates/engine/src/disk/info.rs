@@ -2,8 +2,6 @@
 
 use wakedisk_format::DiskName;
 
-use super::Disk;
-use super::state::{CloseCause, Phase};
 use crate::bucket::{ContentVersion, StoredHead};
 use crate::error::HolderInfo;
 
@@ -16,17 +14,12 @@ pub struct DiskInfo {
     /// The checkpointed generation. The holder may have acknowledged later ones.
     pub generation: u64,
     pub holder: Option<HolderInfo>,
-    /// `None` while the disk is awake.
+    /// The host whose restart the disk's guest waits for.
+    pub suspended_by: Option<HolderInfo>,
+    /// `None` while the disk is awake or suspended.
     pub content_version: Option<ContentVersion>,
     /// Unix seconds.
     pub created_at: u64,
-}
-
-impl Disk {
-    /// Whether this host has released the disk with every completed write in its head.
-    pub fn is_released(&self) -> bool {
-        self.state.lock().phase == Phase::Closed(CloseCause::Released)
-    }
 }
 
 impl From<&StoredHead> for DiskInfo {
@@ -38,7 +31,8 @@ impl From<&StoredHead> for DiskInfo {
             epoch: head.epoch,
             generation: head.generation,
             holder: head.holder.clone().map(HolderInfo::from),
-            content_version: head.holder.is_none().then(|| head.into()),
+            suspended_by: head.suspended_by.clone().map(HolderInfo::from),
+            content_version: (head.holder.is_none() && head.suspended_by.is_none()).then(|| head.into()),
             created_at: head.created_at,
         }
     }

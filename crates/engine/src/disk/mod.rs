@@ -172,6 +172,7 @@ impl Disk {
             epoch: state.epoch(),
             generation: state.checkpoint_generation,
             holder: Some(state.log.get_holder().into()),
+            suspended_by: None,
             content_version: None,
             created_at: self.created_at,
         }

@@ -106,11 +106,11 @@ impl Disk {
         self.call_checkpointer(|reply| Request::EditHead(Class::Checkpoint, Box::new(remove), reply)).await
     }
 
-    /// Makes every completed write durable and releases the disk. Must not be cancelled.
-    pub(crate) async fn sleep(&self) -> Result<StoredHead> {
+    /// Makes every completed write durable and applies the transition `release`. Must not be cancelled.
+    pub(crate) async fn sleep(&self, release: fn(&mut Head)) -> Result<StoredHead> {
         self.lock_open_state()?.phase = Phase::Closing;
         let generation = self.commit_completed_writes().await?;
-        match self.call_checkpointer(Request::Release).await {
+        match self.call_checkpointer(|reply| Request::Release(release, reply)).await {
             // Another host has the disk already, with every write in it.
             Err(_) if self.progress.get_durable_generation() >= generation => {
                 self.services.heads.read_existing_head(self.get_requester(Class::Control), &self.key).await

@@ -62,8 +62,10 @@ impl DiskManager {
         // Recovery leaves the heads of idle disks as they are.
         descriptors.iter().filter(|stored| stored.is_recovered()).for_each(|stored| _ = log_ids.remove(&stored.log_id));
         let describe_head = |stored| match get_log_id(stored) {
-            Some(log_id) if log_ids.contains(&log_id) => DiskInfo::from(stored),
-            _ => DiskInfo { holder: None, content_version: Some((&stored.head).into()), ..DiskInfo::from(stored) },
+            Some(log_id) if !log_ids.contains(&log_id) => {
+                DiskInfo { holder: None, content_version: Some((&stored.head).into()), ..DiskInfo::from(stored) }
+            }
+            _ => DiskInfo::from(stored),
         };
         Ok(heads.iter().map(describe_head).collect())
     }

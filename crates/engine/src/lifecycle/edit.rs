@@ -7,6 +7,7 @@ use wakedisk_store::Class;
 
 use super::DiskManager;
 use super::create::check_disk_size;
+use super::suspension::check_not_suspended;
 use super::wake::ReleaseOptions;
 use crate::bucket::{ContentVersion, HeadWrite, StoredHead};
 use crate::disk::{DiskInfo, HeadEdit};
@@ -22,6 +23,9 @@ impl DiskManager {
             if size < head.size {
                 let message = format!("cannot shrink disk {disk_name} from {} to {size} bytes", head.size);
                 return Err(EngineError::InvalidArgument(message));
+            }
+            if size > head.size {
+                check_not_suspended(&disk_name, head, "resize")?;
             }
             match is_awake {
                 true => protocol::head::grow_disk(head, size),
@@ -69,8 +73,15 @@ impl DiskManager {
     }
 
     /// Applies an edit that discards the disk's content, and so needs none of its records, which may be damaged.
-    /// Refuses a disk that is awake on any host. `verb` names the operation in that error.
-    pub(super) async fn replace_content(&self, name: &DiskName, verb: &str, edit: impl HeadEdit) -> Result<StoredHead> {
+    /// Refuses a disk that is suspended, or awake on any host. `verb` names the operation in that error.
+    pub(super) async fn replace_content(
+        &self,
+        name: &DiskName,
+        verb: &'static str,
+        edit: impl HeadEdit,
+    ) -> Result<StoredHead> {
+        let disk_name = name.clone();
+        let edit = move |head: &mut Head| check_not_suspended(&disk_name, head, verb).and_then(|()| edit(head));
         let refuse = |host_name: &str| {
             EngineError::Conflict(format!("cannot {verb} disk {name}: it is awake on host {host_name}; sleep it first"))
         };

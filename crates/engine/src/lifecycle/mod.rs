@@ -9,6 +9,7 @@ mod fork;
 mod hosts;
 mod import;
 mod snapshots;
+mod suspension;
 mod wake;
 
 use std::sync::{Arc, Weak};

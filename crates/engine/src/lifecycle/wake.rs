@@ -67,7 +67,7 @@ impl DiskManager {
     /// Makes every completed write durable and releases the disk. The caller drains the disk's export first.
     pub async fn sleep_disk(&self, name: &DiskName) -> Result<DiskInfo> {
         let stored = self.run_exclusively(name, async |manager, name| match manager.get_open_disk(&name) {
-            Some(disk) => disk.sleep().await,
+            Some(disk) => disk.sleep(protocol::head::sleep_disk).await,
             None => manager.ensure_released(&name, ReleaseOptions::default()).await,
         });
         self.describe_disk(&stored.await?).await
@@ -198,8 +198,12 @@ impl DiskManager {
         // A swap that landed has ended the previous attachment, so the wake can no longer be reported as refused.
         let mut may_have_landed = false;
         loop {
-            let stored = match self.ensure_released(name, options).await {
-                Err(error @ EngineError::HeldElsewhere { .. }) if may_have_landed => {
+            let result = self.ensure_released(name, options).await.and_then(|stored| match mode {
+                WakeMode::Normal => self.check_not_suspended_elsewhere(name, &stored.head).map(|()| stored),
+                WakeMode::Force | WakeMode::Resume(_) => Ok(stored),
+            });
+            let stored = match result {
+                Err(error @ (EngineError::HeldElsewhere { .. } | EngineError::Suspended(_))) if may_have_landed => {
                     return Err(EngineError::Fenced(format!(
                         "this host may have held the disk briefly, but now {error}"
                     )));

@@ -136,6 +136,12 @@ pub(crate) fn sleep_disk(head: &mut Head) {
     close_epoch(head);
 }
 
+/// A sleep after which the guest still runs. The model allows every step after it that it allows after a sleep.
+pub(crate) fn suspend_disk(head: &mut Head) {
+    head.suspended_by = head.holder.clone();
+    sleep_disk(head);
+}
+
 /// Moves the disk from its holder's sealed log to a new one. Rules `PublishAllOnLogSwitch` and
 /// `ProtectPacksOnLogSwitch`: the watermark stays that of the checkpoint.
 pub(crate) fn switch_log(head: &mut Head, holder: Holder) {

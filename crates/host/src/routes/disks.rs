@@ -26,12 +26,17 @@ pub fn build_routes() -> Routes {
 }
 
 pub fn describe_disk(info: DiskInfo) -> Disk {
-    let (host, api_url) = info.holder.map(|holder| (holder.host_name, holder.api_url)).unzip();
+    let state = match (&info.holder, &info.suspended_by) {
+        (Some(_), _) => DiskState::Awake,
+        (None, Some(_)) => DiskState::Suspended,
+        (None, None) => DiskState::Asleep,
+    };
+    let (host, api_url) = info.holder.or(info.suspended_by).map(|holder| (holder.host_name, holder.api_url)).unzip();
     Disk {
         name: info.name.to_string(),
         id: info.id,
         size: info.size,
-        state: if host.is_some() { DiskState::Awake } else { DiskState::Asleep },
+        state,
         host,
         api_url,
         epoch: info.epoch,
@@ -49,7 +54,9 @@ pub fn describe_creation(creation: wakedisk_engine::Creation) -> Creation {
 fn describe_missing_export(info: &DiskInfo) -> HostError {
     match info.holder.clone() {
         Some(holder) => HostError::HeldElsewhere { name: info.name.clone(), holder },
-        None => HostError::new(ErrorKind::Conflict, format!("disk {} is asleep", info.name)),
+        None => {
+            HostError::new(ErrorKind::Conflict, format!("disk {} is {}", info.name, describe_disk(info.clone()).state))
+        }
     }
 }
 
@@ -138,7 +145,7 @@ async fn wake_disk(
 
 /// Close a disk's export, make its completed writes durable and release it
 ///
-/// Succeeds too if the disk is asleep.
+/// Succeeds too if the disk is asleep. A suspended disk becomes asleep, and its guest cannot continue.
 #[utoipa::path(post, path = "/v1/disks/{name}/sleep", tag = "disks", params(("name" = String, Path), SleepQuery),
     responses((status = OK, body = Disk), (status = "default", body = ApiError)))]
 async fn sleep_disk(

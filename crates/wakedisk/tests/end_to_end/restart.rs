@@ -139,7 +139,7 @@ async fn disk_woken_elsewhere_during_the_restart_is_not_resumed() {
     let host = fixture.get_host(0);
     let (attachment, _client) = write_unflushed(&fixture, Protocol::Nbd).await;
     assert!(host.terminate().await.unwrap().success());
-    let client = wakedisk_nbd::Client::connect(&fixture.wake_disk(&attachment.disk, 1, false).await.uri).await.unwrap();
+    let client = wakedisk_nbd::Client::connect(&fixture.wake_disk(&attachment.disk, 1, true).await.uri).await.unwrap();
     assert_eq!(client.read(0, DATA.len()).await.unwrap(), DATA);
     fixture.get_host(1).client().sleep_disk(&attachment.disk).await.unwrap();
 

@@ -26,7 +26,6 @@ use crate::bucket::StoredHead;
 use crate::error::{EngineError, Result};
 use crate::packs::manifest::Manifest;
 use crate::packs::rewrite::select_unchanged;
-use crate::protocol;
 
 /// The longest that a due checkpoint waits for compaction to upload its packs.
 const MAX_CHECKPOINT_DELAY: Duration = Duration::from_secs(3);
@@ -48,7 +47,7 @@ pub(super) enum Request {
     /// Re-attaches the disk if its head has changed. Replies whether the disk's manifest differs from the given one.
     RefreshManifest(Arc<Manifest>, Reply<bool>),
     /// Publishes the last checkpoint of a disk in [`Phase::Closing`], and closes it.
-    Release(Reply<StoredHead>),
+    Release(fn(&mut Head), Reply<StoredHead>),
 }
 
 pub(super) struct Checkpointer {
@@ -106,7 +105,7 @@ impl Checkpointer {
                 drop(reply.send(result.map(|()| self.stored.clone())));
             }
             Request::RefreshManifest(manifest, reply) => drop(reply.send(self.refresh_manifest(&manifest).await)),
-            Request::Release(reply) => drop(reply.send(self.release_head().await)),
+            Request::Release(transition, reply) => drop(reply.send(self.release_head(transition).await)),
         }
     }
 
@@ -153,14 +152,14 @@ impl Checkpointer {
         self.write_checkpoint(Class::Checkpoint, extras, &|_| Ok(())).await
     }
 
-    async fn release_head(&mut self) -> Result<StoredHead> {
+    async fn release_head(&mut self, transition: fn(&mut Head)) -> Result<StoredHead> {
         {
             let state = self.disk.state.lock();
             assert_eq!(state.phase, Phase::Closing, "a disk must refuse writes before its head is released");
             assert!(state.layers.is_fully_committed(), "the last checkpoint must include every completed write");
         }
         let release = |head: &mut Head| {
-            protocol::head::sleep_disk(head);
+            transition(head);
             Ok(())
         };
         let extras = CheckpointExtras { history: self.disk.take_final_history(), ..CheckpointExtras::default() };
