@@ -78,6 +78,10 @@ impl Host {
         &self.client
     }
 
+    pub fn get_socket_directory(&self) -> PathBuf {
+        self.command.directory.join("sockets")
+    }
+
     pub fn get_cache_directory(&self) -> PathBuf {
         self.command.directory.join("cache")
     }

@@ -143,7 +143,10 @@ impl<'a> DiskRecord<'a> {
                     let possible_cut = build_event(EventKind::Flush, Outcome::Failed, start_time, end_time);
                     record.get_events(epoch, stream_id).push(possible_cut);
                 }
-                DiskEntry::Error { .. } | DiskEntry::SnapshotCreation { .. } | DiskEntry::SnapshotRead { .. } => {}
+                DiskEntry::Error { .. }
+                | DiskEntry::EndedSuspension { .. }
+                | DiskEntry::SnapshotCreation { .. }
+                | DiskEntry::SnapshotRead { .. } => {}
             }
         }
         record
@@ -174,6 +177,14 @@ impl<'a> DiskRecord<'a> {
     /// Requires a cause for each error, and adds each sleep that must have made its session durable as a flush.
     fn check_errors_and_calls(&mut self, disk: u32, entries: &[(Source, DiskEntry)], findings: &mut Findings) {
         for (source, entry) in entries {
+            if let DiskEntry::EndedSuspension { epoch } = entry {
+                findings.add_count("ended_suspension", 1);
+                if self.find_possible_takeovers(*epoch, *source).all(|call| call.call == Call::Wake) {
+                    findings
+                        .problems
+                        .push(format!("disk {disk}, epoch {epoch}: no forced wake or sleep ended the suspension"));
+                }
+            }
             let DiskEntry::Error { epoch, message, has_host_stopped } = entry else { continue };
             if *has_host_stopped {
                 findings.add_count("error_after_host_stop", 1);

@@ -42,6 +42,7 @@ pub fn is_force_allowed() -> bool {
 #[derive(Clone)]
 struct Session {
     epoch: u64,
+    attachment_id: String,
     uri: String,
 }
 
@@ -88,7 +89,7 @@ impl Guests {
         let attachment = result?;
         let epoch = *self.session_epochs.lock().entry(attachment.uri.clone()).or_insert(attachment.epoch);
         self.append(disk, DiskEntry::Open { epoch, call_id: id, time: self.stream.get_time() });
-        Ok(Session { epoch, uri: attachment.uri })
+        Ok(Session { epoch, attachment_id: attachment.id, uri: attachment.uri })
     }
 
     async fn sleep_disk(&self, disk: u32, session: &Session, incarnation: u64) {
@@ -122,6 +123,9 @@ impl Guests {
         if !was_killed && next_incarnation == incarnation + 2 && !self.host.has_stopped_since(next_incarnation) {
             let message = "the disk was not resumed after a graceful restart".to_owned();
             self.append(disk, DiskEntry::Error { epoch: session.epoch, message, has_host_stopped: false });
+            if self.host.has_suspended(&session.attachment_id, incarnation) {
+                self.append(disk, DiskEntry::EndedSuspension { epoch: session.epoch });
+            }
         }
         None
     }
@@ -221,8 +225,9 @@ impl Guests {
         let (client, disk_name) = (self.host.get_client(), format_disk_name(disk));
         let fork_name = format!("{disk_name}-{name}");
         client.create_fork(&fork_name, &disk_name, &name).await?;
-        let Attachment { epoch, uri, .. } = client.wake_disk(&fork_name, &WakeRequest::default()).await?;
-        let connection = self.connect(disk, &Session { epoch, uri }).await?;
+        let Attachment { epoch, id: attachment_id, uri, .. } =
+            client.wake_disk(&fork_name, &WakeRequest::default()).await?;
+        let connection = self.connect(disk, &Session { epoch, attachment_id, uri }).await?;
         self.append(disk, DiskEntry::SnapshotRead { name, digest: connection.compute_digest().await? });
         connection.client.disconnect().await;
         client.sleep_disk(&fork_name).await?;

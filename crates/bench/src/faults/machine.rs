@@ -50,6 +50,8 @@ pub struct SupervisedHost {
     /// Even while a process runs, and odd from just before its stop until the next one is ready.
     incarnation: watch::Sender<u64>,
     killed_incarnations: Mutex<FxHashSet<u64>>,
+    /// The attachment id of each resume record, with the incarnation that left it.
+    suspensions: Mutex<FxHashSet<(String, u64)>>,
     cluster: Cluster,
 }
 
@@ -60,8 +62,13 @@ impl SupervisedHost {
         let result = cluster.add_host(extra_args).await;
         let host =
             cluster.get_hosts().pop().with_context(|| format!("cannot start a host: {:#?}", result.as_ref().err()))?;
-        let host =
-            Arc::new(Self { host, incarnation: watch::Sender::new(0), killed_incarnations: Mutex::default(), cluster });
+        let host = Arc::new(Self {
+            host,
+            incarnation: watch::Sender::new(0),
+            killed_incarnations: Mutex::default(),
+            suspensions: Mutex::default(),
+            cluster,
+        });
         if result.is_err() {
             host.restart().await?;
         }
@@ -93,6 +100,19 @@ impl SupervisedHost {
         self.killed_incarnations.lock().contains(&incarnation)
     }
 
+    pub fn has_suspended(&self, attachment_id: &str, incarnation: u64) -> bool {
+        self.suspensions.lock().contains(&(attachment_id.to_owned(), incarnation & !1))
+    }
+
+    fn record_suspensions(&self) -> std::io::Result<()> {
+        for entry in std::fs::read_dir(self.host.get_socket_directory())? {
+            if let Some(attachment_id) = entry?.file_name().to_string_lossy().strip_suffix(".resume") {
+                self.suspensions.lock().insert((attachment_id.to_owned(), self.get_incarnation() & !1));
+            }
+        }
+        Ok(())
+    }
+
     fn mark_stopping(&self) {
         self.incarnation.send_modify(|number| *number |= 1);
     }
@@ -107,6 +127,9 @@ impl SupervisedHost {
     pub async fn terminate(&self, stream: &RecordStream) {
         self.mark_stopping();
         let result = self.host.terminate().await;
+        if let Err(error) = self.record_suspensions() {
+            stream.report_problem(format!("cannot list the resume records of {}: {error}", self.name()));
+        }
         let log = self.host.get_process().read_log_tail();
         // Background tasks can log after the error that ends the process.
         let last_error = log.lines().rfind(|line| line.starts_with("error: "));

@@ -52,7 +52,7 @@ pub enum Call {
 pub enum CallOutcome {
     /// `is_host_unchanged` is false if the host stopped since the session's connection was opened.
     Succeeded { is_host_unchanged: bool },
-    /// Another host holds the disk, so the call had no effect.
+    /// Another host holds the disk or has suspended it, so the call had no effect.
     Refused,
     /// The call may take effect. `is_expected` is false for errors that no injected fault explains.
     Failed { message: String, is_expected: bool },
@@ -111,6 +111,10 @@ pub enum DiskEntry {
         epoch: u64,
         message: String,
         has_host_stopped: bool,
+    },
+    /// The host suspended the session's disk and restarted, but did not resume it.
+    EndedSuspension {
+        epoch: u64,
     },
     /// The session continues on a new connection. A graceful restart may have published a generation meanwhile.
     Reconnect {

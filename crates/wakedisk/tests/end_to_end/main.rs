@@ -29,6 +29,7 @@ mod running_hosts;
 mod signals;
 mod sqlite;
 mod store_faults;
+mod suspension;
 mod takeover_memory;
 mod traces;
 mod upgrade;
