@@ -98,6 +98,24 @@ because its disks need compaction after every checkpoint. The leaking design had
 
 `bench gc --hosts 4 --rate 50`, run before the last change to episodes, still collects at 81.9% of its limit, with a flush p99 of 150 before and 148 during GC.
 
+### The tail at 57 writes/s depended on the seed
+
+A change of the stored format shifted the schedule, and the test of this limit (p99 at most 380) gave 429. Three of
+eight seeds failed before that change too. A trace showed the factor decaying to 3.7 while the store's burst allowance
+hid the excess; the run of 503s that followed drove it to 11 within a second, and a second run to 16.
+
+| Variant | p99 over seeds | |
+|---|---|---|
+| Half-life 15 s | 342-429 (8) | |
+| Copies up to 3 or 4 times the object size | 351-490, 366-457 (5) | |
+| Half the credit for lasting increases | 372-466 (5) | |
+| Half-life 30 s | 339-352 (5) | Sporadic 503s would count double |
+| The same with half the gain | 337-462 (12) | Reacts too late |
+| Half-life 15 to 45 s, rising with the factor | 339-398 (12) | Unfair: one of two hosts got 1.35 shares |
+| Half-life 30 s, increase by the squared fraction (chosen) | 349-375 in ten of 12; 463 and 537 | |
+
+The two outliers remain unexplained.
+
 ### Limits
 
 - At 40 writes/s checkpoints leave almost nothing: the load is carried with a bounded backlog, at p99 1,000-1,400 (model).

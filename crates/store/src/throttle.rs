@@ -5,13 +5,14 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 const MAX_FACTOR: f64 = 16.0;
-/// A 503 raises the factor by this times the fraction of recent responses that were 503 too. A store at its limit
-/// refuses requests in runs, so sporadic 503s count for little.
-const INCREASE_GAIN: f64 = 0.25;
+/// A 503 raises the factor by this times the squared fraction of recent responses that were 503 too. A store at its
+/// limit refuses requests in runs, so sporadic 503s count for little.
+const INCREASE_GAIN: f64 = 0.75;
 const MAX_INCREASE: f64 = 0.08;
 /// The weight of one response in that fraction.
 const RESPONSE_WEIGHT: f64 = 0.25;
-const HALF_LIFE_SECONDS: f64 = 15.0;
+/// A store's burst allowance hides an excess for seconds, so a factor that decays faster overshoots the limit further.
+const HALF_LIFE_SECONDS: f64 = 30.0;
 /// An increase goes to `lasting_factor` only if accepted requests have earned the credit for it. A long run of 503s,
 /// as after a bulk delete, does not indicate the store's limit, so the remainder goes to `transient_factor`.
 const CREDIT_PER_ACCEPTED_REQUEST: f64 = 0.01;
@@ -72,7 +73,7 @@ impl Throttle {
 
     pub fn record_response(&mut self, is_throttled: bool) {
         if is_throttled {
-            let increase = (INCREASE_GAIN * self.throttled_fraction).min(MAX_INCREASE);
+            let increase = (INCREASE_GAIN * self.throttled_fraction.powi(2)).min(MAX_INCREASE);
             let factor = (self.update_factor() * (1.0 + increase)).min(MAX_FACTOR);
             let lasting_increase = increase.min(self.increase_credit);
             self.increase_credit -= lasting_increase;
