@@ -19,7 +19,7 @@ use wakedisk_store::{
     Backend, ETag, ListPage, ListedObject, MAX_KEYS_PER_REQUEST, Method, Object, PutCondition, StoreError,
 };
 
-use crate::Random;
+use crate::{Network, NetworkProfile, Random};
 
 /// The longest that [`FaultRates`] delays a request, a response or a duplicate.
 pub(crate) const MAX_DELAY_MILLISECONDS: u64 = 30_000;
@@ -130,8 +130,14 @@ impl MemoryStore {
 
     /// Returns a client with a latency of 20 to 200 ms and no faults.
     pub fn connect(&self, seed: u64) -> Arc<Connection> {
-        let settings = Settings { latency_milliseconds: 20..200, rates: FaultRates::default(), interceptor: None };
-        Arc::new(Connection { store: self.clone(), random: Random::new(seed), settings: Mutex::new(settings) })
+        let settings =
+            Settings { latency_milliseconds: 20..200, profile: None, rates: FaultRates::default(), interceptor: None };
+        Arc::new(Connection {
+            store: self.clone(),
+            random: Random::new(seed),
+            network: Network::new(seed),
+            settings: Mutex::new(settings),
+        })
     }
 
     /// Returns an independent store with the objects that exist now.
@@ -162,11 +168,13 @@ impl MemoryStore {
 pub struct Connection {
     store: MemoryStore,
     random: Random,
+    network: Network,
     settings: Mutex<Settings>,
 }
 
 struct Settings {
     latency_milliseconds: Range<u64>,
+    profile: Option<NetworkProfile>,
     rates: FaultRates,
     interceptor: Option<Interceptor>,
 }
@@ -174,6 +182,11 @@ struct Settings {
 impl Connection {
     pub fn set_latency(&self, milliseconds: Range<u64>) {
         self.settings.lock().latency_milliseconds = milliseconds;
+    }
+
+    /// Takes precedence over `set_latency`.
+    pub fn set_profile(&self, profile: NetworkProfile) {
+        self.settings.lock().profile = Some(profile);
     }
 
     pub fn set_fault_rates(&self, rates: FaultRates) {
@@ -193,13 +206,21 @@ impl Connection {
     async fn send_request<T: Send + 'static>(
         &self,
         request: Request<'_>,
+        body_size: usize,
         apply: impl Fn(&mut Bucket) -> Result<T, StoreError> + Send + 'static,
     ) -> Result<T, StoreError> {
-        let (latency, fault) = {
+        let (milliseconds, profile, fault) = {
             let mut settings = self.settings.lock();
             let fault = settings.interceptor.as_mut().and_then(|interceptor| interceptor(&request));
             let fault = fault.or_else(|| settings.rates.draw_fault(&self.random, &request));
-            (self.random.draw(settings.latency_milliseconds.clone()), fault)
+            (self.random.draw(settings.latency_milliseconds.clone()), settings.profile, fault)
+        };
+        let latency = match profile {
+            // Rounded to the nearest millisecond, because the timer would always round up.
+            Some(profile) => {
+                (self.network.send_body(profile, body_size, &self.random).await.as_secs_f64() * 1e3).round().strict_as()
+            }
+            None => milliseconds,
         };
         tracing::trace!(method = ?request.method, key = request.key, latency, ?fault, "request sent");
         let mut request_delay = Duration::from_millis(self.random.draw(0..=latency));
@@ -250,27 +271,33 @@ impl Backend for Connection {
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Object, StoreError> {
         let request = Request { method: Method::Get, key, is_conditional: false };
         let key = key.to_owned();
-        self.send_request(request, move |bucket| {
-            let mut object = bucket.objects.get(&key).ok_or(StoreError::NotFound)?.clone();
-            if let Some(range) = &range {
-                assert!(!range.is_empty(), "range {range:?} of {key} is empty");
-                if range.start >= object.bytes.len() as u64 {
-                    return Err(StoreError::InvalidRange);
+        let object = self
+            .send_request(request, 0, move |bucket| {
+                let mut object = bucket.objects.get(&key).ok_or(StoreError::NotFound)?.clone();
+                if let Some(range) = &range {
+                    assert!(!range.is_empty(), "range {range:?} of {key} is empty");
+                    if range.start >= object.bytes.len() as u64 {
+                        return Err(StoreError::InvalidRange);
+                    }
+                    object.bytes = object.bytes.slice(
+                        range.start.strict_as::<usize>()..object.bytes.len().min(range.end.strict_as::<usize>()),
+                    );
                 }
-                object.bytes = object
-                    .bytes
-                    .slice(range.start.strict_as::<usize>()..object.bytes.len().min(range.end.strict_as::<usize>()));
-            }
-            Ok(object)
-        })
-        .await
+                Ok(object)
+            })
+            .await?;
+        let profile = self.settings.lock().profile;
+        if let Some(profile) = profile {
+            self.network.receive_body(profile, object.bytes.len()).await;
+        }
+        Ok(object)
     }
 
     async fn put(&self, key: &str, body: Vec<Bytes>, condition: PutCondition) -> Result<ETag, StoreError> {
         let request = Request { method: Method::Put, key, is_conditional: condition != PutCondition::None };
         let key = key.to_owned();
         let object = create_object(if body.len() == 1 { body[0].clone() } else { body.concat().into() });
-        self.send_request(request, move |bucket| {
+        self.send_request(request, object.bytes.len(), move |bucket| {
             let is_allowed = match (&condition, bucket.objects.get(&key)) {
                 (PutCondition::None, _) | (PutCondition::Absent, None) => true,
                 (PutCondition::Matches(etag), Some(current)) => current.etag == *etag,
@@ -292,7 +319,7 @@ impl Backend for Connection {
             _ => Bound::Included(prefix.to_owned()),
         };
         let prefix = prefix.to_owned();
-        self.send_request(request, move |bucket| {
+        self.send_request(request, 0, move |bucket| {
             let entries = bucket.objects.range((start.clone(), Bound::Unbounded));
             let mut listed = entries.take_while(|(key, _)| key.starts_with(&prefix)).map(|(key, object)| {
                 ListedObject { key: key.clone(), size: object.bytes.len() as u64, etag: object.etag.clone() }
@@ -307,7 +334,7 @@ impl Backend for Connection {
         assert!((1..=MAX_KEYS_PER_REQUEST).contains(&keys.len()), "a bulk delete has {} keys", keys.len());
         let request = Request { method: Method::Delete, key: &keys[0], is_conditional: false };
         let keys = keys.to_vec();
-        self.send_request(request, move |bucket| {
+        self.send_request(request, 0, move |bucket| {
             keys.iter().for_each(|key| bucket.replace_object(key, None));
             Ok(())
         })

@@ -60,12 +60,15 @@ async fn cross_link(link: &Link, profile: NetworkProfile, body_size: usize) -> D
 
 #[tokio::test(start_paused = true)]
 async fn transfer_takes_the_longer_of_the_link_time_and_the_profile_time() {
+    use wakedisk_store::{Backend, PutCondition};
+
     for (link_rate, expected_ms) in [(None, 100), (Some("10Gbit"), 100), (Some("100Mbit"), 800)] {
         let link_rate = link_rate.map(|text| text.parse().unwrap());
         let profile = NetworkProfile { latency: "30ms".parse().unwrap(), link_rate, is_cross_zone: false };
-        let (network, start_time) = (Network::new(0), Instant::now());
-        tokio::time::sleep(network.send_body(profile, 10_000_000, &Random::new(0)).await).await;
-        network.receive_body(profile, 10_000_000).await;
+        let (connection, start_time) = (crate::MemoryStore::new().connect(0), Instant::now());
+        connection.set_profile(profile);
+        connection.put("key", vec![vec![0; 10_000_000].into()], PutCondition::None).await.unwrap();
+        connection.get("key", None).await.unwrap();
         let actual_ms = start_time.elapsed().as_millis();
         assert!(actual_ms.abs_diff(30 + 2 * expected_ms) <= 3, "link_rate={link_rate:?} actual_ms={actual_ms}");
     }

@@ -1,6 +1,7 @@
 //! Checks a campaign's record against the promises.
 
 use std::collections::BTreeMap;
+use std::io::Write;
 use std::path::Path;
 
 use anyhow::{Result, ensure};
@@ -304,13 +305,16 @@ pub fn print_entries(path: &Path, disk: Option<u32>, operator: Option<u32>) -> R
         Entry::Operator(number, _) => Some(*number) == operator,
         Entry::Count(_) | Entry::Problem(_) => false,
     };
-    let mut position = 0;
+    let (mut position, mut result) = (0, Ok(()));
     read_batches(path, |batch| {
         for entry in batch.entries.iter().filter(is_selected) {
-            println!("{position} {:016x} {entry:?}", batch.stream_id);
+            if result.is_ok() {
+                result = writeln!(std::io::stdout(), "{position} {:016x} {entry:?}", batch.stream_id);
+            }
         }
         position += 1;
-    })
+    })?;
+    Ok(result?)
 }
 
 /// Fails with the report and the first problems if the record at `path` breaks a promise.
