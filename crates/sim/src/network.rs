@@ -70,6 +70,6 @@ async fn transfer_takes_the_longer_of_the_link_time_and_the_profile_time() {
         connection.put("key", vec![vec![0; 10_000_000].into()], PutCondition::None).await.unwrap();
         connection.get("key", None).await.unwrap();
         let actual_ms = start_time.elapsed().as_millis();
-        assert!(actual_ms.abs_diff(30 + 2 * expected_ms) <= 3, "link_rate={link_rate:?} actual_ms={actual_ms}");
+        assert!(actual_ms.abs_diff(2 * (30 + expected_ms)) <= 3, "link_rate={link_rate:?} actual_ms={actual_ms}");
     }
 }
