@@ -68,9 +68,14 @@ pub async fn resume_export(daemon: &Arc<Daemon>, attachment_id: AttachmentId) ->
         anyhow::bail!("disk {} is in {expected}, not in {store}: restart with that store to resume it", record.disk);
     }
     let name: DiskName = record.disk.parse().map_err(|error| anyhow::anyhow!("{error}"))?;
-    // If the process is killed from here on, its successor finds no record and the guest is refused.
-    daemon.sockets.claim_record(attachment_id).await?;
     let resumption = daemon.run_exclusively(&name, async move |daemon, name| {
+        // A drain or shutdown that has begun would miss this disk. The record stays for the next process.
+        if daemon.engine.is_draining() {
+            return Err(HostError::new(ErrorKind::HostUnavailable, "the host is draining or shutting down"));
+        }
+        // If the process is killed from here on, its successor finds no record and the guest is refused.
+        let claim = daemon.sockets.claim_record(attachment_id).await;
+        claim.map_err(|error| HostError::new(ErrorKind::Conflict, format!("cannot claim its record: {error:#}")))?;
         let generation = daemon.engine.get_disk_info(&name).await?.generation;
         if daemon.get_export(&name).is_some() || record.generation.is_some_and(|expected| expected != generation) {
             return Err(HostError::new(ErrorKind::Conflict, "it was opened or changed since the record was written"));
