@@ -54,6 +54,23 @@ pub struct EngineConfig {
     /// A host whose heartbeat is unchanged for this long is taken over.
     pub failure_timeout: Duration,
     pub gc: GcConfig,
+    pub index: IndexConfig,
+}
+
+/// The sizes of a manifest's parts, in extents. Tests reduce them, so that small disks reach every path.
+#[derive(Debug, Clone)]
+pub struct IndexConfig {
+    pub page_extent_count: usize,
+    /// A checkpoint merges runs of at most this size in all. A larger merge runs in the background.
+    pub inline_merge_extent_count: u64,
+    /// A disk's flushed or unflushed extents are written to a run when this many are in memory.
+    pub spill_extent_count: usize,
+}
+
+impl Default for IndexConfig {
+    fn default() -> Self {
+        Self { page_extent_count: 1 << 10, inline_merge_extent_count: 1 << 15, spill_extent_count: 1 << 16 }
+    }
 }
 
 impl Default for EngineConfig {
@@ -83,6 +100,7 @@ impl Default for EngineConfig {
             lease_duration: Duration::from_millis(2500),
             failure_timeout: Duration::from_secs(10),
             gc: GcConfig::default(),
+            index: IndexConfig::default(),
         }
     }
 }

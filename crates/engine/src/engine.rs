@@ -97,7 +97,7 @@ impl Engine {
         let reader =
             PackReader { store: store.clone(), hedges, memory: memory.clone(), environment: environment.clone() };
         let packs = PackStore::new(config.clone(), reader, cache);
-        let (reader, fetcher) = (packs.reader.clone(), packs.fetcher.clone());
+        let fetcher = packs.fetcher.clone();
 
         let (logs, disks) = (Arc::new(OwnLogs::default()), Arc::new(OpenDisks::default()));
         let cleaner = Arc::new(LogCleaner {
@@ -178,7 +178,7 @@ impl Engine {
             heads: heads.clone(),
             descriptors: descriptors.clone(),
             slots,
-            reader,
+            packs: packs.clone(),
         };
 
         supervisor.spawn_task("cache restore", saved_cache::restore_cache(fetcher.clone(), descriptors.clone()));

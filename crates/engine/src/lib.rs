@@ -21,7 +21,7 @@ mod takeover;
 mod util;
 
 pub use bucket::{ContentVersion, ExportId};
-pub use config::{EngineConfig, GcConfig};
+pub use config::{EngineConfig, GcConfig, IndexConfig};
 pub use disk::{Disk, DiskInfo, DiskStatus};
 pub use engine::{Dependencies, Engine};
 pub use error::{EngineError, HolderInfo};

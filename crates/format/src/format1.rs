@@ -5,13 +5,15 @@
 
 use serde::Deserialize;
 
-use crate::FormatError;
-use crate::manifest::TableEntry;
+use crate::{FormatError, RunLayout, RunRef};
 
 pub(crate) const VERSION: u8 = 1;
 /// Format 1 has no marker for a final tombstone: a listing identifies it by this object size. No head of a later
 /// version is this small.
 pub const FORMAT_1_FINAL_TOMBSTONE_SIZE: u64 = 34;
+const CHUNKS_PER_LEAF: u32 = 1024;
+/// About the stored bytes of a row of a table.
+const ROW_SIZE: u64 = 5;
 const RELEASE: &str = "0.1.0";
 
 type Id = [u8; 16];
@@ -200,13 +202,26 @@ fn convert_location(Location { pack, offset, length }: Location) -> crate::Locat
     crate::Location { pack: convert_pack_id(pack), offset, length }
 }
 
-fn convert_manifest(manifest: ManifestRef) -> crate::ManifestRef {
-    crate::ManifestRef {
-        root: manifest.root.map(convert_location),
-        usage: manifest.usage.map(convert_location),
-        deltas: manifest.deltas.into_iter().map(convert_location).collect(),
-        history: manifest.history.map(convert_location),
+fn convert_manifest(manifest: ManifestRef) -> Result<crate::ManifestRef> {
+    let mut runs = Vec::new();
+    if let Some(directory) = manifest.root.map(convert_location) {
+        let usage = manifest.usage.map(convert_location);
+        let usage = usage.ok_or_else(|| FormatError::from_cause("a manifest has a root page and no usage page"))?;
+        let extent_count = u64::from(directory.length) / ROW_SIZE * u64::from(CHUNKS_PER_LEAF);
+        // Leaves may be sparse, and a `block_count` that is too high would keep overwritten data stored.
+        runs.push(RunRef { layout: RunLayout::Format1Tree, directory, usage, extent_count, block_count: extent_count });
     }
+    for page in manifest.deltas.into_iter().map(convert_location) {
+        let extent_count = u64::from(page.length) / ROW_SIZE;
+        runs.push(RunRef {
+            layout: RunLayout::Format1Delta,
+            directory: page,
+            usage: page,
+            extent_count,
+            block_count: extent_count,
+        });
+    }
+    Ok(crate::ManifestRef { runs, history: manifest.history.map(convert_location) })
 }
 
 fn convert_holder(Holder { log_id, host_name, api_url }: Holder) -> crate::Holder {
@@ -220,7 +235,7 @@ fn convert_snapshot(snapshot: Snapshot) -> Result<crate::Snapshot> {
         created_at: snapshot.created_at,
         size: snapshot.size,
         generation: snapshot.generation,
-        manifest: convert_manifest(snapshot.manifest),
+        manifest: convert_manifest(snapshot.manifest)?,
     })
 }
 
@@ -235,19 +250,19 @@ fn convert_commit_entry(entry: CommitEntry) -> Result<crate::CommitEntry> {
 }
 
 fn convert_table<T, U>(table: Table<T>, convert_detail: impl Fn(T) -> U) -> Result<crate::LocationTable<U>> {
-    let convert_row = |Row { index, pack_index, offset, length, detail }| TableEntry {
-        index,
-        pack_index,
-        offset,
-        length,
-        detail: convert_detail(detail),
-    };
+    if !table.rows.is_sorted_by_key(|row| row.index) {
+        return Err(FormatError::from_cause("the rows of a table are unsorted"));
+    }
     let packs: Vec<_> = table.packs.into_iter().map(convert_pack_id).collect();
-    let entries: Vec<_> = table.rows.into_iter().map(convert_row).collect();
-    (packs, entries).try_into().map_err(FormatError::from_cause)
+    let convert_row = |Row { index, pack_index, offset, length, detail }| {
+        let describe_pack = || FormatError::from_cause(format!("a row names the unknown pack {pack_index}"));
+        let pack = *packs.get(pack_index as usize).ok_or_else(describe_pack)?;
+        Ok((index, crate::Location { pack, offset, length }, convert_detail(detail)))
+    };
+    table.rows.into_iter().map(convert_row).collect()
 }
 
-fn convert_fragments(table: Table<Masks>) -> Result<crate::Leaf> {
+fn convert_fragments(table: Table<Masks>) -> Result<crate::FragmentTable> {
     convert_table(table, |Masks { stored, live }| crate::Masks { stored, live })
 }
 
@@ -277,7 +292,7 @@ pub(crate) fn parse_head(payload: &[u8]) -> Result<crate::Head> {
         is_resumable: head.is_resumable,
         wake_nonce: head.wake_nonce,
         generation: head.generation,
-        manifest: convert_manifest(head.manifest),
+        manifest: convert_manifest(head.manifest)?,
         watermark: convert_position(head.watermark),
         snapshots: head.snapshots.into_iter().map(convert_snapshot).collect::<Result<_>>()?,
         parent: head.parent.map(convert_parent).transpose()?,
@@ -337,12 +352,14 @@ pub(crate) fn parse_record(payload: &[u8]) -> Result<(crate::ChangeSet, Vec<u64>
     Ok((convert_change_set(changes)?, block_indices, data))
 }
 
-pub(crate) fn parse_root(payload: &[u8]) -> Result<crate::Root> {
-    convert_table(parse_payload(payload)?, |()| ())
+pub(crate) fn parse_root(payload: &[u8]) -> Result<crate::Directory> {
+    let mut root: Table<()> = parse_payload(payload)?;
+    root.rows.iter_mut().for_each(|row| row.index = row.index.saturating_mul(CHUNKS_PER_LEAF));
+    convert_table(root, |()| CHUNKS_PER_LEAF)
 }
 
-pub(crate) fn parse_leaf(payload: &[u8]) -> Result<crate::Leaf> {
-    convert_fragments(parse_payload(payload)?)
+pub(crate) fn parse_leaf(payload: &[u8]) -> Result<crate::ChangeSet> {
+    convert_change_set(ChangeSet { zeroed: Vec::new(), fragments: parse_payload(payload)? })
 }
 
 pub(crate) fn parse_delta(payload: &[u8]) -> Result<crate::ChangeSet> {

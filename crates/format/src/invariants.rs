@@ -5,9 +5,8 @@ use std::collections::BTreeSet;
 use wakedisk_block::SECTOR_SIZE;
 
 use crate::{
-    AccessHistory, BLOCK_SIZE, CHUNK_SIZE, CHUNKS_PER_LEAF, ChangeSet, CommitHeader, DiskState, FormatError, Head,
-    Leaf, LocationTable, LogDescriptor, LogState, MAX_DISK_SIZE, ManifestRef, Marker, PackPosition, PackUsage, Pin,
-    Record, Root,
+    AccessHistory, BLOCK_SIZE, CHUNK_SIZE, ChangeSet, CommitHeader, Directory, DiskState, FormatError, FragmentTable,
+    Head, LogDescriptor, LogState, MAX_DISK_SIZE, ManifestRef, Marker, PackPosition, PackUsage, Pin, Record,
 };
 
 const MAX_BLOCK_COUNT: u64 = MAX_DISK_SIZE / BLOCK_SIZE as u64;
@@ -53,13 +52,6 @@ fn check_disk_size(size: u64) -> Result<(), FormatError> {
     Ok(())
 }
 
-impl Invariants for ManifestRef {
-    fn check_invariants(&self) -> Result<(), FormatError> {
-        ensure!(self.root.is_none() || self.usage.is_some(), "a manifest has a root page and no usage page");
-        Ok(())
-    }
-}
-
 impl Invariants for Head {
     fn check_invariants(&self) -> Result<(), FormatError> {
         let Self { state, holder, watermark, snapshots, .. } = self;
@@ -85,9 +77,8 @@ impl Invariants for Head {
             let is_unique = ids.insert(snapshot.id) && snapshot.name.as_ref().is_none_or(|name| names.insert(name));
             ensure!(is_unique, "snapshot {} repeats an id or a name", snapshot.id);
             check_disk_size(snapshot.size)?;
-            snapshot.manifest.check_invariants()?;
         }
-        self.manifest.check_invariants()
+        Ok(())
     }
 }
 
@@ -110,20 +101,23 @@ impl Invariants for LogDescriptor {
     }
 }
 
-/// A table is sorted by construction, so its last index is its highest.
-fn check_indices<T: Copy>(table: &LocationTable<T>, limit: u64) -> Result<(), FormatError> {
-    let last_index = table.entries().last().map_or(0, |entry| entry.index);
-    ensure!(u64::from(last_index) < limit, "table index {last_index} is not below {limit}");
-    Ok(())
-}
-
-impl Invariants for Root {
+impl Invariants for Directory {
     fn check_invariants(&self) -> Result<(), FormatError> {
-        check_indices(self, MAX_CHUNK_COUNT / u64::from(CHUNKS_PER_LEAF))
+        let mut end_chunk = 0;
+        for entry in self.entries() {
+            let first_chunk = u64::from(entry.index);
+            ensure!(
+                first_chunk >= end_chunk && entry.detail > 0,
+                "the page at chunk {first_chunk} overlaps or is empty"
+            );
+            end_chunk = first_chunk + u64::from(entry.detail);
+        }
+        ensure!(end_chunk <= MAX_CHUNK_COUNT, "a page ends at chunk {end_chunk}, beyond {MAX_CHUNK_COUNT}");
+        Ok(())
     }
 }
 
-impl Invariants for Leaf {
+impl Invariants for FragmentTable {
     fn check_invariants(&self) -> Result<(), FormatError> {
         for fragments in self.entries().chunk_by(|left, right| left.index == right.index) {
             let mut live_blocks = 0;
@@ -137,7 +131,10 @@ impl Invariants for Leaf {
                 live_blocks |= masks.live;
             }
         }
-        check_indices(self, MAX_CHUNK_COUNT)
+        // A table is sorted by construction.
+        let last_chunk = self.entries().last().map_or(0, |entry| u64::from(entry.index));
+        ensure!(last_chunk < MAX_CHUNK_COUNT, "table index {last_chunk} is not below {MAX_CHUNK_COUNT}");
+        Ok(())
     }
 }
 
@@ -149,6 +146,10 @@ impl Invariants for ChangeSet {
                 "zeroed range {range:?} is reversed or ends beyond block {MAX_BLOCK_COUNT}"
             );
         }
+        ensure!(
+            self.zeroed.is_sorted_by(|left, right| left.end <= right.start),
+            "zeroed ranges overlap or are unsorted"
+        );
         self.fragments.check_invariants()
     }
 }

@@ -15,6 +15,7 @@ mod object;
 mod pack;
 mod page;
 mod peer_message;
+mod run;
 mod schema;
 mod section;
 
@@ -26,11 +27,12 @@ pub use ids::{
 };
 pub use invariants::Invariants;
 pub use log::{CommitEntry, CommitHeader, LogDescriptor, LogState, Record, RecordId, RecoveryOutcome};
-pub use manifest::{BlockMask, ChangeSet, Fragment, Leaf, LocationTable, ManifestRef, Masks, PackUsage, Root};
+pub use manifest::{BlockMask, ChangeSet, Fragment, FragmentTable, LocationTable, ManifestRef, Masks, PackUsage};
 pub use object::{Marker, StoredObject, decode_object, encode_object};
 pub use pack::{Location, PackBuilder, decode_pack_entry};
 pub use page::{StoredPage, decode_page, encode_page};
 pub use peer_message::{decode_peer_message, encode_peer_message};
+pub use run::{Directory, RunLayout, RunRef};
 pub use section::{Codec, FormatError};
 pub use wakedisk_block::BLOCK_SIZE;
 
@@ -39,7 +41,5 @@ pub const FORMAT_VERSION: u8 = 2;
 /// A chunk is the most that one frame holds.
 pub const BLOCKS_PER_CHUNK: u64 = 16;
 pub const CHUNK_SIZE: u64 = BLOCKS_PER_CHUNK * BLOCK_SIZE as u64;
-/// One leaf page maps 64 MiB.
-pub const CHUNKS_PER_LEAF: u32 = 1024;
-/// Keeps the root page, which every checkpoint rewrites, under about 1 MiB.
+/// Keeps the directory of a full disk, which a wake loads whole, at about 65,000 rows.
 pub const MAX_DISK_SIZE: u64 = 4 << 40;

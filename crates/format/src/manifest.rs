@@ -5,7 +5,11 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Location, PackId};
+use crate::{Location, PackId, RunRef};
+
+/// A table lists one pack for each aligned group of this many sequence numbers, because a page of scattered writes
+/// names almost as many packs as it has rows.
+const PACK_GROUP_SIZE: u32 = 1 << 12;
 
 /// One bit for each block of a chunk.
 pub type BlockMask = u16;
@@ -42,29 +46,22 @@ impl Fragment {
 /// Everything needed to read one generation of a disk.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct ManifestRef {
-    /// A [`Root`] page; `None` if the tree is empty.
-    pub root: Option<Location>,
-    /// A [`PackUsage`] page; present whenever `root` is.
-    pub usage: Option<Location>,
-    /// [`ChangeSet`] pages that apply on top of the tree, oldest first.
-    pub deltas: Vec<Location>,
+    /// Oldest first. The newest run that has a block defines it, and a block that none has is zeros.
+    pub runs: Vec<RunRef>,
     /// An [`AccessHistory`](crate::AccessHistory) page. It is only a hint.
     pub history: Option<Location>,
 }
 
-/// The live bytes of each pack that holds a leaf page or a live frame of the tree.
+/// The live bytes of each pack that holds a page or a live frame of a run.
 pub type PackUsage = BTreeMap<PackId, u64>;
 
-/// Maps leaf indices to leaf pages.
-pub type Root = LocationTable<()>;
-
 /// Maps chunk indices to fragments.
-pub type Leaf = LocationTable<Masks>;
+pub type FragmentTable = LocationTable<Masks>;
 
 /// Changes that hold no data of their own. `fragments` take precedence over `zeroed`.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ChangeSet {
-    /// Ranges of block indices.
+    /// Disjoint ranges of block indices, in ascending order.
     pub zeroed: Vec<Range<u64>>,
     pub fragments: LocationTable<Masks>,
 }
@@ -72,6 +69,7 @@ pub struct ChangeSet {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct TableEntry<T> {
     pub index: u32,
+    /// The index of the pack's group times `PACK_GROUP_SIZE`, plus the pack's index in that group.
     pub pack_index: u32,
     pub offset: u32,
     pub length: u32,
@@ -82,6 +80,7 @@ pub(crate) struct TableEntry<T> {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "(Vec<PackId>, Vec<TableEntry<T>>)")]
 pub struct LocationTable<T> {
+    /// The first pack of each group.
     packs: Vec<PackId>,
     entries: Vec<TableEntry<T>>,
 }
@@ -97,7 +96,8 @@ impl<T> TryFrom<(Vec<PackId>, Vec<TableEntry<T>>)> for LocationTable<T> {
 
     fn try_from((packs, entries): (Vec<PackId>, Vec<TableEntry<T>>)) -> Result<Self, Self::Error> {
         let is_valid = entries.is_sorted_by_key(|entry| entry.index)
-            && entries.iter().all(|entry| (entry.pack_index as usize) < packs.len());
+            && entries.iter().all(|entry| ((entry.pack_index / PACK_GROUP_SIZE) as usize) < packs.len())
+            && packs.iter().all(|pack| pack.position.sequence.is_multiple_of(PACK_GROUP_SIZE.into()));
         if is_valid { Ok(Self { packs, entries }) } else { Err("entries are unsorted or name an unknown pack") }
     }
 }
@@ -106,13 +106,17 @@ impl<T> FromIterator<(u32, Location, T)> for LocationTable<T> {
     /// `items` must be sorted by index.
     fn from_iter<I: IntoIterator<Item = (u32, Location, T)>>(items: I) -> Self {
         let mut table = Self::default();
-        let mut pack_indices = BTreeMap::new();
-        for (index, Location { pack, offset, length }, detail) in items {
+        let mut group_indices = BTreeMap::new();
+        for (index, Location { mut pack, offset, length }, detail) in items {
             assert!(table.entries.last().is_none_or(|last| last.index <= index), "index {index} is out of order");
-            let pack_index = *pack_indices.entry(pack).or_insert_with(|| {
+            let index_in_group = pack.position.sequence % u64::from(PACK_GROUP_SIZE);
+            pack.position.sequence -= index_in_group;
+            let group_index = *group_indices.entry(pack).or_insert_with(|| {
                 table.packs.push(pack);
-                table.packs.len() as u32 - 1
+                table.packs.len() as u64 - 1
             });
+            let pack_index = u32::try_from(group_index * u64::from(PACK_GROUP_SIZE) + index_in_group)
+                .expect("a table names at most 2^20 groups of packs");
             table.entries.push(TableEntry { index, pack_index, offset, length, detail });
         }
         table.entries.shrink_to_fit();
@@ -125,7 +129,11 @@ impl<T: Copy> LocationTable<T> {
         self.entries.is_empty()
     }
 
-    pub fn packs(&self) -> &[PackId] {
+    pub fn len(&self) -> usize {
+        self.entries.len()
+    }
+
+    pub(crate) fn packs(&self) -> &[PackId] {
         &self.packs
     }
 
@@ -140,10 +148,20 @@ impl<T: Copy> LocationTable<T> {
     /// Iterates over the entries whose index lies in `indices`.
     pub fn iter_range(&self, indices: Range<u32>) -> impl Iterator<Item = (u32, Location, T)> {
         let start = self.entries.partition_point(|entry| entry.index < indices.start);
-        self.entries[start..].iter().take_while(move |entry| entry.index < indices.end).map(|entry| {
-            let pack = self.packs[entry.pack_index as usize];
-            (entry.index, Location { pack, offset: entry.offset, length: entry.length }, entry.detail)
-        })
+        self.entries[start..].iter().take_while(move |entry| entry.index < indices.end).map(|entry| self.get_row(entry))
+    }
+
+    /// Returns the last entry whose index is at most `index`.
+    pub fn find_floor(&self, index: u32) -> Option<(u32, Location, T)> {
+        self.entries[..self.entries.partition_point(|entry| entry.index <= index)]
+            .last()
+            .map(|entry| self.get_row(entry))
+    }
+
+    fn get_row(&self, entry: &TableEntry<T>) -> (u32, Location, T) {
+        let mut pack = self.packs[(entry.pack_index / PACK_GROUP_SIZE) as usize];
+        pack.position.sequence += u64::from(entry.pack_index % PACK_GROUP_SIZE);
+        (entry.index, Location { pack, offset: entry.offset, length: entry.length }, entry.detail)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (u32, Location, T)> {

@@ -68,6 +68,12 @@ impl PackBuilder {
         self.append_frame(&encode_page(page))
     }
 
+    /// Returns the stored bytes at `location`, which this builder has returned.
+    pub fn get_entry(&self, location: Location) -> &[u8] {
+        assert_eq!(location.pack, self.id, "the entry is in another pack");
+        &self.bytes[location.offset as usize..][..location.length as usize]
+    }
+
     pub fn into_bytes(self) -> Bytes {
         self.bytes.into()
     }

@@ -57,8 +57,10 @@ fn assert_page_round_trip<T: StoredPage + PartialEq + Debug>(page: T) {
 
 #[test]
 fn heads_and_pins_round_trip_and_refuse_newer_versions() {
-    let [root, usage, history] = [1, 2, 3].map(create_location).map(Some);
-    let manifest = ManifestRef { root, usage, deltas: vec![create_location(4), create_location(0)], history };
+    let [directory, usage, history] = [1, 2, 3].map(create_location);
+    let layouts = [RunLayout::Format1Tree, RunLayout::Format1Delta, RunLayout::Paged];
+    let runs = layouts.map(|layout| RunRef { layout, directory, usage, extent_count: 4, block_count: 5 });
+    let manifest = ManifestRef { runs: runs.into(), history: Some(history) };
     let create_snapshot = |id: u128, name| Snapshot {
         id: id.into(),
         name,
@@ -120,9 +122,8 @@ fn log_objects_round_trip_and_refuse_newer_versions() {
 
 #[test]
 fn pages_round_trip_and_refuse_newer_versions() {
-    assert_page_round_trip(Root::default());
-    assert_page_round_trip(Root::from_iter([(0, create_location(1), ()), (65_535, create_location(2), ())]));
-    assert_page_round_trip(create_change_set().fragments);
+    assert_page_round_trip(Directory::default());
+    assert_page_round_trip(Directory::from_iter([(0, create_location(1), 7), (65_535, create_location(2), 1)]));
     assert_page_round_trip(create_change_set());
     assert_page_round_trip(PackUsage::from([(create_location(1).pack, 7), (create_location(2).pack, 1 << 32)]));
     assert_page_round_trip(AccessHistory { entries: vec![HistoryEntry { chunk: 70_000, heat: 255 }] });
@@ -160,16 +161,17 @@ fn checks_invariants_on_reading() {
         let message = Head::decode(KEY, &section).unwrap_err().to_string();
         assert!(message.contains(expected), "{message}");
     }
-    let mut leaf = encode_page(&create_change_set().fragments);
-    *leaf.last_mut().unwrap() = 0xff;
-    assert!(decode_page::<Leaf>(&leaf).unwrap_err().to_string().contains("live blocks that are not stored"));
+    let mut page = encode_page(&create_change_set());
+    *page.last_mut().unwrap() = 0xff;
+    assert!(decode_page::<ChangeSet>(&page).unwrap_err().to_string().contains("live blocks that are not stored"));
 }
 
 #[test]
 fn checks_invariants_on_writing() {
     let outcome = RecoveryOutcome { seals: vec![1], damaged_disks: Vec::new() };
     let descriptor = LogDescriptor { state: LogState::Recovered(outcome), floors: vec![2], ..LogDescriptor::default() };
-    let overlapping = Leaf::from_iter([(0, create_location(0), Masks { stored: 1, live: 1 }); 2]);
+    let overlapping = FragmentTable::from_iter([(0, create_location(0), Masks { stored: 1, live: 1 }); 2]);
+    let overlapping = ChangeSet { zeroed: Vec::new(), fragments: overlapping };
     let record = Record { changes: ChangeSet::default(), blocks: vec![(0, "short".into())] };
     let cases: [(&dyn Fn(), &str); 4] = [
         (&|| drop(Head::new(1.into(), 0).encode(KEY)), "size 0 is not"),

@@ -7,13 +7,13 @@ use std::ops::Range;
 
 use az::StrictAs;
 use bytes::Bytes;
-use wakedisk_format::{BLOCK_SIZE, BLOCKS_PER_CHUNK, CHUNKS_PER_LEAF};
+use wakedisk_format::{BLOCK_SIZE, BLOCKS_PER_CHUNK};
 
 use crate::Random;
 
 pub const CELLS_PER_BLOCK: usize = 4;
 const CELL_OFFSETS: [usize; CELLS_PER_BLOCK + 1] = [0, 512, 1027, 3001, BLOCK_SIZE];
-const BLOCKS_PER_LEAF: u64 = BLOCKS_PER_CHUNK * CHUNKS_PER_LEAF as u64;
+const REGION_STRIDE: u64 = BLOCKS_PER_CHUNK * 1024;
 /// Records that are too large to be resent (1 MiB), to be copied (2 MiB), and to be logged unconditionally (4 MiB).
 pub const LARGE_RECORD_BLOCK_COUNTS: [u64; 3] = [300, 560, 1100];
 
@@ -22,7 +22,7 @@ pub type Stamp = u64;
 /// The stamp of every cell of a disk.
 pub type Image = Vec<Stamp>;
 
-/// Four regions of equal length: at the start, across a leaf boundary, at the end, and at the end after a resize.
+/// Four regions of equal length: at the start, across a chunk boundary, at the end, and at the end after a resize.
 pub struct Layout {
     region_blocks: usize,
     first_blocks: [u64; 4],
@@ -32,9 +32,9 @@ impl Layout {
     pub fn generate(random: &Random, has_large_records: bool) -> Self {
         let region_blocks =
             if has_large_records { LARGE_RECORD_BLOCK_COUNTS[2] } else { random.choose(&[2, 9, 20, 40]) };
-        let second = BLOCKS_PER_LEAF - random.draw(1..region_blocks);
-        let third = (random.choose(&[1, 2, 40]) * BLOCKS_PER_LEAF + random.draw(64..200)).max(second + region_blocks);
-        let fourth = third + region_blocks + random.choose(&[0, 3, BLOCKS_PER_LEAF]);
+        let second = REGION_STRIDE - random.draw(1..region_blocks);
+        let third = (random.choose(&[1, 2, 40]) * REGION_STRIDE + random.draw(64..200)).max(second + region_blocks);
+        let fourth = third + region_blocks + random.choose(&[0, 3, REGION_STRIDE]);
         Self { region_blocks: region_blocks.strict_as::<usize>(), first_blocks: [0, second, third, fourth] }
     }
 

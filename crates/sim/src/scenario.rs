@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use wakedisk_api::Limits;
-use wakedisk_engine::{Codec, EngineConfig, GcConfig};
+use wakedisk_engine::{Codec, EngineConfig, GcConfig, IndexConfig};
 use wakedisk_host::DaemonConfig;
 
 use crate::faults::FaultKind;
@@ -132,14 +132,20 @@ fn generate_engine_config(random: &Random, scenario: &Scenario, host_name: &str)
             min_compaction_bytes: random.choose(&[0, 32]) * KIB,
             ..GcConfig::default()
         },
+        index: IndexConfig {
+            page_extent_count: random.choose(&[1, 3, 1024]),
+            inline_merge_extent_count: random.choose(&[0, 8, 1 << 15]),
+            spill_extent_count: random.choose(&[2, 6, 1 << 16]),
+        },
         ..EngineConfig::default()
     };
     config.gc.reattach_timeout = config.gc.grace_period;
     // Smaller limits, or less unused bandwidth in the log, would send large flushes to packs.
     if scenario.has_large_records {
-        let EngineConfig { memory_limit, pack_size, inline_limit, put_budget, commit_size_target, .. } =
+        let EngineConfig { memory_limit, pack_size, inline_limit, put_budget, commit_size_target, index, .. } =
             EngineConfig::default();
-        config = EngineConfig { memory_limit, pack_size, inline_limit, put_budget, commit_size_target, ..config };
+        config =
+            EngineConfig { memory_limit, pack_size, inline_limit, put_budget, commit_size_target, index, ..config };
     }
     config
 }

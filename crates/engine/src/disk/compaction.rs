@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Weak;
 
 use az::StrictAs;
-use wakedisk_format::{BlockMask, CHUNK_SIZE, Location, PackPosition};
+use wakedisk_format::{BlockMask, CHUNK_SIZE, Location, PackId, PackPosition};
 use wakedisk_store::Class;
 
 use super::Disk;
@@ -14,7 +14,7 @@ use crate::packs::rewrite::{MovedFragment, Rewrite, move_fragments};
 use crate::packs::writer::PackWriter;
 
 /// Keeps the watermark at or below a pack that is uploaded while other checkpoints run.
-struct PackReservation {
+pub(super) struct PackReservation {
     disk: Weak<Disk>,
     position: PackPosition,
 }
@@ -30,7 +30,7 @@ impl Drop for PackReservation {
 /// Data that has been copied to a new pack, which no manifest names yet.
 pub(crate) struct PendingRewrite {
     pub(super) moved: Vec<MovedFragment>,
-    pub(super) leaves: BTreeSet<u32>,
+    pub(super) evacuated_packs: BTreeSet<PackId>,
     pub(super) history: Option<(Location, Vec<u8>)>,
     _reservation: PackReservation,
 }
@@ -65,16 +65,23 @@ impl Disk {
         self.publish_rewrites(vec![self.upload_rewrite(Class::Prefetch, rewrite).await?]).await
     }
 
+    pub(super) fn reserve_pack(&self) -> Result<PackReservation> {
+        let mut state = self.lock_open_state()?;
+        let position = state.allocate_pack();
+        state.layers.reserved_packs.insert(position);
+        Ok(PackReservation { disk: self.this.clone(), position })
+    }
+
     /// Copies the fragments of `rewrite` to a new pack. Checkpoints go on meanwhile.
     pub(crate) async fn upload_rewrite(&self, class: Class, rewrite: Rewrite) -> Result<PendingRewrite> {
-        let reservation = {
-            let mut state = self.lock_open_state()?;
-            let position = state.allocate_pack();
-            state.layers.reserved_packs.insert(position);
-            PackReservation { disk: self.this.clone(), position }
-        };
+        let reservation = self.reserve_pack()?;
         let writer = PackWriter { packs: &self.services.packs, requester: self.get_requester(class), is_cached: true };
         let moved = move_fragments(writer, self.get_pack_id(reservation.position), rewrite.fragments).await?;
-        Ok(PendingRewrite { moved, leaves: rewrite.leaves, history: rewrite.history, _reservation: reservation })
+        Ok(PendingRewrite {
+            moved,
+            evacuated_packs: rewrite.evacuated_packs,
+            history: rewrite.history,
+            _reservation: reservation,
+        })
     }
 }

@@ -41,20 +41,31 @@ impl Disk {
         generation
     }
 
-    /// Appends to the log a record for every generation whose uploads have finished.
+    /// Appends to the log a record for every generation whose uploads have finished, or requests a checkpoint for one
+    /// that has too many extents for a record.
     pub(super) fn publish_generations(&self, mut state: MutexGuard<'_, State>) {
         let (log, epoch) = (state.log.clone(), state.epoch());
         let mut records = SmallVec::<[_; 1]>::new();
-        state.layers.commit_ready_generations(|generation, layer| {
+        let (previous_generation, spill_extent_count) =
+            (state.layers.committed_generation, self.services.config.index.spill_extent_count);
+        state.layers.commit_ready_generations(spill_extent_count, |generation, layer| {
             let record = Record { changes: layer.to_change_set(), blocks: layer.iter_blocks().collect() };
             let is_small = record.blocks.len() + layer.get_metadata_count() <= MAX_INLINE_ENCODE_COUNT;
             records.push((RecordId { disk_id: self.id, epoch, generation }, record, is_small));
         });
-        if records.is_empty() {
+        if state.layers.get_staged_extent_count() >= spill_extent_count {
+            self.request_spill(&mut state);
+        }
+        if state.layers.committed_generation == previous_generation {
             return;
         }
+        let is_checkpoint_needed = state.layers.unlogged_generation > previous_generation
+            || state.layers.get_committed_extent_count() >= spill_extent_count;
         state.uncheckpointed_since.get_or_insert_with(Instant::now);
         drop(state);
+        if is_checkpoint_needed {
+            self.request_checkpoint();
+        }
         self.generation_committed.notify_waiters();
         for (id, record, is_small) in records {
             let (log, memory, codec) = (log.clone(), self.memory.clone(), self.services.config.log_codec);

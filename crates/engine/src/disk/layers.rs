@@ -3,28 +3,32 @@
 //! Changes move through the stages in write order:
 //!
 //! ```text
-//! open -> queue -> staged -> committed -> frozen -> manifest
+//! open -> queue -> staged -> committed -> frozen -> spill -> manifest
 //! ```
 //!
 //! A read looks through them from left to right. A checkpoint takes only `committed`, so it always publishes a
 //! state that a flush asked for.
+//!
+//! A large `staged` moves through `frozen` into unpublished runs, the *spill*. That happens only while nothing is
+//! committed, so the stages stay in write order. The generation that has the spill gets no log record: the checkpoint
+//! that appends its runs to the manifest publishes it.
 
 use std::collections::{BTreeSet, VecDeque};
-use std::mem::take;
+use std::mem::{replace, take};
 use std::sync::Arc;
 
-use wakedisk_block::BlockError;
-use wakedisk_format::PackPosition;
+use wakedisk_format::{PackPosition, RunRef};
 
-use crate::error::Result;
 use crate::packs::layer::{ChunkView, Layer};
 use crate::util::memory::{ExtentCharge, MemoryAccount};
 
-/// Unflushed data is uploaded early, but its extents stay in memory until a flush. This allows 256 GiB of
-/// sequential writes, or 16 GiB of scattered 4 KiB writes, between two flushes, and bounds the size of a record.
-const MAX_UNFLUSHED_EXTENT_COUNT: usize = 4 << 20;
-/// A disk may have this many unflushed extents however much memory those of other disks take.
-const GUARANTEED_UNFLUSHED_EXTENT_COUNT: usize = 1 << 16;
+/// The oldest changes of one generation, as runs that the head does not name.
+struct Spill {
+    runs: Vec<RunRef>,
+    /// No page or frame of `runs` is in a lower pack.
+    lowest_pack: PackPosition,
+    is_committed: bool,
+}
 
 enum QueueEntry {
     /// Changes whose blocks are on their way to the pack.
@@ -44,28 +48,24 @@ pub(super) struct Layers {
     staged: Layer,
     /// Whole generations, up to `committed_generation`.
     committed: Layer,
-    /// What the running checkpoint is publishing.
+    /// What the running checkpoint or spill is writing.
     frozen: Option<Arc<Layer>>,
+    spill: Option<Spill>,
     /// The newest generation that has been cut.
     pub generation: u64,
     pub committed_generation: u64,
+    /// The newest committed generation that has no log record.
+    pub unlogged_generation: u64,
     /// Packs of moved data that a later checkpoint will publish.
     pub reserved_packs: BTreeSet<PackPosition>,
-    totals: ExtentTotals,
+    /// The memory of the extents of every layer but `open`.
+    closed_extent_bytes: u64,
     /// `None` until the first write.
     charge: Option<ExtentCharge>,
 }
 
-/// The extents of every layer but `open`. Those before the last cut are flushed.
-#[derive(Default)]
-struct ExtentTotals {
-    unflushed_count: usize,
-    unflushed_bytes: u64,
-    flushed_bytes: u64,
-}
-
-/// Returns the memory of the extents of a flushed `layer`, with the copy that its checkpoint makes.
-fn get_flushed_extent_bytes(layer: &Layer) -> u64 {
+/// Returns the memory of the extents of `layer`, with the copy that writing them to a run makes.
+fn get_extent_bytes(layer: &Layer) -> u64 {
     2 * layer.get_metadata_bytes()
 }
 
@@ -92,35 +92,24 @@ impl Layers {
         !self.open.is_empty()
             || match self.queue.back() {
                 Some(entry) => !matches!(entry, QueueEntry::Cut),
-                None => !self.staged.is_empty(),
+                None => self.has_staged_changes(),
             }
     }
 
-    /// Applies `write` to the open layer and charges its extents to `account`, unless too many are unflushed.
-    pub fn apply_write(
-        &mut self,
-        account: &Arc<MemoryAccount>,
-        write: impl FnOnce(&mut Layer),
-    ) -> Result<(), BlockError> {
-        let charge = self.charge.get_or_insert_with(|| ExtentCharge::new(account.clone()));
-        let extent_count = self.totals.unflushed_count + self.open.get_metadata_count();
-        if extent_count >= MAX_UNFLUSHED_EXTENT_COUNT {
-            let message = format!("more than {MAX_UNFLUSHED_EXTENT_COUNT} extents were written without a flush");
-            return Err(BlockError::LimitExceeded(message));
-        }
-        if extent_count >= GUARANTEED_UNFLUSHED_EXTENT_COUNT && !charge.has_unflushed_capacity() {
-            let message =
-                format!("{extent_count} extents were written without a flush, and memory-limit allows no more");
-            return Err(BlockError::LimitExceeded(message));
-        }
+    fn has_staged_changes(&self) -> bool {
+        !self.staged.is_empty() || self.spill.as_ref().is_some_and(|spill| !spill.is_committed)
+    }
+
+    /// Applies `write` to the open layer, and charges its extents to `account`.
+    pub fn apply_write(&mut self, account: &Arc<MemoryAccount>, write: impl FnOnce(&mut Layer)) {
+        self.charge.get_or_insert_with(|| ExtentCharge::new(account.clone()));
         write(&mut self.open);
         self.update_charge();
-        Ok(())
     }
 
     fn update_charge(&mut self) {
         if let Some(charge) = &mut self.charge {
-            charge.resize(self.totals.flushed_bytes, self.totals.unflushed_bytes + self.open.get_metadata_bytes());
+            charge.resize(self.closed_extent_bytes + get_extent_bytes(&self.open));
         }
     }
 
@@ -137,34 +126,39 @@ impl Layers {
     /// Must follow every change of a layer other than `open`.
     fn update_totals(&mut self) {
         self.assert_invariants();
-        let last_cut = self.queue.iter().rev().position(|entry| matches!(entry, QueueEntry::Cut));
-        // Without a queued cut, `staged` is unflushed too.
-        let unflushed_layer_count = last_cut.unwrap_or(self.queue.len() + 1);
-        let mut totals = ExtentTotals::default();
-        for (index, layer) in self.iter().skip(1).enumerate() {
-            if index < unflushed_layer_count {
-                totals.unflushed_count += layer.get_metadata_count();
-                totals.unflushed_bytes += layer.get_metadata_bytes();
-            } else {
-                totals.flushed_bytes += get_flushed_extent_bytes(layer);
-            }
-        }
-        self.totals = totals;
+        self.closed_extent_bytes = self.iter().skip(1).map(get_extent_bytes).sum();
         self.update_charge();
     }
 
     /// Returns whether the next checkpoint would include every completed write.
     pub fn is_fully_committed(&self) -> bool {
-        self.open.is_empty() && self.queue.is_empty() && self.staged.is_empty()
+        self.open.is_empty() && self.queue.is_empty() && !self.has_staged_changes()
     }
 
     pub fn has_committed_changes(&self) -> bool {
-        !self.committed.is_empty()
+        !self.committed.is_empty() || self.get_committed_spill().is_some()
     }
 
-    /// Returns the bytes in memory that the next checkpoint will release.
-    pub fn get_committed_bytes(&self) -> u64 {
-        self.committed.get_memory_bytes() + get_flushed_extent_bytes(&self.committed)
+    pub fn get_spilled_runs(&self) -> &[RunRef] {
+        self.spill.as_ref().map_or(&[], |spill| &spill.runs)
+    }
+
+    /// Returns the spilled runs if their generation is committed.
+    pub fn get_committed_spill(&self) -> Option<&[RunRef]> {
+        self.spill.as_ref().filter(|spill| spill.is_committed).map(|spill| &*spill.runs)
+    }
+
+    pub fn get_staged_extent_count(&self) -> usize {
+        self.staged.get_metadata_count()
+    }
+
+    pub fn get_committed_extent_count(&self) -> usize {
+        self.committed.get_metadata_count()
+    }
+
+    /// Returns the bytes in memory of `open`, `staged` and `committed`.
+    pub fn get_releasable_bytes(&self) -> [u64; 3] {
+        [&self.open, &self.staged, &self.committed].map(|layer| layer.get_memory_bytes() + get_extent_bytes(layer))
     }
 
     /// Returns the bytes in memory that running uploads will release.
@@ -173,10 +167,11 @@ impl Layers {
             QueueEntry::Uploading(_, layer) => layer.get_memory_bytes(),
             _ => 0,
         });
-        queued.chain(self.frozen.as_ref().map(|layer| layer.get_memory_bytes())).sum()
+        queued.chain(self.frozen.as_ref().map(|layer| layer.get_memory_bytes() + get_extent_bytes(layer))).sum()
     }
 
-    /// Returns the lowest pack that a later checkpoint or a log record newer than `frozen` may name.
+    /// Returns the lowest pack that a later checkpoint or a log record newer than `frozen` may name. A spill counts
+    /// even while it is being published: a swap can land and report a conflict, and its runs are then appended again.
     pub fn find_lowest_unpublished_pack(&self) -> Option<PackPosition> {
         let queued = self.queue.iter().filter_map(|entry| match entry {
             QueueEntry::Uploading(pack, _) => Some(*pack),
@@ -184,6 +179,7 @@ impl Layers {
             QueueEntry::Cut => None,
         });
         let queued = queued.chain(self.reserved_packs.first().copied());
+        let queued = queued.chain(self.spill.as_ref().map(|spill| spill.lowest_pack));
         queued.chain(self.staged.lowest_pack()).chain(self.committed.lowest_pack()).min()
     }
 
@@ -209,35 +205,65 @@ impl Layers {
         self.update_totals();
     }
 
-    /// Commits every generation whose uploads have all finished, and passes each one's changes to `publish`.
-    pub fn commit_ready_generations(&mut self, mut publish: impl FnMut(u64, &Layer)) {
+    /// Commits every generation whose uploads have all finished, and passes each one's changes to `publish`, unless
+    /// some are spilled or they have more than `max_extent_count` extents.
+    pub fn commit_ready_generations(&mut self, max_extent_count: usize, mut publish: impl FnMut(u64, &Layer)) {
         while let Some(entry) = self.queue.pop_front_if(|entry| !matches!(entry, QueueEntry::Uploading(..))) {
             if let QueueEntry::Ready(layer) = entry {
                 self.staged.apply_layer(layer);
             } else {
                 self.committed_generation += 1;
                 // A checkpoint is skipped while `committed` is empty, so it would never publish an empty generation.
-                assert!(!self.staged.is_empty(), "generation {} has no changes", self.committed_generation);
-                publish(self.committed_generation, &self.staged);
+                assert!(self.has_staged_changes(), "generation {} has no changes", self.committed_generation);
+                let has_spill = self.spill.as_mut().is_some_and(|spill| !replace(&mut spill.is_committed, true));
+                if has_spill || self.staged.get_metadata_count() > max_extent_count {
+                    self.unlogged_generation = self.committed_generation;
+                } else {
+                    publish(self.committed_generation, &self.staged);
+                }
                 self.committed.apply_layer(take(&mut self.staged));
             }
         }
         self.update_totals();
     }
 
-    /// Freezes the committed generations for a checkpoint. `rewritten` holds data that the manifest already has.
-    pub fn freeze_committed(&mut self, mut rewritten: Layer) -> Arc<Layer> {
-        assert!(self.frozen.is_none(), "a checkpoint is already running");
-        rewritten.apply_layer(take(&mut self.committed));
-        let frozen = self.frozen.insert(Arc::new(rewritten)).clone();
-        self.update_totals();
-        frozen
+    fn freeze_layer(&mut self, layer: Layer) -> Arc<Layer> {
+        assert!(self.frozen.is_none(), "a checkpoint or a spill is already running");
+        self.frozen.insert(Arc::new(layer)).clone()
     }
 
-    /// Ends a checkpoint whose manifest is now in use.
-    pub fn release_frozen(&mut self) {
-        self.frozen.take().expect("a checkpoint is running");
+    /// Freezes the committed generations for a checkpoint.
+    pub fn freeze_committed(&mut self) -> Arc<Layer> {
+        let committed = take(&mut self.committed);
+        self.freeze_layer(committed)
+    }
+
+    /// Freezes `staged` for a spill to `next_pack` and later packs, unless it is empty or older changes are committed.
+    pub fn freeze_staged(&mut self, next_pack: PackPosition) -> Option<Arc<Layer>> {
+        if self.staged.is_empty() || self.has_committed_changes() {
+            return None;
+        }
+        let staged = take(&mut self.staged);
+        assert_eq!(staged.get_memory_bytes(), 0, "a layer with blocks in memory is staged only with its cut");
+        let spill = self.spill.get_or_insert(Spill { runs: Vec::new(), lowest_pack: next_pack, is_committed: false });
+        spill.lowest_pack = spill.lowest_pack.min(staged.lowest_pack().unwrap_or(next_pack));
+        Some(self.freeze_layer(staged))
+    }
+
+    pub fn set_spilled_runs(&mut self, runs: &[RunRef]) {
+        self.spill.as_mut().expect("freeze_staged has begun a spill").runs = runs.to_vec();
+    }
+
+    /// Ends a spill whose runs the head now has.
+    pub fn release_spill(&mut self) {
+        assert!(self.spill.take().is_some_and(|spill| spill.is_committed), "an unflushed spill was published");
+    }
+
+    /// Ends a checkpoint or a spill whose runs are now in use. The caller drops the result outside the disk's lock.
+    pub fn release_frozen(&mut self) -> Arc<Layer> {
+        let frozen = self.frozen.take().expect("a checkpoint or a spill is running");
         self.update_totals();
+        frozen
     }
 
     /// Ends a checkpoint that failed.

@@ -131,6 +131,7 @@ impl Disk {
                 checkpoint_generation: head.generation,
                 next_pack: PackPosition { epoch: head.epoch, sequence: 0 },
                 is_checkpoint_queued: false,
+                is_spill_queued: false,
                 watched_blocks: BTreeMap::new(),
                 tracker: ReadTracker::new(services.prefetcher.limits),
             }),
@@ -246,6 +247,10 @@ impl Disk {
 
     fn get_requester(&self, class: Class) -> Requester {
         Requester { class, owner: self.id.into() }
+    }
+
+    fn allocate_pack(&self) -> PackId {
+        self.get_pack_id(self.state.lock().allocate_pack())
     }
 
     fn get_pack_id(&self, position: PackPosition) -> PackId {

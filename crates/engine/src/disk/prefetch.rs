@@ -3,14 +3,14 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use wakedisk_format::{BLOCKS_PER_CHUNK, BlockMask, Leaf, Location};
+use wakedisk_format::{BLOCKS_PER_CHUNK, BlockMask, ChangeSet, Location};
 use wakedisk_store::Class;
 
 use super::Disk;
 use crate::error::Result;
 use crate::packs::layer::ChunkView;
 use crate::prefetch::{
-    Hint, Plan, Purpose, REGION_BYTES, REGION_CHUNKS, WakePrefetch, prefetch_leaves, select_small_fragments,
+    Hint, Plan, Purpose, REGION_BYTES, REGION_CHUNKS, WakePrefetch, get_group_chunks, select_small_fragments,
 };
 
 /// A read that waits for the store extends its GET to the aligned window of this many chunks.
@@ -89,12 +89,12 @@ impl Disk {
                     plan.send_requests().await;
                 }
             }),
-            Hint::LeafGroup(group) => self.spawn_until_closed(async move |disk| {
-                drop(disk.load_leaf_group(group).await);
+            Hint::PageGroup(group) => self.spawn_until_closed(async move |disk| {
+                drop(disk.load_page_group(group).await);
             }),
             Hint::SmallFragments { group, region_count } => self.spawn_until_closed(async move |disk| {
-                let leaves = disk.load_leaf_group(group).await.unwrap_or_default();
-                let select = move || select_small_fragments(&leaves, region_count as u64 * REGION_BYTES);
+                let pages = disk.load_page_group(group).await.unwrap_or_default();
+                let select = move || select_small_fragments(&pages, region_count as u64 * REGION_BYTES);
                 let fragments = disk.services.environment.run_blocking(select).await;
                 let plan = Plan::claim_frames(
                     &disk.services.prefetcher,
@@ -109,9 +109,11 @@ impl Disk {
         }
     }
 
-    async fn load_leaf_group(&self, group: u32) -> Result<Vec<Arc<Leaf>>> {
+    async fn load_page_group(&self, group: u32) -> Result<Vec<Arc<ChangeSet>>> {
         let manifest = self.lock_open_state()?.manifest.clone();
-        prefetch_leaves(&self.services.packs.pages, self.get_requester(Class::Prefetch), &manifest, group).await
+        manifest
+            .prefetch_pages(&self.services.packs.pages, self.get_requester(Class::Prefetch), get_group_chunks(group))
+            .await
     }
 
     /// Resolves whole `chunks` as a read would.

@@ -12,7 +12,7 @@ use super::Disk;
 use super::checkpointer::{Reply, Request};
 use super::compaction::PendingRewrite;
 use super::head_edit::HeadEdit;
-use super::state::Phase;
+use super::state::{Phase, State};
 use crate::bucket::StoredHead;
 use crate::error::Result;
 use crate::packs::manifest::Manifest;
@@ -35,6 +35,12 @@ impl Disk {
         state.uncheckpointed_since = None;
         if !std::mem::replace(&mut state.is_checkpoint_queued, true) {
             drop(self.requests.send(Request::Checkpoint));
+        }
+    }
+
+    pub(super) fn request_spill(&self, state: &mut State) {
+        if !std::mem::replace(&mut state.is_spill_queued, true) {
+            drop(self.requests.send(Request::Spill));
         }
     }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tokio::time::Instant;
-use wakedisk_format::{DiskName, PackPosition};
+use wakedisk_format::{DiskName, ManifestRef, PackPosition};
 
 use super::layers::Layers;
 use crate::log::Log;
@@ -49,6 +49,7 @@ impl Phase {
 pub(super) struct State {
     pub phase: Phase,
     pub layers: Layers,
+    /// The runs of the head's manifest, followed by the spilled runs.
     pub manifest: Arc<Manifest>,
     /// The log that the head names.
     pub log: Arc<Log>,
@@ -57,6 +58,8 @@ pub(super) struct State {
     pub uncheckpointed_since: Option<Instant>,
     /// Whether a `Request::Checkpoint` is in the checkpointer's queue, which holds at most one.
     pub is_checkpoint_queued: bool,
+    /// The same for `Request::Spill`.
+    pub is_spill_queued: bool,
     /// Its epoch is the disk's current epoch.
     pub next_pack: PackPosition,
     /// The blocks that running read-modify-write requests have read.
@@ -67,6 +70,13 @@ pub(super) struct State {
 impl State {
     pub fn epoch(&self) -> u64 {
         self.next_pack.epoch
+    }
+
+    /// Switches reads to the spilled runs on top of `published`. Returns the previous manifest.
+    pub fn replace_manifest(&mut self, published: &ManifestRef) -> Arc<Manifest> {
+        let runs = [&published.runs, self.layers.get_spilled_runs()].concat();
+        let manifest = self.manifest.create_successor(ManifestRef { runs, ..*published });
+        std::mem::replace(&mut self.manifest, manifest)
     }
 
     pub fn allocate_pack(&mut self) -> PackPosition {

@@ -82,7 +82,7 @@ impl Disk {
     }
 
     /// Applies one request at a single point in the write order, so that no generation has only part of it.
-    fn apply_changes(&self, state: &mut State, blocks: Range<u64>, changes: Changes) -> Result<(), BlockError> {
+    fn apply_changes(&self, state: &mut State, blocks: Range<u64>, changes: Changes) {
         state.layers.apply_write(&self.memory, |open| {
             for change in changes {
                 match change {
@@ -90,12 +90,12 @@ impl Disk {
                     Change::Zeroes(blocks) => open.write_zeroes(blocks),
                 }
             }
-        })?;
+        });
         state.watched_blocks.range_mut(blocks).for_each(|(_, watched)| watched.write_count += 1);
-        if state.layers.open.get_memory_bytes() >= self.services.config.pack_size {
+        let (open, config) = (&state.layers.open, &self.services.config);
+        if open.get_memory_bytes() >= config.pack_size || open.get_metadata_count() >= config.index.spill_extent_count {
             self.start_upload(state);
         }
-        Ok(())
     }
 
     pub(super) fn try_write_blocks(&self, offset: u64, data: &[u8]) -> bool {
@@ -106,7 +106,7 @@ impl Disk {
         let blocks = get_block_range(&(offset..offset + data.len() as u64));
         let mut changes = Changes::new();
         self.append_blocks(&mut changes, blocks.start, data);
-        self.lock_open_state().is_ok_and(|mut state| self.apply_changes(&mut state, blocks, changes).is_ok())
+        self.lock_open_state().map(|mut state| self.apply_changes(&mut state, blocks, changes)).is_ok()
     }
 
     async fn wait_for_memory(&self) -> Result<(), EngineError> {
@@ -162,7 +162,8 @@ impl Disk {
             }
             let mut state = self.lock_open_state()?;
             if watch.as_ref().is_none_or(|watch| !watch.has_conflict(&state)) {
-                return self.apply_changes(&mut state, blocks, changes);
+                self.apply_changes(&mut state, blocks, changes);
+                return Ok(());
             }
         }
     }
@@ -189,18 +190,21 @@ impl Disk {
     /// Returns the bytes that running uploads will free, and the bytes that [`Self::release_memory`] would.
     pub(crate) fn get_releasable_bytes(&self) -> (u64, u64) {
         let layers = &self.state.lock().layers;
-        (layers.get_uploading_bytes(), layers.open.get_memory_bytes() + layers.get_committed_bytes())
+        (layers.get_uploading_bytes(), layers.get_releasable_bytes().iter().sum())
     }
 
     pub(crate) fn is_near_memory_limit(&self) -> bool {
         self.memory.is_near_limit()
     }
 
-    /// Starts uploading the larger of the unflushed and the committed data in memory.
+    /// Starts uploading the largest of the open, the staged and the committed changes in memory.
     pub(crate) fn release_memory(&self) {
         let mut state = self.state.lock();
-        if state.layers.open.get_memory_bytes() > state.layers.get_committed_bytes() {
+        let [open_bytes, staged_bytes, committed_bytes] = state.layers.get_releasable_bytes();
+        if open_bytes > staged_bytes.max(committed_bytes) {
             self.start_upload(&mut state);
+        } else if staged_bytes > committed_bytes {
+            self.request_spill(&mut state);
         } else {
             drop(state);
             self.request_checkpoint();

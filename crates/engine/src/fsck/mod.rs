@@ -9,26 +9,28 @@ use futures::StreamExt;
 use parking_lot::Mutex;
 use tokio::sync::{OnceCell, Semaphore};
 use wakedisk_format::{
-    ChangeSet, DiskId, DiskKey, DiskName, DiskState, Fragment, Head, Leaf, Location, LogId, ManifestRef, PackId,
-    PackUsage, PinId, Root, keys,
+    ChangeSet, DiskId, DiskKey, DiskName, DiskState, Fragment, Head, Location, LogId, ManifestRef, PackId, PackUsage,
+    PinId, RunRef, keys,
 };
 use wakedisk_store::{Class, Environment, Requester, Store};
 
 use crate::bucket::{DescriptorStore, HeadStore, SlotStore};
 use crate::error::{EngineError, Result};
-use crate::packs::inventory::{Inventory, add_to_inventory, get_manifest_usage};
-use crate::packs::manifest_update::iter_leaf_usage;
-use crate::packs::reader::{PackReader, decode_entry, decode_live_blocks};
+use crate::packs::PackStore;
+use crate::packs::index::{Run, iter_page_usage};
+use crate::packs::inventory::{Inventory, add_to_inventory};
+use crate::packs::page_cache::CacheMode;
+use crate::packs::reader::{decode_entry, decode_live_blocks};
 use crate::util::bounded_map::{BoundedMap, create_bounded_map};
 use crate::util::memory::MemoryBudget;
 
 const CONCURRENT_DISK_COUNT: usize = 128;
 const CONCURRENT_LOG_COUNT: usize = 4;
-const LEAVES_PER_BATCH: usize = 64;
+const PAGES_PER_BATCH: usize = 64;
 /// With `MAX_CONCURRENT_READS`, bounds the memory of verifying checksums.
 const FRAMES_PER_READ: usize = 128;
 const MAX_CONCURRENT_READS: usize = 32;
-const MAX_REMEMBERED_LEAF_COUNT: u64 = 1 << 16;
+const MAX_REMEMBERED_PAGE_COUNT: u64 = 1 << 16;
 const MAX_REMEMBERED_ANCESTOR_COUNT: u64 = 64;
 const MAX_REPORTED_PROBLEM_COUNT: usize = 1000;
 /// How often a disk is checked again because its head changed and GC removed what was being read.
@@ -91,6 +93,13 @@ impl References {
         self.ends.entry(pack).and_modify(|known| *known = end.max(*known)).or_insert(end);
     }
 
+    fn add_entries(&mut self, entries: impl IntoIterator<Item = (Location, u64)>) {
+        for (location, live_bytes) in entries {
+            *self.usage.entry(location.pack).or_default() += live_bytes;
+            self.add_end(location.pack, location.get_end());
+        }
+    }
+
     fn add_references(&mut self, other: &Self) {
         other.usage.iter().for_each(|(pack, live_bytes)| *self.usage.entry(*pack).or_default() += live_bytes);
         other.ends.iter().for_each(|(pack, end)| self.add_end(*pack, *end));
@@ -101,8 +110,8 @@ struct Checker<'a> {
     fsck: &'a Fsck,
     is_data_verified: bool,
     read_permits: Semaphore,
-    /// Leaves that are checked or being checked. Snapshots, forks and repeated attempts share most of theirs.
-    leaves: BoundedMap<Location, Arc<OnceCell<References>>>,
+    /// Pages that are checked or being checked. Snapshots, forks and repeated attempts share most of theirs.
+    pages: BoundedMap<Location, Arc<OnceCell<References>>>,
     ancestor_inventories: BoundedMap<DiskId, Arc<Inventory>>,
     /// The disks whose heads name each log.
     held_disks: Mutex<BTreeMap<LogId, BTreeSet<DiskKey>>>,
@@ -208,75 +217,77 @@ impl Checker<'_> {
     }
 
     async fn check_manifest(&self, manifest: &ManifestRef) -> Result<References> {
-        let (fsck, history) = (self.fsck, manifest.history.as_slice());
-        let (mut root, mut usage, deltas, history_entries) = futures::try_join!(
-            fsck.reader.read_pages::<Root>(REQUESTER, manifest.root.as_slice()),
-            fsck.reader.read_pages::<PackUsage>(REQUESTER, manifest.usage.as_slice()),
-            fsck.reader.read_pages::<ChangeSet>(REQUESTER, &manifest.deltas),
-            fsck.reader.read_entries(REQUESTER, history)
+        let (runs, history_entries) = futures::try_join!(
+            futures::future::try_join_all(manifest.runs.iter().map(|run| self.check_run(run))),
+            self.fsck.packs.reader.read_entries(REQUESTER, manifest.history.as_slice())
         )?;
-        history
-            .iter()
-            .zip(history_entries)
-            .try_for_each(|(location, entry)| decode_entry(*location, &entry).map(drop))?;
+        let mut references = References::default();
+        runs.iter().for_each(|run| references.add_references(run));
+        for (location, entry) in manifest.history.into_iter().zip(history_entries) {
+            decode_entry(location, &entry)?;
+            references.add_entries([(location, location.length.into())]);
+        }
+        Ok(references)
+    }
 
+    async fn check_run(&self, run: &RunRef) -> Result<References> {
+        let (cache, run) = (&self.fsck.packs.pages, Run::new(*run));
+        let (directory, usage) = futures::try_join!(
+            run.load_directory(cache, REQUESTER, CacheMode::Bypass),
+            run.load_page_usage(cache, REQUESTER, CacheMode::Bypass)
+        )?;
         let mut references = References::default();
         let mut unchecked = Vec::new();
-        for (_, location, ()) in root.pop().unwrap_or_default().iter() {
-            match self.leaves.lock().get(&location).and_then(|cell| cell.get()) {
-                Some(leaf_references) => references.add_references(leaf_references),
+        for (_, location, _) in directory.iter() {
+            match self.pages.lock().get(&location).and_then(|cell| cell.get()) {
+                Some(page_references) => references.add_references(page_references),
                 None => unchecked.push(location),
             }
         }
-        for batch in unchecked.chunks(LEAVES_PER_BATCH) {
-            let leaves = fsck.reader.read_pages::<Leaf>(REQUESTER, batch).await?;
+        for batch in unchecked.chunks(PAGES_PER_BATCH) {
+            let pages = run.load_pages(cache, REQUESTER, CacheMode::Bypass, batch).await?;
             let checks: Vec<_> =
-                batch.iter().zip(&leaves).map(|(location, leaf)| self.check_leaf(*location, leaf)).collect();
+                batch.iter().zip(&pages).map(|(location, page)| self.check_page(*location, page)).collect();
             let cells = futures::future::try_join_all(checks).await?;
-            cells.iter().filter_map(|cell| cell.get()).for_each(|leaf| references.add_references(leaf));
+            cells.iter().filter_map(|cell| cell.get()).for_each(|page| references.add_references(page));
         }
-        // GC trusts the usage page, and never reads a leaf.
-        if references.usage != usage.pop().unwrap_or_default() {
-            return Err(EngineError::Damaged("the usage page disagrees with the leaves".to_owned()));
+        // GC trusts the usage page, and reads no other.
+        if references.usage != usage {
+            return Err(EngineError::Damaged("the usage page disagrees with the pages of its run".to_owned()));
         }
-        for changes in &deltas {
-            self.verify_frames(&changes.fragments).await?;
-            changes.fragments.iter().for_each(|(_, location, _)| references.add_end(location.pack, location.get_end()));
-        }
-        Ok(References { usage: get_manifest_usage(manifest, references.usage, deltas.iter()), ..references })
+        references.add_entries(run.get_summary_usage());
+        Ok(references)
     }
 
     /// Returns an initialized cell.
-    async fn check_leaf(&self, location: Location, leaf: &Leaf) -> Result<Arc<OnceCell<References>>> {
+    async fn check_page(&self, location: Location, page: &ChangeSet) -> Result<Arc<OnceCell<References>>> {
         let cell = {
-            let mut leaves = self.leaves.lock();
-            let cell = leaves.get(&location).cloned().unwrap_or_default();
-            leaves.insert(location, cell.clone());
+            let mut pages = self.pages.lock();
+            let cell = pages.get(&location).cloned().unwrap_or_default();
+            pages.insert(location, cell.clone());
             cell
         };
         let check = || async move {
-            self.verify_frames(leaf).await?;
+            self.verify_frames(page).await?;
             let mut references = References::default();
-            for (location, live_bytes) in iter_leaf_usage(Some(location), leaf) {
-                *references.usage.entry(location.pack).or_default() += live_bytes;
-                references.add_end(location.pack, location.get_end());
-            }
+            references.add_entries(iter_page_usage(location, page));
             Ok::<_, EngineError>(references)
         };
         cell.get_or_try_init(check).await?;
         Ok(cell)
     }
 
-    async fn verify_frames(&self, table: &Leaf) -> Result<()> {
+    async fn verify_frames(&self, page: &ChangeSet) -> Result<()> {
         if !self.is_data_verified {
             return Ok(());
         }
-        let mut fragments: Vec<Fragment> = table.iter_fragments(0..u32::MAX).map(|(_, fragment)| fragment).collect();
+        let mut fragments: Vec<Fragment> =
+            page.fragments.iter_fragments(0..u32::MAX).map(|(_, fragment)| fragment).collect();
         fragments.sort_by_key(|fragment| fragment.location);
         let verify_batch = |batch: Vec<Fragment>| async move {
             let _permit = self.read_permits.acquire().await;
             let locations: Vec<Location> = batch.iter().map(|fragment| fragment.location).collect();
-            let entries = self.fsck.reader.read_entries(REQUESTER, &locations).await?;
+            let entries = self.fsck.packs.reader.read_entries(REQUESTER, &locations).await?;
             let decode = move || {
                 batch
                     .into_iter()
@@ -321,7 +332,9 @@ impl Checker<'_> {
             if inventory.get(&pack.position).is_none_or(|size| size < end) {
                 // A remembered listing can be older than the pack.
                 let key = keys::format_pack_key(*pack);
-                if pack.disk_id == disk_id || self.fsck.reader.check_pack_size(REQUESTER, *pack, *end).await.is_err() {
+                if pack.disk_id == disk_id
+                    || self.fsck.packs.reader.check_pack_size(REQUESTER, *pack, *end).await.is_err()
+                {
                     problems.push(EngineError::from_missing_object(&key).to_string());
                 }
             }
@@ -336,7 +349,7 @@ pub(crate) struct Fsck {
     pub heads: Arc<HeadStore>,
     pub descriptors: Arc<DescriptorStore>,
     pub slots: Arc<SlotStore>,
-    pub reader: Arc<PackReader>,
+    pub packs: Arc<PackStore>,
 }
 
 impl Fsck {
@@ -354,7 +367,7 @@ impl Fsck {
             fsck: self,
             is_data_verified: options.is_data_verified,
             read_permits: Semaphore::new(MAX_CONCURRENT_READS),
-            leaves: create_bounded_map(MAX_REMEMBERED_LEAF_COUNT),
+            pages: create_bounded_map(MAX_REMEMBERED_PAGE_COUNT),
             ancestor_inventories: create_bounded_map(MAX_REMEMBERED_ANCESTOR_COUNT),
             held_disks: Mutex::default(),
         };

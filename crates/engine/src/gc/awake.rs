@@ -14,6 +14,7 @@ use super::{Collection, Collector};
 use crate::disk::{Disk, PendingRewrite};
 use crate::error::{EngineError, Result};
 use crate::pacing::gc_rate::GcPriority;
+use crate::packs::index::MergePolicy;
 use crate::packs::inventory::Inventory;
 
 /// The packs that a host moves at once, which bounds the memory of compaction. One disk may use them all.
@@ -104,8 +105,8 @@ impl AwakeCollection<'_> {
             self.listing = Some((Instant::now(), head.epoch));
         }
         self.queue_garbage(head).await?;
-        // Deltas hide how much of the tree is live, and the next checkpoint folds them in.
-        if !head.manifest.deltas.is_empty() {
+        // Until a merge that is due, much of what counts as live may have been overwritten.
+        if MergePolicy::new(&collector.config.index).is_merge_due(&head.manifest.runs) {
             return Ok(());
         }
         if self.is_compaction_postponed() {
@@ -135,6 +136,7 @@ impl AwakeCollection<'_> {
             self.disk.publish_rewrites(rewrites).await?;
             *head = self.disk.get_head().await?.head;
             self.queue_garbage(head).await?;
+            plan.retain_referenced(&self.roots);
         }
     }
 

@@ -2,11 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use wakedisk_format::{ChangeSet, DiskId, Head, ManifestRef, PackId, PackPosition, PackUsage, keys};
+use wakedisk_format::{DiskId, Head, ManifestRef, PackId, PackPosition, RunRef, keys};
 
 use super::Collection;
 use crate::error::Result;
-use crate::packs::inventory::{Inventory, add_to_inventory, get_manifest_usage};
+use crate::packs::index::load_manifest_usage;
+use crate::packs::inventory::{Inventory, add_to_inventory};
 
 /// Bounds the usage pages that are in memory at once.
 const SNAPSHOTS_PER_BATCH: usize = 16;
@@ -31,6 +32,11 @@ impl Roots {
     }
 }
 
+/// Returns the runs from the oldest that the disk `disk_id` has written. An ancestor's run names only packs of ancestors.
+pub(super) fn get_own_runs(disk_id: DiskId, manifest: &ManifestRef) -> &[RunRef] {
+    &manifest.runs[manifest.runs.iter().take_while(|run| run.directory.pack.disk_id != disk_id).count()..]
+}
+
 impl Collection<'_> {
     pub(super) async fn list_packs(self, disk_id: DiskId) -> Inventory {
         let mut inventory = Inventory::new();
@@ -45,19 +51,9 @@ impl Collection<'_> {
         disk_id: DiskId,
         manifest: &ManifestRef,
     ) -> Result<BTreeMap<PackPosition, u64>> {
-        // An ancestor's page names only packs of ancestors, so an unchanged fork costs no read.
-        let is_own = |location: &wakedisk_format::Location| location.pack.disk_id == disk_id;
-        let usage_location = manifest.usage.filter(is_own);
-        let delta_locations: Vec<_> = manifest.deltas.iter().copied().filter(is_own).collect();
-        let is_usage_read = usage_location
-            .is_some_and(|location| self.collector.packs.pages.get_cached_page::<PackUsage>(location).is_none());
-        self.charge_operations(usize::from(is_usage_read) + delta_locations.len()).await;
-        let (mut usage, deltas) = futures::try_join!(
-            self.collector.packs.pages.peek_pages::<PackUsage>(self.get_requester(), usage_location.as_slice()),
-            self.collector.packs.pages.peek_pages::<ChangeSet>(self.get_requester(), &delta_locations)
-        )?;
-        let usage = usage.pop().map(std::sync::Arc::unwrap_or_clone).unwrap_or_default();
-        let usage = get_manifest_usage(manifest, usage, deltas.iter().map(AsRef::as_ref));
+        let (pages, runs) = (&self.collector.packs.pages, get_own_runs(disk_id, manifest).to_vec());
+        self.charge_operations(runs.iter().filter(|run| !pages.contains_page(run.usage)).count()).await;
+        let usage = load_manifest_usage(pages, self.get_requester(), &ManifestRef { runs, ..*manifest }).await?;
         let own_usage = usage.into_iter().filter(|(pack, _)| pack.disk_id == disk_id);
         Ok(own_usage.map(|(pack, live_bytes)| (pack.position, live_bytes)).collect())
     }

@@ -1,16 +1,18 @@
 //! Collecting one disk from its head in the store.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use wakedisk_format::{DiskKey, DiskState, Head, LogState, PackBuilder, PackId, PinId, keys};
+use wakedisk_format::{DiskKey, DiskState, Head, LogState, PackId, PinId, keys};
 use wakedisk_store::{Class, ETag, ListedObject};
 
 use super::Collection;
 use super::compaction::{Victim, choose_victims};
+use super::roots::get_own_runs;
 use crate::bucket::{HeadWrite, StoredHead};
 use crate::error::{EngineError, Result};
+use crate::packs::index::{MergePolicy, PackSink, update_manifest};
 use crate::packs::manifest::Manifest;
-use crate::packs::manifest_update::{ManifestUpdate, fold_changes};
 use crate::packs::rewrite::{Rewrite, move_fragments, select_unchanged};
 use crate::packs::writer::PackWriter;
 use crate::protocol;
@@ -101,12 +103,15 @@ impl Collection<'_> {
                 return self.finalize_tombstone(stored).await;
             }
 
-            // After a crash, deltas hide how much of the tree is live, and the watermark is behind.
-            let has_deltas = head.manifest.deltas.iter().any(|location| location.pack.disk_id == head.id);
+            // Until a merge that is due, much of what counts as live may have been overwritten. An unchanged fork keeps
+            // sharing its runs.
+            let is_merge_due = !get_own_runs(head.id, &head.manifest).is_empty()
+                && MergePolicy::new(&self.collector.config.index).is_merge_due(&head.manifest.runs);
+            // After a crash, the watermark is behind.
             let has_orphans = inventory.keys().any(|position| !roots.contains(*position));
             let victims =
-                if has_deltas { Vec::new() } else { choose_victims(self.collector, head, &roots, &inventory) };
-            if victims.is_empty() && !has_deltas && !has_orphans {
+                if is_merge_due { Vec::new() } else { choose_victims(self.collector, head, &roots, &inventory) };
+            if victims.is_empty() && !is_merge_due && !has_orphans {
                 let is_settled = head.snapshots.iter().all(|snapshot| snapshot.name.is_some());
                 return Ok(Outcome { settled: is_settled.then_some(stored.etag), unpinned_parent: None });
             }
@@ -185,7 +190,7 @@ impl Collection<'_> {
         });
     }
 
-    /// Folds the deltas, raises the watermark and empties `victims`. Returns false if it was preempted.
+    /// Merges the runs that are due, raises the watermark and empties `victims`. Returns false if it was preempted.
     async fn maintain_disk(
         self,
         stored: &mut StoredHead,
@@ -197,12 +202,17 @@ impl Collection<'_> {
             return self.publish_rewrite(stored, Rewrite::default()).await;
         }
         let mut plan = self.plan_compaction(&stored.head, victims).await?;
-        let mut delay = Duration::ZERO;
+        let (mut delay, mut evacuated_packs) = (Duration::ZERO, BTreeSet::new());
         while let Some(victims) = plan.take_step(self.collector.config.pack_size) {
             tokio::time::sleep(std::mem::replace(&mut delay, STEP_INTERVAL)).await;
             let live_bytes: u64 = victims.iter().map(|victim| victim.live_bytes).sum();
             self.charge_operations(victims.len() + (live_bytes / MOVED_BYTES_PER_OPERATION) as usize).await;
-            let rewrite = self.prepare_rewrite(&stored.head.manifest, &victims).await?;
+            let mut rewrite = self.prepare_rewrite(&stored.head.manifest, &victims).await?;
+            // Releasing packs may take a merge of the whole manifest, so only the last step does it.
+            evacuated_packs.append(&mut rewrite.evacuated_packs);
+            if plan.is_empty() {
+                rewrite.evacuated_packs.append(&mut evacuated_packs);
+            }
             if !self.publish_rewrite(stored, rewrite).await? {
                 return Ok(false);
             }
@@ -215,34 +225,25 @@ impl Collection<'_> {
     /// A wake, a checkpoint and a sleep in one swap, so that the disk is never held and any other swap preempts it.
     async fn publish_rewrite(self, stored: &mut StoredHead, rewrite: Rewrite) -> Result<bool> {
         let (collector, requester, mut head) = (self.collector, self.get_requester(), stored.head.clone());
-        let mut manifest = head.manifest.clone();
         let allocate_pack = || {
             let position =
                 protocol::head::get_maintenance_position(&stored.head, collector.environment.generate_random());
             PackId { disk_id: stored.head.id, position }
         };
 
-        let is_tree_changed =
-            !rewrite.fragments.is_empty() || !rewrite.leaves.is_empty() || !head.manifest.deltas.is_empty();
-        if is_tree_changed || rewrite.history.is_some() {
-            self.charge_operations(2 * PUT_COST).await;
-            let writer = PackWriter { packs: &collector.packs, requester, is_cached: false };
-            let mut builder = PackBuilder::new(allocate_pack(), collector.config.pack_codec, 0);
-            if is_tree_changed {
-                let base = Manifest::new(head.manifest.clone());
-                let moved = move_fragments(writer, allocate_pack(), rewrite.fragments).await?;
-                let changes = &select_unchanged(&collector.packs.pages, requester, &base, moved).await?;
-                let update =
-                    ManifestUpdate { base: &base, changes, rewritten_leaves: &rewrite.leaves, disk_size: head.size };
-                let result;
-                (result, builder) = fold_changes(writer, update, builder, allocate_pack).await;
-                manifest = result?;
-            }
-            if let Some((_, history)) = &rewrite.history {
-                manifest.history = Some(builder.append_frame(history));
-            }
-            writer.upload_pack(builder).await;
+        let writer = PackWriter { packs: &collector.packs, requester, is_cached: false };
+        let moved = move_fragments(writer, allocate_pack(), rewrite.fragments).await?;
+        let base = Manifest::new(head.manifest.clone());
+        let changes = select_unchanged(&collector.packs.pages, requester, &base, moved).await?;
+        let mut sink = PackSink::new(writer, &allocate_pack);
+        let mut manifest = update_manifest(&mut sink, &base.reference, &changes, &rewrite.evacuated_packs).await?;
+        if let Some((_, history)) = &rewrite.history {
+            manifest.history = Some(sink.append_payload(history));
         }
+        if manifest != base.reference {
+            self.charge_operations(2 * PUT_COST).await;
+        }
+        sink.finish().await;
         protocol::head::publish_maintenance(&mut head, manifest, collector.environment.generate_random());
         self.swap_head(stored, head).await
     }

@@ -4,9 +4,7 @@ use std::ops::Range;
 
 use az::StrictAs;
 use bytes::Bytes;
-use wakedisk_format::{
-    BLOCK_SIZE, BlockMask, CHUNK_SIZE, CHUNKS_PER_LEAF, DiskName, Pin, PinId, Snapshot, SnapshotName,
-};
+use wakedisk_format::{BLOCK_SIZE, BlockMask, CHUNK_SIZE, DiskName, Pin, PinId, Snapshot, SnapshotName};
 use wakedisk_store::{Class, Requester};
 
 use super::{DiskManager, MAX_TRANSFER_SIZE};
@@ -16,7 +14,9 @@ use crate::packs::layer::{ChunkView, get_chunk_blocks};
 use crate::packs::manifest::Manifest;
 use crate::packs::reader::decode_live_blocks;
 
-const LEAF_SIZE: u64 = CHUNKS_PER_LEAF as u64 * CHUNK_SIZE;
+/// The ranges of an export are aligned to this, which bounds their number.
+const REGION_SIZE: u64 = REGION_CHUNK_COUNT as u64 * CHUNK_SIZE;
+const REGION_CHUNK_COUNT: u32 = 1024;
 
 #[derive(Debug, Clone)]
 pub struct ImageExport {
@@ -49,14 +49,9 @@ impl DiskManager {
         let id = ExportId { key: source.key, pin };
         let Snapshot { size, manifest, .. } = self.read_exported_snapshot(&id).await?;
         let manifest = Manifest::new(manifest);
-        let top = manifest.load_top(&self.packs.pages, Class::Control.into()).await;
-        let top = self.explain_export_error(&id, top).await?;
-        let delta_leaves = top.delta.iter_fragments(0..u32::MAX).map(|(chunk, _)| chunk / CHUNKS_PER_LEAF);
-        let mut leaves: Vec<u64> =
-            top.root.iter().map(|(index, ..)| index).chain(delta_leaves).map(u64::from).collect();
-        leaves.sort_unstable();
-        let runs = leaves.chunk_by(|left, right| *right <= left + 1);
-        let ranges = runs.map(|run| run[0] * LEAF_SIZE..size.min((run[run.len() - 1] + 1) * LEAF_SIZE)).collect();
+        let regions = manifest.load_mapped_regions(&self.packs.pages, Class::Control.into(), REGION_CHUNK_COUNT).await;
+        let regions = self.explain_export_error(&id, regions).await?;
+        let ranges = regions.iter().map(|range| range.start * REGION_SIZE..size.min(range.end * REGION_SIZE)).collect();
         Ok(ImageExport { id, size, ranges })
     }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tokio::sync::Mutex as AsyncMutex;
 use tokio::time::Instant;
-use wakedisk_format::{BLOCK_SIZE, DiskId, DiskName, DiskState, Head, ManifestRef, PackBuilder, PackId, PackPosition};
+use wakedisk_format::{BLOCK_SIZE, DiskId, DiskName, DiskState, Head, ManifestRef, PackId, PackPosition};
 use wakedisk_store::{Class, Requester};
 
 use super::create::check_disk_size;
@@ -16,9 +16,8 @@ use super::{DiskManager, MAX_TRANSFER_SIZE};
 use crate::bucket::{HeadWrite, StoredHead};
 use crate::disk::DiskInfo;
 use crate::error::{EngineError, Result};
+use crate::packs::index::{PackSink, update_manifest};
 use crate::packs::layer::Layer;
-use crate::packs::manifest::Manifest;
-use crate::packs::manifest_update::{ManifestUpdate, fold_changes};
 use crate::packs::writer::PackWriter;
 use crate::protocol;
 
@@ -31,7 +30,7 @@ struct ImportState {
     stored: StoredHead,
     swapped_at: Instant,
     /// Not published until the import finishes.
-    manifest: Arc<Manifest>,
+    manifest: ManifestRef,
     changes: Layer,
 }
 
@@ -54,7 +53,7 @@ impl DiskManager {
         if stored.head.id != id {
             return Err(EngineError::AlreadyExists(format!("disk {name} already exists")));
         }
-        let manifest = Manifest::new(ManifestRef::default());
+        let manifest = ManifestRef::default();
         let state = ImportState { stored, swapped_at: Instant::now(), manifest, changes: Layer::default() };
         Ok(Import { manager: self.to_arc(), id, size, next_sequence: 0.into(), state: state.into() })
     }
@@ -91,7 +90,7 @@ impl Import {
     pub async fn finish(&self) -> Result<DiskInfo> {
         let mut state = self.state.lock().await;
         self.fold_changes(&mut state).await?;
-        let manifest = state.manifest.reference.clone();
+        let manifest = state.manifest.clone();
         let publish = |head: &mut Head| protocol::head::finish_import(head, manifest.clone());
         self.swap_head(&mut state, publish).await?;
         check_state(&state.stored, DiskState::Live)?;
@@ -151,14 +150,11 @@ impl Import {
         if state.changes.is_empty() {
             return Ok(());
         }
-        let (writer, rewritten_leaves) = (self.get_writer(), &BTreeSet::new());
-        let update =
-            ManifestUpdate { base: &state.manifest, changes: &state.changes, rewritten_leaves, disk_size: self.size };
-        let builder = PackBuilder::new(self.allocate_pack(), self.manager.config.pack_codec, 0);
-        let (reference, builder) = fold_changes(writer, update, builder, || self.allocate_pack()).await;
-        let reference = reference?;
-        writer.upload_pack(builder).await;
-        (state.manifest, state.changes) = (Manifest::new(reference), Layer::default());
+        let allocate_pack = || self.allocate_pack();
+        let mut sink = PackSink::new(self.get_writer(), &allocate_pack);
+        let manifest = update_manifest(&mut sink, &state.manifest, &state.changes, &BTreeSet::new()).await?;
+        sink.finish().await;
+        (state.manifest, state.changes) = (manifest, Layer::default());
         Ok(())
     }
 

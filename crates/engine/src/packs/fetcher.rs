@@ -1,4 +1,4 @@
-//! Reads pack entries from the store, and keeps frames in the local cache.
+//! Reads pack entries from the store, and keeps them in the local cache.
 //!
 //! Neighbouring entries share one GET, and so do concurrent requests for the same entry.
 
@@ -23,7 +23,7 @@ use crate::error::{EngineError, Result};
 use crate::pacing::hedging::{MAX_HEDGED_BYTES, is_urgent};
 
 /// Decoding this many frames takes about as long as handing them to another thread.
-const MAX_INLINE_DECODE_COUNT: usize = 4;
+pub(super) const MAX_INLINE_DECODE_COUNT: usize = 4;
 /// An encoded frame is also cached decoded after this many reads on average. Most frames are read only once or twice.
 const MEAN_DECODE_COUNT: u64 = 16;
 /// These bound the threads that a hung cache device can block. Reads never queue behind writes.
@@ -38,12 +38,14 @@ pub(crate) enum EntryKind {
     Page,
 }
 
-/// How the cache holds a frame.
+/// How the cache holds an entry.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Form {
     Decoded,
     /// As stored, which saves space and memory traffic, and leaves the decoding to each read.
     Encoded,
+    /// As stored, and verified.
+    Page,
 }
 
 /// Frames with their data, as the cache takes them.
@@ -90,6 +92,11 @@ fn decode_frames(
         Some((location, decode_entry(location, &encoded).ok()?))
     };
     locations.iter().filter_map(decode_frame).collect()
+}
+
+fn read_page(location: Location, read: impl FnOnce(&FrameKey, &mut [u8]) -> bool) -> Option<Bytes> {
+    let mut entry = vec![0; location.length as usize];
+    read(&get_frame_key(location), &mut entry).then(|| entry.into())
 }
 
 fn count_frame_bytes(frames: &Frames) -> usize {
@@ -146,17 +153,48 @@ impl Fetcher {
         !self.in_flight.contains(location) && !self.is_cached(location)
     }
 
-    /// Returns the verified, uncompressed entries at `locations`, in the same order.
-    pub async fn fetch_entries(
-        self: &Arc<Self>,
-        requester: Requester,
-        kind: EntryKind,
-        locations: &[Location],
-    ) -> Result<Vec<Bytes>> {
-        self.fetch_with_neighbors(requester, kind, locations, &[]).await
+    pub fn is_page_cached(&self, location: Location) -> bool {
+        self.cache.contains_page(&get_frame_key(location))
     }
 
-    /// Like [`Self::fetch_entries`], and extends the GETs that it sends to those of `neighbors` that are close by.
+    /// Returns the pages at `locations` as they are stored, in the same order.
+    pub async fn fetch_pages(self: &Arc<Self>, requester: Requester, locations: &[Location]) -> Result<Vec<Bytes>> {
+        self.fetch_with_neighbors(requester, EntryKind::Page, locations, &[]).await
+    }
+
+    /// Like [`Self::fetch_pages`], but from the local cache.
+    pub async fn read_cached_pages(&self, locations: &[Location]) -> Vec<Option<Bytes>> {
+        let is_inline = locations.len() <= MAX_INLINE_DECODE_COUNT;
+        let mut entries = vec![None; locations.len()];
+        let mut slow_locations = Vec::new();
+        for (index, &location) in locations.iter().enumerate().filter(|(_, location)| self.is_page_cached(**location)) {
+            if is_inline {
+                entries[index] =
+                    read_page(location, |key, buffer| self.cache.try_read_page(key, buffer) == Lookup::Hit);
+            }
+            if entries[index].is_none() {
+                slow_locations.push((index, location));
+            }
+        }
+        if !slow_locations.is_empty() {
+            let job = move |cache: &Cache| -> Vec<_> {
+                let read = |(index, location)| (index, read_page(location, |key, buffer| cache.read_page(key, buffer)));
+                slow_locations.into_iter().map(read).collect()
+            };
+            self.read_cache(job).await.into_iter().flatten().for_each(|(index, entry)| entries[index] = entry);
+        }
+        entries
+    }
+
+    /// Starts writing `pages`, as they are stored, to the cache.
+    pub fn spawn_page_insert(self: &Arc<Self>, owner: u128, pages: Vec<(Location, Bytes)>) {
+        let pages = pages.into_iter().map(|(location, entry)| (get_frame_key(location), vec![entry])).collect();
+        let fetcher = self.clone();
+        self.environment.spawn(async move { fetcher.insert_entries(owner, EntryKind::Page, pages).await });
+    }
+
+    /// Returns the verified entries at `locations`, in the same order: frames uncompressed, and pages as they are stored.
+    /// Extends the GETs that it sends to those of `neighbors` that are close by.
     pub async fn fetch_with_neighbors(
         self: &Arc<Self>,
         requester: Requester,
@@ -190,6 +228,7 @@ impl Fetcher {
                 let Some(entry) = cell.wait().await else { continue 'claim };
                 entries.push(match entry.clone()? {
                     EntryData::Decoded(data) => data,
+                    EntryData::Encoded(encoded) if kind == EntryKind::Page => encoded,
                     EntryData::Encoded(encoded) => decode_entry(*location, &encoded)?,
                 });
             }
@@ -201,15 +240,16 @@ impl Fetcher {
         let bytes = range.get_bytes();
         let byte_count = bytes.end - bytes.start;
         // A frame that is fetched although it is cached may be damaged there. Its decoded form then takes precedence.
-        let is_encoded = kind == EntryKind::Frame
-            && byte_count <= MAX_HEDGED_BYTES
-            && !range.entries.iter().any(|(location, _)| self.is_cached(*location));
-        let form = if is_encoded { Form::Encoded } else { Form::Decoded };
+        let is_encoded =
+            byte_count <= MAX_HEDGED_BYTES && !range.entries.iter().any(|(location, _)| self.is_cached(*location));
+        let form = match kind {
+            EntryKind::Page => Form::Page,
+            EntryKind::Frame if is_encoded => Form::Encoded,
+            EntryKind::Frame => Form::Decoded,
+        };
         let bytes = self.reader.read_range(requester, range.get_pack(), bytes).await;
         let (frames, _range) = self.complete_range(range, bytes, form).await;
-        if kind == EntryKind::Frame {
-            self.insert_frames(requester.owner, frames).await;
-        }
+        self.insert_entries(requester.owner, kind, frames).await;
     }
 
     /// Hands the entries in `bytes`, which start at the first entry of `range`, to their waiters. Returns them for the
@@ -237,6 +277,14 @@ impl Fetcher {
                             frames.push((get_encoded_key(*location), vec![encoded.clone()]));
                             Ok(EntryData::Encoded(encoded))
                         }
+                        Some(encoded) if form == Form::Page => {
+                            // A slice would keep the gaps between the entries in memory.
+                            let entry = Bytes::copy_from_slice(&encoded[..encoded.len().min(location.length as usize)]);
+                            decode_entry(*location, &entry).map(|_| {
+                                frames.push((get_frame_key(*location), vec![entry.clone()]));
+                                EntryData::Encoded(entry)
+                            })
+                        }
                         Some(encoded) => decode_entry(*location, &encoded).map(|data| {
                             frames.push((get_frame_key(*location), vec![data.clone()]));
                             EntryData::Decoded(data)
@@ -247,7 +295,7 @@ impl Fetcher {
             (frames, range)
         };
         match form {
-            Form::Decoded => self.environment.run_blocking(complete_entries).await,
+            Form::Decoded | Form::Page => self.environment.run_blocking(complete_entries).await,
             Form::Encoded => complete_entries(),
         }
     }
@@ -288,22 +336,35 @@ impl Fetcher {
     /// Writes `frames` to the cache, unless the cache is too far behind. A hung device keeps them indefinitely, so
     /// they must not share buffers that are charged to the memory budget for writes.
     pub async fn insert_frames(&self, owner: u128, frames: Frames) {
+        self.insert_entries(owner, EntryKind::Frame, frames).await;
+    }
+
+    async fn insert_entries(&self, owner: u128, kind: EntryKind, frames: Frames) {
         if let Ok(reservation) =
             self.insert_bytes.clone().try_acquire_many_owned(count_frame_bytes(&frames).strict_as::<u32>())
         {
-            self.write_cache(owner, frames, Some(reservation)).await;
+            self.write_cache(owner, kind, frames, Some(reservation)).await;
         }
     }
 
     /// Writes `frames`, whose memory the caller accounts for, to the cache. Waits for at most `STALL_THRESHOLD`.
     pub async fn insert_reserved_frames(&self, owner: u128, frames: Frames) {
-        self.write_cache(owner, frames, None).await;
+        self.write_cache(owner, EntryKind::Frame, frames, None).await;
     }
 
-    async fn write_cache(&self, owner: u128, frames: Frames, reservation: Option<OwnedSemaphorePermit>) {
+    async fn write_cache(
+        &self,
+        owner: u128,
+        kind: EntryKind,
+        frames: Frames,
+        reservation: Option<OwnedSemaphorePermit>,
+    ) {
         if !frames.is_empty() {
             let job = move |cache: &Arc<Cache>| {
-                cache.insert(owner, &frames);
+                match kind {
+                    EntryKind::Frame => cache.insert(owner, &frames),
+                    EntryKind::Page => frames.iter().for_each(|(key, parts)| cache.insert_page(owner, key, &parts[0])),
+                }
                 drop((frames, reservation));
             };
             self.update_cache(job).await;

@@ -194,13 +194,6 @@ impl Layer {
         newer.blocks.into_iter().for_each(|(block, data)| self.write_block(block, data));
     }
 
-    /// Applies the fragments and zeroed ranges that `newer` has within `chunks`.
-    pub fn apply_chunks(&mut self, newer: &Layer, chunks: Range<u32>) {
-        let blocks = get_chunk_blocks(chunks.start).start..get_chunk_blocks(chunks.end).start;
-        newer.zeroed.iter_intersection(blocks).for_each(|blocks| self.write_zeroes(blocks));
-        newer.iter_fragments(chunks).for_each(|(chunk, fragment)| self.write_fragment(chunk, fragment));
-    }
-
     pub fn apply_change_set(&mut self, changes: &ChangeSet) {
         changes.zeroed.iter().for_each(|blocks| self.write_zeroes(blocks.clone()));
         changes

@@ -1,232 +1,209 @@
 //! Lookups in a lazily loaded manifest.
 
-use std::any::Any;
 use std::ops::Range;
 use std::sync::Arc;
 
-use quick_cache::sync::DefaultLifecycle;
-use quick_cache::{OptionsBuilder, Weighter};
-use rustc_hash::FxBuildHasher;
-use tokio::sync::OnceCell;
-use wakedisk_format::{
-    AccessHistory, CHUNKS_PER_LEAF, ChangeSet, Leaf, Location, LocationTable, ManifestRef, PackUsage, Root, StoredPage,
-    decode_page, keys,
-};
+use futures::future::{join_all, try_join_all};
+use wakedisk_format::{ChangeSet, Directory, DiskId, Location, ManifestRef, RunRef};
 use wakedisk_store::Requester;
 
-use super::fetcher::{EntryKind, Fetcher};
-use super::layer::{ChunkAllocation, ChunkView, Layer};
-use crate::error::{EngineError, Result};
+use super::index::{Run, find_page, iter_pages, resolve_in_page};
+use super::layer::{ChunkAllocation, ChunkView};
+use super::page_cache::{CacheMode, PageCache, estimate_page_memory};
+use crate::error::Result;
 use crate::util::batches::split_batches;
+use crate::util::range_set::RangeSet;
 
-/// Bounds the decoded leaves that one lookup or scan holds at once.
-pub(crate) const LEAF_BATCH_SIZE: u64 = 32 << 20;
+/// Bounds the pages of one run that a lookup holds at once.
+const PAGE_BATCH_SIZE: u64 = 32 << 20;
+/// A run with at most this many pages is prefetched whole.
+const MAX_SMALL_RUN_PAGE_COUNT: usize = 64;
 
-/// Estimates the memory that loading the leaf at `location` takes: its stored, decompressed and decoded forms.
-pub(crate) fn estimate_leaf_memory(location: Location) -> u64 {
-    (8 * u64::from(location.length)).max(32 << 10)
-}
+/// Some chunks, whose blocks are resolved from the newest run to the oldest.
+trait Query: Send + Sync {
+    fn iter_unresolved_chunks(&self) -> impl Iterator<Item = u32>;
 
-/// A decoded page of metadata.
-pub(crate) trait Page: StoredPage + Send + Sync + 'static {
-    fn get_memory_size(&self) -> usize;
-}
+    /// Resolves each unresolved chunk in the page that `get_page` returns for it.
+    fn resolve_chunks<'a>(&mut self, get_page: impl Fn(u32) -> Option<&'a ChangeSet>);
 
-impl<T: Copy + Send + Sync + 'static> Page for LocationTable<T>
-where
-    Self: StoredPage,
-{
-    fn get_memory_size(&self) -> usize {
-        LocationTable::get_memory_size(self)
-    }
-}
-
-impl Page for PackUsage {
-    fn get_memory_size(&self) -> usize {
-        self.len() * 64
-    }
-}
-
-impl Page for ChangeSet {
-    fn get_memory_size(&self) -> usize {
-        size_of_val(self.zeroed.as_slice()) + self.fragments.get_memory_size()
-    }
-}
-
-impl Page for AccessHistory {
-    fn get_memory_size(&self) -> usize {
-        size_of_val(self.entries.as_slice())
-    }
-}
-
-#[derive(Clone)]
-struct CachedPage {
-    page: Arc<dyn Any + Send + Sync>,
-    memory_size: usize,
-}
-
-#[derive(Clone)]
-struct PageWeighter;
-
-impl Weighter<Location, CachedPage> for PageWeighter {
-    fn weight(&self, _: &Location, cached: &CachedPage) -> u64 {
-        cached.memory_size as u64 + 256
-    }
-}
-
-/// The decoded pages of all disks. Locations are immutable, so forks share entries and none is ever stale.
-pub(crate) struct PageCache {
-    fetcher: Arc<Fetcher>,
-    pages: quick_cache::sync::Cache<Location, CachedPage, PageWeighter, FxBuildHasher>,
-}
-
-impl PageCache {
-    pub fn new(fetcher: Arc<Fetcher>, capacity: u64) -> Self {
-        let options = OptionsBuilder::new()
-            .shards(8)
-            .weight_capacity(capacity)
-            .estimated_items_capacity((capacity >> 14) as usize + 1)
-            .build()
-            .expect("all options are set");
-        let lifecycle = DefaultLifecycle::default();
-        Self { fetcher, pages: quick_cache::sync::Cache::with_options(options, PageWeighter, FxBuildHasher, lifecycle) }
-    }
-
-    pub fn get_cached_page<T: Page>(&self, location: Location) -> Option<Arc<T>> {
-        self.pages.get(&location)?.page.downcast().ok()
-    }
-
-    pub fn insert_page<T: Page>(&self, location: Location, page: T) -> Arc<T> {
-        let page = Arc::new(page);
-        self.pages.insert(location, CachedPage { memory_size: page.get_memory_size(), page: page.clone() });
-        page
-    }
-
-    pub fn remove_page(&self, location: Location) {
-        self.pages.remove(&location);
-    }
-
-    /// Returns the pages at `locations`, in the same order.
-    pub async fn load_pages<T: Page>(&self, requester: Requester, locations: &[Location]) -> Result<Vec<Arc<T>>> {
-        let mut pages: Vec<Option<Arc<T>>> = locations.iter().map(|location| self.get_cached_page(*location)).collect();
-        let missing_indices: Vec<usize> = (0..pages.len()).filter(|index| pages[*index].is_none()).collect();
-        let missing: Vec<Location> = missing_indices.iter().map(|index| locations[*index]).collect();
-        let entries = self.fetcher.fetch_entries(requester, EntryKind::Page, &missing).await?;
-        for ((index, location), raw) in missing_indices.into_iter().zip(missing).zip(entries) {
-            let page = decode_page(&raw)
-                .map_err(|error| EngineError::from_format_error(&keys::format_pack_key(location.pack), error))?;
-            pages[index] = Some(self.insert_page(location, page));
+    fn get_unresolved_ranges(&self) -> Vec<Range<u32>> {
+        let mut ranges: Vec<Range<u32>> = Vec::new();
+        for chunk in self.iter_unresolved_chunks() {
+            match ranges.last_mut() {
+                Some(last) if last.end == chunk => last.end += 1,
+                _ => ranges.push(chunk..chunk + 1),
+            }
         }
-        Ok(pages.into_iter().flatten().collect())
-    }
-
-    /// Like `PackReader::read_pages`, but takes the pages that are in the page cache from there.
-    pub async fn peek_pages<T: Page>(&self, requester: Requester, locations: &[Location]) -> Result<Vec<Arc<T>>> {
-        let cached: Vec<Option<Arc<T>>> = locations.iter().map(|location| self.get_cached_page(*location)).collect();
-        let missing: Vec<Location> =
-            locations.iter().zip(&cached).filter(|(_, page)| page.is_none()).map(|(location, _)| *location).collect();
-        let mut loaded = self.fetcher.reader.read_pages::<T>(requester, &missing).await?.into_iter().map(Arc::new);
-        Ok(cached.into_iter().filter_map(|page| page.or_else(|| loaded.next())).collect())
-    }
-
-    /// Returns the page at `location`, or an empty page for `None`.
-    pub async fn load_page<T: Page + Default>(
-        &self,
-        requester: Requester,
-        location: Option<Location>,
-    ) -> Result<Arc<T>> {
-        Ok(self.load_pages(requester, location.as_slice()).await?.pop().unwrap_or_default())
+        ranges
     }
 }
 
-pub(crate) fn get_leaf_chunks(leaf_index: u32) -> Range<u32> {
-    leaf_index * CHUNKS_PER_LEAF..(leaf_index + 1) * CHUNKS_PER_LEAF
-}
-
-/// The part of a manifest that every lookup needs.
-pub(crate) struct ManifestTop {
-    pub root: Arc<Root>,
-    /// All deltas, merged.
-    pub delta: Layer,
-}
-
-impl ManifestTop {
-    pub fn find_leaf(&self, leaf_index: u32) -> Option<Location> {
-        self.root.iter_range(leaf_index..leaf_index + 1).next().map(|(_, location, ())| location)
+impl Query for &mut [ChunkView] {
+    fn iter_unresolved_chunks(&self) -> impl Iterator<Item = u32> {
+        self.iter().filter(|view| view.unresolved != 0).map(|view| view.chunk)
     }
 
-    /// Applies the deltas to `view`, and returns the leaf that has its remaining blocks, if any.
-    fn resolve_above_leaf(&self, view: &mut ChunkView) -> Option<Location> {
-        self.delta.resolve_view(view);
-        if view.unresolved == 0 { None } else { self.find_leaf(view.chunk / CHUNKS_PER_LEAF) }
+    fn resolve_chunks<'a>(&mut self, get_page: impl Fn(u32) -> Option<&'a ChangeSet>) {
+        for view in self.iter_mut().filter(|view| view.unresolved != 0) {
+            if let Some(page) = get_page(view.chunk) {
+                resolve_in_page(page, view);
+            }
+        }
     }
 }
 
-fn resolve_in_leaf(leaf: &Leaf, view: &mut ChunkView) {
-    leaf.iter_fragments(view.chunk..view.chunk + 1).for_each(|(_, fragment)| view.add_fragment(fragment));
+struct AllocationQuery<'a> {
+    first_chunk: u32,
+    allocations: &'a mut [ChunkAllocation],
 }
 
-/// One immutable generation of a disk.
+impl Query for AllocationQuery<'_> {
+    fn iter_unresolved_chunks(&self) -> impl Iterator<Item = u32> {
+        let chunks = (self.first_chunk..).zip(&*self.allocations);
+        chunks.filter(|(_, allocation)| allocation.unresolved != 0).map(|(chunk, _)| chunk)
+    }
+
+    fn resolve_chunks<'a>(&mut self, get_page: impl Fn(u32) -> Option<&'a ChangeSet>) {
+        for (chunk, allocation) in (self.first_chunk..).zip(&mut *self.allocations) {
+            if let Some(page) = get_page(chunk) {
+                allocation.resolve_blocks(chunk, |view| resolve_in_page(page, view));
+            }
+        }
+    }
+}
+
+/// Returns the pages that overlap `ranges` of chunks, sorted by location.
+fn find_locations(directory: &Directory, ranges: &[Range<u32>]) -> Vec<Location> {
+    let pages = ranges.iter().flat_map(|chunks| iter_pages(directory, chunks.clone()));
+    let mut locations: Vec<Location> = pages.map(|(_, location)| location).collect();
+    locations.sort_unstable();
+    locations.dedup();
+    locations.shrink_to_fit();
+    locations
+}
+
+async fn resolve_in_run(run: &Run, pages: &PageCache, requester: Requester, query: &mut impl Query) -> Result<()> {
+    if query.iter_unresolved_chunks().next().is_none() {
+        return Ok(());
+    }
+    let directory = run.load_directory(pages, requester, CacheMode::ReadWrite).await?;
+    let locations = find_locations(directory, &query.get_unresolved_ranges());
+    for batch in split_batches(&locations, PAGE_BATCH_SIZE, |location| estimate_page_memory(*location)) {
+        let loaded = run.load_pages(pages, requester, CacheMode::ReadWrite, batch).await?;
+        query.resolve_chunks(|chunk| Some(&*loaded[batch.binary_search(&find_page(directory, chunk)?).ok()?]));
+    }
+    Ok(())
+}
+
+/// Caches the first batch of the pages that `run` has for `ranges` of chunks.
+async fn preload_run(run: &Run, pages: &PageCache, requester: Requester, ranges: &[Range<u32>]) -> Result<()> {
+    let mut locations = find_locations(run.load_directory(pages, requester, CacheMode::ReadWrite).await?, ranges);
+    locations.retain(|location| !pages.contains_page(*location));
+    if let Some(batch) = split_batches(&locations, PAGE_BATCH_SIZE, |location| estimate_page_memory(*location)).first()
+    {
+        run.load_pages(pages, requester, CacheMode::ReadWrite, batch).await?;
+    }
+    Ok(())
+}
+
+/// One immutable state of a disk.
 pub(crate) struct Manifest {
     pub reference: ManifestRef,
-    top: OnceCell<ManifestTop>,
+    /// Oldest first.
+    runs: Vec<Run>,
 }
 
 impl Manifest {
     pub fn new(reference: ManifestRef) -> Arc<Self> {
-        Arc::new(Self { reference, top: OnceCell::new() })
+        Arc::new(Self { runs: reference.runs.iter().copied().map(Run::new).collect(), reference })
     }
 
-    pub fn get_loaded_top(&self) -> Option<&ManifestTop> {
-        self.top.get()
-    }
-
-    pub async fn load_top(&self, pages: &PageCache, requester: Requester) -> Result<&ManifestTop> {
-        if let Some(top) = self.top.get() {
-            return Ok(top);
-        }
-        // The pages load outside the cell's lock, so a slow low-priority caller does not hold up the others.
-        let (root, change_sets) = futures::try_join!(
-            pages.load_page(requester, self.reference.root),
-            pages.load_pages::<ChangeSet>(requester, &self.reference.deltas)
-        )?;
-        let merge_deltas = async || {
-            let mut delta = Layer::default();
-            change_sets.iter().for_each(|changes| delta.apply_change_set(changes));
-            ManifestTop { root, delta }
+    /// Like [`Self::new`], and keeps the loaded directories of the runs that both manifests have.
+    pub fn create_successor(&self, reference: ManifestRef) -> Arc<Self> {
+        let get_run = |reference: &RunRef| {
+            self.runs.iter().find(|run| run.reference == *reference).cloned().unwrap_or_else(|| Run::new(*reference))
         };
-        Ok(self.top.get_or_init(merge_deltas).await)
+        Arc::new(Self { runs: reference.runs.iter().map(get_run).collect(), reference })
+    }
+
+    /// Frees the memory of the runs that `successor` lacks. Those of other disks than `disk_id` stay: forks share them.
+    pub fn evict_superseded_pages(&self, pages: &PageCache, successor: &Self, disk_id: DiskId) {
+        for run in self.runs.iter().filter(|run| !successor.reference.runs.contains(&run.reference)) {
+            let listed = run.get_directory().into_iter().flat_map(Directory::iter).map(|(_, location, _)| location);
+            let locations = listed.chain([run.reference.directory, run.reference.usage]);
+            locations
+                .filter(|location| location.pack.disk_id == disk_id)
+                .for_each(|location| pages.remove_page(location));
+        }
+    }
+
+    /// Loads the directory of every run. One that is damaged does not stop the others.
+    pub async fn load_directories(&self, pages: &PageCache, requester: Requester) -> Result<Vec<&Directory>> {
+        let loads = self.runs.iter().map(|run| run.load_directory(pages, requester, CacheMode::ReadWrite));
+        join_all(loads).await.into_iter().collect()
+    }
+
+    /// Returns the indices of regions of `region_chunk_count` chunks outside of which the disk has only zeros. Reads only
+    /// the pages that cover more than a region, and may therefore span a large hole.
+    pub async fn load_mapped_regions(
+        &self,
+        pages: &PageCache,
+        requester: Requester,
+        region_chunk_count: u32,
+    ) -> Result<RangeSet> {
+        let mut regions = RangeSet::default();
+        let mut add_chunk = |chunk: u32| {
+            let region = u64::from(chunk / region_chunk_count);
+            regions.insert(region..region + 1);
+        };
+        for (run, directory) in self.runs.iter().zip(self.load_directories(pages, requester).await?) {
+            let mut sparse_pages = Vec::new();
+            for (first_chunk, location, chunk_count) in directory.iter() {
+                match chunk_count <= region_chunk_count {
+                    true => [first_chunk, first_chunk + chunk_count - 1].into_iter().for_each(&mut add_chunk),
+                    false => sparse_pages.push(location),
+                }
+            }
+            for batch in split_batches(&sparse_pages, PAGE_BATCH_SIZE, |location| estimate_page_memory(*location)) {
+                for page in run.load_pages(pages, requester, CacheMode::ReadWrite, batch).await? {
+                    page.fragments.iter().for_each(|(chunk, ..)| add_chunk(chunk));
+                }
+            }
+        }
+        Ok(regions)
+    }
+
+    /// Loads the pages for `chunks`, so that later misses there take one round trip instead of two.
+    pub async fn prefetch_pages(
+        &self,
+        pages: &PageCache,
+        requester: Requester,
+        chunks: Range<u32>,
+    ) -> Result<Vec<Arc<ChangeSet>>> {
+        let chunks = &chunks;
+        let loads = self.runs.iter().map(|run| async move {
+            let directory = run.load_directory(pages, requester, CacheMode::ReadWrite).await?;
+            let chunks = if directory.len() <= MAX_SMALL_RUN_PAGE_COUNT { 0..u32::MAX } else { chunks.clone() };
+            run.load_pages(pages, requester, CacheMode::ReadWrite, &find_locations(directory, &[chunks])).await
+        });
+        Ok(try_join_all(loads).await?.concat())
     }
 
     /// Completes `view` if the pages that it needs are in memory.
     pub fn try_resolve_view(&self, pages: &PageCache, view: &mut ChunkView) -> Option<()> {
-        if view.unresolved != 0
-            && let Some(location) = self.top.get()?.resolve_above_leaf(view)
-        {
-            resolve_in_leaf(&*pages.get_cached_page(location)?, view);
+        for run in self.runs.iter().rev() {
+            if view.unresolved != 0
+                && let Some(location) = find_page(run.get_directory()?, view.chunk)
+            {
+                resolve_in_page(&*pages.get_decoded_page(location)?, view);
+            }
         }
         Some(())
     }
 
     /// Completes `views`.
     pub async fn resolve_views(&self, pages: &PageCache, requester: Requester, views: &mut [ChunkView]) -> Result<()> {
-        if views.iter().all(|view| view.unresolved == 0) {
-            return Ok(());
-        }
-        let top = self.load_top(pages, requester).await?;
-        let leaf_of_view: Vec<Option<Location>> = views.iter_mut().map(|view| top.resolve_above_leaf(view)).collect();
-        let mut locations: Vec<Location> = leaf_of_view.iter().flatten().copied().collect();
-        locations.sort();
-        locations.dedup();
-        for batch in split_batches(&locations, LEAF_BATCH_SIZE, |location| estimate_leaf_memory(*location)) {
-            let leaves = pages.load_pages::<Leaf>(requester, batch).await?;
-            for (view, location) in views.iter_mut().zip(&leaf_of_view) {
-                if let Some(index) = location.and_then(|location| batch.binary_search(&location).ok()) {
-                    resolve_in_leaf(&leaves[index], view);
-                }
-            }
-        }
-        Ok(())
+        self.resolve_query(pages, requester, views).await
     }
 
     /// Completes `allocations`, which describe consecutive chunks from `first_chunk`.
@@ -237,25 +214,40 @@ impl Manifest {
         first_chunk: u32,
         allocations: &mut [ChunkAllocation],
     ) -> Result<()> {
-        if allocations.iter().all(|allocation| allocation.unresolved == 0) {
-            return Ok(());
-        }
-        let top = self.load_top(pages, requester).await?;
-        let (mut leaf_indices, mut locations) = (Vec::new(), Vec::new());
-        for (chunk, allocation) in (first_chunk..).zip(&mut *allocations) {
-            if let Some(location) = allocation.resolve_blocks(chunk, |view| top.resolve_above_leaf(view))
-                && locations.last() != Some(&location)
-            {
-                leaf_indices.push(chunk / CHUNKS_PER_LEAF);
-                locations.push(location);
+        self.resolve_query(pages, requester, AllocationQuery { first_chunk, allocations }).await
+    }
+
+    /// Sends no GET while cached pages suffice. From the first page that is not cached, the pages of all older runs are
+    /// requested together, so that the number of round trips does not depend on the number of runs.
+    async fn resolve_query(&self, pages: &PageCache, requester: Requester, mut query: impl Query) -> Result<()> {
+        let mut runs = self.runs.as_slice();
+        let (older_runs, ranges) = loop {
+            let ranges = query.get_unresolved_ranges();
+            let Some((run, older_runs)) = runs.split_last().filter(|_| !ranges.is_empty()) else { return Ok(()) };
+            let is_cached = run.get_directory().is_some_and(|directory| {
+                find_locations(directory, &ranges).into_iter().all(|location| pages.contains_page(location))
+            });
+            if !is_cached {
+                break (older_runs, ranges);
             }
-        }
-        let leaves = pages.load_pages::<Leaf>(requester, &locations).await?;
-        for (chunk, allocation) in (first_chunk..).zip(allocations) {
-            if let Ok(index) = leaf_indices.binary_search(&(chunk / CHUNKS_PER_LEAF)) {
-                allocation.resolve_blocks(chunk, |view| resolve_in_leaf(&leaves[index], view));
+            resolve_in_run(run, pages, requester, &mut query).await?;
+            runs = older_runs;
+        };
+        let resolve_in_order = async {
+            for run in runs.iter().rev() {
+                resolve_in_run(run, pages, requester, &mut query).await?;
             }
+            Ok(())
+        };
+        let preload_older_runs = async {
+            // A damaged page fails only a query that newer runs leave unresolved.
+            join_all(older_runs.iter().map(|run| preload_run(run, pages, requester, &ranges))).await;
+            std::future::pending().await
+        };
+        tokio::select! {
+            biased;
+            result = resolve_in_order => result,
+            result = preload_older_runs => result,
         }
-        Ok(())
     }
 }

@@ -2,10 +2,11 @@
 
 pub mod fetcher;
 pub mod in_flight;
+pub mod index;
 pub mod inventory;
 pub mod layer;
 pub mod manifest;
-pub mod manifest_update;
+pub mod page_cache;
 pub mod reader;
 pub mod rewrite;
 pub mod views;
@@ -15,16 +16,20 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 use wakedisk_cache::Cache;
 use wakedisk_format::{DiskId, PackId};
 use wakedisk_store::{Environment, Store};
 
 use self::fetcher::Fetcher;
 use self::inventory::Inventory;
-use self::manifest::PageCache;
+use self::page_cache::PageCache;
 use self::reader::PackReader;
 use crate::config::EngineConfig;
 use crate::util::memory::MemoryBudget;
+
+/// Bounds the memory of background merges: each holds one batch of a scan and one pack.
+const MAX_BACKGROUND_MERGE_COUNT: usize = 4;
 
 /// A host's access to packs. [`writer::PackWriter`] writes through it.
 pub(crate) struct PackStore {
@@ -33,6 +38,7 @@ pub(crate) struct PackStore {
     pub pages: PageCache,
     /// The packs of each awake disk that GC has registered.
     pub inventories: Mutex<BTreeMap<DiskId, Inventory>>,
+    pub background_merges: Semaphore,
     config: Arc<EngineConfig>,
     environment: Arc<dyn Environment>,
     store: Arc<Store>,
@@ -45,7 +51,17 @@ impl PackStore {
         let reader = Arc::new(reader);
         let fetcher = Arc::new(Fetcher::new(&config, reader.clone(), cache, environment.clone()));
         let pages = PageCache::new(fetcher.clone(), config.page_cache_size);
-        Arc::new(Self { reader, fetcher, pages, inventories: Mutex::default(), config, environment, store, memory })
+        Arc::new(Self {
+            reader,
+            fetcher,
+            pages,
+            inventories: Mutex::default(),
+            background_merges: Semaphore::new(MAX_BACKGROUND_MERGE_COUNT),
+            config,
+            environment,
+            store,
+            memory,
+        })
     }
 
     /// Records an uploaded pack, so that the holder of a disk need not list its packs again.

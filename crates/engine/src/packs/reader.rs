@@ -7,9 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use wakedisk_format::{
-    BLOCK_SIZE, BlockMask, FormatError, Fragment, Location, PackId, StoredPage, decode_pack_entry, decode_page, keys,
-};
+use wakedisk_format::{BLOCK_SIZE, BlockMask, FormatError, Fragment, Location, PackId, decode_pack_entry, keys};
 use wakedisk_store::{Environment, Requester, Store};
 
 use crate::error::{EngineError, Result};
@@ -98,22 +96,6 @@ impl PackReader {
             entries[index] = entry;
         }
         Ok(entries)
-    }
-
-    /// Returns the pages at `locations` from the store, in the same order.
-    pub async fn read_pages<T: StoredPage + Send + 'static>(
-        &self,
-        requester: Requester,
-        locations: &[Location],
-    ) -> Result<Vec<T>> {
-        if locations.is_empty() {
-            return Ok(Vec::new());
-        }
-        let (entries, locations) = (self.read_entries(requester, locations).await?, locations.to_vec());
-        let parse_entry = |(location, entry): (Location, Bytes)| {
-            decode_page(&decode_entry(location, &entry)?).map_err(|error| describe_entry_error(location, error))
-        };
-        self.environment.run_blocking(move || locations.into_iter().zip(entries).map(parse_entry).collect()).await
     }
 }
 

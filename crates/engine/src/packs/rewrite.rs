@@ -9,7 +9,8 @@ use wakedisk_store::Requester;
 use super::PackStore;
 use super::fetcher::{Frames, get_frame_key};
 use super::layer::{ChunkView, Layer};
-use super::manifest::{Manifest, PageCache};
+use super::manifest::Manifest;
+use super::page_cache::PageCache;
 use super::reader::{decode_live_blocks, describe_entry_error};
 use super::writer::PackWriter;
 use crate::error::Result;
@@ -25,7 +26,8 @@ const FRAMES_PER_INSERT: usize = 64;
 pub(crate) struct Rewrite {
     /// In ascending order of chunk, which becomes their order in the new pack.
     pub fragments: Vec<(u32, Fragment)>,
-    pub leaves: BTreeSet<u32>,
+    /// Packs whose live frames have all been moved, by this step or an earlier one.
+    pub evacuated_packs: BTreeSet<PackId>,
     /// The history page, with its location.
     pub history: Option<(Location, Vec<u8>)>,
 }

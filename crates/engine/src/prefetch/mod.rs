@@ -13,19 +13,17 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::sync::{Mutex, Notify, Semaphore};
 use wakedisk_cache::Cache;
-use wakedisk_format::{BLOCK_SIZE, CHUNK_SIZE, CHUNKS_PER_LEAF, Fragment, Leaf, Location};
+use wakedisk_format::{BLOCK_SIZE, CHUNK_SIZE, ChangeSet, Fragment, Location};
 use wakedisk_store::{Class, Direction, Environment, Requester, Store};
 
 pub(crate) use self::tracker::{Hint, ReadTracker};
 pub(crate) use self::wake::WakePrefetch;
 use crate::config::EngineConfig;
-use crate::error::Result;
 use crate::pacing::backlog::{Backlog, BacklogCharge};
 use crate::pacing::window::Window;
 use crate::packs::PackStore;
 use crate::packs::fetcher::Form;
 use crate::packs::in_flight::{ClaimedRange, Source};
-use crate::packs::manifest::{Manifest, PageCache};
 use crate::packs::reader::coalesce_ranges;
 use crate::util::supervisor::Supervisor;
 use crate::util::token_bucket::TokenBucket;
@@ -34,7 +32,7 @@ use crate::util::token_bucket::TokenBucket;
 pub(crate) const REGION_CHUNKS: u32 = u64::BITS;
 pub(crate) const REGION_BYTES: u64 = REGION_CHUNKS as u64 * CHUNK_SIZE;
 /// Leaves are prefetched in aligned groups of this many, or all at once if there are at most two groups' worth.
-const LEAVES_PER_GROUP: u32 = 32;
+const CHUNKS_PER_GROUP: u32 = 1 << 15;
 const MAX_SMALL_FRAGMENT_BLOCKS: u32 = 8;
 const MAX_READ_AROUND_CREDIT: u64 = 1 << 30;
 /// A request counts as at least this much backlog, since the store limits requests as well as bytes.
@@ -249,29 +247,20 @@ impl Plan {
     }
 }
 
-pub(crate) fn get_leaf_group(chunk: u32) -> u32 {
-    chunk / CHUNKS_PER_LEAF / LEAVES_PER_GROUP
+pub(crate) fn get_page_group(chunk: u32) -> u32 {
+    chunk / CHUNKS_PER_GROUP
 }
 
-/// Loads the leaves of `group`, so that later misses there take one round trip instead of two.
-pub(crate) async fn prefetch_leaves(
-    pages: &PageCache,
-    requester: Requester,
-    manifest: &Manifest,
-    group: u32,
-) -> Result<Vec<Arc<Leaf>>> {
-    let top = manifest.load_top(pages, requester).await?;
-    let is_small = top.root.iter().nth(2 * LEAVES_PER_GROUP as usize).is_none();
-    let indices = if is_small { 0..u32::MAX } else { group * LEAVES_PER_GROUP..(group + 1) * LEAVES_PER_GROUP };
-    let locations: Vec<Location> = top.root.iter_range(indices).map(|(_, location, ())| location).collect();
-    pages.load_pages(requester, &locations).await
+pub(crate) fn get_group_chunks(group: u32) -> std::ops::Range<u32> {
+    group * CHUNKS_PER_GROUP..(group + 1) * CHUNKS_PER_GROUP
 }
 
-/// Returns the fragments that small overwrites have left in `leaves`, newest pack first, up to `max_bytes`.
+/// Returns the fragments that small overwrites have left in `pages`, newest pack first, up to `max_bytes`.
 /// Fetched by pack they take few GETs, whereas each read-around window would send one to every such pack.
-pub(crate) fn select_small_fragments(leaves: &[Arc<Leaf>], max_bytes: u64) -> Vec<Fragment> {
+pub(crate) fn select_small_fragments(pages: &[Arc<ChangeSet>], max_bytes: u64) -> Vec<Fragment> {
     let get_block_count = |fragment: &Fragment| fragment.masks.stored.count_ones();
-    let fragments = leaves.iter().flat_map(|leaf| leaf.iter_fragments(0..u32::MAX)).map(|(_, fragment)| fragment);
+    let fragments =
+        pages.iter().flat_map(|page| page.fragments.iter_fragments(0..u32::MAX)).map(|(_, fragment)| fragment);
     let mut fragments: Vec<Fragment> =
         fragments.filter(|fragment| get_block_count(fragment) <= MAX_SMALL_FRAGMENT_BLOCKS).collect();
     fragments.sort_unstable_by_key(|fragment| Reverse(fragment.location));

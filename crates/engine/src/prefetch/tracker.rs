@@ -10,7 +10,7 @@ use wakedisk_format::{AccessHistory, CHUNK_SIZE};
 
 use super::history::HistoryRecorder;
 use super::streams::Streams;
-use super::{PrefetchLimits, REGION_BYTES, REGION_CHUNKS, get_leaf_group};
+use super::{PrefetchLimits, REGION_BYTES, REGION_CHUNKS, get_page_group};
 use crate::packs::layer::get_chunk_range;
 
 /// Bounds the tracker's memory. Beyond it, all regions count as unread again.
@@ -34,8 +34,8 @@ pub(crate) enum Hint {
     Readahead(Range<u32>),
     /// Regions, most useful first. Their whole size has been charged; see [`ReadTracker::refund_credit`].
     ReadAround(Vec<u32>),
-    LeafGroup(u32),
-    /// The small fragments of a leaf group, up to the size of `region_count` regions, which has been charged.
+    PageGroup(u32),
+    /// The small fragments of a page group, up to the size of `region_count` regions, which has been charged.
     SmallFragments {
         group: u32,
         region_count: usize,
@@ -60,7 +60,7 @@ pub(crate) struct ReadTracker {
     is_saving: bool,
     regions: FxHashMap<u32, Region>,
     streams: Streams,
-    leaf_groups: FxHashSet<u32>,
+    page_groups: FxHashSet<u32>,
     hydrated_groups: FxHashSet<u32>,
     /// The bytes that read-around may still fetch. It bounds the amplification of reads that have no locality.
     credit: i64,
@@ -80,7 +80,7 @@ impl ReadTracker {
             is_saving: false,
             regions: FxHashMap::default(),
             streams: Streams::default(),
-            leaf_groups: FxHashSet::default(),
+            page_groups: FxHashSet::default(),
             hydrated_groups: FxHashSet::default(),
             credit: limits.read_around_credit.strict_as::<i64>(),
             miss_count: 0,
@@ -101,7 +101,7 @@ impl ReadTracker {
         let mut hints = Hints::new();
         let (stream_length, readahead) = self.streams.record_read(blocks, self.limits.readahead_chunk_count);
         if !readahead.is_empty() {
-            self.visit_leaf_group(readahead.end + self.limits.readahead_chunk_count, &mut hints);
+            self.visit_page_group(readahead.end + self.limits.readahead_chunk_count, &mut hints);
             hints.push(Hint::Readahead(readahead));
         }
         if self.regions.len() > MAX_REGION_COUNT {
@@ -141,11 +141,11 @@ impl ReadTracker {
         self.cold_chunk_count = COLD_CHUNK_COUNT;
         self.read_around(chunk, congestion, &mut hints);
         if self.choose_radius(congestion) >= Some(HYDRATION_RADIUS)
-            && self.hydrated_groups.insert(get_leaf_group(chunk))
+            && self.hydrated_groups.insert(get_page_group(chunk))
         {
             let region_count = (self.credit.saturating_as::<u64>() / 3 / REGION_BYTES) as usize;
             self.credit -= (region_count as u64 * REGION_BYTES).strict_as::<i64>();
-            hints.push(Hint::SmallFragments { group: get_leaf_group(chunk), region_count });
+            hints.push(Hint::SmallFragments { group: get_page_group(chunk), region_count });
             if self.hydrated_groups.len() == 1 {
                 self.hydrate_hot_regions(&history, &mut hints);
             }
@@ -170,7 +170,7 @@ impl ReadTracker {
         let sides = (1..=radius).flat_map(|distance| [Some(center + distance), center.checked_sub(distance)]);
         self.request_regions([center].into_iter().chain(sides.flatten()).collect(), hints);
         if radius > 0 {
-            self.visit_leaf_group(chunk, hints);
+            self.visit_page_group(chunk, hints);
         }
     }
 
@@ -191,9 +191,9 @@ impl ReadTracker {
         hints.push(Hint::ReadAround(regions));
     }
 
-    fn visit_leaf_group(&mut self, chunk: u32, hints: &mut Hints) {
-        if self.leaf_groups.insert(get_leaf_group(chunk)) {
-            hints.push(Hint::LeafGroup(get_leaf_group(chunk)));
+    fn visit_page_group(&mut self, chunk: u32, hints: &mut Hints) {
+        if self.page_groups.insert(get_page_group(chunk)) {
+            hints.push(Hint::PageGroup(get_page_group(chunk)));
         }
     }
 

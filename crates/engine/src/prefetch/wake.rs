@@ -2,14 +2,16 @@
 
 use std::sync::Arc;
 
+use futures::future::OptionFuture;
 use tokio::sync::oneshot;
 use tokio_util::sync::{CancellationToken, DropGuard};
 use wakedisk_format::{AccessHistory, BlockMask, CHUNK_SIZE, DiskId, MAX_DISK_SIZE};
 use wakedisk_store::{Class, Requester};
 
-use super::{Plan, Prefetcher, Purpose, prefetch_leaves};
+use super::{Plan, Prefetcher, Purpose, get_group_chunks};
 use crate::packs::layer::ChunkView;
 use crate::packs::manifest::Manifest;
+use crate::packs::page_cache::CacheMode;
 
 pub(crate) struct WakePrefetch {
     /// Receives the history once its frames are claimed. It is empty if the disk has none that is readable.
@@ -41,12 +43,12 @@ async fn prefetch_history(
     // The guest's first read needs these pages, so they are as urgent as that read.
     let requester = Requester { class: Class::DemandRead, owner: disk_id.into() };
     let location = manifest.reference.history.filter(|_| limits.recorded_chunk_count > 0);
-    let (_, history) =
-        futures::join!(manifest.load_top(pages, requester), pages.load_page::<AccessHistory>(requester, location));
+    let history = location.map(|location| pages.load_page::<AccessHistory>(requester, CacheMode::ReadWrite, location));
+    let (_, history) = futures::join!(manifest.load_directories(pages, requester), OptionFuture::from(history));
     let is_valid = |history: &Arc<AccessHistory>| {
         history.entries.iter().all(|entry| u64::from(entry.chunk) < MAX_DISK_SIZE / CHUNK_SIZE)
     };
-    let history = history.ok().filter(is_valid).unwrap_or_default();
+    let history = history.and_then(Result::ok).filter(is_valid).unwrap_or_default();
     let mut chunks: Vec<u32> = history.entries.iter().map(|entry| entry.chunk).collect();
     if chunks.is_empty() {
         // Every guest starts with the partition table or the superblock.
@@ -67,10 +69,10 @@ async fn prefetch_history(
         drop(sender.send(history));
         plan.send_requests().await;
     };
-    let fetch_leaves = async {
+    let fetch_pages = async {
         if is_unrecorded {
-            drop(prefetch_leaves(&prefetcher.packs.pages, requester, &manifest, 0).await);
+            drop(manifest.prefetch_pages(pages, requester, get_group_chunks(0)).await);
         }
     };
-    futures::join!(fetch_leaves, fetch_frames);
+    futures::join!(fetch_pages, fetch_frames);
 }

@@ -17,7 +17,7 @@ use super::Recoverer;
 use crate::bucket::{RecordLocation, SlotId, estimate_decoding_size};
 use crate::error::{EngineError, Result};
 use crate::packs::layer::{ChunkView, Layer, get_block_bit, get_chunk_index};
-use crate::packs::manifest::Page;
+use crate::packs::page_cache::Page;
 use crate::packs::writer::PackWriter;
 use crate::util::memory::{MemoryPool, Reservation};
 

@@ -1,4 +1,4 @@
-//! Turns the records of a sealed log into deltas, and releases the log's disks.
+//! Turns the records of a sealed log into runs, and releases the log's disks.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -8,7 +8,7 @@ use futures::TryStreamExt;
 use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
 use wakedisk_format::{
-    AttachmentId, ChangeSet, DiskKey, Head, LogDescriptor, LogId, ManifestRef, PackBuilder, RecordId, RecoveryOutcome,
+    AttachmentId, ChangeSet, DiskKey, Head, LogDescriptor, LogId, ManifestRef, RecordId, RecoveryOutcome,
 };
 use wakedisk_store::{Class, Requester};
 
@@ -20,9 +20,9 @@ use super::repack::{LoggedRecord, Repacker, allocate_pack};
 use super::seal::seal_lane;
 use crate::bucket::{SlotId, StoredHead};
 use crate::error::{EngineError, Result};
+use crate::packs::index::{PackSink, append_run};
 use crate::packs::layer::Layer;
-use crate::packs::manifest::Page;
-use crate::packs::manifest_update::append_delta;
+use crate::packs::page_cache::Page;
 use crate::packs::writer::PackWriter;
 use crate::protocol::head::{is_held_by, recover_disk};
 use crate::util::memory::Reservation;
@@ -151,7 +151,7 @@ impl Replay<'_> {
     ) -> Result<()> {
         let requester = Requester { class: Class::Control, owner: stored.head.id.into() };
         while is_held_by(&stored.head, self.log_id) {
-            let (generation, manifest) = self.write_delta(requester, &stored.head, records, repacked).await?;
+            let (generation, manifest) = self.write_run(requester, &stored.head, records, repacked).await?;
             let mut head = stored.head.clone();
             let is_evicted = self.evicted_attachment == Some(head.attachment_id);
             let replacement_id = is_evicted.then(|| self.recoverer.environment.generate_id());
@@ -200,11 +200,11 @@ impl Replay<'_> {
         Ok((merged, reservation))
     }
 
-    /// Stores the changes of the head's chain as a delta. Returns the chain's last generation with its manifest.
+    /// Stores the changes of the head's chain as a run. Returns the chain's last generation with its manifest.
     ///
     /// If the head has changed since the records were repacked, its chain is either the end of the repacked one or has
     /// no record in common with it, so no record is applied without the later ones of its share.
-    async fn write_delta(
+    async fn write_run(
         &self,
         requester: Requester,
         head: &Head,
@@ -216,12 +216,14 @@ impl Replay<'_> {
             return Ok((head.generation, head.manifest.clone()));
         };
         let (changes, mut reservation) = self.merge_chain(head, records, repacked).await?;
-        let mut builder =
-            PackBuilder::new(allocate_pack(recoverer, head.id, head.epoch), recoverer.config.pack_codec, 0);
-        let manifest = append_delta(&head.manifest, &changes, &mut builder);
-        drop(changes);
-        reservation.resize(builder.get_size());
-        PackWriter { packs: &recoverer.packs, requester, is_cached: false }.upload_pack(builder).await;
+        let changes = recoverer.environment.run_blocking(move || changes.to_change_set()).await;
+        reservation.resize(changes.get_memory_size() as u64);
+        let allocate_pack = || allocate_pack(recoverer, head.id, head.epoch);
+        let mut sink =
+            PackSink::new(PackWriter { packs: &recoverer.packs, requester, is_cached: false }, &allocate_pack);
+        let runs = append_run(&mut sink, &head.manifest.runs, changes.into()).await;
+        sink.finish().await;
+        let manifest = ManifestRef { runs, history: head.manifest.history };
         Ok((last.id.generation, manifest))
     }
 }

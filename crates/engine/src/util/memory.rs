@@ -33,8 +33,6 @@ pub(crate) struct MemoryBudget {
     limit: u64,
     used_bytes: AtomicU64,
     reserved_bytes: AtomicU64,
-    /// The part of `reserved_bytes` that only guests' flushes can release.
-    unflushed_extent_bytes: AtomicU64,
     pool_permit_count: u32,
     pools: [Arc<Semaphore>; POOL_COUNT],
     has_waiters: AtomicBool,
@@ -48,7 +46,6 @@ impl MemoryBudget {
             limit,
             used_bytes: AtomicU64::new(0),
             reserved_bytes: AtomicU64::new(0),
-            unflushed_extent_bytes: AtomicU64::new(0),
             pool_permit_count,
             pools: std::array::from_fn(|_| Arc::new(Semaphore::new(pool_permit_count as usize))),
             has_waiters: AtomicBool::new(false),
@@ -185,42 +182,27 @@ impl MemoryAccount {
     }
 }
 
-/// The memory of the extents that one disk's manifest does not have yet.
-///
-/// A checkpoint releases flushed extents, so they count as written data, for which writes wait. Only the guest can
-/// release unflushed extents, so waiting for them could deadlock: they are a reservation, with a limit of their own.
+/// The memory of the extents that one disk has not written to a run yet. It counts as written data.
 pub(crate) struct ExtentCharge {
     account: Arc<MemoryAccount>,
-    flushed_bytes: u64,
-    unflushed: Reservation,
+    byte_count: u64,
 }
 
 impl ExtentCharge {
     pub fn new(account: Arc<MemoryAccount>) -> Self {
-        Self { flushed_bytes: 0, unflushed: account.budget.charge(0), account }
+        Self { account, byte_count: 0 }
     }
 
-    pub fn resize(&mut self, flushed_bytes: u64, unflushed_bytes: u64) {
-        if flushed_bytes != self.flushed_bytes {
-            self.account.replace_charge(std::mem::replace(&mut self.flushed_bytes, flushed_bytes), flushed_bytes);
+    pub fn resize(&mut self, byte_count: u64) {
+        if byte_count != self.byte_count {
+            self.account.replace_charge(std::mem::replace(&mut self.byte_count, byte_count), byte_count);
         }
-        if unflushed_bytes != self.unflushed.byte_count {
-            let difference = unflushed_bytes.wrapping_sub(self.unflushed.byte_count);
-            self.account.budget.unflushed_extent_bytes.fetch_add(difference, SeqCst);
-            self.unflushed.resize(unflushed_bytes);
-        }
-    }
-
-    /// A disk's unflushed extents may take two thirds of what those of the other disks leave of the limit.
-    pub fn has_unflushed_capacity(&self) -> bool {
-        let budget = &self.account.budget;
-        self.unflushed.byte_count / 2 <= budget.limit.saturating_sub(budget.unflushed_extent_bytes.load(SeqCst))
     }
 }
 
 impl Drop for ExtentCharge {
     fn drop(&mut self) {
-        self.resize(0, 0);
+        self.resize(0);
     }
 }
 

@@ -248,10 +248,9 @@ async fn overwrites_part_of_cold_chunk_without_reading_it() {
     image.write_blocks(&disk, (20..1024).step_by(16)).await;
     disk.flush().await.unwrap();
     host.sleep_disk("disk").await;
-    // The checkpoint reads the usage page.
     assert_eq!(
         requests.lock().iter().filter(|(method, key)| *method == Method::Get && key.starts_with("packs/")).count(),
-        1
+        0
     );
     cluster.assert_content("disk", &image).await;
 }

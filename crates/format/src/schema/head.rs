@@ -1,7 +1,7 @@
 //! The messages of heads and pins.
 
 use super::{DiskKeyMessage, LocationMessage, PackPositionMessage, Wire, convert_field, require_field};
-use crate::{DiskState, FormatError, Head, Holder, ManifestRef, Parent, Pin, Snapshot};
+use crate::{DiskState, FormatError, Head, Holder, ManifestRef, Parent, Pin, RunLayout, RunRef, Snapshot};
 
 define_message!(Head => HeadMessage {
     #[prost(uint64, tag = "1")] swap_count: u64,
@@ -31,10 +31,16 @@ define_message!(Holder => HolderMessage {
 });
 
 define_message!(ManifestRef => ManifestMessage {
-    #[prost(message, optional, tag = "1")] root: Option<LocationMessage>,
-    #[prost(message, optional, tag = "2")] usage: Option<LocationMessage>,
-    #[prost(message, repeated, tag = "3")] deltas: Vec<LocationMessage>,
-    #[prost(message, optional, tag = "4")] history: Option<LocationMessage>,
+    #[prost(message, repeated, tag = "1")] runs: Vec<RunMessage>,
+    #[prost(message, optional, tag = "2")] history: Option<LocationMessage>,
+});
+
+define_message!(RunRef => RunMessage {
+    #[prost(uint32, tag = "1")] layout: u32,
+    #[prost(message, optional, tag = "2")] directory: Option<LocationMessage>,
+    #[prost(message, optional, tag = "3")] usage: Option<LocationMessage>,
+    #[prost(uint64, tag = "4")] extent_count: u64,
+    #[prost(uint64, tag = "5")] block_count: u64,
 });
 
 define_message!(Snapshot => SnapshotMessage {
@@ -51,6 +57,22 @@ define_message!(Parent => ParentMessage {
     #[prost(bytes = "vec", tag = "2")] disk_id: Vec<u8>,
     #[prost(bytes = "vec", tag = "3")] snapshot_id: Vec<u8>,
 });
+
+impl Wire<u32> for RunLayout {
+    fn to_wire(&self) -> u32 {
+        match self {
+            Self::Paged => 0,
+            Self::Format1Tree => 1,
+            Self::Format1Delta => 2,
+        }
+    }
+
+    fn from_wire(wire: u32) -> Result<Self, FormatError> {
+        let layout =
+            [Self::Paged, Self::Format1Tree, Self::Format1Delta].into_iter().find(|layout| layout.to_wire() == wire);
+        layout.ok_or_else(|| FormatError::from_cause(format!("unknown layout {wire}")))
+    }
+}
 
 impl Wire<u32> for DiskState {
     fn to_wire(&self) -> u32 {

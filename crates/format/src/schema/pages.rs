@@ -1,10 +1,12 @@
 //! The messages of pages. Their rows are stored as packed columns, which take no tag for each row.
 
-use std::iter::{repeat, zip};
+use std::iter::zip;
 
 use super::{PackIdMessage, Wire, convert_field};
 use crate::manifest::TableEntry;
-use crate::{AccessHistory, ChangeSet, FormatError, HistoryEntry, Leaf, LocationTable, Masks, PackUsage, Root};
+use crate::{
+    AccessHistory, ChangeSet, Directory, FormatError, FragmentTable, HistoryEntry, LocationTable, Masks, PackUsage,
+};
 
 fn check_columns<const N: usize>(lengths: [usize; N]) -> Result<(), FormatError> {
     if lengths.iter().all(|length| *length == lengths[0]) {
@@ -23,68 +25,88 @@ pub struct TableMessage {
     index_deltas: Vec<u32>,
     #[prost(uint32, repeated, tag = "3")]
     pack_indices: Vec<u32>,
-    #[prost(uint32, repeated, tag = "4")]
-    offsets: Vec<u32>,
+    /// Each row's offset minus the one that [`OffsetPredictor`] returns, modulo 2^32.
+    #[prost(sint32, repeated, tag = "4")]
+    offset_deltas: Vec<i32>,
     #[prost(uint32, repeated, tag = "5")]
     lengths: Vec<u32>,
-    /// `stored` in the low half and `live` in the high half. A root has none.
+    /// For a fragment, `stored` in the low half and `live` in the high half. For a page, its number of chunks.
     #[prost(fixed32, repeated, tag = "6")]
-    masks: Vec<u32>,
+    details: Vec<u32>,
+}
+
+/// The end of the last row for each value of `pack_index` modulo the array's length. A pack is written in the order of
+/// its chunks, so its next row usually starts there.
+struct OffsetPredictor([u32; 1024]);
+
+impl OffsetPredictor {
+    fn get_offset(&mut self, pack_index: u32) -> &mut u32 {
+        &mut self.0[pack_index as usize % self.0.len()]
+    }
 }
 
 impl TableMessage {
-    fn from_table<T: Copy>(table: &LocationTable<T>, masks: Vec<u32>) -> Self {
-        let (entries, mut previous_index) = (table.entries(), 0);
-        let get_delta = |entry: &TableEntry<T>| entry.index - std::mem::replace(&mut previous_index, entry.index);
+    fn from_table<T: Copy>(table: &LocationTable<T>, encode_detail: impl Fn(T) -> u32) -> Self {
+        let (entries, mut previous_index, mut predictor) = (table.entries(), 0, OffsetPredictor([0; _]));
+        let get_index_delta = |entry: &TableEntry<T>| entry.index - std::mem::replace(&mut previous_index, entry.index);
+        let get_offset_delta = |entry: &TableEntry<T>| {
+            let end = entry.offset.wrapping_add(entry.length);
+            entry.offset.wrapping_sub(std::mem::replace(predictor.get_offset(entry.pack_index), end)).cast_signed()
+        };
         Self {
             packs: table.packs().iter().map(Wire::to_wire).collect(),
-            index_deltas: entries.iter().map(get_delta).collect(),
+            index_deltas: entries.iter().map(get_index_delta).collect(),
             pack_indices: entries.iter().map(|entry| entry.pack_index).collect(),
-            offsets: entries.iter().map(|entry| entry.offset).collect(),
+            offset_deltas: entries.iter().map(get_offset_delta).collect(),
             lengths: entries.iter().map(|entry| entry.length).collect(),
-            masks,
+            details: entries.iter().map(|entry| encode_detail(entry.detail)).collect(),
         }
     }
 
-    fn into_table<T>(self, details: impl Iterator<Item = T>) -> Result<LocationTable<T>, FormatError> {
+    fn into_table<T>(self, decode_detail: impl Fn(u32) -> T) -> Result<LocationTable<T>, FormatError> {
         let row_count = self.index_deltas.len();
-        check_columns([row_count, self.pack_indices.len(), self.offsets.len(), self.lengths.len()])?;
-        let mut index = 0u32;
-        let build_entry = |(row, detail): (usize, T)| {
+        check_columns([
+            row_count,
+            self.pack_indices.len(),
+            self.offset_deltas.len(),
+            self.lengths.len(),
+            self.details.len(),
+        ])?;
+        let (mut index, mut predictor) = (0u32, OffsetPredictor([0; _]));
+        let build_entry = |row: usize| {
             // An overflow leaves the entries unsorted, which the table refuses.
             index = index.wrapping_add(self.index_deltas[row]);
-            let (offset, length) = (self.offsets[row], self.lengths[row]);
-            TableEntry { index, pack_index: self.pack_indices[row], offset, length, detail }
+            let (pack_index, length) = (self.pack_indices[row], self.lengths[row]);
+            let predicted_offset = predictor.get_offset(pack_index);
+            let offset = predicted_offset.wrapping_add_signed(self.offset_deltas[row]);
+            *predicted_offset = offset.wrapping_add(length);
+            TableEntry { index, pack_index, offset, length, detail: decode_detail(self.details[row]) }
         };
-        let entries: Vec<_> = zip(0..row_count, details).map(build_entry).collect();
+        let entries: Vec<_> = (0..row_count).map(build_entry).collect();
         LocationTable::try_from((convert_field("packs", self.packs)?, entries)).map_err(FormatError::from_cause)
     }
 }
 
-impl Wire<TableMessage> for Root {
+impl Wire<TableMessage> for Directory {
     fn to_wire(&self) -> TableMessage {
-        TableMessage::from_table(self, Vec::new())
+        TableMessage::from_table(self, u32::from)
     }
 
     fn from_wire(message: TableMessage) -> Result<Self, FormatError> {
-        message.into_table(repeat(()))
+        message.into_table(u32::from)
     }
 }
 
-impl Wire<TableMessage> for Leaf {
+impl Wire<TableMessage> for FragmentTable {
     fn to_wire(&self) -> TableMessage {
-        let join_masks = |Masks { stored, live }| u32::from(stored) | u32::from(live) << 16;
-        TableMessage::from_table(self, self.entries().iter().map(|entry| join_masks(entry.detail)).collect())
+        TableMessage::from_table(self, |Masks { stored, live }| u32::from(stored) | u32::from(live) << 16)
     }
 
-    fn from_wire(mut message: TableMessage) -> Result<Self, FormatError> {
-        let masks = std::mem::take(&mut message.masks);
-        check_columns([message.index_deltas.len(), masks.len()])?;
-        let split_masks = |joined: u32| {
+    fn from_wire(message: TableMessage) -> Result<Self, FormatError> {
+        message.into_table(|joined| {
             let bytes = joined.to_le_bytes();
             Masks { stored: u16::from_le_bytes([bytes[0], bytes[1]]), live: u16::from_le_bytes([bytes[2], bytes[3]]) }
-        };
-        message.into_table(masks.into_iter().map(split_masks))
+        })
     }
 }
 

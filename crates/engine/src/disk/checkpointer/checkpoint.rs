@@ -1,18 +1,18 @@
 //! Checkpoints: uploading the committed generations as packs, and publishing them in the head.
 
-use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use wakedisk_format::{Head, ManifestRef, RecordId};
+use wakedisk_format::{BLOCK_SIZE, Head, ManifestRef, RecordId, RunRef};
 use wakedisk_store::{Class, Requester};
 
 use crate::bucket::{HeadWrite, StoredHead};
 use crate::disk::checkpointer::Checkpointer;
+use crate::disk::checkpointer::merge::RunReplacement;
 use crate::disk::state::{CloseCause, State};
 use crate::error::Result;
+use crate::packs::index::{PackSink, append_run};
 use crate::packs::layer::Layer;
-use crate::packs::manifest::Manifest;
-use crate::packs::manifest_update::{ManifestUpdate, append_delta, fold_changes};
 use crate::packs::writer::PackWriter;
 use crate::protocol;
 
@@ -21,7 +21,8 @@ use crate::protocol;
 pub(super) struct CheckpointExtras {
     /// Blocks to move to a new pack. They must equal the current manifest's.
     pub rewritten_blocks: Layer,
-    pub rewritten_leaves: BTreeSet<u32>,
+    /// The result of a background merge.
+    pub merged_runs: Option<RunReplacement>,
     /// A new access history page.
     pub history: Option<Vec<u8>>,
 }
@@ -52,14 +53,14 @@ impl Checkpointer {
         extras: &mut CheckpointExtras,
         transition: Transition<'_>,
     ) -> Result<Option<StoredHead>> {
-        let (frozen, generation, base) = {
+        let (frozen, generation, spilled_runs) = {
             let mut state = self.disk.state.lock();
             self.assert_head_matches(&state);
-            let frozen = state.layers.freeze_committed(std::mem::take(&mut extras.rewritten_blocks));
+            let frozen = state.layers.freeze_committed();
             state.uncheckpointed_since = None;
-            (frozen, state.layers.committed_generation, state.manifest.clone())
+            (frozen, state.layers.committed_generation, state.layers.get_committed_spill().map(<[_]>::to_vec))
         };
-        let reference = self.upload_manifest(requester, &base, &frozen, extras).await;
+        let reference = self.upload_manifest(requester, spilled_runs.as_deref(), &frozen, extras).await;
         drop(frozen);
 
         let lowest_unpublished = {
@@ -81,7 +82,7 @@ impl Checkpointer {
             }
             Err(error) => return Err(self.close_disk(CloseCause::Damaged(error.to_string()))),
         }
-        self.install_checkpoint(&base, requester).await;
+        self.install_checkpoint(spilled_runs.is_some()).await;
         Ok(None)
     }
 
@@ -92,77 +93,79 @@ impl Checkpointer {
         assert!(!state.phase.is_closed(), "disk {name} is closed, and its layers are discarded");
         assert_eq!(head.epoch, state.epoch(), "disk {name} is not in its head's epoch");
         assert_eq!(head.holder.as_ref().map(|holder| holder.log_id), Some(state.log.id), "disk {name} has another log");
-        assert_eq!(head.manifest, state.manifest.reference, "disk {name} does not read from its head's manifest");
+        let runs = [&head.manifest.runs, state.layers.get_spilled_runs()].concat();
+        assert_eq!(runs, state.manifest.reference.runs, "disk {name} does not read from its head's manifest");
         assert!(
             head.generation.max(self.disk.progress.get_durable_generation()) <= committed_generation,
             "disk {name} has published a generation after committed_generation {committed_generation}"
         );
     }
 
-    /// Uploads `changes` and the manifest that has them on top of `base`.
+    /// Uploads `changes`, and a manifest that has `extras`, `spilled_runs` and `changes` on top of the head's.
     async fn upload_manifest(
-        &self,
+        &mut self,
         requester: Requester,
-        base: &Manifest,
+        spilled_runs: Option<&[RunRef]>,
         changes: &Layer,
-        extras: &CheckpointExtras,
+        extras: &mut CheckpointExtras,
     ) -> ManifestRef {
-        let (disk, disk_size) = (&self.disk, self.stored.head.size);
-        let is_tree_changed = !changes.is_empty() || !extras.rewritten_leaves.is_empty();
-        if !is_tree_changed && extras.history.is_none() {
-            return base.reference.clone();
+        let (disk, mut manifest) = (self.disk.clone(), self.stored.head.manifest.clone());
+        if let Some(runs) = extras.merged_runs.take().and_then(|merged| merged.apply_to(&manifest.runs)) {
+            manifest.runs = runs;
         }
-        let writer = PackWriter { packs: &self.services.packs, requester, is_cached: true };
-        let allocate_pack = || disk.get_pack_id(disk.state.lock().allocate_pack());
-        let (changes, mut builder) = writer.store_layer(changes, allocate_pack).await;
-        let mut reference = base.reference.clone();
-        if is_tree_changed {
-            let update =
-                ManifestUpdate { base, changes: &changes, rewritten_leaves: &extras.rewritten_leaves, disk_size };
-            let result;
-            (result, builder) = fold_changes(writer, update, builder, allocate_pack).await;
-            reference = result.unwrap_or_else(|error| {
-                // New data must still leave memory and the log, even though old metadata is unreadable.
-                tracing::warn!(disk = %disk.name(), %error, "cannot update the manifest; writing a delta");
-                append_delta(&base.reference, &changes, &mut builder)
-            });
+        let writer = PackWriter { packs: &disk.services.packs, requester, is_cached: true };
+        let allocate_pack = || disk.allocate_pack();
+        let (changes, builder) = writer.store_layer(changes, allocate_pack).await;
+        let mut sink = PackSink::with_builder(writer, &allocate_pack, builder);
+        let mut rewritten = std::mem::take(&mut extras.rewritten_blocks);
+        if let Some(spilled_runs) = spilled_runs {
+            let rewritten = std::mem::take(&mut rewritten).to_change_set();
+            manifest.runs = append_run(&mut sink, &manifest.runs, rewritten.into()).await;
+            manifest.runs.extend(spilled_runs);
         }
+        // Trimming the whole disk discards its runs without reading them.
+        let disk_blocks = 0..self.stored.head.size.div_ceil(BLOCK_SIZE as u64);
+        if changes.zeroed().iter_intersection(disk_blocks.clone()).next() == Some(disk_blocks) {
+            manifest.runs.clear();
+        }
+        let combine_changes = move || {
+            rewritten.apply_layer(changes);
+            Arc::new(rewritten.to_change_set())
+        };
+        let changes = self.services.environment.run_blocking(combine_changes).await;
+        manifest.runs = self.write_changes(&mut sink, &manifest.runs, 0, changes).await;
         if let Some(history) = &extras.history {
-            reference.history = Some(builder.append_frame(history));
+            manifest.history = Some(sink.append_payload(history));
         }
-        writer.upload_pack(builder).await;
-        reference
+        sink.finish().await;
+        manifest
     }
 
-    /// Switches reads to the manifest of `self.stored`, which replaced `base`.
-    async fn install_checkpoint(&self, base: &Manifest, requester: Requester) {
-        let Self { disk, stored, .. } = self;
-        let (pages, generation) = (&self.services.packs.pages, stored.head.generation);
-        disk.progress.record_checkpoint(generation);
+    /// Switches reads to the manifest of `self.stored`.
+    async fn install_checkpoint(&mut self, is_spill_published: bool) {
+        let Head { id: disk_id, epoch, generation, size, .. } = self.stored.head;
+        self.disk.progress.record_checkpoint(generation);
         self.services.counters.checkpoint_count.fetch_add(1, Relaxed);
-        let manifest = Manifest::new(stored.head.manifest.clone());
-        // A damaged page is reported by the reads that need it.
-        let new_top = manifest.load_top(pages, requester).await.ok();
-        {
-            let mut state = disk.state.lock();
-            state.manifest = manifest.clone();
+        let update_state = |state: &mut State| {
             state.checkpoint_generation = generation;
-            state.log.record_checkpoint(RecordId { disk_id: disk.id, epoch: stored.head.epoch, generation });
-            state.layers.release_frozen();
-        }
-        disk.size.store(stored.head.size, Relaxed);
+            state.log.record_checkpoint(RecordId { disk_id, epoch, generation });
+            if is_spill_published {
+                state.layers.release_spill();
+            }
+            state.layers.release_frozen()
+        };
+        drop(self.install_manifest(update_state));
+        self.disk.size.store(size, Relaxed);
+        self.start_due_merge().await;
+    }
 
-        // Pages of a fork's ancestors stay cached, because other forks share them.
-        if let (Some(old_top), Some(new_top)) = (base.get_loaded_top(), new_top)
-            && base.reference.root != manifest.reference.root
-        {
-            let replaced =
-                old_top.root.iter().filter(|(index, location, ())| new_top.find_leaf(*index) != Some(*location));
-            let superseded =
-                replaced.map(|(_, location, ())| location).chain(base.reference.root).chain(base.reference.usage);
-            superseded
-                .filter(|location| location.pack.disk_id == disk.id)
-                .for_each(|location| pages.remove_page(location));
-        }
+    /// Runs `update_state` and switches reads to the current runs, at a single point.
+    pub(super) fn install_manifest<T>(&self, update_state: impl FnOnce(&mut State) -> T) -> T {
+        let mut state = self.disk.state.lock();
+        let result = update_state(&mut state);
+        let (previous, current) = (state.replace_manifest(&self.stored.head.manifest), state.manifest.clone());
+        drop(state);
+        previous.evict_superseded_pages(&self.services.packs.pages, &current, self.disk.id);
+        result
     }
 }

@@ -4,7 +4,9 @@
 //! swaps the head, freezes layers, replaces the disk's manifest, log or epoch, and closes the disk.
 
 mod checkpoint;
+mod merge;
 mod reattach;
+mod spill;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -17,6 +19,7 @@ use wakedisk_format::Head;
 use wakedisk_store::Class;
 
 use self::checkpoint::CheckpointExtras;
+use self::merge::{CompletedMerge, MergeState};
 use super::compaction::PendingRewrite;
 use super::head_edit::HeadEdit;
 use super::layers::Layers;
@@ -41,6 +44,9 @@ pub(super) enum Request {
     /// Replies at the next background checkpoint. A `DueCheckpoint` then waits for `PublishRewrites`.
     DeferCheckpoint(Reply<()>),
     PublishRewrites(Vec<PendingRewrite>, Reply<()>),
+    /// Moves the extents of unflushed, uploaded changes from memory to an unpublished run.
+    Spill,
+    InstallMerge(CompletedMerge),
     SaveHistory(Reply<()>),
     GetHead(Reply<StoredHead>),
     EditHead(Class, Box<dyn HeadEdit>, Reply<StoredHead>),
@@ -59,11 +65,12 @@ pub(super) struct Checkpointer {
     deferral: Option<Reply<()>>,
     /// When a deferred checkpoint starts without its rewrites.
     deferral_deadline: Option<Instant>,
+    merge: MergeState,
 }
 
 impl Checkpointer {
     pub fn new(services: Arc<DiskServices>, disk: Arc<Disk>, stored: StoredHead) -> Self {
-        Self { services, disk, stored, deferral: None, deferral_deadline: None }
+        Self { services, disk, stored, deferral: None, deferral_deadline: None, merge: MergeState::default() }
     }
 
     /// Returns once it has closed the disk.
@@ -98,6 +105,8 @@ impl Checkpointer {
             Request::PublishRewrites(rewrites, reply) => {
                 drop(reply.send(self.write_background_checkpoint(rewrites).await))
             }
+            Request::Spill => drop(self.spill_staged_extents().await),
+            Request::InstallMerge(merge) => drop(self.install_merge(merge).await),
             Request::SaveHistory(reply) => drop(reply.send(self.save_history().await)),
             Request::GetHead(reply) => drop(reply.send(Ok(self.stored.clone()))),
             Request::EditHead(class, edit, reply) => {
@@ -121,21 +130,24 @@ impl Checkpointer {
         if extras.is_none() && !self.disk.state.lock().layers.has_committed_changes() {
             return Ok(());
         }
-        self.write_checkpoint(Class::Checkpoint, extras.unwrap_or_default(), &|_| Ok(())).await
+        // A flush waits for the checkpoint of an unlogged generation.
+        let is_awaited = self.disk.state.lock().layers.unlogged_generation > self.stored.head.generation;
+        let class = if is_awaited { Class::Stream } else { Class::Checkpoint };
+        self.write_checkpoint(class, extras.unwrap_or_default(), &|_| Ok(())).await
     }
 
     /// Returns the moved data that has not been overwritten since it was copied. The reservations of its packs end
     /// here, so the next checkpoint, which may raise the watermark above them, must publish the result.
-    async fn merge_rewrites(&self, rewrites: Vec<PendingRewrite>) -> Option<CheckpointExtras> {
-        let (manifest, requester) =
-            (self.disk.state.lock().manifest.clone(), self.disk.get_requester(Class::Checkpoint));
+    async fn merge_rewrites(&mut self, rewrites: Vec<PendingRewrite>) -> Option<CheckpointExtras> {
+        let manifest = self.disk.state.lock().manifest.create_successor(self.stored.head.manifest.clone());
+        let requester = self.disk.get_requester(Class::Checkpoint);
         let mut extras: Option<CheckpointExtras> = None;
-        for PendingRewrite { moved, leaves, history, .. } in rewrites {
+        for PendingRewrite { moved, evacuated_packs, history, .. } in rewrites {
             match select_unchanged(&self.services.packs.pages, requester, &manifest, moved).await {
                 Ok(layer) => {
                     let extras = extras.get_or_insert_default();
                     extras.rewritten_blocks.apply_layer(layer);
-                    extras.rewritten_leaves.extend(leaves);
+                    self.merge.evacuated_packs.extend(evacuated_packs);
                     if let Some((_, page)) = history.filter(|(source, _)| manifest.reference.history == Some(*source)) {
                         extras.history = Some(page);
                     }

@@ -55,12 +55,12 @@ impl Checkpointer {
 
     /// Reclaims the head in a new epoch, or closes the disk. `current` is a newer version than `self.stored`.
     pub(super) async fn reattach_disk(&mut self, current: StoredHead) -> Result<()> {
-        // The checkpoint that ends the guest's stall needs the recoverer's delta.
+        // The checkpoint that ends the guest's stall needs the recoverer's run.
         let (services, manifest) = (self.services.clone(), Manifest::new(current.head.manifest.clone()));
         let requester = self.disk.get_requester(Class::Control);
         self.services
             .supervisor
-            .spawn_task("disk", async move { drop(manifest.load_top(&services.packs.pages, requester).await) });
+            .spawn_task("disk", async move { drop(manifest.load_directories(&services.packs.pages, requester).await) });
         let log = match self.reclaim_head(current).await {
             Ok(Some(log)) => log,
             Ok(None) => return Err(self.close_disk(CloseCause::Fenced)),
@@ -80,7 +80,7 @@ impl Checkpointer {
             log.add_disk(self.disk.key.clone(), id, self.disk.progress.clone());
             state.log = log;
             state.next_pack = PackPosition { epoch: head.epoch, sequence: 0 };
-            state.manifest = Manifest::new(head.manifest.clone());
+            state.replace_manifest(&head.manifest);
             state.checkpoint_generation = head.generation;
             self.disk.progress.begin_epoch(head.epoch, head.generation);
         }

@@ -10,18 +10,18 @@ use az::StrictAs;
 use sha2::{Digest, Sha256};
 use wakedisk_block::{BLOCK_SIZE, BlockDevice};
 use wakedisk_engine::{Codec, Disk, WakeMode};
-use wakedisk_format::{BLOCKS_PER_CHUNK, CHUNK_SIZE, CHUNKS_PER_LEAF, FORMAT_VERSION};
+use wakedisk_format::{BLOCKS_PER_CHUNK, CHUNK_SIZE, FORMAT_VERSION};
 use wakedisk_sim::Method;
 
 use super::{format_digest, get_data_directory};
 use crate::fixture::{BLOCK_BYTES, Cluster, Host, generate_block, parse_name, sleep_seconds};
 
 /// The chunks that the disk `sleeping` reads, in order.
-pub const HISTORY_CHUNKS: [u32; 3] = [CHUNKS_PER_LEAF, 0, 1];
+pub const HISTORY_CHUNKS: [u32; 3] = [1024, 0, 1];
 /// Keeps the ids in the bucket distinct from those that the hosts of a test generate.
 const FIRST_SEED: u64 = 1 << 32;
 const SMALL_DISK_SIZE: u64 = 1 << 20;
-const BLOCKS_PER_LEAF: u64 = CHUNKS_PER_LEAF as u64 * BLOCKS_PER_CHUNK;
+const BLOCKS_PER_LEAF: u64 = 1024 * BLOCKS_PER_CHUNK;
 const INLINE_BLOCK_COUNT: u64 = 4;
 
 /// Tracks the expected content of each `DISK` and `DISK@SNAPSHOT` without reading from the engine.

@@ -112,7 +112,7 @@ fn list_features(store: &MemoryStore, key: &str) -> Vec<&'static str> {
                 ("final tombstone", head.is_final_tombstone()),
                 ("named snapshot", head.snapshots.iter().any(|snapshot| snapshot.name.is_some())),
                 ("parent", head.parent.is_some()),
-                ("delta on a tree", head.manifest.root.is_some() && !head.manifest.deltas.is_empty()),
+                ("several runs", head.manifest.runs.len() > 1),
                 ("history", history_chunks.eq(generator::HISTORY_CHUNKS)),
             ]
         }
@@ -170,7 +170,7 @@ fn decodes_every_kind_of_object_in_version_1() {
         "final tombstone",
         "named snapshot",
         "parent",
-        "delta on a tree",
+        "several runs",
         "history",
         "uncompressed",
         "lz4",

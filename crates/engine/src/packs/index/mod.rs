@@ -1,0 +1,18 @@
+//! The runs of a manifest: reading, merging and writing them.
+//!
+//! A manifest is a log-structured merge tree. A checkpoint appends its changes as a run, and `policy` decides when
+//! merging the newest runs is worth its cost. [`Manifest`](super::manifest::Manifest) does the lookups.
+
+mod extents;
+mod policy;
+mod run;
+mod scan;
+mod update;
+mod writer;
+
+pub(crate) use extents::resolve_in_page;
+pub(crate) use policy::{MergePolicy, RunSize};
+pub(crate) use run::{Run, find_page, iter_page_usage, iter_pages, load_manifest_usage};
+pub(crate) use scan::RunScan;
+pub(crate) use update::{append_run, find_oldest_reference, merge_runs, update_manifest};
+pub(crate) use writer::PackSink;
