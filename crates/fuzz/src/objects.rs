@@ -70,9 +70,13 @@ impl Checker<'_> {
         let location = Location { pack, offset: 0, length: section.len().try_into().unwrap() };
         let Ok(payload) = decode_pack_entry(location, &section) else { return };
         self.accepted_kinds.insert(format!("codec {}", self.codec));
-        self.check_page("root", &payload, |root: &Root| assert!(root.iter().is_sorted_by_key(|(index, ..)| index)));
-        self.check_page("leaf", &payload, check_fragments);
-        self.check_page("delta", &payload, |changes: &ChangeSet| check_fragments(&changes.fragments));
+        self.check_page("directory", &payload, |directory: &Directory| {
+            assert!(directory.iter().is_sorted_by_key(|(index, ..)| index))
+        });
+        self.check_page("changes", &payload, |changes: &ChangeSet| check_fragments(&changes.fragments));
+        if let Ok(leaf) = RunLayout::Format1Tree.decode_page(&payload) {
+            check_fragments(&leaf.fragments);
+        }
         self.check_page("usage", &payload, |_: &PackUsage| {});
         self.check_page("history", &payload, |_: &AccessHistory| {});
     }
@@ -86,9 +90,8 @@ impl Checker<'_> {
     }
 }
 
-fn check_fragments(leaf: &Leaf) {
-    for (_, fragment) in leaf.iter_fragments(0..u32::MAX) {
-        assert!(leaf.packs().contains(&fragment.location.pack));
+fn check_fragments(table: &FragmentTable) {
+    for (_, fragment) in table.iter_fragments(0..u32::MAX) {
         assert!(fragment.get_live_bytes() <= fragment.location.length.into(), "{fragment:?}");
         for block_offset in (0..BlockMask::BITS).filter(|offset| fragment.masks.live >> offset & 1 == 1) {
             assert!(fragment.get_frame_position(block_offset) < fragment.masks.stored.count_ones() as usize);
