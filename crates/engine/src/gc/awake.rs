@@ -125,18 +125,17 @@ impl AwakeCollection<'_> {
             self.disk.defer_next_checkpoint().await?;
         }
         loop {
+            *head = self.disk.get_head().await?.head;
+            self.queue_garbage(head).await?;
+            plan.retain_referenced(&self.roots);
             let steps: Vec<_> =
                 (0..CONCURRENT_STEP_COUNT).map_while(|_| plan.take_step(collector.config.pack_size)).collect();
             if steps.is_empty() {
                 return Ok(());
             }
-            *head = self.disk.get_head().await?.head;
             let uploads: Vec<_> = steps.iter().map(|victims| self.upload_step(&head.manifest, victims)).collect();
             let rewrites = try_join_all(uploads).await?;
             self.disk.publish_rewrites(rewrites).await?;
-            *head = self.disk.get_head().await?.head;
-            self.queue_garbage(head).await?;
-            plan.retain_referenced(&self.roots);
         }
     }
 

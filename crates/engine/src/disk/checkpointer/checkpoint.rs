@@ -8,10 +8,9 @@ use wakedisk_store::{Class, Requester};
 
 use crate::bucket::{HeadWrite, StoredHead};
 use crate::disk::checkpointer::Checkpointer;
-use crate::disk::checkpointer::merge::RunReplacement;
 use crate::disk::state::{CloseCause, State};
 use crate::error::Result;
-use crate::packs::index::{PackSink, append_run};
+use crate::packs::index::{PackSink, RunReplacement, append_run};
 use crate::packs::layer::Layer;
 use crate::packs::writer::PackWriter;
 use crate::protocol;

@@ -12,7 +12,7 @@ use super::{Checkpointer, Request};
 use crate::disk::Disk;
 use crate::disk::compaction::PackReservation;
 use crate::error::{EngineError, Result};
-use crate::packs::index::{MergePolicy, PackSink, RunSize, find_oldest_reference, merge_runs};
+use crate::packs::index::{MergePolicy, PackSink, RunReplacement, RunSize, find_oldest_reference, merge_runs};
 use crate::packs::writer::PackWriter;
 
 #[derive(Default)]
@@ -23,19 +23,6 @@ pub(super) struct MergeState {
     failed_run: Option<RunRef>,
     /// Packs that compaction has emptied. They stay referenced until the runs that name them are merged.
     pub evacuated_packs: BTreeSet<PackId>,
-}
-
-/// Two lists of a manifest's oldest runs that have the same content.
-pub(super) struct RunReplacement {
-    old_runs: Vec<RunRef>,
-    new_runs: Vec<RunRef>,
-}
-
-impl RunReplacement {
-    /// Returns `None` unless `runs` start with `old_runs`. The packs that those name may have been deleted otherwise.
-    pub fn apply_to(&self, runs: &[RunRef]) -> Option<Vec<RunRef>> {
-        Some([&self.new_runs, runs.strip_prefix(self.old_runs.as_slice())?].concat())
-    }
 }
 
 pub(in crate::disk) struct CompletedMerge {

@@ -16,6 +16,19 @@ use crate::packs::layer::Layer;
 use crate::packs::page_cache::PageCache;
 use crate::packs::writer::PackWriter;
 
+/// Two lists of a manifest's oldest runs that have the same content.
+pub(crate) struct RunReplacement {
+    pub old_runs: Vec<RunRef>,
+    pub new_runs: Vec<RunRef>,
+}
+
+impl RunReplacement {
+    /// Returns `None` unless `runs` start with `old_runs`. The packs that those name may have been deleted otherwise.
+    pub fn apply_to(&self, runs: &[RunRef]) -> Option<Vec<RunRef>> {
+        Some([&self.new_runs, runs.strip_prefix(self.old_runs.as_slice())?].concat())
+    }
+}
+
 /// Returns `runs` with those from `first_index` replaced by at most one, which also has `changes` on top.
 pub(crate) async fn merge_runs(
     sink: &mut PackSink<'_>,
