@@ -28,6 +28,9 @@ const BUCKET_KEY_PREFIXES: &[&str] = &[
     "format_descriptor_",
     "format_slot_",
     "format_lane_",
+    "format_pin_",
+    "format_disk_pins_",
+    "format_snapshot_pins_",
     "format_log_",
     "HEADS_PREFIX",
     "LOG_MARKERS_PREFIX",
@@ -167,7 +170,7 @@ fn modules_refer_only_to_lower_layers() {
 }
 
 #[test]
-fn only_bucket_builds_the_keys_of_heads_descriptors_and_slots() {
+fn only_bucket_builds_the_keys_of_heads_pins_descriptors_and_slots() {
     for (module, source) in read_engine_modules() {
         let prefix = BUCKET_KEY_PREFIXES.iter().find(|prefix| source.contains(**prefix));
         assert!(prefix.is_none() || module[0] == "bucket", "module {module:?} uses {prefix:?}");

@@ -230,6 +230,7 @@ fn convert_holder(Holder { log_id, host_name, api_url }: Holder) -> crate::Holde
 
 fn convert_snapshot(snapshot: Snapshot) -> Result<crate::Snapshot> {
     Ok(crate::Snapshot {
+        previous_manifest: None,
         id: convert_id(snapshot.id),
         name: snapshot.name.map(convert_name).transpose()?,
         created_at: snapshot.created_at,
@@ -303,7 +304,7 @@ pub(crate) fn parse_head(payload: &[u8]) -> Result<crate::Head> {
 
 pub(crate) fn parse_pin(payload: &[u8]) -> Result<crate::Pin> {
     Ok(match parse_payload(payload)? {
-        Pin::Fork(key) => crate::Pin::Fork(convert_key(key)?),
+        Pin::Fork(key) => crate::Pin::Format1Fork(convert_key(key)?),
         Pin::Export { nonce } => crate::Pin::Export { nonce },
     })
 }

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 
 use crate::{
-    AttachmentId, DiskId, DiskKey, FormatError, LogId, ManifestRef, PackPosition, SnapshotId, SnapshotName,
+    AttachmentId, DiskId, DiskKey, FormatError, LogId, ManifestRef, PackPosition, PinId, SnapshotId, SnapshotName,
     decode_object, encode_object,
 };
 
@@ -26,6 +26,26 @@ pub struct Snapshot {
     pub size: u64,
     pub generation: u64,
     pub manifest: ManifestRef,
+    /// The manifest that compaction replaced by `manifest`. It stays a GC root until no pin claims the snapshot.
+    pub previous_manifest: Option<ManifestRef>,
+}
+
+impl Snapshot {
+    /// Returns whether the snapshot has a manifest that only its pins can need.
+    pub fn is_awaiting_release(&self) -> bool {
+        self.name.is_none() || self.previous_manifest.is_some()
+    }
+
+    pub fn iter_manifests(&self) -> impl Iterator<Item = &ManifestRef> {
+        self.previous_manifest.iter().chain([&self.manifest])
+    }
+}
+
+/// The only fork of a deleted disk, which owns that disk's packs.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Successor {
+    pub key: DiskKey,
+    pub disk_id: DiskId,
 }
 
 /// The snapshot that a fork was created from, and pins.
@@ -41,6 +61,8 @@ pub struct Parent {
 pub enum Pin {
     /// Where the fork's head is, or will be.
     Fork(DiskKey),
+    /// The same in format 1. Its owner never becomes a [`Successor`].
+    Format1Fork(DiskKey),
     /// A running export rewrites its pin with a new `nonce`. GC releases a pin that stays unchanged.
     Export { nonce: u64 },
 }
@@ -81,6 +103,8 @@ pub struct Head {
     /// Oldest first.
     pub snapshots: Vec<Snapshot>,
     pub parent: Option<Parent>,
+    /// Only a tombstone without snapshots has one.
+    pub successor: Option<Successor>,
     /// Drawn by each restore, so that it can recognize its own swap.
     pub restore_nonce: u64,
 }
@@ -106,6 +130,7 @@ impl Head {
             watermark: PackPosition::default(),
             snapshots: Vec::new(),
             parent: None,
+            successor: None,
             restore_nonce: 0,
         }
     }
@@ -117,6 +142,16 @@ impl Head {
 
     pub fn is_final_tombstone(&self) -> bool {
         self.state == DiskState::Deleted && self.size == 0
+    }
+
+    /// Returns whether this disk or one of its descendants can name packs of its ancestors.
+    pub fn is_pin_needed(&self) -> bool {
+        self.state != DiskState::Deleted || !self.snapshots.is_empty() || self.successor.is_some()
+    }
+
+    pub fn get_parent_pin(&self) -> Option<PinId> {
+        let Parent { disk_id, snapshot_id, .. } = *self.parent.as_ref()?;
+        Some(PinId { disk_id, snapshot_id, owner_id: self.id })
     }
 
     pub fn find_snapshot(&self, id: SnapshotId) -> Option<&Snapshot> {

@@ -72,6 +72,11 @@ impl Invariants for Head {
             "suspended_by is set in state {state:?} with is_resumable={}",
             self.is_resumable
         );
+        ensure!(
+            self.successor.is_none()
+                || *state == DiskState::Deleted && snapshots.is_empty() && !self.is_final_tombstone(),
+            "successor is set in a head that is live, has snapshots or is final"
+        );
         let (mut ids, mut names) = (BTreeSet::new(), BTreeSet::new());
         for snapshot in snapshots {
             let is_unique = ids.insert(snapshot.id) && snapshot.name.as_ref().is_none_or(|name| names.insert(name));

@@ -20,7 +20,7 @@ mod schema;
 mod section;
 
 pub use format1::FORMAT_1_FINAL_TOMBSTONE_SIZE;
-pub use head::{DiskState, Head, Holder, Parent, Pin, Snapshot};
+pub use head::{DiskState, Head, Holder, Parent, Pin, Snapshot, Successor};
 pub use history::{AccessHistory, HistoryEntry};
 pub use ids::{
     AttachmentId, DiskId, DiskKey, DiskName, LogId, NameError, PackId, PackPosition, PinId, SnapshotId, SnapshotName,

@@ -62,6 +62,7 @@ fn heads_and_pins_round_trip_and_refuse_newer_versions() {
     let runs = layouts.map(|layout| RunRef { layout, directory, usage, extent_count: 4, block_count: 5 });
     let manifest = ManifestRef { runs: runs.into(), history: Some(history) };
     let create_snapshot = |id: u128, name| Snapshot {
+        previous_manifest: id.is_multiple_of(2).then(ManifestRef::default),
         id: id.into(),
         name,
         created_at: 7,
@@ -82,6 +83,7 @@ fn heads_and_pins_round_trip_and_refuse_newer_versions() {
         snapshots: vec![create_snapshot(1, None), create_snapshot(2, "name".parse().ok())],
         manifest: manifest.clone(),
         parent: Some(Parent { key: create_disk_key(), disk_id: 10.into(), snapshot_id: 11.into() }),
+        successor: None,
         restore_nonce: 12,
         ..Head::new(1.into(), MAX_DISK_SIZE)
     };

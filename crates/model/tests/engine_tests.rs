@@ -4,12 +4,17 @@
 use std::path::Path;
 
 /// Panics unless `test_path`, such as `rules::packs::keeps_a_delta`, names an integration test of the engine.
+/// A path that starts with `crate::` names a unit test.
 fn assert_engine_test_exists(test_path: &str) {
     let (module_path, test_name) = test_path.rsplit_once("::").unwrap();
-    let test_directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../engine/tests/integration");
+    let (directory, module_path, header) = match module_path.strip_prefix("crate::") {
+        Some(module_path) => ("../engine/src", module_path, "#[test]\n    fn"),
+        None => ("../engine/tests/integration", module_path, "\n#[tokio::test(start_paused = true)]\nasync fn"),
+    };
+    let test_directory = Path::new(env!("CARGO_MANIFEST_DIR")).join(directory);
     let source_path = test_directory.join(module_path.replace("::", "/")).with_extension("rs");
     let source = std::fs::read_to_string(&source_path).unwrap_or_else(|error| panic!("{source_path:?}: {error}"));
-    let definition = format!("\n#[tokio::test(start_paused = true)]\nasync fn {test_name}()");
+    let definition = format!("{header} {test_name}()");
     assert!(source.contains(&definition), "{source_path:?} has no test {test_name}");
 }
 
@@ -125,5 +130,17 @@ fn maps_each_rule_of_forks_to_an_engine_test() {
         FenceAbsentOwner: "forks::fails_a_fork_that_is_overtaken_by_collection",
         ReleaseAbandonedPins: "rules::pins::releases_the_pin_of_a_crashed_fork",
         CompareOwnerId: "rules::pins::releases_the_pin_of_a_crashed_fork",
+        ForkConfirmedManifest: "rules::successors::fork_uses_the_manifest_of_a_compaction_that_precedes_its_pin",
+        RetainPreviousManifests:
+            "rules::successors::keeps_the_previous_manifest_of_a_snapshot_that_is_forked_during_its_compaction",
+        CompactOnlyWithoutPreviousManifest:
+            "crate::protocol::head_check::keeps_the_first_previous_manifest_of_a_snapshot",
+        TransferOnlyFromTombstone: "rules::successors::only_fork_of_a_live_parent_deletes_none_of_its_packs",
+        TransferOnlyToSoleFork: "space::keeps_a_deleted_base_shared_until_one_fork_remains",
+        SkipTransferredTombstone: "space::keeps_a_deleted_base_shared_until_one_fork_remains",
+        CompareSuccessorId: "rules::successors::collector_of_a_deleted_fork_does_not_inherit_the_packs_of_its_sibling",
+        FinalizeOnlyWithoutPacks: "space::frees_what_a_chain_of_forks_has_overwritten",
+        FinalizeOnlyAfterParent:
+            "rules::successors::keeps_the_pin_of_a_tombstone_without_packs_whose_successor_reads_an_ancestor",
     }
 }

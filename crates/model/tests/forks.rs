@@ -9,12 +9,17 @@ const CHAINS: ForkModel = ForkModel {
     has_name_collision: false,
     snapshot_count: 2,
     overwrite_count: 2,
+    compaction_count: 0,
+    has_transfers: false,
     collector_count: 1,
     removed_rule: None,
 };
 const RACING_COLLECTORS: ForkModel = ForkModel { snapshot_count: 1, overwrite_count: 1, collector_count: 2, ..CHAINS };
 const RETRIES: ForkModel =
     ForkModel { attempt_count: 2, has_name_collision: true, snapshot_count: 1, overwrite_count: 1, ..CHAINS };
+const TRANSFERS: ForkModel = ForkModel { snapshot_count: 1, overwrite_count: 1, has_transfers: true, ..CHAINS };
+const RACING_TRANSFERS: ForkModel = ForkModel { snapshot_count: 0, collector_count: 2, ..TRANSFERS };
+const COMPACTIONS: ForkModel = ForkModel { overwrite_count: 0, compaction_count: 2, ..TRANSFERS };
 
 #[test]
 fn verifies_fork_chains_and_deletion_in_any_order() {
@@ -29,6 +34,21 @@ fn verifies_racing_collectors() {
 #[test]
 fn verifies_retries_and_name_collisions() {
     assert_properties(RETRIES);
+}
+
+#[test]
+fn verifies_transfers_along_a_chain() {
+    assert_properties(TRANSFERS);
+}
+
+#[test]
+fn verifies_transfers_with_racing_collectors() {
+    assert_properties(RACING_TRANSFERS);
+}
+
+#[test]
+fn verifies_compaction_of_snapshots() {
+    assert_properties(COMPACTIONS);
 }
 
 define_rule_tests! {
@@ -48,4 +68,14 @@ define_rule_tests! {
     requires_fence_absent_owner: FenceAbsentOwner, CHAINS, VISIBLE_PACKS_EXIST;
     requires_release_abandoned_pins: ReleaseAbandonedPins, CHAINS, SPACE_IS_FREED;
     requires_compare_owner_id: CompareOwnerId, RETRIES, SPACE_IS_FREED;
+    requires_fork_confirmed_manifest: ForkConfirmedManifest, COMPACTIONS, VISIBLE_PACKS_EXIST;
+    requires_retain_previous_manifests: RetainPreviousManifests, COMPACTIONS, VISIBLE_PACKS_EXIST;
+    requires_compact_only_without_previous_manifest:
+        CompactOnlyWithoutPreviousManifest, COMPACTIONS, VISIBLE_PACKS_EXIST;
+    requires_transfer_only_from_tombstone: TransferOnlyFromTombstone, TRANSFERS, VISIBLE_PACKS_EXIST;
+    requires_transfer_only_to_sole_fork: TransferOnlyToSoleFork, TRANSFERS, VISIBLE_PACKS_EXIST;
+    requires_skip_transferred_tombstone: SkipTransferredTombstone, TRANSFERS, VISIBLE_PACKS_EXIST;
+    requires_compare_successor_id: CompareSuccessorId, TRANSFERS, VISIBLE_PACKS_EXIST;
+    requires_finalize_only_without_packs: FinalizeOnlyWithoutPacks, TRANSFERS, VISIBLE_PACKS_EXIST;
+    requires_finalize_only_after_parent: FinalizeOnlyAfterParent, TRANSFERS, VISIBLE_PACKS_EXIST;
 }

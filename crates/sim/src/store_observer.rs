@@ -96,9 +96,14 @@ fn check_change(world: &World, key: &str, old: Option<&Bytes>, new: Option<&Byte
     Ok(())
 }
 
+fn count_previous_manifests(head: &Head) -> usize {
+    head.snapshots.iter().filter(|snapshot| snapshot.previous_manifest.is_some()).count()
+}
+
 fn check_head_swap(world: &World, key: &str, old: &Head, new: &Head) -> anyhow::Result<()> {
     let name = match (&old.holder, &new.holder) {
         _ if new.is_final_tombstone() => "head.finalized",
+        _ if new.successor.is_some() => "head.packs_transferred",
         _ if new.state == DiskState::Deleted => "head.deleted",
         (Some(_), None) if new.suspended_by.is_some() => "head.suspended",
         (_, Some(_)) if new.epoch > old.epoch && new.wake_nonce == old.wake_nonce => "head.reattached",
@@ -114,6 +119,10 @@ fn check_head_swap(world: &World, key: &str, old: &Head, new: &Head) -> anyhow::
     let holder = new.holder.as_ref().map(|holder| (&holder.host_name, holder.log_id));
     let disk_name = keys::parse_head_key(key).map(|key| key.name);
     world.recorder.record_event(name, (key, "epoch", new.epoch, "generation", new.generation, holder, new.watermark));
+    if count_previous_manifests(new) > count_previous_manifests(old) {
+        let name = if holder.is_some() { "head.snapshot_compacted_awake" } else { "head.snapshot_compacted_asleep" };
+        world.recorder.record_event(name, key);
+    }
     // Maintenance of a recovered disk ends its old holder's chance to re-attach it. So does a sleep on another host.
     let is_attachment_ended = new.holder.is_none() && new.attachment_id != old.attachment_id;
     if let Some(record) = disk_name.and_then(|name| world.find_disk(&name))

@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::{Stream, StreamExt, stream};
-use wakedisk_format::{DiskKey, DiskName, DiskState, FORMAT_1_FINAL_TOMBSTONE_SIZE, Head, Marker, encode_object, keys};
+use wakedisk_format::{
+    DiskKey, DiskName, DiskState, FORMAT_1_FINAL_TOMBSTONE_SIZE, Head, Marker, Parent, encode_object, keys,
+};
 use wakedisk_store::{
     Class, ETag, Environment, ListedObject, MAX_KEYS_PER_REQUEST, Object, Requester, Store, WriteOutcome,
 };
@@ -115,6 +117,21 @@ impl HeadStore {
     pub async fn read_live_head(&self, requester: Requester, name: &DiskName) -> Result<StoredHead> {
         let stored = self.read_newest_head(requester, name).await?;
         stored.filter(|stored| stored.head.state == DiskState::Live).ok_or_else(|| EngineError::from_missing_disk(name))
+    }
+
+    /// Returns the ancestors that have transferred their packs to `head`, directly or through one another, nearest
+    /// first. Rule `CompareSuccessorId`.
+    pub async fn find_inherited_disks(&self, requester: Requester, head: &Head) -> Result<Vec<Parent>> {
+        let (mut inherited, mut child_id, mut next_parent) = (Vec::new(), head.id, head.parent.clone());
+        while let Some(parent) = next_parent {
+            let parent_head = self.read_existing_head(requester, &parent.key).await?.head;
+            if parent_head.successor.is_none_or(|successor| successor.disk_id != child_id) {
+                break;
+            }
+            (child_id, next_parent) = (parent.disk_id, parent_head.parent);
+            inherited.push(parent);
+        }
+        Ok(inherited)
     }
 
     /// Sends one LIST. Returns the heads after `cursor`, and the next page's cursor unless this page is the last.

@@ -1,10 +1,11 @@
-//! Typed access to heads, descriptors and slots. No other module builds their keys.
+//! Typed access to heads, pins, descriptors and slots. No other module builds their keys.
 
 mod content_version;
 mod deleter;
 mod descriptors;
 mod export_id;
 mod heads;
+mod pins;
 mod slots;
 
 pub use self::content_version::ContentVersion;
@@ -13,4 +14,5 @@ pub(crate) use self::deleter::Deleter;
 pub(crate) use self::descriptors::{DescriptorStore, DescriptorWrite, StoredDescriptor};
 pub use self::export_id::ExportId;
 pub(crate) use self::heads::{HeadCursor, HeadStore, HeadWrite, ListedHead, StoredHead};
+pub(crate) use self::pins::{PinCursor, PinStore};
 pub(crate) use self::slots::{RecordCopy, RecordLocation, SlotId, SlotStore, estimate_decoding_size, get_span};

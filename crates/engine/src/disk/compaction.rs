@@ -14,7 +14,7 @@ use crate::packs::rewrite::{MovedFragment, Rewrite, move_fragments};
 use crate::packs::writer::PackWriter;
 
 /// Keeps the watermark at or below a pack that is uploaded while other checkpoints run.
-pub(super) struct PackReservation {
+pub(crate) struct PackReservation {
     disk: Weak<Disk>,
     position: PackPosition,
 }
@@ -65,7 +65,7 @@ impl Disk {
         self.publish_rewrites(vec![self.upload_rewrite(Class::Prefetch, rewrite).await?]).await
     }
 
-    pub(super) fn reserve_pack(&self) -> Result<PackReservation> {
+    pub(crate) fn reserve_pack(&self) -> Result<PackReservation> {
         let mut state = self.lock_open_state()?;
         let position = state.allocate_pack();
         state.layers.reserved_packs.insert(position);

@@ -245,11 +245,11 @@ impl Disk {
         self.this.upgrade().expect("a Disk is only ever inside its Arc")
     }
 
-    fn get_requester(&self, class: Class) -> Requester {
+    pub(crate) fn get_requester(&self, class: Class) -> Requester {
         Requester { class, owner: self.id.into() }
     }
 
-    fn allocate_pack(&self) -> PackId {
+    pub(crate) fn allocate_pack(&self) -> PackId {
         self.get_pack_id(self.state.lock().allocate_pack())
     }
 

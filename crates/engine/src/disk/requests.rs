@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use tokio::sync::oneshot;
 use tokio::time::Instant;
-use wakedisk_format::{Head, SnapshotId};
+use wakedisk_format::Head;
 use wakedisk_store::Class;
 
 use super::Disk;
@@ -16,7 +16,6 @@ use super::state::{Phase, State};
 use crate::bucket::StoredHead;
 use crate::error::Result;
 use crate::packs::manifest::Manifest;
-use crate::protocol;
 use crate::util::request_scope::RequestScope;
 
 impl Disk {
@@ -103,13 +102,13 @@ impl Disk {
         self.call_checkpointer(|reply| Request::EditHead(Class::Control, Box::new(edit), reply)).await
     }
 
-    /// Removes marked snapshots that have no pin. Unlike [`Self::edit_head`], it cuts no generation.
-    pub(crate) async fn drop_snapshots(&self, ids: Vec<SnapshotId>) -> Result<StoredHead> {
-        let remove = move |head: &mut Head| {
-            protocol::head::drop_snapshots(head, &ids);
+    /// Applies an edit of GC, which changes no content. Unlike [`Self::edit_head`], it cuts no generation.
+    pub(crate) async fn edit_roots(&self, edit: impl Fn(&mut Head) + Send + Sync + 'static) -> Result<StoredHead> {
+        let edit = move |head: &mut Head| {
+            edit(head);
             Ok(())
         };
-        self.call_checkpointer(|reply| Request::EditHead(Class::Checkpoint, Box::new(remove), reply)).await
+        self.call_checkpointer(|reply| Request::EditHead(Class::Checkpoint, Box::new(edit), reply)).await
     }
 
     /// Makes every completed write durable and applies the transition `release`. Must not be cancelled.

@@ -1,5 +1,6 @@
 //! Checks that everything a head references exists, and accounts for the stored bytes. It changes nothing.
 
+mod ancestors;
 mod logs;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -10,7 +11,7 @@ use parking_lot::Mutex;
 use tokio::sync::{OnceCell, Semaphore};
 use wakedisk_format::{
     ChangeSet, DiskId, DiskKey, DiskName, DiskState, Fragment, Head, Location, LogId, ManifestRef, PackId, PackUsage,
-    PinId, RunRef, keys,
+    RunRef, keys,
 };
 use wakedisk_store::{Class, Environment, Requester, Store};
 
@@ -153,35 +154,40 @@ impl Checker<'_> {
     }
 
     async fn check_head(&self, head: &Head) -> FsckReport {
-        let (inventory, current, pin) =
-            futures::join!(self.list_packs(head.id), self.check_manifest(&head.manifest), self.check_parent(head));
+        let (inventory, current) = futures::join!(self.list_owned_packs(head), self.check_manifest(&head.manifest));
         let mut report = FsckReport {
             disk_count: u64::from(head.state == DiskState::Live),
             snapshot_count: head.snapshots.iter().filter(|snapshot| snapshot.name.is_some()).count() as u64,
-            problems: pin.err().iter().map(EngineError::to_string).collect(),
             ..FsckReport::default()
         };
+        let inventory = inventory.map_err(|error| report.problems.push(error.to_string())).unwrap_or_default();
         let current = current.map_err(|error| report.problems.push(error.to_string())).unwrap_or_default();
         let mut all = References::default();
         all.add_references(&current);
         for snapshot in &head.snapshots {
-            match self.check_manifest(&snapshot.manifest).await {
-                Ok(references) => {
-                    references.ends.into_iter().for_each(|(pack, end)| all.add_end(pack, end));
-                    for (pack, live_bytes) in references.usage {
-                        all.usage.entry(pack).and_modify(|known| *known = live_bytes.max(*known)).or_insert(live_bytes);
+            for manifest in snapshot.iter_manifests() {
+                match self.check_manifest(manifest).await {
+                    Ok(references) => {
+                        references.ends.into_iter().for_each(|(pack, end)| all.add_end(pack, end));
+                        for (pack, live_bytes) in references.usage {
+                            all.usage
+                                .entry(pack)
+                                .and_modify(|known| *known = live_bytes.max(*known))
+                                .or_insert(live_bytes);
+                        }
                     }
-                }
-                Err(error) => {
-                    let name = snapshot.name.as_ref().map_or("(deleted, but pinned)", DiskName::as_str);
-                    report.problems.push(format!("snapshot {name}: {error}"));
+                    Err(error) => {
+                        let name = snapshot.name.as_ref().map_or("(deleted, but pinned)", DiskName::as_str);
+                        report.problems.push(format!("snapshot {name}: {error}"));
+                    }
                 }
             }
         }
         self.check_pack_sizes(head.id, &inventory, &all.ends, &mut report.problems).await;
+        let has_ancestor_packs = all.ends.keys().any(|pack| pack.disk_id != head.id);
+        report.problems.extend(self.check_parent(head, has_ancestor_packs).await.err().map(|error| error.to_string()));
 
-        for (position, size) in inventory {
-            let pack = PackId { disk_id: head.id, position };
+        for (&pack, &size) in &inventory {
             let get_live_bytes =
                 |references: &References| references.usage.get(&pack).map_or(0, |bytes| size.min(*bytes));
             let (live_bytes, used_bytes) = (get_live_bytes(&current), get_live_bytes(&all));
@@ -193,27 +199,8 @@ impl Checker<'_> {
             report.unreferenced_pack_count += u64::from(used_bytes == 0);
         }
         report.shared_bytes =
-            current.usage.iter().filter(|(pack, _)| pack.disk_id != head.id).map(|(_, bytes)| bytes).sum();
+            current.usage.iter().filter(|(pack, _)| !inventory.contains_key(pack)).map(|(_, bytes)| bytes).sum();
         report
-    }
-
-    /// Checks that GC will keep the packs that a fork has from its ancestors.
-    async fn check_parent(&self, head: &Head) -> Result<()> {
-        let is_pin_needed = head.state != DiskState::Deleted || !head.snapshots.is_empty();
-        let Some(parent) = head.parent.as_ref().filter(|_| is_pin_needed) else { return Ok(()) };
-        let key =
-            keys::format_pin_key(PinId { disk_id: parent.disk_id, snapshot_id: parent.snapshot_id, owner_id: head.id });
-        let (pin, stored) = futures::join!(
-            self.fsck.store.get(REQUESTER, &key, None),
-            self.fsck.heads.read_existing_head(REQUESTER, &parent.key)
-        );
-        pin.ok_or_else(|| EngineError::from_missing_object(&key))?;
-        match stored?.head.find_snapshot(parent.snapshot_id) {
-            Some(_) => Ok(()),
-            None => {
-                Err(EngineError::Damaged(format!("its parent {} has dropped the pinned snapshot", parent.key.name)))
-            }
-        }
     }
 
     async fn check_manifest(&self, manifest: &ManifestRef) -> Result<References> {
@@ -316,7 +303,12 @@ impl Checker<'_> {
         ends: &BTreeMap<PackId, u64>,
         problems: &mut Vec<String>,
     ) {
-        let ancestor_ids: BTreeSet<DiskId> = ends.keys().map(|pack| pack.disk_id).filter(|id| *id != disk_id).collect();
+        let ancestor_ids: BTreeSet<DiskId> = ends
+            .keys()
+            .filter(|pack| !inventory.contains_key(pack))
+            .map(|pack| pack.disk_id)
+            .filter(|id| *id != disk_id)
+            .collect();
         let mut ancestors = BTreeMap::new();
         for id in ancestor_ids {
             let remembered = self.ancestor_inventories.lock().get(&id).cloned();
@@ -329,7 +321,7 @@ impl Checker<'_> {
         }
         for (pack, end) in ends {
             let inventory = ancestors.get(&pack.disk_id).map_or(inventory, AsRef::as_ref);
-            if inventory.get(&pack.position).is_none_or(|size| size < end) {
+            if inventory.get(pack).is_none_or(|size| size < end) {
                 // A remembered listing can be older than the pack.
                 let key = keys::format_pack_key(*pack);
                 if pack.disk_id == disk_id

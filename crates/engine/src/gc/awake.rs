@@ -1,5 +1,6 @@
 //! The holder's collection of its awake disks. It knows their heads and uploads, so it rarely has to read or list.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,32 +9,37 @@ use tokio::time::Instant;
 use wakedisk_format::{Head, ManifestRef, SnapshotId};
 use wakedisk_store::{Class, Direction};
 
-use super::compaction::{Victim, choose_victims};
+use super::compaction::{Victim, is_any_in_snapshot};
+use super::pins::get_pending_releases;
 use super::roots::Roots;
-use super::{Collection, Collector};
+use super::{AWAKE_STEP_COUNT, Collection, Collector};
 use crate::disk::{Disk, PendingRewrite};
 use crate::error::{EngineError, Result};
 use crate::pacing::gc_rate::GcPriority;
-use crate::packs::index::MergePolicy;
+use crate::packs::index::{MergePolicy, PackSink};
 use crate::packs::inventory::Inventory;
-
-/// The packs that a host moves at once, which bounds the memory of compaction. One disk may use them all.
-pub(super) const CONCURRENT_STEP_COUNT: usize = 6;
+use crate::packs::writer::PackWriter;
+use crate::protocol;
+use crate::protocol::head::Release;
 
 /// The least time between two compactions of a disk, per unit of throttle factor above one.
 const COMPACTION_PAUSE: Duration = Duration::from_secs(20);
 const MAX_COMPACTION_PAUSE_FACTOR: f64 = 3.0;
+/// References to a victim that remain after this many rounds are left to the next compaction.
+const MAX_SUBSTITUTION_COUNT: usize = 4;
 
 struct AwakeCollection<'a> {
     collection: Collection<'a>,
     disk: &'a Arc<Disk>,
     roots: Roots,
-    /// The snapshots that `roots` covers.
-    snapshot_ids: Vec<SnapshotId>,
+    /// When the ancestors were last read.
+    ancestors_read_at: Option<Instant>,
+    /// The snapshots that compaction has found pinned since then.
+    pinned_ids: BTreeSet<SnapshotId>,
     /// When the packs were last listed, and in which epoch.
     listing: Option<(Instant, u64)>,
-    /// When pins were last checked, and for which marked snapshots.
-    pin_check: Option<(Instant, Vec<SnapshotId>)>,
+    /// When pins were last checked, and the releases that they prevented.
+    pin_check: Option<(Instant, BTreeMap<SnapshotId, Release>)>,
     compacted_at: Instant,
 }
 
@@ -43,12 +49,12 @@ pub(crate) async fn run_awake_collection(collector: Arc<Collector>, disk: Arc<Di
         return;
     }
     let collection = Collection::new(&collector, GcPriority::Awake);
-    let (roots, snapshot_ids) = Default::default();
     let mut state = AwakeCollection {
         collection,
         disk: &disk,
-        roots,
-        snapshot_ids,
+        roots: Roots::default(),
+        ancestors_read_at: None,
+        pinned_ids: BTreeSet::new(),
         listing: None,
         pin_check: None,
         compacted_at: Instant::now(),
@@ -96,11 +102,12 @@ impl AwakeCollection<'_> {
     async fn collect_head(&mut self, head: &mut Head) -> Result<()> {
         let (collection, collector) = (self.collection, self.collection.collector);
         self.drop_released_snapshots(head).await?;
+        self.refresh_inherited_disks(head).await?;
         // Recovery, which a new epoch follows, writes packs that this host has not recorded.
         let audit_interval = collector.config.gc.audit_interval;
         if self.listing.is_none_or(|(time, epoch)| epoch != head.epoch || time.elapsed() >= audit_interval) {
             self.with_inventory(Inventory::clear);
-            let listed = collection.list_packs(head.id).await;
+            let listed = collection.list_packs(&self.roots.disk_ids).await;
             self.with_inventory(|inventory| inventory.extend(listed));
             self.listing = Some((Instant::now(), head.epoch));
         }
@@ -112,13 +119,17 @@ impl AwakeCollection<'_> {
         if self.is_compaction_postponed() {
             return Ok(());
         }
-        let victims = self.with_inventory(|inventory| choose_victims(collector, head, &self.roots, inventory));
+        let inventory = self.with_inventory(|inventory| inventory.clone());
+        let victims = collection.select_victims(head, &self.roots, &inventory, &mut self.pinned_ids).await?;
         if victims.is_empty() {
             return Ok(());
         }
         self.compacted_at = Instant::now();
+        if is_any_in_snapshot(&victims, &self.roots) {
+            return self.compact_snapshots(head, victims).await;
+        }
         let freed_bytes: u64 = victims.iter().map(|victim| victim.size - victim.live_bytes).sum();
-        let mut plan = collection.plan_compaction(head, victims).await?;
+        let mut plan = collection.plan_compaction(head, &self.roots, victims).await?;
         // The copies take space until they are published, so they are made just before a checkpoint that is due anyway.
         // Freeing several packs is worth a checkpoint of its own.
         if freed_bytes <= 2 * collector.config.pack_size {
@@ -129,7 +140,7 @@ impl AwakeCollection<'_> {
             self.queue_garbage(head).await?;
             plan.retain_referenced(&self.roots);
             let steps: Vec<_> =
-                (0..CONCURRENT_STEP_COUNT).map_while(|_| plan.take_step(collector.config.pack_size)).collect();
+                (0..AWAKE_STEP_COUNT).map_while(|_| plan.take_step(collector.config.pack_size)).collect();
             if steps.is_empty() {
                 return Ok(());
             }
@@ -159,26 +170,63 @@ impl AwakeCollection<'_> {
     }
 
     async fn drop_released_snapshots(&mut self, head: &mut Head) -> Result<()> {
-        let marked = head.snapshots.iter().filter(|snapshot| snapshot.name.is_none());
-        let marked_ids: Vec<SnapshotId> = marked.map(|snapshot| snapshot.id).collect();
+        let pending = get_pending_releases(&head.snapshots);
         let interval = self.collection.collector.config.gc.pass_interval;
-        if self.pin_check.as_ref().is_some_and(|(time, ids)| *ids == marked_ids && time.elapsed() < interval) {
+        if self.pin_check.as_ref().is_some_and(|(time, pinned)| *pinned == pending && time.elapsed() < interval) {
             return Ok(());
         }
-        self.pin_check = Some((Instant::now(), marked_ids));
-        let released = self.collection.find_released_snapshots(head).await?;
-        if !released.is_empty() {
-            *head = self.disk.drop_snapshots(released).await?.head;
+        let releases = self.collection.find_released_snapshots(head).await?;
+        self.pin_check =
+            Some((Instant::now(), pending.into_iter().filter(|(id, _)| !releases.contains_key(id)).collect()));
+        if !releases.is_empty() {
+            *head = self.disk.edit_roots(move |head| protocol::head::release_snapshots(head, &releases)).await?.head;
         }
         Ok(())
     }
 
-    async fn queue_garbage(&mut self, head: &Head) -> Result<()> {
-        if !head.snapshots.iter().map(|snapshot| &snapshot.id).eq(&self.snapshot_ids) {
-            self.roots.snapshots = self.collection.load_snapshot_packs(head).await?;
-            self.snapshot_ids = head.snapshots.iter().map(|snapshot| snapshot.id).collect();
+    /// Finds the ancestors that have transferred their packs, once in each pass interval.
+    async fn refresh_inherited_disks(&mut self, head: &Head) -> Result<()> {
+        if self.ancestors_read_at.is_none_or(|time| time.elapsed() >= self.collection.collector.config.gc.pass_interval)
+        {
+            let roots = Roots::new(head, &self.collection.find_inherited_disks(head).await?);
+            if roots.disk_ids != self.roots.disk_ids {
+                (self.roots, self.listing) = (roots, None);
+            }
+            self.ancestors_read_at = Some(Instant::now());
+            self.pinned_ids.clear();
         }
-        self.roots.current = self.collection.load_usage(head.id, &head.manifest).await?;
+        Ok(())
+    }
+
+    /// Empties `victims`, which snapshots reference.
+    async fn compact_snapshots(&mut self, head: &mut Head, victims: Vec<Victim>) -> Result<()> {
+        let (collection, disk) = (self.collection, self.disk);
+        let _permit = collection.collector.state.relocations.acquire().await;
+        // Rule `ProtectMovedPacks`: any round may be the first to reference a new pack.
+        let reservation = disk.reserve_pack()?;
+        let (packs, allocate_pack) = (&collection.collector.packs, || disk.allocate_pack());
+        let writer = PackWriter { packs, requester: disk.get_requester(Class::Gc), is_cached: true };
+        let sink = PackSink::new(writer, &allocate_pack);
+        let relocation = collection.relocate_blocks(&sink, head, &self.roots, victims, self.pinned_ids.clone()).await?;
+        collection.update_reports(|report| report.moved_bytes += relocation.get_moved_bytes());
+        // A run that is merged during one round passes its references on to a run that the next round substitutes.
+        for _ in 0..MAX_SUBSTITUTION_COUNT {
+            *head = disk.get_head().await?.head;
+            let mut sink = PackSink::new(writer, &allocate_pack);
+            let substitution = collection.prepare_substitution(&mut sink, head, &self.roots, &relocation).await?;
+            sink.finish().await;
+            if substitution.is_empty() {
+                break;
+            }
+            *head = disk.edit_roots(move |head| protocol::head::substitute_runs(head, &substitution)).await?.head;
+            self.drop_released_snapshots(head).await?;
+        }
+        drop(reservation);
+        self.queue_garbage(head).await
+    }
+
+    async fn queue_garbage(&mut self, head: &Head) -> Result<()> {
+        self.collection.update_roots(&mut self.roots, head).await?;
         let garbage = self.with_inventory(|inventory| self.roots.extract_garbage(head, inventory));
         self.collection.collector.state.pending_deletions.lock().extend(garbage);
         Ok(())

@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use az::StrictAs;
-use wakedisk_format::{Fragment, Head, ManifestRef, PackId, RunRef};
+use wakedisk_format::{Fragment, Head, Location, ManifestRef, PackId, PackUsage, Snapshot, SnapshotId};
 
-use super::roots::{Roots, get_own_runs};
+use super::roots::{CombinedUsage, Roots, get_own_runs};
 use super::{Collection, Collector};
 use crate::error::Result;
 use crate::packs::index::RunScan;
@@ -19,9 +19,8 @@ const TARGET_RATIO: f64 = 1.19;
 /// Bounds the memory of a plan.
 const MAX_VICTIM_COUNT: usize = 4096;
 /// The fragments of a plan take at most `memory_limit` divided by this.
-const PLAN_SIZE_DIVISOR: u64 = 64;
-/// About the stored bytes of one extent of a run.
-const STORED_EXTENT_SIZE: u64 = 8;
+pub(super) const PLAN_SIZE_DIVISOR: u64 = 64;
+const MOVED_BYTES_PER_OPERATION: u64 = 256 << 10;
 /// Bounds the GETs of a step.
 const MAX_VICTIMS_PER_STEP: usize = 64;
 /// Bounds the `source_bytes` of a step, as a multiple of its live bytes.
@@ -36,24 +35,40 @@ pub(super) struct Victim {
     /// memory of moving them however they compress.
     source_bytes: u64,
     /// The live fragments, each with its chunk index.
-    fragments: Vec<(u32, Fragment)>,
+    pub fragments: Vec<(u32, Fragment)>,
 }
 
-/// Returns the packs to empty, best first. Packs that a snapshot references are left out, since they stay anyway.
-pub(super) fn choose_victims(collector: &Collector, head: &Head, roots: &Roots, inventory: &Inventory) -> Vec<Victim> {
-    let candidates = roots.current.iter().filter(|(position, _)| !roots.snapshots.contains(position));
-    let describe_pack = |(position, live_bytes): (&_, &u64)| {
-        let (pack, size) = (PackId { disk_id: head.id, position: *position }, *inventory.get(position)?);
-        Some(Victim { pack, size, live_bytes: size.min(*live_bytes), source_bytes: 0, fragments: Vec::new() })
+impl Victim {
+    fn push_fragment(&mut self, chunk: u32, fragment: Fragment) {
+        self.source_bytes += u64::from(fragment.location.length) + FRAGMENT_OVERHEAD;
+        self.fragments.push((chunk, fragment));
+    }
+}
+
+/// Returns whether a snapshot references one of `victims`.
+pub(super) fn is_any_in_snapshot(victims: &[Victim], roots: &Roots) -> bool {
+    victims.iter().any(|victim| roots.snapshots.max_usage.contains_key(&victim.pack))
+}
+
+/// Returns the packs to empty, best first. `immovable` packs are left out, since they stay anyway.
+fn choose_victims(
+    collector: &Collector,
+    head: &Head,
+    roots: &Roots,
+    inventory: &Inventory,
+    immovable: &PackUsage,
+) -> Vec<Victim> {
+    let describe_pack = |(&pack, &size): (&PackId, &u64)| {
+        let live_bytes = roots.get_live_bytes(pack).filter(|_| !immovable.contains_key(&pack))?.min(size);
+        Some(Victim { pack, size, live_bytes, source_bytes: 0, fragments: Vec::new() })
     };
-    let candidates: Vec<Victim> = candidates.filter_map(describe_pack).collect();
+    let mut candidates: Vec<Victim> = inventory.iter().filter_map(describe_pack).collect();
+    // Inherited packs are the oldest.
+    candidates.sort_by_key(|victim| victim.pack.disk_id == head.id);
     let live_bytes = candidates.iter().map(|victim| victim.live_bytes).sum::<u64>() as f64;
     let stored_bytes = candidates.iter().map(|victim| victim.size).sum::<u64>() as f64;
     // Compaction writes the runs that name its victims again, and must free more than that leaves behind as garbage.
-    let get_run_bytes = |run: &RunRef| {
-        run.extent_count * STORED_EXTENT_SIZE + u64::from(run.directory.length) + u64::from(run.usage.length)
-    };
-    let run_bytes: u64 = get_own_runs(head.id, &head.manifest).iter().map(get_run_bytes).sum();
+    let run_bytes = roots.current.page_bytes + roots.snapshots.page_bytes;
     let min_freed_bytes = collector.config.gc.min_compaction_bytes.max(2 * run_bytes) as f64;
     if stored_bytes <= live_bytes * TRIGGER_RATIO || stored_bytes - live_bytes <= min_freed_bytes {
         return Vec::new();
@@ -76,6 +91,7 @@ pub(super) fn choose_victims(collector: &Collector, head: &Head, roots: &Roots, 
 }
 
 /// The victims that remain to be emptied.
+#[derive(Default)]
 pub(super) struct Plan(VecDeque<Victim>);
 
 impl Plan {
@@ -83,9 +99,19 @@ impl Plan {
         self.0.is_empty()
     }
 
+    /// The fragments of one pack must be added consecutively.
+    pub fn push_fragment(&mut self, chunk: u32, fragment: Fragment) {
+        let pack = fragment.location.pack;
+        let empty = Victim { pack, size: 0, live_bytes: 0, source_bytes: 0, fragments: Vec::new() };
+        let mut victim = self.0.pop_back_if(|victim| victim.pack == pack).unwrap_or(empty);
+        victim.live_bytes += fragment.get_live_bytes();
+        victim.push_fragment(chunk, fragment);
+        self.0.push_back(victim);
+    }
+
     /// Removes the victims that have become garbage, and may therefore be deleted at any time.
     pub fn retain_referenced(&mut self, roots: &Roots) {
-        self.0.retain(|victim| roots.current.contains_key(&victim.pack.position));
+        self.0.retain(|victim| roots.current.max_usage.contains_key(&victim.pack));
     }
 
     /// Removes the victims of the next step, which has about `byte_count` live bytes at most.
@@ -107,18 +133,61 @@ impl Plan {
 }
 
 impl Collection<'_> {
+    /// Returns the packs to empty, best first. `pinned_ids` are the snapshots that had a pin when they were last
+    /// checked. They are checked again if a snapshot would be compacted.
+    pub(super) async fn select_victims(
+        self,
+        head: &Head,
+        roots: &Roots,
+        inventory: &Inventory,
+        pinned_ids: &mut BTreeSet<SnapshotId>,
+    ) -> Result<Vec<Victim>> {
+        let immovable = self.load_immovable_packs(head, roots, pinned_ids).await?;
+        let victims = choose_victims(self.collector, head, roots, inventory, &immovable);
+        if !is_any_in_snapshot(&victims, roots) {
+            return Ok(victims);
+        }
+        let ids = head.snapshots.iter().map(|snapshot| snapshot.id).collect();
+        *pinned_ids = self.find_pinned_snapshots(head.id, &ids).await?;
+        let immovable = self.load_immovable_packs(head, roots, pinned_ids).await?;
+        Ok(choose_victims(self.collector, head, roots, inventory, &immovable))
+    }
+
+    /// Returns the packs that the owner of a pin can name.
+    async fn load_immovable_packs(
+        self,
+        head: &Head,
+        roots: &Roots,
+        pinned_ids: &BTreeSet<SnapshotId>,
+    ) -> Result<PackUsage> {
+        let is_immovable = |snapshot: &&Snapshot| snapshot.is_awaiting_release() || pinned_ids.contains(&snapshot.id);
+        let manifests = head.snapshots.iter().filter(is_immovable).flat_map(Snapshot::iter_manifests).collect();
+        Ok(self.add_usage(CombinedUsage::default(), &roots.disk_ids, manifests).await?.max_usage)
+    }
+
+    /// Waits until the rate limit allows moving the live bytes of `victims`, and returns their number.
+    pub(super) async fn charge_step(self, victims: &[Victim]) -> u64 {
+        let live_bytes: u64 = victims.iter().map(|victim| victim.live_bytes).sum();
+        self.charge_operations(victims.len() + (live_bytes / MOVED_BYTES_PER_OPERATION).strict_as::<usize>()).await;
+        live_bytes
+    }
+
+    pub(super) async fn read_payload(self, location: Location) -> Result<Vec<u8>> {
+        let entry = self.collector.packs.reader.read_entries(self.get_requester(), &[location]).await?.remove(0);
+        Ok(decode_entry(location, &entry)?.into())
+    }
+
     /// Finds the live fragments of each victim. This reads all of the disk's own runs, once for many steps. The last
     /// victims are left to a later plan if their fragments take too much memory.
-    pub(super) async fn plan_compaction(self, head: &Head, mut victims: Vec<Victim>) -> Result<Plan> {
+    pub(super) async fn plan_compaction(self, head: &Head, roots: &Roots, mut victims: Vec<Victim>) -> Result<Plan> {
         let indices: BTreeMap<PackId, usize> = victims.iter().map(|victim| victim.pack).zip(0..).collect();
         let max_size = (self.collector.config.memory_limit / PLAN_SIZE_DIVISOR).strict_as::<usize>();
-        let runs = get_own_runs(head.id, &head.manifest);
+        let runs = get_own_runs(&roots.disk_ids, &head.manifest);
         let mut scan = RunScan::open(&self.collector.packs, self.get_requester(), runs, 0..u32::MAX).await?;
         while let Some(batch) = scan.read_batch().await? {
             for (chunk, fragment) in batch.fragments {
                 if let Some(victim) = indices.get(&fragment.location.pack).and_then(|index| victims.get_mut(*index)) {
-                    victim.source_bytes += u64::from(fragment.location.length) + FRAGMENT_OVERHEAD;
-                    victim.fragments.push((chunk, fragment));
+                    victim.push_fragment(chunk, fragment);
                 }
             }
             let mut size = 0;
@@ -138,8 +207,7 @@ impl Collection<'_> {
         let mut rewrite = Rewrite { fragments, evacuated_packs: packs.clone(), history: None };
         rewrite.fragments.sort_by_key(|(chunk, _)| *chunk);
         if let Some(location) = manifest.history.filter(|location| packs.contains(&location.pack)) {
-            let entry = self.collector.packs.reader.read_entries(self.get_requester(), &[location]).await?.remove(0);
-            rewrite.history = Some((location, decode_entry(location, &entry)?.into()));
+            rewrite.history = Some((location, self.read_payload(location).await?));
         }
         Ok(rewrite)
     }

@@ -7,8 +7,10 @@ mod awake;
 mod compaction;
 mod pass;
 mod pins;
+mod relocation;
 mod roots;
 mod sleeping;
+mod tombstones;
 
 use std::collections::BTreeSet;
 use std::hash::{BuildHasher, Hash};
@@ -21,7 +23,7 @@ use rustc_hash::FxBuildHasher;
 use tokio::sync::{Notify, Semaphore};
 use tokio::time::Instant;
 use wakedisk_format::DiskKey;
-use wakedisk_store::{Class, Direction, Environment, ListedObject, MAX_KEYS_PER_REQUEST, Requester, Store};
+use wakedisk_store::{Class, Direction, ETag, Environment, ListedObject, MAX_KEYS_PER_REQUEST, Requester, Store};
 
 pub(crate) use self::awake::run_awake_collection;
 pub use self::pass::GcOptions;
@@ -43,6 +45,23 @@ const MAX_REQUEST_COUNT: usize = 1 << 16;
 const MAX_REPORTED_ERROR_COUNT: usize = 100;
 /// The most by which throttling divides the rate limit for sleeping disks.
 const MAX_THROTTLED_COST: f64 = 16.0;
+/// A PUT costs about ten times as much as a GET, and competes with commits.
+const PUT_COST: usize = 10;
+/// The packs of awake disks that a host moves at once, which bounds the memory of compaction. One disk may use them all.
+const AWAKE_STEP_COUNT: usize = 6;
+
+/// What collecting a disk leaves for later.
+#[derive(Debug, Default)]
+struct Outcome {
+    /// The newest version of the head that the collection worked from.
+    version: Option<ETag>,
+    /// Whether there is nothing more to do for as long as `version` stays.
+    is_settled: bool,
+    /// Ancestors and descendants on which this collection may have left garbage.
+    affected_disks: Vec<DiskKey>,
+    /// The fork that already owned the disk's packs.
+    successor: Option<DiskKey>,
+}
 
 /// What a collection has done so far, or in a dry run would have done.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -83,6 +102,7 @@ pub(crate) struct GcState {
     /// Bound the memory of compaction.
     awake_steps: Semaphore,
     sleeping_steps: Semaphore,
+    relocations: Semaphore,
 }
 
 impl GcState {
@@ -95,8 +115,9 @@ impl GcState {
             requests: Mutex::default(),
             request_added: Notify::new(),
             pending_deletions: Mutex::default(),
-            awake_steps: Semaphore::new(awake::CONCURRENT_STEP_COUNT),
+            awake_steps: Semaphore::new(AWAKE_STEP_COUNT),
             sleeping_steps: Semaphore::new(4),
+            relocations: Semaphore::new(4),
         }
     }
 }

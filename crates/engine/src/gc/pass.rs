@@ -92,24 +92,28 @@ async fn run_requests(collector: Arc<Collector>) {
 }
 
 impl<'a> Collection<'a> {
-    /// Collects the disks at `keys`, and then the ancestors that they stopped pinning.
+    /// Collects the disks at `keys`, and then the disks that this has affected.
     async fn collect_disks(self, mut keys: stream::BoxStream<'a, DiskKey>, is_awake_swept: bool) {
-        loop {
+        let mut followed_successors = BTreeSet::new();
+        for round in 0.. {
             let collect = |key| async move { (self.collect_disk(&key, is_awake_swept).await, key) };
             let mut outcomes = keys.map(collect).buffer_unordered(CONCURRENT_DISK_COUNT);
-            let mut parents = BTreeSet::new();
+            let mut affected_disks = BTreeSet::new();
             while let Some((outcome, key)) = outcomes.next().await {
                 if !self.is_dry_run {
-                    parents.extend(outcome.unpinned_parent);
-                    if let Some(etag) = outcome.settled {
+                    affected_disks.extend(outcome.affected_disks);
+                    // Only the last of a chain of successors collects the packs of an affected disk.
+                    affected_disks
+                        .extend(outcome.successor.filter(|key| round > 0 && followed_successors.insert(key.clone())));
+                    if let Some(etag) = outcome.version.filter(|_| outcome.is_settled) {
                         self.collector.state.settled.lock().insert(compute_hash((&key, &etag)), ());
                     }
                 }
             }
-            if parents.is_empty() {
+            if affected_disks.is_empty() {
                 return;
             }
-            keys = stream::iter(parents).boxed();
+            keys = stream::iter(affected_disks).boxed();
         }
     }
 }

@@ -1,75 +1,129 @@
-//! Deciding which marked snapshots no pin claims.
+//! Deciding which snapshots a pin claims, and releasing the pins that are not needed.
 
-use wakedisk_format::{DiskState, Head, Pin, PinId, SnapshotId, decode_object, keys};
+use std::collections::{BTreeMap, BTreeSet};
 
-use super::Collection;
-use super::sleeping::PUT_COST;
-use crate::bucket::HeadWrite;
-use crate::error::{EngineError, Result};
+use wakedisk_format::{DiskId, Head, Pin, PinId, Snapshot, SnapshotId, Successor};
+use wakedisk_store::MAX_KEYS_PER_REQUEST;
 
-/// The first pin is usually needed, and then the others are of no interest.
+use super::{Collection, PUT_COST};
+use crate::bucket::{PinCursor, PinStore};
+use crate::error::Result;
+use crate::protocol::head::Release;
+
+/// The first pins are usually needed, and then the others are of no interest.
 const PINS_PER_PAGE: usize = 16;
 
-impl Collection<'_> {
-    /// Returns the marked snapshots of `head` that have no pin. The mark was seen before the pins are listed, so
-    /// a later pin fails its confirmation.
-    pub(super) async fn find_released_snapshots(self, head: &Head) -> Result<Vec<SnapshotId>> {
-        let mut released = Vec::new();
-        for snapshot in &head.snapshots {
-            if snapshot.name.is_none()
-                && self.release_pins(&keys::format_snapshot_pins_prefix(head.id, snapshot.id)).await?
-            {
-                released.push(snapshot.id);
-            }
-        }
-        Ok(released)
+pub(super) struct NeededPin {
+    /// The pin's owner, if it is a fork that has a head. A pin of format 1 has none: it keeps its whole snapshot.
+    pub successor: Option<Successor>,
+}
+
+impl<'a> Collection<'a> {
+    fn get_pin_store(self) -> PinStore<'a> {
+        PinStore { store: &self.collector.store, requester: self.get_requester() }
     }
 
-    /// Deletes the pins under `prefix` up to the first that is needed. Returns whether none is.
-    async fn release_pins(self, prefix: &str) -> Result<bool> {
-        let mut after = None;
-        loop {
-            self.charge_operations(1).await;
-            let page =
-                self.collector.store.list_page(self.get_requester(), prefix, after.as_deref(), PINS_PER_PAGE).await;
-            for object in page.objects {
-                if let Some(pin) = keys::parse_pin_key(&object.key) {
-                    if self.is_pin_needed(pin, &object.key).await? {
-                        return Ok(false);
-                    }
-                    self.delete_objects(&[(object.key.clone(), object.size)]).await?;
+    /// Returns the snapshots of `head` that are marked or have a previous manifest, and have no pin. The head was read
+    /// before the pins are listed, so the confirmation of a later pin sees the mark or the new manifest.
+    pub(super) async fn find_released_snapshots(self, head: &Head) -> Result<BTreeMap<SnapshotId, Release>> {
+        let mut releases = get_pending_releases(&head.snapshots);
+        let pinned_ids = self.find_pinned_snapshots(head.id, &releases.keys().copied().collect()).await?;
+        releases.retain(|id, _| !pinned_ids.contains(id));
+        Ok(releases)
+    }
+
+    /// Returns those of `ids` that have a needed pin.
+    pub(super) async fn find_pinned_snapshots(
+        self,
+        disk_id: DiskId,
+        ids: &BTreeSet<SnapshotId>,
+    ) -> Result<BTreeSet<SnapshotId>> {
+        let (mut pinned_ids, mut next_cursor) = (BTreeSet::new(), Some(PinCursor::from_disk(disk_id)));
+        while let Some(cursor) = next_cursor.filter(|_| !ids.is_empty()) {
+            let pins;
+            (pins, next_cursor) = self.list_pins(cursor, MAX_KEYS_PER_REQUEST).await;
+            pinned_ids.extend(pins.iter().map(|pin| pin.snapshot_id).filter(|id| ids.contains(id)));
+            if let (Some(cursor), Some(pin)) = (&mut next_cursor, pins.last()) {
+                cursor.skip_snapshot(*pin);
+            }
+        }
+        for id in pinned_ids.clone() {
+            if self.find_needed_pins(PinCursor::from_snapshot(disk_id, id), 1).await?.is_empty() {
+                pinned_ids.remove(&id);
+            }
+        }
+        Ok(pinned_ids)
+    }
+
+    /// Returns the first `max_count` needed pins after `cursor`, and deletes the other pins before them.
+    pub(super) async fn find_needed_pins(self, cursor: PinCursor, max_count: usize) -> Result<Vec<NeededPin>> {
+        let (mut needed_pins, mut next_cursor) = (Vec::new(), Some(cursor));
+        while let Some(cursor) = next_cursor {
+            let pins;
+            (pins, next_cursor) = self.list_pins(cursor, PINS_PER_PAGE).await;
+            for pin in pins {
+                match self.check_pin(pin).await? {
+                    Some(needed_pin) => needed_pins.push(needed_pin),
+                    None => self.delete_pins(&[pin]).await?,
                 }
-                after = Some(object.key);
-            }
-            if !page.is_truncated {
-                return Ok(true);
+                if needed_pins.len() == max_count {
+                    return Ok(needed_pins);
+                }
             }
         }
+        Ok(needed_pins)
     }
 
-    async fn is_pin_needed(self, pin: PinId, key: &str) -> Result<bool> {
+    /// Deletes the pin that the tombstone `head` has on its parent, and all pins of its own snapshots.
+    pub(super) async fn delete_tombstone_pins(self, head: &Head) -> Result<()> {
+        let (mut pins, mut next_cursor) = (Vec::new(), Some(PinCursor::from_disk(head.id)));
+        while let Some(cursor) = next_cursor {
+            let page;
+            (page, next_cursor) = self.list_pins(cursor, MAX_KEYS_PER_REQUEST).await;
+            pins.extend(page);
+        }
+        pins.extend(head.get_parent_pin());
+        self.delete_pins(&pins).await
+    }
+
+    async fn list_pins(self, cursor: PinCursor, limit: usize) -> (Vec<PinId>, Option<PinCursor>) {
+        self.charge_operations(1).await;
+        self.get_pin_store().list_page(cursor, limit).await
+    }
+
+    async fn delete_pins(self, pins: &[PinId]) -> Result<()> {
+        self.delete_objects(&Vec::from_iter(pins.iter().map(|pin| (PinStore::format_key(*pin), 0)))).await
+    }
+
+    /// Returns `None` if `pin` may be deleted.
+    async fn check_pin(self, pin: PinId) -> Result<Option<NeededPin>> {
         let (collector, requester) = (self.collector, self.get_requester());
         self.charge_operations(2).await;
-        let Some(body) = collector.store.get(requester, key, None).await else { return Ok(false) };
-        let is_abandoned = || self.is_unchanged_for((key, &body.etag), self.collector.config.gc.grace_period);
-        let fork_key = match decode_object(key, &body.bytes) {
-            Ok(Pin::Fork(fork_key)) => fork_key,
-            Ok(Pin::Export { .. }) => return Ok(!is_abandoned()),
-            Err(error) => return Err(EngineError::from_format_error(key, error)),
+        let Some((body, etag)) = self.get_pin_store().read_pin(pin).await? else { return Ok(None) };
+        let is_abandoned = || self.is_unchanged_for((pin.owner_id, &etag), collector.config.gc.grace_period);
+        let (Pin::Fork(key) | Pin::Format1Fork(key)) = &body else {
+            return Ok((!is_abandoned()).then_some(NeededPin { successor: None }));
         };
-        let fork = match collector.heads.read_head(requester, &fork_key).await? {
+        let fork = match collector.heads.read_head(requester, key).await? {
             Some(stored) => stored.head,
-            None if self.is_dry_run || !is_abandoned() => return Ok(true),
+            None if self.is_dry_run || !is_abandoned() => return Ok(Some(NeededPin { successor: None })),
             None => {
                 // The fork may only be slow. Occupying its key makes its create fail, and it then starts again.
                 self.charge_operations(PUT_COST).await;
                 let tombstone = Head::new_final_tombstone(collector.environment.generate_id());
-                let (HeadWrite::Written(stored) | HeadWrite::Conflict(stored)) =
-                    collector.heads.create_head(requester, fork_key, tombstone).await?;
-                stored.head
+                collector.heads.create_head(requester, key.clone(), tombstone).await?.into_current().head
             }
         };
-        // A deleted fork's snapshots stay for as long as its own forks pin them, and they name this disk's packs.
-        Ok(fork.id == pin.owner_id && (fork.state != DiskState::Deleted || !fork.snapshots.is_empty()))
+        let successor = matches!(body, Pin::Fork(_)).then(|| Successor { key: key.clone(), disk_id: fork.id });
+        Ok((fork.id == pin.owner_id && fork.is_pin_needed()).then_some(NeededPin { successor }))
     }
+}
+
+/// Returns what may be released of `snapshots` if they have no pins.
+pub(super) fn get_pending_releases(snapshots: &[Snapshot]) -> BTreeMap<SnapshotId, Release> {
+    let get_release = |snapshot: &Snapshot| match snapshot.name {
+        None => (snapshot.id, Release::MarkedSnapshot),
+        Some(_) => (snapshot.id, Release::PreviousManifest),
+    };
+    snapshots.iter().filter(|snapshot| snapshot.is_awaiting_release()).map(get_release).collect()
 }

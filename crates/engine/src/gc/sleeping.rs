@@ -3,117 +3,110 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use wakedisk_format::{DiskKey, DiskState, Head, LogState, PackId, PinId, keys};
-use wakedisk_store::{Class, ETag, ListedObject};
+use wakedisk_format::{DiskKey, DiskState, Head, LogState, PackId, Parent, Snapshot, SnapshotId};
+use wakedisk_store::{Class, ETag};
 
-use super::Collection;
-use super::compaction::{Victim, choose_victims};
-use super::roots::get_own_runs;
+use super::compaction::{Victim, is_any_in_snapshot};
+use super::roots::{Roots, get_own_runs};
+use super::{Collection, Outcome, PUT_COST};
 use crate::bucket::{HeadWrite, StoredHead};
 use crate::error::{EngineError, Result};
 use crate::packs::index::{MergePolicy, PackSink, update_manifest};
+use crate::packs::inventory::Inventory;
 use crate::packs::manifest::Manifest;
 use crate::packs::rewrite::{Rewrite, move_fragments, select_unchanged};
 use crate::packs::writer::PackWriter;
 use crate::protocol;
 
-/// A PUT costs about ten times as much as a GET, and competes with commits.
-pub(super) const PUT_COST: usize = 10;
-const MOVED_BYTES_PER_OPERATION: u64 = 256 << 10;
 /// Leaves a wake enough time to read and swap the head between two steps.
 const STEP_INTERVAL: Duration = Duration::from_secs(1);
 /// What remains after this many rounds of maintenance is left to the next pass.
 const MAX_ROUND_COUNT: usize = 4;
 
-/// What collecting a disk leaves for later.
-#[derive(Debug, Default)]
-pub(super) struct Outcome {
-    /// The version of the head, if there is nothing more to do for as long as it stays.
-    pub settled: Option<ETag>,
-    /// The parent whose snapshot lost a pin.
-    pub unpinned_parent: Option<DiskKey>,
-}
-
 impl Collection<'_> {
     /// Collects the disk at `key`. A disk that is awake is left to its holder, unless `is_awake_swept`.
     pub(super) async fn collect_disk(self, key: &DiskKey, is_awake_swept: bool) -> Outcome {
-        let mut version = None;
-        let result = async {
-            self.charge_operations(1).await;
-            let stored = self.collector.heads.read_existing_head(self.get_requester(), key).await?;
-            version = Some(stored.etag.clone());
-            self.collect_head(stored, is_awake_swept, &mut version).await
-        };
-        let result = result.await;
+        let mut outcome = Outcome::default();
+        let result = self.collect_head(key, is_awake_swept, &mut outcome).await;
         self.update_reports(|report| report.disk_count += 1);
-        let error = match result {
-            Ok(outcome) => return outcome,
-            Err(error) => error,
-        };
-        // The pages of a head version that has been replaced are garbage, so their absence is no damage.
-        let current = self.collector.heads.read_existing_head(self.get_requester(), key).await;
-        if matches!(error, EngineError::Store(_)) || current.ok().is_none_or(|current| Some(current.etag) == version) {
-            self.report_error(key, &error);
+        if let Err(error) = result {
+            // The pages of a head version that has been replaced are garbage, so their absence is no damage.
+            let current = self.collector.heads.read_existing_head(self.get_requester(), key).await;
+            let is_current = current.ok().is_none_or(|current| Some(current.etag) == outcome.version);
+            if is_current || matches!(error, EngineError::Store(_)) {
+                self.report_error(key, &error);
+            }
         }
-        Outcome::default()
+        outcome
     }
 
-    /// Keeps `version` at the newest version of the head that it works from.
-    async fn collect_head(
-        self,
-        mut stored: StoredHead,
-        is_awake_swept: bool,
-        version: &mut Option<ETag>,
-    ) -> Result<Outcome> {
+    async fn collect_head(self, key: &DiskKey, is_awake_swept: bool, outcome: &mut Outcome) -> Result<()> {
+        self.charge_operations(1).await;
+        let mut stored = self.collector.heads.read_existing_head(self.get_requester(), key).await?;
+        outcome.version = Some(stored.etag.clone());
         let config = &self.collector.config.gc;
         if stored.head.state == DiskState::Importing {
             if self.is_dry_run || !self.is_unchanged_for((&stored.key, &stored.etag), config.grace_period) {
-                return Ok(Outcome::default());
+                return Ok(());
             }
             let mut head = stored.head.clone();
             protocol::head::delete_disk(&mut head);
             if !self.swap_head(&mut stored, head).await? {
-                return Ok(Outcome::default());
+                return Ok(());
             }
         }
         if self.is_held(&stored).await? {
             if is_awake_swept {
-                let (roots, mut inventory) =
-                    futures::join!(self.load_roots(&stored.head), self.list_packs(stored.head.id));
-                self.delete_objects(&roots?.extract_garbage(&stored.head, &mut inventory)).await?;
+                self.delete_garbage(&stored.head, outcome).await?;
             }
-            return Ok(Outcome::default());
+            return Ok(());
+        }
+        // Rule `SkipTransferredTombstone`.
+        if let Some(successor) = stored.head.successor.clone() {
+            if !self.release_successor(&mut stored).await? {
+                outcome.successor = Some(successor.key);
+                return Ok(());
+            }
+            outcome.affected_disks.push(successor.key);
         }
 
-        let released = self.find_released_snapshots(&stored.head).await?;
-        if !released.is_empty() {
-            let mut head = stored.head.clone();
-            protocol::head::drop_snapshots(&mut head, &released);
-            if !self.swap_head(&mut stored, head).await? {
-                return Ok(Outcome::default());
-            }
-        }
         for _ in 0..MAX_ROUND_COUNT {
-            *version = Some(stored.etag.clone());
+            let releases = self.find_released_snapshots(&stored.head).await?;
+            if !releases.is_empty() {
+                let mut head = stored.head.clone();
+                protocol::head::release_snapshots(&mut head, &releases);
+                if !self.swap_head(&mut stored, head).await? {
+                    break;
+                }
+            }
+            outcome.version = Some(stored.etag.clone());
+            let is_tombstone = stored.head.state == DiskState::Deleted;
+            if is_tombstone && stored.head.is_pin_needed() && self.transfer_packs(&mut stored).await? {
+                outcome.affected_disks.extend(stored.head.successor.map(|successor| successor.key));
+                break;
+            }
             let head = &stored.head;
-            let (roots, mut inventory) = futures::join!(self.load_roots(head), self.list_packs(head.id));
-            let roots = roots?;
-            self.delete_objects(&roots.extract_garbage(head, &mut inventory)).await?;
-            if head.state == DiskState::Deleted {
-                return self.finalize_tombstone(stored).await;
+            let (roots, inventory) = self.delete_garbage(head, outcome).await?;
+            if !head.is_pin_needed() {
+                return self.finalize_tombstone(stored, outcome).await;
+            } else if is_tombstone {
+                break;
             }
 
             // Until a merge that is due, much of what counts as live may have been overwritten. An unchanged fork keeps
             // sharing its runs.
-            let is_merge_due = !get_own_runs(head.id, &head.manifest).is_empty()
+            let is_merge_due = !get_own_runs(&roots.disk_ids, &head.manifest).is_empty()
                 && MergePolicy::new(&self.collector.config.index).is_merge_due(&head.manifest.runs);
             // After a crash, the watermark is behind.
-            let has_orphans = inventory.keys().any(|position| !roots.contains(*position));
-            let victims =
-                if is_merge_due { Vec::new() } else { choose_victims(self.collector, head, &roots, &inventory) };
+            let has_orphans = inventory.keys().any(|pack| !roots.contains(*pack));
+            let mut pinned_ids = BTreeSet::new();
+            let victims = match is_merge_due {
+                true => Vec::new(),
+                false => self.select_victims(head, &roots, &inventory, &mut pinned_ids).await?,
+            };
             if victims.is_empty() && !is_merge_due && !has_orphans {
-                let is_settled = head.snapshots.iter().all(|snapshot| snapshot.name.is_some());
-                return Ok(Outcome { settled: is_settled.then_some(stored.etag), unpinned_parent: None });
+                outcome.is_settled = !head.snapshots.iter().any(Snapshot::is_awaiting_release);
+                break;
             }
             if self.is_dry_run {
                 self.estimate_compaction(&victims);
@@ -122,12 +115,32 @@ impl Collection<'_> {
             // A holder that did not sleep the disk may be alive, and maintenance would stop it from re-attaching.
             let is_released = head.watermark.epoch > head.epoch;
             let is_done = (is_released || self.is_unchanged_for((&stored.key, &stored.etag), config.reattach_timeout))
-                && self.maintain_disk(&mut stored, victims, version).await?;
+                && match is_any_in_snapshot(&victims, &roots) {
+                    true => self.compact_snapshots(&mut stored, &roots, victims, pinned_ids).await?,
+                    false => self.maintain_disk(&mut stored, &roots, victims, &mut outcome.version).await?,
+                };
             if !is_done {
                 break;
             }
         }
-        Ok(Outcome::default())
+        Ok(())
+    }
+
+    /// Deletes the packs that `head` owns and shows to be garbage. Returns its roots, and the packs that remain.
+    async fn delete_garbage(self, head: &Head, outcome: &mut Outcome) -> Result<(Roots, Inventory)> {
+        let inherited = self.find_inherited_disks(head).await?;
+        let mut roots = Roots::new(head, &inherited);
+        let disk_ids = roots.disk_ids.clone();
+        let (result, mut inventory) = futures::join!(self.update_roots(&mut roots, head), self.list_packs(&disk_ids));
+        result?;
+        let has_packs =
+            |inventory: &Inventory, parent: &Parent| inventory.keys().any(|pack| pack.disk_id == parent.disk_id);
+        let oldest = inherited.last().filter(|oldest| has_packs(&inventory, oldest));
+        self.delete_objects(&roots.extract_garbage(head, &mut inventory)).await?;
+        outcome
+            .affected_disks
+            .extend(oldest.filter(|oldest| !has_packs(&inventory, oldest)).map(|oldest| oldest.key.clone()));
+        Ok((roots, inventory))
     }
 
     async fn is_held(self, stored: &StoredHead) -> Result<bool> {
@@ -140,7 +153,7 @@ impl Collection<'_> {
     }
 
     /// Replaces the head of a disk that nobody holds. Returns false if another swap preempted this one.
-    async fn swap_head(self, stored: &mut StoredHead, mut head: Head) -> Result<bool> {
+    pub(super) async fn swap_head(self, stored: &mut StoredHead, mut head: Head) -> Result<bool> {
         protocol::head::clear_recovered_holder(&mut head);
         if self.is_dry_run {
             stored.head = head;
@@ -154,32 +167,37 @@ impl Collection<'_> {
         Ok(true)
     }
 
-    /// Once a tombstone has no snapshot, releases its pin and reduces it to its final form.
-    async fn finalize_tombstone(self, mut stored: StoredHead) -> Result<Outcome> {
-        let head = stored.head.clone();
-        if !head.snapshots.is_empty() {
-            return Ok(Outcome::default());
-        }
-        // Pins that are still there were created too late to pass their confirmation.
-        let mut pins = Vec::new();
-        let add_pins = |objects: &[ListedObject]| {
-            let own_objects = objects.iter().filter(|object| keys::parse_pin_key(&object.key).is_some());
-            pins.extend(own_objects.map(|object| (object.key.clone(), object.size)));
-        };
-        self.list_objects(&keys::format_disk_pins_prefix(head.id), add_pins).await;
-        if let Some(parent) = &head.parent {
-            let pin = PinId { disk_id: parent.disk_id, snapshot_id: parent.snapshot_id, owner_id: head.id };
-            pins.push((keys::format_pin_key(pin), 0));
-        }
-        self.delete_objects(&pins).await?;
-        if !head.is_final_tombstone() {
-            self.swap_head(&mut stored, Head::new_final_tombstone(head.id)).await?;
-        }
-        if !self.is_dry_run {
-            self.charge_operations(if head.is_final_tombstone() { 2 } else { 2 + PUT_COST }).await;
-            self.collector.heads.mark_final_tombstone(self.get_requester(), &stored.key).await?;
-        }
-        Ok(Outcome { settled: None, unpinned_parent: head.parent.map(|parent| parent.key) })
+    /// Empties `victims`, which snapshots reference, with one swap. Returns false if it was preempted.
+    async fn compact_snapshots(
+        self,
+        stored: &mut StoredHead,
+        roots: &Roots,
+        victims: Vec<Victim>,
+        pinned_ids: BTreeSet<SnapshotId>,
+    ) -> Result<bool> {
+        let (collector, mut head) = (self.collector, stored.head.clone());
+        let _permit = collector.state.relocations.acquire().await;
+        let allocate_pack = || self.allocate_maintenance_pack(&stored.head);
+        let writer = PackWriter { packs: &collector.packs, requester: self.get_requester(), is_cached: false };
+        let mut sink = PackSink::new(writer, &allocate_pack);
+        let relocation = self.relocate_blocks(&sink, &head, roots, victims, pinned_ids).await?;
+        let substitution = self.prepare_substitution(&mut sink, &head, roots, &relocation).await?;
+        self.charge_operations(2 * PUT_COST).await;
+        sink.finish().await;
+        protocol::head::publish_maintenance(
+            &mut head,
+            stored.head.manifest.clone(),
+            collector.environment.generate_random(),
+        );
+        protocol::head::substitute_runs(&mut head, &substitution);
+        let is_published = self.swap_head(stored, head).await?;
+        self.update_reports(|report| report.moved_bytes += if is_published { relocation.get_moved_bytes() } else { 0 });
+        Ok(is_published)
+    }
+
+    fn allocate_maintenance_pack(self, head: &Head) -> PackId {
+        let position = protocol::head::get_maintenance_position(head, self.collector.environment.generate_random());
+        PackId { disk_id: head.id, position }
     }
 
     fn estimate_compaction(self, victims: &[Victim]) {
@@ -194,6 +212,7 @@ impl Collection<'_> {
     async fn maintain_disk(
         self,
         stored: &mut StoredHead,
+        roots: &Roots,
         victims: Vec<Victim>,
         version: &mut Option<ETag>,
     ) -> Result<bool> {
@@ -201,12 +220,11 @@ impl Collection<'_> {
         if victims.is_empty() {
             return self.publish_rewrite(stored, Rewrite::default()).await;
         }
-        let mut plan = self.plan_compaction(&stored.head, victims).await?;
+        let mut plan = self.plan_compaction(&stored.head, roots, victims).await?;
         let (mut delay, mut evacuated_packs) = (Duration::ZERO, BTreeSet::new());
         while let Some(victims) = plan.take_step(self.collector.config.pack_size) {
             tokio::time::sleep(std::mem::replace(&mut delay, STEP_INTERVAL)).await;
-            let live_bytes: u64 = victims.iter().map(|victim| victim.live_bytes).sum();
-            self.charge_operations(victims.len() + (live_bytes / MOVED_BYTES_PER_OPERATION) as usize).await;
+            let live_bytes = self.charge_step(&victims).await;
             let mut rewrite = self.prepare_rewrite(&stored.head.manifest, &victims).await?;
             // Releasing packs may take a merge of the whole manifest, so only the last step does it.
             evacuated_packs.append(&mut rewrite.evacuated_packs);
@@ -225,12 +243,7 @@ impl Collection<'_> {
     /// A wake, a checkpoint and a sleep in one swap, so that the disk is never held and any other swap preempts it.
     async fn publish_rewrite(self, stored: &mut StoredHead, rewrite: Rewrite) -> Result<bool> {
         let (collector, requester, mut head) = (self.collector, self.get_requester(), stored.head.clone());
-        let allocate_pack = || {
-            let position =
-                protocol::head::get_maintenance_position(&stored.head, collector.environment.generate_random());
-            PackId { disk_id: stored.head.id, position }
-        };
-
+        let allocate_pack = || self.allocate_maintenance_pack(&stored.head);
         let writer = PackWriter { packs: &collector.packs, requester, is_cached: false };
         let moved = move_fragments(writer, allocate_pack(), rewrite.fragments).await?;
         let base = Manifest::new(head.manifest.clone());

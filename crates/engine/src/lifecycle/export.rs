@@ -26,6 +26,10 @@ pub struct ImageExport {
     pub ranges: Vec<Range<u64>>,
 }
 
+fn refuse_ended_export(id: &ExportId) -> EngineError {
+    EngineError::NotFound(format!("the export of {} has ended or expired", id.key.name))
+}
+
 impl DiskManager {
     /// Pins the snapshot `snapshot_name`, or else the current content of a disk that sleeps or is awake on this host.
     /// The pin lasts for GC's grace period after this call or [`Self::renew_export`].
@@ -34,13 +38,13 @@ impl DiskManager {
         let source = self.heads.read_live_head(Class::Control.into(), name).await?;
         let (owner_id, body) = (environment.generate_id(), Pin::Export { nonce: 0 });
         let pin = match snapshot_name {
-            Some(snapshot_name) => self.pin_snapshot(&source, snapshot_name, owner_id, &body).await?,
+            Some(snapshot_name) => self.pin_snapshot(&source, snapshot_name, owner_id, &body).await?.0,
             None => {
                 // The snapshot is marked from the start, so it ends with its pin, however the export ends.
                 let pin = PinId { disk_id: source.head.id, snapshot_id: environment.generate_id(), owner_id };
-                self.write_pin(pin, &body).await;
+                self.get_pin_store().write_pin(pin, &body).await;
                 if let Err(error) = self.add_snapshot(name, pin.snapshot_id, None).await {
-                    self.delete_pin(pin).await;
+                    self.get_pin_store().delete_pin(pin).await;
                     return Err(error);
                 }
                 pin
@@ -50,7 +54,7 @@ impl DiskManager {
         let Snapshot { size, manifest, .. } = self.read_exported_snapshot(&id).await?;
         let manifest = Manifest::new(manifest);
         let regions = manifest.load_mapped_regions(&self.packs.pages, Class::Control.into(), REGION_CHUNK_COUNT).await;
-        let regions = self.explain_export_error(&id, regions).await?;
+        let regions = self.explain_export_error(&id, &manifest, regions).await?;
         let ranges = regions.iter().map(|range| range.start * REGION_SIZE..size.min(range.end * REGION_SIZE)).collect();
         Ok(ImageExport { id, size, ranges })
     }
@@ -69,14 +73,15 @@ impl DiskManager {
             )));
         }
         let requester = Requester { class: Class::Prefetch, owner: id.pin.owner_id.into() };
-        let result = self.read_manifest_range(requester, &Manifest::new(snapshot.manifest), bytes).await;
-        self.explain_export_error(id, result).await
+        let manifest = Manifest::new(snapshot.manifest);
+        let result = self.read_manifest_range(requester, &manifest, bytes).await;
+        self.explain_export_error(id, &manifest, result).await
     }
 
-    async fn explain_export_error<T>(&self, id: &ExportId, result: Result<T>) -> Result<T> {
-        if result.is_err() {
-            // An expired export explains a missing pack better than damage does.
-            self.read_exported_snapshot(id).await?;
+    async fn explain_export_error<T>(&self, id: &ExportId, manifest: &Manifest, result: Result<T>) -> Result<T> {
+        // An expired export explains a missing pack better than damage does.
+        if result.is_err() && self.read_exported_snapshot(id).await?.manifest != manifest.reference {
+            return Err(refuse_ended_export(id));
         }
         result
     }
@@ -114,19 +119,19 @@ impl DiskManager {
     /// Restarts the grace period of the export's pin.
     pub async fn renew_export(&self, id: &ExportId) -> Result<()> {
         self.read_exported_snapshot(id).await?;
-        self.write_pin(id.pin, &Pin::Export { nonce: self.environment.generate_random() }).await;
+        self.get_pin_store().write_pin(id.pin, &Pin::Export { nonce: self.environment.generate_random() }).await;
         Ok(())
     }
 
     /// Releases the export's pin.
     pub async fn end_export(&self, id: &ExportId) {
-        self.delete_pin(id.pin).await;
+        self.get_pin_store().delete_pin(id.pin).await;
         self.collector.request_collection(&id.key);
     }
 
     async fn read_exported_snapshot(&self, id: &ExportId) -> Result<Snapshot> {
         let stored = self.heads.read_head(Class::Control.into(), &id.key).await?;
         let snapshot = stored.and_then(|stored| stored.head.find_snapshot(id.pin.snapshot_id).cloned());
-        snapshot.ok_or_else(|| EngineError::NotFound(format!("the export of {} has ended or expired", id.key.name)))
+        snapshot.ok_or_else(|| refuse_ended_export(id))
     }
 }

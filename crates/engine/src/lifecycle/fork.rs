@@ -3,13 +3,13 @@
 //! A fork creates its pin and then confirms that the snapshot is not marked. GC sees the mark and then lists the
 //! pins. One of the two therefore sees the other, and a fork never writes its parent's head.
 
-use wakedisk_format::{DiskId, DiskKey, DiskName, Parent, Pin, PinId, SnapshotName, encode_object, keys};
+use wakedisk_format::{DiskId, DiskKey, DiskName, Parent, Pin, PinId, Snapshot, SnapshotName};
 use wakedisk_store::Class;
 
 use super::DiskManager;
 use super::create::{Creation, NameState};
 use super::snapshots::{get_snapshot, refuse_missing_snapshot};
-use crate::bucket::StoredHead;
+use crate::bucket::{PinStore, StoredHead};
 use crate::error::{EngineError, Result};
 use crate::protocol;
 
@@ -57,42 +57,38 @@ impl DiskManager {
         };
 
         let key = DiskKey { name: name.clone(), incarnation };
-        let head = protocol::head::create_fork(self.build_empty_head(snapshot.size), parent, snapshot);
-        let pin = self.pin_snapshot(&source, snapshot_name, head.id, &Pin::Fork(key.clone())).await?;
+        let empty = self.build_empty_head(snapshot.size);
+        let (pin, confirmed) = self.pin_snapshot(&source, snapshot_name, empty.id, &Pin::Fork(key.clone())).await?;
+        let head = protocol::head::create_fork(empty, parent, &confirmed);
         let stored = self.heads.create_head(requester, key, head).await?.into_current();
         if stored.head.id == pin.owner_id {
             return Ok(Some((stored, false)));
         }
-        self.delete_pin(pin).await;
+        self.get_pin_store().delete_pin(pin).await;
         Ok(None)
     }
 
-    /// Pins a snapshot of `source`, and confirms that it still exists.
+    /// Pins a snapshot of `source`, and confirms that it still exists. Returns the snapshot as it was then: the pin
+    /// does not protect a manifest that was read before it was created. Rule `ForkConfirmedManifest`.
     pub(super) async fn pin_snapshot(
         &self,
         source: &StoredHead,
         name: &SnapshotName,
         owner_id: DiskId,
         body: &Pin,
-    ) -> Result<PinId> {
+    ) -> Result<(PinId, Snapshot)> {
         let snapshot_id = get_snapshot(&source.key.name, &source.head, name)?.id;
         let pin = PinId { disk_id: source.head.id, snapshot_id, owner_id };
-        self.write_pin(pin, body).await;
+        self.get_pin_store().write_pin(pin, body).await;
         let current = self.heads.read_existing_head(Class::Control.into(), &source.key).await?;
-        if current.head.find_snapshot(snapshot_id).is_some_and(|snapshot| snapshot.name.is_some()) {
-            return Ok(pin);
+        if let Some(snapshot) = current.head.find_snapshot(snapshot_id).filter(|snapshot| snapshot.name.is_some()) {
+            return Ok((pin, snapshot.clone()));
         }
-        self.delete_pin(pin).await;
+        self.get_pin_store().delete_pin(pin).await;
         Err(refuse_missing_snapshot(&source.key.name, name))
     }
 
-    pub(super) async fn write_pin(&self, pin: PinId, body: &Pin) {
-        let key = keys::format_pin_key(pin);
-        self.store.put_immutable(Class::Control.into(), &key, encode_object(&key, body)).await;
-    }
-
-    pub(super) async fn delete_pin(&self, pin: PinId) {
-        // GC deletes a pin that stays, and the store's health reports the rejection.
-        _ = self.store.try_delete(Class::Control.into(), &[keys::format_pin_key(pin)]).await;
+    pub(super) fn get_pin_store(&self) -> PinStore<'_> {
+        PinStore { store: &self.store, requester: Class::Control.into() }
     }
 }

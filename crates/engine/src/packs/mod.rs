@@ -67,7 +67,7 @@ impl PackStore {
     /// Records an uploaded pack, so that the holder of a disk need not list its packs again.
     fn record_upload(&self, pack: PackId, size: u64) {
         if let Some(inventory) = self.inventories.lock().get_mut(&pack.disk_id) {
-            inventory.insert(pack.position, size);
+            inventory.insert(pack, size);
         }
     }
 }

@@ -2,9 +2,11 @@
 //!
 //! A head is *released* if it has no holder, or its holder's log is `Recovered`. Only the caller can know the latter.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use wakedisk_format::{
-    AttachmentId, DiskId, DiskState, Head, Holder, LogId, ManifestRef, PackPosition, Parent, Snapshot, SnapshotId,
-    SnapshotName,
+    AttachmentId, DiskId, DiskState, Head, Holder, Location, LogId, ManifestRef, PackPosition, Parent, RunRef,
+    Snapshot, SnapshotId, SnapshotName, Successor,
 };
 
 use super::head_check::check_transition;
@@ -220,6 +222,19 @@ pub(crate) fn delete_disk(head: &mut Head) {
     head.snapshots.iter_mut().for_each(|snapshot| snapshot.name = None);
 }
 
+/// Rules `TransferOnlyFromTombstone` and `TransferOnlyToSoleFork`: the caller read the tombstone `head`, and then found
+/// no pin but that of `successor`.
+pub(crate) fn transfer_packs(head: &mut Head, successor: Successor) {
+    assert_eq!(head.state, DiskState::Deleted, "disk {} needs its own packs", head.id);
+    head.snapshots.clear();
+    head.successor = Some(successor);
+}
+
+/// The successor's pin is released, or rules `FinalizeOnlyWithoutPacks` and `FinalizeOnlyAfterParent` hold.
+pub(crate) fn release_successor(head: &mut Head) {
+    head.successor = None;
+}
+
 // Transitions of both held and released heads.
 
 pub(crate) fn grow_disk(head: &mut Head, size: u64) {
@@ -230,7 +245,7 @@ pub(crate) fn grow_disk(head: &mut Head, size: u64) {
 /// Rule `RetainSnapshots`: from this swap on, the manifest is a root.
 pub(crate) fn add_snapshot(head: &mut Head, id: SnapshotId, name: Option<SnapshotName>, created_at: u64) {
     let (size, generation, manifest) = (head.size, head.generation, head.manifest.clone());
-    head.snapshots.push(Snapshot { id, name, created_at, size, generation, manifest });
+    head.snapshots.push(Snapshot { id, name, created_at, size, generation, manifest, previous_manifest: None });
 }
 
 /// Rule `RetainPinnedSnapshots`: a deleted snapshot stays in the head.
@@ -238,7 +253,50 @@ pub(crate) fn mark_snapshot(head: &mut Head, id: SnapshotId) {
     head.snapshots.iter_mut().filter(|snapshot| snapshot.id == id).for_each(|snapshot| snapshot.name = None);
 }
 
-/// Rule `ReadHeadBeforePins`: the caller saw each of `ids` marked, and then found no pin of it.
-pub(crate) fn drop_snapshots(head: &mut Head, ids: &[SnapshotId]) {
-    head.snapshots.retain(|snapshot| !ids.contains(&snapshot.id));
+/// Replacements of runs and history pages by others with the same content.
+#[derive(Default)]
+pub(crate) struct Substitution {
+    pub runs: BTreeMap<RunRef, RunRef>,
+    pub histories: BTreeMap<Location, Location>,
+    pub excluded_snapshots: BTreeSet<SnapshotId>,
+}
+
+impl Substitution {
+    pub fn is_empty(&self) -> bool {
+        self.runs.is_empty() && self.histories.is_empty()
+    }
+
+    fn apply_to(&self, manifest: &ManifestRef) -> ManifestRef {
+        ManifestRef {
+            runs: manifest.runs.iter().map(|run| *self.runs.get(run).unwrap_or(run)).collect(),
+            history: manifest.history.map(|location| *self.histories.get(&location).unwrap_or(&location)),
+        }
+    }
+}
+
+/// Is combined with a checkpoint or with maintenance. Rules `RetainPreviousManifests` and
+/// `CompactOnlyWithoutPreviousManifest`.
+pub(crate) fn substitute_runs(head: &mut Head, substitution: &Substitution) {
+    head.manifest = substitution.apply_to(&head.manifest);
+    for snapshot in head.snapshots.iter_mut().filter(|snapshot| !snapshot.is_awaiting_release()) {
+        let manifest = substitution.apply_to(&snapshot.manifest);
+        if manifest != snapshot.manifest && !substitution.excluded_snapshots.contains(&snapshot.id) {
+            snapshot.previous_manifest = Some(std::mem::replace(&mut snapshot.manifest, manifest));
+        }
+    }
+}
+
+/// What a collector saw of a snapshot before it found no pin of it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Release {
+    MarkedSnapshot,
+    PreviousManifest,
+}
+
+/// Rule `ReadHeadBeforePins`. A snapshot that was marked only after its pins were listed stays.
+pub(crate) fn release_snapshots(head: &mut Head, releases: &BTreeMap<SnapshotId, Release>) {
+    head.snapshots.retain(|snapshot| releases.get(&snapshot.id) != Some(&Release::MarkedSnapshot));
+    for snapshot in head.snapshots.iter_mut().filter(|snapshot| releases.contains_key(&snapshot.id)) {
+        snapshot.previous_manifest = None;
+    }
 }

@@ -11,13 +11,14 @@ pub(crate) fn check_transition(old: &Head, new: &Head) -> Result<(), Violation> 
     check_rule(new.swap_count == old.swap_count + 1, "UseUniqueSwapBodies")?;
     check_rule(!old.is_final_tombstone(), "a final tombstone is never replaced")?;
     if new.is_final_tombstone() {
-        return check_rule(old.state == DiskState::Deleted && old.snapshots.is_empty(), "RetainTombstoneSnapshots");
+        return check_rule(!old.is_pin_needed(), "RetainTombstoneSnapshots");
     }
     check_rule(
         new.state == old.state || old.state == DiskState::Importing || new.state == DiskState::Deleted,
         "state only advances from Importing to Live to Deleted",
     )?;
     check_rule((new.created_at, &new.parent) == (old.created_at, &old.parent), "created_at and parent are constant")?;
+    check_rule(new.successor.is_none() || old.state == DiskState::Deleted, "TransferOnlyFromTombstone")?;
     check_fencing(old, new)?;
     check_content(old, new)?;
     check_watermark(old, new)?;
@@ -87,7 +88,11 @@ fn check_snapshots(old: &Head, new: &Head) -> Result<(), Violation> {
             check_rule(content == (new.size, new.generation, &new.manifest), "a new snapshot has the head's content")?;
             continue;
         };
-        check_rule(content == (previous.size, previous.generation, &previous.manifest), "a snapshot is immutable")?;
+        check_rule((content.0, content.1) == (previous.size, previous.generation), "a snapshot is immutable")?;
+        if snapshot.manifest != previous.manifest {
+            check_rule(snapshot.previous_manifest.as_ref() == Some(&previous.manifest), "RetainPreviousManifests")?;
+            check_rule(!previous.is_awaiting_release(), "CompactOnlyWithoutPreviousManifest")?;
+        }
         check_rule(snapshot.name.is_none() || snapshot.name == previous.name, "a snapshot's name is only removed")?;
     }
     check_rule(remaining.values().all(|dropped| dropped.name.is_none()), "ReadHeadBeforePins")
@@ -154,7 +159,7 @@ mod tests {
             (AWAKE, |head| release_evicted(head, 2.into())),
             (AWAKE, |head| grow_disk(head, 2048)),
             (AWAKE, |head| mark_snapshot(head, 1.into())),
-            (AWAKE, |head| drop_snapshots(head, &[2.into()])),
+            (AWAKE, |head| release_snapshots(head, &[(2.into(), Release::MarkedSnapshot)].into())),
             (RECOVERED, |head| reattach_disk(head, get_holder(2), get_attachment(1))),
             (RECOVERED, |head| wake_disk(head, get_holder(2), get_attachment(2))),
             (SUSPENDED, RESUME),
@@ -170,6 +175,18 @@ mod tests {
     }
 
     #[test]
+    fn keeps_the_first_previous_manifest_of_a_snapshot() {
+        let mut head = create_awake_head();
+        add_snapshot(&mut head, 3.into(), "compacted".parse().ok(), 0);
+        for offset in [5, 6] {
+            let histories = [(get_manifest(offset).history.unwrap(), get_manifest(offset + 1).history.unwrap())].into();
+            substitute_runs(&mut head, &Substitution { histories, ..Substitution::default() });
+        }
+        assert_eq!(head.manifest, get_manifest(7));
+        assert!(head.snapshots[2].iter_manifests().eq(&[get_manifest(5), get_manifest(6)]));
+    }
+
+    #[test]
     fn names_the_rule_that_a_change_breaks() {
         let cases: &[(Edit, Edit, &str)] = &[
             (AWAKE, |head| head.swap_count -= 1, "UseUniqueSwapBodies"),
@@ -180,8 +197,13 @@ mod tests {
             (AWAKE, |head| head.size = 512, "only a restore reduces size"),
             (AWAKE, |head| head.watermark.sequence -= 1, "watermark never falls"),
             (AWAKE, |head| head.watermark.epoch += 1, "NumberDeltaAboveWatermark"),
-            (AWAKE, |head| drop_snapshots(head, &[1.into()]), "ReadHeadBeforePins"),
-            (AWAKE, |head| head.snapshots[0].manifest = get_manifest(6), "a snapshot is immutable"),
+            (
+                AWAKE,
+                |head| release_snapshots(head, &[(1.into(), Release::MarkedSnapshot)].into()),
+                "ReadHeadBeforePins",
+            ),
+            (AWAKE, |head| head.snapshots[0].manifest = get_manifest(6), "RetainPreviousManifests"),
+            (AWAKE, |head| head.snapshots[0].generation += 1, "a snapshot is immutable"),
             (AWAKE, |head| head.snapshots[1].name = "other".parse().ok(), "a snapshot's name is only removed"),
             (RECOVERED, RESUME, "ResumeOnlyAfterSleep"),
             (RECOVERED, |head| head.is_resumable = true, "only a sleep makes an attachment resumable"),

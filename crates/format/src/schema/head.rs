@@ -1,7 +1,7 @@
 //! The messages of heads and pins.
 
 use super::{DiskKeyMessage, LocationMessage, PackPositionMessage, Wire, convert_field, require_field};
-use crate::{DiskState, FormatError, Head, Holder, ManifestRef, Parent, Pin, RunLayout, RunRef, Snapshot};
+use crate::{DiskState, FormatError, Head, Holder, ManifestRef, Parent, Pin, RunLayout, RunRef, Snapshot, Successor};
 
 define_message!(Head => HeadMessage {
     #[prost(uint64, tag = "1")] swap_count: u64,
@@ -22,6 +22,7 @@ define_message!(Head => HeadMessage {
     #[prost(message, optional, tag = "16")] parent: Option<ParentMessage>,
     #[prost(fixed64, tag = "17")] restore_nonce: u64,
     #[prost(message, optional, tag = "18")] suspended_by: Option<HolderMessage>,
+    #[prost(message, optional, tag = "24")] successor: Option<SuccessorMessage>,
 });
 
 define_message!(Holder => HolderMessage {
@@ -50,6 +51,12 @@ define_message!(Snapshot => SnapshotMessage {
     #[prost(uint64, tag = "4")] size: u64,
     #[prost(uint64, tag = "5")] generation: u64,
     #[prost(message, optional, tag = "6")] manifest: Option<ManifestMessage>,
+    #[prost(message, optional, tag = "7")] previous_manifest: Option<ManifestMessage>,
+});
+
+define_message!(Successor => SuccessorMessage {
+    #[prost(message, optional, tag = "1")] key: Option<DiskKeyMessage>,
+    #[prost(bytes = "vec", tag = "2")] disk_id: Vec<u8>,
 });
 
 define_message!(Parent => ParentMessage {
@@ -95,7 +102,7 @@ impl Wire<u32> for DiskState {
 
 #[derive(Clone, PartialEq, prost::Message)]
 pub struct PinMessage {
-    #[prost(oneof = "PinOwner", tags = "1, 2")]
+    #[prost(oneof = "PinOwner", tags = "1, 2, 3")]
     owner: Option<PinOwner>,
 }
 
@@ -105,12 +112,15 @@ enum PinOwner {
     Fork(DiskKeyMessage),
     #[prost(fixed64, tag = "2")]
     ExportNonce(u64),
+    #[prost(message, tag = "3")]
+    Format1Fork(DiskKeyMessage),
 }
 
 impl Wire<PinMessage> for Pin {
     fn to_wire(&self) -> PinMessage {
         let owner = match self {
             Self::Fork(key) => PinOwner::Fork(key.to_wire()),
+            Self::Format1Fork(key) => PinOwner::Format1Fork(key.to_wire()),
             Self::Export { nonce } => PinOwner::ExportNonce(*nonce),
         };
         PinMessage { owner: Some(owner) }
@@ -119,6 +129,7 @@ impl Wire<PinMessage> for Pin {
     fn from_wire(message: PinMessage) -> Result<Self, FormatError> {
         Ok(match require_field(message.owner)? {
             PinOwner::Fork(key) => Self::Fork(convert_field("fork", key)?),
+            PinOwner::Format1Fork(key) => Self::Format1Fork(convert_field("format_1_fork", key)?),
             PinOwner::ExportNonce(nonce) => Self::Export { nonce },
         })
     }

@@ -1,8 +1,8 @@
-//! The steps of a collector: a pass over one disk's packs, and the release of one pin.
+//! The steps of a collector: a pass over one disk's packs, their transfer to a successor, and the release of one pin.
 
 use az::StrictAs;
 
-use super::state::{Collector, DISK_COUNT, Head, Snapshot, State};
+use super::state::{Collector, DISK_COUNT, Head, PackSet, SNAPSHOT_COUNT, Snapshot, State};
 use super::{ForkModel, Rule};
 
 /// A step of one collector.
@@ -42,7 +42,7 @@ impl ForkModel {
                     // A pass that could change nothing, even without pins, is omitted.
                     let mut unpinned_state = *state;
                     self.delete_garbage(&mut unpinned_state, key, head, 0);
-                    (unpinned_state != *state).then_some(Collector::HasHead { key, head })?
+                    (unpinned_state != *state || self.can_transfer(head)).then_some(Collector::HasHead { key, head })?
                 } else {
                     Collector::HasPinsBeforeHead { key, pinned_snapshots: state.list_pinned_snapshots(disk) }
                 }
@@ -54,7 +54,22 @@ impl ForkModel {
                 (state.list_pinned_snapshots(owner) == 0).then_some(Collector::HasPinsBeforeOwner { owner })?
             }
             (_, Collector::HasHead { key, head }) => {
-                self.delete_garbage(state, key, head, state.list_pinned_snapshots(head.disk?))?
+                self.delete_garbage(state, key, head, state.list_pinned_snapshots(head.disk?))?;
+                let mut pins = state.get_present_pins().filter(|(_, pin)| Some(pin.parent_disk) == head.disk);
+                match (pins.next(), pins.next().filter(|_| self.has_rule(Rule::TransferOnlyToSoleFork))) {
+                    (Some((owner, _)), None) if self.can_transfer(head) => Collector::Transferring { key, head, owner },
+                    _ => Collector::Idle,
+                }
+            }
+            (_, Collector::Transferring { key, head, owner }) => {
+                if let Some(current) = state.heads[usize::from(key)].as_mut().filter(|current| **current == head) {
+                    current.successor = Some(owner);
+                    if head.is_tombstone {
+                        current.snapshots = [Snapshot::Dropped; SNAPSHOT_COUNT];
+                        current.previous_packs = [0; SNAPSHOT_COUNT];
+                    }
+                }
+                Collector::Idle
             }
             (_, Collector::HasPinsBeforeHead { key, pinned_snapshots }) => {
                 self.delete_garbage(state, key, state.heads[usize::from(key)]?, pinned_snapshots)?
@@ -97,10 +112,22 @@ impl ForkModel {
     /// Deletes the packs that `head` does not retain, and drops its marked snapshots that have no pin. An immediate
     /// deletion is the worst case: a pack that is reachable when a late deletion arrives is also reported here.
     fn delete_garbage(&self, state: &mut State, key: u8, head: Head, pinned_snapshots: u8) -> Option<Collector> {
+        if let Some(successor) = head.successor.filter(|_| self.has_rule(Rule::SkipTransferredTombstone)) {
+            if pinned_snapshots == 0 || self.is_empty_ancestor(state, head) {
+                state.heads[usize::from(key)].as_mut()?.successor = None;
+                state.delete_pin(successor);
+            }
+            return Some(Collector::Idle);
+        }
         let pin_rule = if head.is_tombstone { Rule::RetainTombstoneSnapshots } else { Rule::RetainPinnedSnapshots };
         let mut root_packs = head.packs;
         for (id, snapshot) in head.snapshots.into_iter().enumerate() {
             let is_pinned = pinned_snapshots & (1 << id) != 0 && self.has_rule(pin_rule);
+            if is_pinned && self.has_rule(Rule::RetainPreviousManifests) {
+                root_packs |= head.previous_packs[id];
+            } else if state.heads[usize::from(key)]?.previous_packs[id] == head.previous_packs[id] {
+                state.heads[usize::from(key)].as_mut()?.previous_packs[id] = 0;
+            }
             match snapshot {
                 Snapshot::Unmarked(packs) if is_pinned || !head.is_tombstone => root_packs |= packs,
                 Snapshot::Marked(packs) if is_pinned => root_packs |= packs,
@@ -110,8 +137,30 @@ impl ForkModel {
                 _ => {}
             }
         }
-        state.stored_packs &= !head.collectable_packs | root_packs;
+        state.stored_packs &= !self.find_owned_packs(state, head) | root_packs;
         Some(Collector::Idle)
+    }
+
+    fn can_transfer(&self, head: Head) -> bool {
+        self.has_transfers
+            && head.successor.is_none()
+            && (head.is_tombstone || !self.has_rule(Rule::TransferOnlyFromTombstone))
+            && head.snapshots.iter().any(|snapshot| matches!(snapshot, Snapshot::Unmarked(_) | Snapshot::Marked(_)))
+    }
+
+    /// Returns whether the successor of `head` can name no pack of `head` or of its ancestors.
+    fn is_empty_ancestor(&self, state: &State, head: Head) -> bool {
+        let parent = head.parent_key.and_then(|key| state.heads[usize::from(key)]);
+        (state.stored_packs & head.collectable_packs == 0 || !self.has_rule(Rule::FinalizeOnlyWithoutPacks))
+            && parent.is_none_or(|parent| parent.is_final_tombstone() || !self.has_rule(Rule::FinalizeOnlyAfterParent))
+    }
+
+    /// Returns the collectable packs of `head`, and of the ancestors that have transferred theirs to it.
+    fn find_owned_packs(&self, state: &State, head: Head) -> PackSet {
+        let parent = head.parent_key.and_then(|key| state.heads[usize::from(key)]).filter(|parent| {
+            parent.successor.is_some() && (parent.successor == head.disk || !self.has_rule(Rule::CompareSuccessorId))
+        });
+        head.collectable_packs | parent.map_or(0, |parent| self.find_owned_packs(state, parent))
     }
 
     /// Continues from `state` with every fork crashed and one collector, until a round of passes changes nothing.

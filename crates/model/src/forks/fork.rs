@@ -2,7 +2,7 @@
 
 use az::StrictAs;
 
-use super::state::{ATTEMPT_COUNT, Fork, ForkStatus, Pin, State};
+use super::state::{ATTEMPT_COUNT, Fork, ForkStatus, Pin, Snapshot, State};
 use super::{ForkModel, Rule};
 
 /// A step of one fork.
@@ -59,9 +59,14 @@ impl ForkModel {
                         .find_unmarked_snapshot()
                         .is_some_and(|(id, _)| id == fork.pin.snapshot || !self.has_rule(Rule::ConfirmSnapshotId));
                 fork.status = if is_confirmed { ForkStatus::Confirmed } else { ForkStatus::Failed };
+                if let Snapshot::Unmarked(packs) = parent.snapshots[usize::from(fork.pin.snapshot)]
+                    && self.has_rule(Rule::ForkConfirmedManifest)
+                {
+                    fork.packs = packs;
+                }
             }
             ForkStep::CreateHead if state.heads[usize::from(fork.pin.owner_key)].is_none() => {
-                state.create_disk(fork.pin.owner_key, disk, fork.packs);
+                state.create_disk(fork.pin.owner_key, disk, Some(fork.parent_key), fork.packs);
                 state.ancestor_packs[usize::from(disk)] =
                     fork.packs | state.ancestor_packs[usize::from(fork.pin.parent_disk)];
                 fork = Fork { status: ForkStatus::Done, ..Fork::default() };

@@ -1,4 +1,4 @@
-//! Snapshots, restore, pins, forks, tombstones, and the deletion of ancestors in any order.
+//! Snapshots, their compaction, restore, pins, forks, tombstones, successors, and the deletion of ancestors in any order.
 //!
 //! A disk's watermark is reduced to what [`crate::packs`] establishes: a collector deletes only packs that the disk
 //! had published when the collector read its head. The grace period is zero.
@@ -14,7 +14,7 @@ pub use self::collector::CollectorStep;
 pub use self::fork::ForkStep;
 pub use self::rule::Rule;
 pub use self::state::State;
-use self::state::{Collector, FORK_COUNT, ForkStatus, Snapshot, build_pack};
+use self::state::{Collector, FORK_COUNT, ForkStatus, Snapshot};
 
 pub const VISIBLE_PACKS_EXIST: &str = "every pack of a live disk or of its snapshot exists";
 pub const SPACE_IS_FREED: &str = "once faults stop, only live disks and the snapshots that they descend from use space";
@@ -29,6 +29,9 @@ pub struct ForkModel {
     /// Snapshots after the initial one, over all disks.
     pub snapshot_count: u8,
     pub overwrite_count: u8,
+    pub compaction_count: u8,
+    /// Whether tombstones transfer their packs to a successor.
+    pub has_transfers: bool,
     /// At most 2.
     pub collector_count: usize,
     pub removed_rule: Option<Rule>,
@@ -38,9 +41,14 @@ pub struct ForkModel {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Command {
     Overwrite,
+    /// Trims the blocks that the disk has written itself.
+    TrimOwnBlocks,
+    CompactSnapshot,
     CreateSnapshot,
     MarkSnapshot,
-    Restore { snapshot: usize },
+    Restore {
+        snapshot: usize,
+    },
     DeleteDisk,
 }
 
@@ -75,12 +83,31 @@ impl ForkModel {
         let head = state.heads[usize::from(key)].as_mut()?;
         match command {
             Command::Overwrite => {
-                let pack = build_pack(head.disk?, 1);
-                (state.overwrite_count < self.overwrite_count && head.collectable_packs & pack == 0).then_some(())?;
-                head.packs = pack;
-                head.collectable_packs |= pack;
-                state.stored_packs |= pack;
+                let is_first_write = head.collectable_packs.count_ones() == 1;
+                (state.overwrite_count < self.overwrite_count && is_first_write).then_some(())?;
+                head.packs = head.allocate_pack()?;
+                state.stored_packs |= head.packs;
                 state.overwrite_count += 1;
+            }
+            Command::TrimOwnBlocks => {
+                (self.has_transfers && state.overwrite_count < self.overwrite_count).then_some(())?;
+                head.packs &= !head.collectable_packs;
+                state.overwrite_count += 1;
+            }
+            Command::CompactSnapshot => {
+                let (id, old_packs) = head.find_unmarked_snapshot()?;
+                let can_compact = head.previous_packs[usize::from(id)] == 0
+                    || !self.has_rule(Rule::CompactOnlyWithoutPreviousManifest);
+                (state.compaction_count < self.compaction_count && can_compact).then_some(())?;
+                let pack = head.allocate_pack()?;
+                head.snapshots[usize::from(id)] = Snapshot::Unmarked(pack);
+                head.previous_packs[usize::from(id)] = old_packs;
+                if head.packs == old_packs {
+                    head.packs = pack;
+                }
+                state.stored_packs |= pack;
+                state.compacted_packs |= old_packs | pack;
+                state.compaction_count += 1;
             }
             Command::CreateSnapshot => {
                 (state.snapshot_count < self.snapshot_count && head.find_unmarked_snapshot().is_none()).then_some(())?;
@@ -109,7 +136,7 @@ impl Model for ForkModel {
 
     fn init_states(&self) -> Vec<State> {
         let mut state = State::default();
-        state.create_disk(0, 0, 0);
+        state.create_disk(0, 0, None, 0);
         for head in state.heads.iter_mut().flatten() {
             head.snapshots[0] = Snapshot::Unmarked(head.packs);
         }
@@ -118,7 +145,14 @@ impl Model for ForkModel {
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         for (key, head) in state.get_live_heads() {
-            let commands = [Command::Overwrite, Command::CreateSnapshot, Command::MarkSnapshot, Command::DeleteDisk];
+            let commands = [
+                Command::Overwrite,
+                Command::TrimOwnBlocks,
+                Command::CompactSnapshot,
+                Command::CreateSnapshot,
+                Command::MarkSnapshot,
+                Command::DeleteDisk,
+            ];
             let restores = (0..head.snapshots.len()).map(|snapshot| Command::Restore { snapshot });
             actions.extend(commands.into_iter().chain(restores).map(|command| Action::Command { key, command }));
         }
@@ -159,10 +193,13 @@ impl Model for ForkModel {
                     return true;
                 }
                 let state = model.collect_until_stable(*state);
+                // The last live disk inherits the packs of all its ancestors.
+                let are_ancestors_retained = !model.has_transfers || state.get_live_heads().count() > 1;
                 let expected_packs = state.get_live_heads().fold(0, |packs, (_, head)| {
+                    let disk = head.disk.filter(|_| are_ancestors_retained);
                     packs
                         | head.get_visible_packs()
-                        | head.disk.map_or(0, |disk| state.ancestor_packs[usize::from(disk)])
+                        | disk.map_or(0, |disk| state.ancestor_packs[usize::from(disk)] | state.compacted_packs)
                 });
                 state.stored_packs & !expected_packs == 0
                     && (expected_packs != 0 || state.get_present_pins().count() == 0)
@@ -177,6 +214,13 @@ impl Model for ForkModel {
             properties.push(Property::<Self>::sometimes("a grandchild outlives both ancestors", |_, state| {
                 let mut live_heads = state.get_live_heads();
                 live_heads.next().is_some_and(|(_, head)| head.packs.count_ones() == 3) && live_heads.next().is_none()
+            }));
+        }
+        if self.has_transfers {
+            properties.push(Property::<Self>::sometimes("a live fork deletes an inherited pack", |_, state| {
+                let mut parents =
+                    state.get_live_heads().filter_map(|(_, head)| state.heads[usize::from(head.parent_key?)]);
+                parents.any(|parent| parent.successor.is_some() && state.stored_packs & parent.collectable_packs == 0)
             }));
         }
         properties

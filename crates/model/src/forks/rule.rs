@@ -33,4 +33,22 @@ pub enum Rule {
     ReleaseAbandonedPins,
     /// The collector releases a pin whose owner's key holds another disk id.
     CompareOwnerId,
+    /// A fork uses the manifest that its confirmation read.
+    ForkConfirmedManifest,
+    /// The manifest that a snapshot had before its compaction is a root while the snapshot has a pin.
+    RetainPreviousManifests,
+    /// A snapshot that has a previous manifest is not compacted again.
+    CompactOnlyWithoutPreviousManifest,
+    /// Only a tombstone transfers its packs to a successor.
+    TransferOnlyFromTombstone,
+    /// A tombstone transfers its packs only to the owner of its only pin.
+    TransferOnlyToSoleFork,
+    /// The collector does not delete packs on the evidence of a head that has a successor.
+    SkipTransferredTombstone,
+    /// A disk inherits its parent's packs only if the parent's successor has the disk's id.
+    CompareSuccessorId,
+    /// A tombstone whose successor is live becomes final only if it has no packs.
+    FinalizeOnlyWithoutPacks,
+    /// A tombstone whose successor is live becomes final only after its parent.
+    FinalizeOnlyAfterParent,
 }

@@ -9,11 +9,13 @@ pub(super) const DISK_COUNT: usize = 1 + FORK_COUNT * ATTEMPT_COUNT;
 pub(super) const SNAPSHOT_COUNT: usize = 2;
 pub(super) const MAX_COLLECTOR_COUNT: usize = 2;
 
-/// Bit mask of packs. Each disk writes pack 0 when it is created and pack 1 when it overwrites all its blocks.
+/// Bit mask of packs. Each disk writes pack 0 when it is created, and the next for each overwrite or compaction.
 pub(super) type PackSet = u16;
 
-pub(super) fn build_pack(disk: u8, version: u8) -> PackSet {
-    1 << (disk * 2 + version)
+const PACKS_PER_DISK: u32 = 3;
+
+fn build_pack(disk: u8, index: u32) -> PackSet {
+    1 << (u32::from(disk) * PACKS_PER_DISK + index)
 }
 
 #[derive(Clone, Copy, Debug, Default, Eq, Hash, Ord, PartialEq, PartialOrd)]
@@ -34,9 +36,26 @@ pub(super) struct Head {
     pub snapshots: [Snapshot; SNAPSHOT_COUNT],
     /// The disk's own packs that are below its watermark.
     pub collectable_packs: PackSet,
+    /// The packs that each snapshot had before its compaction.
+    pub previous_packs: [PackSet; SNAPSHOT_COUNT],
+    pub parent_key: Option<u8>,
+    /// The disk id of the fork that owns this disk's packs.
+    pub successor: Option<u8>,
 }
 
 impl Head {
+    /// Returns `None` if the disk has written all its packs.
+    pub(super) fn allocate_pack(&mut self) -> Option<PackSet> {
+        let index = Some(self.collectable_packs.count_ones()).filter(|index| *index < PACKS_PER_DISK)?;
+        let pack = build_pack(self.disk?, index);
+        self.collectable_packs |= pack;
+        Some(pack)
+    }
+
+    pub(super) fn is_final_tombstone(&self) -> bool {
+        self.is_tombstone && self.successor.is_none() && self.snapshots == [Snapshot::Dropped; SNAPSHOT_COUNT]
+    }
+
     /// Resolves the snapshot name to its id and packs.
     pub(super) fn find_unmarked_snapshot(&self) -> Option<(u8, PackSet)> {
         self.snapshots.iter().zip(0..).find_map(|(snapshot, id)| match snapshot {
@@ -103,6 +122,11 @@ pub(super) enum Collector {
     Releasing {
         owner: u8,
     },
+    Transferring {
+        key: u8,
+        head: Head,
+        owner: u8,
+    },
 }
 
 /// A state of [`super::ForkModel`].
@@ -117,6 +141,9 @@ pub struct State {
     pub(super) ancestor_packs: [PackSet; DISK_COUNT],
     pub(super) snapshot_count: u8,
     pub(super) overwrite_count: u8,
+    /// History: the packs that compactions wrote or replaced.
+    pub(super) compacted_packs: PackSet,
+    pub(super) compaction_count: u8,
 }
 
 impl State {
@@ -141,9 +168,15 @@ impl State {
         }
     }
 
-    pub(super) fn create_disk(&mut self, key: u8, disk: u8, inherited_packs: PackSet) {
+    pub(super) fn create_disk(&mut self, key: u8, disk: u8, parent_key: Option<u8>, inherited_packs: PackSet) {
         let pack = build_pack(disk, 0);
-        let head = Head { disk: Some(disk), packs: inherited_packs | pack, collectable_packs: pack, ..Head::default() };
+        let head = Head {
+            disk: Some(disk),
+            packs: inherited_packs | pack,
+            collectable_packs: pack,
+            parent_key,
+            ..Head::default()
+        };
         self.heads[usize::from(key)] = Some(head);
         self.stored_packs |= pack;
     }

@@ -4,10 +4,7 @@ use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use az::StrictAs;
-use futures::future::try_join_all;
-use wakedisk_format::{
-    CHUNK_SIZE, ChangeSet, Directory, Location, MAX_DISK_SIZE, ManifestRef, PackUsage, RunLayout, RunRef,
-};
+use wakedisk_format::{CHUNK_SIZE, ChangeSet, Directory, Location, MAX_DISK_SIZE, PackUsage, RunLayout, RunRef};
 use wakedisk_store::Requester;
 
 use crate::error::Result;
@@ -104,18 +101,4 @@ pub(crate) async fn load_run_usage(pages: &PageCache, requester: Requester, run:
     let mut usage = run.load_page_usage(pages, requester, CacheMode::ReadWrite).await?;
     add_usage(&mut usage, run.get_summary_usage());
     Ok(usage)
-}
-
-/// Returns every pack that `manifest` references, with its live bytes. Data that a newer run overwrites counts as live.
-pub(crate) async fn load_manifest_usage(
-    pages: &PageCache,
-    requester: Requester,
-    manifest: &ManifestRef,
-) -> Result<PackUsage> {
-    let loads = manifest.runs.iter().map(|run| load_run_usage(pages, requester, run));
-    let mut usages = try_join_all(loads).await?.into_iter();
-    let mut total = usages.next().unwrap_or_default();
-    usages.flatten().for_each(|(pack, live_bytes)| *total.entry(pack).or_default() += live_bytes);
-    add_usage(&mut total, manifest.history.map(|location| (location, location.length.into())));
-    Ok(total)
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::future::try_join_all;
-use wakedisk_format::{ChangeSet, ManifestRef, PackId, RunRef};
+use wakedisk_format::{ChangeSet, Fragment, ManifestRef, PackId, RunRef};
 use wakedisk_store::Requester;
 
 use super::policy::MergePolicy;
@@ -54,6 +54,16 @@ pub(crate) async fn merge_runs(
 /// Returns `runs` with `changes` on top. This reads nothing, so it works even if `runs` are damaged.
 pub(crate) async fn append_run(sink: &mut PackSink<'_>, runs: &[RunRef], changes: Arc<ChangeSet>) -> Vec<RunRef> {
     merge_runs(sink, runs, runs.len(), changes).await.expect("a merge of no runs reads no page")
+}
+
+/// Writes all pages of `run` again, each batch after `edit_fragments`. Returns `None` if no extent remains.
+pub(crate) async fn rewrite_run(
+    sink: &mut PackSink<'_>,
+    run: RunRef,
+    edit_fragments: impl Fn(&mut Vec<(u32, Fragment)>),
+) -> Result<Option<RunRef>> {
+    let scan = RunScan::open(sink.writer.packs, sink.writer.requester, &[run], 0..u32::MAX).await?;
+    write_run(sink, scan, |extents| edit_fragments(&mut extents.fragments)).await
 }
 
 /// Returns the index of the oldest of `runs` that has a page or a frame in `packs`.

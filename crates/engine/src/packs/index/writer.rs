@@ -19,7 +19,7 @@ type PackAllocator<'a> = &'a (dyn Fn() -> PackId + Sync);
 /// A sequence of packs that take pages. Nothing in them may be published before [`Self::finish`] has returned.
 pub(crate) struct PackSink<'a> {
     pub writer: PackWriter<'a>,
-    allocate_pack: PackAllocator<'a>,
+    pub allocate_pack: PackAllocator<'a>,
     /// The pack that has not been uploaded.
     builder: Option<PackBuilder>,
     reservation: Reservation,

@@ -10,3 +10,4 @@ mod pins;
 mod reattachment;
 mod recovery;
 mod script;
+mod successors;

@@ -1,0 +1,66 @@
+//! Reads, writes and lists pins.
+
+use wakedisk_format::{DiskId, Pin, PinId, SnapshotId, decode_object, encode_object, keys};
+use wakedisk_store::{ETag, Requester, Store};
+
+use crate::error::{EngineError, Result};
+
+/// A position in a listing of pins.
+pub(crate) struct PinCursor {
+    prefix: String,
+    last_key: Option<String>,
+}
+
+impl PinCursor {
+    pub fn from_disk(disk_id: DiskId) -> Self {
+        Self { prefix: keys::format_disk_pins_prefix(disk_id), last_key: None }
+    }
+
+    pub fn from_snapshot(disk_id: DiskId, snapshot_id: SnapshotId) -> Self {
+        Self { prefix: keys::format_snapshot_pins_prefix(disk_id, snapshot_id), last_key: None }
+    }
+
+    /// Advances past all pins of the snapshot that `pin` claims.
+    pub fn skip_snapshot(&mut self, pin: PinId) {
+        let last_key = keys::format_pin_key(PinId { owner_id: u128::MAX.into(), ..pin });
+        self.last_key = self.last_key.take().max(Some(last_key));
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct PinStore<'a> {
+    pub store: &'a Store,
+    pub requester: Requester,
+}
+
+impl PinStore<'_> {
+    pub fn format_key(pin: PinId) -> String {
+        keys::format_pin_key(pin)
+    }
+
+    pub async fn write_pin(self, pin: PinId, body: &Pin) {
+        let key = keys::format_pin_key(pin);
+        self.store.put_immutable(self.requester, &key, encode_object(&key, body)).await;
+    }
+
+    pub async fn read_pin(self, pin: PinId) -> Result<Option<(Pin, ETag)>> {
+        let key = keys::format_pin_key(pin);
+        let Some(object) = self.store.get(self.requester, &key, None).await else { return Ok(None) };
+        let body = decode_object(&key, &object.bytes).map_err(|error| EngineError::from_format_error(&key, error))?;
+        Ok(Some((body, object.etag)))
+    }
+
+    pub async fn delete_pin(self, pin: PinId) {
+        // GC deletes a pin that stays, and the store's health reports the rejection.
+        _ = self.store.try_delete(self.requester, &[keys::format_pin_key(pin)]).await;
+    }
+
+    /// Sends one LIST. Returns at most `limit` pins, and the next page's cursor unless this page is the last.
+    pub async fn list_page(self, cursor: PinCursor, limit: usize) -> (Vec<PinId>, Option<PinCursor>) {
+        let PinCursor { prefix, last_key } = cursor;
+        let mut page = self.store.list_page(self.requester, &prefix, last_key.as_deref(), limit).await;
+        let pins = page.objects.iter().filter_map(|object| keys::parse_pin_key(&object.key)).collect();
+        let last_key = page.objects.pop().map(|object| object.key).or(last_key);
+        (pins, page.is_truncated.then_some(PinCursor { prefix, last_key }))
+    }
+}

@@ -1,0 +1,39 @@
+//! What a fork has from its ancestors.
+
+use wakedisk_format::Head;
+
+use super::{Checker, REQUESTER};
+use crate::bucket::PinStore;
+use crate::error::{EngineError, Result};
+use crate::packs::inventory::Inventory;
+
+impl Checker<'_> {
+    /// Lists the packs that count for `head`. Those of a tombstone that has a successor count for the successor.
+    pub(super) async fn list_owned_packs(&self, head: &Head) -> Result<Inventory> {
+        if head.successor.is_some() {
+            return Ok(Inventory::new());
+        }
+        let inherited = self.fsck.heads.find_inherited_disks(REQUESTER, head).await?;
+        let listings = inherited.iter().map(|parent| parent.disk_id).chain([head.id]).map(|id| self.list_packs(id));
+        Ok(futures::future::join_all(listings).await.into_iter().flatten().collect())
+    }
+
+    /// Checks that GC will keep the packs that `head` has from its ancestors.
+    pub(super) async fn check_parent(&self, head: &Head, has_ancestor_packs: bool) -> Result<()> {
+        let (Some(parent), Some(pin), true) = (&head.parent, head.get_parent_pin(), head.is_pin_needed()) else {
+            return Ok(());
+        };
+        // GC removes a successor before it deletes that successor's pin, so the reads are in the opposite order.
+        let body = PinStore { store: &self.fsck.store, requester: REQUESTER }.read_pin(pin).await?;
+        let parent_head = self.fsck.heads.read_existing_head(REQUESTER, &parent.key).await?.head;
+        if !parent_head.is_pin_needed() && !has_ancestor_packs {
+            return Ok(());
+        }
+        body.ok_or_else(|| EngineError::from_missing_object(&PinStore::format_key(pin)))?;
+        let is_successor = parent_head.successor.as_ref().is_some_and(|successor| successor.disk_id == head.id);
+        if is_successor || parent_head.find_snapshot(parent.snapshot_id).is_some() {
+            return Ok(());
+        }
+        Err(EngineError::Damaged(format!("its parent {} has dropped the pinned snapshot", parent.key.name)))
+    }
+}

@@ -1,0 +1,178 @@
+//! Compaction of packs that snapshots reference.
+//!
+//! Each live block is copied once. Every run that names it is written again and substituted in all manifests, so that
+//! they keep sharing both data and runs. See `journal/space.md`.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use az::StrictAs;
+use futures::{StreamExt, TryStreamExt, stream};
+use wakedisk_format::{BlockMask, Fragment, Head, ManifestRef, Masks, PackId, RunRef, SnapshotId};
+
+use super::compaction::{PLAN_SIZE_DIVISOR, Plan, Victim};
+use super::roots::{Roots, get_own_runs};
+use super::{AWAKE_STEP_COUNT, Collection};
+use crate::error::Result;
+use crate::pacing::gc_rate::GcPriority;
+use crate::packs::index::{PackSink, RunScan, find_oldest_reference, rewrite_run};
+use crate::packs::rewrite::{MovedFragment, move_fragments};
+use crate::protocol::head::Substitution;
+
+/// The live blocks of one victim, while they are being found.
+#[derive(Default)]
+struct LiveBlocks {
+    /// The blocks that have been found in the frame at each offset.
+    masks: BTreeMap<u32, BlockMask>,
+    /// Each with the index of the oldest manifest that has its blocks, and its chunk index.
+    fragments: Vec<(usize, u32, Fragment)>,
+}
+
+/// Blocks that have been copied to new packs.
+pub(super) struct Relocation {
+    victims: BTreeSet<PackId>,
+    /// Sorted by source. The fragments of one source have disjoint blocks.
+    moved: Vec<MovedFragment>,
+    /// These keep their manifests.
+    pinned_snapshots: BTreeSet<SnapshotId>,
+}
+
+impl Relocation {
+    pub fn get_moved_bytes(&self) -> u64 {
+        self.moved.iter().map(|moved| moved.fragment.get_live_bytes()).sum()
+    }
+
+    fn redirect_fragments(&self, fragments: &mut Vec<(u32, Fragment)>) {
+        for (chunk, mut old) in std::mem::take(fragments) {
+            let copies = &self.moved[self.moved.partition_point(|moved| moved.source < old.location)..];
+            for MovedFragment { fragment, .. } in copies.iter().take_while(|moved| moved.source == old.location) {
+                let masks = Masks { live: old.masks.live & fragment.masks.stored, ..fragment.masks };
+                fragments.extend((masks.live != 0).then_some((chunk, Fragment { masks, ..*fragment })));
+                old.masks.live &= !masks.live;
+            }
+            fragments.extend((old.masks.live != 0).then_some((chunk, old)));
+        }
+    }
+
+    /// Returns the manifests of `head` that may be changed, oldest first.
+    fn select_manifests<'a>(&self, head: &'a Head) -> Vec<&'a ManifestRef> {
+        let snapshots = head.snapshots.iter().filter(|snapshot| !self.pinned_snapshots.contains(&snapshot.id));
+        let snapshots = snapshots.filter(|snapshot| !snapshot.is_awaiting_release());
+        snapshots.map(|snapshot| &snapshot.manifest).chain([&head.manifest]).collect()
+    }
+}
+
+impl Collection<'_> {
+    /// Returns the distinct runs of `head` that name a victim, each with the index of its oldest manifest.
+    async fn find_affected_runs(
+        self,
+        head: &Head,
+        roots: &Roots,
+        relocation: &Relocation,
+    ) -> Result<Vec<(usize, RunRef)>> {
+        let (pages, mut visited, mut affected) = (&self.collector.packs.pages, BTreeSet::new(), Vec::new());
+        for (index, manifest) in relocation.select_manifests(head).into_iter().enumerate() {
+            for run in get_own_runs(&roots.disk_ids, manifest) {
+                if visited.insert(*run)
+                    && find_oldest_reference(pages, self.get_requester(), &[*run], &relocation.victims).await?.is_some()
+                {
+                    affected.push((index, *run));
+                }
+            }
+        }
+        Ok(affected)
+    }
+
+    /// Copies the live blocks of `victims` to packs of `sink`. The last victims are left out if their fragments take
+    /// too much memory.
+    pub(super) async fn relocate_blocks(
+        self,
+        sink: &PackSink<'_>,
+        head: &Head,
+        roots: &Roots,
+        mut victims: Vec<Victim>,
+        pinned_snapshots: BTreeSet<SnapshotId>,
+    ) -> Result<Relocation> {
+        let (collector, packs) = (self.collector, victims.iter().map(|victim| victim.pack).collect());
+        let mut relocation = Relocation { victims: packs, moved: Vec::new(), pinned_snapshots };
+        let max_count =
+            (collector.config.memory_limit / PLAN_SIZE_DIVISOR).strict_as::<usize>() / size_of::<Fragment>();
+        let (mut live_blocks, mut fragment_count) = (BTreeMap::<PackId, LiveBlocks>::new(), 0);
+        for (manifest_index, run) in self.find_affected_runs(head, roots, &relocation).await? {
+            let mut scan = RunScan::open(&collector.packs, self.get_requester(), &[run], 0..u32::MAX).await?;
+            while let Some(batch) = scan.read_batch().await? {
+                for (chunk, mut fragment) in batch.fragments {
+                    if relocation.victims.contains(&fragment.location.pack) {
+                        let blocks = live_blocks.entry(fragment.location.pack).or_default();
+                        let found_mask = blocks.masks.entry(fragment.location.offset).or_default();
+                        fragment.masks.live &= !*found_mask;
+                        *found_mask |= fragment.masks.live;
+                        if fragment.masks.live != 0 {
+                            blocks.fragments.push((manifest_index, chunk, fragment));
+                            fragment_count += 1;
+                        }
+                    }
+                }
+                while fragment_count > max_count
+                    && victims.len() > 1
+                    && let Some(victim) = victims.pop()
+                {
+                    relocation.victims.remove(&victim.pack);
+                    fragment_count -= live_blocks.remove(&victim.pack).map_or(0, |blocks| blocks.fragments.len());
+                }
+            }
+        }
+
+        // All blocks of a new pack belong to one manifest, so that `Roots::get_live_bytes` is exact for it.
+        let mut plans = BTreeMap::<usize, Plan>::new();
+        for (manifest_index, chunk, fragment) in live_blocks.into_values().flat_map(|blocks| blocks.fragments) {
+            plans.entry(manifest_index).or_default().push_fragment(chunk, fragment);
+        }
+        let mut steps = Vec::new();
+        for mut plan in plans.into_values() {
+            while let Some(victims) = plan.take_step(collector.config.pack_size) {
+                steps.push(self.move_step(sink, victims));
+            }
+        }
+        relocation.moved = stream::iter(steps).buffered(AWAKE_STEP_COUNT).try_concat().await?;
+        relocation.moved.sort_by_key(|moved| moved.source);
+        Ok(relocation)
+    }
+
+    async fn move_step(self, sink: &PackSink<'_>, victims: Vec<Victim>) -> Result<Vec<MovedFragment>> {
+        let (state, is_sleeping) = (&self.collector.state, self.priority == GcPriority::Sleeping);
+        let _permit = if is_sleeping { &state.sleeping_steps } else { &state.awake_steps }.acquire().await;
+        if is_sleeping {
+            self.charge_step(&victims).await;
+        }
+        let mut fragments: Vec<_> = victims.into_iter().flat_map(|victim| victim.fragments).collect();
+        fragments.sort_by_key(|(chunk, _)| *chunk);
+        move_fragments(sink.writer, (sink.allocate_pack)(), fragments).await
+    }
+
+    /// Writes every run and history page of `head` that references a victim again.
+    pub(super) async fn prepare_substitution(
+        self,
+        sink: &mut PackSink<'_>,
+        head: &Head,
+        roots: &Roots,
+        relocation: &Relocation,
+    ) -> Result<Substitution> {
+        let mut substitution =
+            Substitution { excluded_snapshots: relocation.pinned_snapshots.clone(), ..Substitution::default() };
+        let is_cached = sink.writer.is_cached;
+        for (_, run) in self.find_affected_runs(head, roots, relocation).await? {
+            sink.writer.is_cached = is_cached && head.manifest.runs.contains(&run);
+            let new_run = rewrite_run(sink, run, |fragments| relocation.redirect_fragments(fragments)).await?;
+            substitution.runs.extend(new_run.map(|new_run| (run, new_run)));
+        }
+        sink.writer.is_cached = is_cached;
+        for manifest in relocation.select_manifests(head) {
+            if let Some(location) = manifest.history.filter(|location| relocation.victims.contains(&location.pack))
+                && !substitution.histories.contains_key(&location)
+            {
+                substitution.histories.insert(location, sink.append_payload(&self.read_payload(location).await?));
+            }
+        }
+        Ok(substitution)
+    }
+}

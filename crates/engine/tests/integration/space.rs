@@ -1,0 +1,135 @@
+//! Stored against needed bytes, with snapshots and with deleted ancestors.
+
+use std::collections::VecDeque;
+
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use wakedisk_block::BlockDevice;
+
+use crate::fixture::{BLOCK_BYTES, Cluster, Host, Image, parse_name, sleep_seconds};
+
+const BLOCK_COUNT: u64 = 2048;
+const OVERWRITE_COUNT: u64 = BLOCK_COUNT / 16;
+
+fn choose_blocks(random: &mut SmallRng, count: u64) -> Vec<u64> {
+    (0..count).map(|_| random.random_range(0..BLOCK_COUNT)).collect()
+}
+
+/// A block compresses to half of its size.
+fn assert_space_ratio(cluster: &Cluster, needed_block_count: u64) {
+    let ratio = cluster.get_pack_bytes() as f64 / (needed_block_count * BLOCK_BYTES / 2) as f64;
+    assert!(ratio <= 1.5, "ratio={ratio}");
+}
+
+async fn assert_snapshots(cluster: &Cluster, host: &Host, snapshots: &VecDeque<(String, Image)>) {
+    for (name, image) in snapshots {
+        host.create_fork(name, "disk", name).await;
+        cluster.assert_content(name, image).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn compacts_the_rolling_snapshots_of_an_awake_disk() {
+    let cluster = Cluster::default();
+    let host = cluster.start_collecting_host().await;
+    let mut image = host.create_filled_disk("disk", BLOCK_COUNT).await;
+    let (disk, mut random, mut snapshots) = (host.wake_disk("disk").await, SmallRng::seed_from_u64(1), VecDeque::new());
+    for step in 0..60 {
+        for _ in 0..16 {
+            image.write_blocks(&disk, choose_blocks(&mut random, OVERWRITE_COUNT / 16)).await;
+            disk.flush().await.unwrap();
+            sleep_seconds(1).await;
+        }
+        host.create_snapshot("disk", &format!("step-{step}")).await;
+        snapshots.push_back((format!("step-{step}"), image.clone()));
+        if snapshots.len() > 3 {
+            host.delete_snapshot("disk", &snapshots.pop_front().unwrap().0).await;
+        }
+        if step % 20 == 19 {
+            sleep_seconds(30).await;
+            assert_space_ratio(&cluster, BLOCK_COUNT + 2 * OVERWRITE_COUNT);
+        }
+    }
+    assert_snapshots(&cluster, &host, &snapshots).await;
+    cluster.assert_content("disk", &image).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn compacts_the_snapshots_of_a_sleeping_disk_once_and_keeps_its_content_version() {
+    for has_restores in [false, true] {
+        let cluster = Cluster::default();
+        let host = cluster.start_host().await;
+        let mut image = host.create_filled_disk("disk", BLOCK_COUNT).await;
+        let (mut random, mut snapshots) = (SmallRng::seed_from_u64(2), VecDeque::<(String, Image)>::new());
+        for step in 0..30 {
+            if let Some((name, oldest)) = snapshots.front().filter(|_| has_restores) {
+                host.engine.restore_snapshot(&parse_name("disk"), &parse_name(name)).await.unwrap();
+                image = oldest.clone();
+            }
+            image = host.update_disk("disk", &image, choose_blocks(&mut random, OVERWRITE_COUNT)).await;
+            if step >= 26 {
+                host.create_snapshot("disk", &format!("step-{step}")).await;
+                snapshots.push_back((format!("step-{step}"), image.clone()));
+            }
+        }
+        let get_version = async || host.engine.get_disk_info(&parse_name("disk")).await.unwrap().content_version;
+        let version = get_version().await.unwrap();
+        assert!(host.collect_garbage().await.moved_bytes > 0);
+        assert_space_ratio(&cluster, BLOCK_COUNT + 3 * OVERWRITE_COUNT);
+        assert_eq!(host.collect_garbage().await.moved_bytes, 0, "has_restores={has_restores}");
+        assert_eq!(get_version().await, Some(version));
+        assert_snapshots(&cluster, &host, &snapshots).await;
+        cluster.assert_content("disk", &image).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn frees_what_a_chain_of_forks_has_overwritten() {
+    for overwrite_count in [OVERWRITE_COUNT, BLOCK_COUNT / 2] {
+        let cluster = Cluster::default();
+        let host = cluster.start_collecting_host().await;
+        let (mut image, mut random) =
+            (host.create_filled_disk("fork-0", BLOCK_COUNT).await, SmallRng::seed_from_u64(3));
+        for depth in 1..=25 {
+            let (parent, name) = (format!("fork-{}", depth - 1), format!("fork-{depth}"));
+            host.create_snapshot(&parent, "base").await;
+            host.create_fork(&name, &parent, "base").await;
+            image = host.update_disk(&name, &image, choose_blocks(&mut random, overwrite_count)).await;
+            // A pass finds no garbage on the fork before its parent is deleted.
+            sleep_seconds(60).await;
+            host.delete_disk(&parent).await;
+        }
+        sleep_seconds(120).await;
+        assert_space_ratio(&cluster, BLOCK_COUNT);
+        cluster.assert_content("fork-25", &image).await;
+
+        let disk = host.wake_disk("fork-25").await;
+        image.write_blocks(&disk, 0..BLOCK_COUNT).await;
+        disk.flush().await.unwrap();
+        sleep_seconds(240).await;
+        assert_space_ratio(&cluster, BLOCK_COUNT);
+        assert_eq!(cluster.count_objects("pins/"), 0, "an empty ancestor is not final");
+        cluster.assert_content("fork-25", &image).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn keeps_a_deleted_base_shared_until_one_fork_remains() {
+    let cluster = Cluster::default();
+    let host = cluster.start_host().await;
+    let base = host.create_filled_disk("base", BLOCK_COUNT).await;
+    host.create_snapshot("base", "base").await;
+    for name in ["first", "second", "third"] {
+        host.create_fork(name, "base", "base").await;
+    }
+    let image = host.update_disk("first", &base, (0..BLOCK_COUNT).filter(|block| block % 4 != 0)).await;
+    for name in ["base", "third"] {
+        host.delete_disk(name).await;
+        assert_eq!(host.collect_garbage().await.moved_bytes, 0);
+        cluster.assert_content("second", &base).await;
+    }
+    host.delete_disk("second").await;
+    host.collect_garbage().await;
+    assert_space_ratio(&cluster, BLOCK_COUNT);
+    cluster.assert_content("first", &image).await;
+}
