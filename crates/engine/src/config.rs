@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use wakedisk_format::Codec;
+use wakedisk_format::{Codec, LogStoreAddress};
 
 #[derive(Debug, Clone)]
 pub struct EngineConfig {
@@ -46,6 +46,11 @@ pub struct EngineConfig {
     pub checkpoint_interval: Duration,
     /// Checkpoints come sooner if the log would otherwise outgrow this. It bounds the work of a takeover.
     pub log_size_target: u64,
+    /// Three zonal buckets for commit records, which make flushes several times faster. None by default, because they
+    /// must be created, and cost more at low load. Set them where guests wait for flushes. See `journal/zonal-log.md`.
+    pub log_stores: Vec<LogStoreAddress>,
+    /// PUTs per second to all log stores together. A large one counts up to twice, since bytes are charged too.
+    pub log_store_put_budget: usize,
     pub heartbeat_interval: Duration,
     /// How long after a heartbeat an empty flush needs no request. This assumes that the clocks of any two hosts run
     /// within 10% of the same rate. Zero removes the assumption, and makes an empty flush as slow as any other.
@@ -96,6 +101,8 @@ impl Default for EngineConfig {
             max_record_copies: 12,
             checkpoint_interval: Duration::from_secs(30),
             log_size_target: 512 << 20,
+            log_stores: Vec::new(),
+            log_store_put_budget: 400,
             heartbeat_interval: Duration::from_secs(1),
             lease_duration: Duration::from_millis(2500),
             failure_timeout: Duration::from_secs(10),

@@ -1,5 +1,6 @@
 //! One host's engine: the construction of its components, their supervision, and its shutdown.
 
+mod log_stores;
 mod metrics;
 mod saved_cache;
 
@@ -13,7 +14,7 @@ use wakedisk_cache::Cache;
 use wakedisk_format::LogId;
 use wakedisk_store::{Backend, Class, Environment, Method, Store, probe_store};
 
-use crate::bucket::{Deleter, DescriptorStore, HeadStore, SlotStore};
+use crate::bucket::{Deleter, DescriptorStore, HeadStore, LogStore, LogStoreConnector, LogStores, SlotStore};
 use crate::config::EngineConfig;
 use crate::disk::{DiskServices, OpenDisks, run_writeback};
 use crate::error::{EngineError, Result};
@@ -37,6 +38,8 @@ const CLEAN_UP_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub struct Dependencies {
     pub backend: Arc<dyn Backend>,
+    /// Without it, the host can neither use log stores nor recover a log that has records in them.
+    pub log_store_connector: Option<LogStoreConnector>,
     pub cache: Arc<Cache>,
     pub environment: Arc<dyn Environment>,
     pub peers: Arc<dyn Peers>,
@@ -49,6 +52,7 @@ pub struct Engine {
     counters: Arc<Counters>,
     memory: Arc<MemoryBudget>,
     store: Arc<Store>,
+    own_log_stores: Vec<Arc<LogStore>>,
     window: Arc<Window>,
     descriptors: Arc<DescriptorStore>,
     fetcher: Arc<Fetcher>,
@@ -74,14 +78,14 @@ impl Engine {
         probe_store(&*dependencies.backend, &*dependencies.environment)
             .await
             .map_err(|error| EngineError::Store(error.to_string()))?;
-        let engine = Self::start_components(Arc::new(config), dependencies);
-        engine.logs.wait_for_active().await;
+        let engine = Self::start_components(Arc::new(config), dependencies).await?;
+        engine.wait_for_log().await;
         Ok(Arc::new(engine))
     }
 
     /// Constructs the components, from the lowest layer up, and spawns their services.
-    fn start_components(config: Arc<EngineConfig>, dependencies: Dependencies) -> Self {
-        let Dependencies { backend, cache, environment, peers } = dependencies;
+    async fn start_components(config: Arc<EngineConfig>, dependencies: Dependencies) -> Result<Self> {
+        let Dependencies { backend, log_store_connector, cache, environment, peers } = dependencies;
         let supervisor = Supervisor::new(environment.clone());
         let counters = Arc::new(Counters::default());
         let memory = Arc::new(MemoryBudget::new(config.memory_limit));
@@ -93,6 +97,15 @@ impl Engine {
         let heads = HeadStore::new(store.clone(), hedges.clone(), environment.clone());
         let descriptors = DescriptorStore::new(store.clone(), hedges.clone(), environment.clone());
         let slots = SlotStore::new(store.clone(), deleter.clone(), memory.clone());
+        let log_stores = Arc::new(LogStores {
+            connector: log_store_connector,
+            environment: environment.clone(),
+            memory: memory.clone(),
+            main_slots: slots.clone(),
+            connected: Mutex::default(),
+        });
+        let own_log_stores = log_stores.connect_all(&config.log_stores)?;
+        log_stores::probe_log_stores(&own_log_stores).await?;
 
         let reader =
             PackReader { store: store.clone(), hedges, memory: memory.clone(), environment: environment.clone() };
@@ -107,6 +120,7 @@ impl Engine {
             heads: heads.clone(),
             descriptors: descriptors.clone(),
             slots: slots.clone(),
+            log_stores: log_stores.clone(),
             running_clean_ups: Mutex::default(),
         });
         let counted_disks = disks.clone();
@@ -119,6 +133,7 @@ impl Engine {
             window: window.clone(),
             descriptors: descriptors.clone(),
             slots: slots.clone(),
+            log_stores: own_log_stores.clone(),
             cleaner: cleaner.clone(),
             logs: logs.clone(),
             count_awake_disks: Box::new(move || counted_disks.get_all().len() as u64),
@@ -144,6 +159,7 @@ impl Engine {
             logs: logs.clone(),
             cleaner: cleaner.clone(),
             peers: peers.clone(),
+            log_stores: log_stores.clone(),
             recoveries: Recoveries::default(),
         });
         let disk_services = Arc::new(DiskServices {
@@ -177,7 +193,7 @@ impl Engine {
             store: store.clone(),
             heads: heads.clone(),
             descriptors: descriptors.clone(),
-            slots,
+            log_stores,
             packs: packs.clone(),
         };
 
@@ -207,7 +223,8 @@ impl Engine {
             head_cache: Default::default(),
             name_locks: Default::default(),
         });
-        Self {
+        Ok(Self {
+            own_log_stores,
             environment,
             supervisor,
             counters,
@@ -222,13 +239,14 @@ impl Engine {
             collector,
             manager,
             fsck,
-        }
+        })
     }
 
     /// Puts the remaining disks to sleep and retires this host's log.
     pub async fn shut_down(&self) -> Result<()> {
         let disks = self.get_open_disks();
         let results = futures::future::join_all(disks.iter().map(|disk| self.sleep_disk(disk.name()))).await;
+        self.close_lane_groups().await;
         let log_id = self.logs.wait_for_active().await.id;
         self.logs.begin_retirement();
         let descriptor = self.recoverer.start_recovery(log_id, None, None).await?;

@@ -20,7 +20,7 @@ mod protocol;
 mod takeover;
 mod util;
 
-pub use bucket::{ContentVersion, ExportId};
+pub use bucket::{ContentVersion, ExportId, LogStoreConnector};
 pub use config::{EngineConfig, GcConfig, IndexConfig};
 pub use disk::{Disk, DiskInfo, DiskStatus};
 pub use engine::{Dependencies, Engine};
@@ -33,4 +33,6 @@ pub use lifecycle::{
 pub use metrics::{Metric, MetricKind};
 pub use takeover::{BindingError, Peer, PeerBinding, Peers};
 pub use util::request_scope::RequestScope;
-pub use wakedisk_format::{AttachmentId, Codec, DiskName, LogId, MAX_DISK_SIZE, SnapshotName};
+pub use wakedisk_format::{
+    AttachmentId, Codec, DiskName, LOG_STORE_COUNT, LogId, LogStoreAddress, MAX_DISK_SIZE, SnapshotName,
+};

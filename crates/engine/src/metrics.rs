@@ -50,6 +50,7 @@ define_counters! {
     empty_flush_count => "empty_flushes", "Flushes with nothing new to publish";
     commit_count => "commit_objects", "Commit objects sent";
     commit_record_count => "commit_object_records", "Records in commit objects, copies included";
+    fallback_record_count => "log_store_fallback_records", "Records that missed their quorum of log stores, and went to the main bucket";
     sealed_log_count => "sealed_logs", "Times that another host sealed this host's log";
     recovery_count => "recoveries", "Logs that this host recovered";
     peer_share_count => "repacked_shares", "Shares of sealed logs that this host repacked for other hosts";

@@ -331,6 +331,7 @@ pub(crate) fn parse_descriptor(payload: &[u8]) -> Result<crate::LogDescriptor> {
         is_draining: descriptor.is_draining,
         host_version: RELEASE.to_owned(),
         host_format_version: VERSION,
+        ..Default::default()
     })
 }
 

@@ -6,7 +6,8 @@ use wakedisk_block::SECTOR_SIZE;
 
 use crate::{
     AccessHistory, BLOCK_SIZE, CHUNK_SIZE, ChangeSet, CommitHeader, Directory, DiskState, FormatError, FragmentTable,
-    Head, LogDescriptor, LogState, MAX_DISK_SIZE, ManifestRef, Marker, PackPosition, PackUsage, Pin, Record,
+    Head, LANES_PER_RANGE, LOG_STORE_COUNT, LaneGroup, LogDescriptor, LogState, MAX_DISK_SIZE, ManifestRef, Marker,
+    PackPosition, PackUsage, Pin, Record, WRITE_QUORUM,
 };
 
 const MAX_BLOCK_COUNT: u64 = MAX_DISK_SIZE / BLOCK_SIZE as u64;
@@ -91,6 +92,19 @@ impl Invariants for LogDescriptor {
     fn check_invariants(&self) -> Result<(), FormatError> {
         let floors = &self.floors;
         ensure!(!floors.is_empty(), "a log has no lanes");
+        let store_count = self.log_stores.len();
+        ensure!([0, LOG_STORE_COUNT].contains(&store_count), "a log has {store_count} log stores");
+        for LaneGroup { number, members, floors } in &self.lane_groups {
+            ensure!(
+                members.len() >= WRITE_QUORUM
+                    && members.is_sorted_by(|left, right| left < right)
+                    && members.iter().all(|member| usize::from(*member) < store_count)
+                    && floors.len().is_multiple_of(members.len())
+                    && (1..=LANES_PER_RANGE).contains(&(floors.len() / members.len())),
+                "lane group {number} has {} lanes in members {members:?} of {store_count} log stores",
+                floors.len()
+            );
+        }
         ensure!(
             self.state != LogState::Active || self.evicted_attachment.is_none(),
             "an active log has evicted_attachment set"

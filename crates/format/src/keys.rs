@@ -88,6 +88,11 @@ pub fn format_descriptor_key(log_id: LogId) -> String {
     format!("{}descriptor", format_log_prefix(log_id))
 }
 
+/// In a log store. The marker shows that the bucket has not been emptied since the lane group was opened.
+pub fn format_group_marker_key(log_id: LogId, group_number: u32) -> String {
+    format!("{}group-{group_number:08x}", format_log_prefix(log_id))
+}
+
 pub fn format_lane_prefix(log_id: LogId, lane: usize) -> String {
     format!("{}{lane:02x}/", format_log_prefix(log_id))
 }
@@ -98,10 +103,14 @@ pub fn format_slot_key(log_id: LogId, lane: usize, slot: u64) -> String {
 
 /// Returns the slot number.
 pub fn parse_slot_key(key: &str) -> Option<u64> {
+    Some(parse_lane_and_slot(key)?.1)
+}
+
+pub fn parse_lane_and_slot(key: &str) -> Option<(usize, u64)> {
     let (log_id, rest) = key.strip_prefix("logs/")?.split_once('/')?;
     let (lane, slot) = rest.split_once('/')?;
     let (lane, slot) = (usize::from_str_radix(lane, 16).ok()?, u64::from_str_radix(slot, 16).ok()?);
-    (format_slot_key(log_id.parse().ok()?, lane, slot) == key).then_some(slot)
+    (format_slot_key(log_id.parse().ok()?, lane, slot) == key).then_some((lane, slot))
 }
 
 #[cfg(test)]

@@ -10,6 +10,7 @@ mod ids;
 mod invariants;
 pub mod keys;
 mod log;
+mod log_stores;
 mod manifest;
 mod object;
 mod pack;
@@ -27,6 +28,9 @@ pub use ids::{
 };
 pub use invariants::Invariants;
 pub use log::{CommitEntry, CommitHeader, LogDescriptor, LogState, Record, RecordId, RecoveryOutcome};
+pub use log_stores::{
+    LANES_PER_RANGE, LOG_STORE_COUNT, LaneGroup, LogStoreAddress, WRITE_QUORUM, get_first_lane, get_log_store_index,
+};
 pub use manifest::{BlockMask, ChangeSet, Fragment, FragmentTable, LocationTable, ManifestRef, Masks, PackUsage};
 pub use object::{Marker, StoredObject, decode_object, encode_object};
 pub use pack::{Location, PackBuilder, decode_pack_entry};

@@ -7,7 +7,10 @@ use serde::{Deserialize, Serialize};
 use crate::object::decode_leading_object;
 use crate::schema::{RecordMessage, Wire};
 use crate::section::{append_section, decode_section, get_raw_size};
-use crate::{AttachmentId, BLOCK_SIZE, ChangeSet, Codec, DiskId, DiskKey, FormatError, Invariants, format1};
+use crate::{
+    AttachmentId, BLOCK_SIZE, ChangeSet, Codec, DiskId, DiskKey, FormatError, Invariants, LaneGroup, LogStoreAddress,
+    format1,
+};
 
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub enum LogState {
@@ -20,7 +23,7 @@ pub enum LogState {
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct RecoveryOutcome {
-    /// The slot of each lane's seal.
+    /// The slot of the seal of each lane in the main bucket.
     pub seals: Vec<u64>,
     /// Disks whose head or records are unreadable. They stay held, and while there are any, no slot is deleted.
     pub damaged_disks: Vec<DiskKey>,
@@ -46,6 +49,10 @@ pub struct LogDescriptor {
     pub host_version: String,
     /// The [`FORMAT_VERSION`](crate::FORMAT_VERSION) of that release. It cannot recover a log with a higher one.
     pub host_format_version: u8,
+    /// The zonal buckets of this log: none or [`LOG_STORE_COUNT`](crate::LOG_STORE_COUNT).
+    pub log_stores: Vec<LogStoreAddress>,
+    /// The lanes in `log_stores` that recovery must read, in order of number.
+    pub lane_groups: Vec<LaneGroup>,
 }
 
 /// Names a record. Its parent is the previous generation of the same disk and epoch.

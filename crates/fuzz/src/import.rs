@@ -46,6 +46,7 @@ pub fn check_upload(input: &[u8]) -> AcceptedKinds {
 #[tokio::main(flavor = "current_thread", start_paused = true)]
 async fn import_extents(extents: &[DataExtent]) -> (bool, Bytes) {
     let dependencies = Dependencies {
+        log_store_connector: None,
         backend: MemoryStore::default().connect(0),
         cache: Arc::new(Cache::with_storage(Arc::new(MemoryStorage::new()), 0)),
         environment: Arc::new(Process::new(0)),

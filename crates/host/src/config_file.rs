@@ -86,7 +86,7 @@ impl HostArgs {
             let file_value = file_values.remove(name).map(OsString::from);
             let value = match self.0.value_source(id) {
                 Some(ValueSource::CommandLine) => {
-                    self.0.get_raw(id).and_then(|mut values| values.next()).map(Into::into)
+                    self.0.get_raw(id).map(|values| Vec::from_iter(values).join(",".as_ref()))
                 }
                 Some(ValueSource::EnvVariable) => None,
                 _ => file_value,
@@ -117,6 +117,11 @@ fn is_tuning_option(arg: &Arg) -> bool {
     arg.get_help_heading() == Some(TUNING_HEADING)
 }
 
+fn is_list_setting(key: &str) -> bool {
+    let (settings, name) = (Settings::augment_args(Command::new("host")), key.replace('_', "-"));
+    settings.get_arguments().any(|arg| arg.get_long() == Some(&name) && arg.get_value_delimiter().is_some())
+}
+
 /// Returns the file's values as text, by flag name.
 fn read_values(path: &Path) -> anyhow::Result<BTreeMap<String, String>> {
     let table: toml::Table = std::fs::read_to_string(path)?.parse()?;
@@ -125,6 +130,9 @@ fn read_values(path: &Path) -> anyhow::Result<BTreeMap<String, String>> {
         let text = match value {
             toml::Value::String(text) => text,
             toml::Value::Integer(_) | toml::Value::Float(_) | toml::Value::Boolean(_) => value.to_string(),
+            toml::Value::Array(items) if is_list_setting(&key) && items.iter().all(toml::Value::is_str) => {
+                Vec::from_iter(items.iter().filter_map(toml::Value::as_str)).join(",")
+            }
             _ => bail!("{key:?} is a TOML {}: expected a string, number or boolean at the top level", value.type_str()),
         };
         if values.insert(key.replace('_', "-"), text).is_some() {

@@ -13,7 +13,8 @@ use tokio::time::Instant;
 use wakedisk_api::{Attachment, ErrorKind, Host, HostState, Limits, Protocol, Transport, WakeRequest};
 use wakedisk_cache::Cache;
 use wakedisk_engine::{
-    AttachmentId, Dependencies, Disk, DiskInfo, DiskName, Engine, EngineConfig, EngineError, RequestScope, WakeMode,
+    AttachmentId, Dependencies, Disk, DiskInfo, DiskName, Engine, EngineConfig, EngineError, LogStoreConnector,
+    RequestScope, WakeMode,
 };
 use wakedisk_store::{Backend, Environment};
 
@@ -46,6 +47,7 @@ pub struct DaemonConfig {
 /// Everything through which the daemon reaches the outside, so that the simulator can replace it.
 pub struct DaemonDependencies {
     pub backend: Arc<dyn Backend>,
+    pub log_store_connector: Option<LogStoreConnector>,
     pub cache: Arc<Cache>,
     pub environment: Arc<dyn Environment>,
     pub sockets: Arc<dyn Sockets>,
@@ -99,9 +101,15 @@ impl Daemon {
         token: &str,
         dependencies: DaemonDependencies,
     ) -> anyhow::Result<Arc<Self>> {
-        let DaemonDependencies { backend, cache, environment, sockets, transport } = dependencies;
+        let DaemonDependencies { backend, log_store_connector, cache, environment, sockets, transport } = dependencies;
         let peers = Arc::new(PeerClients::new(&config, token, transport)?);
-        let dependencies = Dependencies { backend, cache, environment: environment.clone(), peers: peers.clone() };
+        let dependencies = Dependencies {
+            backend,
+            log_store_connector,
+            cache,
+            environment: environment.clone(),
+            peers: peers.clone(),
+        };
         let engine = Engine::start(config.engine.clone(), dependencies).await;
         Ok(Arc::new(Self {
             engine: engine.with_context(|| format!("cannot use {}", config.store_name))?,

@@ -7,6 +7,7 @@ mod daemon;
 mod error;
 mod export;
 mod limiter;
+mod log_stores;
 mod metered_device;
 mod metrics;
 mod peers;

@@ -15,6 +15,8 @@ use wakedisk_api::{
 use wakedisk_engine::{Codec, EngineConfig, GcConfig};
 use wakedisk_store::S3Options;
 
+use crate::log_stores::LogStoreSettings;
+
 /// The heading of the settings that only `--help-tuning` lists.
 pub const TUNING_HEADING: &str = "Engine tuning";
 
@@ -85,6 +87,8 @@ pub struct Settings {
     #[arg(help_heading = "Limits")]
     pub disk_bandwidth: Option<NonZeroU64>,
 
+    #[command(flatten)]
+    pub log_stores: LogStoreSettings,
     #[command(flatten)]
     pub engine: EngineSettings,
 }
@@ -168,6 +172,11 @@ pub struct EngineSettings {
     #[arg(long, env = "WAKEDISK_LOG_SIZE_TARGET", value_name = "SIZE", value_parser = parse_size_in(1 << 20..=1 << 40))]
     #[arg(default_value = format_exact_size(EngineConfig::default().log_size_target))]
     log_size_target: u64,
+    /// PUTs per second to all log stores together. A large PUT counts up to twice, since its bytes are charged too
+    #[arg(long, env = "WAKEDISK_LOG_STORE_PUT_BUDGET", value_name = "RATE", value_parser = parse_count_in(10..=10_000))]
+    #[arg(default_value_t = EngineConfig::default().log_store_put_budget)]
+    #[arg(help_heading = "Log stores")]
+    log_store_put_budget: usize,
     /// Time without a heartbeat after which this host takes over a peer's disks
     #[arg(long, env = "WAKEDISK_FAILURE_TIMEOUT", value_name = "DURATION", value_parser = parse_failure_timeout)]
     #[arg(default_value = humantime::format_duration(EngineConfig::default().failure_timeout).to_string())]
@@ -221,6 +230,7 @@ impl EngineSettings {
             max_record_copies: self.max_record_copies,
             checkpoint_interval: self.checkpoint_interval,
             log_size_target: self.log_size_target,
+            log_store_put_budget: self.log_store_put_budget,
             failure_timeout: self.failure_timeout,
             lease_duration: if self.no_lease { Duration::ZERO } else { EngineConfig::default().lease_duration },
             gc: GcConfig {

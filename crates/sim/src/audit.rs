@@ -44,6 +44,7 @@ where
     let connection = store.connect(world.random.draw_u64());
     connection.set_latency(1..4);
     let dependencies = Dependencies {
+        log_store_connector: None,
         backend: connection,
         cache: Arc::new(Cache::with_storage(Arc::new(MemoryStorage::new()), 0)),
         environment: Arc::new(process.clone()),

@@ -54,6 +54,7 @@ impl Host {
             let config = generate_daemon_config(random, &world.scenario, name);
             tracing::debug!(config = ?config.engine, "host starts");
             let dependencies = DaemonDependencies {
+                log_store_connector: None,
                 backend: host.connection.clone(),
                 cache: Arc::new(Cache::with_storage(host.cache_storage.clone(), generate_cache_capacity(random))),
                 environment: Arc::new(host.process.clone()),

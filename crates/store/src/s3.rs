@@ -25,6 +25,8 @@ use crate::{
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// Shorter than the server's idle timeout, so that a request rarely meets a connection that is closing.
 const POOL_IDLE_TIMEOUT: Duration = Duration::from_secs(15);
+/// Ends the name of every bucket of S3 Express One Zone.
+const ZONAL_BUCKET_SUFFIX: &str = "--x-s3";
 const MAX_MESSAGE_LENGTH: usize = 300;
 
 /// Never retries and has no request timeout: the caller applies both.
@@ -34,6 +36,7 @@ pub struct S3Backend {
     /// Empty, or ends with '/'.
     prefix: String,
     is_etag_quoted: AtomicBool,
+    is_zonal: bool,
 }
 
 impl S3Backend {
@@ -50,14 +53,52 @@ impl S3Backend {
             .with_client_options(client_options)
             .with_unsigned_payload(true)
             .with_checksum_algorithm(Checksum::CRC64NVME);
+        let is_zonal = bucket.ends_with(ZONAL_BUCKET_SUFFIX);
         let client = options
             .configure_builder(builder)?
+            // object_store sends CreateSession to AWS whatever the endpoint, so any other server gets plain signatures.
+            .with_s3_express(is_zonal && options.get_endpoint().is_none())
             .with_bucket_name(bucket)
             .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
             .with_http_connector(ClassifyingConnector)
             .build()
             .map_err(|error| S3ConfigError::Invalid(describe_error(&error)))?;
-        Ok(Self { client, prefix, is_etag_quoted: AtomicBool::new(true) })
+        Ok(Self { client, prefix, is_etag_quoted: AtomicBool::new(true), is_zonal })
+    }
+
+    /// A zonal bucket lists only whole directories, in no order, so this reads all pages and ignores any limit.
+    async fn list_directory(&self, prefix: &str, start_after: Option<&str>) -> Result<ListPage, StoreError> {
+        let directory = &prefix[..prefix.rfind('/').map_or(0, |index| index + 1)];
+        let (mut objects, mut options) = (Vec::new(), PaginatedListOptions::default());
+        loop {
+            let (page, page_token) = self.list_page(directory, options.clone()).await?;
+            let is_selected = |key: &str| key.starts_with(prefix) && Some(key) > start_after;
+            objects.extend(page.into_iter().filter(|object| is_selected(&object.key)));
+            if page_token.is_none() {
+                objects.sort_unstable_by(|left, right| left.key.cmp(&right.key));
+                return Ok(ListPage { objects, is_truncated: false });
+            }
+            options.page_token = page_token;
+        }
+    }
+
+    /// Returns the objects of one response, and its continuation token.
+    async fn list_page(
+        &self,
+        prefix: &str,
+        options: PaginatedListOptions,
+    ) -> Result<(Vec<ListedObject>, Option<String>), StoreError> {
+        let full_prefix = format!("{}{prefix}", self.prefix);
+        let page = self.client.list_paginated(Some(&full_prefix), options).await.map_err(classify_error)?;
+        let mut objects = Vec::with_capacity(page.result.objects.len());
+        // A directory marker loses its trailing '/' in `Path`, and so falls outside the prefix.
+        for object in
+            page.result.objects.into_iter().filter(|object| object.location.as_ref().starts_with(&full_prefix))
+        {
+            let key = object.location.as_ref()[self.prefix.len()..].to_owned();
+            objects.push(ListedObject { key, size: object.size, etag: normalize_etag(object.e_tag)? });
+        }
+        Ok((objects, page.page_token))
     }
 
     fn get_path(&self, key: &str) -> Result<Path, StoreError> {
@@ -99,7 +140,9 @@ impl Backend for S3Backend {
     }
 
     async fn list(&self, prefix: &str, start_after: Option<&str>, limit: usize) -> Result<ListPage, StoreError> {
-        let full_prefix = format!("{}{prefix}", self.prefix);
+        if self.is_zonal {
+            return self.list_directory(prefix, start_after).await;
+        }
         let mut options = PaginatedListOptions {
             offset: start_after.map(|key| format!("{}{key}", self.prefix)),
             max_keys: Some(limit.min(MAX_KEYS_PER_REQUEST)),
@@ -107,19 +150,11 @@ impl Backend for S3Backend {
         };
         // S3 can return an empty truncated page, which gives the caller no key to continue from.
         loop {
-            let page = self.client.list_paginated(Some(&full_prefix), options.clone()).await.map_err(classify_error)?;
-            let mut objects = Vec::with_capacity(page.result.objects.len());
-            // A directory marker loses its trailing '/' in `Path`, and so falls outside the prefix.
-            for object in
-                page.result.objects.into_iter().filter(|object| object.location.as_ref().starts_with(&full_prefix))
-            {
-                let key = object.location.as_ref()[self.prefix.len()..].to_owned();
-                objects.push(ListedObject { key, size: object.size, etag: normalize_etag(object.e_tag)? });
+            let (objects, page_token) = self.list_page(prefix, options.clone()).await?;
+            if !objects.is_empty() || page_token.is_none() || limit == 0 {
+                return Ok(ListPage { objects, is_truncated: page_token.is_some() });
             }
-            if !objects.is_empty() || page.page_token.is_none() || limit == 0 {
-                return Ok(ListPage { objects, is_truncated: page.page_token.is_some() });
-            }
-            options.page_token = page.page_token;
+            options.page_token = page_token;
         }
     }
 

@@ -5,6 +5,7 @@ mod deleter;
 mod descriptors;
 mod export_id;
 mod heads;
+mod log_stores;
 mod pins;
 mod slots;
 
@@ -14,5 +15,7 @@ pub(crate) use self::deleter::Deleter;
 pub(crate) use self::descriptors::{DescriptorStore, DescriptorWrite, StoredDescriptor};
 pub use self::export_id::ExportId;
 pub(crate) use self::heads::{HeadCursor, HeadStore, HeadWrite, ListedHead, StoredHead};
+pub use self::log_stores::LogStoreConnector;
+pub(crate) use self::log_stores::{LogStore, LogStores};
 pub(crate) use self::pins::{PinCursor, PinStore};
 pub(crate) use self::slots::{RecordCopy, RecordLocation, SlotId, SlotStore, estimate_decoding_size, get_span};

@@ -102,10 +102,9 @@ impl SlotStore {
     /// Lists the slots of all `lane_count` lanes, including seals and slots below the floors.
     pub async fn list_slots(&self, class: Class, log_id: LogId, lane_count: usize) -> Vec<SlotId> {
         let objects = self.store.list_all(class.into(), &keys::format_log_prefix(log_id), None).await;
-        let prefixes: Vec<String> = (0..lane_count).map(|lane| keys::format_lane_prefix(log_id, lane)).collect();
         let parse_object = |object: &ListedObject| {
-            let lane = prefixes.iter().position(|prefix| object.key.starts_with(prefix))?;
-            Some(SlotId { lane, slot: keys::parse_slot_key(&object.key)? })
+            let (lane, slot) = keys::parse_lane_and_slot(&object.key)?;
+            (lane < lane_count).then_some(SlotId { lane, slot })
         };
         objects.iter().filter_map(parse_object).collect()
     }

@@ -33,8 +33,10 @@ impl CheckpointPacer {
     fn choose_interval(&mut self, services: &DiskServices) -> Duration {
         let config = &services.config;
         let bytes_per_second = self.record_bytes.update_rate(services.counters.record_bytes.load(Relaxed));
-        let is_log_overfull =
-            services.logs.get_newest().is_some_and(|log| log.get_retained_bytes() > 3 * config.log_size_target);
+        let is_log_overfull = services
+            .logs
+            .get_newest()
+            .is_some_and(|log| log.get_retained_bytes() > 3 * config.log_size_target || log.has_retired_lanes());
         let seconds_to_fill =
             if is_log_overfull { 0.0 } else { config.log_size_target as f64 / bytes_per_second.max(1.0) };
         Duration::from_secs_f64(seconds_to_fill).max(MIN_CHECKPOINT_INTERVAL).min(config.checkpoint_interval)

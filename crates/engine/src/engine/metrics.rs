@@ -31,6 +31,7 @@ impl Engine {
             Metric::from_gauge("prefetch_window_bytes", "The most prefetched data that may be in flight", window_bytes),
         ]);
         metrics.extend(self.collector.get_metrics());
+        metrics.extend(self.get_log_store_metrics());
         for (direction, label) in [(Direction::Read, "read"), (Direction::Write, "write")] {
             let factor = self.store.get_throttle_factor(direction);
             let metric = Metric::from_gauge("store_throttle_factor", "Slowdown in response to throttling", factor);

@@ -1,18 +1,22 @@
 //! Checks the commit logs that heads name, which hold the flushes since each disk's checkpoint.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use futures::future::join_all;
 use futures::{StreamExt, stream};
-use wakedisk_format::{DiskKey, LogDescriptor, LogId, LogState, Record};
+use tokio::time::timeout;
+use wakedisk_format::{DiskKey, LaneGroup, LogDescriptor, LogId, LogState, Record};
 
 use super::{Fsck, REQUESTER};
-use crate::bucket::{SlotId, estimate_decoding_size};
+use crate::bucket::{LogStore, SlotId, SlotStore, estimate_decoding_size};
 use crate::error::{EngineError, Result};
 use crate::util::memory::MemoryPool;
 
 /// With the lanes, bounds the slot headers in memory.
 const SLOT_READS_PER_LANE: usize = 4;
+/// A log store that does not return its marker within this time is reported as unreachable.
+const MARKER_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// What is verified of a log's slots.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -23,6 +27,10 @@ enum Depth {
     Originals,
     Copies,
 }
+
+type DamagedSlots = Vec<(SlotId, EngineError)>;
+/// An error means that the whole log store is unreachable or has been emptied.
+type MemberResult = Result<DamagedSlots>;
 
 struct LogChecker<'a> {
     fsck: &'a Fsck,
@@ -52,17 +60,71 @@ impl LogChecker<'_> {
             _ if self.is_data_verified => Depth::Originals,
             _ => Depth::Listing,
         };
-        let lanes = descriptor.floors.iter().enumerate().map(|(lane, floor)| self.check_lane(lane, *floor, depth));
-        let lanes = join_all(lanes).await;
-        if lanes.iter().all(Vec::is_empty) {
+        let main_lanes = descriptor.floors.iter().copied().enumerate().collect();
+        let mut main_errors = self.check_lanes(&self.fsck.log_stores.main_slots, main_lanes, depth).await;
+        let mut member_results = BTreeMap::new();
+        for group in &descriptor.lane_groups {
+            let log_stores = self.fsck.log_stores.connect_all(&descriptor.log_stores)?;
+            let checks = group.iter_members().map(|index| self.check_member(&log_stores[index], group, index, depth));
+            member_results.insert(group.number, join_all(checks).await);
+        }
+        let is_intact = |result: &MemberResult| result.as_ref().is_ok_and(Vec::is_empty);
+        if main_errors.is_empty() && member_results.values().flatten().all(is_intact) {
             return Ok(Vec::new());
         }
         // A slot is deleted only after the descriptor has released it, so a newer descriptor explains every deletion.
         let Some(descriptor) = self.read_descriptor_if_needed().await? else { return Ok(Vec::new()) };
-        let errors = lanes.into_iter().zip(descriptor.floors).flat_map(|(errors, floor)| {
-            errors.into_iter().filter(move |(slot, _)| *slot >= floor).map(|(_, error)| error)
+        main_errors.retain(|(id, _)| id.slot >= descriptor.floors[id.lane]);
+        let group_errors = descriptor.lane_groups.iter().flat_map(|group| {
+            self.collect_group_errors(&descriptor, group, member_results.remove(&group.number).unwrap_or_default())
         });
-        Ok(errors.collect())
+        Ok(main_errors.into_iter().map(|(_, error)| error).chain(group_errors).collect())
+    }
+
+    /// A takeover can do without one store of a group, so a single failed one is only logged.
+    fn collect_group_errors(
+        &self,
+        descriptor: &LogDescriptor,
+        group: &LaneGroup,
+        results: Vec<MemberResult>,
+    ) -> Vec<EngineError> {
+        let (mut errors, mut failures) = (Vec::new(), Vec::new());
+        for (index, result) in group.iter_members().zip(results) {
+            let describe = |cause| EngineError::Damaged(format!("log store {}: {cause}", descriptor.log_stores[index]));
+            let floors = BTreeMap::from_iter(group.iter_lanes(index));
+            match result {
+                Ok(mut damaged) => {
+                    damaged.retain(|(id, _)| id.slot >= floors[&id.lane]);
+                    errors.extend(damaged.into_iter().map(|(_, error)| describe(error)));
+                }
+                Err(error) => failures.push(describe(error)),
+            }
+        }
+        match &failures[..] {
+            [error] => tracing::warn!(log = %self.log_id, %error, "a takeover would need all other log stores"),
+            _ => errors.extend(failures),
+        }
+        errors
+    }
+
+    async fn check_member(&self, log_store: &LogStore, group: &LaneGroup, index: usize, depth: Depth) -> MemberResult {
+        let check_marker = || async {
+            let check = log_store.check_marker(REQUESTER.class, self.log_id, group.number);
+            timeout(MARKER_TIMEOUT, check).await.map_err(|_| EngineError::Store(log_store.describe_stall()))?
+        };
+        let mut check = std::pin::pin!(self.check_lanes(&log_store.slots, group.iter_lanes(index).collect(), depth));
+        loop {
+            let result = timeout(MARKER_TIMEOUT / 10, &mut check).await;
+            check_marker().await?;
+            if let Ok(damaged) = result {
+                return Ok(damaged);
+            }
+        }
+    }
+
+    /// `lanes` has the number and the floor of each.
+    async fn check_lanes(&self, slots: &SlotStore, lanes: Vec<(usize, u64)>, depth: Depth) -> DamagedSlots {
+        join_all(lanes.into_iter().map(|(lane, floor)| self.check_lane(slots, lane, floor, depth))).await.concat()
     }
 
     /// Returns `None` once the log has released all of the disks.
@@ -76,27 +138,28 @@ impl LogChecker<'_> {
     }
 
     /// Returns the damaged slots from `floor` on. A lane never skips a slot, so its last one tells which must exist.
-    async fn check_lane(&self, lane: usize, floor: u64, depth: Depth) -> Vec<(u64, EngineError)> {
-        let listed = self.fsck.slots.list_lane(REQUESTER.class, self.log_id, lane, floor).await;
+    async fn check_lane(&self, store: &SlotStore, lane: usize, floor: u64, depth: Depth) -> DamagedSlots {
+        let listed = store.list_lane(REQUESTER.class, self.log_id, lane, floor).await;
         let end = listed.last().map_or(floor, |last| last + 1);
         let listed = BTreeSet::from_iter(listed);
         // A listing can miss a slot that is created while it runs, so only a read shows that one is absent.
         let slots: Vec<u64> = (floor..end).filter(|slot| depth != Depth::Listing || !listed.contains(slot)).collect();
         let checks = slots
             .into_iter()
-            .map(|slot| async move { Some((slot, self.check_slot(SlotId { lane, slot }, depth).await.err()?)) });
+            .map(|slot| SlotId { lane, slot })
+            .map(|id| async move { Some((id, self.check_slot(store, id, depth).await.err()?)) });
         stream::iter(checks).buffered(SLOT_READS_PER_LANE).filter_map(std::future::ready).collect().await
     }
 
     /// Verifies the header, and the records of the disks.
-    async fn check_slot(&self, slot: SlotId, depth: Depth) -> Result<()> {
-        let mut records = self.fsck.slots.index_slot(REQUESTER.class, self.log_id, slot).await?.unwrap_or_default();
+    async fn check_slot(&self, store: &SlotStore, slot: SlotId, depth: Depth) -> Result<()> {
+        let mut records = store.index_slot(REQUESTER.class, self.log_id, slot).await?.unwrap_or_default();
         records.retain(|record| {
             (depth == Depth::Copies || !record.entry.is_copy) && self.disks.contains(&record.entry.disk_key)
         });
         let locations: Vec<_> = records.iter().map(|record| record.location).collect();
-        let _encoded_reservation = self.fsck.slots.reserve_spans(std::slice::from_ref(&locations)).await;
-        let encoded = self.fsck.slots.read_records(REQUESTER, self.log_id, &locations).await?;
+        let _encoded_reservation = store.reserve_spans(std::slice::from_ref(&locations)).await;
+        let encoded = store.read_records(REQUESTER, self.log_id, &locations).await?;
         let decoding_size = encoded.iter().map(|bytes| estimate_decoding_size(bytes)).max().unwrap_or(0);
         let _decoded_reservation = self.fsck.memory.reserve(MemoryPool::DecodedRecords, decoding_size).await;
         let log_id = self.log_id;

@@ -15,7 +15,7 @@ use wakedisk_format::{
 };
 use wakedisk_store::{Class, Environment, Requester, Store};
 
-use crate::bucket::{DescriptorStore, HeadStore, SlotStore};
+use crate::bucket::{DescriptorStore, HeadStore, LogStores};
 use crate::error::{EngineError, Result};
 use crate::packs::PackStore;
 use crate::packs::index::{Run, iter_page_usage};
@@ -340,7 +340,7 @@ pub(crate) struct Fsck {
     pub store: Arc<Store>,
     pub heads: Arc<HeadStore>,
     pub descriptors: Arc<DescriptorStore>,
-    pub slots: Arc<SlotStore>,
+    pub log_stores: Arc<LogStores>,
     pub packs: Arc<PackStore>,
 }
 

@@ -22,9 +22,12 @@ async fn send_heartbeats(writer: &LogWriter, log: &Log, mut stored: StoredDescri
     let interval = writer.config.heartbeat_interval;
     let mut delay = interval / 2;
     loop {
-        tokio::time::sleep(delay).await;
+        _ = tokio::time::timeout(delay, log.zonal.needs_heartbeat.notified()).await;
         let raised_floors = log.queue.lock().raise_floors();
         let descriptor = protocol::descriptor::renew_lease(&stored.descriptor, raised_floors, writer.get_host_status());
+        let oldest_needed = log.queue.lock().get_oldest_needed();
+        let lane_groups = log.zonal.state.lock().prepare_heartbeat(oldest_needed);
+        let descriptor = protocol::descriptor::publish_lane_groups(descriptor, lane_groups);
         log.has_work.notify_one();
         let (started_at, first_sent_at) = (Instant::now(), writer.environment.get_boot_time());
         match writer.descriptors.swap_descriptor(Class::Heartbeat, &stored, descriptor).await {
@@ -34,6 +37,7 @@ async fn send_heartbeats(writer: &LogWriter, log: &Log, mut stored: StoredDescri
         }
         log.record_heartbeat(first_sent_at, &writer.config);
         floors.send_replace(stored.descriptor.floors.clone());
+        log.zonal.record_heartbeat(&stored.descriptor.lane_groups);
         // Even on a slow store there is a gap in which another host can swap the descriptor.
         delay = interval.saturating_sub(started_at.elapsed()).max(interval / 2);
     }

@@ -5,6 +5,7 @@ mod heartbeat;
 mod progress;
 mod queue;
 mod truncation;
+mod zonal;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -21,9 +22,10 @@ use wakedisk_format::{AttachmentId, DiskId, DiskKey, Holder, LogId, RecordId};
 use wakedisk_store::{Class, Environment, Store};
 
 pub(crate) use self::progress::Progress;
-use self::queue::LogQueue;
+use self::queue::{LogQueue, RegisteredRecord};
 pub(crate) use self::truncation::LogCleaner;
-use crate::bucket::{DescriptorStore, SlotStore};
+use self::zonal::state::ZonalLog;
+use crate::bucket::{DescriptorStore, LogStore, SlotStore};
 use crate::config::EngineConfig;
 use crate::metrics::Counters;
 use crate::pacing::window::Window;
@@ -58,6 +60,7 @@ pub(crate) struct Log {
     /// Bytes by which commit objects have stayed below their size target at the full request rate.
     spare_bytes: Mutex<TokenBucket>,
     has_work: Notify,
+    zonal: ZonalLog,
     heartbeats: Mutex<Heartbeats>,
     sealed: CancellationToken,
     evicted_attachment: OnceCell<Option<AttachmentId>>,
@@ -86,7 +89,16 @@ impl Log {
     pub fn append_record(&self, id: RecordId, bytes: Bytes) {
         self.counters.record_count.fetch_add(1, Relaxed);
         self.counters.record_bytes.fetch_add(bytes.len() as u64, Relaxed);
-        self.queue.lock().push_record(id, bytes, Instant::now());
+        let Some(record) = self.queue.lock().register_record(id, bytes) else { return };
+        if self.config.log_stores.is_empty() {
+            return self.send_to_main_bucket(record);
+        }
+        self.zonal.state.lock().waiting.push_back(record);
+        self.zonal.has_work.notify_one();
+    }
+
+    fn send_to_main_bucket(&self, record: RegisteredRecord) {
+        self.queue.lock().enqueue_record(record, Instant::now());
         self.has_work.notify_one();
     }
 
@@ -99,7 +111,41 @@ impl Log {
     }
 
     pub fn get_retained_bytes(&self) -> u64 {
-        self.queue.lock().retained_bytes()
+        let zonal_bytes = self.zonal.state.lock().retained_bytes;
+        zonal_bytes + self.queue.lock().retained_bytes()
+    }
+
+    fn get_max_retained_bytes(&self) -> u64 {
+        self.config.log_size_target * MAX_LOG_SIZE_FACTOR
+    }
+
+    /// Returns the indices of the log stores that new records can go to.
+    pub fn list_usable_log_stores(&self) -> Vec<usize> {
+        self.zonal.state.lock().active.as_ref().map(|group| group.lock().list_usable_stores()).unwrap_or_default()
+    }
+
+    /// Returns whether a takeover would need lanes that the host has stopped using because log stores failed.
+    pub fn has_retired_lanes(&self) -> bool {
+        self.zonal.state.lock().has_retired_group()
+    }
+
+    /// Waits until the descriptor has a lane group, if `is_expected`, or else until it has none.
+    pub async fn wait_for_lane_groups(&self, is_expected: bool) {
+        let mut groups = self.zonal.published_groups.subscribe();
+        self.sealed.run_until_cancelled(groups.wait_for(|groups| groups.is_empty() != is_expected)).await;
+    }
+
+    /// Stops using the log stores. Returns once the log can be recovered without them.
+    pub async fn close_lane_groups(&self) {
+        if !self.config.log_stores.is_empty() {
+            self.zonal.state.lock().close();
+            self.zonal.needs_heartbeat.notify_one();
+            self.wait_for_lane_groups(false).await;
+        }
+    }
+
+    fn has_valid_lease(&self) -> bool {
+        self.heartbeats.lock().lease.is_valid(self.environment.get_boot_time())
     }
 
     /// Returns true if, at some moment since this call, no recoverer could have released any of the log's disks.
@@ -108,7 +154,7 @@ impl Log {
         if self.is_sealed() {
             return false;
         }
-        if self.heartbeats.lock().lease.is_valid(self.environment.get_boot_time()) {
+        if self.has_valid_lease() {
             return true;
         }
         let (sender, receiver) = oneshot::channel();
@@ -216,6 +262,8 @@ pub(crate) struct LogWriter {
     pub window: Arc<Window>,
     pub descriptors: Arc<DescriptorStore>,
     pub slots: Arc<SlotStore>,
+    /// Those of `config.log_stores`.
+    pub log_stores: Vec<Arc<LogStore>>,
     pub cleaner: Arc<LogCleaner>,
     pub logs: Arc<OwnLogs>,
     /// Supplies the count that heartbeats publish.
@@ -226,6 +274,18 @@ impl LogWriter {
     fn get_host_status(&self) -> HostStatus {
         HostStatus { awake_disk_count: (self.count_awake_disks)(), is_draining: self.logs.is_draining() }
     }
+}
+
+async fn run_lane_groups(writer: &Arc<LogWriter>, log: &Arc<Log>) {
+    let sweeps = writer.log_stores.iter().map(|log_store| {
+        zonal::sweep::delete_truncated_slots(log_store, log.id, log.zonal.published_groups.subscribe())
+    });
+    // Parsing a listing must not delay commits, so they have a task of their own.
+    let (task_writer, task_log) = (writer.clone(), log.clone());
+    writer.supervisor.spawn_task("zonal committer", async move {
+        task_log.sealed.run_until_cancelled(zonal::committer::run_committer(&task_writer, &task_log)).await;
+    });
+    futures::join!(zonal::membership::maintain_groups(writer, log), futures::future::join_all(sweeps));
 }
 
 /// Keeps this host supplied with an active log: whenever one is sealed, opens another.
@@ -246,6 +306,7 @@ pub(crate) async fn run_logs(writer: Arc<LogWriter>) {
             queue: Mutex::new(LogQueue::new(config.lane_count, config.log_size_target * MAX_LOG_SIZE_FACTOR)),
             spare_bytes: Mutex::new(spare_bytes),
             has_work: Notify::new(),
+            zonal: ZonalLog::default(),
             heartbeats: Mutex::default(),
             sealed: CancellationToken::new(),
             evicted_attachment: OnceCell::new(),
@@ -257,6 +318,7 @@ pub(crate) async fn run_logs(writer: Arc<LogWriter>) {
             biased;
             () = log.wait_until_sealed() => {}
             () = committer::run_committer(&writer, &log) => {}
+            () = run_lane_groups(&writer, &log), if !writer.log_stores.is_empty() => {}
             () = heartbeat::run_heartbeats(&writer, &log, stored) => {}
         }
         log.mark_sealed();

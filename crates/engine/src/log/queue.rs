@@ -14,9 +14,9 @@ use wakedisk_format::{CommitEntry, DiskId, DiskKey, RecordId};
 use super::progress::Progress;
 
 /// Bounds the new records of one commit object. A single record may exceed it.
-const MAX_NEW_BYTES: usize = 8 << 20;
+pub(super) const MAX_NEW_BYTES: usize = 8 << 20;
 /// A record counts as at least this many retained bytes, which bounds the index that a recoverer builds in memory.
-const MIN_RETAINED_SIZE: u64 = 1 << 10;
+pub(super) const MIN_RETAINED_SIZE: u64 = 1 << 10;
 /// A record that no slot has confirmed this long after it was last sent is sent again, whatever the copy budget.
 pub(super) const RESEND_DELAY: Duration = Duration::from_millis(400);
 /// Bounds the resent records of one commit object. A larger record waits for its own slot to be retried.
@@ -31,7 +31,17 @@ const MAX_LINGER_RECORDS: usize = 320;
 const HEDGE_WINDOW: Duration = Duration::from_millis(4);
 
 /// Numbers the records of a log in order of submission.
-type Sequence = u64;
+pub(super) type Sequence = u64;
+
+/// A record that holds the floors of all buckets down until it is checkpointed.
+#[derive(Clone)]
+pub(super) struct RegisteredRecord {
+    pub sequence: Sequence,
+    pub disk_key: DiskKey,
+    pub id: RecordId,
+    pub bytes: Bytes,
+    pub progress: Arc<Progress>,
+}
 
 /// A record that is not yet in any confirmed slot.
 struct PendingRecord {
@@ -202,17 +212,42 @@ impl LogQueue {
         }
     }
 
-    /// Records may arrive in any order.
-    pub fn push_record(&mut self, id: RecordId, bytes: Bytes, now: Instant) {
+    /// Records may arrive in any order. Returns `None` for one that the log does not need.
+    pub fn register_record(&mut self, id: RecordId, bytes: Bytes) -> Option<RegisteredRecord> {
         let member = self.members.get_mut(&(id.disk_id, id.epoch));
-        let Some(member) = member.filter(|member| id.generation > member.checkpoint_generation) else { return };
+        let member = member.filter(|member| id.generation > member.checkpoint_generation)?;
         let sequence = self.next_sequence;
         self.next_sequence += 1;
-        self.unsent_since.get_or_insert(now);
-        self.expected_arrivals.iter_mut().for_each(|(count, _)| *count = count.saturating_sub(1));
         member.sequence_by_generation.insert(id.generation, sequence);
         self.uncheckpointed.insert(sequence);
-        let (disk_key, progress) = (member.disk_key.clone(), member.progress.clone());
+        Some(RegisteredRecord {
+            sequence,
+            disk_key: member.disk_key.clone(),
+            id,
+            bytes,
+            progress: member.progress.clone(),
+        })
+    }
+
+    /// Returns false once the record is checkpointed, its disk has left the log, or the log is abandoned.
+    pub fn is_needed(&self, record: &RegisteredRecord) -> bool {
+        self.uncheckpointed.contains(&record.sequence)
+            && self.members.contains_key(&(record.id.disk_id, record.id.epoch))
+    }
+
+    /// Checkpoints cover all records before the result.
+    pub fn get_oldest_needed(&self) -> Sequence {
+        self.uncheckpointed.first().copied().unwrap_or(self.next_sequence)
+    }
+
+    /// Queues the record for the lanes of the main bucket.
+    pub fn enqueue_record(&mut self, record: RegisteredRecord, now: Instant) {
+        if !self.is_needed(&record) {
+            return;
+        }
+        let RegisteredRecord { sequence, disk_key, id, bytes, progress } = record;
+        self.unsent_since.get_or_insert(now);
+        self.expected_arrivals.iter_mut().for_each(|(count, _)| *count = count.saturating_sub(1));
         let record = PendingRecord { disk_key, id, bytes, progress, send_count: 0, first_sent_at: now, sent_at: now };
         self.pending.insert(sequence, record);
     }
@@ -314,7 +349,7 @@ impl LogQueue {
 
     /// Raises each lane's floor over the slots whose records are all checkpointed, and returns the floors.
     pub fn raise_floors(&mut self) -> Vec<u64> {
-        let oldest_needed = self.uncheckpointed.first().copied().unwrap_or(self.next_sequence);
+        let oldest_needed = self.get_oldest_needed();
         for lane in &mut self.lanes {
             while let Some(slot) = lane.landed.pop_front_if(|slot| slot.sequence_end <= oldest_needed) {
                 lane.floor += 1;
@@ -330,6 +365,13 @@ mod tests {
     use super::*;
 
     const POLICY: CopyPolicy = CopyPolicy { target_bytes: 250, spare_bytes: 0, hedge_count: 1, max_send_count: 8 };
+
+    impl LogQueue {
+        fn push_record(&mut self, id: RecordId, bytes: Bytes, now: Instant) {
+            let record = self.register_record(id, bytes).unwrap();
+            self.enqueue_record(record, now);
+        }
+    }
 
     fn get_record_id(generation: u64) -> RecordId {
         RecordId { disk_id: 7.into(), epoch: 1, generation }

@@ -13,7 +13,8 @@ use tokio::time::sleep;
 use wakedisk_format::{LogDescriptor, LogId, LogState};
 use wakedisk_store::{Class, Environment};
 
-use crate::bucket::{DescriptorStore, HeadStore, SlotId, SlotStore};
+use super::zonal::sweep::clean_up_log_stores;
+use crate::bucket::{DescriptorStore, HeadStore, LogStores, SlotId, SlotStore};
 use crate::config::EngineConfig;
 use crate::error::Result;
 use crate::util::supervisor::Supervisor;
@@ -36,6 +37,7 @@ pub(crate) struct LogCleaner {
     pub heads: Arc<HeadStore>,
     pub descriptors: Arc<DescriptorStore>,
     pub slots: Arc<SlotStore>,
+    pub log_stores: Arc<LogStores>,
     /// The `Recovered` logs whose slots this host is deleting.
     pub running_clean_ups: Mutex<BTreeSet<LogId>>,
 }
@@ -66,6 +68,7 @@ impl LogCleaner {
                 tokio::join!(self.slots.delete_slots(class, log_id, round), self.wait_for_round());
             }
             self.slots.delete_slots(class, log_id, remaining).await;
+            clean_up_log_stores(&self.log_stores, class, log_id, descriptor).await;
         }
         self.descriptors.delete_marker(class, log_id).await;
     }

@@ -1,6 +1,6 @@
 //! The transitions of a log descriptor. Each returns the next version.
 
-use wakedisk_format::{AttachmentId, FORMAT_VERSION, LogDescriptor, LogState, RecoveryOutcome};
+use wakedisk_format::{AttachmentId, FORMAT_VERSION, LaneGroup, LogDescriptor, LogState, RecoveryOutcome};
 
 use super::{Violation, check_rule};
 use crate::config::EngineConfig;
@@ -36,6 +36,7 @@ pub(crate) fn open_log(config: &EngineConfig, nonce: u64, status: HostStatus) ->
         is_draining: status.is_draining,
         host_version: env!("CARGO_PKG_VERSION").to_owned(),
         host_format_version: FORMAT_VERSION,
+        log_stores: config.log_stores.clone(),
         ..LogDescriptor::default()
     }
 }
@@ -45,6 +46,12 @@ pub(crate) fn renew_lease(current: &LogDescriptor, floors: Vec<u64>, status: Hos
     assert_eq!(current.state, LogState::Active, "only an active log has heartbeats");
     let HostStatus { awake_disk_count, is_draining } = status;
     LogDescriptor { floors, awake_disk_count, is_draining, ..current.clone() }
+}
+
+/// Part of a heartbeat. Rules `RaiseZonalFloorsOnlyWhileActive` and `DropOnlyCheckpointedGroups`.
+pub(crate) fn publish_lane_groups(current: LogDescriptor, lane_groups: Vec<LaneGroup>) -> LogDescriptor {
+    assert_eq!(current.state, LogState::Active, "only an active log changes its lane groups");
+    LogDescriptor { lane_groups, ..current }
 }
 
 /// Claims the log's recovery, or renews a claim. Only the first claim sets `evicted_attachment`, and it makes the
@@ -72,6 +79,13 @@ pub(crate) fn check_transition(old: &LogDescriptor, new: &LogDescriptor) -> Resu
             check_rule(new.floors.len() == old.floors.len(), "the lane count is constant")?;
             check_rule(old.floors.iter().zip(&new.floors).all(|(old, new)| old <= new), "floors never fall")?;
             allowed.floors.clone_from(&new.floors);
+            for group in &new.lane_groups {
+                let Some(old) = old.lane_groups.iter().find(|old| old.number == group.number) else { continue };
+                let has_same_lanes = old.members == group.members && old.floors.len() == group.floors.len();
+                check_rule(has_same_lanes, "the lanes of a group are constant")?;
+                check_rule(old.floors.iter().zip(&group.floors).all(|(old, new)| old <= new), "floors never fall")?;
+            }
+            allowed.lane_groups.clone_from(&new.lane_groups);
             (allowed.awake_disk_count, allowed.is_draining) = (new.awake_disk_count, new.is_draining);
         }
         (LogState::Active, LogState::Sealing) => allowed.evicted_attachment = new.evicted_attachment,
@@ -81,6 +95,7 @@ pub(crate) fn check_transition(old: &LogDescriptor, new: &LogDescriptor) -> Resu
         (LogState::Active, LogState::Recovered(_)) => return Err(Violation("WaitForLeaseExpiry")),
     }
     check_rule(new.floors == allowed.floors, "TruncateOnlyActive")?;
+    check_rule(new.lane_groups == allowed.lane_groups, "RaiseZonalFloorsOnlyWhileActive")?;
     check_rule(*new == allowed, "the other fields are constant")
 }
 

@@ -15,12 +15,12 @@ use wakedisk_store::{Class, Requester};
 
 use super::Recoverer;
 use super::peers::Peer;
-use super::repack::{LoggedRecord, RepackShare, RepackedRecords, group_by_slot};
+use super::repack::{LoggedRecord, RepackShare, RepackedRecords, Repacker, group_by_slot};
 use crate::bucket::{SlotId, get_span};
 use crate::error::{EngineError, Result};
 
 /// Checksum contexts of the messages. A release that changes a message must change its context.
-const REQUEST_CONTEXT: &str = "repack request 1";
+const REQUEST_CONTEXT: &str = "repack request 2";
 const RESPONSE_CONTEXT: &str = "repack response 1";
 
 /// A log at its size target makes up to this many shares. Each costs one PUT per disk.
@@ -71,8 +71,7 @@ pub(super) fn fits_in_one_share<'a>(recoverer: &Recoverer, records: impl Iterato
 /// `get_age` estimates the order in which the slots were written. Slots of similar age share a host, so that blocks
 /// which were written together stay together.
 pub(super) async fn repack_records(
-    recoverer: &Recoverer,
-    log_id: LogId,
+    Repacker { recoverer, log_id, log_stores }: Repacker<'_>,
     records: &[LoggedRecord],
     peers: &[Peer],
     get_age: impl Fn(SlotId) -> u64,
@@ -84,7 +83,7 @@ pub(super) async fn repack_records(
     let (mut shares, mut last_size) = (Vec::new(), u64::MAX);
     for (_, records) in slots {
         if last_size >= share_size * if shares.len() > delegated_count { OWN_SHARE_FACTOR } else { 1 } {
-            shares.push(RepackShare { log_id, records: Vec::new() });
+            shares.push(RepackShare { log_id, log_stores: log_stores.to_vec(), records: Vec::new() });
             last_size = 0;
         }
         last_size += compute_slot_weight(&records);

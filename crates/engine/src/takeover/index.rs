@@ -29,22 +29,41 @@ impl LogIndex {
     }
 
     pub fn insert_copies(&mut self, copies: Vec<RecordCopy>) {
-        for RecordCopy { entry, mut location } in copies {
-            self.byte_count += match self.disks.entry(entry.disk_key).or_default().entry(entry.id) {
-                Entry::Vacant(vacant) => {
-                    vacant.insert(LoggedRecord { id: entry.id, location, other_copies: Vec::new() });
-                    size_of::<(RecordId, LoggedRecord)>()
-                }
-                Entry::Occupied(occupied) => {
-                    let record = occupied.into_mut();
-                    if !entry.is_copy {
-                        std::mem::swap(&mut record.location, &mut location);
-                    }
-                    record.other_copies.push(location);
-                    size_of::<RecordLocation>()
-                }
-            };
+        for RecordCopy { entry, location } in copies {
+            self.byte_count +=
+                insert_copy(self.disks.entry(entry.disk_key).or_default(), entry.id, location, entry.is_copy);
         }
         self.reservation.resize((self.byte_count * INDEX_COPY_COUNT) as u64);
+    }
+
+    /// Adds the records of another bucket. One that is known already keeps its location.
+    pub fn merge(&mut self, other: Self) {
+        for (disk_key, other_records) in other.disks {
+            let records = self.disks.entry(disk_key).or_default();
+            for LoggedRecord { id, location, other_copies } in other_records.into_values() {
+                for location in std::iter::once(location).chain(other_copies) {
+                    self.byte_count += insert_copy(records, id, location, true);
+                }
+            }
+        }
+        self.reservation.resize((self.byte_count * INDEX_COPY_COUNT) as u64);
+    }
+}
+
+/// Returns the bytes that this adds to `records`.
+fn insert_copy(records: &mut DiskRecords, id: RecordId, mut location: RecordLocation, is_copy: bool) -> usize {
+    match records.entry(id) {
+        Entry::Vacant(vacant) => {
+            vacant.insert(LoggedRecord { id, location, other_copies: Vec::new() });
+            size_of::<(RecordId, LoggedRecord)>()
+        }
+        Entry::Occupied(occupied) => {
+            let record = occupied.into_mut();
+            if !is_copy {
+                std::mem::swap(&mut record.location, &mut location);
+            }
+            record.other_copies.push(location);
+            size_of::<RecordLocation>()
+        }
     }
 }

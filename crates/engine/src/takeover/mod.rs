@@ -6,6 +6,7 @@
 mod delegate;
 mod index;
 mod peers;
+mod quorum;
 mod repack;
 mod replay;
 mod seal;
@@ -25,7 +26,7 @@ use wakedisk_store::{Class, Environment};
 
 pub use self::peers::{BindingError, Peer, PeerBinding, Peers};
 pub(crate) use self::watcher::run_watcher;
-use crate::bucket::{DescriptorStore, DescriptorWrite, HeadStore, SlotStore, StoredDescriptor};
+use crate::bucket::{DescriptorStore, DescriptorWrite, HeadStore, LogStores, SlotStore, StoredDescriptor};
 use crate::config::EngineConfig;
 use crate::error::{EngineError, Result};
 use crate::log::{LogCleaner, OwnLogs};
@@ -75,6 +76,7 @@ pub(crate) struct Recoverer {
     pub heads: Arc<HeadStore>,
     pub descriptors: Arc<DescriptorStore>,
     pub slots: Arc<SlotStore>,
+    pub log_stores: Arc<LogStores>,
     pub packs: Arc<PackStore>,
     pub logs: Arc<OwnLogs>,
     pub cleaner: Arc<LogCleaner>,

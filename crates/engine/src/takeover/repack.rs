@@ -10,7 +10,7 @@ use futures::future::join_all;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
-use wakedisk_format::{ChangeSet, DiskId, LogId, PackId, PackPosition, Record, RecordId};
+use wakedisk_format::{ChangeSet, DiskId, LogId, LogStoreAddress, PackId, PackPosition, Record, RecordId};
 use wakedisk_store::{Class, Requester};
 
 use super::Recoverer;
@@ -42,6 +42,7 @@ pub(super) type RepackedRecords = Vec<(RecordId, ChangeSet)>;
 #[derive(Serialize, Deserialize)]
 pub(super) struct RepackShare {
     pub log_id: LogId,
+    pub log_stores: Vec<LogStoreAddress>,
     pub records: Vec<LoggedRecord>,
 }
 
@@ -49,7 +50,7 @@ impl RepackShare {
     /// Returns a result for each disk of each batch. The recoverer holds the results of all shares at once, so a disk
     /// whose change sets are too large gets an error, and is left to [`Repacker::stream_chain`].
     pub async fn repack(&self, recoverer: &Recoverer) -> Vec<Result<RepackedRecords>> {
-        let repacker = Repacker { recoverer, log_id: self.log_id };
+        let repacker = Repacker { recoverer, log_id: self.log_id, log_stores: &self.log_stores };
         let spare_bytes = &AtomicU64::new(recoverer.config.memory_limit / SPARE_RESULT_DIVISOR);
         let batches = repacker.split_into_batches(group_by_slot(&self.records).into_values().flatten());
         let results = batches.into_iter().map(|batch| async move {
@@ -78,9 +79,16 @@ type GroupStream<'a> = BoxStream<'a, Result<(RepackedRecords, Reservation)>>;
 pub(super) struct Repacker<'a> {
     pub recoverer: &'a Recoverer,
     pub log_id: LogId,
+    pub log_stores: &'a [LogStoreAddress],
 }
 
 impl<'a> Repacker<'a> {
+    /// `locations` are in one slot, and not empty.
+    async fn read_records(self, requester: Requester, locations: &[RecordLocation]) -> Result<Vec<Bytes>> {
+        let slots = self.recoverer.log_stores.get_lane_slots(self.log_stores, locations[0].slot.lane)?;
+        slots.read_records(requester, self.log_id, locations).await
+    }
+
     /// Repacks `records`, which belong to one disk and epoch and are in order. The caller must drop each item before
     /// it waits for the next.
     pub fn stream_chain(self, records: Vec<&'a LoggedRecord>) -> GroupStream<'a> {
@@ -115,7 +123,7 @@ impl<'a> Repacker<'a> {
             slots.values().map(|records| records.iter().map(|record| record.location).collect()).collect();
         let reservation = Arc::new(self.recoverer.slots.reserve_spans(&locations).await);
         let reads = locations.into_iter().map(|locations| async move {
-            let encoded = self.recoverer.slots.read_records(Class::Control.into(), self.log_id, &locations).await;
+            let encoded = self.read_records(Class::Control.into(), &locations).await;
             // Records of a missing slot fail verification later, like damaged ones.
             encoded.unwrap_or_else(|_| vec![Bytes::new(); locations.len()])
         });
@@ -194,7 +202,7 @@ impl<'a> Repacker<'a> {
         let mut first_error = None;
         for copy in std::iter::once(&record.location).chain(&record.other_copies) {
             let read_copy = async {
-                let encoded = self.recoverer.slots.read_records(requester, self.log_id, &[*copy]).await?.remove(0);
+                let encoded = self.read_records(requester, &[*copy]).await?.remove(0);
                 let decoded = Record::decode(record.id, &encoded);
                 decoded.map(|_| encoded).map_err(|error| copy.slot.describe_record_error(self.log_id, record.id, error))
             };

@@ -8,7 +8,8 @@ use futures::TryStreamExt;
 use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
 use wakedisk_format::{
-    AttachmentId, ChangeSet, DiskKey, Head, LogDescriptor, LogId, ManifestRef, RecordId, RecoveryOutcome,
+    AttachmentId, ChangeSet, DiskKey, Head, LogDescriptor, LogId, LogStoreAddress, ManifestRef, RecordId,
+    RecoveryOutcome,
 };
 use wakedisk_store::{Class, Requester};
 
@@ -16,6 +17,7 @@ use super::Recoverer;
 use super::delegate::{find_peers, fits_in_one_share, repack_records};
 use super::index::{DiskRecords, LogIndex};
 use super::peers::Peer;
+use super::quorum::Quorum;
 use super::repack::{LoggedRecord, Repacker, allocate_pack};
 use super::seal::seal_lane;
 use crate::bucket::{SlotId, StoredHead};
@@ -29,6 +31,10 @@ use crate::util::memory::Reservation;
 
 /// The memory of one fragment or zeroed range in a [`Layer`], at most.
 const EXTENT_SIZE: u64 = 192;
+
+/// Doubles with each attempt, so that a recovery also finishes on slow log stores.
+const FIRST_MARKER_TIMEOUT: Duration = Duration::from_secs(1);
+const MAX_MARKER_TIMEOUT: Duration = Duration::from_secs(60);
 
 type ChangesByRecord = BTreeMap<RecordId, ChangeSet>;
 
@@ -47,6 +53,33 @@ pub(super) async fn release_disks(
     descriptor: &LogDescriptor,
     lease_end: Duration,
 ) -> Result<RecoveryOutcome> {
+    let mut marker_timeout = FIRST_MARKER_TIMEOUT;
+    loop {
+        let (quorum, sealed) = seal_log(recoverer, log_id, descriptor).await?;
+        tokio::select! {
+            biased;
+            () = quorum.watch_markers(recoverer, lease_end, marker_timeout) => {}
+            result = replay_log(recoverer, log_id, descriptor, lease_end, &quorum, sealed) => {
+                // Records that vanished with their log store are not damaged.
+                let is_intact = result.as_ref().is_ok_and(|outcome| outcome.damaged_disks.is_empty());
+                if is_intact || quorum.are_markers_present(marker_timeout).await {
+                    return result;
+                }
+            }
+        }
+        tracing::warn!(log = %log_id, "a log store failed during the takeover, which starts again");
+        marker_timeout = (marker_timeout * 2).min(MAX_MARKER_TIMEOUT);
+    }
+}
+
+struct SealedLog {
+    /// Of the main bucket's lanes.
+    seals: Vec<u64>,
+    index: Mutex<LogIndex>,
+    peers: Vec<Peer>,
+}
+
+async fn seal_log(recoverer: &Recoverer, log_id: LogId, descriptor: &LogDescriptor) -> Result<(Quorum, SealedLog)> {
     let index = Mutex::new(LogIndex::new(&recoverer.memory));
     let lanes = descriptor
         .floors
@@ -56,9 +89,20 @@ pub(super) async fn release_disks(
     // A host that retires its own log has checkpointed its disks.
     let peers =
         async { if recoverer.logs.contains(log_id) { Vec::new() } else { find_peers(recoverer, log_id).await } };
-    let (lanes, peers) = futures::join!(try_join_all(lanes), peers);
-    let seals = lanes?;
+    let quorum = Quorum::seal_groups(recoverer, log_id, descriptor, &index);
+    let (seals, quorum, peers) = futures::join!(try_join_all(lanes), quorum, peers);
     tracing::debug!(log = %log_id, "sealed and indexed the lanes");
+    Ok((quorum?, SealedLog { seals: seals?, index, peers }))
+}
+
+async fn replay_log(
+    recoverer: &Arc<Recoverer>,
+    log_id: LogId,
+    descriptor: &LogDescriptor,
+    lease_end: Duration,
+    quorum: &Quorum,
+    SealedLog { seals, index, peers }: SealedLog,
+) -> Result<RecoveryOutcome> {
     let records_by_disk = BTreeMap::from_iter(std::mem::take(&mut index.lock().disks));
 
     // Heads are read only now that no record can be added, so each has the newest epoch that the log knows.
@@ -70,7 +114,10 @@ pub(super) async fn release_disks(
     tracing::debug!(log = %log_id, disk_count = disks.len(), "read the heads");
 
     let evicted_attachment = descriptor.evicted_attachment;
-    let replay = Replay { recoverer, log_id, evicted_attachment, lease_end, seals: &seals, peers };
+    let all_seals = seals.iter().copied().enumerate().chain(quorum.iter_seals()).collect();
+    let log_stores = &descriptor.log_stores;
+    let replay =
+        Replay { recoverer, log_id, log_stores, evicted_attachment, lease_end, quorum, seals: all_seals, peers };
     let (urgent, others): (Vec<_>, Vec<_>) = disks.into_iter().partition(|disk| replay.is_urgent(disk));
     let failures = join_all([replay.release_group(&urgent), replay.release_group(&others)]).await.concat();
     // A restore or delete discards the records of a damaged disk, so an unreadable one is left to a newer host instead.
@@ -95,11 +142,18 @@ struct Replay<'a> {
     log_id: LogId,
     evicted_attachment: Option<AttachmentId>,
     lease_end: Duration,
-    seals: &'a [u64],
+    log_stores: &'a [LogStoreAddress],
+    quorum: &'a Quorum,
+    /// By lane.
+    seals: BTreeMap<usize, u64>,
     peers: Vec<Peer>,
 }
 
 impl Replay<'_> {
+    fn get_repacker(&self) -> Repacker<'_> {
+        Repacker { recoverer: self.recoverer, log_id: self.log_id, log_stores: self.log_stores }
+    }
+
     /// Iterates over the records that releasing `disk` publishes.
     fn iter_needed_records<'a>(&self, disk: &'a LoggedDisk) -> impl Iterator<Item = &'a LoggedRecord> {
         let held = disk.stored.iter().filter(|stored| is_held_by(&stored.head, self.log_id));
@@ -116,8 +170,8 @@ impl Replay<'_> {
     async fn release_group(&self, disks: &[LoggedDisk]) -> Vec<(DiskKey, EngineError)> {
         let (log_id, disk_count) = (self.log_id, disks.len());
         let records: Vec<_> = disks.iter().flat_map(|disk| self.iter_needed_records(disk)).cloned().collect();
-        let get_age = |SlotId { lane, slot }| self.seals[lane] - slot;
-        let repacked = repack_records(self.recoverer, log_id, &records, &self.peers, get_age).await;
+        let get_age = |SlotId { lane, slot }| self.seals[&lane].saturating_sub(slot);
+        let repacked = repack_records(self.get_repacker(), &records, &self.peers, get_age).await;
         tracing::debug!(log = %log_id, disk_count, record_count = records.len(), "repacked the records");
         let _reservation =
             self.recoverer.memory.charge(repacked.values().map(|changes| changes.get_memory_size() as u64).sum());
@@ -139,6 +193,7 @@ impl Replay<'_> {
         {
             tokio::time::sleep(remaining).await;
         }
+        self.quorum.wait_until_verified().await;
     }
 
     /// The head is swapped even if no record extends it. Otherwise the old holder could close a gap in its chain
@@ -178,7 +233,7 @@ impl Replay<'_> {
         let (mut merged, mut reservation) = (Layer::default(), recoverer.memory.charge(0));
         if !missing.is_empty() {
             let _permit = recoverer.recoveries.streamed_disks.acquire().await;
-            let mut groups = Repacker { recoverer, log_id: self.log_id }.stream_chain(missing);
+            let mut groups = self.get_repacker().stream_chain(missing);
             while let Some((group, _group_reservation)) = groups.try_next().await? {
                 let mut change_sets = Vec::new();
                 for (id, changes) in group {

@@ -113,6 +113,7 @@ impl Cluster {
         };
         configure(&mut config);
         let dependencies = Dependencies {
+            log_store_connector: None,
             backend: wrap_connection(connection.clone()),
             cache: Arc::new(Cache::with_storage(self.cache_storage.clone().unwrap_or_default(), self.cache_capacity)),
             environment: Arc::new(process.clone()),

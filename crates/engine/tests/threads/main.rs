@@ -35,6 +35,7 @@ async fn start_engine(cluster: &Cluster, seed: u64, storage: Arc<dyn CacheStorag
     let backend = cluster.store.connect(seed);
     backend.set_latency(0..3);
     let dependencies = Dependencies {
+        log_store_connector: None,
         backend,
         cache: Arc::new(Cache::with_storage(storage, capacity)),
         environment: Arc::new(SystemEnvironment::new()),

@@ -1,7 +1,10 @@
 //! The messages of descriptors, commit objects and records.
 
 use super::{ChangeSetMessage, DiskKeyMessage, EmptyMessage, Wire, convert_field, require_field};
-use crate::{CommitEntry, CommitHeader, DiskKey, FormatError, LogDescriptor, LogState, RecordId, RecoveryOutcome};
+use crate::{
+    CommitEntry, CommitHeader, DiskKey, FormatError, LaneGroup, LogDescriptor, LogState, LogStoreAddress, RecordId,
+    RecoveryOutcome,
+};
 
 define_message!(LogDescriptor => DescriptorMessage {
     #[prost(uint64, tag = "1")] swap_count: u64,
@@ -16,6 +19,19 @@ define_message!(LogDescriptor => DescriptorMessage {
     #[prost(bool, tag = "12")] is_draining: bool,
     #[prost(string, tag = "13")] host_version: String,
     #[prost(uint32, tag = "14")] host_format_version: u32,
+    #[prost(message, repeated, tag = "20")] log_stores: Vec<LogStoreMessage>,
+    #[prost(message, repeated, tag = "21")] lane_groups: Vec<LaneGroupMessage>,
+});
+
+define_message!(LogStoreAddress => LogStoreMessage {
+    #[prost(string, tag = "1")] url: String,
+    #[prost(string, tag = "2")] endpoint: String,
+});
+
+define_message!(LaneGroup => LaneGroupMessage {
+    #[prost(uint32, tag = "1")] number: u32,
+    #[prost(uint32, repeated, tag = "2")] members: Vec<u32>,
+    #[prost(uint64, repeated, tag = "3")] floors: Vec<u64>,
 });
 
 type IdBytes = Vec<u8>;

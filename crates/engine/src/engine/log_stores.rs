@@ -1,0 +1,77 @@
+//! The host's own log stores at start-up, at shutdown and in the metrics.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use futures::future::join_all;
+use tokio::time::timeout;
+use wakedisk_format::LOG_STORE_COUNT;
+use wakedisk_store::{Class, Method, ProbeError, RequestCounters, StoreError};
+
+use super::Engine;
+use crate::bucket::LogStore;
+use crate::error::{EngineError, Result};
+use crate::metrics::Metric;
+
+/// No step of start-up or shutdown waits longer than this for log stores, since the host works without them.
+const STEP_TIMEOUT: Duration = Duration::from_secs(1);
+/// By position among the `--log-store` options.
+const STORE_LABELS: [&str; LOG_STORE_COUNT] = ["0", "1", "2"];
+
+/// Fails for a store that is misconfigured or incompatible. One that is unavailable is probed before its first use.
+pub(super) async fn probe_log_stores(log_stores: &[Arc<LogStore>]) -> Result<()> {
+    let results = join_all(log_stores.iter().map(|log_store| timeout(STEP_TIMEOUT, log_store.probe_once()))).await;
+    for (log_store, result) in log_stores.iter().zip(results) {
+        let address = &log_store.address;
+        match result {
+            Ok(Ok(())) => {}
+            Err(_) | Ok(Err(ProbeError::Request { error: StoreError::Unavailable(_) | StoreError::Throttled, .. })) => {
+                tracing::warn!(log_store = %address, "a log store is unavailable, and is not used until it works");
+            }
+            Ok(Err(error)) => return Err(EngineError::Store(format!("log store {address}: {error}"))),
+        }
+    }
+    Ok(())
+}
+
+impl Engine {
+    /// Also waits briefly for the log's first lane group, so that the first flushes are fast.
+    pub(super) async fn wait_for_log(&self) {
+        let log = self.logs.wait_for_active().await;
+        _ = timeout(STEP_TIMEOUT, log.wait_for_lane_groups(!self.own_log_stores.is_empty())).await;
+    }
+
+    /// Lets the host retire its log even if the log stores are down.
+    pub(super) async fn close_lane_groups(&self) {
+        _ = timeout(STEP_TIMEOUT, self.logs.wait_for_active().await.close_lane_groups()).await;
+    }
+
+    pub(super) fn get_log_store_metrics(&self) -> Vec<Metric> {
+        type Selector = fn(&RequestCounters) -> &AtomicU64;
+        let families: [(_, _, Selector); 3] = [
+            ("log_store_requests", "Requests sent to a log store", |counters| &counters.request_count),
+            ("log_store_request_bytes", "Bytes sent to a log store or asked of it", |counters| &counters.byte_count),
+            ("log_store_failed_requests", "Failed requests to a log store", |counters| &counters.error_count),
+        ];
+        let usable_stores = self.logs.get_newest().map(|log| log.list_usable_log_stores()).unwrap_or_default();
+        let mut metrics = Vec::new();
+        for (index, label) in (0..self.own_log_stores.len()).zip(STORE_LABELS) {
+            let is_usable = usable_stores.contains(&index);
+            let metric =
+                Metric::from_gauge("log_store_usable", "Whether flushes can use a log store", is_usable.into());
+            metrics.push(Metric { labels: vec![("log_store", label)], ..metric });
+        }
+        for (name, help, select_counter) in families {
+            for (log_store, label) in self.own_log_stores.iter().zip(STORE_LABELS) {
+                for method in Method::ALL {
+                    let read_counter =
+                        |class| select_counter(log_store.store.get_counters(class, method)).load(Relaxed);
+                    let metric = Metric::from_count(name, help, Class::ALL.into_iter().map(read_counter).sum());
+                    metrics.push(Metric { labels: vec![("log_store", label), ("method", method.as_str())], ..metric });
+                }
+            }
+        }
+        metrics
+    }
+}

@@ -1,0 +1,112 @@
+//! The host's side of one lane group, free of I/O.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use az::StrictAs;
+use tokio_util::sync::CancellationToken;
+use wakedisk_format::{LaneGroup, get_first_lane};
+
+use crate::bucket::SlotId;
+use crate::log::queue::Sequence;
+
+/// The commit objects that may be in flight to one log store.
+const LANE_COUNT: usize = 12;
+/// Latencies count as at most this, so that one slow request does not demote a store for long.
+const MAX_LATENCY_SAMPLE: Duration = Duration::from_millis(25);
+
+#[derive(Default)]
+struct Lane {
+    floor: u64,
+    /// One more than the highest sequence in each slot from `floor` on.
+    sequence_ends: VecDeque<Sequence>,
+}
+
+/// The lanes of one log store.
+pub(in crate::log) struct Member {
+    pub store_index: usize,
+    /// Cancelled once the group no longer writes to the store. That is final, so an undecided slot stays its lane's last.
+    pub excluded: CancellationToken,
+    pub mean_latency: Duration,
+    /// The writes in flight that have outlasted their hedge delay.
+    pub overdue_count: usize,
+    lanes: [Lane; LANE_COUNT],
+    free_lanes: VecDeque<usize>,
+    first_lane: usize,
+}
+
+impl Member {
+    pub fn record_latency(&mut self, latency: Duration) {
+        self.mean_latency = (self.mean_latency * 7 + latency.min(MAX_LATENCY_SAMPLE)) / 8;
+    }
+
+    /// The lane stays busy until [`Self::complete_slot`], so it never skips a slot.
+    pub fn take_slot(&mut self) -> SlotId {
+        let index = self.free_lanes.pop_front().expect("choose_member found a free lane");
+        let lane = &self.lanes[index];
+        SlotId { lane: self.first_lane + index, slot: lane.floor + lane.sequence_ends.len() as u64 }
+    }
+
+    pub fn complete_slot(&mut self, slot: SlotId, sequence_end: Sequence) {
+        let index = slot.lane - self.first_lane;
+        self.lanes[index].sequence_ends.push_back(sequence_end);
+        self.free_lanes.push_back(index);
+    }
+}
+
+pub(in crate::log) struct Group {
+    pub number: u32,
+    /// One more than the highest sequence that the group was given.
+    pub sequence_end: Sequence,
+    members: Vec<Member>,
+}
+
+impl Group {
+    /// All members are excluded when `sealed` is cancelled.
+    pub fn new(number: u32, store_indices: impl Iterator<Item = usize>, sealed: &CancellationToken) -> Self {
+        let create_member = |store_index| Member {
+            store_index,
+            excluded: sealed.child_token(),
+            mean_latency: MAX_LATENCY_SAMPLE / 3,
+            overdue_count: 0,
+            lanes: Default::default(),
+            free_lanes: (0..LANE_COUNT).collect(),
+            first_lane: get_first_lane(number, store_index),
+        };
+        Self { number, sequence_end: 0, members: store_indices.map(create_member).collect() }
+    }
+
+    pub fn iter_usable_members(&mut self) -> impl Iterator<Item = &mut Member> {
+        self.members.iter_mut().filter(|member| !member.excluded.is_cancelled())
+    }
+
+    pub fn list_usable_stores(&mut self) -> Vec<usize> {
+        self.iter_usable_members().map(|member| member.store_index).collect()
+    }
+
+    pub fn get_member(&mut self, store_index: usize) -> &mut Member {
+        self.members.iter_mut().find(|member| member.store_index == store_index).expect("the store is a member")
+    }
+
+    /// Returns the fastest member that has a free lane. Rule `CountDistinctBuckets`: it is none of `used_stores`.
+    pub fn choose_member(&mut self, used_stores: &[usize]) -> Option<&mut Member> {
+        self.iter_usable_members()
+            .filter(|member| !member.free_lanes.is_empty() && !used_stores.contains(&member.store_index))
+            .min_by_key(|member| (member.overdue_count, member.mean_latency))
+    }
+
+    /// Raises each lane's floor over the slots whose records are all before `oldest_needed`.
+    pub fn raise_floors(&mut self, oldest_needed: Sequence) -> LaneGroup {
+        let raise_floor = |lane: &mut Lane| {
+            while lane.sequence_ends.pop_front_if(|end| *end <= oldest_needed).is_some() {
+                lane.floor += 1;
+            }
+            lane.floor
+        };
+        LaneGroup {
+            number: self.number,
+            members: self.members.iter().map(|member| member.store_index.strict_as()).collect(),
+            floors: self.members.iter_mut().flat_map(|member| &mut member.lanes).map(raise_floor).collect(),
+        }
+    }
+}
