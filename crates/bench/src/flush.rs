@@ -10,6 +10,8 @@ use az::StrictAs;
 use tokio::time::{sleep, sleep_until};
 use wakedisk_api::{format_size, parse_bandwidth};
 use wakedisk_block::BLOCK_SIZE;
+use wakedisk_dev_cluster::LOG_STORE_BUCKETS;
+use wakedisk_dev_store::{Fault, FaultKind};
 
 use crate::guest::Guest;
 use crate::histogram::LatencyHistogram;
@@ -39,8 +41,25 @@ pub struct FlushArgs {
     /// Write sequentially to one more disk on the first host, at this many bytes per second, flushing every 256 MiB
     #[arg(long, value_name = "RATE", value_parser = parse_bandwidth)]
     bulk_rate: Option<NonZeroU64>,
+    /// For the middle third of the measurement, this many of the --log-stores do not respond. They return empty
+    #[arg(long, value_name = "COUNT", default_value_t = 0)]
+    lost_zones: usize,
     #[command(flatten)]
     setup: SetupArgs,
+}
+
+/// The first lost zone is that of the hosts, which gets every commit.
+async fn lose_zones(setup: &Setup, zone_count: usize, window: &Range<Instant>) -> Result<()> {
+    let third = (window.end - window.start) / 3;
+    let lose_zone = async |bucket: &&str| {
+        let control = setup.get_store_control()?;
+        sleep_until((window.start + third).into()).await;
+        let id = control.add_fault(&Fault::new(FaultKind::DropRequest).with_bucket(*bucket)).await?;
+        sleep(third).await;
+        control.empty_bucket(bucket).await?;
+        control.remove_fault(id).await
+    };
+    futures::future::try_join_all(LOG_STORE_BUCKETS[..zone_count].iter().map(lose_zone)).await.map(drop)
 }
 
 /// Writes `rate` bytes per second until `window` ends, and returns the number of bytes written within it.
@@ -97,6 +116,7 @@ pub async fn run(args: FlushArgs) -> Result<Report> {
     args.load.validate()?;
     ensure!(!args.duration.is_zero(), "--duration must be above zero");
     ensure!(args.interval.is_none_or(|interval| interval.as_secs() > 0), "--interval must be at least 1s");
+    ensure!(args.lost_zones <= args.setup.cluster.log_stores, "--lost-zones must not exceed --log-stores");
     let disk_count = args.setup.resolve_disk_count(args.run.disks, args.bulk_rate.iter().len());
     let setup = Setup::start(&args.setup).await?;
     let recorder = setup.create_recorder()?;
@@ -115,6 +135,7 @@ pub async fn run(args: FlushArgs) -> Result<Report> {
         .map(|rate| tokio::spawn(run_bulk_writer(guests[disk_count].clone(), args.load.clone(), rate, window.clone())));
     sleep_until(window.start.into()).await;
     let start_sample = setup.take_sample().await?;
+    lose_zones(&setup, args.lost_zones, &window).await?;
     sleep_until(window.end.into()).await;
     let end_sample = setup.take_sample().await?;
     // The load continues until here, so the last measured flushes do not meet an idle system.

@@ -48,6 +48,9 @@ pub struct NewClusterArgs {
     /// Run the hosts from another build of wakedisk
     #[arg(long, value_name = "FILE")]
     pub host_binary: Option<PathBuf>,
+    /// Commit flushes to this many zonal buckets, 0 or 3. Their --zonal-profile is `zonal` by default
+    #[arg(long, value_name = "COUNT", default_value_t = 0, value_parser = wakedisk_dev_cluster::parse_log_store_count)]
+    pub log_stores: usize,
     /// Extra argument for every host, such as --host-arg=--cache-size=1G; repeatable
     #[arg(long = "host-arg", value_name = "ARG", allow_hyphen_values = true)]
     pub host_args: Vec<String>,
@@ -122,6 +125,7 @@ impl SetupArgs {
     /// Describes a new cluster, for a report's title.
     pub fn describe_cluster(&self) -> String {
         let mut text = format!("hosts {}, store latency {}", self.cluster.hosts, self.store.latency);
+        text.extend((self.cluster.log_stores > 0).then(|| format!(", {} zonal log stores", self.cluster.log_stores)));
         text.extend(self.store.zonal_latency.map(|latency| format!(", zonal latency {latency}")));
         text.extend(self.store.link_rate.map(|rate| format!(", link {rate}")));
         text
@@ -161,6 +165,7 @@ impl Setup {
             let config = ClusterConfig {
                 host_binary: args.cluster.host_binary.clone().unwrap_or(defaults.host_binary),
                 host_count: args.cluster.hosts.into(),
+                log_store_count: args.cluster.log_stores,
                 host_args: args.cluster.host_args.clone(),
                 store: running_store.map_or(new_store, StoreConfig::External),
                 directory: args.cluster.dir.clone(),

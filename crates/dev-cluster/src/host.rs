@@ -11,7 +11,7 @@ use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use wakedisk_api::{Client, TOKEN_VARIABLE};
 
-use crate::{Cluster, Process, ReservedPort, StoreAccess};
+use crate::{Cluster, LOG_STORE_BUCKETS, Process, ReservedPort, StoreAccess};
 
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(120);
 
@@ -54,6 +54,8 @@ impl Host {
             Vec::from(["host", "--name", &name, "--store", &store.url, "--listen", &address].map(OsString::from));
         args.extend(["--cache-dir".into(), directory.join("cache").into()]);
         args.extend(["--socket-dir".into(), directory.join("sockets").into()]);
+        let log_stores = LOG_STORE_BUCKETS.iter().take(cluster.config.log_store_count);
+        args.extend(log_stores.map(|bucket| format!("--log-store=s3://{bucket}").into()));
         args.extend(cluster.config.host_args.iter().map(OsString::from).chain(extra_args.iter().map(OsString::from)));
         let binary = cluster.config.host_binary.clone();
         let command = HostCommand { name, binary, args, token: cluster.token().to_owned(), store, directory };

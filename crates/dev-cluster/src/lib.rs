@@ -1,6 +1,7 @@
 //! A local cluster for development, tests and benchmarks: an object store and hosts, each its own process.
 
 mod host;
+mod log_stores;
 mod minio;
 mod port;
 mod process;
@@ -17,6 +18,7 @@ use tempfile::TempDir;
 use wakedisk_dev_store::{ControlClient, Settings};
 
 pub use crate::host::Host;
+pub use crate::log_stores::{LOG_STORE_BUCKETS, parse_log_store_count};
 pub use crate::minio::Minio;
 pub use crate::port::ReservedPort;
 pub use crate::process::{Process, ResourceUsage};
@@ -37,6 +39,8 @@ pub struct ClusterConfig {
     /// Appended to every host's command line.
     pub host_args: Vec<String>,
     pub store: StoreConfig,
+    /// The hosts use this many of [`LOG_STORE_BUCKETS`]. An external store must have them.
+    pub log_store_count: usize,
     /// Holds logs, caches and sockets, and is kept. By default, a temporary directory that is deleted.
     pub directory: Option<PathBuf>,
 }
@@ -53,6 +57,7 @@ impl ClusterConfig {
             token: format!("{:032x}", rand::random::<u128>()),
             host_args: Vec::new(),
             store: StoreConfig::InMemory(Settings::default()),
+            log_store_count: 0,
             directory: None,
         }
     }
@@ -82,7 +87,7 @@ impl Cluster {
             }
         };
         let cluster = Self {
-            store: Store::start(&config.store, &config.store_binary, &directory).await?,
+            store: Store::start(&config.store, config.log_store_count, &config.store_binary, &directory).await?,
             config,
             directory,
             hosts: Mutex::default(),

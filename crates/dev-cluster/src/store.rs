@@ -6,7 +6,7 @@ use std::process::Command;
 use anyhow::Result;
 use wakedisk_dev_store::{DEFAULT_BUCKET, SECRET_ACCESS_KEY, Settings};
 
-use crate::{Process, ReservedPort};
+use crate::{LOG_STORE_BUCKETS, Process, ReservedPort};
 
 #[derive(Debug, Clone)]
 pub enum StoreConfig {
@@ -65,7 +65,7 @@ pub(crate) struct Store {
 }
 
 impl Store {
-    pub async fn start(config: &StoreConfig, binary: &Path, directory: &Path) -> Result<Self> {
+    pub async fn start(config: &StoreConfig, log_store_count: usize, binary: &Path, directory: &Path) -> Result<Self> {
         let settings = match config {
             StoreConfig::InMemory(settings) | StoreConfig::OnDisk(settings) | StoreConfig::Overlay(settings, _) => {
                 settings
@@ -75,6 +75,10 @@ impl Store {
         let port = ReservedPort::reserve()?;
         let mut command = Command::new(binary);
         command.arg("dev-store").arg(format!("--listen={}", port.address())).args(settings.format_flags());
+        if log_store_count > 0 {
+            command.args([DEFAULT_BUCKET].iter().chain(&LOG_STORE_BUCKETS).map(|bucket| format!("--bucket={bucket}")));
+            command.args(settings.zonal_latency.is_none().then_some("--zonal-profile=zonal"));
+        }
         if let StoreConfig::OnDisk(_) = config {
             command.arg("--dir").arg(directory.join("store"));
         } else if let StoreConfig::Overlay(_, base_directory) = config {

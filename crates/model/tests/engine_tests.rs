@@ -79,6 +79,28 @@ fn maps_each_rule_of_takeover_to_an_engine_test() {
 }
 
 #[test]
+fn maps_each_rule_of_quorum_to_an_engine_test() {
+    assert_engine_tests_exist! {
+        quorum;
+        CountDistinctBuckets: "rules::zonal::one_zone_acknowledges_nothing",
+        RequireDurableAncestors: "rules::zonal::flush_waits_for_the_quorum_of_its_ancestor",
+        ValidateZonalWrite: "rules::zonal::zone_that_lost_its_seals_does_not_acknowledge_a_fenced_flush",
+        RenewLeaseOnlyByHeartbeat: "rules::zonal::commits_do_not_renew_the_lease",
+        SealMainBucket: "rules::zonal::recovers_a_chain_that_alternates_between_zones_and_the_main_bucket",
+        SealZonalQuorum: "rules::zonal::takeover_waits_for_two_zones",
+        RefuseMissingZonalSlot: "rules::zonal::takeover_does_not_count_a_zone_with_a_missing_slot",
+        CheckMarkers: "rules::zonal::takeover_does_not_count_an_emptied_zone",
+        WaitForHeartbeatLease: "rules::zonal::recovers_a_flush_that_followed_an_erasure_during_the_lease",
+        CheckMarkersAfterLease: "rules::zonal::recovers_a_flush_that_followed_an_erasure_during_the_lease",
+        WriteMarkerOnce: "rules::zonal::neither_the_host_nor_a_late_request_restores_a_marker",
+        RaiseZonalFloorsOnlyWhileActive: "rules::zonal::deletes_slots_only_below_the_floors_of_an_active_descriptor",
+        KeepZonalSeals: "rules::zonal::seal_stops_a_flush_after_the_zones_were_cleaned_up",
+        UseOnlyPublishedGroups: "rules::zonal::uses_a_group_only_once_the_descriptor_has_it",
+        DropOnlyCheckpointedGroups: "rules::zonal::keeps_a_retired_group_until_its_records_are_checkpointed",
+    }
+}
+
+#[test]
 fn maps_each_rule_of_packs_to_an_engine_test() {
     assert_engine_tests_exist! {
         packs;

@@ -11,6 +11,7 @@ const ERASURE: QuorumModel = QuorumModel {
     uses_lease: true,
     has_erasure: true,
     has_truncation: false,
+    has_group_changes: false,
     recoverer_count: 1,
     removed_rule: None,
 };
@@ -19,6 +20,14 @@ const MAIN_LANE: QuorumModel = QuorumModel { lane_buckets: &[0, 1, 2, MAIN_BUCKE
 const TWO_LANES: QuorumModel = QuorumModel { lane_buckets: &[0, 0, 1, 2], ..INTACT };
 const TRUNCATION: QuorumModel = QuorumModel { has_truncation: true, ..INTACT };
 const LONG_LANES: QuorumModel = QuorumModel { lane_buckets: &[0, 1], commits_per_lane: 2, ..TRUNCATION };
+const GROUP_CHANGES: QuorumModel =
+    QuorumModel { lane_buckets: &[0, 1, MAIN_BUCKET], has_group_changes: true, ..ERASURE };
+
+/// The group has two members, so the third zonal bucket counts as sealed and read.
+#[test]
+fn verifies_adding_and_dropping_a_lane_group() {
+    assert_properties(GROUP_CHANGES);
+}
 
 #[test]
 fn verifies_truncation_and_erasure_of_longer_lanes() {
@@ -70,4 +79,6 @@ define_rule_tests! {
     requires_write_marker_once: WriteMarkerOnce, ERASURE, DURABILITY;
     requires_raise_zonal_floors_only_while_active: RaiseZonalFloorsOnlyWhileActive, LONG_LANES, DURABILITY;
     requires_keep_zonal_seals: KeepZonalSeals, TRUNCATION, DURABILITY;
+    requires_use_only_published_groups: UseOnlyPublishedGroups, GROUP_CHANGES, DURABILITY;
+    requires_drop_only_checkpointed_groups: DropOnlyCheckpointedGroups, GROUP_CHANGES, DURABILITY;
 }

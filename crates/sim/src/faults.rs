@@ -72,22 +72,20 @@ enum Action {
 pub struct Network(Mutex<BTreeMap<u64, (Filter, Action)>>);
 
 impl Network {
-    pub fn attach(connection: &Connection) -> Arc<Self> {
-        let network = Arc::new(Self::default());
-        let rules = network.clone();
-        connection.set_interceptor(move |request| {
-            rules.0.lock().values().filter(|(filter, _)| filter.is_match(request)).find_map(
-                |(_, action)| match action {
-                    Action::Inject(fault) => Some(fault.clone()),
-                    Action::Pause(process, triggered) => {
-                        process.pause();
-                        triggered.cancel();
-                        None
-                    }
-                },
-            )
-        });
-        network
+    pub fn attach_all(networks: Vec<Arc<Self>>, connection: &Connection) {
+        connection
+            .set_interceptor(move |request| networks.iter().find_map(|network| network.intercept_request(request)));
+    }
+
+    fn intercept_request(&self, request: &Request<'_>) -> Option<Fault> {
+        self.0.lock().values().filter(|(filter, _)| filter.is_match(request)).find_map(|(_, action)| match action {
+            Action::Inject(fault) => Some(fault.clone()),
+            Action::Pause(process, triggered) => {
+                process.pause();
+                triggered.cancel();
+                None
+            }
+        })
     }
 
     pub fn is_partitioned(&self) -> bool {
@@ -102,8 +100,12 @@ impl Network {
     }
 }
 
-/// Makes the requests that match `filter` fail in one way for `duration`.
 async fn disrupt_requests(world: &World, host: &Host, filter: Filter, duration: Duration) {
+    disrupt_network(world, &host.network, &host.name, filter, duration).await;
+}
+
+/// Makes the requests that match `filter` fail in one way for `duration`.
+async fn disrupt_network(world: &World, network: &Network, name: &str, filter: Filter, duration: Duration) {
     let healed = CancellationToken::new();
     let fault = world.random.choose(&[
         Fault::LoseRequest,
@@ -114,8 +116,8 @@ async fn disrupt_requests(world: &World, host: &Host, filter: Filter, duration: 
         Fault::Refuse(StoreError::Throttled),
         Fault::Refuse(StoreError::Unavailable("injected outage".to_owned())),
     ]);
-    tracing::debug!(host = host.name, ?filter, ?fault, ?duration, "requests are disrupted");
-    host.network.apply_rule(world, filter, Action::Inject(fault), world.wait_during_faults(duration)).await;
+    tracing::debug!(name, ?filter, ?fault, ?duration, "requests are disrupted");
+    network.apply_rule(world, filter, Action::Inject(fault), world.wait_during_faults(duration)).await;
     healed.cancel();
 }
 
@@ -186,10 +188,10 @@ pub async fn inject_fault(world: Arc<World>) {
         }
         FaultKind::Degradation => {
             record("fault.degradation");
-            host.connection.set_fault_rates(generate_fault_rates(random, 0.5));
+            host.set_fault_rates(generate_fault_rates(random, 0.5));
             world.wait_during_faults(duration).await;
             if !world.faults_stopped.is_cancelled() {
-                host.connection.set_fault_rates(world.scenario.fault_rates);
+                host.set_fault_rates(world.scenario.fault_rates);
             }
         }
         FaultKind::Cache => {
@@ -201,5 +203,25 @@ pub async fn inject_fault(world: Arc<World>) {
                 _ => host.cache_storage.corrupt(random.draw_u64(), random.draw(1..5)),
             }
         }
+    }
+}
+
+/// Makes zones fail or slow down, several at once too, and empties one of them.
+pub async fn inject_zone_faults(world: &Arc<World>) {
+    let Some(erasable_zone) = world.scenario.erasable_zone else { return };
+    loop {
+        tokio::time::sleep(world.random.draw_duration(0..2 * world.scenario.fault_interval_milliseconds)).await;
+        if world.random.draw_bool(0.4) {
+            world.recorder.record_event("fault.zone_erasure", erasable_zone);
+            world.zones.erase_zone(erasable_zone);
+            continue;
+        }
+        let (zone, duration) = (world.random.draw(0..world.zone_networks.len()), draw_fault_duration(&world.random));
+        world.recorder.record_event("fault.zone_outage", (zone, duration));
+        let task_world = world.clone();
+        world.tasks.spawn(async move {
+            let (network, name) = (&task_world.zone_networks[zone], format!("zone-{zone}"));
+            disrupt_network(&task_world, network, &name, Filter::default(), duration).await;
+        });
     }
 }

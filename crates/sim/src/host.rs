@@ -21,7 +21,7 @@ use crate::scenario::{generate_cache_capacity, generate_daemon_config, generate_
 use crate::sockets::MemorySockets;
 use crate::transport::MemoryTransport;
 use crate::world::{DiskRecord, World};
-use crate::{Connection, Process};
+use crate::{Connection, FaultRates, Process, ZoneConnections};
 
 const API_TOKEN: &str = "simulator";
 
@@ -31,6 +31,7 @@ pub struct Host {
     pub name: String,
     pub process: Process,
     pub connection: Arc<Connection>,
+    zone_connections: ZoneConnections,
     pub network: Arc<Network>,
     pub cache_storage: Arc<MemoryStorage>,
     pub sockets: Arc<MemorySockets>,
@@ -54,7 +55,7 @@ impl Host {
             let config = generate_daemon_config(random, &world.scenario, name);
             tracing::debug!(config = ?config.engine, "host starts");
             let dependencies = DaemonDependencies {
-                log_store_connector: None,
+                log_store_connector: Some(host.zone_connections.create_connector()),
                 backend: host.connection.clone(),
                 cache: Arc::new(Cache::with_storage(host.cache_storage.clone(), generate_cache_capacity(random))),
                 environment: Arc::new(host.process.clone()),
@@ -85,8 +86,16 @@ impl Host {
         let process = span.in_scope(|| Process::with_options(random.draw_u64(), generate_process_options(random)));
         let connection = world.store.connect(random.draw_u64());
         connection.set_latency(world.scenario.latency_milliseconds.clone());
-        if !world.faults_stopped.is_cancelled() {
-            connection.set_fault_rates(world.scenario.fault_rates);
+        let network = Arc::<Network>::default();
+        Network::attach_all(vec![network.clone()], &connection);
+        let zone_connections = world.zones.connect(world.hosts.lock().len() as u64);
+        for (connection, zone_network) in zone_connections.0.iter().zip(&world.zone_networks) {
+            // A host that is cut off from the main bucket may still reach some zones.
+            let is_shared = world.scenario.erasable_zone.is_some() && random.draw_bool(0.4);
+            Network::attach_all(
+                [zone_network].into_iter().chain(is_shared.then_some(&network)).cloned().collect(),
+                connection,
+            );
         }
         let predecessor = world.hosts.lock().iter().find(|host| host.name == name).cloned();
         let resume_records = predecessor.map(|host| host.sockets.resume_records.clone()).unwrap_or_default();
@@ -95,7 +104,8 @@ impl Host {
         let host = Arc::new(Self {
             world: Arc::downgrade(world),
             name: name.to_owned(),
-            network: Network::attach(&connection),
+            network,
+            zone_connections,
             sockets: Arc::new(MemorySockets::new(Arc::downgrade(world), process.clone(), resume_records)),
             process,
             connection,
@@ -108,8 +118,19 @@ impl Host {
             router: OnceLock::new(),
             is_stopping: false.into(),
         });
+        if !world.faults_stopped.is_cancelled() {
+            host.set_fault_rates(world.scenario.fault_rates);
+        }
         world.hosts.lock().push(host.clone());
         host
+    }
+
+    pub fn set_fault_rates(&self, rates: FaultRates) {
+        self.zone_connections
+            .0
+            .iter()
+            .chain([&self.connection])
+            .for_each(|connection| connection.set_fault_rates(rates));
     }
 
     fn get_world(&self) -> Arc<World> {

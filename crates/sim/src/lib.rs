@@ -28,6 +28,7 @@ mod sockets;
 mod store_observer;
 mod transport;
 mod world;
+mod zones;
 
 pub use memory_store::{Connection, Fault, FaultRates, MemoryStore, Request};
 pub use network::{Network, NetworkProfile};
@@ -36,3 +37,4 @@ pub use random::Random;
 pub use recorder::Outcome;
 pub use runner::{Summary, run_seed, run_seeds};
 pub use wakedisk_store::Method;
+pub use zones::{ZoneConnections, Zones};

@@ -104,6 +104,8 @@ pub struct MemoryStore(Arc<Mutex<Bucket>>);
 struct Bucket {
     objects: Objects,
     observer: Option<Observer>,
+    /// Counts the uploads if each gets its own ETag.
+    upload_count: Option<u64>,
 }
 
 impl Bucket {
@@ -128,6 +130,11 @@ impl MemoryStore {
         Self::default()
     }
 
+    /// Like a zonal bucket, the store gives equal bodies different ETags.
+    pub fn with_unique_etags() -> Self {
+        Self(Arc::new(Mutex::new(Bucket { upload_count: Some(0), ..Bucket::default() })))
+    }
+
     /// Returns a client with a latency of 20 to 200 ms and no faults.
     pub fn connect(&self, seed: u64) -> Arc<Connection> {
         let settings =
@@ -142,7 +149,12 @@ impl MemoryStore {
 
     /// Returns an independent store with the objects that exist now.
     pub fn copy(&self) -> Self {
-        Self(Arc::new(Mutex::new(Bucket { objects: self.0.lock().objects.clone(), observer: None })))
+        let bucket = self.0.lock();
+        Self(Arc::new(Mutex::new(Bucket {
+            objects: bucket.objects.clone(),
+            observer: None,
+            upload_count: bucket.upload_count,
+        })))
     }
 
     pub fn list_keys(&self, prefix: &str) -> Vec<String> {
@@ -306,8 +318,13 @@ impl Backend for Connection {
             if !is_allowed {
                 return Err(StoreError::PreconditionFailed);
             }
+            let mut object = object.clone();
+            if let Some(count) = &mut bucket.upload_count {
+                *count += 1;
+                object.etag = ETag(count.to_string());
+            }
             bucket.replace_object(&key, Some(object.clone()));
-            Ok(object.etag.clone())
+            Ok(object.etag)
         })
         .await
     }

@@ -6,12 +6,12 @@ use std::ops::Range;
 use std::time::Duration;
 
 use wakedisk_api::Limits;
-use wakedisk_engine::{Codec, EngineConfig, GcConfig, IndexConfig};
+use wakedisk_engine::{Codec, EngineConfig, GcConfig, IndexConfig, LOG_STORE_COUNT};
 use wakedisk_host::DaemonConfig;
 
 use crate::faults::FaultKind;
 use crate::operations::OperationKind;
-use crate::{FaultRates, ProcessOptions, Random};
+use crate::{FaultRates, ProcessOptions, Random, Zones};
 
 const KIB: u64 = 1024;
 /// The largest error of a host's clock rate. Leases assume that any two rates are within 10%.
@@ -19,9 +19,13 @@ const MAX_CLOCK_RATE_ERROR: f64 = 0.045;
 
 /// One seed in this many has large records. Such a seed takes far longer than the others.
 const LARGE_RECORD_SEED_INTERVAL: u64 = 50;
+/// One seed in this many has log stores.
+const ZONAL_SEED_INTERVAL: u64 = 3;
 
 #[derive(Debug)]
 pub struct Scenario {
+    /// The only zone that is ever emptied, or `None` if no host has log stores.
+    pub erasable_zone: Option<usize>,
     /// Whether guests flush several MiB at once, and hosts put such flushes into their commit logs.
     pub has_large_records: bool,
     pub host_count: usize,
@@ -70,6 +74,7 @@ impl Scenario {
         }
         Self {
             has_large_records: (seed + 1).is_multiple_of(LARGE_RECORD_SEED_INTERVAL),
+            erasable_zone: (seed + 1).is_multiple_of(ZONAL_SEED_INTERVAL).then(|| random.draw(0..LOG_STORE_COUNT)),
             host_count: random.draw(2..=4),
             disk_count: random.draw(1..=3),
             duration: Duration::from_secs(duration_seconds),
@@ -140,6 +145,10 @@ fn generate_engine_config(random: &Random, scenario: &Scenario, host_name: &str)
         ..EngineConfig::default()
     };
     config.gc.reattach_timeout = config.gc.grace_period;
+    if scenario.erasable_zone.is_some() && random.draw_bool(0.85) {
+        config.log_stores = Zones::list_addresses();
+        config.log_store_put_budget = random.choose(&[20, 60, 400]);
+    }
     // Smaller limits, or less unused bandwidth in the log, would send large flushes to packs.
     if scenario.has_large_records {
         let EngineConfig { memory_limit, pack_size, inline_limit, put_budget, commit_size_target, index, .. } =

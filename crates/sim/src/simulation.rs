@@ -46,11 +46,11 @@ async fn run_phases(world: &Arc<World>) {
 
     let operators = spawn_periodically(world, scenario.operation_interval_milliseconds, operations::run_operation);
     let faults = spawn_periodically(world, scenario.fault_interval_milliseconds, faults::inject_fault);
-    _ = timeout(scenario.duration, futures::future::join(operators, faults)).await;
+    _ = timeout(scenario.duration, futures::future::join3(operators, faults, faults::inject_zone_faults(world))).await;
 
     world.recorder.record_event("faults_stopped", ());
     world.faults_stopped.cancel();
-    world.hosts.lock().iter().for_each(|host| host.connection.set_fault_rates(FaultRates::default()));
+    world.hosts.lock().iter().for_each(|host| host.set_fault_rates(FaultRates::default()));
     world.tasks.close();
     require_progress(world, "operations", world.tasks.wait()).await;
     flush_and_move_disks(world).await;

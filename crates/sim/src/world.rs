@@ -10,15 +10,16 @@ use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 use wakedisk_api::{ApiError, Client, ErrorKind};
-use wakedisk_engine::{AttachmentId, DiskName, SnapshotName};
+use wakedisk_engine::{AttachmentId, DiskName, LOG_STORE_COUNT, SnapshotName};
 
+use crate::faults::Network;
 use crate::host::Host;
 use crate::layout::Layout;
 use crate::lifecycle::SnapshotRecord;
 use crate::oracle::DiskOracle;
 use crate::recorder::Recorder;
 use crate::scenario::Scenario;
-use crate::{MemoryStore, Random, store_observer};
+use crate::{MemoryStore, Random, Zones, store_observer};
 
 /// What the simulator knows about one disk name.
 pub struct DiskRecord {
@@ -37,6 +38,9 @@ pub struct World {
     pub scenario: Scenario,
     pub layout: Layout,
     pub store: MemoryStore,
+    pub zones: Zones,
+    /// The faults of each zone, which affect all hosts.
+    pub zone_networks: [Arc<Network>; LOG_STORE_COUNT],
     pub recorder: Recorder,
     /// Every process that was ever started, oldest first.
     pub hosts: Mutex<Vec<Arc<Host>>>,
@@ -59,6 +63,8 @@ impl World {
             scenario,
             random,
             store: MemoryStore::new(),
+            zones: Zones::default(),
+            zone_networks: Default::default(),
             recorder: Recorder::new(),
             hosts: Mutex::default(),
             disks: Mutex::default(),

@@ -19,6 +19,9 @@ pub struct DevArgs {
     /// Keep the disks, logs and caches here, across runs [default: disks in memory, the rest in a temporary directory]
     #[arg(long)]
     dir: Option<PathBuf>,
+    /// Commit flushes to this many zonal buckets, 0 or 3. Their --zonal-profile is `zonal` by default
+    #[arg(long, value_name = "COUNT", default_value_t = 0, value_parser = wakedisk_dev_cluster::parse_log_store_count)]
+    log_stores: usize,
     /// Extra argument for every host, such as --host-arg=--cache-size=1G; repeatable
     #[arg(long = "host-arg", value_name = "ARG", allow_hyphen_values = true)]
     host_args: Vec<String>,
@@ -48,6 +51,7 @@ pub async fn run(args: DevArgs) -> Result<()> {
     let config = ClusterConfig {
         host_count: args.hosts.into(),
         host_args: args.host_args,
+        log_store_count: args.log_stores,
         store: if args.dir.is_some() { StoreConfig::OnDisk(args.store) } else { StoreConfig::InMemory(args.store) },
         directory: args.dir,
         ..ClusterConfig::new(std::env::current_exe()?)

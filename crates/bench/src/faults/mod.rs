@@ -12,6 +12,7 @@ mod store_faults;
 #[cfg(test)]
 mod tests;
 mod workload;
+mod zone_faults;
 
 use std::hash::BuildHasher;
 use std::path::{Path, PathBuf};
@@ -66,6 +67,9 @@ struct CommonArgs {
     /// Run the hosts from another build of wakedisk
     #[arg(long, value_name = "FILE")]
     host_binary: Option<PathBuf>,
+    /// Commit flushes to this many zonal buckets, 0 or 3. Their --zonal-profile is `zonal` by default
+    #[arg(long, value_name = "COUNT", default_value_t = 0, value_parser = wakedisk_dev_cluster::parse_log_store_count)]
+    log_stores: usize,
     /// Extra argument for every host, such as --host-arg=--cache-size=1G; repeatable
     #[arg(long = "host-arg", value_name = "ARG", allow_hyphen_values = true)]
     host_args: Vec<String>,
@@ -158,6 +162,7 @@ impl Campaign {
             host_binary: self.args.host_binary.clone().unwrap_or(defaults.host_binary),
             host_name_prefix: name.to_owned(),
             token: self.token.clone(),
+            log_store_count: self.args.log_stores,
             host_args: workload::complete_host_args(&self.args.host_args),
             store: StoreConfig::External(self.build_store_access(name)),
             directory: Some(self.directory.clone()),
@@ -224,7 +229,16 @@ impl Campaign {
         let inject_faults = RecordStream::run_with(&address, async |stream| {
             let control = ControlClient::new(&self.store_endpoint);
             let (interval, seed) = (schedule.store_fault_interval, self.args.seed);
-            store_faults::inject_store_faults(&control, &stream, machine_names, interval, seed, &stop).await
+            let zone_faults = async {
+                match self.args.log_stores {
+                    0 => Ok(()),
+                    _ => zone_faults::inject_zone_faults(&control, &stream, interval, seed, &stop).await,
+                }
+            };
+            let store_faults =
+                store_faults::inject_store_faults(&control, &stream, machine_names, interval, seed, &stop);
+            tokio::try_join!(store_faults, zone_faults)?;
+            control.clear_faults().await
         });
         let wait_for_end = async {
             tokio::time::sleep(schedule.duration).await;
@@ -268,6 +282,7 @@ async fn run_in_directory(
 async fn run_local_campaign(args: &FaultsArgs, directory: PathBuf) -> Result<Report> {
     let store = Cluster::start(ClusterConfig {
         host_count: 0,
+        log_store_count: args.common.log_stores,
         store: StoreConfig::InMemory(args.store),
         directory: Some(directory.clone()),
         ..ClusterConfig::new(std::env::current_exe()?)

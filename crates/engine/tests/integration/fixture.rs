@@ -18,7 +18,7 @@ use wakedisk_engine::{
     AttachmentId, Dependencies, Disk, DiskName, Engine, EngineConfig, FsckOptions, FsckReport, GcConfig, GcOptions,
     GcReport, Peer, Peers, WakeMode,
 };
-use wakedisk_sim::{Connection, Fault, MemoryStore, Method, Process};
+use wakedisk_sim::{Connection, Fault, MemoryStore, Method, Process, ZoneConnections, Zones};
 use wakedisk_store::{Backend, StoreError};
 
 pub const DISK_SIZE: u64 = 1 << 30;
@@ -59,6 +59,7 @@ impl Peers for HostRegistry {
 #[derive(Default)]
 pub struct Cluster {
     pub store: MemoryStore,
+    pub zones: Zones,
     /// Zero by default. Without a cache, every read shows whether its pack exists.
     pub cache_capacity: u64,
     /// For hosts that run one after another on the same cache. By default, each host has a new one.
@@ -112,8 +113,9 @@ impl Cluster {
             ..EngineConfig::default()
         };
         configure(&mut config);
+        let zone_connections = self.zones.connect(index);
         let dependencies = Dependencies {
-            log_store_connector: None,
+            log_store_connector: Some(zone_connections.create_connector()),
             backend: wrap_connection(connection.clone()),
             cache: Arc::new(Cache::with_storage(self.cache_storage.clone().unwrap_or_default(), self.cache_capacity)),
             environment: Arc::new(process.clone()),
@@ -121,7 +123,7 @@ impl Cluster {
         };
         let engine = Engine::start(config, dependencies).await.unwrap();
         self.registry.hosts.lock().insert(host_name, (Arc::downgrade(&engine), process.clone()));
-        Host { engine, connection, process }
+        Host { engine, connection, zone_connections, process }
     }
 
     pub fn count_objects(&self, prefix: &str) -> usize {
@@ -149,6 +151,7 @@ impl Cluster {
 pub struct Host {
     pub engine: Arc<Engine>,
     pub connection: Arc<Connection>,
+    pub zone_connections: ZoneConnections,
     pub process: Process,
 }
 

@@ -1,6 +1,6 @@
 //! The host's commits, checkpoints and truncation.
 
-use super::state::{ALL_ZONES, LogState, MAIN_BUCKET, RECORD_COUNT, Request, Slot, State};
+use super::state::{ALL_ZONES, GroupState, LogState, MAIN_BUCKET, RECORD_COUNT, Request, Slot, State};
 use super::{QuorumModel, Rule};
 
 /// A step on one lane.
@@ -26,6 +26,12 @@ impl QuorumModel {
         match (step, lane.request) {
             (LaneStep::Send { record }, Request::Idle) if lane.next_slot < self.commits_per_lane => {
                 (state.acknowledged_records & 1 << record == 0).then_some(())?;
+                if bucket != MAIN_BUCKET && self.has_group_changes {
+                    let is_early =
+                        state.group_state == GroupState::Proposed && !self.has_rule(Rule::UseOnlyPublishedGroups);
+                    (state.group_state == GroupState::Published || is_early).then_some(())?;
+                    state.group_records |= 1 << record;
+                }
                 lane.request = Request::Undecided(record);
             }
             (LaneStep::Put { is_answered }, Request::Undecided(record)) => {

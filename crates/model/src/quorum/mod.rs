@@ -12,7 +12,7 @@ use stateright::{Model, Property};
 pub use self::host::LaneStep;
 pub use self::recovery::RecoveryStep;
 pub use self::rule::Rule;
-use self::state::{LogState, RECORD_COUNT, RecordMask, ZONE_COUNT};
+use self::state::{GroupState, LogState, RECORD_COUNT, RecordMask, ZONE_COUNT};
 pub use self::state::{MAIN_BUCKET, State};
 
 /// This covers fencing too: a flush that was issued after the release is not in the released head.
@@ -32,6 +32,8 @@ pub struct QuorumModel {
     pub has_erasure: bool,
     /// Enables checkpoints, floors and the deletion of slots.
     pub has_truncation: bool,
+    /// Heartbeats add the zonal lanes to the descriptor, and drop them. Enables checkpoints.
+    pub has_group_changes: bool,
     /// At most 2.
     pub recoverer_count: usize,
     pub removed_rule: Option<Rule>,
@@ -43,6 +45,7 @@ pub enum Action {
     Lane { lane: usize, step: LaneStep },
     Recovery { recoverer: usize, step: RecoveryStep },
     Heartbeat,
+    AdvanceGroup,
     Checkpoint { record: usize },
     Erase { zone: usize },
     RewriteMarkers,
@@ -68,7 +71,8 @@ impl Model for QuorumModel {
     type Action = Action;
 
     fn init_states(&self) -> Vec<State> {
-        vec![State { has_valid_lease: self.uses_lease, ..State::default() }]
+        let group_state = if self.has_group_changes { GroupState::Proposed } else { GroupState::Published };
+        vec![State { has_valid_lease: self.uses_lease, group_state, ..State::default() }]
     }
 
     fn actions(&self, _: &State, actions: &mut Vec<Action>) {
@@ -77,6 +81,8 @@ impl Model for QuorumModel {
         lane_steps.extend((0..).take(RECORD_COUNT).map(|record| Send { record }));
         if self.has_truncation {
             lane_steps.extend((0..=self.commits_per_lane).map(|slot| Delete { slot }).chain([RaiseFloor]));
+        }
+        if self.has_truncation || self.has_group_changes {
             actions.extend((0..RECORD_COUNT).map(|record| Action::Checkpoint { record }));
         }
         for lane in 0..self.lane_buckets.len() {
@@ -86,7 +92,7 @@ impl Model for QuorumModel {
             actions.extend(self.list_recovery_steps().map(|step| Action::Recovery { recoverer, step }));
         }
         actions.extend((0..ZONE_COUNT).map(|zone| Action::Erase { zone }));
-        actions.extend([Action::Heartbeat, Action::RewriteMarkers]);
+        actions.extend([Action::Heartbeat, Action::AdvanceGroup, Action::RewriteMarkers]);
     }
 
     fn next_state(&self, previous_state: &State, action: Action) -> Option<State> {
@@ -99,6 +105,14 @@ impl Model for QuorumModel {
                 state.recoverers[..self.recoverer_count].sort_unstable();
             }
             Action::Heartbeat if state.log_state == LogState::Active => state.has_valid_lease = self.uses_lease,
+            Action::AdvanceGroup if self.has_group_changes && state.log_state == LogState::Active => {
+                let is_checkpointed = state.group_records & !state.published_records == 0;
+                state.group_state = match state.group_state {
+                    GroupState::Proposed => GroupState::Published,
+                    _ if is_checkpointed || !self.has_rule(Rule::DropOnlyCheckpointedGroups) => GroupState::Dropped,
+                    _ => return None,
+                };
+            }
             Action::Checkpoint { record } if state.released_records & 1 << record == 0 => {
                 state.published_records |= self.get_chain(record);
                 state.acknowledged_records |= self.get_chain(record);

@@ -1,7 +1,7 @@
 //! The steps of a recoverer. A bucket that is down is one on whose lanes it takes no step.
 
 use super::state::{
-    ALL_ZONES, BucketMask, LogState, MAIN_BUCKET, RECORD_COUNT, Recoverer, Sealing, Slot, State, ZONE_COUNT,
+    ALL_ZONES, BucketMask, GroupState, LogState, MAIN_BUCKET, RECORD_COUNT, Recoverer, Sealing, Slot, State, ZONE_COUNT,
 };
 use super::{QuorumModel, Rule};
 
@@ -107,7 +107,11 @@ impl QuorumModel {
             }
             RecoveryStep::CopyRecords if is_lease_irrelevant => {
                 let marked_zones = if self.has_rule(Rule::CheckMarkers) { sealing.marked_zones } else { ALL_ZONES };
-                let required_zone_count = if self.has_rule(Rule::SealZonalQuorum) { 2 } else { 1 };
+                let required_zone_count = match state.group_state {
+                    GroupState::Published if self.has_rule(Rule::SealZonalQuorum) => 2,
+                    GroupState::Published => 1,
+                    GroupState::Proposed | GroupState::Dropped => 0,
+                };
                 let has_main_bucket = read_buckets & 1 << MAIN_BUCKET != 0 || !self.has_rule(Rule::SealMainBucket);
                 return (has_main_bucket && (read_buckets & marked_zones).count_ones() >= required_zone_count)
                     .then_some(Recoverer::Releasing(sealing.found_records));

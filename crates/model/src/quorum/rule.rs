@@ -30,4 +30,8 @@ pub enum Rule {
     RaiseZonalFloorsOnlyWhileActive,
     /// Seals are never deleted.
     KeepZonalSeals,
+    /// The host sends records to a lane group only after a swap of the `Active` descriptor has added it.
+    UseOnlyPublishedGroups,
+    /// A swap of the `Active` descriptor drops a lane group only once heads include every record that was sent to it.
+    DropOnlyCheckpointedGroups,
 }

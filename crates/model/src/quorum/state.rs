@@ -32,6 +32,15 @@ pub enum LogState {
     Recovered,
 }
 
+/// Whether the descriptor names the zonal lanes.
+#[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
+pub enum GroupState {
+    Proposed,
+    #[default]
+    Published,
+    Dropped,
+}
+
 /// The host's request on one lane. The values are record indices.
 #[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
 pub enum Request {
@@ -78,6 +87,9 @@ pub struct State {
     pub(super) unmarked_zones: BucketMask,
     pub(super) has_erased: bool,
     pub(super) log_state: LogState,
+    pub(super) group_state: GroupState,
+    /// The records that were sent to zonal lanes, if the group can be dropped.
+    pub(super) group_records: RecordMask,
     /// The records whose data the heads include.
     pub(super) published_records: RecordMask,
     /// The records of the disks whose heads no longer name the log.

@@ -19,6 +19,7 @@ mod late_requests;
 mod lifecycle;
 mod local_cluster;
 mod local_faults;
+mod log_stores;
 mod memory_cap;
 mod operation;
 mod peer_binding;

@@ -11,3 +11,4 @@ mod reattachment;
 mod recovery;
 mod script;
 mod successors;
+mod zonal;

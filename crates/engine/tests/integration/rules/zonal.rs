@@ -1,0 +1,319 @@
+//! A log whose records go to two of three log stores.
+
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep, timeout};
+use wakedisk_engine::{EngineError, WakeMode};
+use wakedisk_format::{CommitHeader, keys};
+use wakedisk_sim::{Fault, Method, Zones};
+
+use super::script::*;
+use crate::fixture::{Gate, Host, parse_name, sleep_seconds};
+
+const LEASE: Duration = Duration::from_millis(2500);
+const NO_LEASE: Duration = Duration::ZERO;
+const ALL_ZONES: [usize; 3] = [0, 1, 2];
+const MARKER_PUT: Matcher = |request| LOG_PUT(request) && request.key.contains("group-");
+const RECORD_PUT: Matcher = |request| LOG_PUT(request) && !MARKER_PUT(request);
+
+/// Only the holder has `--log-store`.
+async fn start_scenario(lease_duration: Duration) -> Scenario {
+    Scenario::start_configured(|config| {
+        (config.log_stores, config.lease_duration) = (Zones::list_addresses(), lease_duration)
+    })
+    .await
+}
+
+fn lose_zone_requests(host: &Host, zones: &[usize], matcher: Matcher) {
+    zones.iter().for_each(|zone| host.zone_connections.0[*zone].set_interceptor(lose_requests(matcher)));
+}
+
+/// Lists the slots of `zone` other than seals.
+fn list_commits(scenario: &Scenario, zone: usize) -> Vec<String> {
+    let store = &scenario.cluster.zones.0[zone];
+    let slots = store.list_keys("logs/").into_iter().filter(|key| keys::parse_slot_key(key).is_some());
+    slots
+        .filter(|key| CommitHeader::decode(key, &store.get_object(key).unwrap()).unwrap().0 != CommitHeader::Seal)
+        .collect()
+}
+
+/// Flushes records that only zones 0 and 1 have, and at least two in each lane.
+async fn flush_to_first_zones(scenario: &mut Scenario) {
+    lose_zone_requests(&scenario.holder, &[2], RECORD_PUT);
+    for block in 0..30 {
+        scenario.write_and_flush([block]).await;
+    }
+    assert_eq!(ALL_ZONES.map(|zone| list_commits(scenario, zone).len()), [30, 30, 0]);
+}
+
+/// Asserts that a takeover waits while `zones` are unreachable, and loses nothing once the first of them is back.
+async fn assert_takeover_needs(scenario: &Scenario, zones: &[usize]) {
+    scenario.holder.process.crash();
+    lose_zone_requests(&scenario.peer, zones, ANY_REQUEST);
+    let mut wake = Box::pin(start_forced_wake(&scenario.peer, "disk"));
+    assert!(timeout(Duration::from_secs(60), &mut wake).await.is_err(), "the takeover did without zones {zones:?}");
+    scenario.peer.zone_connections.0[zones[0]].clear_interceptor();
+    scenario.image.assert_equal(&*wake.await).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn survives_the_loss_of_the_host_and_any_zone() {
+    for (zone, is_erased) in ALL_ZONES.into_iter().flat_map(|zone| [(zone, false), (zone, true)]) {
+        let mut scenario = start_scenario(LEASE).await;
+        set_script(&scenario.holder, [lose_requests(SLOT_PUT)]);
+        for block in 0..30 {
+            scenario.write_and_flush([block]).await;
+        }
+        scenario.holder.process.crash();
+        if is_erased {
+            scenario.cluster.zones.erase_zone(zone);
+        } else {
+            lose_zone_requests(&scenario.peer, &[zone], ANY_REQUEST);
+        }
+        scenario.image.assert_equal(&*start_forced_wake(&scenario.peer, "disk").await).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_zone_acknowledges_nothing() {
+    for lost_zones in [[0, 1], [0, 2], [1, 2]] {
+        let mut scenario = start_scenario(LEASE).await;
+        set_script(&scenario.holder, [lose_requests(SLOT_PUT), lose_requests(HEAD_PUT)]);
+        lose_zone_requests(&scenario.holder, &lost_zones, RECORD_PUT);
+        scenario.write_blocks([0]).await;
+        assert!(!try_flush(&scenario.disk).await, "lost_zones={lost_zones:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn flush_waits_for_the_quorum_of_its_ancestor() {
+    let (mut scenario, gate) = (start_scenario(LEASE).await, Gate::default());
+    set_script(&scenario.holder, [lose_requests(SLOT_PUT)]);
+    scenario.holder.zone_connections.0[1..]
+        .iter()
+        .for_each(|zone| zone.set_interceptor(hold_first_key(RECORD_PUT, &gate)));
+    for block in 0..2 {
+        scenario.write_blocks([block]).await;
+        assert!(timeout(Duration::from_millis(300), try_flush(&scenario.disk)).await.is_err(), "block={block}");
+    }
+    gate.open();
+    assert!(try_flush(&scenario.disk).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn zone_that_lost_its_seals_does_not_acknowledge_a_fenced_flush() {
+    for lease_duration in [LEASE, NO_LEASE] {
+        let mut scenario = start_scenario(lease_duration).await;
+        scenario.holder.cut_off_store();
+        lose_zone_requests(&scenario.holder, &[1], RECORD_PUT);
+        lose_zone_requests(&scenario.peer, &[2], ANY_REQUEST);
+        start_forced_wake(&scenario.peer, "disk").await;
+        scenario.cluster.zones.erase_zone(0);
+        scenario.write_blocks([0]).await;
+        assert!(!try_flush(&scenario.disk).await, "lease_duration={lease_duration:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn commits_do_not_renew_the_lease() {
+    let mut scenario = start_scenario(LEASE).await;
+    scenario.holder.cut_off_store();
+    let cut_off_at = Instant::now();
+    scenario.write_and_flush([0]).await;
+    while try_flush(&scenario.disk).await {
+        assert!(cut_off_at.elapsed() < LEASE, "a flush was acknowledged after the lease");
+        scenario.write_blocks([0]).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn recovers_a_chain_that_alternates_between_zones_and_the_main_bucket() {
+    let mut scenario = start_scenario(LEASE).await;
+    scenario.write_and_flush([0]).await;
+    lose_zone_requests(&scenario.holder, &ALL_ZONES, RECORD_PUT);
+    scenario.write_and_flush([0, 1]).await;
+    scenario.holder.zone_connections.0.iter().for_each(|zone| zone.clear_interceptor());
+    scenario.write_and_flush([1, 2]).await;
+    assert_eq!(scenario.holder.get_metric("log_store_fallback_records"), 1.0);
+    scenario.assert_durable().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn takeover_waits_for_two_zones() {
+    let mut scenario = start_scenario(LEASE).await;
+    flush_to_first_zones(&mut scenario).await;
+    assert_takeover_needs(&scenario, &[0, 1]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn takeover_does_not_count_a_zone_with_a_missing_slot() {
+    let mut scenario = start_scenario(LEASE).await;
+    flush_to_first_zones(&mut scenario).await;
+    let key = &list_commits(&scenario, 0)[0];
+    scenario.holder.process.crash();
+    scenario.cluster.zones.0[0].set_object(key, None);
+    let problems = scenario.peer.check_disks().await.problems;
+    assert!(problems.iter().any(|problem| problem.contains("s3://zone-0") && problem.contains(key)), "{problems:?}");
+    assert_takeover_needs(&scenario, &[1]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn takeover_does_not_count_an_emptied_zone() {
+    let mut scenario = start_scenario(LEASE).await;
+    flush_to_first_zones(&mut scenario).await;
+    scenario.cluster.zones.erase_zone(0);
+    assert_takeover_needs(&scenario, &[1]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn takeover_and_fsck_report_two_emptied_zones() {
+    let mut scenario = start_scenario(LEASE).await;
+    flush_to_first_zones(&mut scenario).await;
+    scenario.holder.process.crash();
+    (0..2).for_each(|zone| scenario.cluster.zones.erase_zone(zone));
+    let error = scenario.peer.engine.wake_disk(&parse_name("disk"), WakeMode::Force).await.err();
+    assert!(
+        matches!(&error, Some(EngineError::Damaged(text)) if text.contains("s3://zone-1: it has no marker")),
+        "{error:?}"
+    );
+    assert_eq!(scenario.peer.check_disks().await.problems.len(), 2);
+    assert_eq!(scenario.cluster.zones.0[0].list_keys(""), [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn recovers_a_flush_that_followed_an_erasure_during_the_lease() {
+    let mut scenario = start_scenario(Duration::from_secs(10)).await;
+    scenario.holder.cut_off_store();
+    lose_zone_requests(&scenario.holder, &[1], RECORD_PUT);
+    lose_zone_requests(&scenario.peer, &[2], ANY_REQUEST);
+    let wake = start_forced_wake(&scenario.peer, "disk");
+    sleep_seconds(5).await;
+    scenario.cluster.zones.erase_zone(0);
+    scenario.write_and_flush([0]).await;
+    sleep_seconds(30).await;
+    scenario.peer.zone_connections.0[2].clear_interceptor();
+    scenario.image.assert_equal(&*wake.await).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn neither_the_host_nor_a_late_request_restores_a_marker() {
+    let mut scenario = start_scenario(LEASE).await;
+    let mut delay = Duration::from_secs(10);
+    scenario.holder.zone_connections.0[0].set_interceptor(move |request| {
+        delay += Duration::from_secs(MARKER_PUT(request).into());
+        MARKER_PUT(request).then_some(Fault::Duplicate(delay))
+    });
+    // This makes the holder open another group.
+    scenario.cluster.zones.erase_zone(2);
+    sleep_seconds(5).await;
+    set_script(&scenario.holder, [lose_requests(HEAD_PUT)]);
+    flush_to_first_zones(&mut scenario).await;
+    scenario.cluster.zones.erase_zone(0);
+    sleep_seconds(30).await;
+    assert_takeover_needs(&scenario, &[1]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn deletes_slots_only_below_the_floors_of_an_active_descriptor() {
+    for is_sealing in [false, true] {
+        let mut scenario = start_scenario(LEASE).await;
+        scenario.write_and_flush([0]).await;
+        if is_sealing {
+            set_script(&scenario.holder, [lose_requests(DESCRIPTOR_PUT)]);
+            scenario.begin_sealing().await;
+        }
+        assert!(scenario.start_checkpoint().await);
+        sleep_seconds(20).await;
+        assert_eq!(ALL_ZONES.iter().any(|zone| !list_commits(&scenario, *zone).is_empty()), is_sealing);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn seal_stops_a_flush_after_the_zones_were_cleaned_up() {
+    let mut scenario = start_scenario(NO_LEASE).await;
+    flush_to_first_zones(&mut scenario).await;
+    scenario.holder.cut_off_store();
+    start_forced_wake(&scenario.peer, "disk").await;
+    sleep_seconds(30).await;
+    assert_eq!(ALL_ZONES.map(|zone| list_commits(&scenario, zone).len()), [0; 3]);
+    scenario.write_blocks([0]).await;
+    assert!(!try_flush(&scenario.disk).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn uses_a_group_only_once_the_descriptor_has_it() {
+    let mut scenario = start_scenario(NO_LEASE).await;
+    set_script(&scenario.holder, [lose_requests(DESCRIPTOR_PUT), lose_requests(HEAD_PUT)]);
+    scenario.cluster.zones.erase_zone(2);
+    sleep_seconds(5).await;
+    scenario.write_and_flush([0]).await;
+    scenario.assert_durable().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn keeps_a_retired_group_until_its_records_are_checkpointed() {
+    let mut scenario = start_scenario(LEASE).await;
+    set_script(&scenario.holder, [lose_requests(HEAD_PUT)]);
+    scenario.write_and_flush([0]).await;
+    scenario.cluster.zones.erase_zone(2);
+    sleep_seconds(20).await;
+    scenario.write_and_flush([1]).await;
+    scenario.assert_durable().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn survives_the_loss_of_each_zone_in_turn_without_the_main_bucket() {
+    let mut scenario = start_scenario(LEASE).await;
+    for zone in ALL_ZONES {
+        lose_zone_requests(&scenario.holder, &[zone], ANY_REQUEST);
+        for block in 0..200 {
+            if block == 100 {
+                scenario.cluster.zones.erase_zone(zone);
+                scenario.holder.zone_connections.0[zone].clear_interceptor();
+            }
+            scenario.write_and_flush([block]).await;
+            sleep(Duration::from_millis(50)).await;
+        }
+    }
+    assert_eq!(scenario.holder.get_metric("commit_objects"), 0.0);
+    scenario.assert_durable().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn stops_depending_on_the_zones_once_two_are_lost() {
+    for is_graceful in [false, true] {
+        let mut scenario = start_scenario(LEASE).await;
+        scenario.write_and_flush([0]).await;
+        [&scenario.holder, &scenario.peer].into_iter().for_each(|host| lose_zone_requests(host, &[0, 1], ANY_REQUEST));
+        timeout(Duration::from_millis(200), scenario.write_and_flush([1])).await.unwrap();
+        if is_graceful {
+            timeout(Duration::from_secs(5), scenario.holder.engine.shut_down()).await.unwrap().unwrap();
+        } else {
+            sleep_seconds(10).await;
+        }
+        scenario.holder.process.crash();
+        scenario.image.assert_equal(&*start_forced_wake(&scenario.peer, "disk").await).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn takeover_starts_again_when_a_zone_fails_after_it_was_indexed() {
+    for (zone, is_erased) in [(0, false), (0, true), (1, false), (1, true)] {
+        let (mut scenario, head_read) = (start_scenario(NO_LEASE).await, Gate::default());
+        flush_to_first_zones(&mut scenario).await;
+        scenario.holder.process.crash();
+        let is_head_read: Matcher = |request| request.method == Method::Get && request.key.starts_with("heads/disk/");
+        set_script(&scenario.peer, [hold_after(is_head_read, 0, &head_read)]);
+        let wake = start_forced_wake(&scenario.peer, "other");
+        head_read.wait_until_reached().await;
+        sleep(Duration::from_millis(100)).await;
+        if is_erased {
+            scenario.cluster.zones.erase_zone(zone);
+        } else {
+            lose_zone_requests(&scenario.peer, &[zone], ANY_REQUEST);
+        }
+        head_read.open();
+        wake.await;
+        scenario.image.assert_equal(&*scenario.peer.wake_disk("disk").await).await;
+    }
+}

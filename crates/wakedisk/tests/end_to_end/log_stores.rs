@@ -1,0 +1,80 @@
+//! Hosts with `--log-store`.
+
+use wakedisk_api::WakeRequest;
+use wakedisk_bench::Guest;
+use wakedisk_dev_cluster::{Cluster, ClusterConfig, LOG_STORE_BUCKETS, StoreAccess, StoreConfig};
+use wakedisk_dev_store::{Fault, FaultKind, Settings};
+use wakedisk_store::{Backend, PutCondition};
+
+use crate::fixture::*;
+use crate::local_cluster::{build_command, read_json};
+
+async fn start_fixture() -> Fixture {
+    let store = StoreConfig::InMemory(Settings { latency: "2ms..20ms".parse().unwrap(), ..Settings::default() });
+    let config = ClusterConfig { host_count: 2, log_store_count: 3, store, ..ClusterConfig::new(BINARY) };
+    Fixture::from_cluster(Cluster::start(config).await.unwrap())
+}
+
+/// Flushes until the log stores alone have acknowledged 30 flushes in a row.
+async fn flush_to_log_stores(fixture: &Fixture, guest: &Guest) {
+    let host = fixture.get_host(guest.disk.host_index);
+    wait_until("a run of zonal flushes", async || {
+        let initial_count = read_metric(host.client(), "commit_objects_total").await;
+        for block in 0..30 {
+            write_and_flush(guest, block, 2).await;
+        }
+        read_metric(host.client(), "commit_objects_total").await == initial_count
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn flushes_survive_the_loss_of_their_host_and_its_zone() {
+    for is_reachable in [false, true] {
+        let fixture = start_fixture().await;
+        let (guests, control) = (fixture.create_guests(1, 0).await, fixture.get_store_control());
+        flush_to_log_stores(&fixture, &guests[0]).await;
+        fixture.destroy_host(&guests);
+        control.empty_bucket(LOG_STORE_BUCKETS[0]).await.unwrap();
+        if !is_reachable {
+            control.add_fault(&Fault::new(FaultKind::DropRequest).with_bucket(LOG_STORE_BUCKETS[0])).await.unwrap();
+        }
+        fixture.cluster.add_host(&[]).await.unwrap();
+        flush_to_log_stores(&fixture, &fixture.take_over(&guests, 2).await[0]).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn copy_of_the_main_bucket_does_not_seal_the_original_log() {
+    let fixture = start_fixture().await;
+    let guest = fixture.create_guest("disk", 0).await;
+    flush_to_log_stores(&fixture, &guest).await;
+    let access = fixture.cluster.store_access();
+    let copy_access = StoreAccess { url: format!("{}-copy", access.url), ..access.clone() };
+    let (original, copy) = (access.connect().unwrap(), copy_access.connect().unwrap());
+    fixture.get_host(0).pause().unwrap();
+    for object in original.list("", None, 1000).await.unwrap().objects {
+        let Ok(content) = original.get(&object.key, None).await else { continue };
+        copy.put(&object.key, vec![content.bytes], PutCondition::None).await.unwrap();
+    }
+    fixture.get_host(0).resume().unwrap();
+    let config = ClusterConfig { store: StoreConfig::External(copy_access), ..ClusterConfig::new(BINARY) };
+    let copy_cluster = Cluster::start(config).await.unwrap();
+    let request = WakeRequest { force: true, ..Default::default() };
+    let error = copy_cluster.get_host(0).client().wake_disk("disk", &request).await.unwrap_err();
+    assert!(error.message.contains("has no marker"), "{error}");
+    flush_to_log_stores(&fixture, &guest).await;
+    assert_eq!(read_metric(fixture.get_host(0).client(), "sealed_logs_total").await, 0.0);
+}
+
+#[test]
+fn fault_campaign_with_zone_faults_finds_no_broken_promise() {
+    let directory = tempfile::tempdir().unwrap();
+    let command_line = "bench faults --log-stores 3 --duration 20s --hosts 3 --disks 16 --guests 4 --session-duration 5s \
+                        --host-fault-interval 3s --store-fault-interval 2s --latency 2ms..20ms \
+                        --host-arg=--cache-size=64M";
+    let report = read_json(&mut build_command(directory.path(), command_line));
+    for name in ["fault_zone_erasure_count", "flush_after_write_count", "verified_block_count"] {
+        assert!(report["figures"][name].as_f64() > Some(0.0), "{name}: {report}");
+    }
+}
