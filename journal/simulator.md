@@ -71,7 +71,7 @@ The oracle needed one more rule: a sleep on another host ends a recovered attach
 | Export | An export that expired while it began reported a damaged object. | 1 of 20,000 seeds | Report the expiry |
 | Engine | A log and its context referenced each other, so an engine dropped without a shutdown was never freed: 28 GB after 10,000 seeds. | Every seed | `Drop for Engine`; 0.4 GB after 100,000 |
 | Restart | The flush before a resume record was subject to `--request-deadline`, so a slow store left no record. | 3 of 5,000 seeds | Rely on the release instead |
-| Restart | If a release landed, its response was lost and the head was then edited, the disk was closed as fenced, not released. | 1 of 6,000 seeds, with the fix above | Close it as released |
+| Restart | If a release landed, its response was lost and the head was then edited, the disk was closed as fenced, not released. | 1 of 6,000 seeds, with the fix above | It stays fenced, and `suspend_disk` checks the head instead. Closing it as released was rejected: `sleep` could then return another guest's content version |
 | Restart | A disk could be resumed after a drain or shutdown had begun, which then missed it. | 3 of 45,000 seeds | Refuse it, and keep the record |
 | Cache | A read that raced with eviction trusted its CRC. Found by reasoning from the first mistake below. | | [cache.md](cache.md) |
 
