@@ -1,5 +1,6 @@
 //! Packs: immutable sequences of sections, each a frame of blocks or a page of metadata.
 
+use az::StrictAs;
 use bytes::Bytes;
 
 use crate::section::{append_section, copy_section, decode_section};
@@ -53,7 +54,7 @@ impl PackBuilder {
     pub fn append_frame(&mut self, raw: &[u8]) -> Location {
         let offset = u32::try_from(self.bytes.len()).expect("a pack is smaller than 4 GiB");
         append_section(&mut self.bytes, &encode_context(self.id, offset), ENTRY_VERSION, self.codec, raw);
-        Location { pack: self.id, offset, length: (self.bytes.len() - offset as usize) as u32 }
+        Location { pack: self.id, offset, length: (self.bytes.len() - offset as usize).strict_as::<u32>() }
     }
 
     /// Verifies the entry at `source`, which starts at `bytes[0]`, and appends it without compressing it again.
@@ -61,7 +62,7 @@ impl PackBuilder {
         let offset = u32::try_from(self.bytes.len()).expect("a pack is smaller than 4 GiB");
         let old_context = encode_context(source.pack, source.offset);
         copy_section(&mut self.bytes, &encode_context(self.id, offset), &old_context, bytes)?;
-        Ok(Location { pack: self.id, offset, length: (self.bytes.len() - offset as usize) as u32 })
+        Ok(Location { pack: self.id, offset, length: (self.bytes.len() - offset as usize).strict_as::<u32>() })
     }
 
     pub fn append_page(&mut self, page: &impl StoredPage) -> Location {

@@ -7,6 +7,7 @@
 
 use std::cell::RefCell;
 
+use az::StrictAs;
 use crc_fast::{CrcAlgorithm, Digest};
 
 const HEADER_SIZE: usize = 10;
@@ -89,8 +90,8 @@ pub(crate) fn append_section(output: &mut Vec<u8>, context: &[u8], version: u8, 
     let start = output.len();
     output.reserve(HEADER_SIZE + payload.len() + CHECKSUM_SIZE);
     output.extend([version, codec as u8]);
-    output.extend((raw.len() as u32).to_le_bytes());
-    output.extend((payload.len() as u32).to_le_bytes());
+    output.extend(raw.len().strict_as::<u32>().to_le_bytes());
+    output.extend(payload.len().strict_as::<u32>().to_le_bytes());
     output.extend_from_slice(payload);
     output.extend(compute_checksum(context, &output[start..]));
 }
@@ -156,7 +157,7 @@ mod tests {
 
     #[test]
     fn detects_every_flipped_byte_truncation_and_wrong_context() {
-        let raw: Vec<u8> = (0..1000).map(|index| (index % 7) as u8).collect();
+        let raw: Vec<u8> = (0..1000).map(|index| (index % 7).strict_as::<u8>()).collect();
         for codec in [Codec::None, Codec::Lz4, Codec::Zstd] {
             let mut encoded = Vec::new();
             append_section(&mut encoded, b"key", 2, codec, &raw);

@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use az::StrictAs;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use wakedisk_format::{CommitEntry, CommitHeader, FormatError, LogId, Record, RecordId, encode_object, keys};
@@ -166,7 +167,8 @@ impl SlotStore {
         let bytes = object.ok_or_else(|| EngineError::from_missing_object(&key))?.bytes;
         let slice_record = |location: &RecordLocation| {
             let range = location.get_range();
-            let slice = bytes.get((range.start - span.start) as usize..(range.end - span.start) as usize);
+            let slice = bytes
+                .get((range.start - span.start).strict_as::<usize>()..(range.end - span.start).strict_as::<usize>());
             slice.map(|slice| bytes.slice_ref(slice)).unwrap_or_default()
         };
         Ok(locations.iter().map(slice_record).collect())

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use az::StrictAs;
 use bytes::Bytes;
 use wakedisk_format::{Fragment, Location, Masks, PackBuilder, PackId};
 use wakedisk_store::Requester;
@@ -47,7 +48,7 @@ pub(crate) async fn move_fragments(
 ) -> Result<Vec<MovedFragment>> {
     let PackStore { config, memory, .. } = writer.packs;
     let live_bytes: u64 = fragments.iter().map(|(_, fragment)| fragment.get_live_bytes()).sum();
-    let mut builder = PackBuilder::new(pack, config.pack_codec, live_bytes as usize);
+    let mut builder = PackBuilder::new(pack, config.pack_codec, live_bytes.strict_as::<usize>());
     let mut moved = Vec::with_capacity(fragments.len());
     let get_frame_size = |(_, fragment): &(u32, Fragment)| u64::from(fragment.location.length);
     for batch in split_batches(&fragments, config.pack_size, get_frame_size) {

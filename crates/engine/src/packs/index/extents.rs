@@ -88,6 +88,7 @@ impl Extents {
 
 #[cfg(test)]
 mod tests {
+    use az::StrictAs;
     use proptest::collection::vec;
     use proptest::prelude::*;
     use wakedisk_format::{Location, Masks, PackId, PackPosition, decode_page, encode_page};
@@ -145,7 +146,7 @@ mod tests {
             checkpoints in vec((vec(generate_write(), 0..30), 0..4usize, 1..CHUNK_COUNT), 1..8),
             extent_count in 1..12usize,
         ) {
-            let (mut expected, mut runs) = (vec![None; BLOCK_COUNT as usize], Vec::new());
+            let (mut expected, mut runs) = (vec![None; BLOCK_COUNT.strict_as::<usize>()], Vec::new());
             for (writes, merged_count, split_chunk) in checkpoints {
                 let mut layer = Layer::default();
                 for write in writes {
@@ -153,12 +154,12 @@ mod tests {
                         Write::Frame(chunk, fragment) => {
                             let is_live = |block: &u64| fragment.masks.live & get_block_bit(*block) != 0;
                             for block in get_chunk_blocks(chunk).filter(is_live) {
-                                expected[block as usize] = Some(fragment.location);
+                                expected[block.strict_as::<usize>()] = Some(fragment.location);
                             }
                             layer.write_fragment(chunk, fragment);
                         }
                         Write::Zeroes(blocks) => {
-                            expected[blocks.start as usize..blocks.end as usize].fill(None);
+                            expected[blocks.start.strict_as::<usize>()..blocks.end.strict_as::<usize>()].fill(None);
                             layer.write_zeroes(blocks);
                         }
                     }

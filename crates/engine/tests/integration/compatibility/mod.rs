@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 
+use az::WrappingAs;
 use sha2::{Digest, Sha256};
 use wakedisk_block::{BlockDevice, MAX_PAYLOAD_SIZE};
 use wakedisk_engine::WakeMode;
@@ -58,7 +59,9 @@ async fn assert_digests(cluster: &Cluster, digests: &str) {
         let disk = host.engine.wake_disk(&parse_name(&name), WakeMode::Force).await.unwrap();
         let mut hasher = Sha256::new();
         for offset in (0..disk.size()).step_by(MAX_PAYLOAD_SIZE) {
-            hasher.update(disk.read(offset, MAX_PAYLOAD_SIZE.min((disk.size() - offset) as usize)).await.unwrap());
+            hasher.update(
+                disk.read(offset, MAX_PAYLOAD_SIZE.min((disk.size() - offset).wrapping_as::<usize>())).await.unwrap(),
+            );
         }
         assert_eq!(format_digest(hasher), expected_digest, "source={source}");
         host.sleep_disk(&name).await;
