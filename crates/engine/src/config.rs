@@ -62,7 +62,7 @@ pub struct EngineConfig {
     pub index: IndexConfig,
 }
 
-/// The sizes of a manifest's parts, in extents. Tests reduce them, so that small disks reach every path.
+/// The sizes of a disk's metadata. Tests reduce them, so that small disks reach every path.
 #[derive(Debug, Clone)]
 pub struct IndexConfig {
     pub page_extent_count: usize,
@@ -70,11 +70,18 @@ pub struct IndexConfig {
     pub inline_merge_extent_count: u64,
     /// A disk's flushed or unflushed extents are written to a run when this many are in memory.
     pub spill_extent_count: usize,
+    /// The snapshots in one page. A head holds less than one and a half times as many.
+    pub page_snapshot_count: usize,
 }
 
 impl Default for IndexConfig {
     fn default() -> Self {
-        Self { page_extent_count: 1 << 10, inline_merge_extent_count: 1 << 15, spill_extent_count: 1 << 16 }
+        Self {
+            page_extent_count: 1 << 10,
+            inline_merge_extent_count: 1 << 15,
+            spill_extent_count: 1 << 16,
+            page_snapshot_count: 32,
+        }
     }
 }
 

@@ -94,7 +94,8 @@ impl Engine {
         let hedges = HedgeBudget::new(config.read_hedge_count, store.clone(), window.clone());
 
         let deleter = Deleter::new(store.clone());
-        let heads = HeadStore::new(store.clone(), hedges.clone(), environment.clone());
+        let heads =
+            HeadStore::new(store.clone(), hedges.clone(), environment.clone(), config.index.page_snapshot_count);
         let descriptors = DescriptorStore::new(store.clone(), hedges.clone(), environment.clone());
         let slots = SlotStore::new(store.clone(), deleter.clone(), memory.clone());
         let log_stores = Arc::new(LogStores {

@@ -228,8 +228,9 @@ fn convert_holder(Holder { log_id, host_name, api_url }: Holder) -> crate::Holde
     crate::Holder { log_id: convert_id(log_id), host_name, api_url }
 }
 
-fn convert_snapshot(snapshot: Snapshot) -> Result<crate::Snapshot> {
+fn convert_snapshot((snapshot, sequence): (Snapshot, u64)) -> Result<crate::Snapshot> {
     Ok(crate::Snapshot {
+        sequence,
         previous_manifest: None,
         id: convert_id(snapshot.id),
         name: snapshot.name.map(convert_name).transpose()?,
@@ -295,7 +296,7 @@ pub(crate) fn parse_head(payload: &[u8]) -> Result<crate::Head> {
         generation: head.generation,
         manifest: convert_manifest(head.manifest)?,
         watermark: convert_position(head.watermark),
-        snapshots: head.snapshots.into_iter().map(convert_snapshot).collect::<Result<_>>()?,
+        snapshots: head.snapshots.into_iter().zip(0..).map(convert_snapshot).collect::<Result<_>>()?,
         parent: head.parent.map(convert_parent).transpose()?,
         restore_nonce: head.restore_nonce,
         ..crate::Head::new(convert_id(head.id), head.size)

@@ -3,8 +3,8 @@
 use bytes::Bytes;
 
 use crate::{
-    AttachmentId, DiskId, DiskKey, FormatError, LogId, ManifestRef, PackPosition, PinId, SnapshotId, SnapshotName,
-    decode_object, encode_object,
+    AttachmentId, DiskId, DiskKey, FormatError, LogId, ManifestRef, PackPosition, PagedSnapshots, PinId, SnapshotId,
+    SnapshotName, decode_object, encode_object,
 };
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -19,6 +19,8 @@ pub enum DiskState {
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Snapshot {
     pub id: SnapshotId,
+    /// Orders the snapshots of a disk, oldest first.
+    pub sequence: u64,
     /// `None` marks the snapshot as deleted, irreversibly. It stays a GC root until no pin claims it.
     pub name: Option<SnapshotName>,
     /// Unix seconds; only displayed.
@@ -100,8 +102,10 @@ pub struct Head {
     pub manifest: ManifestRef,
     /// No pack below this that the head does not reference will ever be referenced.
     pub watermark: PackPosition,
-    /// Oldest first.
+    /// Oldest first. The disk's other snapshots are in `paged_snapshots`.
     pub snapshots: Vec<Snapshot>,
+    /// `None` if the disk has never had a page of snapshots.
+    pub paged_snapshots: Option<PagedSnapshots>,
     pub parent: Option<Parent>,
     /// Only a tombstone without snapshots has one.
     pub successor: Option<Successor>,
@@ -129,6 +133,7 @@ impl Head {
             manifest: ManifestRef::default(),
             watermark: PackPosition::default(),
             snapshots: Vec::new(),
+            paged_snapshots: None,
             parent: None,
             successor: None,
             restore_nonce: 0,
@@ -146,7 +151,7 @@ impl Head {
 
     /// Returns whether this disk or one of its descendants can name packs of its ancestors.
     pub fn is_pin_needed(&self) -> bool {
-        self.state != DiskState::Deleted || !self.snapshots.is_empty() || self.successor.is_some()
+        self.state != DiskState::Deleted || self.count_snapshots() > 0 || self.successor.is_some()
     }
 
     pub fn get_parent_pin(&self) -> Option<PinId> {
@@ -154,6 +159,25 @@ impl Head {
         Some(PinId { disk_id, snapshot_id, owner_id: self.id })
     }
 
+    /// Counts the snapshots in the head and in its pages, marked ones included.
+    pub fn count_snapshots(&self) -> u64 {
+        self.snapshots.len() as u64 + self.paged_snapshots.as_ref().map_or(0, |paged| paged.snapshot_count)
+    }
+
+    pub fn count_named_snapshots(&self) -> u64 {
+        let inline_count = self.snapshots.iter().filter(|snapshot| snapshot.name.is_some()).count();
+        inline_count as u64 + self.paged_snapshots.as_ref().map_or(0, |paged| paged.named_count)
+    }
+
+    /// # Panics
+    ///
+    /// If a page of snapshots is not inlined.
+    pub fn get_all_snapshots(&self) -> &[Snapshot] {
+        assert_eq!(self.snapshots.len() as u64, self.count_snapshots(), "disk {} has snapshots in pages", self.id);
+        &self.snapshots
+    }
+
+    /// Does not search `paged_snapshots`.
     pub fn find_snapshot(&self, id: SnapshotId) -> Option<&Snapshot> {
         self.snapshots.iter().find(|snapshot| snapshot.id == id)
     }

@@ -7,7 +7,7 @@ use wakedisk_block::SECTOR_SIZE;
 use crate::{
     AccessHistory, BLOCK_SIZE, CHUNK_SIZE, ChangeSet, CommitHeader, Directory, DiskState, FormatError, FragmentTable,
     Head, LANES_PER_RANGE, LOG_STORE_COUNT, LaneGroup, LogDescriptor, LogState, MAX_DISK_SIZE, ManifestRef, Marker,
-    PackPosition, PackUsage, Pin, Record, WRITE_QUORUM,
+    PackPosition, PackUsage, Pin, Record, Snapshot, SnapshotDirectory, SnapshotPage, WRITE_QUORUM,
 };
 
 const MAX_BLOCK_COUNT: u64 = MAX_DISK_SIZE / BLOCK_SIZE as u64;
@@ -44,6 +44,7 @@ impl Invariants for CommitHeader {}
 impl Invariants for Marker {}
 impl Invariants for PackUsage {}
 impl Invariants for Pin {}
+impl Invariants for SnapshotDirectory {}
 
 fn check_disk_size(size: u64) -> Result<(), FormatError> {
     ensure!(
@@ -57,14 +58,17 @@ impl Invariants for Head {
     fn check_invariants(&self) -> Result<(), FormatError> {
         let Self { state, holder, watermark, snapshots, .. } = self;
         if self.is_final_tombstone() {
-            ensure!(snapshots.is_empty() && self.parent.is_none(), "a final tombstone has snapshots or a parent");
+            ensure!(
+                self.count_snapshots() == 0 && self.parent.is_none(),
+                "a final tombstone has snapshots or a parent"
+            );
         } else {
             check_disk_size(self.size)?;
         }
         if *state == DiskState::Deleted {
             ensure!(*watermark == PackPosition::MAX, "a tombstone has the watermark {watermark:?}");
             ensure!(self.manifest == ManifestRef::default(), "a tombstone has a manifest");
-            ensure!(snapshots.iter().all(|snapshot| snapshot.name.is_none()), "a tombstone has a named snapshot");
+            ensure!(self.count_named_snapshots() == 0, "a tombstone has a named snapshot");
         }
         ensure!(holder.is_none() || *state == DiskState::Live, "a head in state {state:?} has a holder");
         ensure!(holder.is_none() || !self.is_resumable, "a head has both holder and is_resumable set");
@@ -75,16 +79,27 @@ impl Invariants for Head {
         );
         ensure!(
             self.successor.is_none()
-                || *state == DiskState::Deleted && snapshots.is_empty() && !self.is_final_tombstone(),
+                || *state == DiskState::Deleted && self.count_snapshots() == 0 && !self.is_final_tombstone(),
             "successor is set in a head that is live, has snapshots or is final"
         );
-        let (mut ids, mut names) = (BTreeSet::new(), BTreeSet::new());
-        for snapshot in snapshots {
-            let is_unique = ids.insert(snapshot.id) && snapshot.name.as_ref().is_none_or(|name| names.insert(name));
-            ensure!(is_unique, "snapshot {} repeats an id or a name", snapshot.id);
-            check_disk_size(snapshot.size)?;
-        }
+        check_snapshots(snapshots)?;
         Ok(())
+    }
+}
+
+fn check_snapshots(snapshots: &[Snapshot]) -> Result<(), FormatError> {
+    let (mut ids, mut names) = (BTreeSet::new(), BTreeSet::new());
+    for snapshot in snapshots {
+        let is_unique = ids.insert(snapshot.id) && snapshot.name.as_ref().is_none_or(|name| names.insert(name));
+        ensure!(is_unique, "snapshot {} repeats an id or a name", snapshot.id);
+        check_disk_size(snapshot.size)?;
+    }
+    Ok(())
+}
+
+impl Invariants for SnapshotPage {
+    fn check_invariants(&self) -> Result<(), FormatError> {
+        check_snapshots(&self.snapshots)
     }
 }
 

@@ -3,7 +3,7 @@
 //! A listing can contain foreign keys, such as those of a cluster whose prefix is nested in ours. Each parser therefore
 //! accepts only the exact output of its formatter.
 
-use crate::{DiskId, DiskKey, DiskName, LogId, PackId, PackPosition, PinId, SnapshotId};
+use crate::{DiskId, DiskKey, DiskName, LogId, PackId, PackPosition, PinId, SnapshotId, SnapshotObjectId};
 
 pub const HEADS_PREFIX: &str = "heads/";
 /// Holds one marker for each log that has not been recovered and cleaned up.
@@ -47,6 +47,22 @@ pub fn parse_pack_key(key: &str) -> Option<PackId> {
         PackPosition { epoch: u64::from_str_radix(epoch, 16).ok()?, sequence: u64::from_str_radix(sequence, 16).ok()? };
     let pack = PackId { disk_id: disk_id.parse().ok()?, position };
     (format_pack_key(pack) == key).then_some(pack)
+}
+
+pub fn format_snapshot_objects_prefix(disk_id: DiskId) -> String {
+    format!("snapshots/{disk_id}/")
+}
+
+pub fn format_snapshot_object_key(disk_id: DiskId, id: SnapshotObjectId) -> String {
+    format!("{}{:016x}-{:016x}", format_snapshot_objects_prefix(disk_id), id.swap_count, id.nonce)
+}
+
+pub fn parse_snapshot_object_key(key: &str) -> Option<SnapshotObjectId> {
+    let (disk_id, rest) = key.strip_prefix("snapshots/")?.split_once('/')?;
+    let (swap_count, nonce) = rest.split_once('-')?;
+    let (swap_count, nonce) = (u64::from_str_radix(swap_count, 16).ok()?, u64::from_str_radix(nonce, 16).ok()?);
+    let id = SnapshotObjectId { swap_count, nonce };
+    (format_snapshot_object_key(disk_id.parse().ok()?, id) == key).then_some(id)
 }
 
 pub fn format_disk_pins_prefix(disk_id: DiskId) -> String {

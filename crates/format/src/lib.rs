@@ -19,6 +19,7 @@ mod peer_message;
 mod run;
 mod schema;
 mod section;
+mod snapshot_pages;
 
 pub use format1::FORMAT_1_FINAL_TOMBSTONE_SIZE;
 pub use head::{DiskState, Head, Holder, Parent, Pin, Snapshot, Successor};
@@ -38,6 +39,10 @@ pub use page::{StoredPage, decode_page, encode_page};
 pub use peer_message::{decode_peer_message, encode_peer_message};
 pub use run::{Directory, RunLayout, RunRef};
 pub use section::{Codec, FormatError};
+pub use snapshot_pages::{
+    PagedSnapshots, SnapshotDirectory, SnapshotObjectId, SnapshotPage, SnapshotPageEntry, hash_snapshot_id,
+    hash_snapshot_name,
+};
 pub use wakedisk_block::BLOCK_SIZE;
 
 /// The highest version of any object that this release writes.

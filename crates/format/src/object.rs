@@ -5,7 +5,9 @@ use prost::Message;
 
 use crate::schema::{self, Wire, parse_message};
 use crate::section::{append_section, decode_section};
-use crate::{Codec, CommitHeader, FormatError, Head, Invariants, LogDescriptor, Pin, format1};
+use crate::{
+    Codec, CommitHeader, FormatError, Head, Invariants, LogDescriptor, Pin, SnapshotDirectory, SnapshotPage, format1,
+};
 
 /// An object whose key is all its information.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -37,6 +39,12 @@ define_object!(Pin, version = 2, schema::PinMessage, format1::parse_pin);
 define_object!(LogDescriptor, version = 2, schema::DescriptorMessage, format1::parse_descriptor);
 define_object!(CommitHeader, version = 2, schema::CommitHeaderMessage, format1::parse_commit_header);
 define_object!(Marker, version = 2, schema::EmptyMessage, format1::parse_marker);
+define_object!(SnapshotPage, version = 2, schema::SnapshotPageMessage, refuse_format_1);
+define_object!(SnapshotDirectory, version = 2, schema::SnapshotDirectoryMessage, refuse_format_1);
+
+fn refuse_format_1<T>(_payload: &[u8]) -> Result<T, FormatError> {
+    Err(FormatError::from_cause("format 1 has no such object"))
+}
 
 /// # Panics
 ///

@@ -64,6 +64,7 @@ fn heads_and_pins_round_trip_and_refuse_newer_versions() {
     let create_snapshot = |id: u128, name| Snapshot {
         previous_manifest: id.is_multiple_of(2).then(ManifestRef::default),
         id: id.into(),
+        sequence: 13,
         name,
         created_at: 7,
         size: 512,
@@ -87,6 +88,14 @@ fn heads_and_pins_round_trip_and_refuse_newer_versions() {
         restore_nonce: 12,
         ..Head::new(1.into(), MAX_DISK_SIZE)
     };
+    let id = wakedisk_format::SnapshotObjectId { swap_count: 1, nonce: u64::MAX };
+    let paged =
+        wakedisk_format::PagedSnapshots { directory: id, inlined_pages: vec![id], snapshot_count: 3, named_count: 2 };
+    assert_object_round_trip(Head { paged_snapshots: Some(paged), ..head.clone() });
+    let page = wakedisk_format::SnapshotPage { snapshots: head.snapshots.clone() };
+    let pages = vec![wakedisk_format::SnapshotPageEntry::new(id, &page)];
+    assert_object_round_trip(wakedisk_format::SnapshotDirectory { pages });
+    assert_object_round_trip(page);
     assert_object_round_trip(Head { holder: holder.clone(), ..head.clone() });
     assert_object_round_trip(Head { suspended_by: holder, is_resumable: true, ..head });
     assert_object_round_trip(Head { state: DiskState::Importing, ..Head::new(0.into(), 512) });

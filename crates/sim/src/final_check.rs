@@ -45,7 +45,8 @@ async fn check_collection(world: &World, engine: &Engine, store: &MemoryStore) -
         }
     }
     let list_leftovers = async || {
-        Ok(Some([store.list_keys("packs/"), store.list_keys("pins/")].concat()).filter(|keys| !keys.is_empty()))
+        Ok(Some([store.list_keys("packs/"), store.list_keys("pins/"), store.list_keys("snapshots/")].concat())
+            .filter(|keys| !keys.is_empty()))
     };
     collect_until(engine, list_leftovers).await
 }

@@ -5,15 +5,18 @@ use std::sync::Arc;
 
 use futures::{Stream, StreamExt, stream};
 use wakedisk_format::{
-    DiskKey, DiskName, DiskState, FORMAT_1_FINAL_TOMBSTONE_SIZE, Head, Marker, Parent, encode_object, keys,
+    DiskKey, DiskName, DiskState, FORMAT_1_FINAL_TOMBSTONE_SIZE, Head, Marker, Parent, SnapshotId, SnapshotName,
+    SnapshotObjectId, encode_object, keys,
 };
 use wakedisk_store::{
     Class, ETag, Environment, ListedObject, MAX_KEYS_PER_REQUEST, Object, Requester, Store, WriteOutcome,
 };
 
+use super::snapshot_pages::{SnapshotPageStore, SnapshotQuery};
 use crate::error::{EngineError, Result};
 use crate::pacing::hedging::HedgeBudget;
 use crate::protocol;
+use crate::protocol::snapshot_pages::{IdentifiedPage, extract_pages, inline_pages, restore_unchanged_pages};
 use crate::util::request_scope::check_request_scope;
 
 /// One version of a head.
@@ -22,6 +25,14 @@ pub(crate) struct StoredHead {
     pub key: DiskKey,
     pub head: Head,
     pub etag: ETag,
+    /// The pages of snapshots that are inlined in `head`, but not in the stored object.
+    loaded_pages: Arc<Vec<IdentifiedPage>>,
+}
+
+pub(crate) enum SnapshotLoad {
+    Loaded(StoredHead),
+    /// The current version of the head. The pages of the requested one may have been collected.
+    Superseded(StoredHead),
 }
 
 pub(crate) enum HeadWrite {
@@ -42,7 +53,7 @@ impl StoredHead {
         let object_key = keys::format_head_key(key);
         let head = Head::decode(&object_key, &object.bytes)
             .map_err(|error| EngineError::from_format_error(&object_key, error))?;
-        Ok(Self { key: key.clone(), head, etag: object.etag })
+        Ok(Self { key: key.clone(), head, etag: object.etag, loaded_pages: Arc::default() })
     }
 }
 
@@ -73,11 +84,111 @@ pub(crate) struct HeadStore {
     store: Arc<Store>,
     hedges: Arc<HedgeBudget>,
     environment: Arc<dyn Environment>,
+    snapshot_pages: SnapshotPageStore,
+    snapshots_per_page: usize,
 }
 
 impl HeadStore {
-    pub fn new(store: Arc<Store>, hedges: Arc<HedgeBudget>, environment: Arc<dyn Environment>) -> Arc<Self> {
-        Arc::new(Self { store, hedges, environment })
+    pub fn new(
+        store: Arc<Store>,
+        hedges: Arc<HedgeBudget>,
+        environment: Arc<dyn Environment>,
+        snapshots_per_page: usize,
+    ) -> Arc<Self> {
+        let snapshot_pages = SnapshotPageStore::new(store.clone());
+        Arc::new(Self { store, hedges, environment, snapshot_pages, snapshots_per_page })
+    }
+
+    /// Returns a copy that has no page of snapshots cached.
+    pub fn clone_without_cache(&self) -> Arc<Self> {
+        Self::new(self.store.clone(), self.hedges.clone(), self.environment.clone(), self.snapshots_per_page)
+    }
+
+    /// Adds the snapshots that match `query` to `stored.head.snapshots`.
+    pub async fn try_load_snapshots(
+        &self,
+        requester: Requester,
+        mut stored: StoredHead,
+        query: &SnapshotQuery,
+    ) -> Result<SnapshotLoad> {
+        match self.snapshot_pages.read_pages(requester, &stored.head, query).await {
+            Ok(pages) if pages.is_empty() => {}
+            Ok(pages) => {
+                inline_pages(&mut stored.head, &pages);
+                Arc::make_mut(&mut stored.loaded_pages).extend(pages);
+            }
+            Err(error) => return self.read_newer_head(requester, &stored, error).await.map(SnapshotLoad::Superseded),
+        }
+        Ok(SnapshotLoad::Loaded(stored))
+    }
+
+    /// Like [`Self::try_load_snapshots`], but continues with the current version of a superseded head.
+    pub async fn load_snapshots(
+        &self,
+        requester: Requester,
+        mut stored: StoredHead,
+        query: &SnapshotQuery,
+    ) -> Result<StoredHead> {
+        loop {
+            match self.try_load_snapshots(requester, stored, query).await? {
+                SnapshotLoad::Loaded(loaded) => return Ok(loaded),
+                SnapshotLoad::Superseded(current) => stored = current,
+            }
+        }
+    }
+
+    /// Like [`Self::load_snapshots`], but reads nothing if the snapshot is in the head.
+    pub async fn load_snapshot_by_id(
+        &self,
+        requester: Requester,
+        stored: StoredHead,
+        id: SnapshotId,
+    ) -> Result<StoredHead> {
+        if stored.head.find_snapshot(id).is_some() {
+            return Ok(stored);
+        }
+        self.load_snapshots(requester, stored, &SnapshotQuery::from_id(id)).await
+    }
+
+    /// Like [`Self::load_snapshots`], but reads nothing if the snapshot is in the head.
+    pub async fn load_snapshot_by_name(
+        &self,
+        requester: Requester,
+        stored: StoredHead,
+        name: &SnapshotName,
+    ) -> Result<StoredHead> {
+        if stored.head.snapshots.iter().any(|snapshot| snapshot.name.as_ref() == Some(name)) {
+            return Ok(stored);
+        }
+        let stored = self.load_snapshots(requester, stored, &SnapshotQuery::from_name(name)).await?;
+        check_request_scope(&*self.environment).map(|()| stored)
+    }
+
+    /// Fails with `error`, which reading a page of `stored` caused, if that version is still current.
+    async fn read_newer_head(
+        &self,
+        requester: Requester,
+        stored: &StoredHead,
+        error: EngineError,
+    ) -> Result<StoredHead> {
+        let current = self.read_existing_head(requester, &stored.key).await?;
+        if current.etag == stored.etag { Err(error) } else { Ok(current) }
+    }
+
+    /// Returns the directory and the pages that `stored` references. No version of the head will reference any other
+    /// object whose `swap_count` is at most that of `stored`.
+    pub async fn list_snapshot_objects(
+        &self,
+        requester: Requester,
+        stored: &StoredHead,
+    ) -> Result<BTreeSet<SnapshotObjectId>> {
+        let entries = self.snapshot_pages.read_entries(requester, &stored.head).await?;
+        let mut ids: BTreeSet<_> = entries.iter().map(|entry| entry.id).collect();
+        ids.extend(stored.loaded_pages.iter().map(|(id, _)| id));
+        if !ids.is_empty() {
+            ids.extend(stored.head.paged_snapshots.iter().map(|paged| paged.directory));
+        }
+        Ok(ids)
     }
 
     pub async fn read_head(&self, requester: Requester, key: &DiskKey) -> Result<Option<StoredHead>> {
@@ -188,18 +299,36 @@ impl HeadStore {
         interpret_outcome(key, head, outcome)
     }
 
-    /// Replaces the version `current` by `head`.
+    /// Replaces the version `current` by `head`. The result has no snapshots loaded.
     pub async fn swap_head(&self, requester: Requester, current: &StoredHead, mut head: Head) -> Result<HeadWrite> {
         protocol::head::prepare_swap(&current.head, &mut head, self.environment.generate_random());
+        if let Err(error) = self.page_out_snapshots(requester, current, &mut head).await {
+            return self.read_newer_head(requester, current, error).await.map(HeadWrite::Conflict);
+        }
         let object_key = keys::format_head_key(&current.key);
         let outcome = self.store.swap(requester, &object_key, &current.etag, head.encode(&object_key)).await;
         interpret_outcome(current.key.clone(), head, outcome)
+    }
+
+    /// Moves the snapshots for which `head`, the version after `current`, has no room to pages.
+    async fn page_out_snapshots(&self, requester: Requester, current: &StoredHead, head: &mut Head) -> Result<()> {
+        restore_unchanged_pages(head, &current.loaded_pages);
+        let (unpaged, swap_count) = (head.clone(), head.swap_count);
+        let generate_id = || SnapshotObjectId { swap_count, nonce: self.environment.generate_random() };
+        let pages = extract_pages(head, self.snapshots_per_page, generate_id);
+        if let Some(paged) = head.paged_snapshots.as_ref().filter(|_| !pages.is_empty()) {
+            let entries = self.snapshot_pages.read_entries(requester, &unpaged).await?;
+            self.snapshot_pages.write_pages(requester, head.id, paged.directory, entries, pages).await;
+        }
+        Ok(())
     }
 }
 
 fn interpret_outcome(key: DiskKey, head: Head, outcome: WriteOutcome) -> Result<HeadWrite> {
     match outcome {
-        WriteOutcome::Written(etag) => Ok(HeadWrite::Written(StoredHead { key, head, etag })),
+        WriteOutcome::Written(etag) => {
+            Ok(HeadWrite::Written(StoredHead { key, head, etag, loaded_pages: Arc::default() }))
+        }
         WriteOutcome::Conflict(object) => Ok(HeadWrite::Conflict(StoredHead::decode(&key, object)?)),
         WriteOutcome::Missing => Err(EngineError::from_missing_object(&keys::format_head_key(&key))),
     }

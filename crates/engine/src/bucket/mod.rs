@@ -8,14 +8,16 @@ mod heads;
 mod log_stores;
 mod pins;
 mod slots;
+mod snapshot_pages;
 
 pub use self::content_version::ContentVersion;
 pub(crate) use self::content_version::check_content_version;
 pub(crate) use self::deleter::Deleter;
 pub(crate) use self::descriptors::{DescriptorStore, DescriptorWrite, StoredDescriptor};
 pub use self::export_id::ExportId;
-pub(crate) use self::heads::{HeadCursor, HeadStore, HeadWrite, ListedHead, StoredHead};
+pub(crate) use self::heads::{HeadCursor, HeadStore, HeadWrite, ListedHead, SnapshotLoad, StoredHead};
 pub use self::log_stores::LogStoreConnector;
 pub(crate) use self::log_stores::{LogStore, LogStores};
 pub(crate) use self::pins::{PinCursor, PinStore};
 pub(crate) use self::slots::{RecordCopy, RecordLocation, SlotId, SlotStore, estimate_decoding_size, get_span};
+pub(crate) use self::snapshot_pages::SnapshotQuery;

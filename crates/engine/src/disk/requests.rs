@@ -13,7 +13,7 @@ use super::checkpointer::{Reply, Request};
 use super::compaction::PendingRewrite;
 use super::head_edit::HeadEdit;
 use super::state::{Phase, State};
-use crate::bucket::StoredHead;
+use crate::bucket::{SnapshotLoad, SnapshotQuery, StoredHead};
 use crate::error::Result;
 use crate::packs::manifest::Manifest;
 use crate::util::request_scope::RequestScope;
@@ -82,15 +82,18 @@ impl Disk {
         self.call_checkpointer(Request::GetHead).await
     }
 
-    /// Checkpoints every completed write, and applies `edit` in the same swap.
-    pub(crate) async fn edit_head(&self, edit: impl HeadEdit) -> Result<StoredHead> {
+    /// Checkpoints every completed write, and applies `edit`, which sees the snapshots of `query`, in the same swap.
+    pub(crate) async fn edit_head(&self, query: SnapshotQuery, edit: impl HeadEdit) -> Result<StoredHead> {
         drop(self.lock_open_state()?);
-        let mut head = self.get_head().await?.head;
+        let stored = self.get_head().await?;
+        let epoch = stored.head.epoch;
+        let load = self.services.heads.try_load_snapshots(self.get_requester(Class::Control), stored, &query).await?;
         let (scope, environment) = (RequestScope::get_current(), self.services.environment.clone());
         scope.check_deadline(&*environment)?;
         // An edit that is refused from the start publishes nothing.
-        edit(&mut head)?;
-        let epoch = head.epoch;
+        if let SnapshotLoad::Loaded(mut loaded) = load {
+            edit(&mut loaded.head)?;
+        }
         let edit = move |head: &mut Head| {
             // Before a re-attachment, other hosts may have changed the snapshots.
             if head.epoch != epoch {
@@ -99,7 +102,7 @@ impl Disk {
             edit(head)
         };
         self.commit_completed_writes().await?;
-        self.call_checkpointer(|reply| Request::EditHead(Class::Control, Box::new(edit), reply)).await
+        self.call_checkpointer(|reply| Request::EditHead(Class::Control, query, Box::new(edit), reply)).await
     }
 
     /// Applies an edit of GC, which changes no content. Unlike [`Self::edit_head`], it cuts no generation.
@@ -108,7 +111,8 @@ impl Disk {
             edit(head);
             Ok(())
         };
-        self.call_checkpointer(|reply| Request::EditHead(Class::Checkpoint, Box::new(edit), reply)).await
+        self.call_checkpointer(|reply| Request::EditHead(Class::Checkpoint, SnapshotQuery::All, Box::new(edit), reply))
+            .await
     }
 
     /// Makes every completed write durable and applies the transition `release`. Must not be cancelled.

@@ -15,7 +15,7 @@ use wakedisk_format::{
 };
 use wakedisk_store::{Class, Environment, Requester, Store};
 
-use crate::bucket::{DescriptorStore, HeadStore, LogStores};
+use crate::bucket::{DescriptorStore, HeadStore, LogStores, SnapshotQuery};
 use crate::error::{EngineError, Result};
 use crate::packs::PackStore;
 use crate::packs::index::{Run, iter_page_usage};
@@ -109,6 +109,8 @@ impl References {
 
 struct Checker<'a> {
     fsck: &'a Fsck,
+    /// Has its own cache, so that it reads each page of snapshots from the store.
+    heads: Arc<HeadStore>,
     is_data_verified: bool,
     read_permits: Semaphore,
     /// Pages that are checked or being checked. Snapshots, forks and repeated attempts share most of theirs.
@@ -138,6 +140,7 @@ impl Checker<'_> {
         }
         let mut previous_problems = Vec::new();
         for _ in 0..MAX_ATTEMPT_COUNT {
+            stored = self.heads.load_snapshots(REQUESTER, stored, &SnapshotQuery::All).await?;
             let report = self.check_head(&stored.head).await;
             if report.problems.is_empty() {
                 return Ok(report);
@@ -357,6 +360,7 @@ impl Fsck {
         };
         let checker = &Checker {
             fsck: self,
+            heads: self.heads.clone_without_cache(),
             is_data_verified: options.is_data_verified,
             read_permits: Semaphore::new(MAX_CONCURRENT_READS),
             pages: create_bounded_map(MAX_REMEMBERED_PAGE_COUNT),

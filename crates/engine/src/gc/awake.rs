@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use tokio::time::Instant;
-use wakedisk_format::{Head, ManifestRef, SnapshotId};
+use wakedisk_format::{Head, ManifestRef, SnapshotId, SnapshotObjectId};
 use wakedisk_store::{Class, Direction};
 
 use super::compaction::{Victim, is_any_in_snapshot};
@@ -41,6 +41,8 @@ struct AwakeCollection<'a> {
     /// When pins were last checked, and the releases that they prevented.
     pin_check: Option<(Instant, BTreeMap<SnapshotId, Release>)>,
     compacted_at: Instant,
+    /// The directory of snapshots whose predecessors are collected.
+    collected_directory: Option<SnapshotObjectId>,
 }
 
 /// Collects `disk` after each of its checkpoints, until it is closed.
@@ -58,6 +60,7 @@ pub(crate) async fn run_awake_collection(collector: Arc<Collector>, disk: Arc<Di
         listing: None,
         pin_check: None,
         compacted_at: Instant::now(),
+        collected_directory: None,
     };
     tokio::select! {
         biased;
@@ -91,16 +94,31 @@ impl AwakeCollection<'_> {
         }
     }
 
+    /// Returns the disk's head with all its snapshots, and queues the pages of snapshots that are garbage.
+    async fn load_head(&mut self) -> Result<Head> {
+        let stored = self.collection.load_all_snapshots(self.disk.get_head().await?).await?;
+        let directory = stored.head.paged_snapshots.as_ref().map(|paged| paged.directory);
+        if directory != self.collected_directory {
+            let garbage = self.collection.list_garbage_pages(&stored).await?;
+            self.collection.collector.state.pending_deletions.lock().extend(garbage);
+            self.collected_directory = directory;
+        }
+        Ok(stored.head)
+    }
+
     /// Returns whether `head` is still the version in the store.
     async fn is_head_current(&self, head: &Head) -> bool {
         let current =
             self.collection.collector.heads.read_existing_head(self.collection.get_requester(), self.disk.key()).await;
-        current.ok().is_none_or(|current| current.head == *head)
+        current
+            .ok()
+            .is_none_or(|current| (current.head.swap_count, current.head.nonce) == (head.swap_count, head.nonce))
     }
 
     /// Keeps `head` at the newest version that it works from.
     async fn collect_head(&mut self, head: &mut Head) -> Result<()> {
         let (collection, collector) = (self.collection, self.collection.collector);
+        *head = self.load_head().await?;
         self.drop_released_snapshots(head).await?;
         self.refresh_inherited_disks(head).await?;
         // Recovery, which a new epoch follows, writes packs that this host has not recorded.
@@ -136,7 +154,7 @@ impl AwakeCollection<'_> {
             self.disk.defer_next_checkpoint().await?;
         }
         loop {
-            *head = self.disk.get_head().await?.head;
+            *head = self.load_head().await?;
             self.queue_garbage(head).await?;
             plan.retain_referenced(&self.roots);
             let steps: Vec<_> =
@@ -179,7 +197,8 @@ impl AwakeCollection<'_> {
         self.pin_check =
             Some((Instant::now(), pending.into_iter().filter(|(id, _)| !releases.contains_key(id)).collect()));
         if !releases.is_empty() {
-            *head = self.disk.edit_roots(move |head| protocol::head::release_snapshots(head, &releases)).await?.head;
+            self.disk.edit_roots(move |head| protocol::head::release_snapshots(head, &releases)).await?;
+            *head = self.load_head().await?;
         }
         Ok(())
     }
@@ -211,14 +230,15 @@ impl AwakeCollection<'_> {
         collection.update_reports(|report| report.moved_bytes += relocation.get_moved_bytes());
         // A run that is merged during one round passes its references on to a run that the next round substitutes.
         for _ in 0..MAX_SUBSTITUTION_COUNT {
-            *head = disk.get_head().await?.head;
+            *head = self.load_head().await?;
             let mut sink = PackSink::new(writer, &allocate_pack);
             let substitution = collection.prepare_substitution(&mut sink, head, &self.roots, &relocation).await?;
             sink.finish().await;
             if substitution.is_empty() {
                 break;
             }
-            *head = disk.edit_roots(move |head| protocol::head::substitute_runs(head, &substitution)).await?.head;
+            disk.edit_roots(move |head| protocol::head::substitute_runs(head, &substitution)).await?;
+            *head = self.load_head().await?;
             self.drop_released_snapshots(head).await?;
         }
         drop(reservation);

@@ -10,6 +10,7 @@ mod pins;
 mod relocation;
 mod roots;
 mod sleeping;
+mod snapshot_pages;
 mod tombstones;
 
 use std::collections::BTreeSet;

@@ -151,7 +151,7 @@ impl Collection<'_> {
     /// look like garbage.
     pub(super) async fn update_roots(self, roots: &mut Roots, head: &Head) -> Result<()> {
         let (mut usage, mut list) = (std::mem::take(&mut roots.snapshots), std::mem::take(&mut roots.snapshot_list));
-        if !head.snapshots.starts_with(&list) {
+        if !head.get_all_snapshots().starts_with(&list) {
             (usage, list) = Default::default();
         }
         let added = &head.snapshots[list.len()..];

@@ -57,10 +57,11 @@ impl Collection<'_> {
         }
         if self.is_held(&stored).await? {
             if is_awake_swept {
-                self.delete_garbage(&stored.head, outcome).await?;
+                self.delete_garbage(&self.load_all_snapshots(stored).await?, outcome).await?;
             }
             return Ok(());
         }
+        stored = self.load_all_snapshots(stored).await?;
         // Rule `SkipTransferredTombstone`.
         if let Some(successor) = stored.head.successor.clone() {
             if !self.release_successor(&mut stored).await? {
@@ -82,11 +83,12 @@ impl Collection<'_> {
             outcome.version = Some(stored.etag.clone());
             let is_tombstone = stored.head.state == DiskState::Deleted;
             if is_tombstone && stored.head.is_pin_needed() && self.transfer_packs(&mut stored).await? {
+                self.delete_objects(&self.list_garbage_pages(&stored).await?).await?;
                 outcome.affected_disks.extend(stored.head.successor.map(|successor| successor.key));
                 break;
             }
             let head = &stored.head;
-            let (roots, inventory) = self.delete_garbage(head, outcome).await?;
+            let (roots, inventory) = self.delete_garbage(&stored, outcome).await?;
             if !head.is_pin_needed() {
                 return self.finalize_tombstone(stored, outcome).await;
             } else if is_tombstone {
@@ -126,8 +128,10 @@ impl Collection<'_> {
         Ok(())
     }
 
-    /// Deletes the packs that `head` owns and shows to be garbage. Returns its roots, and the packs that remain.
-    async fn delete_garbage(self, head: &Head, outcome: &mut Outcome) -> Result<(Roots, Inventory)> {
+    /// Deletes the objects that `stored` owns and shows to be garbage. Returns its roots, and the packs that remain.
+    async fn delete_garbage(self, stored: &StoredHead, outcome: &mut Outcome) -> Result<(Roots, Inventory)> {
+        self.delete_objects(&self.list_garbage_pages(stored).await?).await?;
+        let head = &stored.head;
         let inherited = self.find_inherited_disks(head).await?;
         let mut roots = Roots::new(head, &inherited);
         let disk_ids = roots.disk_ids.clone();
@@ -161,7 +165,7 @@ impl Collection<'_> {
         }
         self.charge_operations(PUT_COST).await;
         match self.collector.heads.swap_head(self.get_requester(), stored, head).await? {
-            HeadWrite::Written(written) => *stored = written,
+            HeadWrite::Written(written) => *stored = self.load_all_snapshots(written).await?,
             HeadWrite::Conflict(_) => return Ok(false),
         }
         Ok(true)

@@ -4,7 +4,7 @@ use wakedisk_format::{DiskName, DiskState, Head};
 use wakedisk_store::{Class, Requester};
 
 use super::DiskManager;
-use crate::bucket::StoredHead;
+use crate::bucket::{SnapshotQuery, StoredHead};
 use crate::error::{EngineError, Result};
 use crate::protocol;
 
@@ -26,7 +26,7 @@ impl DiskManager {
             protocol::head::delete_disk(head);
             Ok(())
         };
-        match self.replace_content(name, "delete", delete).await {
+        match self.replace_content(name, "delete", SnapshotQuery::All, delete).await {
             Ok(stored) => self.collector.request_collection(&stored.key),
             Err(error @ EngineError::NotFound(_)) => {
                 let requester = Class::Control.into();

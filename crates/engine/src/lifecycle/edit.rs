@@ -9,7 +9,7 @@ use super::DiskManager;
 use super::create::check_disk_size;
 use super::suspension::check_not_suspended;
 use super::wake::ReleaseOptions;
-use crate::bucket::{ContentVersion, HeadWrite, StoredHead};
+use crate::bucket::{ContentVersion, HeadWrite, SnapshotLoad, SnapshotQuery, StoredHead};
 use crate::disk::{DiskInfo, HeadEdit};
 use crate::error::{EngineError, HolderInfo, Result};
 use crate::protocol;
@@ -34,8 +34,14 @@ impl DiskManager {
             Ok(())
         };
         let stored = self.run_exclusively(name, async move |manager, name| match manager.get_owned_disk(&name).await {
-            Some(disk) => disk.edit_head(move |head| resize(head, true)).await,
-            None => manager.edit_released_head(&name, ReleaseOptions::default(), move |head| resize(head, false)).await,
+            Some(disk) => disk.edit_head(SnapshotQuery::NONE, move |head| resize(head, true)).await,
+            None => {
+                manager
+                    .edit_released_head(&name, ReleaseOptions::default(), &SnapshotQuery::NONE, move |head| {
+                        resize(head, false)
+                    })
+                    .await
+            }
         });
         Ok(DiskInfo::from(&stored.await?))
     }
@@ -56,18 +62,24 @@ impl DiskManager {
             Ok(())
         };
         let stored = self.run_exclusively(name, async move |manager, name| {
-            manager.edit_released_head(&name, ReleaseOptions::default(), end).await
+            manager.edit_released_head(&name, ReleaseOptions::default(), &SnapshotQuery::NONE, end).await
         });
         let mut info = self.describe_disk(&stored.await?).await?;
         info.content_version.take_if(|version| attachment_id.is_some() && slept_version.get() != Some(version));
         Ok(info)
     }
 
-    /// Edits a disk that sleeps or is awake on this host. The edit sees every write that completed before the call.
-    pub(super) async fn edit_disk(&self, name: &DiskName, edit: impl HeadEdit) -> Result<StoredHead> {
+    /// Edits a disk that sleeps or is awake on this host. The edit sees every write that completed before the call,
+    /// and the snapshots of `query`.
+    pub(super) async fn edit_disk(
+        &self,
+        name: &DiskName,
+        query: SnapshotQuery,
+        edit: impl HeadEdit,
+    ) -> Result<StoredHead> {
         let stored = self.run_exclusively(name, async move |manager, name| match manager.get_owned_disk(&name).await {
-            Some(disk) => disk.edit_head(edit).await,
-            None => manager.edit_released_head(&name, ReleaseOptions::default(), edit).await,
+            Some(disk) => disk.edit_head(query, edit).await,
+            None => manager.edit_released_head(&name, ReleaseOptions::default(), &query, edit).await,
         });
         stored.await
     }
@@ -78,6 +90,7 @@ impl DiskManager {
         &self,
         name: &DiskName,
         verb: &'static str,
+        query: SnapshotQuery,
         edit: impl HeadEdit,
     ) -> Result<StoredHead> {
         let disk_name = name.clone();
@@ -89,7 +102,7 @@ impl DiskManager {
             Some(_) => None,
             None => {
                 let options = ReleaseOptions { is_content_discarded: true, ..ReleaseOptions::default() };
-                Some(manager.edit_released_head(&name, options, edit).await)
+                Some(manager.edit_released_head(&name, options, &query, edit).await)
             }
         });
         match result.await {
@@ -105,6 +118,7 @@ impl DiskManager {
         &self,
         name: &DiskName,
         options: ReleaseOptions,
+        query: &SnapshotQuery,
         edit: impl HeadEdit,
     ) -> Result<StoredHead> {
         let apply_edit = |stored: &StoredHead| {
@@ -112,23 +126,31 @@ impl DiskManager {
             edit(&mut head).map(|()| Some(head).filter(|head| *head != stored.head))
         };
         let mut stored = self.ensure_released(name, options).await?;
-        while let Some(mut head) = apply_edit(&stored)? {
-            protocol::head::clear_recovered_holder(&mut head);
-            let write = self.heads.swap_head(Class::Control.into(), &stored, head).await?;
-            if let Some(holder) = stored.head.holder.as_ref().filter(|_| options.is_content_discarded) {
-                self.cleaner.start_damaged_log_clean_up(holder.log_id);
-            }
-            match write {
-                HeadWrite::Written(written) => return Ok(written),
-                HeadWrite::Conflict(current) if apply_edit(&current) == Ok(None) => return Ok(current),
-                HeadWrite::Conflict(current) => {
-                    stored = self.ensure_released(name, options).await?;
-                    if stored.key != current.key {
-                        return Err(EngineError::from_missing_disk(name));
+        let requester = Class::Control.into();
+        loop {
+            let current = match self.heads.try_load_snapshots(requester, stored, query).await? {
+                SnapshotLoad::Superseded(current) => current,
+                SnapshotLoad::Loaded(loaded) => {
+                    let Some(mut head) = apply_edit(&loaded)? else { return Ok(loaded) };
+                    protocol::head::clear_recovered_holder(&mut head);
+                    let write = self.heads.swap_head(requester, &loaded, head).await?;
+                    if let Some(holder) = loaded.head.holder.as_ref().filter(|_| options.is_content_discarded) {
+                        self.cleaner.start_damaged_log_clean_up(holder.log_id);
                     }
+                    let current = match write {
+                        HeadWrite::Written(written) => return Ok(written),
+                        HeadWrite::Conflict(current) => self.heads.load_snapshots(requester, current, query).await?,
+                    };
+                    if apply_edit(&current) == Ok(None) {
+                        return Ok(current);
+                    }
+                    current
                 }
+            };
+            stored = self.ensure_released(name, options).await?;
+            if stored.key != current.key {
+                return Err(EngineError::from_missing_disk(name));
             }
         }
-        Ok(stored)
     }
 }

@@ -35,7 +35,7 @@ impl DiskManager {
     /// The pin lasts for GC's grace period after this call or [`Self::renew_export`].
     pub async fn begin_export(&self, name: &DiskName, snapshot_name: Option<&SnapshotName>) -> Result<ImageExport> {
         let environment = &self.environment;
-        let source = self.heads.read_live_head(Class::Control.into(), name).await?;
+        let source = self.read_snapshot_source(name, snapshot_name).await?;
         let (owner_id, body) = (environment.generate_id(), Pin::Export { nonce: 0 });
         let pin = match snapshot_name {
             Some(snapshot_name) => self.pin_snapshot(&source, snapshot_name, owner_id, &body).await?.0,
@@ -131,7 +131,8 @@ impl DiskManager {
 
     async fn read_exported_snapshot(&self, id: &ExportId) -> Result<Snapshot> {
         let stored = self.heads.read_head(Class::Control.into(), &id.key).await?;
-        let snapshot = stored.and_then(|stored| stored.head.find_snapshot(id.pin.snapshot_id).cloned());
-        snapshot.ok_or_else(|| refuse_ended_export(id))
+        let stored = stored.ok_or_else(|| refuse_ended_export(id))?;
+        let stored = self.heads.load_snapshot_by_id(Class::Control.into(), stored, id.pin.snapshot_id).await?;
+        stored.head.find_snapshot(id.pin.snapshot_id).cloned().ok_or_else(|| refuse_ended_export(id))
     }
 }

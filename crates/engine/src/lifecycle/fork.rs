@@ -43,7 +43,7 @@ impl DiskManager {
     ) -> Result<Option<(StoredHead, bool)>> {
         let requester = Class::Control.into();
         let (source, existing) = futures::try_join!(
-            self.heads.read_live_head(requester, parent_name),
+            self.read_snapshot_source(parent_name, Some(snapshot_name)),
             self.heads.list_newest_head(requester, name)
         )?;
         let snapshot = get_snapshot(parent_name, &source.head, snapshot_name)?;
@@ -81,6 +81,7 @@ impl DiskManager {
         let pin = PinId { disk_id: source.head.id, snapshot_id, owner_id };
         self.get_pin_store().write_pin(pin, body).await;
         let current = self.heads.read_existing_head(Class::Control.into(), &source.key).await?;
+        let current = self.heads.load_snapshot_by_id(Class::Control.into(), current, snapshot_id).await?;
         if let Some(snapshot) = current.head.find_snapshot(snapshot_id).filter(|snapshot| snapshot.name.is_some()) {
             return Ok((pin, snapshot.clone()));
         }

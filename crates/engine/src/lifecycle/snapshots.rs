@@ -1,4 +1,4 @@
-//! Snapshots: named manifests in a disk's head.
+//! Snapshots: named manifests of a disk.
 
 use std::sync::OnceLock;
 
@@ -6,13 +6,14 @@ use wakedisk_format::{DiskName, Head, Snapshot, SnapshotId, SnapshotName};
 use wakedisk_store::Class;
 
 use super::DiskManager;
-use crate::bucket::StoredHead;
+use crate::bucket::{SnapshotQuery, StoredHead};
 use crate::disk::DiskInfo;
 use crate::error::{EngineError, Result};
 use crate::protocol;
 
-/// Bounds the size of a head, which every checkpoint rewrites.
-const MAX_SNAPSHOT_COUNT: usize = 1000;
+/// These bound the memory of listing, GC and fsck, which read all snapshots of a disk. Neither refuses an export.
+const MAX_NAMED_SNAPSHOT_COUNT: u64 = 10_000;
+const MAX_SNAPSHOT_COUNT: u64 = 2 * MAX_NAMED_SNAPSHOT_COUNT;
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct SnapshotInfo {
@@ -42,6 +43,7 @@ impl DiskManager {
     pub async fn create_snapshot(&self, disk_name: &DiskName, name: &SnapshotName) -> Result<SnapshotInfo> {
         let id = self.environment.generate_id();
         let stored = self.add_snapshot(disk_name, id, Some(name.clone())).await?;
+        let stored = self.heads.load_snapshot_by_id(Class::Control.into(), stored, id).await?;
         let info = stored.head.find_snapshot(id).and_then(describe_snapshot);
         info.ok_or_else(|| EngineError::Conflict(format!("snapshot {disk_name}@{name} was deleted as it was created")))
     }
@@ -53,6 +55,7 @@ impl DiskManager {
         name: Option<SnapshotName>,
     ) -> Result<StoredHead> {
         let (disk, created_at) = (disk_name.clone(), self.environment.get_unix_time().as_secs());
+        let query = SnapshotQuery::new(&[id], name.as_ref());
         let add = move |head: &mut Head| {
             if head.find_snapshot(id).is_some() {
                 return Ok(());
@@ -60,7 +63,12 @@ impl DiskManager {
             if let Some(name) = name.as_ref().filter(|name| get_snapshot(&disk, head, name).is_ok()) {
                 return Err(EngineError::AlreadyExists(format!("snapshot {disk}@{name} already exists")));
             }
-            if head.snapshots.len() >= MAX_SNAPSHOT_COUNT {
+            if name.is_some() && head.count_named_snapshots() >= MAX_NAMED_SNAPSHOT_COUNT {
+                return Err(EngineError::Conflict(format!(
+                    "disk {disk} has reached the limit of {MAX_NAMED_SNAPSHOT_COUNT} snapshots; delete one first"
+                )));
+            }
+            if name.is_some() && head.count_snapshots() >= MAX_SNAPSHOT_COUNT {
                 return Err(EngineError::Conflict(format!(
                     "disk {disk} has reached the limit of {MAX_SNAPSHOT_COUNT} snapshots, \
                      which includes deleted ones that forks still use"
@@ -69,17 +77,32 @@ impl DiskManager {
             protocol::head::add_snapshot(head, id, name.clone(), created_at);
             Ok(())
         };
-        self.edit_disk(disk_name, add).await
+        self.edit_disk(disk_name, query, add).await
+    }
+
+    /// Reads the head of the live disk `disk_name`, with the snapshot `name` loaded if it exists.
+    pub(super) async fn read_snapshot_source(
+        &self,
+        disk_name: &DiskName,
+        name: Option<&SnapshotName>,
+    ) -> Result<StoredHead> {
+        let stored = self.heads.read_live_head(Class::Control.into(), disk_name).await?;
+        match name {
+            Some(name) => self.heads.load_snapshot_by_name(Class::Control.into(), stored, name).await,
+            None => Ok(stored),
+        }
     }
 
     /// Lists a disk's snapshots, oldest first.
     pub async fn list_snapshots(&self, disk_name: &DiskName) -> Result<Vec<SnapshotInfo>> {
         let stored = self.heads.read_live_head(Class::Control.into(), disk_name).await?;
-        Ok(stored.head.snapshots.iter().filter_map(describe_snapshot).collect())
+        let stored = self.heads.load_snapshots(Class::Control.into(), stored, &SnapshotQuery::All).await?;
+        Ok(stored.head.get_all_snapshots().iter().filter_map(describe_snapshot).collect())
     }
 
     /// Deletes a snapshot of a disk that sleeps or is awake on this host. Its forks are not affected.
     pub async fn delete_snapshot(&self, disk_name: &DiskName, name: &SnapshotName) -> Result<()> {
+        let query = SnapshotQuery::from_name(name);
         let (disk, name, resolved_id) = (disk_name.clone(), name.clone(), OnceLock::new());
         let mark = move |head: &mut Head| {
             // The name is resolved once, because a retry could find it on a newer snapshot.
@@ -90,14 +113,14 @@ impl DiskManager {
             protocol::head::mark_snapshot(head, id);
             Ok(())
         };
-        let stored = self.edit_disk(disk_name, mark).await?;
+        let stored = self.edit_disk(disk_name, query, mark).await?;
         self.collector.request_collection(&stored.key);
         Ok(())
     }
 
     /// Gives a sleeping disk the content and size of one of its snapshots. All snapshots are kept.
     pub async fn restore_snapshot(&self, disk_name: &DiskName, name: &SnapshotName) -> Result<DiskInfo> {
-        let replacement = self.generate_attachment();
+        let (query, replacement) = (SnapshotQuery::from_name(name), self.generate_attachment());
         let (disk, name, previous_nonce) = (disk_name.clone(), name.clone(), OnceLock::new());
         let restore = move |head: &mut Head| {
             if head.restore_nonce == replacement.wake_nonce {
@@ -109,7 +132,7 @@ impl DiskManager {
             protocol::head::restore_snapshot(head, get_snapshot(&disk, head, &name)?.id, replacement);
             Ok(())
         };
-        let stored = self.replace_content(disk_name, "restore", restore).await?;
+        let stored = self.replace_content(disk_name, "restore", query, restore).await?;
         self.collector.request_collection(&stored.key);
         Ok(DiskInfo::from(&stored))
     }

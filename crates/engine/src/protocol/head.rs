@@ -245,7 +245,16 @@ pub(crate) fn grow_disk(head: &mut Head, size: u64) {
 /// Rule `RetainSnapshots`: from this swap on, the manifest is a root.
 pub(crate) fn add_snapshot(head: &mut Head, id: SnapshotId, name: Option<SnapshotName>, created_at: u64) {
     let (size, generation, manifest) = (head.size, head.generation, head.manifest.clone());
-    head.snapshots.push(Snapshot { id, name, created_at, size, generation, manifest, previous_manifest: None });
+    head.snapshots.push(Snapshot {
+        id,
+        sequence: head.swap_count + 1,
+        name,
+        created_at,
+        size,
+        generation,
+        manifest,
+        previous_manifest: None,
+    });
 }
 
 /// Rule `RetainPinnedSnapshots`: a deleted snapshot stays in the head.

@@ -81,6 +81,7 @@ fn check_watermark(old: &Head, new: &Head) -> Result<(), Violation> {
 }
 
 fn check_snapshots(old: &Head, new: &Head) -> Result<(), Violation> {
+    check_rule(new.paged_snapshots == old.paged_snapshots, "a transition changes only inlined snapshots")?;
     let mut remaining: BTreeMap<_, _> = old.snapshots.iter().map(|snapshot| (snapshot.id, snapshot)).collect();
     for snapshot in &new.snapshots {
         let content = (snapshot.size, snapshot.generation, &snapshot.manifest);

@@ -8,6 +8,7 @@ pub(crate) mod descriptor;
 pub(crate) mod head;
 mod head_check;
 mod lease;
+pub(crate) mod snapshot_pages;
 
 pub(crate) use self::lease::{Lease, compute_lease_expiry};
 

@@ -15,7 +15,12 @@ const SPILL_EXTENT_COUNT: usize = 64;
 async fn start_host(cluster: &Cluster, configure: impl FnOnce(&mut EngineConfig)) -> Host {
     let configure = |config: &mut EngineConfig| {
         let spill_extent_count = SPILL_EXTENT_COUNT;
-        config.index = IndexConfig { page_extent_count: 8, inline_merge_extent_count: 100, spill_extent_count };
+        config.index = IndexConfig {
+            page_extent_count: 8,
+            inline_merge_extent_count: 100,
+            spill_extent_count,
+            ..IndexConfig::default()
+        };
         (config.pack_size, config.gc.is_enabled) = (64 << 10, false);
         (config.history_size, config.read_around_size, config.readahead_size) = (0, 0, 0);
         configure(config);

@@ -1,7 +1,10 @@
 //! The messages of heads and pins.
 
 use super::{DiskKeyMessage, LocationMessage, PackPositionMessage, Wire, convert_field, require_field};
-use crate::{DiskState, FormatError, Head, Holder, ManifestRef, Parent, Pin, RunLayout, RunRef, Snapshot, Successor};
+use crate::{
+    DiskState, FormatError, Head, Holder, ManifestRef, PagedSnapshots, Parent, Pin, RunLayout, RunRef, Snapshot,
+    SnapshotDirectory, SnapshotObjectId, SnapshotPage, SnapshotPageEntry, Successor,
+};
 
 define_message!(Head => HeadMessage {
     #[prost(uint64, tag = "1")] swap_count: u64,
@@ -19,6 +22,7 @@ define_message!(Head => HeadMessage {
     #[prost(message, optional, tag = "13")] manifest: Option<ManifestMessage>,
     #[prost(message, optional, tag = "14")] watermark: Option<PackPositionMessage>,
     #[prost(message, repeated, tag = "15")] snapshots: Vec<SnapshotMessage>,
+    #[prost(message, optional, tag = "40")] paged_snapshots: Option<PagedSnapshotsMessage>,
     #[prost(message, optional, tag = "16")] parent: Option<ParentMessage>,
     #[prost(fixed64, tag = "17")] restore_nonce: u64,
     #[prost(message, optional, tag = "18")] suspended_by: Option<HolderMessage>,
@@ -52,6 +56,7 @@ define_message!(Snapshot => SnapshotMessage {
     #[prost(uint64, tag = "5")] generation: u64,
     #[prost(message, optional, tag = "6")] manifest: Option<ManifestMessage>,
     #[prost(message, optional, tag = "7")] previous_manifest: Option<ManifestMessage>,
+    #[prost(uint64, tag = "8")] sequence: u64,
 });
 
 define_message!(Successor => SuccessorMessage {
@@ -80,6 +85,31 @@ impl Wire<u32> for RunLayout {
         layout.ok_or_else(|| FormatError::from_cause(format!("unknown layout {wire}")))
     }
 }
+
+define_message!(SnapshotObjectId => SnapshotObjectIdMessage {
+    #[prost(uint64, tag = "1")] swap_count: u64,
+    #[prost(fixed64, tag = "2")] nonce: u64,
+});
+
+define_message!(PagedSnapshots => PagedSnapshotsMessage {
+    #[prost(message, optional, tag = "1")] directory: Option<SnapshotObjectIdMessage>,
+    #[prost(message, repeated, tag = "2")] inlined_pages: Vec<SnapshotObjectIdMessage>,
+    #[prost(uint64, tag = "3")] snapshot_count: u64,
+    #[prost(uint64, tag = "4")] named_count: u64,
+});
+
+define_message!(SnapshotPage => SnapshotPageMessage {
+    #[prost(message, repeated, tag = "1")] snapshots: Vec<SnapshotMessage>,
+});
+
+define_message!(SnapshotDirectory => SnapshotDirectoryMessage {
+    #[prost(message, repeated, tag = "1")] pages: Vec<SnapshotPageEntryMessage>,
+});
+
+define_message!(SnapshotPageEntry => SnapshotPageEntryMessage {
+    #[prost(message, optional, tag = "1")] id: Option<SnapshotObjectIdMessage>,
+    #[prost(fixed32, repeated, tag = "2")] hashes: Vec<u32>,
+});
 
 impl Wire<u32> for DiskState {
     fn to_wire(&self) -> u32 {

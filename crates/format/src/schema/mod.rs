@@ -45,7 +45,7 @@ mod head;
 mod log;
 mod pages;
 
-pub use head::{HeadMessage, PinMessage};
+pub use head::{HeadMessage, PinMessage, SnapshotDirectoryMessage, SnapshotPageMessage};
 pub use log::{CommitHeaderMessage, DescriptorMessage, RecordMessage};
 pub use pages::{ChangeSetMessage, HistoryMessage, TableMessage, UsageMessage};
 

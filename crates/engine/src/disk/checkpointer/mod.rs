@@ -25,7 +25,7 @@ use super::head_edit::HeadEdit;
 use super::layers::Layers;
 use super::state::{CloseCause, Phase};
 use super::{Disk, DiskServices};
-use crate::bucket::StoredHead;
+use crate::bucket::{SnapshotLoad, SnapshotQuery, StoredHead};
 use crate::error::{EngineError, Result};
 use crate::packs::manifest::Manifest;
 use crate::packs::rewrite::select_unchanged;
@@ -49,7 +49,7 @@ pub(super) enum Request {
     InstallMerge(CompletedMerge),
     SaveHistory(Reply<()>),
     GetHead(Reply<StoredHead>),
-    EditHead(Class, Box<dyn HeadEdit>, Reply<StoredHead>),
+    EditHead(Class, SnapshotQuery, Box<dyn HeadEdit>, Reply<StoredHead>),
     /// Re-attaches the disk if its head has changed. Replies whether the disk's manifest differs from the given one.
     RefreshManifest(Arc<Manifest>, Reply<bool>),
     /// Publishes the last checkpoint of a disk in [`Phase::Closing`], and closes it.
@@ -109,9 +109,8 @@ impl Checkpointer {
             Request::InstallMerge(merge) => drop(self.install_merge(merge).await),
             Request::SaveHistory(reply) => drop(reply.send(self.save_history().await)),
             Request::GetHead(reply) => drop(reply.send(Ok(self.stored.clone()))),
-            Request::EditHead(class, edit, reply) => {
-                let result = self.write_checkpoint(class, CheckpointExtras::default(), &edit).await;
-                drop(reply.send(result.map(|()| self.stored.clone())));
+            Request::EditHead(class, query, edit, reply) => {
+                drop(reply.send(self.edit_head(class, &query, &edit).await))
             }
             Request::RefreshManifest(manifest, reply) => drop(reply.send(self.refresh_manifest(&manifest).await)),
             Request::Release(transition, reply) => drop(reply.send(self.release_head(transition).await)),
@@ -156,6 +155,22 @@ impl Checkpointer {
             }
         }
         extras
+    }
+
+    async fn edit_head(&mut self, class: Class, query: &SnapshotQuery, edit: &impl HeadEdit) -> Result<StoredHead> {
+        let requester = self.disk.get_requester(class);
+        loop {
+            let conflicting =
+                match self.services.heads.try_load_snapshots(requester, self.stored.clone(), query).await? {
+                    SnapshotLoad::Loaded(loaded) => {
+                        self.stored = loaded;
+                        self.attempt_checkpoint(requester, &mut CheckpointExtras::default(), edit).await?
+                    }
+                    SnapshotLoad::Superseded(current) => Some(current),
+                };
+            let Some(conflicting) = conflicting else { return Ok(self.stored.clone()) };
+            self.reattach_disk(conflicting).await?;
+        }
     }
 
     async fn save_history(&mut self) -> Result<()> {

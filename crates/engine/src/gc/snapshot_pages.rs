@@ -1,0 +1,40 @@
+//! Loading all snapshots of a head, and finding the pages of snapshots that are garbage.
+
+use wakedisk_format::{DiskState, keys};
+use wakedisk_store::ListedObject;
+
+use super::Collection;
+use crate::bucket::{SnapshotLoad, SnapshotQuery, StoredHead};
+use crate::error::{EngineError, Result};
+
+impl Collection<'_> {
+    /// Inlines every page of `stored`. Fails with [`EngineError::Conflict`] if a newer version has replaced them.
+    pub(super) async fn load_all_snapshots(self, stored: StoredHead) -> Result<StoredHead> {
+        match self.collector.heads.try_load_snapshots(self.get_requester(), stored, &SnapshotQuery::All).await? {
+            SnapshotLoad::Loaded(loaded) => Ok(loaded),
+            SnapshotLoad::Superseded(current) => {
+                Err(EngineError::Conflict(format!("disk {} changed during its collection", current.key.name)))
+            }
+        }
+    }
+
+    /// Returns the keys and sizes of the pages and directories that neither `stored` nor a later version references.
+    pub(super) async fn list_garbage_pages(self, stored: &StoredHead) -> Result<Vec<(String, u64)>> {
+        let (head, mut garbage) = (&stored.head, Vec::new());
+        // If the swap that was to publish a disk's first page fails, that page stays until the next one, or the delete.
+        if head.paged_snapshots.is_none() && head.state != DiskState::Deleted {
+            return Ok(garbage);
+        }
+        let referenced = self.collector.heads.list_snapshot_objects(self.get_requester(), stored).await?;
+        let is_garbage = |object: &&ListedObject| {
+            keys::parse_snapshot_object_key(&object.key).is_some_and(|id| {
+                (id.swap_count <= head.swap_count || !head.is_pin_needed()) && !referenced.contains(&id)
+            })
+        };
+        let add_garbage = |objects: &[ListedObject]| {
+            garbage.extend(objects.iter().filter(is_garbage).map(|object| (object.key.clone(), object.size)));
+        };
+        self.list_objects(&keys::format_snapshot_objects_prefix(head.id), add_garbage).await;
+        Ok(garbage)
+    }
+}

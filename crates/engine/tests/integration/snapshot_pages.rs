@@ -1,0 +1,151 @@
+//! Disks whose snapshots do not fit in their heads.
+
+use wakedisk_engine::{EngineError, GcOptions};
+use wakedisk_store::Method;
+
+use crate::fixture::{Cluster, Host, Image, parse_name, sleep_seconds};
+
+async fn start_host(cluster: &Cluster) -> Host {
+    cluster.start_configured_host(|config| config.index.page_snapshot_count = 4).await
+}
+
+async fn list_snapshot_names(host: &Host) -> Vec<String> {
+    let snapshots = host.engine.list_snapshots(&parse_name("disk")).await.unwrap();
+    snapshots.iter().map(|snapshot| snapshot.name.to_string()).collect()
+}
+
+/// Creates the awake disk `disk` with the snapshots `s0`, `s1` and so on, and returns their contents.
+async fn create_history(host: &Host, snapshot_count: u64) -> Vec<Image> {
+    let (disk, mut image, mut images) = (host.create_awake_disk("disk").await, Image::default(), Vec::new());
+    for index in 0..snapshot_count {
+        image.write_blocks(&disk, [0, index + 1]).await;
+        host.create_snapshot("disk", &format!("s{index}")).await;
+        images.push(image.clone());
+    }
+    images
+}
+
+#[tokio::test(start_paused = true)]
+async fn forks_restores_deletes_and_collects_paged_snapshots() {
+    let cluster = Cluster::default();
+    let (host, name) = (start_host(&cluster).await, parse_name("disk"));
+    let images = create_history(&host, 30).await;
+    start_host(&cluster).await.create_fork("fork", "disk", "s6").await;
+    for index in [3, 6] {
+        host.delete_snapshot("disk", &format!("s{index}")).await;
+    }
+    host.sleep_disk("disk").await;
+
+    let other = start_host(&cluster).await;
+    other.delete_snapshot("disk", "s17").await;
+    assert!(matches!(
+        other.engine.create_snapshot(&name, &parse_name("s12")).await,
+        Err(EngineError::AlreadyExists(_))
+    ));
+    other.collect_garbage().await;
+    let kept_indexes = (0..30).filter(|index| ![3, 6, 17].contains(index));
+    assert_eq!(
+        list_snapshot_names(&other).await,
+        Vec::from_iter(kept_indexes.clone().map(|index| format!("s{index}")))
+    );
+    // Six full pages and one directory.
+    assert_eq!(cluster.count_objects("snapshots/"), 7);
+    assert_eq!(other.check_disks().await.snapshot_count, 27);
+    for index in kept_indexes {
+        other.engine.restore_snapshot(&name, &parse_name(&format!("s{index}"))).await.unwrap();
+        other.collect_garbage().await;
+        cluster.assert_content("disk", &images[index]).await;
+    }
+
+    other.delete_disk("disk").await;
+    other.collect_garbage().await;
+    cluster.assert_content("fork", &images[6]).await;
+    other.delete_disk("fork").await;
+    other.collect_garbage().await;
+    cluster.assert_no_data();
+    assert_eq!(cluster.count_objects("snapshots/"), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn keeps_pages_that_a_pending_swap_publishes() {
+    let cluster = Cluster::default();
+    let (host, collector) = (start_host(&cluster).await, start_host(&cluster).await);
+    create_history(&host, 9).await;
+    host.sleep_disk("disk").await;
+    let gate = host.hold_requests(Method::Put, "heads/");
+    futures::join!(host.create_snapshot("disk", "s9"), async {
+        gate.wait_until_reached().await;
+        assert_eq!(cluster.count_objects("snapshots/"), 4);
+        collector.collect_garbage().await;
+        gate.open();
+    });
+    assert_eq!(list_snapshot_names(&start_host(&cluster).await).await.len(), 10);
+}
+
+#[tokio::test(start_paused = true)]
+async fn reads_the_current_head_if_its_directory_was_collected() {
+    let cluster = Cluster::default();
+    let (host, reader) = (start_host(&cluster).await, start_host(&cluster).await);
+    let images = create_history(&host, 9).await;
+    let gate = reader.hold_requests(Method::Get, "snapshots/");
+    futures::join!(reader.create_fork("fork", "disk", "s3"), async {
+        gate.wait_until_reached().await;
+        host.create_snapshot("disk", "s9").await;
+        host.collect_garbage().await;
+        assert_eq!(cluster.count_objects("snapshots/"), 3);
+        gate.open();
+    });
+    cluster.assert_content("fork", &images[3]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn holder_collects_replaced_directories_and_keeps_paged_snapshots() {
+    let cluster = Cluster::default();
+    let host = cluster.start_collecting_host().await;
+    let images = create_history(&host, 120).await;
+    sleep_seconds(30).await;
+    assert_eq!(cluster.count_objects("snapshots/"), 4);
+    host.create_fork("fork", "disk", "s30").await;
+    cluster.assert_content("fork", &images[30]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn deletes_no_pack_if_a_page_is_missing() {
+    let cluster = Cluster::default();
+    let host = start_host(&cluster).await;
+    create_history(&host, 9).await;
+    host.sleep_disk("disk").await;
+    for key in cluster.store.list_keys("snapshots/") {
+        let (bytes, pack_count) = (cluster.store.get_object(&key), cluster.count_objects("packs/"));
+        cluster.store.set_object(&key, None);
+        let other = start_host(&cluster).await;
+        assert!(matches!(other.engine.list_snapshots(&parse_name("disk")).await, Err(EngineError::Damaged(_))));
+        assert_eq!(other.run_collection(GcOptions::default()).await.error_count, 1);
+        assert_eq!(cluster.count_objects("packs/"), pack_count);
+        cluster.store.set_object(&key, bytes);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn keeps_the_head_small_and_exports_at_the_snapshot_limit() {
+    let cluster = Cluster::default();
+    let (host, name) = (cluster.start_host().await, parse_name("disk"));
+    host.engine.create_disk(&name, 4096).await.unwrap();
+    for index in 0..10_000 {
+        host.create_snapshot("disk", &format!("s{index}")).await;
+    }
+    assert!(cluster.store.get_object("heads/disk/00000000").unwrap().len() < 4096);
+    let error = host.engine.create_snapshot(&name, &parse_name("extra")).await.unwrap_err();
+    assert!(error.to_string().contains("limit of 10000 snapshots"), "{error}");
+    for snapshot_name in [None, Some(parse_name("s5000"))] {
+        assert_eq!(host.engine.begin_export(&name, snapshot_name.as_ref()).await.unwrap().size, 4096);
+    }
+    host.delete_snapshot("disk", "s100").await;
+    host.create_snapshot("disk", "extra").await;
+
+    let other = cluster.start_host().await;
+    let requests = other.record_requests();
+    other.wake_disk("disk").await;
+    other.create_fork("fork", "disk", "s7000").await;
+    assert_eq!(requests.lock().iter().filter(|(_, key)| key.starts_with("snapshots/")).count(), 2);
+}
