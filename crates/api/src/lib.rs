@@ -3,6 +3,7 @@
 mod client;
 mod client_args;
 mod deadline;
+mod deletion;
 mod dev_file;
 mod error;
 mod lifecycle;
@@ -18,6 +19,7 @@ pub use client::{
 };
 pub use client_args::{ClientArgs, TOKEN_VARIABLE, read_token_variable, trim_setting};
 pub use deadline::{CLOCK_HEADER, DEADLINE_HEADER, HostTime};
+pub use deletion::*;
 pub use dev_file::DevFile;
 pub use error::{ApiError, ErrorKind};
 pub use lifecycle::*;

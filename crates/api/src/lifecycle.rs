@@ -1,4 +1,4 @@
-//! Deleting, resizing, snapshots and forks: their bodies and client calls.
+//! Resizing, snapshots and forks: their bodies and client calls.
 
 use reqwest::{Method, RequestBuilder};
 use serde::{Deserialize, Serialize};
@@ -37,11 +37,6 @@ pub struct ForkRequest {
 }
 
 impl Client {
-    /// Deletes a sleeping disk and its snapshots.
-    pub async fn delete_disk(&self, name: &str) -> Result<(), ApiError> {
-        self.get_response(self.build_disk_request(Method::DELETE, name, "")?).await.map(drop)
-    }
-
     pub async fn resize_disk(&self, name: &str, size: u64) -> Result<Disk, ApiError> {
         self.send_request(self.build_disk_request(Method::PUT, name, "/size")?.json(&ResizeRequest { size })).await
     }

@@ -120,6 +120,7 @@ pub async fn run(args: ForkArgs) -> Result<Report> {
     check_disks(client, true).await?;
     device.disconnect().await;
     client.sleep_disk(parent).await?;
-    collect_concurrently(names.iter().chain([parent]).map(async |name| Ok(client.delete_disk(name).await?))).await?;
+    collect_concurrently(names.iter().chain([parent]).map(async |name| Ok(client.purge_disk(name, None).await?)))
+        .await?;
     Ok(report)
 }

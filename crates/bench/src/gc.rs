@@ -136,7 +136,7 @@ impl Benchmark {
             .create_disks(names.clone())
             .await?;
         let deleted_names = names.iter().step_by(DELETED_DISK_INTERVAL);
-        collect_concurrently(deleted_names.map(async |name| Ok(client.delete_disk(name).await?))).await?;
+        collect_concurrently(deleted_names.map(async |name| Ok(client.purge_disk(name, None).await?))).await?;
         self.stop_hosts([host_index]).await?;
         control.set_settings(&settings).await?;
         Ok(())
@@ -188,7 +188,7 @@ impl Benchmark {
             let client = self.setup.get_client(host_index)?;
             client.create_fork(&name, BASE_DISK, BASE_DISK).await?;
             use_fork(&self.setup, &name, host_index).await?;
-            client.delete_disk(&name).await?;
+            client.purge_disk(&name, None).await?;
         }
         Ok(())
     }

@@ -134,6 +134,8 @@ pub struct GcConfig {
     pub grace_period: Duration,
     /// How long after a takeover GC keeps what the old holder needs to re-attach a disk. Zero loses no flushed data.
     pub reattach_timeout: Duration,
+    /// How long a disk that this host soft-deletes can be undeleted. Zero makes every delete a purge.
+    pub delete_retention: Duration,
     /// The mean time between examinations of an unchanged disk, which find the late uploads of fenced hosts.
     pub audit_interval: Duration,
     /// A disk is compacted only if that frees at least this many bytes.
@@ -149,6 +151,7 @@ impl Default for GcConfig {
             awake_interval: Duration::from_secs(2),
             grace_period: Duration::from_secs(600),
             reattach_timeout: Duration::from_secs(24 * 3600),
+            delete_retention: Duration::from_secs(24 * 3600),
             audit_interval: Duration::from_secs(24 * 3600),
             min_compaction_bytes: 256 << 10,
         }

@@ -14,6 +14,17 @@ pub enum DiskState {
     Deleted,
     /// An import is uploading packs. The disk does not exist yet.
     Importing,
+    /// The name is free, and the head keeps all its roots until it is undeleted or becomes a tombstone.
+    SoftDeleted,
+    /// The last version of a head that was undeleted. The disk's head is now at `destination`.
+    Moved,
+}
+
+impl DiskState {
+    /// Returns whether the name may have a later incarnation. Such a head never becomes live.
+    pub fn is_name_free(self) -> bool {
+        matches!(self, Self::Deleted | Self::SoftDeleted | Self::Moved)
+    }
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -111,6 +122,12 @@ pub struct Head {
     pub successor: Option<Successor>,
     /// Drawn by each restore, so that it can recognize its own swap.
     pub restore_nonce: u64,
+    /// When the disk was soft-deleted, in Unix seconds; only displayed.
+    pub deleted_at: u64,
+    /// For how long after this version GC retains a soft-deleted disk.
+    pub retention_millis: u64,
+    /// The key that an undelete is moving this head to, or has moved it to.
+    pub destination: Option<DiskKey>,
 }
 
 impl Head {
@@ -137,6 +154,9 @@ impl Head {
             parent: None,
             successor: None,
             restore_nonce: 0,
+            deleted_at: 0,
+            retention_millis: 0,
+            destination: None,
         }
     }
 

@@ -62,9 +62,14 @@ impl Invariants for Head {
                 self.count_snapshots() == 0 && self.parent.is_none(),
                 "a final tombstone has snapshots or a parent"
             );
-        } else {
+        } else if *state != DiskState::Moved {
             check_disk_size(self.size)?;
         }
+        ensure!(
+            *state == DiskState::SoftDeleted || self.destination.is_some() == (*state == DiskState::Moved),
+            "destination is {:?} in state {state:?}",
+            self.destination
+        );
         if *state == DiskState::Deleted {
             ensure!(*watermark == PackPosition::MAX, "a tombstone has the watermark {watermark:?}");
             ensure!(self.manifest == ManifestRef::default(), "a tombstone has a manifest");

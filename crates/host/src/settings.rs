@@ -205,6 +205,10 @@ pub struct EngineSettings {
     #[arg(long, env = "WAKEDISK_GC_REATTACH_TIMEOUT", value_name = "DURATION", value_parser = parse_duration)]
     #[arg(default_value = humantime::format_duration(GcConfig::default().reattach_timeout).to_string())]
     gc_reattach_timeout: Duration,
+    /// Time for which a disk that this host deletes can be undeleted. 0 makes every delete a purge
+    #[arg(long, env = "WAKEDISK_DELETE_RETENTION", value_name = "DURATION", value_parser = parse_duration)]
+    #[arg(default_value = humantime::format_duration(GcConfig::default().delete_retention).to_string())]
+    delete_retention: Duration,
 }
 
 impl EngineSettings {
@@ -239,6 +243,7 @@ impl EngineSettings {
                 pass_interval: self.gc_interval,
                 grace_period: self.gc_grace_period,
                 reattach_timeout: self.gc_reattach_timeout,
+                delete_retention: self.delete_retention,
                 ..GcConfig::default()
             },
             ..EngineConfig::default()

@@ -8,3 +8,4 @@ pub mod forks;
 pub mod packs;
 pub mod quorum;
 pub mod takeover;
+pub mod undelete;

@@ -166,3 +166,20 @@ fn maps_each_rule_of_forks_to_an_engine_test() {
             "rules::successors::keeps_the_pin_of_a_tombstone_without_packs_whose_successor_reads_an_ancestor",
     }
 }
+
+#[test]
+fn maps_each_rule_of_undelete_to_an_engine_test() {
+    assert_engine_tests_exist! {
+        undelete;
+        ClaimSourceFirst: "undelete::only_one_of_two_racing_undeletes_succeeds",
+        ReadSourceBeforeDestination: "undelete::undeletes_a_disk_that_has_had_the_destination_name_meanwhile",
+        CompareDestinationId: "undelete::retains_a_disk_whose_destination_is_taken_by_a_create",
+        FenceAbsentDestination: "undelete::purge_and_expiry_fence_a_stalled_undelete",
+        PurgeOnlyWithoutDestination: "undelete::purge_and_expiry_fence_a_stalled_undelete",
+        RetainSoftDeletedDisk: "undelete::keeps_snapshots_ancestors_and_forks_across_an_undelete",
+        RetainMovedDisk: "undelete::keeps_snapshots_ancestors_and_forks_across_an_undelete",
+        ConfirmOnlyLiveHead: "undelete::previous_head_of_an_undeleted_disk_neither_confirms_a_fork_nor_is_purged",
+        IgnoreWallClock: "undelete::purges_after_a_day_despite_a_wrong_clock_two_collectors_and_restarts",
+        MeasureRetentionPerVersion: "undelete::purges_after_a_day_despite_a_wrong_clock_two_collectors_and_restarts",
+    }
+}

@@ -68,6 +68,7 @@ fn classify_request(
         ("PUT", ["snapshots", name]) => DiskRequest::CreateSnapshot(name.parse().ok()?),
         ("DELETE", ["snapshots", _]) => DiskRequest::DeleteSnapshot,
         ("PUT", []) => DiskRequest::Replace(Operation::Create(vec![0; world.layout.get_cell_count()])),
+        ("POST", ["undelete"]) => DiskRequest::Replace(Operation::Undelete),
         ("DELETE", []) => DiskRequest::Replace(Operation::Delete),
         ("POST", ["snapshots", name, "restore"]) => DiskRequest::Replace(Operation::Restore(find_image(name)?)),
         ("POST", ["snapshots", name, "forks"]) => {

@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
-use anyhow::{bail, ensure};
+use anyhow::{Context, bail, ensure};
 use wakedisk_engine::{Engine, EngineError, WakeMode};
 
 use crate::lifecycle::{check_disks, collect_garbage, read_snapshot};
+use crate::oracle::Operation;
 use crate::world::World;
 use crate::{MemoryStore, audit};
 
@@ -19,6 +20,8 @@ async fn check_collection(world: &World, engine: &Engine, store: &MemoryStore) -
         engine.wake_disk(&info.name, WakeMode::Force).await?;
         engine.sleep_disk(&info.name).await?;
     }
+    collect_garbage(engine).await?;
+    undelete_disks(world, engine).await?;
     collect_until(engine, async || {
         Ok(Some(check_disks(engine).await?.unreferenced_pack_count).filter(|count| *count > 0))
     })
@@ -49,6 +52,22 @@ async fn check_collection(world: &World, engine: &Engine, store: &MemoryStore) -
             .filter(|keys| !keys.is_empty()))
     };
     collect_until(engine, list_leftovers).await
+}
+
+/// Undeletes every retained disk under a new name, and checks that it has its last flush.
+async fn undelete_disks(world: &World, engine: &Engine) -> anyhow::Result<()> {
+    for deleted in engine.list_deleted_disks(None).await?.disks {
+        let record = world.find_disk(&deleted.name).context("an unknown disk is deleted")?;
+        let name = format!("undeleted-{}", deleted.id).parse()?;
+        record.oracle.lock().begin_attempt(Operation::Undelete);
+        engine.undelete_disk(&deleted.name, Some(deleted.id), &name).await?;
+        let image = audit::read_image(world, &*engine.wake_disk(&name, WakeMode::Normal).await?).await?;
+        engine.sleep_disk(&name).await?;
+        let mut oracle = record.oracle.lock();
+        let now = oracle.advance_time();
+        oracle.check_copy(deleted.id, &image, now..now + 1).map_err(anyhow::Error::msg)?;
+    }
+    Ok(())
 }
 
 /// Repeats GC until `find_garbage` returns `None`.

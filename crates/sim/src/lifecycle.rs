@@ -87,6 +87,16 @@ pub async fn delete_disk(world: &World, host: &Host, record: &DiskRecord) {
     _ = send_request(world, host, "lifecycle.delete", delete).await;
 }
 
+pub async fn purge_disk(world: &World, host: &Host, record: &DiskRecord) {
+    let purge = async |client: Client| client.purge_disk(record.name.as_str(), None).await;
+    _ = send_request(world, host, "lifecycle.purge", purge).await;
+}
+
+pub async fn undelete_disk(world: &World, host: &Host, record: &DiskRecord) {
+    let undelete = async |client: Client| client.undelete_disk(record.name.as_str(), &Default::default()).await;
+    _ = send_request(world, host, "lifecycle.undelete", undelete).await;
+}
+
 pub async fn resize_disk(world: &World, host: &Host, record: &DiskRecord) {
     let resize = async |client: Client| client.resize_disk(record.name.as_str(), world.layout.get_grown_size()).await;
     _ = send_request(world, host, "lifecycle.resize", resize).await;

@@ -37,7 +37,9 @@ pub enum OperationKind {
     /// A fork while its snapshot is being deleted.
     RaceFork,
     Create,
-    Delete,
+    Purge,
+    /// A delete, and then an undelete that may race with another, a create or a purge.
+    DeleteAndUndelete,
     Resize,
     Import,
     Export,
@@ -67,7 +69,8 @@ impl OperationKind {
         (Self::Fork, 6),
         (Self::RaceFork, 4),
         (Self::Create, 2),
-        (Self::Delete, 3),
+        (Self::DeleteAndUndelete, 4),
+        (Self::Purge, 3),
         (Self::Resize, 2),
         (Self::Import, 2),
         (Self::Export, 2),
@@ -197,11 +200,29 @@ async fn perform_operation(world: &Arc<World>, host: &Arc<Host>, kind: Operation
             wake_disk(world, &target, false).await;
         }
         (Create, _) => lifecycle::create_disk(world, host, record).await,
-        (Delete, _) => {
+        (Purge, _) => {
+            if random.draw_bool(0.8) {
+                sleep_disk(world, &holder, record).await;
+            }
+            lifecycle::purge_disk(world, host, record).await;
+        }
+        (DeleteAndUndelete, _) => {
             if random.draw_bool(0.8) {
                 sleep_disk(world, &holder, record).await;
             }
             lifecycle::delete_disk(world, host, record).await;
+            tokio::time::sleep(random.draw_duration(0..3000)).await;
+            let run_competing_request = async {
+                tokio::time::sleep(random.draw_duration(0..200)).await;
+                match (world.choose_host(), random.draw(0..5)) {
+                    (Some(other), 0) => lifecycle::undelete_disk(world, &other, record).await,
+                    (Some(other), 1) => lifecycle::create_disk(world, &other, record).await,
+                    (Some(other), 2) => lifecycle::purge_disk(world, &other, record).await,
+                    _ => {}
+                }
+            };
+            tokio::join!(lifecycle::undelete_disk(world, host, record), run_competing_request);
+            wake_disk(world, record, false).await;
         }
         (Resize, _) => lifecycle::resize_disk(world, &holder, record).await,
         (Import, _) => lifecycle::import_disk(world, host, &choose_target(world, record)).await,

@@ -133,6 +133,7 @@ fn generate_engine_config(random: &Random, scenario: &Scenario, host_name: &str)
             pass_interval: Duration::from_secs(random.choose(&[2, 10])),
             awake_interval: Duration::from_millis(random.choose(&[200, 2000])),
             grace_period: Duration::from_secs(random.choose(&[0, 0, 600])),
+            delete_retention: Duration::from_secs(random.choose(&[1, 86_400])),
             audit_interval: Duration::from_secs(random.choose(&[10, 3600])),
             min_compaction_bytes: random.choose(&[0, 32]) * KIB,
             ..GcConfig::default()

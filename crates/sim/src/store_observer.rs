@@ -104,6 +104,8 @@ fn check_head_swap(world: &World, key: &str, old: &Head, new: &Head) -> anyhow::
     let name = match (&old.holder, &new.holder) {
         _ if new.is_final_tombstone() => "head.finalized",
         _ if new.successor.is_some() => "head.packs_transferred",
+        _ if new.state == DiskState::Moved => "head.moved",
+        _ if old.destination.is_some() => "head.undelete_cancelled",
         _ if new.state == DiskState::Deleted => "head.deleted",
         (Some(_), None) if new.suspended_by.is_some() => "head.suspended",
         (_, Some(_)) if new.epoch > old.epoch && new.wake_nonce == old.wake_nonce => "head.reattached",
@@ -136,6 +138,11 @@ fn check_head_swap(world: &World, key: &str, old: &Head, new: &Head) -> anyhow::
         old.suspended_by.is_none() || (new.state, new.size, new.generation) == (old.state, old.size, old.generation),
         "the suspended disk {old:?} was deleted, resized or restored: {new:?}"
     );
+    anyhow::ensure!(new.state != DiskState::Live || !old.state.is_name_free(), "{old:?} became live");
+    if new.state == DiskState::Moved {
+        anyhow::ensure!(old.destination == new.destination && old.id == new.id, "{old:?} was moved");
+        return Ok(());
+    }
     if new.is_final_tombstone() {
         anyhow::ensure!(old.state == DiskState::Deleted && old.id == new.id, "{old:?} was finalized");
         return Ok(());

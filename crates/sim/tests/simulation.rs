@@ -21,6 +21,8 @@ const REQUIRED_EVENTS: &[&str] = &[
     "gc_moved_bytes",
     "head.finalized",
     "head.maintained",
+    "head.moved",
+    "head.undelete_cancelled",
     "head.packs_transferred",
     "head.snapshot_compacted_asleep",
     "head.snapshot_compacted_awake",

@@ -14,7 +14,7 @@ use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser, Subcommand};
 
-use crate::commands::{ClientCommand, disks, hosts, lifecycle, maintenance, transfers};
+use crate::commands::{ClientCommand, deletion, disks, hosts, lifecycle, maintenance, transfers};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -43,8 +43,12 @@ enum Command {
     Status(ClientCommand<disks::StatusArgs>),
     /// Replace the IOPS and bandwidth limits of an awake disk
     Limit(ClientCommand<disks::LimitArgs>),
-    /// Delete a sleeping disk and its snapshots. Its forks are not affected
-    Delete(ClientCommand<lifecycle::DeleteArgs>),
+    /// Delete a sleeping disk and its snapshots. It can be undeleted for 24 hours by default
+    Delete(ClientCommand<deletion::DeleteArgs>),
+    /// Restore a deleted disk with its snapshots
+    Undelete(ClientCommand<deletion::UndeleteArgs>),
+    /// List the disks that can be undeleted
+    ListDeleted(ClientCommand<deletion::ListDeletedArgs>),
     /// Grow a disk
     Resize(ClientCommand<lifecycle::ResizeArgs>),
     /// Create, list, delete and restore snapshots
@@ -89,6 +93,8 @@ async fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Status(command) => command.run().await,
         Command::Limit(command) => command.run().await,
         Command::Delete(command) => command.run().await,
+        Command::Undelete(command) => command.run().await,
+        Command::ListDeleted(command) => command.run().await,
         Command::Resize(command) => command.run().await,
         Command::Snapshot(command) => command.run().await,
         Command::Import(command) => command.run().await,

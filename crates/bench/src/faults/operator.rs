@@ -14,7 +14,7 @@ use rand::seq::IteratorRandom;
 use rand::{random_bool, random_range};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
-use wakedisk_api::{AUTO_HOST, ApiError, Attachment, Client, DiskState, ErrorKind, WakeRequest};
+use wakedisk_api::{AUTO_HOST, ApiError, Attachment, Client, DiskState, ErrorKind, UndeleteRequest, WakeRequest};
 use wakedisk_block::{BLOCK_SIZE, BlockDevice, BlockError};
 use wakedisk_workload::{BlockContent, Compressibility, Payload};
 
@@ -105,7 +105,7 @@ impl Operator {
         while !stop.is_cancelled() {
             let snapshot = SNAPSHOT_NAMES[random_range(0..SNAPSHOT_NAMES.len())];
             let has_snapshot = self.snapshots.contains_key(snapshot);
-            match random_range(0..16) {
+            match random_range(0..18) {
                 0 => self.recreate_disk().await?,
                 1 => self.resize_disk().await?,
                 2..4 => self.wake_disk(random_bool(0.3).then_some(AUTO_HOST)).await.map(drop)?,
@@ -114,6 +114,7 @@ impl Operator {
                 6..9 => self.restore_snapshot(snapshot).await?,
                 9 => self.replace_by_fork(snapshot).await?,
                 10..13 if !has_snapshot => self.check_snapshot_of_guest(snapshot).await?,
+                16.. => self.delete_and_undelete_disk().await?,
                 _ => self.run_guest(None).await?,
             }
             self.check_snapshot_list().await?;
@@ -194,13 +195,27 @@ impl Operator {
         Ok(())
     }
 
-    async fn delete_disk(&self) -> Result<()> {
-        let delete = async |client: &Client| client.delete_disk(&self.get_name()).await;
-        self.send_while_asleep("delete", Some(ErrorKind::NotFound), delete).await.map(drop)
+    async fn delete_disk(&self, is_purged: bool) -> Result<()> {
+        let delete = async |client: &Client| match is_purged {
+            true => client.purge_disk(&self.get_name(), None).await,
+            false => client.delete_disk(&self.get_name()).await,
+        };
+        let verb = if is_purged { "purge" } else { "delete" };
+        self.send_while_asleep(verb, Some(ErrorKind::NotFound), delete).await.map(drop)
+    }
+
+    /// Deletes the disk, and undeletes it under either name with its content and snapshots.
+    async fn delete_and_undelete_disk(&mut self) -> Result<()> {
+        self.delete_disk(false).await?;
+        let previous_name = self.get_name();
+        self.has_second_name = random_bool(0.5);
+        let request = UndeleteRequest { name: Some(self.get_name()), id: None };
+        let undelete = async |client: &Client| client.undelete_disk(&previous_name, &request).await;
+        self.repeat_request("undelete", None, undelete).await.map(drop)
     }
 
     async fn recreate_disk(&mut self) -> Result<()> {
-        self.delete_disk().await?;
+        self.delete_disk(random_bool(0.7)).await?;
         self.create_disk().await
     }
 
@@ -236,7 +251,7 @@ impl Operator {
     async fn replace_by_fork(&mut self, snapshot: &str) -> Result<()> {
         let (parent, fork) = (self.get_name(), format!("operator-{}-{}", self.id, u8::from(!self.has_second_name)));
         self.repeat_request("fork", None, async |client| client.create_fork(&fork, &parent, snapshot).await).await?;
-        self.delete_disk().await?;
+        self.delete_disk(random_bool(0.7)).await?;
         self.has_second_name = !self.has_second_name;
         self.state = std::mem::take(&mut self.snapshots)[snapshot];
         Ok(())

@@ -75,8 +75,11 @@ pub(crate) struct HeadCursor {
 impl HeadCursor {
     /// Returns the position after all incarnations of `name`.
     pub fn from_last_name(name: &DiskName) -> Self {
-        let last_key = Some(keys::format_head_key(&DiskKey { name: name.clone(), incarnation: u32::MAX }));
-        Self { last_key, ..Self::default() }
+        Self::from_last_key(&DiskKey { name: name.clone(), incarnation: u32::MAX })
+    }
+
+    pub fn from_last_key(key: &DiskKey) -> Self {
+        Self { last_key: Some(keys::format_head_key(key)), ..Self::default() }
     }
 }
 
@@ -203,11 +206,11 @@ impl HeadStore {
         stored.ok_or_else(|| EngineError::from_missing_object(&keys::format_head_key(key)))
     }
 
-    /// Reads the newest incarnation of `name`, which may be a tombstone. All older ones are tombstones.
+    /// Reads the newest incarnation of `name`, which may be deleted. All older ones are.
     /// Fails if the request's scope has ended by then, because the head may be newer than the request.
     pub async fn read_newest_head(&self, requester: Requester, name: &DiskName) -> Result<Option<StoredHead>> {
         match self.read_head(requester, &DiskKey { name: name.clone(), incarnation: 0 }).await? {
-            Some(first) if first.head.state != DiskState::Deleted => {
+            Some(first) if !first.head.state.is_name_free() => {
                 check_request_scope(&*self.environment).map(|()| Some(first))
             }
             // An absent incarnation 0 may be a lost tombstone, so only a listing shows that no later one exists.
@@ -217,12 +220,18 @@ impl HeadStore {
 
     /// Like [`Self::read_newest_head`], but saves a round trip if `name` was never used, and adds one if it is live.
     pub async fn list_newest_head(&self, requester: Requester, name: &DiskName) -> Result<Option<StoredHead>> {
-        let objects = self.store.list_all(requester, &keys::format_incarnations_prefix(name), None).await;
-        let stored = match objects.iter().filter_map(|object| keys::parse_head_key(&object.key)).max() {
+        let stored = match self.list_incarnations(requester, name).await.pop() {
             Some(key) => Some(self.read_existing_head(requester, &key).await?),
             None => None,
         };
         check_request_scope(&*self.environment).map(|()| stored)
+    }
+
+    /// Returns the keys of all heads of `name`, oldest first.
+    pub async fn list_incarnations(&self, requester: Requester, name: &DiskName) -> Vec<DiskKey> {
+        let objects = self.store.list_all(requester, &keys::format_incarnations_prefix(name), None).await;
+        let keys: BTreeSet<_> = objects.iter().filter_map(|object| keys::parse_head_key(&object.key)).collect();
+        keys.into_iter().collect()
     }
 
     pub async fn read_live_head(&self, requester: Requester, name: &DiskName) -> Result<StoredHead> {
@@ -235,7 +244,7 @@ impl HeadStore {
     pub async fn find_inherited_disks(&self, requester: Requester, head: &Head) -> Result<Vec<Parent>> {
         let (mut inherited, mut child_id, mut next_parent) = (Vec::new(), head.id, head.parent.clone());
         while let Some(parent) = next_parent {
-            let parent_head = self.read_existing_head(requester, &parent.key).await?.head;
+            let parent_head = self.resolve_head(requester, &parent.key).await?.head;
             if parent_head.successor.is_none_or(|successor| successor.disk_id != child_id) {
                 break;
             }
@@ -263,13 +272,14 @@ impl HeadStore {
         (heads, page.is_truncated.then_some(HeadCursor { last_key, marker_keys }))
     }
 
-    /// If the head at `key` is a final tombstone, makes sure that listings show it as one.
+    /// If the head at `key` is a final tombstone or `Moved`, makes sure that listings show it as a final tombstone.
     pub async fn mark_final_tombstone(&self, requester: Requester, key: &DiskKey) -> Result<()> {
         let object = self.store.get(requester, &keys::format_head_key(key), None).await;
         if let Some(object) = object.filter(|object| object.bytes.len() as u64 != FORMAT_1_FINAL_TOMBSTONE_SIZE) {
             let StoredHead { head, etag, .. } = StoredHead::decode(key, object)?;
             let marker_key = keys::format_final_marker_key(key, &etag.0);
-            if head.is_final_tombstone() && self.store.get(requester, &marker_key, None).await.is_none() {
+            let is_final = head.is_final_tombstone() || head.state == DiskState::Moved;
+            if is_final && self.store.get(requester, &marker_key, None).await.is_none() {
                 self.store.put_immutable(requester, &marker_key, encode_object(&marker_key, &Marker)).await;
             }
         }

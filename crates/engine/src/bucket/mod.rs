@@ -9,6 +9,7 @@ mod log_stores;
 mod pins;
 mod slots;
 mod snapshot_pages;
+mod undeletion;
 
 pub use self::content_version::ContentVersion;
 pub(crate) use self::content_version::check_content_version;

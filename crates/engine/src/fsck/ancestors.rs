@@ -25,7 +25,7 @@ impl Checker<'_> {
         };
         // GC removes a successor before it deletes that successor's pin, so the reads are in the opposite order.
         let body = PinStore { store: &self.fsck.store, requester: REQUESTER }.read_pin(pin).await?;
-        let stored = self.heads.read_existing_head(REQUESTER, &parent.key).await?;
+        let stored = self.heads.resolve_head(REQUESTER, &parent.key).await?;
         let parent_head = self.heads.load_snapshot_by_id(REQUESTER, stored, parent.snapshot_id).await?.head;
         if !parent_head.is_pin_needed() && !has_ancestor_packs {
             return Ok(());

@@ -140,6 +140,10 @@ impl Checker<'_> {
         }
         let mut previous_problems = Vec::new();
         for _ in 0..MAX_ATTEMPT_COUNT {
+            // The head at the destination may have replaced what this one references.
+            if stored.head.destination.is_some() {
+                return Ok(FsckReport::default());
+            }
             stored = self.heads.load_snapshots(REQUESTER, stored, &SnapshotQuery::All).await?;
             let report = self.check_head(&stored.head).await;
             if report.problems.is_empty() {

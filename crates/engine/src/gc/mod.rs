@@ -8,6 +8,7 @@ mod compaction;
 mod pass;
 mod pins;
 mod relocation;
+mod retention;
 mod roots;
 mod sleeping;
 mod snapshot_pages;
@@ -60,7 +61,7 @@ struct Outcome {
     is_settled: bool,
     /// Ancestors and descendants on which this collection may have left garbage.
     affected_disks: Vec<DiskKey>,
-    /// The fork that already owned the disk's packs.
+    /// The fork that already owned the disk's packs, or the destination of its undelete.
     successor: Option<DiskKey>,
 }
 
@@ -211,10 +212,15 @@ impl<'a> Collection<'a> {
 
     /// Returns whether the object version `version` was first seen at least `timeout` ago.
     fn is_unchanged_for(self, version: impl Hash, timeout: Duration) -> bool {
+        self.get_unchanged_duration(version) >= timeout
+    }
+
+    /// Returns the time since the object version `version` was first seen.
+    fn get_unchanged_duration(self, version: impl Hash) -> Duration {
         let (hash, mut observations) = (compute_hash(version), self.collector.state.observations.lock());
         let first_seen = observations.get(&hash).copied().unwrap_or_else(Instant::now);
         observations.insert(hash, first_seen);
-        first_seen.elapsed() >= timeout
+        first_seen.elapsed()
     }
 
     /// Passes each page of the objects under `prefix` to `visit`.

@@ -105,7 +105,7 @@ impl<'a> Collection<'a> {
             return Ok((!is_abandoned()).then_some(NeededPin { successor: None }));
         };
         let fork = match collector.heads.read_head(requester, key).await? {
-            Some(stored) => stored.head,
+            Some(stored) => collector.heads.follow_destinations(requester, stored).await?.head,
             None if self.is_dry_run || !is_abandoned() => return Ok(Some(NeededPin { successor: None })),
             None => {
                 // The fork may only be slow. Occupying its key makes its create fail, and it then starts again.

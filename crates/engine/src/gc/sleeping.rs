@@ -55,6 +55,10 @@ impl Collection<'_> {
                 return Ok(());
             }
         }
+        let is_retained = matches!(stored.head.state, DiskState::SoftDeleted | DiskState::Moved);
+        if is_retained && !self.expire_disk(&mut stored, outcome).await? {
+            return Ok(());
+        }
         if self.is_held(&stored).await? {
             if is_awake_swept {
                 self.delete_garbage(&self.load_all_snapshots(stored).await?, outcome).await?;

@@ -33,7 +33,7 @@ impl Collection<'_> {
     async fn has_ancestors(self, head: &Head) -> Result<bool> {
         let Some(parent) = &head.parent else { return Ok(false) };
         self.charge_operations(1).await;
-        let stored = self.collector.heads.read_existing_head(self.get_requester(), &parent.key).await?;
+        let stored = self.collector.heads.resolve_head(self.get_requester(), &parent.key).await?;
         Ok(!stored.head.is_final_tombstone())
     }
 

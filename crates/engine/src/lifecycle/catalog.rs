@@ -71,7 +71,7 @@ impl DiskManager {
     }
 
     /// Returns the version of a head that a listing showed, or a newer one.
-    async fn read_listed_head(
+    pub(super) async fn read_listed_head(
         &self,
         requester: Requester,
         ListedHead { key, etag, .. }: &ListedHead,

@@ -82,7 +82,7 @@ impl DiskManager {
         };
         let newest = self.cancel_import(requester, newest).await?;
         Ok(match newest.head.state {
-            DiskState::Deleted => NameState::Free { incarnation: newest.key.incarnation + 1 },
+            state if state.is_name_free() => NameState::Free { incarnation: newest.key.incarnation + 1 },
             _ => NameState::Taken(Box::new(newest)),
         })
     }

@@ -20,23 +20,25 @@ impl DiskManager {
         Ok(stored)
     }
 
-    /// Deletes a sleeping disk and its snapshots, or cancels an import. Forks keep the data that they need.
+    /// Irreversibly deletes a sleeping disk and its snapshots, or cancels an import. Forks keep the data that they need.
     pub async fn delete_disk(&self, name: &DiskName) -> Result<()> {
         let delete = |head: &mut Head| {
             protocol::head::delete_disk(head);
             Ok(())
         };
         match self.replace_content(name, "delete", SnapshotQuery::All, delete).await {
-            Ok(stored) => self.collector.request_collection(&stored.key),
-            Err(error @ EngineError::NotFound(_)) => {
-                let requester = Class::Control.into();
-                let stored = self.heads.read_newest_head(requester, name).await?;
-                let import = stored.filter(|stored| stored.head.state == DiskState::Importing).ok_or(error)?;
-                if self.cancel_import(requester, import).await?.head.state == DiskState::Live {
-                    return Err(EngineError::Conflict(format!("the import of {name} just finished; delete it again")));
-                }
-            }
-            Err(error) => return Err(error),
+            Err(EngineError::NotFound(_)) => self.delete_import(name).await,
+            result => result.map(|stored| self.collector.request_collection(&stored.key)),
+        }
+    }
+
+    pub(super) async fn delete_import(&self, name: &DiskName) -> Result<()> {
+        let requester = Class::Control.into();
+        let stored = self.heads.read_newest_head(requester, name).await?;
+        let import = stored.filter(|stored| stored.head.state == DiskState::Importing);
+        let import = import.ok_or_else(|| EngineError::from_missing_disk(name))?;
+        if self.cancel_import(requester, import).await?.head.state == DiskState::Live {
+            return Err(EngineError::Conflict(format!("the import of {name} just finished; delete it again")));
         }
         Ok(())
     }

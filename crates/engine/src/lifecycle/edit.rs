@@ -85,11 +85,23 @@ impl DiskManager {
     }
 
     /// Applies an edit that discards the disk's content, and so needs none of its records, which may be damaged.
-    /// Refuses a disk that is suspended, or awake on any host. `verb` names the operation in that error.
     pub(super) async fn replace_content(
         &self,
         name: &DiskName,
         verb: &'static str,
+        query: SnapshotQuery,
+        edit: impl HeadEdit,
+    ) -> Result<StoredHead> {
+        let options = ReleaseOptions { is_content_discarded: true, ..ReleaseOptions::default() };
+        self.edit_sleeping_disk(name, verb, options, query, edit).await
+    }
+
+    /// Refuses a disk that is suspended, or awake on any host. `verb` names the operation in that error.
+    pub(super) async fn edit_sleeping_disk(
+        &self,
+        name: &DiskName,
+        verb: &'static str,
+        options: ReleaseOptions,
         query: SnapshotQuery,
         edit: impl HeadEdit,
     ) -> Result<StoredHead> {
@@ -100,10 +112,7 @@ impl DiskManager {
         };
         let result = self.run_exclusively(name, async move |manager, name| match manager.get_open_disk(&name) {
             Some(_) => None,
-            None => {
-                let options = ReleaseOptions { is_content_discarded: true, ..ReleaseOptions::default() };
-                Some(manager.edit_released_head(&name, options, &query, edit).await)
-            }
+            None => Some(manager.edit_released_head(&name, options, &query, edit).await),
         });
         match result.await {
             None => Err(refuse(&self.config.host_name)),

@@ -132,6 +132,7 @@ impl DiskManager {
     async fn read_exported_snapshot(&self, id: &ExportId) -> Result<Snapshot> {
         let stored = self.heads.read_head(Class::Control.into(), &id.key).await?;
         let stored = stored.ok_or_else(|| refuse_ended_export(id))?;
+        let stored = self.heads.follow_destinations(Class::Control.into(), stored).await?;
         let stored = self.heads.load_snapshot_by_id(Class::Control.into(), stored, id.pin.snapshot_id).await?;
         stored.head.find_snapshot(id.pin.snapshot_id).cloned().ok_or_else(|| refuse_ended_export(id))
     }

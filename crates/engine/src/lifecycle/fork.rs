@@ -3,7 +3,7 @@
 //! A fork creates its pin and then confirms that the snapshot is not marked. GC sees the mark and then lists the
 //! pins. One of the two therefore sees the other, and a fork never writes its parent's head.
 
-use wakedisk_format::{DiskId, DiskKey, DiskName, Parent, Pin, PinId, Snapshot, SnapshotName};
+use wakedisk_format::{DiskId, DiskKey, DiskName, DiskState, Parent, Pin, PinId, Snapshot, SnapshotName};
 use wakedisk_store::Class;
 
 use super::DiskManager;
@@ -50,7 +50,9 @@ impl DiskManager {
         let parent = Parent { key: source.key.clone(), disk_id: source.head.id, snapshot_id: snapshot.id };
         let incarnation = match self.free_name(existing).await? {
             NameState::Free { incarnation } => incarnation,
-            NameState::Taken(existing) if existing.head.parent.as_ref() == Some(&parent) => {
+            NameState::Taken(existing)
+                if existing.head.get_parent_pin().is_some_and(|pin| pin.snapshot_id == snapshot.id) =>
+            {
                 return Ok(Some((*existing, true)));
             }
             NameState::Taken(_) => return Err(EngineError::AlreadyExists(format!("disk {name} already exists"))),
@@ -82,7 +84,10 @@ impl DiskManager {
         self.get_pin_store().write_pin(pin, body).await;
         let current = self.heads.read_existing_head(Class::Control.into(), &source.key).await?;
         let current = self.heads.load_snapshot_by_id(Class::Control.into(), current, snapshot_id).await?;
-        if let Some(snapshot) = current.head.find_snapshot(snapshot_id).filter(|snapshot| snapshot.name.is_some()) {
+        // Rule `ConfirmOnlyLiveHead`: a soft-deleted head keeps snapshots that the undeleted disk may have dropped.
+        if current.head.state == DiskState::Live
+            && let Some(snapshot) = current.head.find_snapshot(snapshot_id).filter(|snapshot| snapshot.name.is_some())
+        {
             return Ok((pin, snapshot.clone()));
         }
         self.get_pin_store().delete_pin(pin).await;

@@ -178,7 +178,9 @@ impl Import {
 fn check_state(stored: &StoredHead, expected: DiskState) -> Result<()> {
     let problem = match stored.head.state {
         state if state == expected => return Ok(()),
-        DiskState::Deleted => "was cancelled: it stalled, or another request deleted or created that name",
+        DiskState::Deleted | DiskState::SoftDeleted | DiskState::Moved => {
+            "was cancelled: it stalled, or another request deleted or created that name"
+        }
         DiskState::Live | DiskState::Importing => "has already finished",
     };
     Err(EngineError::Conflict(format!("the import of {} {problem}", stored.key.name)))

@@ -10,6 +10,7 @@ mod hosts;
 mod import;
 mod snapshots;
 mod suspension;
+mod undelete;
 mod wake;
 
 use std::sync::{Arc, Weak};
@@ -24,6 +25,7 @@ pub use self::export::ImageExport;
 pub use self::hosts::HostInfo;
 pub use self::import::Import;
 pub use self::snapshots::SnapshotInfo;
+pub use self::undelete::{DeletedDiskInfo, DeletedDiskPage};
 pub use self::wake::WakeMode;
 use crate::bucket::{DescriptorStore, HeadStore};
 use crate::config::EngineConfig;

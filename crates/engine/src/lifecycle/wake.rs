@@ -219,6 +219,10 @@ impl DiskManager {
                 }
                 WakeMode::Normal | WakeMode::Force => self.generate_attachment(),
             };
+            // This host may not have noticed that it lost the disk under the name that it had before an undelete.
+            if let Some(previous) = self.disks.get_all().into_iter().find(|disk| disk.id() == stored.head.id) {
+                drop(previous.confirm_ownership().await);
+            }
             let manifest = Manifest::new(stored.head.manifest.clone());
             let prefetch = WakePrefetch::start(&self.prefetcher, stored.head.id, manifest.clone());
 

@@ -41,7 +41,7 @@ pub(crate) fn is_held_by(head: &Head, log_id: LogId) -> bool {
     head.holder.as_ref().is_some_and(|holder| holder.log_id == log_id)
 }
 
-fn replace_attachment(head: &mut Head, attachment: Attachment) {
+pub(super) fn replace_attachment(head: &mut Head, attachment: Attachment) {
     (head.attachment_id, head.wake_nonce) = (attachment.id, attachment.wake_nonce);
     (head.is_resumable, head.suspended_by) = (false, None);
 }

@@ -13,9 +13,22 @@ pub(crate) fn check_transition(old: &Head, new: &Head) -> Result<(), Violation> 
     if new.is_final_tombstone() {
         return check_rule(!old.is_pin_needed(), "RetainTombstoneSnapshots");
     }
+    if new.state == DiskState::Moved {
+        let is_claimed = old.state == DiskState::SoftDeleted && old.destination.is_some();
+        return check_rule(is_claimed && new.destination == old.destination, "ClaimSourceFirst");
+    }
+    if old.destination.is_some() {
+        check_rule(new.state == old.state && new.destination.is_none(), "PurgeOnlyWithoutDestination")?;
+    }
     check_rule(
-        new.state == old.state || old.state == DiskState::Importing || new.state == DiskState::Deleted,
-        "state only advances from Importing to Live to Deleted",
+        new.state == old.state
+            || matches!(
+                (old.state, new.state),
+                (DiskState::Importing, DiskState::Live)
+                    | (DiskState::Live, DiskState::SoftDeleted)
+                    | (_, DiskState::Deleted)
+            ),
+        "state only advances from Importing to Live, SoftDeleted and Deleted",
     )?;
     check_rule((new.created_at, &new.parent) == (old.created_at, &old.parent), "created_at and parent are constant")?;
     check_rule(new.successor.is_none() || old.state == DiskState::Deleted, "TransferOnlyFromTombstone")?;
@@ -216,7 +229,11 @@ mod tests {
             (sleep_disk, |head| head.suspended_by = Some(get_holder(1)), "only the holder suspends a disk"),
             (SUSPENDED, delete_disk, "a suspended disk is not deleted, restored or resized"),
             (SUSPENDED, RESTORE, "a suspended disk is not deleted, restored or resized"),
-            (delete_disk, |head| head.state = DiskState::Live, "state only advances from Importing to Live to Deleted"),
+            (
+                delete_disk,
+                |head| head.state = DiskState::Live,
+                "state only advances from Importing to Live, SoftDeleted and Deleted",
+            ),
             (delete_disk, |head| head.size = 0, "RetainTombstoneSnapshots"),
         ];
         for (index, (prepare, edit, rule)) in cases.iter().enumerate() {

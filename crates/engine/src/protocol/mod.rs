@@ -9,6 +9,7 @@ pub(crate) mod head;
 mod head_check;
 mod lease;
 pub(crate) mod snapshot_pages;
+pub(crate) mod soft_deletion;
 
 pub(crate) use self::lease::{Lease, compute_lease_expiry};
 

@@ -131,6 +131,7 @@ async fn forks_restores_and_deletes_disks_with_damaged_records_and_then_frees_th
     host.engine.restore_snapshot(&parse_name("restored"), &parse_name("snapshot")).await.unwrap();
     sleep_seconds(120).await;
     assert_eq!(count_slots(), slots.len());
+    assert!(matches!(host.engine.soft_delete_disk(&parse_name("deleted")).await, Err(EngineError::Damaged(_))));
     host.delete_disk("deleted").await;
     sleep_seconds(120).await;
     assert_eq!(count_slots(), 0);

@@ -23,6 +23,9 @@ define_message!(Head => HeadMessage {
     #[prost(message, optional, tag = "14")] watermark: Option<PackPositionMessage>,
     #[prost(message, repeated, tag = "15")] snapshots: Vec<SnapshotMessage>,
     #[prost(message, optional, tag = "40")] paged_snapshots: Option<PagedSnapshotsMessage>,
+    #[prost(uint64, tag = "41")] deleted_at: u64,
+    #[prost(uint64, tag = "42")] retention_millis: u64,
+    #[prost(message, optional, tag = "43")] destination: Option<DiskKeyMessage>,
     #[prost(message, optional, tag = "16")] parent: Option<ParentMessage>,
     #[prost(fixed64, tag = "17")] restore_nonce: u64,
     #[prost(message, optional, tag = "18")] suspended_by: Option<HolderMessage>,
@@ -117,6 +120,8 @@ impl Wire<u32> for DiskState {
             Self::Live => 1,
             Self::Deleted => 2,
             Self::Importing => 3,
+            Self::SoftDeleted => 4,
+            Self::Moved => 5,
         }
     }
 
@@ -125,6 +130,8 @@ impl Wire<u32> for DiskState {
             1 => Ok(Self::Live),
             2 => Ok(Self::Deleted),
             3 => Ok(Self::Importing),
+            4 => Ok(Self::SoftDeleted),
+            5 => Ok(Self::Moved),
             _ => Err(FormatError::from_cause(format!("unknown value {wire}"))),
         }
     }

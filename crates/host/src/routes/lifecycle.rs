@@ -1,4 +1,4 @@
-//! `/v1/disks`: delete, resize, snapshots and forks.
+//! `/v1/disks`: resize, snapshots and forks.
 
 use std::sync::Arc;
 
@@ -19,7 +19,6 @@ type SnapshotPath = PathSegments<(String, String)>;
 
 pub fn build_routes() -> Routes {
     Routes::new()
-        .routes(routes!(delete_disk))
         .routes(routes!(resize_disk))
         .routes(routes!(list_snapshots))
         .routes(routes!(create_snapshot, delete_snapshot))
@@ -33,17 +32,6 @@ fn parse_snapshot_path(PathSegments((disk, snapshot)): SnapshotPath) -> HostResu
 
 fn describe_snapshot(disk: &DiskName, SnapshotInfo { name, size, generation, created_at }: SnapshotInfo) -> Snapshot {
     Snapshot { disk: disk.to_string(), name: name.to_string(), size, generation, created_at }
-}
-
-/// Delete a sleeping disk and its snapshots
-///
-/// Its forks are not affected.
-#[utoipa::path(delete, path = "/v1/disks/{name}", tag = "disks", params(("name" = String, Path)),
-    responses((status = NO_CONTENT), (status = "default", body = ApiError)))]
-async fn delete_disk(State(daemon): State<Arc<Daemon>>, NamePath(name): NamePath) -> HostResult<StatusCode> {
-    daemon.run_with_timeout(daemon.engine.delete_disk(&name)).await?;
-    tracing::info!(disk = %name, "disk was deleted");
-    Ok(StatusCode::NO_CONTENT)
 }
 
 /// Grow a disk

@@ -2,6 +2,7 @@
 
 mod binding;
 mod deadline;
+mod deletion;
 mod disks;
 mod extract;
 mod hosts;
@@ -34,6 +35,7 @@ static ROUTER: LazyLock<Router<Arc<Daemon>>> = LazyLock::new(|| {
     let (router, document) = openapi::build_routes()
         .merge(disks::build_routes())
         .merge(hosts::build_routes())
+        .merge(deletion::build_routes())
         .merge(lifecycle::build_routes())
         .merge(maintenance::build_routes())
         .merge(repack::build_routes())

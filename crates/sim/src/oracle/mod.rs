@@ -36,6 +36,8 @@ pub enum Operation {
     Create(Image),
     Restore(Image),
     Delete,
+    /// The disk keeps its id and its epochs, so its sessions continue.
+    Undelete,
 }
 
 /// An operation that can end another host's session. After a crash it can take effect long after it was last seen.
@@ -140,7 +142,7 @@ impl DiskOracle {
     pub fn is_contested(&self, index: SessionIndex) -> bool {
         let session = &self.sessions[index];
         let is_rival = |(index, attempt): (AttemptIndex, &Attempt)| {
-            let is_create = matches!(attempt.operation, Operation::Create(_));
+            let is_create = matches!(attempt.operation, Operation::Create(_) | Operation::Undelete);
             index != session.wake && !is_create && attempt.window.end > self.get_wake_start(session)
         };
         self.is_superseded(index) || self.attempts.iter().enumerate().any(is_rival)
@@ -196,8 +198,22 @@ impl DiskOracle {
     fn is_restored_since(&self, session: &Session, end: Time) -> bool {
         self.attempts.iter().any(|attempt| {
             let is_between = attempt.window.start > session.opened_at && attempt.window.end < end;
-            matches!(attempt.operation, Operation::Restore(_)) && attempt.has_succeeded && is_between
+            matches!(attempt.operation, Operation::Restore(_))
+                && attempt.has_succeeded
+                && is_between
+                && !self.may_be_deleted_during(session, &attempt.window)
         })
+    }
+
+    /// Whether another disk may have had the name during `window`, between a delete and an undelete of `session`'s.
+    fn may_be_deleted_during(&self, session: &Session, window: &Range<Time>) -> bool {
+        let is_replacement = |attempt: &Attempt| {
+            let is_between = attempt.window.end > self.get_wake_start(session) && attempt.window.start < window.end;
+            matches!(attempt.operation, Operation::Create(_) | Operation::Undelete) && is_between
+        };
+        let is_later_undelete =
+            |attempt: &Attempt| attempt.operation == Operation::Undelete && attempt.window.end > window.start;
+        self.attempts.iter().any(is_replacement) && self.attempts.iter().any(is_later_undelete)
     }
 
     /// Returns the images that can have replaced the content of `previous` before `end`.

@@ -1,11 +1,11 @@
-//! `delete`, `resize` and `snapshot`.
+//! `resize` and `snapshot`.
 
 use std::fmt;
 use std::str::FromStr;
 
-use serde::Serialize;
 use wakedisk_api::{Client, Disk, DiskState, Snapshot, SnapshotList, format_size, parse_size};
 
+use super::deletion::Deletion;
 use super::{Action, ClientCommand};
 use crate::output::{format_table, format_timestamp};
 
@@ -27,30 +27,6 @@ impl FromStr for SnapshotPath {
 impl fmt::Display for SnapshotPath {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "{}@{}", self.disk, self.snapshot)
-    }
-}
-
-#[derive(Serialize)]
-pub struct Deletion {
-    deleted: String,
-}
-
-#[derive(clap::Args)]
-pub struct DeleteArgs {
-    /// Name of the disk
-    name: String,
-}
-
-impl Action for DeleteArgs {
-    type Output = Deletion;
-
-    async fn execute(&self, client: &Client) -> anyhow::Result<Deletion> {
-        client.delete_disk(&self.name).await?;
-        Ok(Deletion { deleted: self.name.clone() })
-    }
-
-    fn format_output(&self, deletion: &Deletion) -> String {
-        format!("deleted {}", deletion.deleted)
     }
 }
 

@@ -91,14 +91,62 @@ async fn keeps_forks_and_snapshots_apart_and_frees_all_space(store_kind: StoreKi
     assert_eq!(run_json(&fixture, 1, &["snapshot", "restore", "base@v1"])["size"], 30_u64 << 30);
     assert_eq!(connect_disk(&fixture, "base", 1).await.read(0, first.len()).await.unwrap(), first);
     run_json(&fixture, 0, &["sleep", "base"]);
-    run_json(&fixture, 0, &["delete", "base"]);
+    assert!(run_json(&fixture, 0, &["fsck"])["shared_bytes"].as_u64() > Some(0));
+    run_json(&fixture, 0, &["delete", "base", "--purge"]);
     run_json(&fixture, 0, &["gc"]);
     let report = run_json(&fixture, 0, &["fsck", "--verify-data"]);
-    assert!(report["disk_count"] == 1 && report["shared_bytes"].as_u64() > Some(0), "{report}");
+    assert!(
+        report["disk_count"] == 1 && report["shared_bytes"] == 0 && report["live_bytes"].as_u64() > Some(0),
+        "{report}"
+    );
     assert_eq!(connect_disk(&fixture, "fork", 1).await.read(0, second.len()).await.unwrap(), second);
 
     run_json(&fixture, 0, &["sleep", "fork"]);
-    run_json(&fixture, 0, &["delete", "fork"]);
+    run_json(&fixture, 0, &["delete", "fork", "--purge"]);
+    wait_until_all_data_is_collected(&fixture).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn undeletes_and_purges_deleted_disks() {
+    let (fixture, data) = (Fixture::start(StoreKind::DevStore, 2).await, generate_data(1, 256));
+    let id = run_json(&fixture, 0, &["create", "disk", "--size", "1G"])["id"].as_str().unwrap().to_owned();
+    connect_disk(&fixture, "disk", 0).await.write(0, data.clone()).await.unwrap();
+    for args in [
+        &["snapshot", "create", "disk@v1"][..],
+        &["sleep", "disk"],
+        &["delete", "disk"],
+        &["gc"],
+        &["create", "disk", "--size", "2G"],
+    ] {
+        run_json(&fixture, 0, args);
+    }
+    let deleted = &run_json(&fixture, 1, &["list-deleted"])["disks"];
+    assert!(deleted[0]["id"] == id && deleted[0]["snapshot_count"] == 1 && deleted[1].is_null(), "{deleted}");
+    for (args, expected) in [
+        (&["undelete", "disk"][..], "under another name"),
+        (&["undelete", "missing"], "no deleted disk missing"),
+        (&["undelete", "disk", "--as", "a/b"], "invalid name"),
+        (&["undelete", "disk", "--id", "x"], "invalid id"),
+        (&["delete", "disk", "--id", &id], "--purge"),
+    ] {
+        assert_fails_with(&mut fixture.build_client_command(1, args), expected);
+    }
+    assert_eq!(run_json(&fixture, 1, &["undelete", "disk", "--as", "old"])["id"], id);
+    assert_eq!(run_json(&fixture, 0, &["snapshot", "list", "old"])["snapshots"][0]["name"], "v1");
+    assert_eq!(connect_disk(&fixture, "old", 1).await.read(0, data.len()).await.unwrap(), data);
+
+    for args in [
+        &["sleep", "old"][..],
+        &["delete", "old"],
+        &["undelete", "old"],
+        &["delete", "old"],
+        &["delete", "old", "--purge", "--id", &id],
+        &["delete", "disk"],
+        &["delete", "disk", "--purge"],
+    ] {
+        run_json(&fixture, 0, args);
+    }
+    assert_eq!(run_json(&fixture, 1, &["list-deleted"])["disks"], serde_json::json!([]));
     wait_until_all_data_is_collected(&fixture).await;
 }
 
@@ -190,7 +238,7 @@ async fn leaves_no_disk_after_an_interrupted_import() {
         run_json(&fixture, 0, &["import", name, to_text(&source)]);
         assert_eq!(connect_disk(&fixture, name, 0).await.read(0, data.len()).await.unwrap(), data);
         run_json(&fixture, 0, &["sleep", name]);
-        run_json(&fixture, 0, &["delete", name]);
+        run_json(&fixture, 0, &["delete", name, "--purge"]);
     }
     wait_until_all_data_is_collected(&fixture).await;
 }

@@ -1,0 +1,84 @@
+//! Deleting, undeleting and purging disks: their bodies and client calls.
+
+use reqwest::Method;
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use crate::{ApiError, Client, Creation};
+
+#[derive(Debug, Clone, Default, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct DeleteQuery {
+    /// Deletes the data too, irreversibly. If the last disk with this name is already deleted, purges that one.
+    #[serde(default)]
+    pub purge: bool,
+    /// With `purge`, the `id` of the deleted disk to purge instead.
+    pub id: Option<String>,
+}
+
+#[derive(Debug, Clone, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct UndeleteRequest {
+    /// The name that the disk gets. The default is its previous name.
+    pub name: Option<String>,
+    /// The `id` of the deleted disk. The default is the last one that had this name.
+    pub id: Option<String>,
+}
+
+#[derive(Debug, Clone, Default, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct DeletedDiskQuery {
+    /// The `next_after` of the previous page.
+    pub after: Option<String>,
+}
+
+/// A disk that can be undeleted.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct DeletedDisk {
+    pub name: String,
+    pub id: String,
+    pub size: u64,
+    pub snapshot_count: u64,
+    /// In seconds since the Unix epoch.
+    pub deleted_at: u64,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct DeletedDiskPage {
+    /// Can be empty on any page.
+    pub disks: Vec<DeletedDisk>,
+    /// Null on the last page.
+    pub next_after: Option<String>,
+}
+
+impl Client {
+    /// Frees the name of a sleeping disk. The disk can be undeleted until its retention has passed.
+    pub async fn delete_disk(&self, name: &str) -> Result<(), ApiError> {
+        self.get_response(self.build_disk_request(Method::DELETE, name, "")?).await.map(drop)
+    }
+
+    /// Irreversibly deletes the deleted disk with `name` and `id`, or else the last disk to have had `name`.
+    pub async fn purge_disk(&self, name: &str, id: Option<&str>) -> Result<(), ApiError> {
+        let query = DeleteQuery { purge: true, id: id.map(str::to_owned) };
+        self.get_response(self.build_disk_request(Method::DELETE, name, "")?.query(&query)).await.map(drop)
+    }
+
+    pub async fn undelete_disk(&self, name: &str, request: &UndeleteRequest) -> Result<Creation, ApiError> {
+        self.send_request(self.build_disk_request(Method::POST, name, "/undelete")?.json(request)).await
+    }
+
+    pub async fn list_deleted_disks(&self) -> Result<Vec<DeletedDisk>, ApiError> {
+        let (mut disks, mut query) = (Vec::new(), DeletedDiskQuery::default());
+        loop {
+            let page: DeletedDiskPage =
+                self.send_request(self.build_request(Method::GET, "/v1/deleted-disks").query(&query)).await?;
+            disks.extend(page.disks);
+            query.after = page.next_after;
+            if query.after.is_none() {
+                return Ok(disks);
+            }
+        }
+    }
+}

@@ -1,0 +1,59 @@
+//! Purging soft-deleted disks once their retention has passed.
+//!
+//! No wall clock is read. A collector measures how long one version of the head stays current, and deducts that time
+//! by swapping that version, so no interval counts twice.
+
+use std::time::Duration;
+
+use wakedisk_format::{DiskState, Head};
+
+use super::{Collection, Outcome, PUT_COST};
+use crate::bucket::StoredHead;
+use crate::error::Result;
+use crate::protocol;
+
+/// The most measured time that a collector's restart loses. Each deduction costs a PUT.
+const DEDUCTION_INTERVAL: Duration = Duration::from_secs(3600);
+
+impl Collection<'_> {
+    /// Advances a head that is `SoftDeleted` or `Moved`. Returns whether it has become a tombstone.
+    pub(super) async fn expire_disk(self, stored: &mut StoredHead, outcome: &mut Outcome) -> Result<bool> {
+        let elapsed = self.get_unchanged_duration((&stored.key, &stored.etag));
+        // Rules `PurgeOnlyWithoutDestination` and `RetainMovedDisk`.
+        if let Some(destination) = &stored.head.destination {
+            outcome.successor = Some(destination.clone());
+            return self.complete_move(stored, elapsed).await.map(|()| false);
+        }
+        if elapsed >= Duration::from_millis(stored.head.retention_millis) {
+            *stored = self.load_all_snapshots(stored.clone()).await?;
+            let mut head = stored.head.clone();
+            protocol::head::delete_disk(&mut head);
+            return self.swap_head(stored, head).await;
+        }
+        if elapsed >= DEDUCTION_INTERVAL {
+            let mut head = stored.head.clone();
+            protocol::soft_deletion::deduct_retention(&mut head, elapsed);
+            self.swap_head(stored, head).await?;
+            // Starts the measurement of the new version.
+            self.get_unchanged_duration((&stored.key, &stored.etag));
+        }
+        Ok(false)
+    }
+
+    /// Cancels an undelete that has made no progress for `elapsed`, or lets listings skip the head of a finished one.
+    async fn complete_move(self, stored: &StoredHead, elapsed: Duration) -> Result<()> {
+        let (collector, requester) = (self.collector, self.get_requester());
+        if self.is_dry_run {
+            return Ok(());
+        }
+        if stored.head.state == DiskState::Moved {
+            self.charge_operations(2).await;
+            collector.heads.mark_final_tombstone(requester, &stored.key).await?;
+        } else if elapsed >= collector.config.gc.grace_period {
+            self.charge_operations(2 * PUT_COST).await;
+            let tombstone = Head::new_final_tombstone(collector.environment.generate_id());
+            collector.heads.decide_undelete(requester, stored, tombstone).await?;
+        }
+        Ok(())
+    }
+}

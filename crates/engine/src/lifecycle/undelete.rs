@@ -1,0 +1,212 @@
+//! Soft deletion, and listing, undeleting and purging the disks that it retains.
+
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use wakedisk_format::{DiskId, DiskKey, DiskName, DiskState, Head};
+use wakedisk_store::Class;
+
+use super::DiskManager;
+use super::create::{Creation, NameState};
+use super::wake::ReleaseOptions;
+use crate::bucket::{HeadCursor, SnapshotLoad, SnapshotQuery, StoredHead};
+use crate::error::{EngineError, Result};
+use crate::protocol::{self, soft_deletion};
+use crate::util::request_scope::check_request_scope;
+
+/// The incarnations of a name that are read at once, newest first.
+const INCARNATIONS_PER_BATCH: usize = 16;
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct DeletedDiskInfo {
+    pub name: DiskName,
+    pub id: DiskId,
+    pub size: u64,
+    pub snapshot_count: u64,
+    /// Unix seconds.
+    pub deleted_at: u64,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct DeletedDiskPage {
+    pub disks: Vec<DeletedDiskInfo>,
+    /// Pass it as `after` for the next page; `None` on the last page.
+    pub next_after: Option<DiskKey>,
+}
+
+fn refuse_missing_deleted_disk(name: &DiskName, id: Option<DiskId>) -> EngineError {
+    let qualifier = id.map(|id| format!(" with the id {id}")).unwrap_or_default();
+    EngineError::NotFound(format!(
+        "no deleted disk {name}{qualifier} is retained; it may have been purged or undeleted"
+    ))
+}
+
+impl DiskManager {
+    /// Frees the name of a sleeping disk, and retains the disk for `delete_retention`. Cancels an import.
+    pub async fn soft_delete_disk(&self, name: &DiskName) -> Result<()> {
+        let (deleted_at, retention) = (self.environment.get_unix_time().as_secs(), self.config.gc.delete_retention);
+        if retention == Duration::ZERO {
+            return self.delete_disk(name).await;
+        }
+        let delete = move |head: &mut Head| {
+            if head.state == DiskState::Live {
+                soft_deletion::soft_delete_disk(head, deleted_at, retention);
+            }
+            Ok(())
+        };
+        // The disk's records are needed: an undelete must not return it without an acknowledged flush.
+        match self.edit_sleeping_disk(name, "delete", ReleaseOptions::default(), SnapshotQuery::NONE, delete).await {
+            Err(EngineError::NotFound(_)) => self.delete_import(name).await,
+            Err(EngineError::Damaged(cause)) => {
+                Err(EngineError::Damaged(format!("cannot retain disk {name}, so it can only be purged: {cause}")))
+            }
+            result => result.map(drop),
+        }
+    }
+
+    /// Irreversibly deletes the soft-deleted disk with `name` and `id`. Without `id`, deletes the last disk to have had
+    /// `name`, whether it is live or soft-deleted. A repetition therefore never reaches an older disk.
+    pub async fn purge_disk(&self, name: &DiskName, id: Option<DiskId>) -> Result<()> {
+        let stored = match id {
+            Some(_) => self.find_deleted_disk(name, id, None).await?,
+            None => match self.delete_disk(name).await {
+                Err(error @ EngineError::NotFound(_)) => {
+                    let newest = self.heads.list_newest_head(Class::Control.into(), name).await?;
+                    newest.filter(|stored| stored.head.state == DiskState::SoftDeleted).ok_or(error)?
+                }
+                result => return result,
+            },
+        };
+        self.purge_head(stored).await
+    }
+
+    async fn purge_head(&self, mut stored: StoredHead) -> Result<()> {
+        let requester = Class::Control.into();
+        while stored.head.state == DiskState::SoftDeleted {
+            check_request_scope(&*self.environment)?;
+            // Rules `PurgeOnlyWithoutDestination` and `FenceAbsentDestination`.
+            if stored.head.destination.is_some() {
+                let tombstone = Head::new_final_tombstone(self.environment.generate_id());
+                self.heads.decide_undelete(requester, &stored, tombstone).await?;
+                stored = self.heads.read_existing_head(requester, &stored.key).await?;
+                continue;
+            }
+            stored = match self.heads.try_load_snapshots(requester, stored, &SnapshotQuery::All).await? {
+                SnapshotLoad::Superseded(current) => current,
+                SnapshotLoad::Loaded(loaded) => {
+                    let mut head = loaded.head.clone();
+                    protocol::head::delete_disk(&mut head);
+                    self.heads.swap_head(requester, &loaded, head).await?.into_current()
+                }
+            };
+        }
+        self.collector.request_collection(&stored.key);
+        match stored.head.state {
+            DiskState::Deleted => Ok(()),
+            _ => Err(refuse_missing_deleted_disk(&stored.key.name, Some(stored.head.id))),
+        }
+    }
+
+    /// Makes the soft-deleted disk `name` live as `new_name`: the one with `id`, or else the last one. Returns the
+    /// disk `new_name` if it is the result of the same request.
+    pub async fn undelete_disk(&self, name: &DiskName, id: Option<DiskId>, new_name: &DiskName) -> Result<Creation> {
+        let name = name.clone();
+        let result = self.run_exclusively(new_name, async move |manager, new_name| {
+            let found = manager.find_deleted_disk(&name, id, Some(&new_name)).await?;
+            let already_existed = found.head.state == DiskState::Live;
+            Ok::<_, EngineError>((manager.move_head(found, &new_name).await?, already_existed))
+        });
+        let (stored, already_existed) = result.await?;
+        Ok(Creation { disk: self.describe_disk(&stored).await?, already_existed })
+    }
+
+    /// Returns the live head of the disk `source` under `new_name`.
+    async fn move_head(&self, mut source: StoredHead, new_name: &DiskName) -> Result<StoredHead> {
+        let (requester, key) = (Class::Control.into(), source.key.clone());
+        while source.head.state == DiskState::SoftDeleted {
+            if source.head.destination.is_some() {
+                // The destination may be that of another request, whose host has crashed.
+                self.heads
+                    .decide_undelete(requester, &source, soft_deletion::create_undeleted_head(&source.head))
+                    .await?;
+                source = self.heads.read_existing_head(requester, &key).await?;
+                continue;
+            }
+            match self.free_name(self.heads.list_newest_head(requester, new_name).await?).await? {
+                NameState::Free { incarnation } => {
+                    let mut head = source.head.clone();
+                    soft_deletion::begin_undelete(&mut head, DiskKey { name: new_name.clone(), incarnation });
+                    source = self.heads.swap_head(requester, &source, head).await?.into_current();
+                }
+                NameState::Taken(existing) if existing.head.id == source.head.id => return Ok(*existing),
+                NameState::Taken(_) => {
+                    return Err(EngineError::AlreadyExists(format!(
+                        "disk {new_name} already exists; undelete {} under another name",
+                        key.name
+                    )));
+                }
+            }
+        }
+        let current = self.heads.follow_destinations(requester, source).await?;
+        match current.head.state {
+            DiskState::Live if current.key.name == *new_name => Ok(current),
+            DiskState::Live => Err(EngineError::NotFound(format!(
+                "another request has undeleted disk {} as {}",
+                key.name, current.key.name
+            ))),
+            _ => Err(refuse_missing_deleted_disk(&key.name, Some(current.head.id))),
+        }
+    }
+
+    /// Returns the newest incarnation of `name` that matches `id` and is soft-deleted, or its live head if it has been
+    /// undeleted as `new_name`.
+    async fn find_deleted_disk(
+        &self,
+        name: &DiskName,
+        id: Option<DiskId>,
+        new_name: Option<&DiskName>,
+    ) -> Result<StoredHead> {
+        let requester = Class::Control.into();
+        for keys in self.heads.list_incarnations(requester, name).await.rchunks(INCARNATIONS_PER_BATCH) {
+            let heads = try_join_all(keys.iter().map(|key| self.heads.resolve_head(requester, key))).await?;
+            check_request_scope(&*self.environment)?;
+            for (key, stored) in keys.iter().zip(heads).rev() {
+                let is_candidate = match stored.head.state {
+                    DiskState::SoftDeleted => stored.key == *key,
+                    DiskState::Live => stored.key != *key && Some(&stored.key.name) == new_name,
+                    _ => false,
+                };
+                if is_candidate && id.is_none_or(|id| id == stored.head.id) {
+                    return Ok(stored);
+                }
+            }
+        }
+        Err(refuse_missing_deleted_disk(name, id))
+    }
+
+    /// Lists the soft-deleted disks among the heads of one LIST. A page can be empty without being the last.
+    pub async fn list_deleted_disks(&self, after: Option<&DiskKey>) -> Result<DeletedDiskPage> {
+        let requester = Class::Control.into();
+        let (mut page, mut next_cursor) = (Vec::new(), Some(after.map(HeadCursor::from_last_key).unwrap_or_default()));
+        while let Some(cursor) = next_cursor.take_if(|_| page.is_empty()) {
+            (page, next_cursor) = self.heads.list_page(requester, cursor).await;
+        }
+        let candidates: Vec<_> = page.iter().filter(|listed| !listed.is_final_tombstone).collect();
+        let mut disks = Vec::new();
+        for stored in try_join_all(candidates.iter().map(|listed| self.read_listed_head(requester, listed))).await? {
+            let (key, Head { id, size, deleted_at, state, .. }) = (stored.key.clone(), &stored.head);
+            let snapshot_count = stored.head.count_named_snapshots();
+            let info = DeletedDiskInfo {
+                name: key.name.clone(),
+                id: *id,
+                size: *size,
+                snapshot_count,
+                deleted_at: *deleted_at,
+            };
+            if *state == DiskState::SoftDeleted && self.heads.follow_destinations(requester, stored).await?.key == key {
+                disks.push(info);
+            }
+        }
+        Ok(DeletedDiskPage { disks, next_after: next_cursor.and(page.pop()).map(|listed| listed.key) })
+    }
+}

@@ -1,0 +1,45 @@
+//! The transitions of a disk that is deleted but retained.
+//!
+//! An undelete sets `destination`, and then creates a live head there. Whichever head first exists at the destination
+//! decides the undelete permanently.
+
+use std::time::Duration;
+
+use az::SaturatingAs;
+use wakedisk_format::{DiskKey, DiskState, Head};
+
+use super::head::{Attachment, replace_attachment};
+
+/// Rule `RetainSoftDeletedDisk`: the roots and the watermark stay.
+pub(crate) fn soft_delete_disk(head: &mut Head, deleted_at: u64, retention: Duration) {
+    assert_eq!(head.state, DiskState::Live, "disk {} is not live", head.id);
+    (head.state, head.deleted_at) = (DiskState::SoftDeleted, deleted_at);
+    head.retention_millis = retention.as_millis().saturating_as();
+    replace_attachment(head, Attachment { id: 0.into(), wake_nonce: 0 });
+}
+
+/// Rules `IgnoreWallClock` and `MeasureRetentionPerVersion`: `elapsed` is the monotonic time since the caller first
+/// read this version of `head`.
+pub(crate) fn deduct_retention(head: &mut Head, elapsed: Duration) {
+    head.retention_millis = head.retention_millis.saturating_sub(elapsed.as_millis().saturating_as());
+}
+
+/// Rule `ReadSourceBeforeDestination`: the caller read `head`, and then found `destination` absent.
+pub(crate) fn begin_undelete(head: &mut Head, destination: DiskKey) {
+    assert_eq!((head.state, &head.destination), (DiskState::SoftDeleted, &None), "disk {}", head.id);
+    head.destination = Some(destination);
+}
+
+/// Returns the first version of the head at `source.destination`. Rule `ClaimSourceFirst`: `source` is stored.
+pub(crate) fn create_undeleted_head(source: &Head) -> Head {
+    assert!(source.state == DiskState::SoftDeleted && source.destination.is_some(), "disk {}", source.id);
+    Head { state: DiskState::Live, deleted_at: 0, retention_millis: 0, destination: None, ..source.clone() }
+}
+
+/// Rules `CompareDestinationId` and `FenceAbsentDestination`: `occupant` is stored at `head.destination`.
+pub(crate) fn end_undelete(head: &mut Head, occupant: &Head) {
+    let destination = head.destination.take();
+    if occupant.id == head.id {
+        *head = Head { state: DiskState::Moved, destination, ..Head::new(head.id, 0) };
+    }
+}

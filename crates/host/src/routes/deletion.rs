@@ -1,0 +1,90 @@
+//! Deleting, undeleting and purging disks.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::State;
+use axum::http::StatusCode;
+use utoipa_axum::routes;
+use wakedisk_api::{ApiError, Creation, DeleteQuery, DeletedDisk, DeletedDiskPage, DeletedDiskQuery, UndeleteRequest};
+use wakedisk_engine::{DeletedDiskInfo, DiskId, DiskKey};
+
+use super::Routes;
+use super::disks::describe_creation;
+use super::extract::{JsonBody, NamePath, QueryParameters, parse_name};
+use crate::daemon::Daemon;
+use crate::error::{HostError, HostResult};
+
+pub fn build_routes() -> Routes {
+    Routes::new().routes(routes!(delete_disk)).routes(routes!(undelete_disk)).routes(routes!(list_deleted_disks))
+}
+
+fn parse_disk_id(text: String) -> HostResult<DiskId> {
+    text.parse()
+        .map_err(|_| HostError::invalid_argument(format!("invalid id {text:?}: expected the id of a deleted disk")))
+}
+
+fn parse_cursor(text: String) -> HostResult<DiskKey> {
+    let parse_key = |(name, incarnation): (&str, &str)| {
+        Some(DiskKey { name: name.parse().ok()?, incarnation: incarnation.parse().ok()? })
+    };
+    let key = text.split_once(':').and_then(parse_key);
+    key.ok_or_else(|| HostError::invalid_argument(format!("after is {text:?}: expected the `next_after` of a page")))
+}
+
+/// Delete a sleeping disk and its snapshots
+///
+/// The name is free at once. Without `purge`, the disk can be undeleted for 24 hours by default. Its forks are not
+/// affected.
+#[utoipa::path(delete, path = "/v1/disks/{name}", tag = "disks", params(("name" = String, Path), DeleteQuery),
+    responses((status = NO_CONTENT), (status = "default", body = ApiError)))]
+async fn delete_disk(
+    State(daemon): State<Arc<Daemon>>,
+    NamePath(name): NamePath,
+    QueryParameters(DeleteQuery { purge, id }): QueryParameters<DeleteQuery>,
+) -> HostResult<StatusCode> {
+    match (purge, id.map(parse_disk_id).transpose()?) {
+        (true, id) => daemon.run_with_timeout(daemon.engine.purge_disk(&name, id)).await?,
+        (false, None) => daemon.run_with_timeout(daemon.engine.soft_delete_disk(&name)).await?,
+        (false, Some(_)) => return Err(HostError::invalid_argument("id is valid only with purge=true".to_owned())),
+    }
+    tracing::info!(disk = %name, purge, "disk was deleted");
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// Undelete a disk with its snapshots
+///
+/// Succeeds too if the disk has already been undeleted under that name.
+#[utoipa::path(post, path = "/v1/disks/{name}/undelete", tag = "disks", params(("name" = String, Path)),
+    request_body = UndeleteRequest, responses((status = OK, body = Creation), (status = "default", body = ApiError)))]
+async fn undelete_disk(
+    State(daemon): State<Arc<Daemon>>,
+    NamePath(name): NamePath,
+    JsonBody(request): JsonBody<UndeleteRequest>,
+) -> HostResult<Json<Creation>> {
+    let new_name = parse_name(request.name.as_deref().unwrap_or(name.as_str()))?;
+    let id = request.id.map(parse_disk_id).transpose()?;
+    let creation = daemon.run_with_timeout(daemon.engine.undelete_disk(&name, id, &new_name)).await?;
+    tracing::info!(disk = %new_name, previous_name = %name, "disk was undeleted");
+    Ok(Json(describe_creation(creation)))
+}
+
+/// List one page of the disks that can be undeleted
+#[utoipa::path(get, path = "/v1/deleted-disks", tag = "disks", params(DeletedDiskQuery),
+    responses((status = OK, body = DeletedDiskPage), (status = "default", body = ApiError)))]
+async fn list_deleted_disks(
+    State(daemon): State<Arc<Daemon>>,
+    QueryParameters(query): QueryParameters<DeletedDiskQuery>,
+) -> HostResult<Json<DeletedDiskPage>> {
+    let after = query.after.filter(|after| !after.is_empty()).map(parse_cursor).transpose()?;
+    let page = daemon.run_query(daemon.engine.list_deleted_disks(after.as_ref())).await?;
+    let describe_disk = |DeletedDiskInfo { name, id, size, snapshot_count, deleted_at }| DeletedDisk {
+        name: name.to_string(),
+        id: id.to_string(),
+        size,
+        snapshot_count,
+        deleted_at,
+    };
+    let next_after = page.next_after.map(|key| format!("{}:{}", key.name, key.incarnation));
+    Ok(Json(DeletedDiskPage { disks: page.disks.into_iter().map(describe_disk).collect(), next_after }))
+}

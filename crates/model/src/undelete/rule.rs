@@ -1,0 +1,26 @@
+//! The rules of soft deletion.
+
+/// A protocol rule that [`super::UndeleteModel::removed_rule`] can disable.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Rule {
+    /// An undelete swaps its destination into the soft-deleted head before it creates a head there.
+    ClaimSourceFirst,
+    /// An undelete reads the soft-deleted head before it chooses its destination.
+    ReadSourceBeforeDestination,
+    /// A head becomes `Moved` only if the head at its destination has its disk id.
+    CompareDestinationId,
+    /// A destination is removed only once a head exists there. GC and purge create a tombstone if there is none.
+    FenceAbsentDestination,
+    /// A head that has a destination is not purged.
+    PurgeOnlyWithoutDestination,
+    /// The packs and the pin of a soft-deleted disk are kept.
+    RetainSoftDeletedDisk,
+    /// A `Moved` head is no tombstone: its packs and its pin belong to the head at its destination.
+    RetainMovedDisk,
+    /// Only a live head confirms a pin.
+    ConfirmOnlyLiveHead,
+    /// Retention is measured on a collector's monotonic clock.
+    IgnoreWallClock,
+    /// A collector deducts from the retention only the time for which it saw the version that it swaps.
+    MeasureRetentionPerVersion,
+}
