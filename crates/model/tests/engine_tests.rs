@@ -117,6 +117,7 @@ fn maps_each_rule_of_packs_to_an_engine_test() {
         ProtectOverwrittenChanges: "rules::packs::keeps_a_logged_pack_whose_overwrite_is_not_durable",
         ProtectEarlierEpochs: "rules::packs::keeps_an_unflushed_pack_across_a_recovery_and_a_reattachment",
         ProtectMovedPacks: "published_bugs::keeps_moved_data_while_other_checkpoints_and_overwrites_happen",
+        ProtectSpilledRuns: "index::keeps_spilled_runs_until_their_checkpoint_is_confirmed",
         ProtectPacksOnLogSwitch: "rules::packs::keeps_an_unflushed_pack_across_a_log_switch",
         KeepWatermarkInRecovery: "rules::packs::keeps_an_unflushed_pack_across_a_recovery_and_a_reattachment",
         NumberDeltaAboveWatermark: "rules::packs::keeps_the_packs_of_a_recovery_that_has_not_swapped_the_head",

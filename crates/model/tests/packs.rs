@@ -10,11 +10,13 @@ const STREAMING: PackModel = PackModel {
     snapshot_count: 0,
     maintenance_count: 1,
     has_compaction: false,
+    has_spill: false,
     has_log_switches: false,
     max_epoch: 1,
     removed_rule: None,
 };
 const COMPACTION: PackModel = PackModel { write_count: 1, has_compaction: true, has_log_switches: true, ..STREAMING };
+const SPILL: PackModel = PackModel { checkpoint_count: 2, has_spill: true, has_log_switches: true, ..STREAMING };
 const MAINTENANCE: PackModel = PackModel { checkpoint_count: 2, maintenance_count: 2, max_epoch: 2, ..STREAMING };
 const LOG_SWITCH: PackModel = PackModel { maintenance_count: 1, has_log_switches: true, ..MAINTENANCE };
 const SNAPSHOTS: PackModel = PackModel { write_count: 1, snapshot_count: 1, maintenance_count: 1, ..MAINTENANCE };
@@ -32,6 +34,11 @@ fn verifies_compaction() {
 #[test]
 fn verifies_maintenance_and_reattachment() {
     assert_properties(MAINTENANCE);
+}
+
+#[test]
+fn verifies_spills() {
+    assert_properties(SPILL);
 }
 
 #[test]
@@ -59,6 +66,7 @@ define_rule_tests! {
     requires_protect_overwritten_changes: ProtectOverwrittenChanges, STREAMING, REACHABLE_PACKS_EXIST;
     requires_protect_earlier_epochs: ProtectEarlierEpochs, STREAMING, REACHABLE_PACKS_EXIST;
     requires_protect_moved_packs: ProtectMovedPacks, COMPACTION, REACHABLE_PACKS_EXIST;
+    requires_protect_spilled_runs: ProtectSpilledRuns, SPILL, REACHABLE_PACKS_EXIST;
     requires_protect_packs_on_log_switch: ProtectPacksOnLogSwitch, LOG_SWITCH, REACHABLE_PACKS_EXIST;
     requires_keep_watermark_in_recovery: KeepWatermarkInRecovery, STREAMING, REACHABLE_PACKS_EXIST;
     requires_number_delta_above_watermark: NumberDeltaAboveWatermark, STREAMING, REACHABLE_PACKS_EXIST;

@@ -6,9 +6,9 @@ use tokio::time::{Instant, timeout};
 use wakedisk_block::{BLOCK_SIZE, BlockDevice};
 use wakedisk_engine::{Disk, EngineConfig, IndexConfig, WakeMode};
 use wakedisk_format::{Head, RunRef, keys};
-use wakedisk_sim::Method;
+use wakedisk_sim::{Fault, Method};
 
-use crate::fixture::{BLOCK_BYTES, Cluster, Gate, Host, Image, parse_name, sleep_seconds};
+use crate::fixture::{BLOCK_BYTES, Cluster, DISK_SIZE, Gate, Host, Image, parse_name, sleep_seconds};
 
 const SPILL_EXTENT_COUNT: usize = 64;
 
@@ -71,10 +71,12 @@ async fn cached_reads_send_no_get_although_no_page_fits_in_memory() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_cold_read_takes_three_round_trips_however_many_runs_it_passes() {
+async fn a_cold_read_takes_two_round_trips_however_many_runs_it_passes() {
     let cluster = Cluster::default();
     let image = create_three_runs(&cluster).await;
     let host = start_host(&cluster, |_| {}).await;
+    // Unlike a wake, an export loads only the directories in advance.
+    let export = host.engine.begin_export(&parse_name("disk"), None).await.unwrap();
     host.connection.set_interceptor(|request| {
         request.key.starts_with("packs/").then(|| {
             let gate = Gate::default();
@@ -87,8 +89,9 @@ async fn a_cold_read_takes_three_round_trips_however_many_runs_it_passes() {
         })
     });
     let started_at = Instant::now();
-    assert_block(&*host.wake_disk("disk").await, &image, 16).await;
-    assert_eq!(started_at.elapsed().as_secs(), 3, "expected the directories, the pages and the frame");
+    let extents = host.engine.read_export(&export.id, 0..16 * BLOCK_BYTES).await.unwrap();
+    assert!(extents[0].1.starts_with(&image.get_block(0)));
+    assert_eq!(started_at.elapsed().as_secs(), 2, "expected the pages and the frames");
 }
 
 #[tokio::test(start_paused = true)]
@@ -196,4 +199,50 @@ async fn a_spill_survives_reattachment_and_garbage_collection() {
     disk.flush().await.unwrap();
     host.process.crash();
     cluster.assert_content("disk", &image).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn keeps_spilled_runs_until_their_checkpoint_is_confirmed() {
+    let cluster = Cluster::default();
+    let host = start_host(&cluster, |config| config.page_cache_size = 0).await;
+    let peer = start_host(&cluster, |config| config.gc.reattach_timeout = Duration::from_secs(3600)).await;
+    let (disk, mut image) = (host.create_awake_disk("disk").await, Image::default());
+    host.create_awake_disk("other").await;
+    image.write_blocks(&disk, scatter_blocks(SPILL_EXTENT_COUNT as u64, 0)).await;
+    sleep_seconds(1).await;
+    // The checkpoint merges the spilled run with these extents, so the head does not reference it.
+    image.write_blocks(&disk, scatter_blocks(10, 1)).await;
+    let swap_sent = host.inject_fault(Method::Put, "heads/disk/", 0, Fault::LoseResponse);
+    assert!(timeout(Duration::from_millis(600), disk.flush()).await.is_err() && swap_sent.is_cancelled());
+    // This record makes the recoverer replace the head, so the holder cannot tell that its swap was applied.
+    image.write_blocks(&disk, [2]).await;
+    assert!(timeout(Duration::from_millis(300), disk.flush()).await.is_err());
+    host.process.pause();
+    peer.engine.wake_disk(&parse_name("other"), WakeMode::Force).await.unwrap();
+    peer.collect_garbage().await;
+    host.process.resume();
+    sleep_seconds(60).await;
+    image.assert_equal(&disk).await;
+    cluster.assert_content("disk", &image).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_merge_that_overlaps_a_checkpoint_and_gc_is_published_only_if_its_inputs_remain() {
+    for is_trimmed in [false, true] {
+        let cluster = Cluster::default();
+        let mut image = create_three_runs(&cluster).await;
+        let host = start_host(&cluster, |config| config.pack_size = 1 << 20).await;
+        let disk = host.wake_disk("disk").await;
+        // The first pack is the checkpoint's, and the second the merge's.
+        let merged = host.inject_fault(Method::Put, "packs/", 1, Fault::DelayResponse(Duration::from_secs(2)));
+        image.write_blocks(&disk, scatter_blocks(60, 3)).await;
+        host.engine.resize_disk(disk.name(), DISK_SIZE + BLOCK_BYTES).await.unwrap();
+        merged.cancelled().await;
+        image.trim_blocks(&disk, 0..if is_trimmed { disk.size() / BLOCK_BYTES } else { 1 }).await;
+        host.create_snapshot("disk", "snapshot").await;
+        host.collect_garbage().await;
+        sleep_seconds(10).await;
+        assert_eq!(get_runs(&cluster).len(), if is_trimmed { 0 } else { 2 });
+        cluster.assert_content("disk", &image).await;
+    }
 }

@@ -32,6 +32,8 @@ pub struct PackModel {
     pub maintenance_count: u8,
     /// Whether the holder compacts once.
     pub has_compaction: bool,
+    /// Whether the holder spills once.
+    pub has_spill: bool,
     pub has_log_switches: bool,
     /// At most 3. Each wake, log switch, re-attachment and maintenance increments the epoch.
     pub max_epoch: u8,
@@ -49,6 +51,8 @@ pub enum Action {
     CommitRecord,
     /// Compaction starts copying both blocks to a pack of their own, which a later checkpoint publishes.
     MoveBlocks,
+    /// The holder stores the extents of its unflushed changes as a run. Only a checkpoint can then publish them.
+    Spill,
     StartCheckpoint {
         generation: u8,
         is_compacting: bool,
@@ -97,6 +101,7 @@ impl PackModel {
         if head.status == HeadStatus::Awake
             && head.epoch == holder.epoch
             && !holder.needs_checkpoint
+            && holder.spill.is_none()
             && holder.logged_generation < holder.change_count
         {
             let packs = holder.get_packs(holder.logged_generation, holder.logged_generation + 1);
@@ -106,6 +111,10 @@ impl PackModel {
         }
         let can_move = self.has_compaction && !holder.is_sleeping() && !state.has_moved_blocks;
         actions.extend(can_move.then_some(Action::MoveBlocks));
+        let is_checkpointed = holder.checkpoint.is_none() && holder.base_generation == holder.logged_generation;
+        if self.has_spill && !state.has_spilled && is_checkpointed && holder.base_generation < holder.change_count {
+            actions.push(Action::Spill);
+        }
         match holder.checkpoint {
             Some(_) if holder.is_checkpoint_applied => actions.push(Action::ConfirmCheckpoint),
             Some(swap) => actions.extend(self.can_swap(state, swap).then_some(Action::ApplyCheckpoint)),

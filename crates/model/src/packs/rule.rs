@@ -29,6 +29,8 @@ pub enum Rule {
     ProtectEarlierEpochs,
     /// The watermark does not pass a pack of moved blocks that a later checkpoint will publish.
     ProtectMovedPacks,
+    /// The watermark does not pass a spilled run until the checkpoint that publishes it is confirmed.
+    ProtectSpilledRuns,
     /// A log switch computes its watermark like any checkpoint, although it increments the epoch.
     ProtectPacksOnLogSwitch,
     /// Recovery does not move the watermark.

@@ -118,6 +118,8 @@ pub(super) struct Holder {
     pub checkpoint: Option<Swap>,
     /// The pack to which compaction copies the blocks, and where it read them.
     pub moved_blocks: Option<(PackId, [PackId; BLOCK_COUNT])>,
+    /// The pack of a spilled run, which has the changes from `base_generation` up to this count.
+    pub spill: Option<(PackId, u8)>,
     pub checkpoint_kind: CheckpointKind,
     pub is_checkpoint_applied: bool,
 }
@@ -159,6 +161,7 @@ pub struct State {
     pub(super) recovery: Option<Swap>,
     pub(super) maintenance: Option<Swap>,
     pub(super) has_moved_blocks: bool,
+    pub(super) has_spilled: bool,
     /// Uploads in flight. Each may finish at any later time, even after its process died.
     pub(super) uploading_packs: PackSet,
     /// Uploads that finished, whether or not the pack was deleted since.
@@ -192,9 +195,12 @@ impl State {
         packs.find(|pack| used_packs & (1 << pack) == 0).expect("the scenario needs a larger SEQUENCE_COUNT")
     }
 
-    /// Returns the packs that the head names, and those of the records that a recovery would publish.
+    /// Returns the packs that the head names, those of the records that a recovery would publish, and the spilled run
+    /// that the next checkpoint reads.
     pub(super) fn get_reachable_packs(&self) -> PackSet {
         let logged_packs = self.holder.get_packs(self.head.generation, self.holder.logged_generation);
-        self.head.get_root_packs() | if self.head.is_held() { logged_packs } else { 0 }
+        let spill = self.holder.spill.filter(|_| self.holder.checkpoint.is_none());
+        let spilled_packs = spill.map_or(0, |(pack, _)| 1 << pack);
+        self.head.get_root_packs() | if self.head.is_held() { logged_packs | spilled_packs } else { 0 }
     }
 }

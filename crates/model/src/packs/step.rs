@@ -24,7 +24,16 @@ impl PackModel {
                 state.holder.moved_blocks = Some((state.allocate_holder_pack(), state.holder.base_blocks));
                 state.has_moved_blocks = true;
             }
+            Action::Spill => {
+                let pack = state.allocate_holder_pack();
+                (state.holder.spill, state.has_spilled) = (Some((pack, state.holder.change_count)), true);
+                self.apply_action(state, Action::FinishUpload(pack));
+            }
             Action::StartCheckpoint { generation, is_compacting, kind } => {
+                // No generation ends inside a spill.
+                if holder.spill.is_some_and(|(_, end)| (holder.base_generation + 1..end).contains(&generation)) {
+                    return None;
+                }
                 holder.checkpoint_kind = kind;
                 self.start_checkpoint(state, generation, is_compacting);
             }
@@ -45,6 +54,7 @@ impl PackModel {
             Action::ConfirmCheckpoint => {
                 let swap = holder.checkpoint?;
                 (holder.base_blocks, holder.base_generation) = (swap.manifest.blocks, swap.generation);
+                holder.spill.take_if(|(_, end)| *end <= swap.generation);
                 if holder.checkpoint_kind == CheckpointKind::LogSwitch {
                     holder.begin_epoch(head.epoch);
                 }
@@ -135,6 +145,11 @@ impl PackModel {
         let holder = &state.holder;
         let mut watermark = build_pack_id(holder.epoch, holder.next_sequence);
         if let Some((pack, _)) = holder.moved_blocks.filter(|_| self.has_rule(Rule::ProtectMovedPacks)) {
+            watermark = watermark.min(pack);
+        }
+        if let Some((pack, end)) = holder.spill
+            && (generation < end || self.has_rule(Rule::ProtectSpilledRuns))
+        {
             watermark = watermark.min(pack);
         }
         for index in generation..holder.change_count {
