@@ -47,6 +47,8 @@ macro_rules! define_counters {
 define_counters! {
     record_count => "flush_records", "Flushes that published a generation";
     record_bytes => "flush_record_bytes", "Compressed bytes of those flushes, excluding copies";
+    record_block_bytes => "flush_block_bytes", "Uncompressed bytes of the blocks in those flushes' records";
+    dependent_record_count => "dependent_flush_records", "Records compressed against earlier records of their disk";
     empty_flush_count => "empty_flushes", "Flushes with nothing new to publish";
     commit_count => "commit_objects", "Commit objects sent";
     commit_record_count => "commit_object_records", "Records in commit objects, copies included";

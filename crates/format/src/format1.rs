@@ -248,7 +248,7 @@ fn convert_parent(Parent { key, disk_id, snapshot_id }: Parent) -> Result<crate:
 fn convert_commit_entry(entry: CommitEntry) -> Result<crate::CommitEntry> {
     let CommitEntry { disk_key, disk_id, epoch, generation, length, is_copy } = entry;
     let id = crate::RecordId { disk_id: convert_id(disk_id), epoch, generation };
-    Ok(crate::CommitEntry { disk_key: convert_key(disk_key)?, id, length, is_copy })
+    Ok(crate::CommitEntry { disk_key: convert_key(disk_key)?, id, length, is_copy, dependency_count: 0 })
 }
 
 fn convert_table<T, U>(table: Table<T>, convert_detail: impl Fn(T) -> U) -> Result<crate::LocationTable<U>> {

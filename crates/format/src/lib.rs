@@ -16,6 +16,7 @@ mod object;
 mod pack;
 mod page;
 mod peer_message;
+mod record;
 mod run;
 mod schema;
 mod section;
@@ -28,7 +29,7 @@ pub use ids::{
     AttachmentId, DiskId, DiskKey, DiskName, LogId, NameError, PackId, PackPosition, PinId, SnapshotId, SnapshotName,
 };
 pub use invariants::Invariants;
-pub use log::{CommitEntry, CommitHeader, LogDescriptor, LogState, Record, RecordId, RecoveryOutcome};
+pub use log::{CommitEntry, CommitHeader, LogDescriptor, LogState, RecordId, RecoveryOutcome};
 pub use log_stores::{
     LANES_PER_RANGE, LOG_STORE_COUNT, LaneGroup, LogStoreAddress, WRITE_QUORUM, get_first_lane, get_log_store_index,
 };
@@ -37,6 +38,7 @@ pub use object::{Marker, StoredObject, decode_object, encode_object};
 pub use pack::{Location, PackBuilder, decode_pack_entry};
 pub use page::{StoredPage, decode_page, encode_page};
 pub use peer_message::{decode_peer_message, encode_peer_message};
+pub use record::{Dictionary, Record, RecordDecoder, RecordWindow};
 pub use run::{Directory, RunLayout, RunRef};
 pub use section::{Codec, FormatError};
 pub use snapshot_pages::{

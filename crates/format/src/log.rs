@@ -1,16 +1,10 @@
 //! The commit log: descriptors, commit objects and records.
 
-use bytes::Bytes;
-use prost::Message;
+use az::StrictAs;
 use serde::{Deserialize, Serialize};
 
 use crate::object::decode_leading_object;
-use crate::schema::{RecordMessage, Wire};
-use crate::section::{append_section, decode_section, get_raw_size};
-use crate::{
-    AttachmentId, BLOCK_SIZE, ChangeSet, Codec, DiskId, DiskKey, FormatError, Invariants, LaneGroup, LogStoreAddress,
-    format1,
-};
+use crate::{AttachmentId, DiskId, DiskKey, FormatError, LaneGroup, LogStoreAddress, Record};
 
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub enum LogState {
@@ -64,8 +58,12 @@ pub struct RecordId {
 }
 
 impl RecordId {
+    pub(crate) fn is_parent_of(self, child: Self) -> bool {
+        child.generation.checked_sub(1).is_some_and(|generation| self == Self { generation, ..child })
+    }
+
     /// Returns the checksum context of the record's section.
-    fn encode_context(self) -> Vec<u8> {
+    pub(crate) fn encode_context(self) -> Vec<u8> {
         let mut context = Vec::with_capacity(36);
         context.extend(u128::from(self.disk_id).to_be_bytes());
         prost::encoding::encode_varint(self.epoch, &mut context);
@@ -82,6 +80,16 @@ pub struct CommitEntry {
     pub length: u32,
     /// Whether an earlier commit object was given this record too. Originals come first.
     pub is_copy: bool,
+    /// [`Record::get_dependency_count`], by which a takeover divides the log.
+    pub dependency_count: u32,
+}
+
+impl CommitEntry {
+    /// Describes the encoded `record`.
+    pub fn new(disk_key: DiskKey, id: RecordId, record: &[u8], is_copy: bool) -> Self {
+        let (length, dependency_count) = (record.len().strict_as(), Record::get_dependency_count(record));
+        Self { disk_key, id, length, is_copy, dependency_count }
+    }
 }
 
 /// The first section of a slot. The records follow it in the order of the entries.
@@ -95,56 +103,5 @@ impl CommitHeader {
     /// Decodes the header from a prefix of the object, and returns it with the offset of the first record.
     pub fn decode(key: &str, prefix: &[u8]) -> Result<(Self, usize), FormatError> {
         decode_leading_object(key, prefix)
-    }
-}
-
-/// The difference between one generation and its parent.
-#[derive(Debug, Clone, Default, PartialEq, Eq)]
-pub struct Record {
-    pub changes: ChangeSet,
-    /// Block indices with their data. They take precedence over `changes`.
-    pub blocks: Vec<(u64, Bytes)>,
-}
-
-impl Record {
-    const VERSION: u8 = 2;
-
-    /// The encoding does not depend on the slot, so every copy of a record shares one buffer.
-    pub fn encode(&self, id: RecordId, codec: Codec) -> Vec<u8> {
-        self.assert_invariants();
-        let message = RecordMessage {
-            changes: (self.changes != ChangeSet::default()).then(|| self.changes.to_wire()),
-            block_indices: self.blocks.iter().map(|(index, _)| *index).collect(),
-        };
-        let mut raw = message.encode_length_delimited_to_vec();
-        raw.reserve_exact(self.blocks.len() * BLOCK_SIZE);
-        for (_, data) in &self.blocks {
-            raw.extend_from_slice(data);
-        }
-        let mut output = Vec::new();
-        append_section(&mut output, &id.encode_context(), Self::VERSION, codec, &raw);
-        output
-    }
-
-    /// Returns the size to which [`Self::decode`] decompresses `bytes` if they are intact.
-    pub fn get_decompressed_size(bytes: &[u8]) -> u64 {
-        get_raw_size(bytes) as u64
-    }
-
-    pub fn decode(id: RecordId, bytes: &[u8]) -> Result<Self, FormatError> {
-        let section = decode_section(&id.encode_context(), Self::VERSION, bytes)?;
-        let raw = Bytes::from(section.payload);
-        let (changes, block_indices, data) = if section.version == format1::VERSION {
-            format1::parse_record(&raw)?
-        } else {
-            let mut data = &raw[..];
-            let message = RecordMessage::decode_length_delimited(&mut data).map_err(FormatError::from_cause)?;
-            (ChangeSet::from_wire(message.changes.unwrap_or_default())?, message.block_indices, data)
-        };
-        if data.len() != block_indices.len() * BLOCK_SIZE {
-            return Err(FormatError::from_cause(format!("{} bytes for {} blocks", data.len(), block_indices.len())));
-        }
-        let blocks = block_indices.into_iter().zip(data.chunks(BLOCK_SIZE).map(|block| raw.slice_ref(block))).collect();
-        Self { changes, blocks }.into_checked()
     }
 }

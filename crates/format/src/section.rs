@@ -15,11 +15,13 @@ const CHECKSUM_SIZE: usize = 8;
 const MAX_RAW_SIZE: usize = 1 << 30;
 const MIN_COMPRESSED_SIZE: usize = 256;
 const ZSTD_LEVEL: i32 = 1;
+/// The payload is the name of a dictionary with its varint length, and a zstd frame that needs that dictionary.
+const DICTIONARY_CODEC: u8 = 3;
 
 thread_local! {
     static COMPRESSOR: RefCell<zstd::bulk::Compressor<'static>> =
         RefCell::new(zstd::bulk::Compressor::new(ZSTD_LEVEL).expect("ZSTD_LEVEL is valid"));
-    static DECOMPRESSOR: RefCell<zstd::bulk::Decompressor<'static>> = RefCell::default();
+    static DECOMPRESSOR: RefCell<zstd::zstd_safe::DCtx<'static>> = RefCell::default();
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -82,14 +84,48 @@ fn compress_payload(codec: Codec, raw: &[u8]) -> Option<Vec<u8>> {
     (compressed.len() < raw.len()).then_some(compressed)
 }
 
+fn decompress_frame(frame: &[u8], dictionary: &[u8], raw_length: usize) -> Result<Vec<u8>, FormatError> {
+    let mut raw = Vec::with_capacity(raw_length);
+    DECOMPRESSOR
+        .with_borrow_mut(|decompressor| decompressor.decompress_using_dict(&mut raw, frame, dictionary))
+        .map_err(|code| FormatError::from_cause(zstd::zstd_safe::get_error_name(code)))?;
+    Ok(raw)
+}
+
 /// Appends a section to `output`. The payload is stored uncompressed if `codec` does not shrink it.
 pub(crate) fn append_section(output: &mut Vec<u8>, context: &[u8], version: u8, codec: Codec, raw: &[u8]) {
-    assert!(raw.len() <= MAX_RAW_SIZE, "section of {} bytes exceeds MAX_RAW_SIZE", raw.len());
     let compressed = compress_payload(codec, raw);
     let (codec, payload) = compressed.as_deref().map_or((Codec::None, raw), |payload| (codec, payload));
+    append_envelope(output, context, [version, codec as u8], raw, payload);
+}
+
+/// Appends a section that is compressed against `dictionary`, which a reader finds by `name`. `dictionary` must not
+/// start with zstd's magic number for trained dictionaries.
+pub(crate) fn append_section_with_dictionary(
+    output: &mut Vec<u8>,
+    context: &[u8],
+    version: u8,
+    name: &[u8],
+    dictionary: &[u8],
+    raw: &[u8],
+) {
+    let (mut payload, mut frame) = (Vec::new(), Vec::with_capacity(zstd::zstd_safe::compress_bound(raw.len())));
+    COMPRESSOR
+        .with_borrow_mut(|compressor| {
+            compressor.context_mut().compress_using_dict(&mut frame, raw, dictionary, ZSTD_LEVEL)
+        })
+        .expect("frame has the capacity of compress_bound");
+    prost::encoding::encode_varint(name.len() as u64, &mut payload);
+    payload.extend_from_slice(name);
+    payload.extend(frame);
+    append_envelope(output, context, [version, DICTIONARY_CODEC], raw, &payload);
+}
+
+fn append_envelope(output: &mut Vec<u8>, context: &[u8], version_and_codec: [u8; 2], raw: &[u8], payload: &[u8]) {
+    assert!(raw.len() <= MAX_RAW_SIZE, "section of {} bytes exceeds MAX_RAW_SIZE", raw.len());
     let start = output.len();
     output.reserve(HEADER_SIZE + payload.len() + CHECKSUM_SIZE);
-    output.extend([version, codec as u8]);
+    output.extend(version_and_codec);
     output.extend(raw.len().strict_as::<u32>().to_le_bytes());
     output.extend(payload.len().strict_as::<u32>().to_le_bytes());
     output.extend_from_slice(payload);
@@ -131,18 +167,55 @@ pub(crate) fn copy_section(
     Ok(())
 }
 
+/// Like [`verify_section`], and also checks the version.
+pub(crate) fn verify_section_version<'a>(
+    context: &[u8],
+    max_version: u8,
+    bytes: &'a [u8],
+) -> Result<&'a [u8], FormatError> {
+    let covered = verify_section(context, bytes)?;
+    check_version(covered[0], max_version).map(|()| covered)
+}
+
+/// Splits a payload of [`DICTIONARY_CODEC`] into the name and the rest.
+fn split_dictionary_name(mut payload: &[u8]) -> Result<(&[u8], &[u8]), FormatError> {
+    let length = prost::decode_length_delimiter(&mut payload).map_err(FormatError::from_cause)?;
+    payload
+        .split_at_checked(length)
+        .ok_or_else(|| FormatError::from_cause(format!("dictionary name of {length} bytes")))
+}
+
+/// Returns the name of the dictionary that the section at the start of `bytes` needs, without verifying it.
+pub(crate) fn get_dictionary_name(bytes: &[u8]) -> Option<&[u8]> {
+    let payload = bytes.get(HEADER_SIZE..).filter(|_| bytes[1] == DICTIONARY_CODEC)?;
+    split_dictionary_name(payload).ok().map(|(name, _)| name)
+}
+
 /// Verifies and decompresses the section at the start of `bytes`.
 pub(crate) fn decode_section(context: &[u8], max_version: u8, bytes: &[u8]) -> Result<Section, FormatError> {
-    let covered = verify_section(context, bytes)?;
-    check_version(covered[0], max_version)?;
+    decode_section_with_dictionary(context, max_version, bytes, |_| {
+        Err(FormatError::from_cause("only records have a dictionary"))
+    })
+}
+
+/// Like [`decode_section`]. `load_dictionary` is given the name of the dictionary, if the section has one.
+pub(crate) fn decode_section_with_dictionary(
+    context: &[u8],
+    max_version: u8,
+    bytes: &[u8],
+    load_dictionary: impl FnOnce(&[u8]) -> Result<Vec<u8>, FormatError>,
+) -> Result<Section, FormatError> {
+    let covered = verify_section_version(context, max_version, bytes)?;
     let (raw_length, payload) = (get_header_length(covered, 2), &covered[HEADER_SIZE..]);
     let raw = match covered[1] {
         _ if raw_length > MAX_RAW_SIZE => return Err(FormatError::from_cause(format!("raw length {raw_length}"))),
         0 => payload.to_vec(),
         1 => lz4_flex::block::decompress(payload, raw_length).map_err(FormatError::from_cause)?,
-        2 => DECOMPRESSOR
-            .with_borrow_mut(|decompressor| decompressor.decompress(payload, raw_length))
-            .map_err(FormatError::from_cause)?,
+        2 => decompress_frame(payload, &[], raw_length)?,
+        DICTIONARY_CODEC => {
+            let (name, frame) = split_dictionary_name(payload)?;
+            decompress_frame(frame, &load_dictionary(name)?, raw_length)?
+        }
         codec => return Err(FormatError::from_cause(format!("unknown codec {codec}"))),
     };
     if raw.len() != raw_length {

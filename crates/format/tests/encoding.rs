@@ -124,6 +124,7 @@ fn log_objects_round_trip_and_refuse_newer_versions() {
         disk_key: create_disk_key(),
         id,
         length: 5,
+        dependency_count: 3,
         is_copy: true,
     }]));
     assert_object_round_trip(CommitHeader::Records(Vec::new()));

@@ -9,8 +9,8 @@ use wakedisk_format::*;
 use crate::AcceptedKinds;
 
 const KEY: &str = "key";
-/// The checksum contexts of a record id and a pack location whose fields are all zero.
-const RECORD_CONTEXT: [u8; 18] = [0; 18];
+/// The checksum contexts of a record id and a pack location whose fields are all zero, except for generation 1.
+const RECORD_CONTEXT: [u8; 18] = [0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1];
 const LOCATION_CONTEXT: [u8; 36] = [0; 36];
 
 struct Checker<'a> {
@@ -55,9 +55,20 @@ impl Checker<'_> {
     }
 
     fn check_record(&mut self) {
-        let id = RecordId { disk_id: 0.into(), epoch: 0, generation: 0 };
+        let [parent_id, id] = [0, 1].map(|generation| RecordId { disk_id: 0.into(), epoch: 0, generation });
+        let blocks = (1..=3).map(|value| (value.into(), vec![value; BLOCK_SIZE].into())).collect();
+        let mut decoder = RecordDecoder::default();
+        decoder
+            .decode_record(parent_id, &Record { blocks, ..Record::default() }.encode(parent_id, Codec::None))
+            .unwrap();
         let section = self.encode_section(&RECORD_CONTEXT);
-        let Ok(record) = Record::decode(id, &section) else { return };
+        let dependency_count = Record::get_dependency_count(&section);
+        let Ok(record) = decoder.decode_record(id, &section) else { return };
+        if dependency_count == 0 {
+            assert_eq!(Record::decode(id, &section).as_ref(), Ok(&record));
+        } else {
+            self.accepted_kinds.insert("dependent record".to_owned());
+        }
         assert!((record.blocks.len() * BLOCK_SIZE) as u64 <= Record::get_decompressed_size(&section));
         check_fragments(&record.changes.fragments);
         assert_eq!(Record::decode(id, &record.encode(id, Codec::Lz4)), Ok(record));

@@ -52,5 +52,6 @@ fn replays_stored_objects_of_every_version() {
     let kinds =
         ["head", "pin", "descriptor", "commit header", "marker", "record", "directory", "changes", "usage", "history"];
     let versioned_kinds = (1..=FORMAT_VERSION).flat_map(|version| kinds.map(|kind| format!("{kind} {version}")));
-    replay_corpus("objects", versioned_kinds.chain((0..3).map(|codec| format!("codec {codec}"))));
+    let codecs = (0..3).map(|codec| format!("codec {codec}"));
+    replay_corpus("objects", versioned_kinds.chain(codecs).chain(["dependent record".to_owned()]));
 }

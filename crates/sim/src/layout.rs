@@ -89,16 +89,17 @@ pub fn is_incompressible(write_id: u64) -> bool {
     write_id % 4 == 1
 }
 
-/// The first word is the stamp.
+/// The first word is the stamp. Half of the writes share the other words, so that their records reference each other.
 fn fill_cell(stamp: Stamp, buffer: &mut [u8]) {
     let step = if is_incompressible(stamp >> 16) { stamp.wrapping_mul(0x9e37_79b9_7f4a_7c15) | 1 } else { 0 };
-    let mut word = stamp;
+    let mut word = if (stamp >> 16) % 4 >= 2 { stamp % 3 + 1 } else { stamp };
     let (words, tail) = buffer.as_chunks_mut::<8>();
     for bytes in words {
         *bytes = word.to_le_bytes();
         word = word.wrapping_add(step);
     }
     tail.copy_from_slice(&word.to_le_bytes()[..tail.len()]);
+    buffer[..8].copy_from_slice(&stamp.to_le_bytes());
 }
 
 /// `cells` must lie in one region.

@@ -116,7 +116,7 @@ fn generate_engine_config(random: &Random, scenario: &Scenario, host_name: &str)
         read_hedge_count: random.draw(1..=2),
         history_size: random.choose(&[0, 256, 4096, 4096]) * KIB,
         read_around_size: random.choose(&[0, 16 << 10]) * KIB,
-        log_codec: random.choose_weighted(&[(Codec::Lz4, 7), (Codec::Zstd, 1)]),
+        log_codec: random.choose_weighted(&[(Codec::Lz4, 2), (Codec::Zstd, 6)]),
         put_budget: random.choose(&[10, 112]),
         lane_count: random.choose(&[1, 2, 4, 4, 32]),
         flush_hedge_count: random.choose(&[1, 1, 4]),

@@ -20,6 +20,7 @@ const REQUIRED_EVENTS: &[&str] = &[
     "guest.flush_under_lease",
     "gc_moved_bytes",
     "head.finalized",
+    "dependent_flush_records",
     "head.maintained",
     "head.moved",
     "head.undelete_cancelled",

@@ -5,10 +5,11 @@ use std::sync::atomic::Ordering::Relaxed;
 use parking_lot::MutexGuard;
 use smallvec::SmallVec;
 use tokio::time::Instant;
-use wakedisk_format::{Record, RecordId};
+use wakedisk_format::{BLOCK_SIZE, Codec, Dictionary, Record, RecordId};
 use wakedisk_store::Pool;
 
 use super::Disk;
+use super::layers::Layers;
 use super::state::State;
 use crate::error::Result;
 
@@ -50,9 +51,11 @@ impl Disk {
             (state.layers.committed_generation, self.services.config.index.spill_extent_count);
         state.layers.commit_ready_generations(spill_extent_count, |generation, layer| {
             let record = Record { changes: layer.to_change_set(), blocks: layer.iter_blocks().collect() };
-            let is_small = record.blocks.len() + layer.get_metadata_count() <= MAX_INLINE_ENCODE_COUNT;
-            records.push((RecordId { disk_id: self.id, epoch, generation }, record, is_small));
+            records.push((RecordId { disk_id: self.id, epoch, generation }, record, Dictionary::default()));
         });
+        for (id, record, dictionary) in &mut records {
+            *dictionary = self.select_dictionary(&mut state.layers, *id, record);
+        }
         if state.layers.get_staged_extent_count() >= spill_extent_count {
             self.request_spill(&mut state);
         }
@@ -67,14 +70,40 @@ impl Disk {
             self.request_checkpoint();
         }
         self.generation_committed.notify_waiters();
-        for (id, record, is_small) in records {
+        for (id, record, dictionary) in records {
+            let is_small = record.get_entry_count() <= MAX_INLINE_ENCODE_COUNT;
             let (log, memory, codec) = (log.clone(), self.memory.clone(), self.services.config.log_codec);
-            let append_record = move || log.append_record(id, memory.charge_buffer(record.encode(id, codec)));
+            let append_record = move || {
+                log.append_record(id, memory.charge_buffer(record.encode_with_dictionary(id, codec, &dictionary)))
+            };
             if is_small {
                 append_record()
             } else {
                 self.services.environment.spawn_job(Pool::Compute, Box::new(append_record))
             }
+        }
+    }
+
+    /// Must be called for each record in order, under the lock that committed its generation.
+    fn select_dictionary(&self, layers: &mut Layers, id: RecordId, record: &Record) -> Dictionary {
+        let (counters, block_bytes) = (&self.services.counters, (record.blocks.len() * BLOCK_SIZE) as u64);
+        let position = counters.record_block_bytes.fetch_add(block_bytes, Relaxed);
+        if self.services.config.log_codec != Codec::Zstd {
+            return Dictionary::default();
+        }
+        let dictionary = layers.record_window.add_record(id, record);
+        if layers.record_window.get_block_bytes() <= block_bytes {
+            layers.record_window_start = position;
+        }
+        counters.dependent_record_count.fetch_add((!dictionary.is_empty()).into(), Relaxed);
+        dictionary
+    }
+
+    /// Clears the record window if it began before the host's `record_block_bytes` reached `min_start`.
+    pub(super) fn expire_record_window(&self, min_start: u64) {
+        let layers = &mut self.state.lock().layers;
+        if layers.record_window_start < min_start {
+            layers.record_window.clear();
         }
     }
 

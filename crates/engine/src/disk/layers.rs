@@ -17,7 +17,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::mem::{replace, take};
 use std::sync::Arc;
 
-use wakedisk_format::{PackPosition, RunRef};
+use wakedisk_format::{PackPosition, RecordWindow, RunRef};
 
 use crate::packs::layer::{ChunkView, Layer};
 use crate::util::memory::{ExtentCharge, MemoryAccount};
@@ -48,6 +48,10 @@ pub(super) struct Layers {
     staged: Layer,
     /// Whole generations, up to `committed_generation`.
     committed: Layer,
+    /// The newest records of `committed`. A takeover reads no record that a checkpoint covers, so none may depend on one.
+    pub record_window: RecordWindow,
+    /// The host's `record_block_bytes` when `record_window` was last empty.
+    pub record_window_start: u64,
     /// What the running checkpoint or spill is writing.
     frozen: Option<Arc<Layer>>,
     spill: Option<Spill>,
@@ -234,6 +238,7 @@ impl Layers {
 
     /// Freezes the committed generations for a checkpoint.
     pub fn freeze_committed(&mut self) -> Arc<Layer> {
+        self.record_window.clear();
         let committed = take(&mut self.committed);
         self.freeze_layer(committed)
     }

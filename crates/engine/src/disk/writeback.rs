@@ -11,6 +11,8 @@ use crate::util::rate_meter::RateMeter;
 const TICK: Duration = Duration::from_millis(100);
 /// Some stores allow only one write per second to a key.
 const MIN_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
+/// The record windows of all disks together hold at most `memory_limit` divided by this.
+const RECORD_WINDOW_DIVISOR: u64 = 8;
 
 pub(crate) async fn run_writeback(services: Arc<DiskServices>, open_disks: Arc<OpenDisks>) {
     let mut pacer = CheckpointPacer { record_bytes: RateMeter::new(Duration::from_secs(3), 0), credit: 0.0 };
@@ -18,8 +20,16 @@ pub(crate) async fn run_writeback(services: Arc<DiskServices>, open_disks: Arc<O
         tokio::time::sleep(TICK).await;
         let disks = open_disks.get_all();
         pacer.request_due_checkpoints(&services, &disks);
+        expire_record_windows(&services, &disks);
         relieve_memory_pressure(&services, &disks);
     }
+}
+
+/// Bounds the memory of the windows, and how far apart in the log the records lie that a takeover decodes together.
+fn expire_record_windows(services: &DiskServices, disks: &[Arc<Disk>]) {
+    let max_bytes = services.config.memory_limit / RECORD_WINDOW_DIVISOR;
+    let min_start = services.counters.record_block_bytes.load(Relaxed).saturating_sub(max_bytes);
+    disks.iter().for_each(|disk| disk.expire_record_window(min_start));
 }
 
 /// Spreads checkpoints evenly over the interval, oldest first, even if all disks became busy at the same moment.

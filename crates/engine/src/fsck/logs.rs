@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use tokio::time::timeout;
-use wakedisk_format::{DiskKey, LaneGroup, LogDescriptor, LogId, LogState, Record};
+use wakedisk_format::{CommitEntry, DiskKey, FormatError, LaneGroup, LogDescriptor, LogId, LogState, Record};
 
 use super::{Fsck, REQUESTER};
 use crate::bucket::{LogStore, SlotId, SlotStore, estimate_decoding_size};
@@ -49,6 +49,21 @@ pub(super) async fn check_log(
     let result = LogChecker { fsck, log_id, disks, is_data_verified }.check_slots().await;
     let errors = result.unwrap_or_else(|error| vec![error]);
     errors.iter().map(|error| format!("commit log: {error}")).collect()
+}
+
+/// A record that depends on others is not decompressed, because they lie in other slots. Its checksum covers every byte.
+fn verify_record(entry: &CommitEntry, bytes: &[u8]) -> Result<(), FormatError> {
+    if entry.dependency_count == 0 {
+        return Record::decode(entry.id, bytes).map(drop);
+    }
+    Record::verify(entry.id, bytes)?;
+    let (actual, expected) = (Record::get_dependency_count(bytes), entry.dependency_count);
+    if actual != expected {
+        return Err(FormatError::Malformed(format!(
+            "dependency_count is {actual}, and {expected} in the slot's header"
+        )));
+    }
+    Ok(())
 }
 
 impl LogChecker<'_> {
@@ -166,7 +181,7 @@ impl LogChecker<'_> {
         let verify = move || {
             records.iter().zip(encoded).try_for_each(|(record, bytes)| {
                 let id = record.entry.id;
-                Record::decode(id, &bytes).map(drop).map_err(|error| slot.describe_record_error(log_id, id, error))
+                verify_record(&record.entry, &bytes).map_err(|error| slot.describe_record_error(log_id, id, error))
             })
         };
         self.fsck.environment.run_blocking(verify).await

@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use az::StrictAs;
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
@@ -316,10 +315,10 @@ impl LogQueue {
         let (mut entries, mut records, mut new_bytes) = (Vec::new(), Vec::new(), 0);
         for sequence in &sequences {
             let record = self.pending.get_mut(sequence).expect("selected records are pending");
-            let (length, is_copy) = (record.bytes.len().strict_as::<u32>(), record.send_count > 0);
-            entries.push(CommitEntry { disk_key: record.disk_key.clone(), id: record.id, length, is_copy });
+            let is_copy = record.send_count > 0;
+            entries.push(CommitEntry::new(record.disk_key.clone(), record.id, &record.bytes, is_copy));
             records.push(record.bytes.clone());
-            new_bytes += if is_copy { 0 } else { u64::from(length).max(MIN_RETAINED_SIZE) };
+            new_bytes += if is_copy { 0 } else { (record.bytes.len() as u64).max(MIN_RETAINED_SIZE) };
             if !is_copy {
                 record.first_sent_at = now;
             }

@@ -15,7 +15,7 @@ use wakedisk_store::{Class, Requester};
 
 use super::Recoverer;
 use super::peers::Peer;
-use super::repack::{LoggedRecord, RepackShare, RepackedRecords, Repacker, group_by_slot};
+use super::repack::{LoggedRecord, RepackShare, RepackedRecords, Repacker, group_by_slot, split_into_sequences};
 use crate::bucket::{SlotId, get_span};
 use crate::error::{EngineError, Result};
 
@@ -26,8 +26,6 @@ const RESPONSE_CONTEXT: &str = "repack response 1";
 /// A log at its size target makes up to this many shares. Each costs one PUT per disk.
 const SHARES_PER_LOG: usize = 20;
 const MAX_SHARE_SIZE: u64 = 32 << 20;
-/// The shares that no peer is left for are this many times as large, which takes fewer PUTs.
-const OWN_SHARE_FACTOR: u64 = 5;
 /// Records count as at least this many bytes, which bounds the size of a message.
 const MIN_RECORD_WEIGHT: u64 = 1 << 10;
 /// A host repacks this many shares for others at once, and refuses more: its own flushes use the same link.
@@ -80,15 +78,22 @@ pub(super) async fn repack_records(
     let delegated_count = peers.len() * MAX_SHARES_PER_PEER;
     let mut slots = Vec::from_iter(group_by_slot(records));
     slots.sort_by_key(|(slot, _)| get_age(*slot));
+    let mut sequences_by_first_slot: BTreeMap<SlotId, Vec<_>> = BTreeMap::new();
+    for sequence in split_into_sequences(records, |record| record.dependency_count) {
+        sequences_by_first_slot.entry(sequence[0].location.slot).or_default().extend(sequence);
+    }
     let (mut shares, mut last_size) = (Vec::new(), u64::MAX);
-    for (_, records) in slots {
-        if last_size >= share_size * if shares.len() > delegated_count { OWN_SHARE_FACTOR } else { 1 } {
+    for (slot, records) in slots {
+        let sequences = sequences_by_first_slot.remove(&slot).unwrap_or_default();
+        // All that no peer is left for is one share, which takes the fewest PUTs.
+        if last_size >= share_size && shares.len() <= delegated_count {
             shares.push(RepackShare { log_id, log_stores: log_stores.to_vec(), records: Vec::new() });
             last_size = 0;
         }
         last_size += compute_slot_weight(&records);
-        shares.last_mut().expect("a share was pushed").records.extend(records.into_iter().cloned());
+        shares.last_mut().expect("a share was pushed").records.extend(sequences.into_iter().cloned());
     }
+    shares.retain(|share| !share.records.is_empty());
 
     let repack_share = async |(index, share): (usize, &RepackShare)| {
         let repack_locally = || async { share.repack(recoverer).await.into_iter().flatten().flatten().collect() };

@@ -30,8 +30,13 @@ impl LogIndex {
 
     pub fn insert_copies(&mut self, copies: Vec<RecordCopy>) {
         for RecordCopy { entry, location } in copies {
-            self.byte_count +=
-                insert_copy(self.disks.entry(entry.disk_key).or_default(), entry.id, location, entry.is_copy);
+            self.byte_count += insert_copy(
+                self.disks.entry(entry.disk_key).or_default(),
+                entry.id,
+                entry.dependency_count,
+                location,
+                entry.is_copy,
+            );
         }
         self.reservation.resize((self.byte_count * INDEX_COPY_COUNT) as u64);
     }
@@ -40,9 +45,9 @@ impl LogIndex {
     pub fn merge(&mut self, other: Self) {
         for (disk_key, other_records) in other.disks {
             let records = self.disks.entry(disk_key).or_default();
-            for LoggedRecord { id, location, other_copies } in other_records.into_values() {
+            for LoggedRecord { id, dependency_count, location, other_copies } in other_records.into_values() {
                 for location in std::iter::once(location).chain(other_copies) {
-                    self.byte_count += insert_copy(records, id, location, true);
+                    self.byte_count += insert_copy(records, id, dependency_count, location, true);
                 }
             }
         }
@@ -51,10 +56,16 @@ impl LogIndex {
 }
 
 /// Returns the bytes that this adds to `records`.
-fn insert_copy(records: &mut DiskRecords, id: RecordId, mut location: RecordLocation, is_copy: bool) -> usize {
+fn insert_copy(
+    records: &mut DiskRecords,
+    id: RecordId,
+    dependency_count: u32,
+    mut location: RecordLocation,
+    is_copy: bool,
+) -> usize {
     match records.entry(id) {
         Entry::Vacant(vacant) => {
-            vacant.insert(LoggedRecord { id, location, other_copies: Vec::new() });
+            vacant.insert(LoggedRecord { id, dependency_count, location, other_copies: Vec::new() });
             size_of::<(RecordId, LoggedRecord)>()
         }
         Entry::Occupied(occupied) => {

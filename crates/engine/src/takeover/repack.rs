@@ -5,12 +5,15 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use az::StrictAs;
 use bytes::Bytes;
 use futures::future::join_all;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
-use wakedisk_format::{ChangeSet, DiskId, LogId, LogStoreAddress, PackId, PackPosition, Record, RecordId};
+use wakedisk_format::{
+    ChangeSet, DiskId, FormatError, LogId, LogStoreAddress, PackId, PackPosition, Record, RecordDecoder, RecordId,
+};
 use wakedisk_store::{Class, Requester};
 
 use super::Recoverer;
@@ -29,6 +32,7 @@ const SPARE_RESULT_DIVISOR: u64 = 256;
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct LoggedRecord {
     pub id: RecordId,
+    pub dependency_count: u32,
     /// The original, if it landed.
     pub location: RecordLocation,
     pub other_copies: Vec<RecordLocation>,
@@ -38,7 +42,7 @@ pub(super) struct LoggedRecord {
 /// data, so a record must be applied together with all later ones of its share.
 pub(super) type RepackedRecords = Vec<(RecordId, ChangeSet)>;
 
-/// Some records of one log, in any order.
+/// Some whole [sequences](split_into_sequences) of one log, in the order of their slots' ages.
 #[derive(Serialize, Deserialize)]
 pub(super) struct RepackShare {
     pub log_id: LogId,
@@ -52,7 +56,7 @@ impl RepackShare {
     pub async fn repack(&self, recoverer: &Recoverer) -> Vec<Result<RepackedRecords>> {
         let repacker = Repacker { recoverer, log_id: self.log_id, log_stores: &self.log_stores };
         let spare_bytes = &AtomicU64::new(recoverer.config.memory_limit / SPARE_RESULT_DIVISOR);
-        let batches = repacker.split_into_batches(group_by_slot(&self.records).into_values().flatten());
+        let batches = repacker.split_into_batches(&self.records);
         let results = batches.into_iter().map(|batch| async move {
             let mut disks: BTreeMap<DiskId, Vec<_>> = BTreeMap::new();
             for encoded in repacker.read_batch(batch).await {
@@ -61,6 +65,25 @@ impl RepackShare {
             join_all(disks.into_values().map(|records| repacker.collect_disk(records, spare_bytes))).await
         });
         join_all(results).await.into_iter().flatten().collect()
+    }
+}
+
+/// The range of each slot that reading some records takes.
+#[derive(Default)]
+struct SlotSpans {
+    spans: BTreeMap<SlotId, Range<u64>>,
+    byte_count: u64,
+}
+
+impl SlotSpans {
+    fn add_records(&mut self, records: &[&LoggedRecord]) {
+        for record in records {
+            let range = record.location.get_range();
+            let span = self.spans.entry(record.location.slot).or_insert(range.start..range.start);
+            let extended = span.start.min(range.start)..span.end.max(range.end);
+            self.byte_count = self.byte_count.saturating_add((span.start - extended.start) + (extended.end - span.end));
+            *span = extended;
+        }
     }
 }
 
@@ -75,6 +98,7 @@ struct EncodedRecord<'a> {
 type GroupStream<'a> = BoxStream<'a, Result<(RepackedRecords, Reservation)>>;
 
 /// Reads records in *batches*, bounded by stored size, and decodes them in *groups*, bounded by decompressed size.
+/// Both consist of whole sequences.
 #[derive(Clone, Copy)]
 pub(super) struct Repacker<'a> {
     pub recoverer: &'a Recoverer,
@@ -96,22 +120,19 @@ impl<'a> Repacker<'a> {
         batches.flat_map(move |records| self.stream_groups(records)).boxed()
     }
 
-    /// Splits `records`, in order, wherever the spans of their slots reach a quarter of the pool.
+    /// Splits `records`, in order, so that the spans of two batches fit in the pool. Each batch costs a PUT per disk.
     fn split_into_batches(self, records: impl IntoIterator<Item = &'a LoggedRecord>) -> Vec<Vec<&'a LoggedRecord>> {
-        let (mut batches, mut batch_size) = (Vec::<Vec<_>>::new(), u64::MAX);
-        let mut spans: BTreeMap<SlotId, Range<u64>> = BTreeMap::new();
-        for record in records {
-            if batch_size >= self.recoverer.memory.get_pool_size() / 4 {
-                batches.push(Vec::new());
-                spans.clear();
-                batch_size = 0;
+        let (mut batches, mut spans) = (Vec::<Vec<_>>::new(), SlotSpans::default());
+        for sequence in split_into_sequences(records, |record| record.dependency_count) {
+            spans.add_records(&sequence);
+            match batches.last_mut() {
+                Some(batch) if spans.byte_count <= self.recoverer.memory.get_pool_size() / 2 => batch.extend(sequence),
+                _ => {
+                    spans = SlotSpans::default();
+                    spans.add_records(&sequence);
+                    batches.push(sequence);
+                }
             }
-            let range = record.location.get_range();
-            let span = spans.entry(record.location.slot).or_insert(range.start..range.start);
-            let extended = span.start.min(range.start)..span.end.max(range.end);
-            batch_size = batch_size.saturating_add((span.start - extended.start) + (extended.end - span.end));
-            *span = extended;
-            batches.last_mut().expect("a batch was pushed").push(record);
         }
         batches
     }
@@ -152,14 +173,14 @@ impl<'a> Repacker<'a> {
     fn stream_groups(self, records: Vec<EncodedRecord<'a>>) -> GroupStream<'a> {
         let memory = &self.recoverer.memory;
         let mut groups: Vec<(Vec<_>, u64)> = Vec::new();
-        for encoded in records {
-            let size = estimate_decoding_size(&encoded.bytes);
+        for sequence in split_into_sequences(records, |encoded| encoded.record.dependency_count) {
+            let size = sequence.iter().map(|encoded| estimate_decoding_size(&encoded.bytes)).sum();
             match groups.last_mut() {
                 Some((group, group_size)) if *group_size + size <= memory.get_pool_size() / 4 => {
-                    group.push(encoded);
+                    group.extend(sequence);
                     *group_size += size;
                 }
-                _ => groups.push((vec![encoded], size)),
+                _ => groups.push((sequence, size)),
             }
         }
         // Reserving in order keeps a finished group from holding memory that an earlier group waits for.
@@ -185,7 +206,14 @@ impl<'a> Repacker<'a> {
                 recoverer.environment.run_blocking(move || (merge_records(&input), reservation)).await;
             match result {
                 Ok(merged) => break merged,
-                Err(index) => records[index].bytes = self.read_intact_copy(requester, records[index].record).await?,
+                Err((index, error)) => {
+                    let EncodedRecord { record, bytes, .. } = &mut records[index];
+                    let intact_bytes = self.read_intact_copy(requester, record).await?;
+                    if intact_bytes == *bytes {
+                        return Err(record.location.slot.describe_record_error(self.log_id, record.id, error));
+                    }
+                    *bytes = intact_bytes;
+                }
             }
         };
         drop(records);
@@ -203,8 +231,8 @@ impl<'a> Repacker<'a> {
         for copy in std::iter::once(&record.location).chain(&record.other_copies) {
             let read_copy = async {
                 let encoded = self.read_records(requester, &[*copy]).await?.remove(0);
-                let decoded = Record::decode(record.id, &encoded);
-                decoded.map(|_| encoded).map_err(|error| copy.slot.describe_record_error(self.log_id, record.id, error))
+                let result = Record::verify(record.id, &encoded);
+                result.map(|()| encoded).map_err(|error| copy.slot.describe_record_error(self.log_id, record.id, error))
             };
             match read_copy.await {
                 Err(error @ EngineError::Damaged(_)) => _ = first_error.get_or_insert(error),
@@ -217,6 +245,25 @@ impl<'a> Repacker<'a> {
 
 fn compute_result_size(repacked: &RepackedRecords) -> u64 {
     repacked.iter().map(|(_, changes)| changes.get_memory_size() as u64).sum()
+}
+
+/// Splits `records` into *sequences*: the shortest slices in which no record depends on one outside. Each record must
+/// directly follow those that it depends on.
+pub(super) fn split_into_sequences<T>(
+    records: impl IntoIterator<Item = T>,
+    get_dependency_count: impl Fn(&T) -> u32,
+) -> Vec<Vec<T>> {
+    let mut sequences: Vec<Vec<T>> = Vec::new();
+    for record in records {
+        let dependency_count = get_dependency_count(&record).strict_as::<usize>();
+        let mut sequence = vec![record];
+        while let Some(mut earlier) = sequences.pop_if(|_| sequence.len() <= dependency_count) {
+            earlier.append(&mut sequence);
+            sequence = earlier;
+        }
+        sequences.push(sequence);
+    }
+    sequences
 }
 
 pub(super) fn group_by_slot<'a>(
@@ -261,10 +308,10 @@ impl RecordOutline {
 }
 
 /// Returns the newest data of each block in `records`, or the index of a record that fails verification.
-fn merge_records(records: &[(RecordId, Bytes)]) -> Result<(Layer, Vec<RecordOutline>), usize> {
-    let (mut merged, mut outlines) = (Layer::default(), Vec::new());
+fn merge_records(records: &[(RecordId, Bytes)]) -> Result<(Layer, Vec<RecordOutline>), (usize, FormatError)> {
+    let (mut merged, mut outlines, mut decoder) = (Layer::default(), Vec::new(), RecordDecoder::default());
     for (index, (id, bytes)) in records.iter().enumerate() {
-        let Record { changes, blocks } = Record::decode(*id, bytes).map_err(|_| index)?;
+        let Record { changes, blocks } = decoder.decode_record(*id, bytes).map_err(|error| (index, error))?;
         outlines.push(RecordOutline { id: *id, changes, blocks: blocks.iter().map(|(block, _)| *block).collect() });
         blocks.into_iter().for_each(|(block, data)| merged.write_block(block, data));
     }

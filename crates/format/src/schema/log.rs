@@ -111,6 +111,8 @@ struct CommitEntryMessage {
     length: u32,
     #[prost(bool, tag = "7")]
     is_copy: bool,
+    #[prost(uint32, tag = "8")]
+    dependency_count: u32,
 }
 
 impl Wire<CommitEntryMessage> for CommitEntry {
@@ -123,15 +125,34 @@ impl Wire<CommitEntryMessage> for CommitEntry {
             generation: self.id.generation,
             length: self.length,
             is_copy: self.is_copy,
+            dependency_count: self.dependency_count,
         }
     }
 
     fn from_wire(message: CommitEntryMessage) -> Result<Self, FormatError> {
-        let CommitEntryMessage { disk_name, incarnation, disk_id, epoch, generation, length, is_copy } = message;
+        let CommitEntryMessage {
+            disk_name,
+            incarnation,
+            disk_id,
+            epoch,
+            generation,
+            length,
+            is_copy,
+            dependency_count,
+        } = message;
         let disk_key = DiskKey { name: convert_field("disk_name", disk_name)?, incarnation };
         let id = RecordId { disk_id: convert_field("disk_id", disk_id)?, epoch, generation };
-        Ok(Self { disk_key, id, length, is_copy })
+        Ok(Self { disk_key, id, length, is_copy, dependency_count })
     }
+}
+
+/// Names the dictionary of a record.
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct ReferencesMessage {
+    #[prost(uint32, tag = "1")]
+    pub dependency_count: u32,
+    #[prost(uint32, repeated, tag = "2")]
+    pub distances: Vec<u32>,
 }
 
 /// The data of the blocks follows the message, so that decoding does not copy it.

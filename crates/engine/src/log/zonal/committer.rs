@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use az::StrictAs;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use wakedisk_format::{CommitEntry, WRITE_QUORUM};
@@ -133,8 +132,7 @@ impl Commit {
     async fn write_slot(&self, store_index: usize, slot: SlotId, is_copy: bool, overdue_at: Instant) -> bool {
         let (log, group, log_store) = (&self.log, &self.group, &self.writer.log_stores[store_index]);
         let describe_record = |RegisteredRecord { disk_key, id, bytes, .. }: &RegisteredRecord| {
-            let entry = CommitEntry { disk_key: disk_key.clone(), id: *id, length: bytes.len().strict_as(), is_copy };
-            (entry, bytes.clone())
+            (CommitEntry::new(disk_key.clone(), *id, bytes, is_copy), bytes.clone())
         };
         let (entries, records) = self.batch.records.iter().map(describe_record).unzip();
         let (group_number, started_at) = (group.lock().number, Instant::now());
