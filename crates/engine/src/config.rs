@@ -42,7 +42,8 @@ pub struct EngineConfig {
     pub commit_size_target: u64,
     /// The most commit objects that carry one record, excluding resends.
     pub max_record_copies: usize,
-    /// The longest time between a flush and the checkpoint that takes it out of the log.
+    /// The longest time between a flush and the checkpoint that takes it out of the log, unless there are so many busy
+    /// disks that their checkpoints would take more than 40% of `put_budget`.
     pub checkpoint_interval: Duration,
     /// Checkpoints come sooner if the log would otherwise outgrow this. It bounds the work of a takeover.
     pub log_size_target: u64,

@@ -164,7 +164,7 @@ pub struct EngineSettings {
     #[arg(long, env = "WAKEDISK_MAX_RECORD_COPIES", value_name = "COUNT", value_parser = parse_count_in(1..=64))]
     #[arg(default_value_t = EngineConfig::default().max_record_copies)]
     max_record_copies: usize,
-    /// Longest time from a flush to the checkpoint that takes it out of the commit log
+    /// Longest time from a flush to the checkpoint that takes it out of the commit log, if 40% of --put-budget suffices
     #[arg(long, env = "WAKEDISK_CHECKPOINT_INTERVAL", value_name = "DURATION", value_parser = parse_duration)]
     #[arg(default_value = humantime::format_duration(EngineConfig::default().checkpoint_interval).to_string())]
     checkpoint_interval: Duration,

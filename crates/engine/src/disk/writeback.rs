@@ -11,6 +11,10 @@ use crate::util::rate_meter::RateMeter;
 const TICK: Duration = Duration::from_millis(100);
 /// Some stores allow only one write per second to a key.
 const MIN_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
+/// A pack and a head.
+const PUTS_PER_CHECKPOINT: f64 = 2.0;
+/// The share of `put_budget` for checkpoints that neither the log's size nor memory requires.
+const CHECKPOINT_BUDGET_SHARE: f64 = 0.4;
 /// The record windows of all disks together hold at most `memory_limit` divided by this.
 const RECORD_WINDOW_DIVISOR: u64 = 8;
 
@@ -40,7 +44,7 @@ struct CheckpointPacer {
 }
 
 impl CheckpointPacer {
-    fn choose_interval(&mut self, services: &DiskServices) -> Duration {
+    fn choose_interval(&mut self, services: &DiskServices, disk_count: usize) -> Duration {
         let config = &services.config;
         let bytes_per_second = self.record_bytes.update_rate(services.counters.record_bytes.load(Relaxed));
         let is_log_overfull = services
@@ -49,14 +53,17 @@ impl CheckpointPacer {
             .is_some_and(|log| log.get_retained_bytes() > 3 * config.log_size_target || log.has_retired_lanes());
         let seconds_to_fill =
             if is_log_overfull { 0.0 } else { config.log_size_target as f64 / bytes_per_second.max(1.0) };
-        Duration::from_secs_f64(seconds_to_fill).max(MIN_CHECKPOINT_INTERVAL).min(config.checkpoint_interval)
+        let checkpoints_per_second = config.put_budget as f64 * CHECKPOINT_BUDGET_SHARE / PUTS_PER_CHECKPOINT;
+        let max_interval =
+            config.checkpoint_interval.max(Duration::from_secs_f64(disk_count as f64 / checkpoints_per_second));
+        Duration::from_secs_f64(seconds_to_fill).max(MIN_CHECKPOINT_INTERVAL).min(max_interval)
     }
 
     fn request_due_checkpoints(&mut self, services: &DiskServices, disks: &[Arc<Disk>]) {
-        let interval = self.choose_interval(services);
         let mut waiting: Vec<_> =
             disks.iter().filter_map(|disk| Some((disk.get_uncheckpointed_since()?, disk))).collect();
         waiting.sort_by_key(|(since, _)| *since);
+        let interval = self.choose_interval(services, waiting.len());
         self.credit += waiting.len() as f64 * TICK.div_duration_f64(interval.max(TICK));
         for (since, disk) in waiting {
             if self.credit < 1.0 && since.elapsed() < interval {
