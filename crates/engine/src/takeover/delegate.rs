@@ -70,16 +70,16 @@ pub(super) fn fits_in_one_share<'a>(recoverer: &Recoverer, records: impl Iterato
 /// which were written together stay together.
 pub(super) async fn repack_records(
     Repacker { recoverer, log_id, log_stores }: Repacker<'_>,
-    records: &[LoggedRecord],
+    records: &[&LoggedRecord],
     peers: &[Peer],
     get_age: impl Fn(SlotId) -> u64,
 ) -> BTreeMap<RecordId, ChangeSet> {
     let share_size = get_share_size(recoverer);
     let delegated_count = peers.len() * MAX_SHARES_PER_PEER;
-    let mut slots = Vec::from_iter(group_by_slot(records));
+    let mut slots = Vec::from_iter(group_by_slot(records.iter().copied()));
     slots.sort_by_key(|(slot, _)| get_age(*slot));
     let mut sequences_by_first_slot: BTreeMap<SlotId, Vec<_>> = BTreeMap::new();
-    for sequence in split_into_sequences(records, |record| record.dependency_count) {
+    for sequence in split_into_sequences(records.iter().copied(), |record| record.dependency_count) {
         sequences_by_first_slot.entry(sequence[0].location.slot).or_default().extend(sequence);
     }
     let (mut shares, mut last_size) = (Vec::new(), u64::MAX);

@@ -11,8 +11,8 @@ use super::repack::LoggedRecord;
 use crate::bucket::{RecordCopy, RecordLocation};
 use crate::util::memory::{MemoryBudget, Reservation};
 
-/// The index, the list of needed records and the shares each hold every record.
-const INDEX_COPY_COUNT: usize = 3;
+/// The index and the shares each hold every record.
+const INDEX_COPY_COUNT: usize = 2;
 
 pub(super) type DiskRecords = BTreeMap<RecordId, LoggedRecord>;
 

@@ -169,7 +169,7 @@ impl Replay<'_> {
     /// Repacks the records of `disks` together, and releases them. Returns those for which that fails.
     async fn release_group(&self, disks: &[LoggedDisk]) -> Vec<(DiskKey, EngineError)> {
         let (log_id, disk_count) = (self.log_id, disks.len());
-        let records: Vec<_> = disks.iter().flat_map(|disk| self.iter_needed_records(disk)).cloned().collect();
+        let records: Vec<_> = disks.iter().flat_map(|disk| self.iter_needed_records(disk)).collect();
         let get_age = |SlotId { lane, slot }| self.seals[&lane].saturating_sub(slot);
         let repacked = repack_records(self.get_repacker(), &records, &self.peers, get_age).await;
         tracing::debug!(log = %log_id, disk_count, record_count = records.len(), "repacked the records");
