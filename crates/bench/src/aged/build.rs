@@ -20,6 +20,7 @@ use crate::usage::BYTES_PER_MIB;
 
 const BASE_NAME: &str = "aged-base";
 const FILL_BLOCK_COUNT: u64 = 256;
+const TRIM_SIZE: u64 = 1 << 30;
 const QUEUE_DEPTH: usize = 64;
 const FORK_CONCURRENCY: usize = 8;
 const API_TIMEOUT: Duration = Duration::from_secs(600);
@@ -114,6 +115,15 @@ async fn build_fork(client: &Client, image: AgedImage, disk_index: u64) -> Resul
         let blocks = intervals.map(|interval_index| image.find_diverged_block(disk_index, interval_index));
         let blocks = blocks.filter(|&block_index| block_index < image.get_block_count());
         writer.write_round(round, Version::Diverged { disk_index }, blocks).await?;
+    }
+    writer.sleep_disk().await?;
+
+    // A fork shares the base's oldest run until it has changed an eighth of its blocks. Trims of new space count too.
+    let added_bytes = (image.disk_size / 7).next_multiple_of(wakedisk_block::BLOCK_BYTES);
+    client.resize_disk(&name, image.disk_size + added_bytes).await?;
+    let writer = DiskWriter::wake_disk(client, image, &name).await?;
+    for bytes in RangeSet::from_range(image.disk_size..image.disk_size + added_bytes).split_ranges(TRIM_SIZE) {
+        writer.connection.write_zeroes(bytes.start, bytes.end - bytes.start).await?;
     }
     writer.sleep_disk().await
 }
