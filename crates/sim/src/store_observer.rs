@@ -126,7 +126,9 @@ fn check_head_swap(world: &World, key: &str, old: &Head, new: &Head) -> anyhow::
         world.recorder.record_event(name, key);
     }
     // Maintenance of a recovered disk ends its old holder's chance to re-attach it. So does a sleep on another host.
-    let is_attachment_ended = new.holder.is_none() && new.attachment_id != old.attachment_id;
+    // Only that sleep clears the id of a live disk: an eviction, restore or resize draws another.
+    let is_attachment_ended =
+        new.state == DiskState::Live && new.attachment_id == 0.into() && new.attachment_id != old.attachment_id;
     if let Some(record) = disk_name.and_then(|name| world.find_disk(&name))
         && (name == "head.maintained" || (is_attachment_ended && record.pending_sleep_count.load(Relaxed) > 0))
     {

@@ -221,7 +221,16 @@ impl Operator {
 
     async fn resize_disk(&mut self) -> Result<()> {
         let (name, size) = (self.get_name(), self.state.size + (1 << 20));
-        self.send_while_asleep("resize", None, async |client| client.resize_disk(&name, size).await).await?;
+        // An awake disk must grow without a sleep. Only a suspended one may need it.
+        let resize = async |client: &Client| {
+            let result = client.resize_disk(&name, size).await;
+            if result.as_ref().is_err_and(|error| error.message.contains("is suspended")) {
+                let result = client.sleep_disk(&name).await;
+                self.append(format!("sleep of a suspended disk: {result:?}"));
+            }
+            result
+        };
+        self.repeat_request("resize", None, resize).await?;
         self.state.size = size;
         Ok(())
     }

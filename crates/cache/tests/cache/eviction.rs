@@ -88,3 +88,13 @@ fn counts_released_owners_as_one_owner() {
     assert_eq!(count_hits(&cache, 1, 0..32, 16), 0);
     assert_eq!(count_hits(&cache, 100, 0..32, 16), 32);
 }
+
+#[test]
+fn keeps_data_that_is_read_once_between_bursts_of_its_owner() {
+    let (cache, _) = create_memory_cache(CAPACITY);
+    insert_frames(&cache, 1, 0..128, 16);
+    for round in 1..20 {
+        assert_eq!(count_hits(&cache, 1, 0..128, 16), 128, "round={round}");
+        insert_frames(&cache, 1, round * 512..(round + 1) * 512, 16);
+    }
+}

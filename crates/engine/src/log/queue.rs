@@ -429,6 +429,14 @@ mod tests {
     }
 
     #[test]
+    fn retains_the_size_of_a_large_record_and_the_minimum_for_a_small_one() {
+        let (mut queue, now) = (create_queue(4), Instant::now());
+        queue.push_record(get_record_id(1), vec![0; 3000].into(), now);
+        send_record(&mut queue, 2, now);
+        assert_eq!(queue.retained_bytes(), 3000 + MIN_RETAINED_SIZE);
+    }
+
+    #[test]
     fn raises_floors_only_over_checkpointed_slots() {
         let (mut queue, now) = (create_queue(4), Instant::now());
         let [first, second] = [1, 2].map(|generation| send_record(&mut queue, generation, now));

@@ -1,5 +1,9 @@
 //! An attachment that a forced wake or a sleep has ended stays ended.
 
+use std::time::Duration;
+
+use tokio::time::timeout;
+use wakedisk_block::BlockDevice;
 use wakedisk_engine::{EngineError, WakeMode};
 use wakedisk_format::Head;
 use wakedisk_sim::Fault;
@@ -125,4 +129,21 @@ async fn refuses_to_resume_after_a_recovery() {
     scenario.holder.process.crash();
     scenario.recover_log().await;
     assert_resume_is_refused(&scenario).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn flushes_that_wait_fail_when_the_disk_is_fenced() {
+    for block_count in [0, 1] {
+        let mut scenario = Scenario::start().await;
+        scenario.holder.cut_off_store();
+        // The lease expires, so an empty flush waits too.
+        sleep_seconds(10).await;
+        scenario.write_blocks(0..block_count).await;
+        let take_over = async {
+            start_forced_wake(&scenario.peer, "disk").await;
+            set_script(&scenario.holder, []);
+        };
+        let (result, ()) = tokio::join!(timeout(Duration::from_secs(600), scenario.disk.flush()), take_over);
+        assert!(matches!(result, Ok(Err(_))), "block_count={block_count} result={result:?}");
+    }
 }
