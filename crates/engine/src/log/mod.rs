@@ -27,6 +27,7 @@ pub(crate) use self::truncation::LogCleaner;
 use self::zonal::state::ZonalLog;
 use crate::bucket::{DescriptorStore, LogStore, SlotStore};
 use crate::config::EngineConfig;
+use crate::error::Result;
 use crate::metrics::Counters;
 use crate::pacing::window::Window;
 use crate::protocol::Lease;
@@ -63,7 +64,7 @@ pub(crate) struct Log {
     zonal: ZonalLog,
     heartbeats: Mutex<Heartbeats>,
     sealed: CancellationToken,
-    evicted_attachment: OnceCell<Option<AttachmentId>>,
+    evicted_attachment: OnceCell<Result<Option<AttachmentId>>>,
 }
 
 impl Log {
@@ -188,11 +189,10 @@ impl Log {
     }
 
     /// Returns the attachment that a forced wake sealed this log to end, if any.
-    pub async fn read_evicted_attachment(&self) -> Option<AttachmentId> {
-        let read = async || {
-            self.descriptors.read_descriptor(Class::Control, self.id).await.ok()?.descriptor.evicted_attachment
-        };
-        *self.evicted_attachment.get_or_init(read).await
+    pub async fn read_evicted_attachment(&self) -> Result<Option<AttachmentId>> {
+        let read =
+            async || Ok(self.descriptors.read_descriptor(Class::Control, self.id).await?.descriptor.evicted_attachment);
+        self.evicted_attachment.get_or_init(read).await.clone()
     }
 
     /// Stops using the log and its lease permanently.

@@ -3,6 +3,7 @@
 //! Any number of hosts may recover one log at once, at any speed. A recoverer that keeps swapping the `Sealing`
 //! descriptor thereby claims the work, but that only saves the others from repeating it.
 
+mod damage;
 mod delegate;
 mod index;
 mod peers;
@@ -28,7 +29,7 @@ pub use self::peers::{BindingError, Peer, PeerBinding, Peers};
 pub(crate) use self::watcher::run_watcher;
 use crate::bucket::{DescriptorStore, DescriptorWrite, HeadStore, LogStores, SlotStore, StoredDescriptor};
 use crate::config::EngineConfig;
-use crate::error::{EngineError, Result};
+use crate::error::Result;
 use crate::log::{LogCleaner, OwnLogs};
 use crate::metrics::Counters;
 use crate::packs::PackStore;
@@ -110,27 +111,6 @@ impl Recoverer {
         });
         recovery.clone()
     }
-
-    /// Returns the log's `Recovered` descriptor once the log no longer holds `disk`. Takes the same further arguments
-    /// as [`Self::start_recovery`].
-    pub async fn release_from_log(
-        self: &Arc<Self>,
-        disk: &DiskKey,
-        log_id: LogId,
-        observed: Option<StoredDescriptor>,
-        evicted_attachment: Option<AttachmentId>,
-    ) -> Result<LogDescriptor> {
-        let descriptor = self.start_recovery(log_id, observed, evicted_attachment).await?;
-        let is_damaged = |outcome: &RecoveryOutcome| outcome.damaged_disks.contains(disk);
-        // The log was kept whole, and the damaged object may have been restored since.
-        if matches!(&descriptor.state, LogState::Recovered(outcome) if is_damaged(outcome))
-            && is_damaged(&replay::release_disks(self, log_id, &descriptor, Duration::ZERO).await?)
-        {
-            let message = format!("flushed data of disk {} in log {log_id} is damaged; see the host's log", disk.name);
-            return Err(EngineError::Damaged(message));
-        }
-        Ok(descriptor)
-    }
 }
 
 async fn recover_log(
@@ -164,6 +144,16 @@ async fn recover_log(
             return if current.is_recovered() { Ok(current.descriptor) } else { Err(error) };
         }
     };
+    publish_outcome(recoverer, stored, outcome).await
+}
+
+/// Marks the log `Recovered`, and starts its clean-up.
+async fn publish_outcome(
+    recoverer: &Recoverer,
+    mut stored: StoredDescriptor,
+    outcome: RecoveryOutcome,
+) -> Result<LogDescriptor> {
+    let log_id = stored.log_id;
     // Only the first recoverer to finish may publish its seals: a later one may have found slots already deleted.
     while !stored.is_recovered() {
         let descriptor = finish_recovery(&stored.descriptor, outcome.clone());

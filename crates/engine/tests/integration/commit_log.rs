@@ -1,5 +1,7 @@
 //! The commit log and takeover.
 
+mod damage;
+
 use std::time::Duration;
 
 use futures::future::join_all;

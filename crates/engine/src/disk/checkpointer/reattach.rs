@@ -32,7 +32,15 @@ impl Checkpointer {
         if let Some(current) = current.ok().filter(|current| current.etag != self.stored.etag) {
             return self.reattach_disk(current).await;
         }
-        let is_evicted = evicted_attachment == Some(self.disk.attachment_id);
+        let is_evicted = match evicted_attachment {
+            Ok(id) => id == Some(self.disk.attachment_id),
+            // A takeover may have evicted any attachment, but it evicts none before it has sealed every lane.
+            Err(error) => {
+                let is_taken_over = self.services.recoverer.may_have_seals(old_log.id).await;
+                tracing::error!(disk = %self.disk.name(), %error, is_taken_over, "cannot read the log's descriptor");
+                is_taken_over
+            }
+        };
         let environment = self.services.environment.clone();
         // The old log acknowledges nothing any more, so this checkpoint covers every record in it that counts.
         let move_head = |head: &mut Head| {
