@@ -115,6 +115,9 @@ pub struct ExportStatus {
     pub checkpoint_generation: u64,
     /// Written data in the host's memory.
     pub dirty_bytes: u64,
+    /// The guest has written since its last flush.
+    #[serde(default)]
+    pub has_unflushed_writes: bool,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]

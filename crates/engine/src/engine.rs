@@ -16,7 +16,7 @@ use wakedisk_store::{Backend, Class, Environment, Method, Store, probe_store};
 
 use crate::bucket::{Deleter, DescriptorStore, HeadStore, LogStore, LogStoreConnector, LogStores, SlotStore};
 use crate::config::EngineConfig;
-use crate::disk::{DiskServices, OpenDisks, run_writeback};
+use crate::disk::{CheckpointerServices, DiskServices, OpenDisks, WritebackServices, run_writeback};
 use crate::error::{EngineError, Result};
 use crate::fsck::{Fsck, FsckOptions, FsckReport};
 use crate::gc::{Collector, GcOptions, GcReport, GcState, start_collector};
@@ -172,9 +172,23 @@ impl Engine {
             store: store.clone(),
             heads: heads.clone(),
             packs: packs.clone(),
-            logs: logs.clone(),
             prefetcher: prefetcher.clone(),
+        });
+        let checkpointer_services = Arc::new(CheckpointerServices {
+            config: config.clone(),
+            environment: environment.clone(),
+            supervisor: supervisor.clone(),
+            counters: counters.clone(),
+            heads: heads.clone(),
+            packs: packs.clone(),
+            logs: logs.clone(),
             recoverer: recoverer.clone(),
+        });
+        let writeback_services = Arc::new(WritebackServices {
+            config: config.clone(),
+            counters: counters.clone(),
+            memory: memory.clone(),
+            logs: logs.clone(),
         });
 
         let collector = Arc::new(Collector {
@@ -201,7 +215,7 @@ impl Engine {
         supervisor.spawn_task("cache restore", saved_cache::restore_cache(fetcher.clone(), descriptors.clone()));
         supervisor.spawn_service("log writer", run_logs(log_writer));
         supervisor.spawn_service("log watcher", run_watcher(recoverer.clone()));
-        supervisor.spawn_service("writeback", run_writeback(disk_services.clone(), disks.clone()));
+        supervisor.spawn_service("writeback", run_writeback(writeback_services, disks.clone()));
         start_collector(&collector, &supervisor);
 
         let manager = Arc::new_cyclic(|this| DiskManager {
@@ -219,6 +233,7 @@ impl Engine {
             recoverer: recoverer.clone(),
             disks,
             disk_services,
+            checkpointer_services,
             collector: collector.clone(),
             this: this.clone(),
             head_cache: Default::default(),

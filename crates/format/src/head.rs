@@ -108,6 +108,8 @@ pub struct Head {
     pub is_resumable: bool,
     /// Drawn by each wake and kept by re-attachment. While it is unchanged, nobody else has opened the disk.
     pub wake_nonce: u64,
+    /// The `wake_nonce` under which `generation` last changed. It differs between separately written copies of a bucket.
+    pub content_nonce: u64,
     /// The generation that `manifest` describes.
     pub generation: u64,
     pub manifest: ManifestRef,
@@ -146,6 +148,7 @@ impl Head {
             attachment_id: 0.into(),
             is_resumable: false,
             wake_nonce: 0,
+            content_nonce: 0,
             generation: 0,
             manifest: ManifestRef::default(),
             watermark: PackPosition::default(),

@@ -79,6 +79,7 @@ fn heads_and_pins_round_trip_and_refuse_newer_versions() {
         epoch: 3,
         attachment_id: u128::MAX.into(),
         wake_nonce: 5,
+        content_nonce: 13,
         generation: 9,
         watermark: PackPosition { epoch: 3, sequence: 6 },
         snapshots: vec![create_snapshot(1, None), create_snapshot(2, "name".parse().ok())],

@@ -48,6 +48,7 @@ impl Export {
             durable_generation: status.durable_generation,
             checkpoint_generation: status.checkpoint_generation,
             dirty_bytes: status.dirty_bytes,
+            has_unflushed_writes: self.disk().get_content_version().is_none(),
         }
     }
 

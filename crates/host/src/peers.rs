@@ -93,6 +93,13 @@ impl Peers for PeerClients {
         result.inspect_err(|error| tracing::info!(disk = %name, %error, "the holder did not release the disk")).is_ok()
     }
 
+    async fn has_writes_after(&self, peer: &Peer, name: &DiskName, generation: u64) -> bool {
+        let result = async { self.get_client(peer)?.get_disk_status(name.as_str()).await }.await;
+        result.is_ok_and(|status| {
+            status.export.is_some_and(|export| export.has_unflushed_writes || status.disk.generation > generation)
+        })
+    }
+
     async fn request_repack(&self, peer: &Peer, request: Bytes) -> Option<Bytes> {
         let result = async { self.get_takeover_client(peer)?.repack_share(request).await }.await;
         result

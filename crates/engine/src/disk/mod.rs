@@ -33,22 +33,22 @@ use wakedisk_format::{AttachmentId, DiskId, DiskKey, DiskName, PackId, PackPosit
 use wakedisk_store::{Class, Environment, Requester, Store};
 
 use self::checkpointer::Checkpointer;
+pub(crate) use self::checkpointer::CheckpointerServices;
 pub(crate) use self::compaction::PendingRewrite;
 pub(crate) use self::head_edit::HeadEdit;
 pub use self::info::DiskInfo;
 use self::layers::Layers;
 pub(crate) use self::registry::OpenDisks;
 use self::state::{CloseCause, Phase, State};
-pub(crate) use self::writeback::run_writeback;
+pub(crate) use self::writeback::{WritebackServices, run_writeback};
 use crate::bucket::{ContentVersion, HeadStore, StoredHead};
 use crate::config::EngineConfig;
 use crate::error::{EngineError, Result};
-use crate::log::{Log, OwnLogs, Progress};
+use crate::log::{Log, Progress};
 use crate::metrics::Counters;
 use crate::packs::PackStore;
 use crate::packs::manifest::Manifest;
 use crate::prefetch::{Prefetcher, ReadTracker};
-use crate::takeover::Recoverer;
 use crate::util::memory::{MemoryAccount, MemoryBudget};
 use crate::util::supervisor::Supervisor;
 
@@ -66,7 +66,7 @@ pub struct DiskStatus {
     pub failure: Option<String>,
 }
 
-/// The components of the lower layers that awake disks use.
+/// The components that [`Disk`] uses.
 pub(crate) struct DiskServices {
     pub config: Arc<EngineConfig>,
     pub environment: Arc<dyn Environment>,
@@ -76,9 +76,7 @@ pub(crate) struct DiskServices {
     pub store: Arc<Store>,
     pub heads: Arc<HeadStore>,
     pub packs: Arc<PackStore>,
-    pub logs: Arc<OwnLogs>,
     pub prefetcher: Arc<Prefetcher>,
-    pub recoverer: Arc<Recoverer>,
 }
 
 pub struct Disk {
@@ -89,6 +87,8 @@ pub struct Disk {
     attachment_id: AttachmentId,
     created_at: u64,
     opened_at: Instant,
+    opened_version: ContentVersion,
+    wake_nonce: u64,
     size: AtomicU64,
     state: Mutex<State>,
     memory: Arc<MemoryAccount>,
@@ -105,6 +105,7 @@ impl Disk {
     /// `stored` is the head that names `log` as the holder, and `manifest` is its manifest.
     pub(crate) fn open(
         services: Arc<DiskServices>,
+        checkpointer_services: Arc<CheckpointerServices>,
         stored: StoredHead,
         manifest: Arc<Manifest>,
         log: Arc<Log>,
@@ -121,6 +122,8 @@ impl Disk {
             attachment_id: head.attachment_id,
             created_at: head.created_at,
             opened_at: Instant::now(),
+            opened_version: head.into(),
+            wake_nonce: head.wake_nonce,
             size: AtomicU64::new(head.size),
             state: Mutex::new(State {
                 phase: Phase::Open,
@@ -141,9 +144,9 @@ impl Disk {
             generation_committed: Notify::new(),
             history_saved: Notify::new(),
             closed: CancellationToken::new(),
-            services: services.clone(),
+            services,
         });
-        let checkpointer = Checkpointer::new(services, disk.clone(), stored);
+        let checkpointer = Checkpointer::new(checkpointer_services, disk.clone(), stored);
         disk.services.supervisor.spawn_task("disk checkpointer", checkpointer.serve_requests(request_receiver));
         disk
     }
@@ -180,9 +183,12 @@ impl Disk {
     }
 
     /// Returns `None` while the disk has unflushed writes.
-    pub(crate) fn get_content_version(&self) -> Option<ContentVersion> {
+    pub fn get_content_version(&self) -> Option<ContentVersion> {
         let layers = &self.state.lock().layers;
-        let version = ContentVersion { disk_id: self.id, generation: layers.generation, size: self.size() };
+        let mut version = ContentVersion { size: self.size(), ..self.opened_version };
+        if layers.generation != version.generation {
+            version = ContentVersion { generation: layers.generation, content_nonce: self.wake_nonce, ..version };
+        }
         (!layers.has_unflushed_changes()).then_some(version)
     }
 

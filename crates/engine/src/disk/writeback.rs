@@ -5,7 +5,11 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use super::{Disk, DiskServices, OpenDisks};
+use super::{Disk, OpenDisks};
+use crate::config::EngineConfig;
+use crate::log::OwnLogs;
+use crate::metrics::Counters;
+use crate::util::memory::MemoryBudget;
 use crate::util::rate_meter::RateMeter;
 
 const TICK: Duration = Duration::from_millis(100);
@@ -18,7 +22,15 @@ const CHECKPOINT_BUDGET_SHARE: f64 = 0.4;
 /// The record windows of all disks together hold at most `memory_limit` divided by this.
 const RECORD_WINDOW_DIVISOR: u64 = 8;
 
-pub(crate) async fn run_writeback(services: Arc<DiskServices>, open_disks: Arc<OpenDisks>) {
+/// The components that [`run_writeback`] uses.
+pub(crate) struct WritebackServices {
+    pub config: Arc<EngineConfig>,
+    pub counters: Arc<Counters>,
+    pub memory: Arc<MemoryBudget>,
+    pub logs: Arc<OwnLogs>,
+}
+
+pub(crate) async fn run_writeback(services: Arc<WritebackServices>, open_disks: Arc<OpenDisks>) {
     let mut pacer = CheckpointPacer { record_bytes: RateMeter::new(Duration::from_secs(3), 0), credit: 0.0 };
     loop {
         tokio::time::sleep(TICK).await;
@@ -30,7 +42,7 @@ pub(crate) async fn run_writeback(services: Arc<DiskServices>, open_disks: Arc<O
 }
 
 /// Bounds the memory of the windows, and how far apart in the log the records lie that a takeover decodes together.
-fn expire_record_windows(services: &DiskServices, disks: &[Arc<Disk>]) {
+fn expire_record_windows(services: &WritebackServices, disks: &[Arc<Disk>]) {
     let max_bytes = services.config.memory_limit / RECORD_WINDOW_DIVISOR;
     let min_start = services.counters.record_block_bytes.load(Relaxed).saturating_sub(max_bytes);
     disks.iter().for_each(|disk| disk.expire_record_window(min_start));
@@ -44,7 +56,7 @@ struct CheckpointPacer {
 }
 
 impl CheckpointPacer {
-    fn choose_interval(&mut self, services: &DiskServices, disk_count: usize) -> Duration {
+    fn choose_interval(&mut self, services: &WritebackServices, disk_count: usize) -> Duration {
         let config = &services.config;
         let bytes_per_second = self.record_bytes.update_rate(services.counters.record_bytes.load(Relaxed));
         let is_log_overfull = services
@@ -59,7 +71,7 @@ impl CheckpointPacer {
         Duration::from_secs_f64(seconds_to_fill).max(MIN_CHECKPOINT_INTERVAL).min(max_interval)
     }
 
-    fn request_due_checkpoints(&mut self, services: &DiskServices, disks: &[Arc<Disk>]) {
+    fn request_due_checkpoints(&mut self, services: &WritebackServices, disks: &[Arc<Disk>]) {
         let mut waiting: Vec<_> =
             disks.iter().filter_map(|disk| Some((disk.get_uncheckpointed_since()?, disk))).collect();
         waiting.sort_by_key(|(since, _)| *since);
@@ -76,7 +88,7 @@ impl CheckpointPacer {
 }
 
 /// Starts uploads, largest first, until those that are running will bring memory use under its target.
-fn relieve_memory_pressure(services: &DiskServices, disks: &[Arc<Disk>]) {
+fn relieve_memory_pressure(services: &WritebackServices, disks: &[Arc<Disk>]) {
     let mut excess_bytes = services.memory.get_excess_bytes();
     let mut candidates = Vec::new();
     for disk in disks.iter().filter(|disk| excess_bytes > 0 || disk.is_near_memory_limit()).collect::<Vec<_>>() {

@@ -29,7 +29,7 @@ pub use self::undelete::{DeletedDiskInfo, DeletedDiskPage};
 pub use self::wake::WakeMode;
 use crate::bucket::{DescriptorStore, HeadStore};
 use crate::config::EngineConfig;
-use crate::disk::{Disk, DiskServices, OpenDisks};
+use crate::disk::{CheckpointerServices, Disk, DiskServices, OpenDisks};
 use crate::gc::Collector;
 use crate::log::{LogCleaner, OwnLogs};
 use crate::packs::PackStore;
@@ -58,6 +58,7 @@ pub struct DiskManager {
     pub(crate) recoverer: Arc<Recoverer>,
     pub(crate) disks: Arc<OpenDisks>,
     pub(crate) disk_services: Arc<DiskServices>,
+    pub(crate) checkpointer_services: Arc<CheckpointerServices>,
     pub(crate) collector: Arc<Collector>,
     pub(crate) this: Weak<Self>,
     pub(crate) head_cache: HeadCache,

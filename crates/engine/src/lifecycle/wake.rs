@@ -18,8 +18,8 @@ use crate::protocol::head::Attachment;
 use crate::takeover::Peer;
 use crate::util::request_scope::check_request_scope;
 
-/// How long a forced wake waits for the holder to put the disk to sleep.
-const SLEEP_REQUEST_TIMEOUT: Duration = Duration::from_millis(1500);
+/// How long a forced wake waits for the holder to report its writes, and to put the disk to sleep.
+const HOLDER_REQUEST_TIMEOUT: Duration = Duration::from_millis(1500);
 const POLL_DELAY: Duration = Duration::from_millis(100);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -92,7 +92,14 @@ impl DiskManager {
                     return Err(refuse_held_disk(name, holder));
                 } else if !is_forced {
                     return Err(EngineError::Conflict(format!("disk {name} is awake on this host")));
-                } else if !is_own && self.request_sleep(holder, name, stored.head.attachment_id, &mut observed).await {
+                }
+                if let Some(version) = expected_version.filter(|_| !is_own)
+                    && self.has_holder_written(holder, name, version).await
+                {
+                    check_content_version(name, expected_version, None)?;
+                }
+                check_request_scope(&*self.environment)?;
+                if !is_own && self.request_sleep(holder, name, stored.head.attachment_id, &mut observed).await {
                     continue;
                 } else if observed.descriptor.host_format_version < FORMAT_VERSION {
                     // The holder could not read its eviction, and would move the disk to its next log. A head that it
@@ -106,11 +113,7 @@ impl DiskManager {
             let evicted_attachment = is_forced.then_some(stored.head.attachment_id);
             let release = async {
                 if is_content_discarded {
-                    return self
-                        .recoverer
-                        .start_recovery(holder.log_id, Some(observed), evicted_attachment)
-                        .await
-                        .map(drop);
+                    return self.recoverer.recover_despite_damage(observed, evicted_attachment).await.map(drop);
                 }
                 self.recoverer
                     .release_from_log(&stored.key, holder.log_id, Some(observed), evicted_attachment)
@@ -158,6 +161,13 @@ impl DiskManager {
         }
     }
 
+    /// Returns whether the holder promptly reports writes since `version`, which its head need not show yet.
+    async fn has_holder_written(&self, holder: &Holder, name: &DiskName, version: ContentVersion) -> bool {
+        let Some(peer) = Peer::bind(&self.logs, &holder.api_url, holder.log_id) else { return false };
+        let request = self.peers.has_writes_after(&peer, name, version.generation);
+        tokio::time::timeout(HOLDER_REQUEST_TIMEOUT, request).await == Ok(true)
+    }
+
     /// Returns whether the holder ended the attachment promptly. `observed` is the descriptor of its log.
     async fn request_sleep(
         &self,
@@ -170,7 +180,7 @@ impl DiskManager {
         let request = self.peers.request_sleep(&peer, name, attachment_id);
         let result = tokio::select! {
             biased;
-            result = tokio::time::timeout(SLEEP_REQUEST_TIMEOUT, request) => result,
+            result = tokio::time::timeout(HOLDER_REQUEST_TIMEOUT, request) => result,
             never = self.poll_descriptor(observed) => never,
         };
         if result != Ok(true) {
@@ -232,7 +242,13 @@ impl DiskManager {
             let (epoch, wake_nonce) = (head.epoch, head.wake_nonce);
             match self.heads.swap_head(Class::Control.into(), &stored, head).await? {
                 HeadWrite::Written(stored) => {
-                    let disk = Disk::open(self.disk_services.clone(), stored, manifest, log);
+                    let disk = Disk::open(
+                        self.disk_services.clone(),
+                        self.checkpointer_services.clone(),
+                        stored,
+                        manifest,
+                        log,
+                    );
                     self.supervisor.spawn_task("awake GC", run_awake_collection(self.collector.clone(), disk.clone()));
                     disk.adopt_prefetch(prefetch);
                     self.disks.insert(disk.clone());

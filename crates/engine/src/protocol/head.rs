@@ -31,6 +31,9 @@ impl From<&Head> for Attachment {
 /// If the protocol does not allow that change.
 pub(crate) fn prepare_swap(old: &Head, new: &mut Head, nonce: u64) {
     (new.swap_count, new.nonce) = (old.swap_count + 1, nonce);
+    if new.generation != old.generation {
+        new.content_nonce = new.wake_nonce;
+    }
     if let Err(violation) = check_transition(old, new) {
         panic!("illegal head transition ({violation}) from {old:?} to {new:?}");
     }

@@ -104,3 +104,23 @@ async fn ending_an_attachment_never_returns_the_version_of_a_later_one() {
         assert_eq!(host.engine.end_attachment(&name, Some(id)).await.unwrap().content_version, expected);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn separately_written_copies_of_a_bucket_have_different_versions() {
+    let original = Cluster::default();
+    let host = original.start_host().await;
+    let image = host.create_filled_disk("disk", 1).await;
+    let copy = Cluster { host_count: 1.into(), ..Cluster::default() };
+    original.store.list_keys("").iter().for_each(|key| copy.store.set_object(key, original.store.get_object(key)));
+    let copy_host = copy.start_host().await;
+    assert_accepted(&copy_host, sleep_disk(&host).await, WakeMode::Normal, &image).await;
+    host.update_disk("disk", &image, [0]).await;
+    let version = sleep_disk(&host).await;
+
+    let disk = copy_host.wake_disk("disk").await;
+    Image::default().write_blocks(&disk, [0]).await;
+    disk.flush().await.unwrap();
+    assert_refused(&copy_host, version, WakeMode::Normal).await;
+    assert_ne!(sleep_disk(&copy_host).await, version);
+    assert_refused(&copy_host, version, WakeMode::Normal).await;
+}

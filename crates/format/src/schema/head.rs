@@ -18,6 +18,7 @@ define_message!(Head => HeadMessage {
     #[prost(bytes = "vec", tag = "9")] attachment_id: Vec<u8>,
     #[prost(bool, tag = "10")] is_resumable: bool,
     #[prost(fixed64, tag = "11")] wake_nonce: u64,
+    #[prost(fixed64, tag = "30")] content_nonce: u64,
     #[prost(uint64, tag = "12")] generation: u64,
     #[prost(message, optional, tag = "13")] manifest: Option<ManifestMessage>,
     #[prost(message, optional, tag = "14")] watermark: Option<PackPositionMessage>,

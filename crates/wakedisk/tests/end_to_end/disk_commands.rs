@@ -1,6 +1,7 @@
 //! Conditional wakes, repeated creation, and draining a host that has lost a disk.
 
 use wakedisk_api::{Disk, ErrorKind, WakeRequest};
+use wakedisk_block::BlockDevice;
 use wakedisk_dev_store::{Fault, FaultKind};
 
 use crate::fixture::{Fixture, StoreKind, assert_fails_with, read_stdout, wait_until, write_blocks};
@@ -31,6 +32,27 @@ async fn forwarded_wake_requires_the_content_version_of_a_forwarded_sleep() {
     let refusal = fixture.get_host(1).client().wake_disk("disk", &request).await.unwrap_err();
     assert_eq!(refusal.kind, ErrorKind::ContentChanged);
     read_stdout(&mut build_wake(&sleep_disk()));
+}
+
+#[tokio::test]
+async fn forced_wake_with_an_outdated_content_version_leaves_the_guest_running() {
+    let fixture = Fixture::start(StoreKind::DevStore, 2).await;
+    let peer = fixture.get_host(1);
+    let client = peer.client();
+    drop(fixture.create_guest("disk", 0).await);
+    let if_content_version = client.sleep_disk("disk").await.unwrap().content_version;
+    let request = WakeRequest { force: true, if_content_version, ..Default::default() };
+    // A holder that has not written is evicted.
+    fixture.wake_disk("disk", 0, false).await;
+    client.wake_disk("disk", &request).await.unwrap();
+    client.sleep_disk("disk").await.unwrap();
+
+    let guest = wakedisk_nbd::Client::connect(&fixture.wake_disk("disk", 0, false).await.uri).await.unwrap();
+    guest.write(0, vec![1; 4096].into()).await.unwrap();
+    for write_state in ["unflushed", "flushed"] {
+        assert_eq!(client.wake_disk("disk", &request).await.unwrap_err().kind, ErrorKind::ContentChanged);
+        assert!(guest.flush().await.is_ok(), "write_state={write_state}");
+    }
 }
 
 #[tokio::test]

@@ -16,19 +16,25 @@ use futures::future::OptionFuture;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
 use wakedisk_format::Head;
-use wakedisk_store::Class;
+use wakedisk_store::{Class, Environment};
 
 use self::checkpoint::CheckpointExtras;
 use self::merge::{CompletedMerge, MergeState};
+use super::Disk;
 use super::compaction::PendingRewrite;
 use super::head_edit::HeadEdit;
 use super::layers::Layers;
 use super::state::{CloseCause, Phase};
-use super::{Disk, DiskServices};
-use crate::bucket::{SnapshotLoad, SnapshotQuery, StoredHead};
+use crate::bucket::{HeadStore, SnapshotLoad, SnapshotQuery, StoredHead};
+use crate::config::EngineConfig;
 use crate::error::{EngineError, Result};
+use crate::log::OwnLogs;
+use crate::metrics::Counters;
+use crate::packs::PackStore;
 use crate::packs::manifest::Manifest;
 use crate::packs::rewrite::select_unchanged;
+use crate::takeover::Recoverer;
+use crate::util::supervisor::Supervisor;
 
 /// The longest that a due checkpoint waits for compaction to upload its packs.
 const MAX_CHECKPOINT_DELAY: Duration = Duration::from_secs(3);
@@ -56,8 +62,20 @@ pub(super) enum Request {
     Release(fn(&mut Head), Reply<StoredHead>),
 }
 
+/// The components that [`Checkpointer`] uses.
+pub(crate) struct CheckpointerServices {
+    pub config: Arc<EngineConfig>,
+    pub environment: Arc<dyn Environment>,
+    pub supervisor: Arc<Supervisor>,
+    pub counters: Arc<Counters>,
+    pub heads: Arc<HeadStore>,
+    pub packs: Arc<PackStore>,
+    pub logs: Arc<OwnLogs>,
+    pub recoverer: Arc<Recoverer>,
+}
+
 pub(super) struct Checkpointer {
-    services: Arc<DiskServices>,
+    services: Arc<CheckpointerServices>,
     disk: Arc<Disk>,
     /// The last version of the head that this host wrote.
     stored: StoredHead,
@@ -69,7 +87,7 @@ pub(super) struct Checkpointer {
 }
 
 impl Checkpointer {
-    pub fn new(services: Arc<DiskServices>, disk: Arc<Disk>, stored: StoredHead) -> Self {
+    pub fn new(services: Arc<CheckpointerServices>, disk: Arc<Disk>, stored: StoredHead) -> Self {
         Self { services, disk, stored, deferral: None, deferral_deadline: None, merge: MergeState::default() }
     }
 
