@@ -13,6 +13,7 @@ mod size;
 mod transfer;
 mod transport;
 mod types;
+mod usage;
 
 pub use client::{
     CHECKS_PEERS_HEADER, Client, ClientOptions, FORWARDED_HEADER, IDLE_TIMEOUT, parse_api_url, validate_token,
@@ -28,3 +29,4 @@ pub use size::{format_size, parse_bandwidth, parse_iops, parse_size};
 pub use transfer::*;
 pub use transport::{Transport, TransportError};
 pub use types::*;
+pub use usage::*;

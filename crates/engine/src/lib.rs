@@ -28,8 +28,8 @@ pub use error::{EngineError, HolderInfo};
 pub use fsck::{FsckOptions, FsckReport};
 pub use gc::{GcOptions, GcReport};
 pub use lifecycle::{
-    Creation, DeletedDiskInfo, DeletedDiskPage, DiskManager, DiskPage, HostInfo, ImageExport, Import,
-    MAX_TRANSFER_SIZE, SnapshotInfo, WakeMode,
+    ContentUsage, Creation, DeletedDiskInfo, DeletedDiskPage, DiskManager, DiskPage, DiskUsage, HostInfo, ImageExport,
+    Import, MAX_TRANSFER_SIZE, SnapshotInfo, WakeMode,
 };
 pub use metrics::{Metric, MetricKind};
 pub use takeover::{BindingError, Peer, PeerBinding, Peers};

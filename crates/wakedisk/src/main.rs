@@ -60,6 +60,8 @@ enum Command {
     Export(ClientCommand<transfers::ExportArgs>),
     /// Collect garbage and compact sleeping disks now
     Gc(ClientCommand<maintenance::GcArgs>),
+    /// Show the bytes that a disk and each of its snapshots alone keep stored, and those that they share
+    Usage(ClientCommand<commands::usage::UsageArgs>),
     /// Check that all referenced data exists, and report space usage
     Fsck(ClientCommand<maintenance::FsckArgs>),
     /// List the hosts and their health
@@ -100,6 +102,7 @@ async fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Import(command) => command.run().await,
         Command::Export(command) => command.run().await,
         Command::Gc(command) => command.run().await,
+        Command::Usage(command) => command.run().await,
         Command::Fsck(command) => command.run().await,
         Command::Hosts(command) => command.run().await,
         Command::Drain(command) => command.run().await,

@@ -1,7 +1,9 @@
 //! Reads, writes and lists pins.
 
+use std::collections::BTreeSet;
+
 use wakedisk_format::{DiskId, Pin, PinId, SnapshotId, decode_object, encode_object, keys};
-use wakedisk_store::{ETag, Requester, Store};
+use wakedisk_store::{ETag, MAX_KEYS_PER_REQUEST, Requester, Store};
 
 use crate::error::{EngineError, Result};
 
@@ -18,12 +20,6 @@ impl PinCursor {
 
     pub fn from_snapshot(disk_id: DiskId, snapshot_id: SnapshotId) -> Self {
         Self { prefix: keys::format_snapshot_pins_prefix(disk_id, snapshot_id), last_key: None }
-    }
-
-    /// Advances past all pins of the snapshot that `pin` claims.
-    pub fn skip_snapshot(&mut self, pin: PinId) {
-        let last_key = keys::format_pin_key(PinId { owner_id: u128::MAX.into(), ..pin });
-        self.last_key = self.last_key.take().max(Some(last_key));
     }
 }
 
@@ -53,6 +49,21 @@ impl PinStore<'_> {
     pub async fn delete_pin(self, pin: PinId) {
         // GC deletes a pin that stays, and the store's health reports the rejection.
         _ = self.store.try_delete(self.requester, &[keys::format_pin_key(pin)]).await;
+    }
+
+    /// Returns the snapshots of the disk `disk_id` that have a pin. No snapshot takes more than one LIST.
+    pub async fn list_pinned_snapshots(self, disk_id: DiskId) -> BTreeSet<SnapshotId> {
+        let (mut ids, mut next_cursor) = (BTreeSet::new(), Some(PinCursor::from_disk(disk_id)));
+        while let Some(cursor) = next_cursor {
+            let pins;
+            (pins, next_cursor) = self.list_page(cursor, MAX_KEYS_PER_REQUEST).await;
+            ids.extend(pins.iter().map(|pin| pin.snapshot_id));
+            if let (Some(cursor), Some(pin)) = (&mut next_cursor, pins.last()) {
+                let last_key = keys::format_pin_key(PinId { owner_id: u128::MAX.into(), ..*pin });
+                cursor.last_key = cursor.last_key.take().max(Some(last_key));
+            }
+        }
+        ids
     }
 
     /// Sends one LIST. Returns at most `limit` pins, and the next page's cursor unless this page is the last.

@@ -20,7 +20,7 @@ use crate::packs::index::{MergePolicy, PackSink};
 use crate::packs::inventory::Inventory;
 use crate::packs::writer::PackWriter;
 use crate::protocol;
-use crate::protocol::head::Release;
+use crate::protocol::head::{Release, Substitution};
 
 /// The least time between two compactions of a disk, per unit of throttle factor above one.
 const COMPACTION_PAUSE: Duration = Duration::from_secs(20);
@@ -70,7 +70,7 @@ pub(crate) async fn run_awake_collection(collector: Arc<Collector>, disk: Arc<Di
     collector.packs.inventories.lock().remove(&disk.id());
 }
 
-impl AwakeCollection<'_> {
+impl<'a> AwakeCollection<'a> {
     /// Ends only by failing, once the disk is closed.
     async fn collect_periodically(&mut self) -> Result<()> {
         let collector = self.collection.collector;
@@ -137,6 +137,7 @@ impl AwakeCollection<'_> {
         if self.is_compaction_postponed() {
             return Ok(());
         }
+        self.merge_snapshots(head).await?;
         let inventory = self.with_inventory(|inventory| inventory.clone());
         let victims = collection.select_victims(head, &self.roots, &inventory, &mut self.pinned_ids).await?;
         if victims.is_empty() {
@@ -217,14 +218,40 @@ impl AwakeCollection<'_> {
         Ok(())
     }
 
+    fn get_writer(&self) -> PackWriter<'a> {
+        PackWriter {
+            packs: &self.collection.collector.packs,
+            requester: self.disk.get_requester(Class::Gc),
+            is_cached: true,
+        }
+    }
+
+    async fn merge_snapshots(&mut self, head: &mut Head) -> Result<()> {
+        let (collection, disk) = (self.collection, self.disk);
+        let prefixes = collection.find_snapshot_merges(head, &self.roots, &mut self.pinned_ids).await?;
+        if prefixes.is_empty() {
+            return Ok(());
+        }
+        let (_reservation, allocate_pack) = (disk.reserve_pack()?, || disk.allocate_pack());
+        let sink = PackSink::new(PackWriter { is_cached: false, ..self.get_writer() }, &allocate_pack);
+        let substitution = collection.merge_prefixes(sink, prefixes, self.pinned_ids.clone()).await?;
+        self.publish_substitution(head, substitution).await?;
+        self.queue_garbage(head).await
+    }
+
+    async fn publish_substitution(&mut self, head: &mut Head, substitution: Substitution) -> Result<()> {
+        self.disk.edit_roots(move |head| protocol::head::substitute_runs(head, &substitution)).await?;
+        *head = self.load_head().await?;
+        self.drop_released_snapshots(head).await
+    }
+
     /// Empties `victims`, which snapshots reference.
     async fn compact_snapshots(&mut self, head: &mut Head, victims: Vec<Victim>) -> Result<()> {
         let (collection, disk) = (self.collection, self.disk);
         let _permit = collection.collector.state.relocations.acquire().await;
         // Rule `ProtectMovedPacks`: any round may be the first to reference a new pack.
         let reservation = disk.reserve_pack()?;
-        let (packs, allocate_pack) = (&collection.collector.packs, || disk.allocate_pack());
-        let writer = PackWriter { packs, requester: disk.get_requester(Class::Gc), is_cached: true };
+        let (writer, allocate_pack) = (self.get_writer(), || disk.allocate_pack());
         let sink = PackSink::new(writer, &allocate_pack);
         let relocation = collection.relocate_blocks(&sink, head, &self.roots, victims, self.pinned_ids.clone()).await?;
         collection.update_reports(|report| report.moved_bytes += relocation.get_moved_bytes());
@@ -237,9 +264,7 @@ impl AwakeCollection<'_> {
             if substitution.is_empty() {
                 break;
             }
-            disk.edit_roots(move |head| protocol::head::substitute_runs(head, &substitution)).await?;
-            *head = self.load_head().await?;
-            self.drop_released_snapshots(head).await?;
+            self.publish_substitution(head, substitution).await?;
         }
         drop(reservation);
         self.queue_garbage(head).await

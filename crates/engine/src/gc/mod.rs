@@ -11,6 +11,7 @@ mod relocation;
 mod retention;
 mod roots;
 mod sleeping;
+mod snapshot_merges;
 mod snapshot_pages;
 mod tombstones;
 

@@ -38,15 +38,11 @@ impl<'a> Collection<'a> {
         disk_id: DiskId,
         ids: &BTreeSet<SnapshotId>,
     ) -> Result<BTreeSet<SnapshotId>> {
-        let (mut pinned_ids, mut next_cursor) = (BTreeSet::new(), Some(PinCursor::from_disk(disk_id)));
-        while let Some(cursor) = next_cursor.filter(|_| !ids.is_empty()) {
-            let pins;
-            (pins, next_cursor) = self.list_pins(cursor, MAX_KEYS_PER_REQUEST).await;
-            pinned_ids.extend(pins.iter().map(|pin| pin.snapshot_id).filter(|id| ids.contains(id)));
-            if let (Some(cursor), Some(pin)) = (&mut next_cursor, pins.last()) {
-                cursor.skip_snapshot(*pin);
-            }
+        if ids.is_empty() {
+            return Ok(BTreeSet::new());
         }
+        self.charge_operations(1).await;
+        let mut pinned_ids = &self.get_pin_store().list_pinned_snapshots(disk_id).await & ids;
         for id in pinned_ids.clone() {
             if self.find_needed_pins(PinCursor::from_snapshot(disk_id, id), 1).await?.is_empty() {
                 pinned_ids.remove(&id);

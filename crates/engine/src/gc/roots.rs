@@ -7,7 +7,7 @@ use wakedisk_format::{DiskId, Head, ManifestRef, PackId, PackUsage, Parent, RunR
 
 use super::Collection;
 use crate::error::Result;
-use crate::packs::index::load_run_usage;
+use crate::packs::index::stream_usage_changes;
 use crate::packs::inventory::{Inventory, add_to_inventory};
 
 /// Bounds the usage pages and listings that are in memory at once.
@@ -15,8 +15,7 @@ const CONCURRENT_LOAD_COUNT: usize = 16;
 /// About the stored bytes of one extent of a run.
 const STORED_EXTENT_SIZE: u64 = 8;
 
-/// The usage of a sequence of manifests. Consecutive manifests share their oldest runs, so adding one costs only as
-/// much as the runs in which it differs from the last.
+/// The usage of a set of manifests.
 #[derive(Default)]
 pub(super) struct CombinedUsage {
     /// The most bytes that one manifest has in each pack. Blocks are only ever overwritten, so the oldest manifest
@@ -25,39 +24,6 @@ pub(super) struct CombinedUsage {
     /// An estimate of the stored bytes of all distinct pages.
     pub page_bytes: u64,
     runs: BTreeSet<RunRef>,
-    /// The runs of the last manifest, with their usage.
-    last_runs: Vec<(RunRef, PackUsage)>,
-    /// The sum over `last_runs`.
-    last_usage: PackUsage,
-}
-
-impl CombinedUsage {
-    /// `new_usages` belong to the newest runs of `manifest`. Its other runs are a prefix of `last_runs`.
-    fn add_manifest(&mut self, manifest: &ManifestRef, new_usages: Vec<PackUsage>) {
-        let shared_count = manifest.runs.len() - new_usages.len();
-        for (pack, live_bytes) in self.last_runs.drain(shared_count..).flat_map(|(_, usage)| usage) {
-            *self.last_usage.entry(pack).or_default() -= live_bytes;
-        }
-        for (run, usage) in manifest.runs[shared_count..].iter().zip(new_usages) {
-            for (pack, live_bytes) in &usage {
-                *self.last_usage.entry(*pack).or_default() += live_bytes;
-                self.update_max_usage(*pack, 0);
-            }
-            if self.runs.insert(*run) {
-                self.page_bytes += run.extent_count * STORED_EXTENT_SIZE;
-                self.page_bytes += u64::from(run.directory.length) + u64::from(run.usage.length);
-            }
-            self.last_runs.push((*run, usage));
-        }
-        if let Some(history) = manifest.history {
-            self.update_max_usage(history.pack, history.length.into());
-        }
-    }
-
-    fn update_max_usage(&mut self, pack: PackId, history_bytes: u64) {
-        let max_bytes = self.max_usage.entry(pack).or_default();
-        *max_bytes = (*max_bytes).max(self.last_usage.get(&pack).unwrap_or(&0) + history_bytes);
-    }
 }
 
 /// The packs that one version of a head references.
@@ -118,33 +84,31 @@ impl Collection<'_> {
         stream::iter(listings).buffered(CONCURRENT_LOAD_COUNT).concat().await
     }
 
-    /// Adds `manifests` to `usage`, which is complete only for the packs of `disk_ids`.
+    /// Adds to `usage` what `manifests` have in the packs of `disk_ids`.
     pub(super) async fn add_usage(
         self,
         mut usage: CombinedUsage,
         disk_ids: &BTreeSet<DiskId>,
         manifests: Vec<&ManifestRef>,
     ) -> Result<CombinedUsage> {
-        let pages = &self.collector.packs.pages;
-        let load_new_runs = async |manifest: ManifestRef, shared_count: usize| -> Result<_> {
-            let runs = &manifest.runs[shared_count..];
-            self.charge_operations(runs.iter().filter(|run| !pages.contains_page(run.usage)).count()).await;
-            let loads: Vec<_> = runs.iter().map(|run| load_run_usage(pages, self.get_requester(), run)).collect();
-            let usages = futures::future::try_join_all(loads).await?;
-            Ok((manifest, usages))
-        };
-        let (mut last_runs, mut loads) = (Vec::new(), Vec::new());
-        for manifest in manifests {
-            let runs = get_own_runs(disk_ids, manifest).to_vec();
-            let shared_count = runs.iter().zip(&last_runs).take_while(|(run, last_run)| run == last_run).count();
-            last_runs.clone_from(&runs);
-            loads.push(load_new_runs(ManifestRef { runs, ..*manifest }, shared_count));
+        let select_own_runs =
+            |manifest: &ManifestRef| ManifestRef { runs: get_own_runs(disk_ids, manifest).to_vec(), ..*manifest };
+        let manifests: Vec<ManifestRef> = manifests.into_iter().map(select_own_runs).collect();
+        for run in manifests.iter().flat_map(|manifest| &manifest.runs).filter(|run| usage.runs.insert(**run)) {
+            usage.page_bytes +=
+                run.extent_count * STORED_EXTENT_SIZE + u64::from(run.directory.length) + u64::from(run.usage.length);
         }
-        let mut loads = stream::iter(loads).buffered(CONCURRENT_LOAD_COUNT);
-        while let Some((manifest, new_usages)) = loads.try_next().await? {
-            usage.add_manifest(&manifest, new_usages);
+        let mut changes =
+            stream_usage_changes(&self.collector.packs.pages, self.get_requester(), manifests, CONCURRENT_LOAD_COUNT);
+        while let Some(change) = changes.try_next().await? {
+            self.charge_operations(change.request_count).await;
+            for (pack, live_bytes) in change.live_bytes.into_iter().filter(|(pack, _)| disk_ids.contains(&pack.disk_id))
+            {
+                let max_bytes = usage.max_usage.entry(pack).or_default();
+                *max_bytes = live_bytes.max(*max_bytes);
+            }
         }
-        Ok(CombinedUsage { last_runs: Vec::new(), last_usage: PackUsage::new(), ..usage })
+        Ok(usage)
     }
 
     /// Makes `roots` those of `head`. Fails unless every root is readable, so that an error never makes a live pack

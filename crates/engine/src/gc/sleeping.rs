@@ -8,6 +8,7 @@ use wakedisk_store::{Class, ETag};
 
 use super::compaction::{Victim, is_any_in_snapshot};
 use super::roots::{Roots, get_own_runs};
+use super::snapshot_merges::Prefixes;
 use super::{Collection, Outcome, PUT_COST};
 use crate::bucket::{HeadWrite, StoredHead};
 use crate::error::{EngineError, Result};
@@ -17,13 +18,14 @@ use crate::packs::manifest::Manifest;
 use crate::packs::rewrite::{Rewrite, move_fragments, select_unchanged};
 use crate::packs::writer::PackWriter;
 use crate::protocol;
+use crate::protocol::head::Substitution;
 
 /// Leaves a wake enough time to read and swap the head between two steps.
 const STEP_INTERVAL: Duration = Duration::from_secs(1);
 /// What remains after this many rounds of maintenance is left to the next pass.
 const MAX_ROUND_COUNT: usize = 4;
 
-impl Collection<'_> {
+impl<'a> Collection<'a> {
     /// Collects the disk at `key`. A disk that is awake is left to its holder, unless `is_awake_swept`.
     pub(super) async fn collect_disk(self, key: &DiskKey, is_awake_swept: bool) -> Outcome {
         let mut outcome = Outcome::default();
@@ -106,6 +108,8 @@ impl Collection<'_> {
             // After a crash, the watermark is behind.
             let has_orphans = inventory.keys().any(|pack| !roots.contains(*pack));
             let mut pinned_ids = BTreeSet::new();
+            let prefixes = self.find_snapshot_merges(head, &roots, &mut pinned_ids).await?;
+            let is_merge_due = is_merge_due || !prefixes.is_empty();
             let victims = match is_merge_due {
                 true => Vec::new(),
                 false => self.select_victims(head, &roots, &inventory, &mut pinned_ids).await?,
@@ -122,6 +126,7 @@ impl Collection<'_> {
             let is_released = head.watermark.epoch > head.epoch;
             let is_done = (is_released || self.is_unchanged_for((&stored.key, &stored.etag), config.reattach_timeout))
                 && match is_any_in_snapshot(&victims, &roots) {
+                    _ if !prefixes.is_empty() => self.merge_snapshots(&mut stored, prefixes, pinned_ids).await?,
                     true => self.compact_snapshots(&mut stored, &roots, victims, pinned_ids).await?,
                     false => self.maintain_disk(&mut stored, &roots, victims, &mut outcome.version).await?,
                 };
@@ -183,24 +188,39 @@ impl Collection<'_> {
         victims: Vec<Victim>,
         pinned_ids: BTreeSet<SnapshotId>,
     ) -> Result<bool> {
-        let (collector, mut head) = (self.collector, stored.head.clone());
-        let _permit = collector.state.relocations.acquire().await;
+        let _permit = self.collector.state.relocations.acquire().await;
         let allocate_pack = || self.allocate_maintenance_pack(&stored.head);
-        let writer = PackWriter { packs: &collector.packs, requester: self.get_requester(), is_cached: false };
-        let mut sink = PackSink::new(writer, &allocate_pack);
-        let relocation = self.relocate_blocks(&sink, &head, roots, victims, pinned_ids).await?;
-        let substitution = self.prepare_substitution(&mut sink, &head, roots, &relocation).await?;
-        self.charge_operations(2 * PUT_COST).await;
+        let mut sink = PackSink::new(self.get_maintenance_writer(), &allocate_pack);
+        let relocation = self.relocate_blocks(&sink, &stored.head, roots, victims, pinned_ids).await?;
+        let substitution = self.prepare_substitution(&mut sink, &stored.head, roots, &relocation).await?;
         sink.finish().await;
-        protocol::head::publish_maintenance(
-            &mut head,
-            stored.head.manifest.clone(),
-            collector.environment.generate_random(),
-        );
-        protocol::head::substitute_runs(&mut head, &substitution);
-        let is_published = self.swap_head(stored, head).await?;
+        let is_published = self.publish_substitution(stored, &substitution).await?;
         self.update_reports(|report| report.moved_bytes += if is_published { relocation.get_moved_bytes() } else { 0 });
         Ok(is_published)
+    }
+
+    async fn merge_snapshots(
+        self,
+        stored: &mut StoredHead,
+        prefixes: Prefixes,
+        pinned_ids: BTreeSet<SnapshotId>,
+    ) -> Result<bool> {
+        let allocate_pack = || self.allocate_maintenance_pack(&stored.head);
+        let sink = PackSink::new(self.get_maintenance_writer(), &allocate_pack);
+        let substitution = self.merge_prefixes(sink, prefixes, pinned_ids).await?;
+        self.publish_substitution(stored, &substitution).await
+    }
+
+    async fn publish_substitution(self, stored: &mut StoredHead, substitution: &Substitution) -> Result<bool> {
+        self.charge_operations(2 * PUT_COST).await;
+        let (mut head, wake_nonce) = (stored.head.clone(), self.collector.environment.generate_random());
+        protocol::head::publish_maintenance(&mut head, stored.head.manifest.clone(), wake_nonce);
+        protocol::head::substitute_runs(&mut head, substitution);
+        self.swap_head(stored, head).await
+    }
+
+    fn get_maintenance_writer(self) -> PackWriter<'a> {
+        PackWriter { packs: &self.collector.packs, requester: self.get_requester(), is_cached: false }
     }
 
     fn allocate_maintenance_pack(self, head: &Head) -> PackId {
@@ -252,7 +272,7 @@ impl Collection<'_> {
     async fn publish_rewrite(self, stored: &mut StoredHead, rewrite: Rewrite) -> Result<bool> {
         let (collector, requester, mut head) = (self.collector, self.get_requester(), stored.head.clone());
         let allocate_pack = || self.allocate_maintenance_pack(&stored.head);
-        let writer = PackWriter { packs: &collector.packs, requester, is_cached: false };
+        let writer = self.get_maintenance_writer();
         let moved = move_fragments(writer, allocate_pack(), rewrite.fragments).await?;
         let base = Manifest::new(head.manifest.clone());
         let changes = select_unchanged(&collector.packs.pages, requester, &base, moved).await?;

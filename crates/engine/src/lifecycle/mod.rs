@@ -11,6 +11,7 @@ mod import;
 mod snapshots;
 mod suspension;
 mod undelete;
+mod usage;
 mod wake;
 
 use std::sync::{Arc, Weak};
@@ -26,6 +27,7 @@ pub use self::hosts::HostInfo;
 pub use self::import::Import;
 pub use self::snapshots::SnapshotInfo;
 pub use self::undelete::{DeletedDiskInfo, DeletedDiskPage};
+pub use self::usage::{ContentUsage, DiskUsage};
 pub use self::wake::WakeMode;
 use crate::bucket::{DescriptorStore, HeadStore};
 use crate::config::EngineConfig;

@@ -18,11 +18,11 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use wakedisk_cache::Cache;
-use wakedisk_format::{DiskId, PackId};
-use wakedisk_store::{Environment, Store};
+use wakedisk_format::{DiskId, PackId, keys};
+use wakedisk_store::{Environment, Requester, Store};
 
 use self::fetcher::Fetcher;
-use self::inventory::Inventory;
+use self::inventory::{Inventory, add_to_inventory};
 use self::page_cache::PageCache;
 use self::reader::PackReader;
 use crate::config::EngineConfig;
@@ -62,6 +62,14 @@ impl PackStore {
             store,
             memory,
         })
+    }
+
+    pub async fn list_packs(&self, requester: Requester, disk_ids: Vec<DiskId>) -> Inventory {
+        let prefixes: Vec<String> = disk_ids.into_iter().map(keys::format_packs_prefix).collect();
+        let listings: Vec<_> = prefixes.iter().map(|prefix| self.store.list_all(requester, prefix, None)).collect();
+        let mut inventory = Inventory::new();
+        futures::future::join_all(listings).await.iter().for_each(|objects| add_to_inventory(&mut inventory, objects));
+        inventory
     }
 
     /// Records an uploaded pack, so that the holder of a disk need not list its packs again.

@@ -268,6 +268,8 @@ pub(crate) fn mark_snapshot(head: &mut Head, id: SnapshotId) {
 /// Replacements of runs and history pages by others with the same content.
 #[derive(Default)]
 pub(crate) struct Substitution {
+    /// Replacements of the oldest runs of a manifest.
+    pub prefixes: BTreeMap<Vec<RunRef>, Vec<RunRef>>,
     pub runs: BTreeMap<RunRef, RunRef>,
     pub histories: BTreeMap<Location, Location>,
     pub excluded_snapshots: BTreeSet<SnapshotId>,
@@ -275,12 +277,22 @@ pub(crate) struct Substitution {
 
 impl Substitution {
     pub fn is_empty(&self) -> bool {
-        self.runs.is_empty() && self.histories.is_empty()
+        self.prefixes.is_empty() && self.runs.is_empty() && self.histories.is_empty()
     }
 
     fn apply_to(&self, manifest: &ManifestRef) -> ManifestRef {
+        let replace_prefix = |length| {
+            let (prefix, suffix) = manifest.runs.split_at(length);
+            Some([self.prefixes.get(prefix)?, suffix].concat())
+        };
+        let merged_runs = (1..=manifest.runs.len()).find_map(replace_prefix);
         ManifestRef {
-            runs: manifest.runs.iter().map(|run| *self.runs.get(run).unwrap_or(run)).collect(),
+            runs: merged_runs
+                .as_ref()
+                .unwrap_or(&manifest.runs)
+                .iter()
+                .map(|run| *self.runs.get(run).unwrap_or(run))
+                .collect(),
             history: manifest.history.map(|location| *self.histories.get(&location).unwrap_or(&location)),
         }
     }

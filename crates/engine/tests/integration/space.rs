@@ -133,3 +133,20 @@ async fn keeps_a_deleted_base_shared_until_one_fork_remains() {
     assert_space_ratio(&cluster, BLOCK_COUNT);
     cluster.assert_content("first", &image).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn merges_a_snapshot_that_was_created_while_a_merge_was_due() {
+    for is_awake in [false, true] {
+        let cluster = Cluster::default();
+        let host = cluster.start_configured_host(|config| config.index.inline_merge_extent_count = 0).await;
+        let mut image = host.create_filled_disk("disk", BLOCK_COUNT).await;
+        image.write_blocks(&*host.wake_disk("disk").await, 0..BLOCK_COUNT).await;
+        host.create_snapshot("disk", "unmerged").await;
+        if !is_awake {
+            host.sleep_disk("disk").await;
+        }
+        sleep_seconds(120).await;
+        assert_space_ratio(&cluster, BLOCK_COUNT);
+        assert_snapshots(&cluster, &host, &[("unmerged".to_owned(), image)].into()).await;
+    }
+}

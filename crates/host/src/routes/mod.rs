@@ -12,6 +12,7 @@ mod maintenance;
 mod openapi;
 mod repack;
 mod transfers;
+mod usage;
 
 use std::sync::{Arc, LazyLock};
 
@@ -40,6 +41,7 @@ static ROUTER: LazyLock<Router<Arc<Daemon>>> = LazyLock::new(|| {
         .merge(maintenance::build_routes())
         .merge(repack::build_routes())
         .merge(transfers::build_routes())
+        .merge(usage::build_routes())
         .split_for_parts();
     let document = Arc::new(openapi::Document::new(document));
     router

@@ -7,6 +7,7 @@ pub mod lifecycle;
 pub mod maintenance;
 pub mod trace;
 pub mod transfers;
+pub mod usage;
 
 use serde::Serialize;
 use wakedisk_api::{ApiError, Client, ClientArgs, ErrorKind};

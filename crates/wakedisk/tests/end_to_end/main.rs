@@ -34,3 +34,4 @@ mod suspension;
 mod takeover_memory;
 mod traces;
 mod upgrade;
+mod usage;

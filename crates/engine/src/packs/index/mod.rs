@@ -8,11 +8,13 @@ mod policy;
 mod run;
 mod scan;
 mod update;
+mod usage;
 mod writer;
 
 pub(crate) use extents::resolve_in_page;
 pub(crate) use policy::{MergePolicy, RunSize};
-pub(crate) use run::{Run, find_page, iter_page_usage, iter_pages, load_run_usage};
+pub(crate) use run::{Run, find_page, iter_page_usage, iter_pages};
 pub(crate) use scan::RunScan;
 pub(crate) use update::{RunReplacement, append_run, find_oldest_reference, merge_runs, rewrite_run, update_manifest};
+pub(crate) use usage::stream_usage_changes;
 pub(crate) use writer::PackSink;

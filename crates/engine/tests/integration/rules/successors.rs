@@ -1,6 +1,7 @@
 //! The compaction of snapshots that are being forked, and the transfer of a tombstone's packs to its fork.
 
 use wakedisk_engine::GcOptions;
+use wakedisk_format::{Pin, decode_object, encode_object};
 use wakedisk_sim::Method;
 
 use crate::fixture::{Cluster, Host, Image};
@@ -93,4 +94,19 @@ async fn keeps_the_pin_of_a_tombstone_without_packs_whose_successor_reads_an_anc
         }
         cluster.assert_content("descendant", &image).await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn pin_of_format_1_keeps_its_whole_snapshot() {
+    let (cluster, host, image) = create_sparse_parent().await;
+    host.create_fork("fork", "parent", "base").await;
+    let (key, parent_packs) = (cluster.store.list_keys("pins/").remove(0), cluster.store.list_keys("packs/"));
+    let Ok(Pin::Fork(fork_key)) = decode_object(&key, &cluster.store.get_object(&key).unwrap()) else {
+        panic!("key={key}")
+    };
+    cluster.store.set_object(&key, Some(encode_object(&key, &Pin::Format1Fork(fork_key))));
+    host.update_disk("fork", &image, 0..64).await;
+    host.delete_disk("parent").await;
+    host.collect_garbage().await;
+    assert!(parent_packs.iter().all(|key| cluster.store.get_object(key).is_some()));
 }

@@ -1,0 +1,54 @@
+//! The usage of a sequence of manifests. Consecutive manifests share their oldest runs, so each costs only as much as
+//! the runs in which it differs from the one before.
+
+use futures::future::try_join_all;
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use wakedisk_format::{ManifestRef, PackUsage};
+use wakedisk_store::Requester;
+
+use super::run::load_run_usage;
+use crate::error::Result;
+use crate::packs::page_cache::PageCache;
+
+/// How a manifest differs from the one before.
+pub(crate) struct UsageChange {
+    /// The manifest's live bytes in each pack in which they may differ. Zero means that it does not reference the pack.
+    pub live_bytes: PackUsage,
+    /// The usage pages that were not cached.
+    pub request_count: usize,
+}
+
+/// Returns one change for each of `manifests`, of which `concurrency` are loaded at once.
+pub(crate) fn stream_usage_changes(
+    pages: &PageCache,
+    requester: Requester,
+    manifests: Vec<ManifestRef>,
+    concurrency: usize,
+) -> impl Stream<Item = Result<UsageChange>> + Send + Unpin {
+    let mut last_runs = Vec::new();
+    let load_new_runs = move |manifest: ManifestRef| {
+        let shared_count = manifest.runs.iter().zip(&last_runs).take_while(|(run, last_run)| run == last_run).count();
+        last_runs.clone_from(&manifest.runs);
+        async move {
+            let runs = &manifest.runs[shared_count..];
+            let request_count = runs.iter().filter(|run| !pages.contains_page(run.usage)).count();
+            let loads: Vec<_> = runs.iter().map(|run| load_run_usage(pages, requester, run)).collect();
+            let mut usages = try_join_all(loads).await?;
+            usages.extend(manifest.history.map(|location| [(location.pack, location.length.into())].into()));
+            Ok((shared_count, usages, request_count))
+        }
+    };
+    let (mut stack, mut total) = (Vec::<PackUsage>::new(), PackUsage::new());
+    let apply_runs = move |(shared_count, usages, request_count): (usize, Vec<PackUsage>, usize)| {
+        let mut live_bytes = PackUsage::new();
+        for (pack, bytes) in stack.drain(shared_count..).flatten() {
+            live_bytes.insert(pack, *total.entry(pack).and_modify(|sum| *sum -= bytes).or_default());
+        }
+        for (&pack, &bytes) in usages.iter().flatten() {
+            live_bytes.insert(pack, *total.entry(pack).and_modify(|sum| *sum += bytes).or_insert(bytes));
+        }
+        stack.extend(usages);
+        UsageChange { live_bytes, request_count }
+    };
+    stream::iter(manifests).map(load_new_runs).buffered(concurrency).map_ok(apply_runs)
+}

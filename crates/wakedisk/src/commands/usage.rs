@@ -1,0 +1,28 @@
+//! `usage`.
+
+use wakedisk_api::{Client, ContentUsage, DiskUsage, format_size};
+
+use super::Action;
+use crate::output::format_table;
+
+#[derive(clap::Args)]
+pub struct UsageArgs {
+    /// Name of the disk
+    name: String,
+}
+
+impl Action for UsageArgs {
+    type Output = DiskUsage;
+
+    async fn execute(&self, client: &Client) -> anyhow::Result<DiskUsage> {
+        Ok(client.get_disk_usage(&self.name).await?)
+    }
+
+    fn format_output(&self, DiskUsage { name, total, current, snapshots, .. }: &DiskUsage) -> String {
+        let format_row =
+            |label, usage: &ContentUsage| [label, format_size(usage.exclusive_bytes), format_size(usage.shared_bytes)];
+        let rows = snapshots.iter().map(|snapshot| format_row(format!("{name}@{}", snapshot.name), &snapshot.usage));
+        let last_rows = [format_row(name.clone(), current), format_row("(total)".to_owned(), total)];
+        format_table(["NAME", "EXCLUSIVE", "SHARED"], rows.chain(last_rows))
+    }
+}
