@@ -17,6 +17,10 @@ use crate::pacing::gc_rate::GcPriority;
 use crate::packs::index::{PackSink, RunScan, find_oldest_reference, rewrite_run};
 use crate::packs::rewrite::{MovedFragment, move_fragments};
 use crate::protocol::head::Substitution;
+use crate::util::memory::Reservation;
+
+/// The memory that tracks one fragment: its entry in a plan, and in `Relocation::moved`.
+const RELOCATED_FRAGMENT_SIZE: u64 = size_of::<(u32, Fragment, MovedFragment)>() as u64;
 
 /// The live blocks of one victim, while they are being found.
 #[derive(Default)]
@@ -34,6 +38,7 @@ pub(super) struct Relocation {
     moved: Vec<MovedFragment>,
     /// These keep their manifests.
     pinned_snapshots: BTreeSet<SnapshotId>,
+    reservation: Reservation,
 }
 
 impl Relocation {
@@ -93,7 +98,8 @@ impl Collection<'_> {
         pinned_snapshots: BTreeSet<SnapshotId>,
     ) -> Result<Relocation> {
         let (collector, packs) = (self.collector, victims.iter().map(|victim| victim.pack).collect());
-        let mut relocation = Relocation { victims: packs, moved: Vec::new(), pinned_snapshots };
+        let reservation = collector.packs.memory.charge(0);
+        let mut relocation = Relocation { victims: packs, moved: Vec::new(), pinned_snapshots, reservation };
         let max_count =
             (collector.config.memory_limit / PLAN_SIZE_DIVISOR).strict_as::<usize>() / size_of::<Fragment>();
         let (mut live_blocks, mut fragment_count) = (BTreeMap::<PackId, LiveBlocks>::new(), 0);
@@ -112,6 +118,7 @@ impl Collection<'_> {
                         }
                     }
                 }
+                relocation.reservation.resize(fragment_count as u64 * RELOCATED_FRAGMENT_SIZE);
                 while fragment_count > max_count
                     && victims.len() > 1
                     && let Some(victim) = victims.pop()

@@ -42,7 +42,7 @@ pub(crate) struct PackStore {
     config: Arc<EngineConfig>,
     environment: Arc<dyn Environment>,
     store: Arc<Store>,
-    memory: Arc<MemoryBudget>,
+    pub memory: Arc<MemoryBudget>,
 }
 
 impl PackStore {
