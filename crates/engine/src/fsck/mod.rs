@@ -1,36 +1,40 @@
 //! Checks that everything a head references exists, and accounts for the stored bytes. It changes nothing.
 
 mod ancestors;
+mod frames;
+mod incarnations;
 mod logs;
+mod runs;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use futures::StreamExt;
+use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
-use tokio::sync::{OnceCell, Semaphore};
+use tokio::sync::Semaphore;
 use wakedisk_format::{
-    ChangeSet, DiskId, DiskKey, DiskName, DiskState, Fragment, Head, Location, LogId, ManifestRef, PackId, PackUsage,
-    RunRef, keys,
+    DiskId, DiskKey, DiskName, DiskState, Head, Location, LogId, ManifestRef, PackId, PackUsage, RunRef, Snapshot, keys,
 };
 use wakedisk_store::{Class, Environment, Requester, Store};
 
+use self::incarnations::Incarnation;
+use self::runs::{RunCell, RunCheck};
 use crate::bucket::{DescriptorStore, HeadStore, LogStores, SnapshotQuery};
 use crate::error::{EngineError, Result};
 use crate::packs::PackStore;
-use crate::packs::index::{Run, iter_page_usage};
+use crate::packs::index::load_run_usage;
 use crate::packs::inventory::{Inventory, add_to_inventory};
-use crate::packs::page_cache::CacheMode;
-use crate::packs::reader::{decode_entry, decode_live_blocks};
+use crate::packs::reader::decode_entry;
 use crate::util::bounded_map::{BoundedMap, create_bounded_map};
 use crate::util::memory::MemoryBudget;
 
 const CONCURRENT_DISK_COUNT: usize = 128;
 const CONCURRENT_LOG_COUNT: usize = 4;
-const PAGES_PER_BATCH: usize = 64;
-/// With `MAX_CONCURRENT_READS`, bounds the memory of verifying checksums.
-const FRAMES_PER_READ: usize = 128;
-const MAX_CONCURRENT_READS: usize = 32;
+const CONCURRENT_SNAPSHOT_COUNT: usize = 16;
+const MAX_CONCURRENT_READS: usize = 128;
+/// Leaves the other threads to guests' writes and flushes.
+const MAX_CONCURRENT_DECODES: usize = 8;
+const MAX_REMEMBERED_RUN_COUNT: u64 = 1 << 15;
 const MAX_REMEMBERED_PAGE_COUNT: u64 = 1 << 16;
 const MAX_REMEMBERED_ANCESTOR_COUNT: u64 = 64;
 const MAX_REPORTED_PROBLEM_COUNT: usize = 1000;
@@ -82,39 +86,17 @@ impl FsckReport {
     }
 }
 
-/// The live bytes in each pack, and the size that each pack must at least have.
-#[derive(Default)]
-struct References {
-    usage: PackUsage,
-    ends: BTreeMap<PackId, u64>,
-}
-
-impl References {
-    fn add_end(&mut self, pack: PackId, end: u64) {
-        self.ends.entry(pack).and_modify(|known| *known = end.max(*known)).or_insert(end);
-    }
-
-    fn add_entries(&mut self, entries: impl IntoIterator<Item = (Location, u64)>) {
-        for (location, live_bytes) in entries {
-            *self.usage.entry(location.pack).or_default() += live_bytes;
-            self.add_end(location.pack, location.get_end());
-        }
-    }
-
-    fn add_references(&mut self, other: &Self) {
-        other.usage.iter().for_each(|(pack, live_bytes)| *self.usage.entry(*pack).or_default() += live_bytes);
-        other.ends.iter().for_each(|(pack, end)| self.add_end(*pack, *end));
-    }
-}
-
 struct Checker<'a> {
     fsck: &'a Fsck,
     /// Has its own cache, so that it reads each page of snapshots from the store.
     heads: Arc<HeadStore>,
     is_data_verified: bool,
     read_permits: Semaphore,
-    /// Pages that are checked or being checked. Snapshots, forks and repeated attempts share most of theirs.
-    pages: BoundedMap<Location, Arc<OnceCell<References>>>,
+    decode_permits: Semaphore,
+    /// Runs that are checked or being checked. Snapshots, forks and repeated attempts share most of theirs.
+    run_cells: BoundedMap<RunRef, RunCell>,
+    /// The usage checksums of pages that have passed every check.
+    intact_pages: BoundedMap<Location, u64>,
     ancestor_inventories: BoundedMap<DiskId, Arc<Inventory>>,
     /// The disks whose heads name each log.
     held_disks: Mutex<BTreeMap<LogId, BTreeSet<DiskKey>>>,
@@ -123,11 +105,15 @@ struct Checker<'a> {
 const REQUESTER: Requester = Requester { class: Class::Prefetch, owner: 0 };
 
 impl Checker<'_> {
-    async fn check_disk(&self, key: &DiskKey) -> FsckReport {
+    async fn check_disk(&self, Incarnation { key, successor }: &Incarnation) -> FsckReport {
         let mut report = self
             .check_stable_head(key)
             .await
             .unwrap_or_else(|error| FsckReport { problems: vec![error.to_string()], ..FsckReport::default() });
+        if let Some(successor) = successor.as_ref().filter(|_| report.disk_count > 0) {
+            let (key, successor) = (keys::format_head_key(key), keys::format_head_key(successor));
+            report.problems.push(format!("{key} is live, but the name has the newer incarnation {successor}"));
+        }
         report.problems.iter_mut().for_each(|problem| *problem = format!("disk {}: {problem}", key.name));
         report
     }
@@ -161,26 +147,33 @@ impl Checker<'_> {
     }
 
     async fn check_head(&self, head: &Head) -> FsckReport {
-        let (inventory, current) = futures::join!(self.list_owned_packs(head), self.check_manifest(&head.manifest));
+        let inventory = self.list_owned_packs(head).await;
         let mut report = FsckReport {
             disk_count: u64::from(head.state == DiskState::Live),
             snapshot_count: head.snapshots.iter().filter(|snapshot| snapshot.name.is_some()).count() as u64,
             ..FsckReport::default()
         };
         let inventory = inventory.map_err(|error| report.problems.push(error.to_string())).unwrap_or_default();
+        let manifests = head.snapshots.iter().flat_map(Snapshot::iter_manifests).chain([&head.manifest]);
+        let runs = manifests.flat_map(|manifest| manifest.runs.iter().copied()).collect();
+        let (checks, incomplete_packs) = (self.check_runs(head.id, &inventory, runs).await, Mutex::default());
+        let current = self.check_manifest(&head.manifest, &checks, &incomplete_packs).await;
         let current = current.map_err(|error| report.problems.push(error.to_string())).unwrap_or_default();
-        let mut all = References::default();
-        all.add_references(&current);
-        for snapshot in &head.snapshots {
-            for manifest in snapshot.iter_manifests() {
-                match self.check_manifest(manifest).await {
-                    Ok(references) => {
-                        references.ends.into_iter().for_each(|(pack, end)| all.add_end(pack, end));
-                        for (pack, live_bytes) in references.usage {
-                            all.usage
-                                .entry(pack)
-                                .and_modify(|known| *known = live_bytes.max(*known))
-                                .or_insert(live_bytes);
+        let mut all = current.clone();
+        for snapshots in head.snapshots.chunks(CONCURRENT_SNAPSHOT_COUNT) {
+            let mut results = Vec::new();
+            for snapshot in snapshots {
+                for manifest in snapshot.iter_manifests() {
+                    results.push(
+                        self.check_manifest(manifest, &checks, &incomplete_packs).map(move |result| (snapshot, result)),
+                    );
+                }
+            }
+            for (snapshot, result) in futures::future::join_all(results).await {
+                match result {
+                    Ok(usage) => {
+                        for (pack, live_bytes) in usage {
+                            all.entry(pack).and_modify(|known| *known = live_bytes.max(*known)).or_insert(live_bytes);
                         }
                     }
                     Err(error) => {
@@ -190,13 +183,13 @@ impl Checker<'_> {
                 }
             }
         }
-        self.check_pack_sizes(head.id, &inventory, &all.ends, &mut report.problems).await;
-        let has_ancestor_packs = all.ends.keys().any(|pack| pack.disk_id != head.id);
+        let describe_pack = |pack| EngineError::from_missing_object(&keys::format_pack_key(pack)).to_string();
+        report.problems.extend(incomplete_packs.into_inner().into_iter().map(describe_pack));
+        let has_ancestor_packs = all.keys().any(|pack| pack.disk_id != head.id);
         report.problems.extend(self.check_parent(head, has_ancestor_packs).await.err().map(|error| error.to_string()));
 
         for (&pack, &size) in &inventory {
-            let get_live_bytes =
-                |references: &References| references.usage.get(&pack).map_or(0, |bytes| size.min(*bytes));
+            let get_live_bytes = |usage: &PackUsage| usage.get(&pack).map_or(0, |bytes| size.min(*bytes));
             let (live_bytes, used_bytes) = (get_live_bytes(&current), get_live_bytes(&all));
             report.pack_count += 1;
             report.stored_bytes += size;
@@ -206,92 +199,33 @@ impl Checker<'_> {
             report.unreferenced_pack_count += u64::from(used_bytes == 0);
         }
         report.shared_bytes =
-            current.usage.iter().filter(|(pack, _)| !inventory.contains_key(pack)).map(|(_, bytes)| bytes).sum();
+            current.iter().filter(|(pack, _)| !inventory.contains_key(pack)).map(|(_, bytes)| bytes).sum();
         report
     }
 
-    async fn check_manifest(&self, manifest: &ManifestRef) -> Result<References> {
-        let (runs, history_entries) = futures::try_join!(
-            futures::future::try_join_all(manifest.runs.iter().map(|run| self.check_run(run))),
+    /// Returns the usage of `manifest`, whose runs are in `checks`, and adds its packs to `incomplete_packs` if they are.
+    async fn check_manifest(
+        &self,
+        manifest: &ManifestRef,
+        checks: &BTreeMap<RunRef, RunCheck>,
+        incomplete_packs: &Mutex<BTreeSet<PackId>>,
+    ) -> Result<PackUsage> {
+        manifest.runs.iter().try_for_each(|run| checks[run].result.clone())?;
+        let loads = manifest.runs.iter().map(|run| load_run_usage(&self.fsck.packs.pages, REQUESTER, run));
+        let (run_usages, history_entries) = futures::try_join!(
+            futures::future::try_join_all(loads),
             self.fsck.packs.reader.read_entries(REQUESTER, manifest.history.as_slice())
         )?;
-        let mut references = References::default();
-        runs.iter().for_each(|run| references.add_references(run));
         for (location, entry) in manifest.history.into_iter().zip(history_entries) {
             decode_entry(location, &entry)?;
-            references.add_entries([(location, location.length.into())]);
         }
-        Ok(references)
-    }
-
-    async fn check_run(&self, run: &RunRef) -> Result<References> {
-        let (cache, run) = (&self.fsck.packs.pages, Run::new(*run));
-        let (directory, usage) = futures::try_join!(
-            run.load_directory(cache, REQUESTER, CacheMode::Bypass),
-            run.load_page_usage(cache, REQUESTER, CacheMode::Bypass)
-        )?;
-        let mut references = References::default();
-        let mut unchecked = Vec::new();
-        for (_, location, _) in directory.iter() {
-            match self.pages.lock().get(&location).and_then(|cell| cell.get()) {
-                Some(page_references) => references.add_references(page_references),
-                None => unchecked.push(location),
-            }
+        let (mut usage, history) = (PackUsage::new(), manifest.history.map(|page| (page.pack, page.length.into())));
+        for (pack, live_bytes) in run_usages.into_iter().flatten().chain(history) {
+            *usage.entry(pack).or_default() += live_bytes;
         }
-        for batch in unchecked.chunks(PAGES_PER_BATCH) {
-            let pages = run.load_pages(cache, REQUESTER, CacheMode::Bypass, batch).await?;
-            let checks: Vec<_> =
-                batch.iter().zip(&pages).map(|(location, page)| self.check_page(*location, page)).collect();
-            let cells = futures::future::try_join_all(checks).await?;
-            cells.iter().filter_map(|cell| cell.get()).for_each(|page| references.add_references(page));
-        }
-        // GC trusts the usage page, and reads no other.
-        if references.usage != usage {
-            return Err(EngineError::Damaged("the usage page disagrees with the pages of its run".to_owned()));
-        }
-        references.add_entries(run.get_summary_usage());
-        Ok(references)
-    }
-
-    /// Returns an initialized cell.
-    async fn check_page(&self, location: Location, page: &ChangeSet) -> Result<Arc<OnceCell<References>>> {
-        let cell = {
-            let mut pages = self.pages.lock();
-            let cell = pages.get(&location).cloned().unwrap_or_default();
-            pages.insert(location, cell.clone());
-            cell
-        };
-        let check = || async move {
-            self.verify_frames(page).await?;
-            let mut references = References::default();
-            references.add_entries(iter_page_usage(location, page));
-            Ok::<_, EngineError>(references)
-        };
-        cell.get_or_try_init(check).await?;
-        Ok(cell)
-    }
-
-    async fn verify_frames(&self, page: &ChangeSet) -> Result<()> {
-        if !self.is_data_verified {
-            return Ok(());
-        }
-        let mut fragments: Vec<Fragment> =
-            page.fragments.iter_fragments(0..u32::MAX).map(|(_, fragment)| fragment).collect();
-        fragments.sort_by_key(|fragment| fragment.location);
-        let verify_batch = |batch: Vec<Fragment>| async move {
-            let _permit = self.read_permits.acquire().await;
-            let locations: Vec<Location> = batch.iter().map(|fragment| fragment.location).collect();
-            let entries = self.fsck.packs.reader.read_entries(REQUESTER, &locations).await?;
-            let decode = move || {
-                batch
-                    .into_iter()
-                    .zip(entries)
-                    .try_for_each(|(fragment, entry)| decode_live_blocks(fragment, &entry).map(drop))
-            };
-            self.fsck.environment.run_blocking(decode).await
-        };
-        let batches: Vec<_> = fragments.chunks(FRAMES_PER_READ).map(|batch| verify_batch(batch.to_vec())).collect();
-        futures::future::try_join_all(batches).await.map(drop)
+        let candidates = manifest.runs.iter().flat_map(|run| checks[run].incomplete_packs.iter());
+        incomplete_packs.lock().extend(candidates.filter(|pack| usage.contains_key(pack)));
+        Ok(usage)
     }
 
     async fn list_packs(&self, disk_id: DiskId) -> Inventory {
@@ -303,13 +237,13 @@ impl Checker<'_> {
         inventory
     }
 
-    async fn check_pack_sizes(
+    /// Returns the packs that are missing, or smaller than their value in `ends`.
+    async fn find_incomplete_packs(
         &self,
         disk_id: DiskId,
         inventory: &Inventory,
         ends: &BTreeMap<PackId, u64>,
-        problems: &mut Vec<String>,
-    ) {
+    ) -> BTreeSet<PackId> {
         let ancestor_ids: BTreeSet<DiskId> = ends
             .keys()
             .filter(|pack| !inventory.contains_key(pack))
@@ -326,18 +260,18 @@ impl Checker<'_> {
             self.ancestor_inventories.lock().insert(id, inventory.clone());
             ancestors.insert(id, inventory);
         }
+        let mut incomplete_packs = BTreeSet::new();
         for (pack, end) in ends {
             let inventory = ancestors.get(&pack.disk_id).map_or(inventory, AsRef::as_ref);
-            if inventory.get(pack).is_none_or(|size| size < end) {
-                // A remembered listing can be older than the pack.
-                let key = keys::format_pack_key(*pack);
-                if pack.disk_id == disk_id
-                    || self.fsck.packs.reader.check_pack_size(REQUESTER, *pack, *end).await.is_err()
-                {
-                    problems.push(EngineError::from_missing_object(&key).to_string());
-                }
+            // A remembered listing can be older than the pack, and one that failed is empty.
+            if inventory.get(pack).is_none_or(|size| size < end)
+                && (pack.disk_id == disk_id && !inventory.is_empty()
+                    || self.fsck.packs.reader.check_pack_size(REQUESTER, *pack, *end).await.is_err())
+            {
+                incomplete_packs.insert(*pack);
             }
         }
+        incomplete_packs
     }
 }
 
@@ -354,28 +288,26 @@ pub(crate) struct Fsck {
 impl Fsck {
     /// See [`crate::Engine::check_disks`].
     pub async fn check_disks(&self, options: &FsckOptions, report: &Mutex<FsckReport>) -> Result<()> {
-        let keys = match &options.name {
-            Some(name) => futures::stream::iter([self.heads.read_live_head(REQUESTER, name).await?.key]).boxed(),
-            None => self
-                .heads
-                .stream_heads(REQUESTER.class, || std::future::ready(()))
-                .filter_map(|listed| std::future::ready((!listed.is_final_tombstone).then_some(listed.key)))
-                .boxed(),
+        let disks = match &options.name {
+            Some(name) => futures::stream::iter(self.list_live_incarnations(name).await?).boxed(),
+            None => self.stream_incarnations().boxed(),
         };
         let checker = &Checker {
             fsck: self,
             heads: self.heads.clone_without_cache(),
             is_data_verified: options.is_data_verified,
             read_permits: Semaphore::new(MAX_CONCURRENT_READS),
-            pages: create_bounded_map(MAX_REMEMBERED_PAGE_COUNT),
+            decode_permits: Semaphore::new(MAX_CONCURRENT_DECODES),
+            run_cells: create_bounded_map(MAX_REMEMBERED_RUN_COUNT),
+            intact_pages: create_bounded_map(MAX_REMEMBERED_PAGE_COUNT),
             ancestor_inventories: create_bounded_map(MAX_REMEMBERED_ANCESTOR_COUNT),
             held_disks: Mutex::default(),
         };
-        let check_disk = |key| async move {
-            let disk_report = checker.check_disk(&key).await;
+        let check_disk = |disk| async move {
+            let disk_report = checker.check_disk(&disk).await;
             report.lock().add_report(disk_report);
         };
-        keys.for_each_concurrent(CONCURRENT_DISK_COUNT, check_disk).await;
+        disks.for_each_concurrent(CONCURRENT_DISK_COUNT, check_disk).await;
         let check_log = |(log_id, disks)| async move {
             let problems = logs::check_log(self, log_id, &disks, options.is_data_verified).await;
             report.lock().add_report(FsckReport { problems, ..FsckReport::default() });

@@ -12,7 +12,7 @@ use az::StrictAs;
 use bytes::Bytes;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use wakedisk_cache::{Cache, FrameKey, Lookup};
-use wakedisk_format::{BLOCK_SIZE, CHUNK_SIZE, Location, keys};
+use wakedisk_format::{BLOCK_SIZE, BlockMask, CHUNK_SIZE, Location, keys};
 use wakedisk_store::{Environment, Requester};
 
 use self::cache_jobs::{CacheJobs, STALL_THRESHOLD};
@@ -21,11 +21,14 @@ use super::reader::{MAX_GAP_BYTES, PackReader, coalesce_ranges, decode_entry};
 use crate::config::EngineConfig;
 use crate::error::{EngineError, Result};
 use crate::pacing::hedging::{MAX_HEDGED_BYTES, is_urgent};
+use crate::util::memory::MemoryPool;
 
 /// Decoding this many frames takes about as long as handing them to another thread.
 pub(super) const MAX_INLINE_DECODE_COUNT: usize = 4;
 /// An encoded frame is also cached decoded after this many reads on average. Most frames are read only once or twice.
 const MEAN_DECODE_COUNT: u64 = 16;
+/// A read of one chunk needs at most this many GETs. One that needs more would use up the host's hedging budget.
+const MAX_HEDGED_RANGE_COUNT: usize = BlockMask::BITS as usize;
 /// These bound the threads that a hung cache device can block. Reads never queue behind writes.
 const MAX_CACHE_READS: usize = 64;
 const MAX_CACHE_WRITES: usize = 16;
@@ -71,12 +74,11 @@ fn get_padded_length(location: Location) -> usize {
 }
 
 /// Returns whole blocks that begin with the entry at the start of `bytes`. Decoding ignores the padding.
-fn pad_entry(location: Location, bytes: Bytes) -> Bytes {
+/// They are a copy, because a slice would keep the whole response in memory.
+fn pad_entry(location: Location, bytes: &[u8]) -> Bytes {
     let length = get_padded_length(location);
-    if bytes.len() >= length {
-        return bytes.slice(..length);
-    }
-    let mut padded = bytes.to_vec();
+    let mut padded = Vec::with_capacity(length);
+    padded.extend_from_slice(&bytes[..bytes.len().min(location.length as usize)]);
     padded.resize(length, 0);
     padded.into()
 }
@@ -207,9 +209,12 @@ impl Fetcher {
         }
         let source = if is_urgent(requester.class) { Source::Demand } else { Source::Background };
         let is_small = locations.iter().map(|location| u64::from(location.length)).sum::<u64>() <= MAX_GAP_BYTES;
+        let range_count = coalesce_ranges(locations.iter().map(|location| (*location, ())).collect()).len();
+        let is_hedged = range_count <= MAX_HEDGED_RANGE_COUNT;
         'claim: loop {
-            let may_overtake = is_small && self.reader.hedges.may_overtake_prefetch();
+            let may_overtake = is_small && is_hedged && self.reader.hedges.may_overtake_prefetch();
             let (cells, mut claimed) = self.in_flight.claim_entries(locations, &source, may_overtake);
+            let needed: BTreeSet<Location> = claimed.iter().map(|(location, _)| *location).collect();
             if may_overtake {
                 let is_close = |neighbor: &&Location| {
                     claimed.iter().any(|(location, _)| {
@@ -221,7 +226,10 @@ impl Fetcher {
                 claimed.extend(self.in_flight.claim_entries(&close_neighbors, &source, true).1);
             }
             for entries in coalesce_ranges(claimed) {
-                self.environment.spawn(self.clone().fetch_range(requester, kind, self.in_flight.guard_range(entries)));
+                let needed_entries = entries.iter().filter(|(location, _)| needed.contains(location));
+                let needed_bytes = needed_entries.map(|(location, _)| u64::from(location.length)).sum();
+                let range = self.in_flight.guard_range(entries);
+                self.environment.spawn(self.clone().fetch_range(requester, kind, range, needed_bytes, is_hedged));
             }
             let mut entries = Vec::with_capacity(cells.len());
             for (location, cell) in locations.iter().zip(cells) {
@@ -236,9 +244,22 @@ impl Fetcher {
         }
     }
 
-    async fn fetch_range(self: Arc<Self>, requester: Requester, kind: EntryKind, range: ClaimedRange) {
+    /// The caller accounts for `needed_bytes` of the response. The rest, which is gaps and neighbors, is reserved here.
+    async fn fetch_range(
+        self: Arc<Self>,
+        requester: Requester,
+        kind: EntryKind,
+        range: ClaimedRange,
+        needed_bytes: u64,
+        is_hedged: bool,
+    ) {
         let bytes = range.get_bytes();
         let byte_count = bytes.end - bytes.start;
+        let pool = if is_urgent(requester.class) { MemoryPool::SharedResponses } else { MemoryPool::Scans };
+        let reservation = match byte_count.saturating_sub(needed_bytes) {
+            0 => None,
+            excess_bytes => Some(self.reader.memory.reserve(pool, excess_bytes).await),
+        };
         // A frame that is fetched although it is cached may be damaged there. Its decoded form then takes precedence.
         let is_encoded =
             byte_count <= MAX_HEDGED_BYTES && !range.entries.iter().any(|(location, _)| self.is_cached(*location));
@@ -247,8 +268,10 @@ impl Fetcher {
             EntryKind::Frame if is_encoded => Form::Encoded,
             EntryKind::Frame => Form::Decoded,
         };
-        let bytes = self.reader.read_range(requester, range.get_pack(), bytes).await;
+        let copy_count = if is_hedged { self.reader.hedges.choose_copy_count(requester.class, byte_count) } else { 1 };
+        let bytes = self.reader.read_range_copies(requester, range.get_pack(), bytes, copy_count).await;
         let (frames, _range) = self.complete_range(range, bytes, form).await;
+        drop(reservation);
         self.insert_entries(requester.owner, kind, frames).await;
     }
 
@@ -273,7 +296,7 @@ impl Fetcher {
                             if form == Form::Encoded
                                 && get_padded_length(*location) < CHUNK_SIZE.strict_as::<usize>() =>
                         {
-                            let encoded = pad_entry(*location, encoded);
+                            let encoded = pad_entry(*location, &encoded);
                             frames.push((get_encoded_key(*location), vec![encoded.clone()]));
                             Ok(EntryData::Encoded(encoded))
                         }

@@ -12,7 +12,7 @@ use wakedisk_store::{Environment, Requester, Store};
 
 use crate::error::{EngineError, Result};
 use crate::pacing::hedging::HedgeBudget;
-use crate::util::memory::{MemoryBudget, MemoryPool};
+use crate::util::memory::{MemoryBudget, MemoryPool, Reservation};
 
 /// Transferring a gap of this size takes far less time than another request.
 pub(super) const MAX_GAP_BYTES: u64 = 256 << 10;
@@ -49,6 +49,17 @@ impl PackReader {
     /// `requester.class` is urgent and the budget allows it.
     pub async fn read_range(&self, requester: Requester, pack: PackId, bytes: Range<u64>) -> Option<Bytes> {
         let copy_count = self.hedges.choose_copy_count(requester.class, bytes.end - bytes.start);
+        self.read_range_copies(requester, pack, bytes, copy_count).await
+    }
+
+    /// Like [`Self::read_range`], with `copy_count` identical requests.
+    pub(super) async fn read_range_copies(
+        &self,
+        requester: Requester,
+        pack: PackId,
+        bytes: Range<u64>,
+        copy_count: usize,
+    ) -> Option<Bytes> {
         Some(self.store.get_hedged(requester, &keys::format_pack_key(pack), Some(bytes), copy_count).await?.bytes)
     }
 
@@ -64,31 +75,40 @@ impl PackReader {
 
     /// Fails unless `pack` exists and has at least `min_size` bytes. `min_size` must be positive.
     pub async fn check_pack_size(&self, requester: Requester, pack: PackId, min_size: u64) -> Result<()> {
-        self.read_exact_range(requester, pack, min_size - 1..min_size).await.map(drop)
+        let last_byte = self.read_range(requester, pack, min_size - 1..min_size).await.filter(|data| data.len() == 1);
+        last_byte.map(drop).ok_or_else(|| EngineError::from_missing_object(&keys::format_pack_key(pack)))
     }
 
-    async fn read_exact_range(&self, requester: Requester, pack: PackId, bytes: Range<u64>) -> Result<Bytes> {
-        let byte_count = bytes.end - bytes.start;
-        let data = self.read_range(requester, pack, bytes).await.filter(|data| data.len() as u64 == byte_count);
-        data.ok_or_else(|| EngineError::from_missing_object(&keys::format_pack_key(pack)))
+    /// Sends one GET for `range`, which comes from [`coalesce_ranges`]. Returns its entries as they are stored,
+    /// unverified, and the reservation of the response.
+    pub async fn read_coalesced_range<T>(
+        &self,
+        requester: Requester,
+        range: &[(Location, T)],
+    ) -> (Vec<Result<Bytes>>, Reservation) {
+        let (pack, start) = (range[0].0.pack, range[0].0.offset);
+        let bytes = u64::from(start)..range[range.len() - 1].0.get_end();
+        let range_size = bytes.end - bytes.start;
+        let reservation = self.memory.reserve(MemoryPool::Scans, range_size).await;
+        // A slice would keep the gaps between the entries in memory.
+        let has_gaps = range.iter().map(|(location, _)| u64::from(location.length)).sum::<u64>() < range_size;
+        let bytes = self.read_range(requester, pack, bytes).await.unwrap_or_default();
+        let slice_entry = |(location, _): &(Location, T)| {
+            let offset = (location.offset - start) as usize;
+            match bytes.get(offset..offset + location.length as usize) {
+                Some(entry) if has_gaps => Ok(Bytes::copy_from_slice(entry)),
+                Some(entry) => Ok(bytes.slice_ref(entry)),
+                None => Err(EngineError::from_missing_object(&keys::format_pack_key(pack))),
+            }
+        };
+        (range.iter().map(slice_entry).collect(), reservation)
     }
 
     /// Returns the entries at `locations` as they are stored, unverified, in the same order.
     pub async fn read_entries(&self, requester: Requester, locations: &[Location]) -> Result<Vec<Bytes>> {
-        let read_range = async |range: Vec<(Location, usize)>| {
-            let (pack, start) = (range[0].0.pack, range[0].0.offset);
-            let bytes = u64::from(start)..range[range.len() - 1].0.get_end();
-            let range_size = bytes.end - bytes.start;
-            let _reservation = self.memory.reserve(MemoryPool::Scans, range_size).await;
-            // A slice would keep the gaps between the entries in memory.
-            let has_gaps = range.iter().map(|(location, _)| u64::from(location.length)).sum::<u64>() < range_size;
-            let bytes = self.read_exact_range(requester, pack, bytes).await?;
-            let slice_entry = |(location, index): (Location, usize)| {
-                let offset = (location.offset - start) as usize;
-                let entry = bytes.slice(offset..offset + location.length as usize);
-                (index, if has_gaps { Bytes::copy_from_slice(&entry) } else { entry })
-            };
-            Ok::<Vec<_>, EngineError>(range.into_iter().map(slice_entry).collect())
+        let read_range = async |range: Vec<(Location, usize)>| -> Result<Vec<_>> {
+            let (entries, _) = self.read_coalesced_range(requester, &range).await;
+            range.into_iter().zip(entries).map(|((_, index), entry)| Ok((index, entry?))).collect()
         };
         let ranges = coalesce_ranges(locations.iter().copied().zip(0..).collect());
         let mut entries = vec![Bytes::new(); locations.len()];

@@ -19,6 +19,10 @@ const PERMIT_SIZE: u64 = 1 << 10;
 pub(crate) enum MemoryPool {
     /// Decompressed frames of which guest reads need only a part.
     FragmentedReads,
+    /// What a GET that a guest read waits for returns besides the read's own frames.
+    SharedResponses,
+    /// The index pages that fsck has loaded, and the frames that it has collected from them.
+    CheckedRuns,
     /// Responses to the GETs of compaction, export and fsck.
     Scans,
     /// Records as they are stored in a log.

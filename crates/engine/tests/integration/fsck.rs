@@ -73,6 +73,43 @@ async fn verifies_data_that_forks_share_only_once() {
     assert!(read_counts[0] > 0 && read_counts[0] == read_counts[1], "read_counts={read_counts:?}");
 }
 
+#[tokio::test(start_paused = true)]
+async fn names_only_the_snapshots_that_reference_a_damaged_frame() {
+    let cluster = Cluster::default();
+    let host = cluster.start_host().await;
+    let image = host.create_filled_disk("disk", 64).await;
+    let key = cluster.store.list_keys("packs/").remove(0);
+    for (name, blocks) in [("first", 16..32), ("second", 0..16), ("third", 32..48)] {
+        host.create_snapshot("disk", name).await;
+        host.update_disk("disk", &image, blocks).await;
+    }
+    cluster.store.set_object(&key, flip_bit(&cluster.store.get_object(&key).unwrap(), 20));
+    let problems = find_problems(&host, "disk", true).await;
+    let subjects: Vec<_> = problems.iter().filter_map(|problem| problem.split(": ").nth(1)).collect();
+    assert_eq!(subjects, ["snapshot first", "snapshot second"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn reports_a_name_with_two_live_incarnations() {
+    let cluster = Cluster::default();
+    let host = cluster.start_host().await;
+    host.create_filled_disk("disk", 1).await;
+    let key = cluster.store.list_keys("heads/").remove(0);
+    let live_head = cluster.store.get_object(&key);
+    host.delete_disk("disk").await;
+    host.create_filled_disk("disk", 1).await;
+    host.create_filled_disk("other", 1).await;
+    assert_eq!(host.check_disks().await.problems, [""; 0]);
+
+    cluster.store.set_object(&key, live_head);
+    for problems in [host.check_disks().await.problems, find_problems(&host, "disk", false).await] {
+        assert_eq!(
+            problems,
+            [format!("disk disk: {key} is live, but the name has the newer incarnation heads/disk/00000001")]
+        );
+    }
+}
+
 /// Starts a host with one lane and an awake disk `disk`, and returns the keys of the slots of its three flushes.
 async fn start_flushing_host(cluster: &Cluster) -> (Host, Vec<String>) {
     let host = cluster.start_configured_host(|config| (config.lane_count, config.flush_hedge_count) = (1, 1)).await;

@@ -1,0 +1,83 @@
+//! Verifies a set of frames pack by pack.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use rustc_hash::FxHashMap;
+use wakedisk_format::{ChangeSet, Fragment, Location, Masks, PackId};
+
+use super::{Checker, MAX_CONCURRENT_READS, REQUESTER};
+use crate::error::{EngineError, Result};
+use crate::packs::reader::{coalesce_ranges, decode_live_blocks};
+
+/// The memory of one frame in a [`FrameSet`], with the spare capacity of its hash table.
+pub(super) const FRAME_MEMORY_SIZE: u64 = 32;
+
+/// Distinct frames by pack, offset and length.
+#[derive(Default)]
+pub(super) struct FrameSet(FxHashMap<PackId, FxHashMap<(u32, u32), Masks>>);
+
+impl FrameSet {
+    pub fn insert_frame(&mut self, Fragment { location, masks }: Fragment) {
+        self.0.entry(location.pack).or_default().insert((location.offset, location.length), masks);
+    }
+
+    pub fn get_memory_size(&self) -> u64 {
+        self.0.values().map(|frames| frames.len() as u64 * FRAME_MEMORY_SIZE).sum()
+    }
+}
+
+/// The damaged frames of one GET, in ascending order, with the error of the first.
+struct DamagedRange {
+    offsets: Vec<u32>,
+    error: EngineError,
+}
+
+/// By the location of the first frame of each range.
+pub(super) struct DamagedFrames(BTreeMap<Location, DamagedRange>);
+
+impl DamagedFrames {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Returns an error if `page` references one of the frames.
+    pub fn find_error(&self, page: &ChangeSet) -> Option<EngineError> {
+        page.fragments.iter().find_map(|(_, location, _)| {
+            let (first, range) = self.0.range(..=location).next_back()?;
+            let is_damaged = first.pack == location.pack && range.offsets.binary_search(&location.offset).is_ok();
+            is_damaged.then(|| range.error.clone())
+        })
+    }
+}
+
+/// Decompresses one frame at a time.
+fn verify_entries(frames: &[(Location, Masks)], entries: &[Result<Bytes>]) -> Option<(Location, DamagedRange)> {
+    let mut failures = frames.iter().zip(entries).filter_map(|(&(location, masks), entry)| {
+        let result = entry.clone().and_then(|entry| decode_live_blocks(Fragment { location, masks }, &entry));
+        Some((location, result.err()?))
+    });
+    let (first, error) = failures.next()?;
+    let offsets = [first.offset].into_iter().chain(failures.map(|(location, _)| location.offset)).collect();
+    Some((first, DamagedRange { offsets, error }))
+}
+
+impl Checker<'_> {
+    pub(super) async fn find_damaged_frames(&self, frames: FrameSet) -> DamagedFrames {
+        let ranges = frames.0.into_iter().flat_map(|(pack, frames)| {
+            let frames = frames.into_iter().map(|((offset, length), masks)| (Location { pack, offset, length }, masks));
+            coalesce_ranges(frames.collect())
+        });
+        let checks = stream::iter(ranges).map(|range| self.verify_range(range));
+        let damaged = checks.buffer_unordered(MAX_CONCURRENT_READS).filter_map(std::future::ready);
+        DamagedFrames(damaged.boxed().collect().await)
+    }
+
+    async fn verify_range(&self, frames: Vec<(Location, Masks)>) -> Option<(Location, DamagedRange)> {
+        let _read_permit = self.read_permits.acquire().await;
+        let (entries, _reservation) = self.fsck.packs.reader.read_coalesced_range(REQUESTER, &frames).await;
+        let _decode_permit = self.decode_permits.acquire().await;
+        self.fsck.environment.run_blocking(move || verify_entries(&frames, &entries)).await
+    }
+}
