@@ -2,19 +2,24 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
-use wakedisk_format::{BLOCKS_PER_CHUNK, BlockMask, ChangeSet, Location};
+use rustc_hash::FxHashSet;
+use wakedisk_format::{BLOCKS_PER_CHUNK, BlockMask, ChangeSet, Fragment, Location, PackId};
 use wakedisk_store::Class;
 
 use super::Disk;
 use crate::error::Result;
 use crate::packs::layer::ChunkView;
 use crate::prefetch::{
-    Hint, Plan, Purpose, REGION_BYTES, REGION_CHUNKS, WakePrefetch, get_group_chunks, select_small_fragments,
+    EXTENSION_CHUNK_COUNT, Hint, Plan, Purpose, REGION_BYTES, REGION_CHUNKS, WakePrefetch, get_group_chunks,
+    get_page_group, is_small_fragment, select_extensions, select_small_fragments,
 };
 
 /// A read that waits for the store extends its GET to the aligned window of this many chunks.
 const NEIGHBOR_WINDOW_CHUNKS: u32 = 8;
+/// A plan loads pages that the waiting read does not need, at a lower priority.
+const PLAN_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Disk {
     /// Lets the prefetch that the wake started run for as long as the disk is open.
@@ -44,12 +49,27 @@ impl Disk {
         hints.into_iter().for_each(|hint| self.apply_hint(hint));
     }
 
+    fn has_missing_frame(&self, view: &ChunkView) -> bool {
+        view.fragments.iter().any(|fragment| self.services.packs.fetcher.is_missing(fragment.location))
+    }
+
+    /// Waits for readahead that is about to claim frames of `views`, which takes far fewer GETs than the read would.
+    pub(super) async fn wait_for_readahead_plans(&self, views: &[ChunkView]) {
+        let lock = {
+            let tracker = &self.state.lock().tracker;
+            views.first().filter(|view| tracker.is_read_ahead(view.chunk)).map(|_| tracker.readahead_lock.clone())
+        };
+        if let Some(lock) = lock
+            && views.iter().any(|view| self.has_missing_frame(view))
+        {
+            drop(tokio::time::timeout(PLAN_TIMEOUT, lock.lock()).await);
+        }
+    }
+
     /// Records whether the read of `views` misses. Returns uncached frames nearby that its GETs may include.
     pub(super) fn record_resolved_read(&self, views: &[ChunkView]) -> Vec<Location> {
         let (fetcher, congestion) = (&self.services.packs.fetcher, self.services.prefetcher.get_congestion());
-        let is_missing =
-            |view: &&ChunkView| view.fragments.iter().any(|fragment| fetcher.is_missing(fragment.location));
-        let mut missing = views.iter().filter(is_missing);
+        let mut missing = views.iter().filter(|view| self.has_missing_frame(view));
         if let Some(first) = missing.next() {
             let chunk_count = 1 + missing.count();
             let hints = self.state.lock().tracker.record_miss(first.chunk, chunk_count, congestion);
@@ -78,22 +98,22 @@ impl Disk {
         // Errors are left to the reads that need the data.
         match hint {
             Hint::Readahead(chunks) => self.spawn_until_closed(async move |disk| {
-                if let Ok(plan) = disk.plan_prefetch(chunks.collect(), Purpose::Readahead).await {
+                if let Ok(plan) = disk.plan_readahead(chunks).await {
                     plan.send_requests().await;
                 }
             }),
             Hint::ReadAround(regions) => self.spawn_until_closed(async move |disk| {
                 let chunks = regions.iter().flat_map(|region| region * REGION_CHUNKS..(region + 1) * REGION_CHUNKS);
-                if let Ok(plan) = disk.plan_prefetch(chunks.collect(), Purpose::ReadAround).await {
+                if let Ok(plan) = disk.plan_read_around(chunks.collect()).await {
                     disk.state.lock().tracker.refund_credit(regions.len(), plan.get_byte_count());
                     plan.send_requests().await;
                 }
             }),
             Hint::PageGroup(group) => self.spawn_until_closed(async move |disk| {
-                drop(disk.load_page_group(group).await);
+                drop(disk.prefetch_pages(get_group_chunks(group)).await);
             }),
             Hint::SmallFragments { group, region_count } => self.spawn_until_closed(async move |disk| {
-                let pages = disk.load_page_group(group).await.unwrap_or_default();
+                let pages = disk.prefetch_pages(get_group_chunks(group)).await.unwrap_or_default();
                 let select = move || select_small_fragments(&pages, region_count as u64 * REGION_BYTES);
                 let fragments = disk.services.environment.run_blocking(select).await;
                 let plan = Plan::claim_frames(
@@ -109,11 +129,9 @@ impl Disk {
         }
     }
 
-    async fn load_page_group(&self, group: u32) -> Result<Vec<Arc<ChangeSet>>> {
+    async fn prefetch_pages(&self, chunks: Range<u32>) -> Result<Vec<Arc<ChangeSet>>> {
         let manifest = self.lock_open_state()?.manifest.clone();
-        manifest
-            .prefetch_pages(&self.services.packs.pages, self.get_requester(Class::Prefetch), get_group_chunks(group))
-            .await
+        manifest.prefetch_pages(&self.services.packs.pages, self.get_requester(Class::Prefetch), chunks).await
     }
 
     /// Resolves whole `chunks` as a read would.
@@ -134,13 +152,35 @@ impl Disk {
         Ok(views)
     }
 
-    async fn plan_prefetch(&self, chunks: Vec<u32>, purpose: Purpose) -> Result<Plan> {
-        let views = self.resolve_chunks(chunks).await?;
-        Ok(Plan::claim_frames(
-            &self.services.prefetcher,
-            self.id.into(),
-            views.into_iter().flat_map(|view| view.fragments),
-            purpose,
-        ))
+    async fn plan_read_around(&self, chunks: Vec<u32>) -> Result<Plan> {
+        let fragments = self.resolve_chunks(chunks).await?.into_iter().flat_map(|view| view.fragments);
+        Ok(Plan::claim_frames(&self.services.prefetcher, self.id.into(), fragments, Purpose::ReadAround))
+    }
+
+    /// Extends each GET of small fragments to those that its pack has after `chunks`.
+    async fn plan_readahead(&self, chunks: Range<u32>) -> Result<Plan> {
+        let (prefetcher, owner) = (self.services.prefetcher.clone(), self.id.into());
+        let following_chunks = chunks.end..chunks.end + EXTENSION_CHUNK_COUNT;
+        let lock = self.state.lock().tracker.readahead_lock.clone();
+        let (_guard, views) = futures::join!(lock.lock(), self.resolve_chunks(chunks.collect()));
+        let fragments: Vec<Fragment> = views?.into_iter().flat_map(|view| view.fragments).collect();
+        let packs: FxHashSet<PackId> = fragments
+            .iter()
+            .filter(|fragment| is_small_fragment(fragment) && self.services.packs.fetcher.is_missing(fragment.location))
+            .map(|fragment| fragment.location.pack)
+            .collect();
+        if packs.is_empty() {
+            return Ok(Plan::claim_frames(&prefetcher, owner, fragments.into_iter(), Purpose::Readahead));
+        }
+        let pages = self.prefetch_pages(following_chunks.clone()).await.unwrap_or_default();
+        // The next GETs of these packs extend this far.
+        for chunk in [following_chunks.end, following_chunks.end + EXTENSION_CHUNK_COUNT] {
+            self.apply_hint(Hint::PageGroup(get_page_group(chunk)));
+        }
+        let claim_frames = move || {
+            let extensions = select_extensions(&pages, following_chunks, &packs, prefetcher.limits.extension_size);
+            Plan::claim_extended_frames(&prefetcher, owner, fragments.into_iter(), extensions, Purpose::Readahead)
+        };
+        Ok(self.services.environment.run_blocking(claim_frames).await)
     }
 }

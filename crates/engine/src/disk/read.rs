@@ -71,6 +71,7 @@ impl Disk {
             let mut result =
                 manifest.resolve_views(&self.services.packs.pages, requester, &mut views).await.map(|()| Vec::new());
             if result.is_ok() {
+                self.wait_for_readahead_plans(&views).await;
                 let layout: Vec<_> = views.iter().map(|view| (view, clamp_to_chunk(&blocks, view.chunk))).collect();
                 let neighbors = self.record_resolved_read(&views);
                 result = self.services.packs.fetcher.read_views(requester, &layout, &neighbors).await;

@@ -1,21 +1,23 @@
 //! Fetches frames into the local cache before a guest reads them. `docs/reads.md` describes the policy.
 
+mod fragments;
 mod history;
 mod streams;
 mod tracker;
 mod wake;
 
-use std::cmp::Reverse;
 use std::sync::Arc;
 
-use az::SaturatingAs;
+use az::{SaturatingAs, StrictAs};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use tokio::sync::{Mutex, Notify, Semaphore};
+use tokio::sync::{Mutex, Notify, OwnedSemaphorePermit, Semaphore};
 use wakedisk_cache::Cache;
-use wakedisk_format::{BLOCK_SIZE, CHUNK_SIZE, ChangeSet, Fragment, Location};
+use wakedisk_format::{BLOCK_SIZE, CHUNK_SIZE, Fragment, Location};
 use wakedisk_store::{Class, Direction, Environment, Requester, Store};
 
+use self::fragments::get_frame_size;
+pub(crate) use self::fragments::{EXTENSION_CHUNK_COUNT, is_small_fragment, select_extensions, select_small_fragments};
 pub(crate) use self::tracker::{Hint, ReadTracker};
 pub(crate) use self::wake::WakePrefetch;
 use crate::config::EngineConfig;
@@ -25,6 +27,8 @@ use crate::packs::PackStore;
 use crate::packs::fetcher::Form;
 use crate::packs::in_flight::{ClaimedRange, Source};
 use crate::packs::reader::coalesce_ranges;
+use crate::util::batches::split_batches;
+use crate::util::memory::MemoryPool;
 use crate::util::supervisor::Supervisor;
 use crate::util::token_bucket::TokenBucket;
 
@@ -33,7 +37,14 @@ pub(crate) const REGION_CHUNKS: u32 = u64::BITS;
 pub(crate) const REGION_BYTES: u64 = REGION_CHUNKS as u64 * CHUNK_SIZE;
 /// Leaves are prefetched in aligned groups of this many, or all at once if there are at most two groups' worth.
 const CHUNKS_PER_GROUP: u32 = 1 << 15;
-const MAX_SMALL_FRAGMENT_BLOCKS: u32 = 8;
+/// Bounds the uncompressed frames of one GET, however well they compress.
+const MAX_DECODED_RANGE_BYTES: u64 = 16 << 20;
+/// A GET is extended up to this size, whose transfer takes a small part of a request's latency.
+const MAX_EXTENDED_RANGE_BYTES: u64 = 1 << 20;
+/// The cache owner of extended GETs. A full cache would evict them first if they counted as part of their disk's scan.
+const EXTENSION_OWNER: u128 = u128::MAX - 1;
+/// The memory that tracks one claimed frame.
+const CLAIM_SIZE: u64 = 384;
 const MAX_READ_AROUND_CREDIT: u64 = 1 << 30;
 /// A request counts as at least this much backlog, since the store limits requests as well as bytes.
 const MIN_REQUEST_BACKLOG: u64 = 256 << 10;
@@ -54,6 +65,8 @@ pub(crate) struct PrefetchLimits {
     /// The most bytes that a disk may read around without reading any of them.
     pub read_around_credit: u64,
     pub readahead_chunk_count: u32,
+    /// The most bytes of small fragments that a stream may have cached beyond its readahead.
+    pub extension_size: u64,
 }
 
 impl PrefetchLimits {
@@ -69,6 +82,8 @@ impl PrefetchLimits {
             read_around_credit: (2 * cache_capacity).min(MAX_READ_AROUND_CREDIT),
             readahead_chunk_count: (config.readahead_size.min(cache.get_probation_capacity()) / CHUNK_SIZE)
                 .saturating_as::<u32>(),
+            // The last quarter is for the small fragments within the readahead.
+            extension_size: config.readahead_size.min(cache.get_probation_capacity() / 4 * 3),
         }
     }
 }
@@ -85,6 +100,8 @@ pub(crate) struct Prefetcher {
     /// One permit for each uncompressed block between its request and the cache.
     memory: Arc<Semaphore>,
     memory_block_count: u32,
+    /// One permit for each claimed frame. Plans omit the ranges that get none.
+    claims: Arc<Semaphore>,
     /// Bounds the checkpoints that only save a history.
     history_saves: Mutex<TokenBucket>,
     /// Bounds the disks whose hot chunks are being rewritten.
@@ -110,6 +127,7 @@ impl Prefetcher {
             packs,
             memory: Arc::new(Semaphore::new(memory_block_count as usize)),
             memory_block_count,
+            claims: Arc::new(Semaphore::new((config.memory_limit / 4 / CLAIM_SIZE).strict_as::<usize>())),
             backlog: Backlog::new(),
             rewrites: Semaphore::new(MAX_CONCURRENT_REWRITES),
             history_saves: Mutex::new(TokenBucket::new(HISTORY_SAVES_PER_SECOND, 4.0 * HISTORY_SAVES_PER_SECOND)),
@@ -142,10 +160,27 @@ pub(crate) enum Purpose {
 
 struct PlannedRange {
     range: ClaimedRange,
-    block_count: u32,
+    decoded_size: u64,
+    cache_owner: u128,
     /// Notified by a read that waits for one of the range's frames.
     demanded: Arc<Notify>,
-    _backlog: BacklogCharge,
+    _charges: (BacklogCharge, OwnedSemaphorePermit),
+}
+
+/// A frame that a plan may claim.
+struct Candidate {
+    /// The index among the requested fragments, or `None` for an extension.
+    index: Option<usize>,
+    decoded_size: u64,
+}
+
+/// Returns the requested frames of `range` with the extensions that fit, or `None` if it has only extensions.
+fn trim_extensions(range: &[(Location, Candidate)]) -> Option<&[(Location, Candidate)]> {
+    let is_requested = |(_, candidate): &(Location, Candidate)| candidate.index.is_some();
+    let range = &range[range.iter().position(is_requested)?..];
+    let max_end = u64::from(range[0].0.offset) + MAX_EXTENDED_RANGE_BYTES;
+    let extended_count = range.partition_point(|(location, _)| location.get_end() <= max_end);
+    Some(&range[..extended_count.max(range.iter().rposition(is_requested)? + 1)])
 }
 
 /// Claimed frames, as ranges in the order in which to request them. Dropping the plan releases them.
@@ -164,23 +199,46 @@ impl Plan {
         fragments: impl Iterator<Item = Fragment>,
         purpose: Purpose,
     ) -> Self {
+        Self::claim_extended_frames(prefetcher, owner, fragments, Vec::new(), purpose)
+    }
+
+    /// Like [`Self::claim_frames`], and also claims those of `extensions` that need no further GET.
+    pub fn claim_extended_frames(
+        prefetcher: &Arc<Prefetcher>,
+        owner: u128,
+        fragments: impl Iterator<Item = Fragment>,
+        extensions: Vec<Fragment>,
+        purpose: Purpose,
+    ) -> Self {
         // A sequential reader keeps its window full for as long as it runs, which is no sign of congestion.
         let is_backlog = purpose != Purpose::Readahead;
         let fetcher = &prefetcher.packs.fetcher;
-        let missing = fragments.enumerate().filter(|(_, fragment)| fetcher.is_missing(fragment.location));
-        let missing = missing.map(|(index, fragment)| (fragment.location, (index, fragment.masks.stored.count_ones())));
-        let mut groups = coalesce_ranges(missing.collect());
-        groups.sort_by_cached_key(|group| group.iter().map(|(_, (index, _))| *index).min());
-        let claim_group = |group: Vec<(Location, (usize, u32))>| {
+        let requested = fragments.enumerate().map(|(index, fragment)| (Some(index), fragment));
+        let missing = requested
+            .chain(extensions.into_iter().map(|fragment| (None, fragment)))
+            .filter(|(_, fragment)| fetcher.is_missing(fragment.location))
+            .map(|(index, fragment)| (fragment.location, Candidate { index, decoded_size: get_frame_size(&fragment) }));
+        let coalesced = coalesce_ranges(missing.collect());
+        let mut groups: Vec<_> = coalesced
+            .iter()
+            .filter_map(|range| trim_extensions(range))
+            .flat_map(|range| split_batches(range, MAX_DECODED_RANGE_BYTES, |(_, candidate)| candidate.decoded_size))
+            .collect();
+        groups.sort_by_cached_key(|group| {
+            group.iter().filter_map(|(_, candidate)| candidate.index).min().unwrap_or(usize::MAX)
+        });
+        let claim_group = |group: &[(Location, Candidate)]| {
+            let claims = prefetcher.claims.clone().try_acquire_many_owned(group.len().strict_as::<u32>()).ok()?;
             let demanded = Arc::new(Notify::new());
             let locations: Vec<Location> = group.iter().map(|(location, _)| *location).collect();
             let (_, entries) = fetcher.in_flight.claim_entries(&locations, &Source::Prefetch(demanded.clone()), false);
             let range = (!entries.is_empty()).then(|| fetcher.in_flight.guard_range(entries))?;
-            let block_count: u32 = group.iter().map(|(_, (_, block_count))| block_count).sum();
-            let backlog_bytes =
-                if is_backlog { (u64::from(block_count) * BLOCK_SIZE as u64).max(MIN_REQUEST_BACKLOG) } else { 0 };
+            let decoded_size: u64 = group.iter().map(|(_, candidate)| candidate.decoded_size).sum();
+            let backlog_bytes = if is_backlog { decoded_size.max(MIN_REQUEST_BACKLOG) } else { 0 };
             let backlog = prefetcher.backlog.charge_bytes(backlog_bytes);
-            Some(PlannedRange { range, block_count, demanded, _backlog: backlog })
+            let is_extended = group.iter().any(|(_, candidate)| candidate.index.is_none());
+            let cache_owner = if is_extended { EXTENSION_OWNER } else { owner };
+            Some(PlannedRange { range, decoded_size, cache_owner, demanded, _charges: (backlog, claims) })
         };
         let ranges = groups.into_iter().filter_map(claim_group).collect();
         let is_cache_constrained =
@@ -195,7 +253,7 @@ impl Plan {
 
     /// Returns the uncompressed size of the claimed frames.
     pub fn get_byte_count(&self) -> u64 {
-        self.ranges.iter().map(|range| u64::from(range.block_count) * BLOCK_SIZE as u64).sum()
+        self.ranges.iter().map(|range| range.decoded_size).sum()
     }
 
     /// Returns once every request has been sent. Cancelling it releases the ranges that are still queued.
@@ -215,33 +273,39 @@ impl Plan {
         let (prefetcher, owner, form) = (&self.prefetcher, self.owner, self.form);
         let store = &prefetcher.store;
         let bytes = planned.range.get_bytes();
-        let acquire_permits = async |class| {
-            let window = prefetcher.window.acquire_permit(bytes.end - bytes.start, class == Class::DemandRead).await;
-            (window, store.acquire_permit(Requester { class, owner }, Direction::Read).await)
-        };
+        // The response and its frames are both in memory only while a thread decodes them.
+        let memory_size = planned.decoded_size.max(bytes.end - bytes.start);
+        let acquire_window = |is_demanded| prefetcher.window.acquire_permit(bytes.end - bytes.start, is_demanded);
+        let acquire_request = |class| store.acquire_permit(Requester { class, owner }, Direction::Read);
         let wait_for_capacity = async {
             let memory = {
                 let _turn = turn.lock().await;
-                let block_count = planned.block_count.min(prefetcher.memory_block_count);
-                prefetcher.memory.clone().acquire_many_owned(block_count).await.ok()
+                let block_count = memory_size.div_ceil(BLOCK_SIZE as u64).saturating_as::<u32>();
+                prefetcher.memory.clone().acquire_many_owned(block_count.min(prefetcher.memory_block_count)).await.ok()
             };
-            (acquire_permits(Class::Prefetch).await, memory)
+            (memory, acquire_window(false).await, None, acquire_request(Class::Prefetch).await)
         };
-        let ((window, permit), memory) = tokio::select! {
+        let (memory, window, reservation, permit) = tokio::select! {
             biased;
             capacity = wait_for_capacity => capacity,
-            () = planned.demanded.notified() => (acquire_permits(Class::DemandRead).await, None),
+            // Queued ranges may hold all of `prefetcher.memory`, so a range that a read waits for uses another pool.
+            () = planned.demanded.notified() => {
+                let window = acquire_window(true).await;
+                let reservation = prefetcher.packs.reader.memory.reserve(MemoryPool::SharedResponses, memory_size).await;
+                (None, window, Some(reservation), acquire_request(Class::DemandRead).await)
+            }
         };
         let (reader, fetcher) = (prefetcher.packs.reader.clone(), prefetcher.packs.fetcher.clone());
         prefetcher.environment.spawn(async move {
-            let PlannedRange { range, _backlog, .. } = planned;
+            let PlannedRange { range, cache_owner, _charges, .. } = planned;
             // After a failure, the reads that wait for the range send their own requests.
             let Some(bytes) = reader.try_read_range(permit, range.get_pack(), bytes).await else { return };
             drop(window);
             let (frames, _range) = fetcher.complete_range(range, Some(bytes), form).await;
+            drop(reservation);
             match memory {
-                Some(_memory) => fetcher.insert_reserved_frames(owner, frames).await,
-                None => fetcher.insert_frames(owner, frames).await,
+                Some(_memory) => fetcher.insert_reserved_frames(cache_owner, frames).await,
+                None => fetcher.insert_frames(cache_owner, frames).await,
             }
         });
     }
@@ -253,21 +317,4 @@ pub(crate) fn get_page_group(chunk: u32) -> u32 {
 
 pub(crate) fn get_group_chunks(group: u32) -> std::ops::Range<u32> {
     group * CHUNKS_PER_GROUP..(group + 1) * CHUNKS_PER_GROUP
-}
-
-/// Returns the fragments that small overwrites have left in `pages`, newest pack first, up to `max_bytes`.
-/// Fetched by pack they take few GETs, whereas each read-around window would send one to every such pack.
-pub(crate) fn select_small_fragments(pages: &[Arc<ChangeSet>], max_bytes: u64) -> Vec<Fragment> {
-    let get_block_count = |fragment: &Fragment| fragment.masks.stored.count_ones();
-    let fragments =
-        pages.iter().flat_map(|page| page.fragments.iter_fragments(0..u32::MAX)).map(|(_, fragment)| fragment);
-    let mut fragments: Vec<Fragment> =
-        fragments.filter(|fragment| get_block_count(fragment) <= MAX_SMALL_FRAGMENT_BLOCKS).collect();
-    fragments.sort_unstable_by_key(|fragment| Reverse(fragment.location));
-    let mut byte_count = 0;
-    fragments.retain(|fragment| {
-        byte_count += u64::from(get_block_count(fragment)) * BLOCK_SIZE as u64;
-        byte_count <= max_bytes
-    });
-    fragments
 }

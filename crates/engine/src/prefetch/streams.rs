@@ -64,6 +64,11 @@ impl Streams {
         stream.next_chunk = stream.next_chunk.max(chunks.end);
         (length, chunks)
     }
+
+    /// Returns whether `chunk` is in a stream, before the end of its readahead.
+    pub fn is_read_ahead(&self, chunk: u32) -> bool {
+        self.streams.iter().any(|stream| (get_chunk_index(stream.blocks.start)..stream.next_chunk).contains(&chunk))
+    }
 }
 
 #[cfg(test)]

@@ -57,6 +57,8 @@ struct Region {
 pub(crate) struct ReadTracker {
     limits: PrefetchLimits,
     pub history: HistoryRecorder,
+    /// Held while readahead is planned, so that the GETs of an earlier window extend to the later ones.
+    pub readahead_lock: Arc<tokio::sync::Mutex<()>>,
     is_saving: bool,
     regions: FxHashMap<u32, Region>,
     streams: Streams,
@@ -64,7 +66,9 @@ pub(crate) struct ReadTracker {
     hydrated_groups: FxHashSet<u32>,
     /// The bytes that read-around may still fetch. It bounds the amplification of reads that have no locality.
     credit: i64,
+    /// Consecutive misses in one region count as one: they are concurrent reads, which one window serves.
     miss_count: u64,
+    last_missed_region: Option<u32>,
     cold_chunk_count: u32,
 }
 
@@ -77,6 +81,7 @@ impl ReadTracker {
         Self {
             limits,
             history: HistoryRecorder::new(limits.recorded_chunk_count),
+            readahead_lock: Arc::default(),
             is_saving: false,
             regions: FxHashMap::default(),
             streams: Streams::default(),
@@ -84,6 +89,7 @@ impl ReadTracker {
             hydrated_groups: FxHashSet::default(),
             credit: limits.read_around_credit.strict_as::<i64>(),
             miss_count: 0,
+            last_missed_region: None,
             cold_chunk_count: 0,
         }
     }
@@ -132,12 +138,17 @@ impl ReadTracker {
         hints
     }
 
+    pub fn is_read_ahead(&self, chunk: u32) -> bool {
+        self.streams.is_read_ahead(chunk)
+    }
+
     /// Records that a recorded read needs `chunk_count` chunks, from `chunk` on, that nothing had prefetched.
     pub fn record_miss(&mut self, chunk: u32, chunk_count: usize, congestion: u32) -> Hints {
         let mut hints = Hints::new();
         let Some(history) = self.history.previous().cloned() else { return hints };
         self.credit = (self.credit - CREDIT_PER_CHUNK * chunk_count.strict_as::<i64>()).max(0) + CREDIT_PER_MISS;
-        self.miss_count += 1;
+        let region = chunk / REGION_CHUNKS;
+        self.miss_count += u64::from(self.last_missed_region.replace(region) != Some(region));
         self.cold_chunk_count = COLD_CHUNK_COUNT;
         self.read_around(chunk, congestion, &mut hints);
         if self.choose_radius(congestion) >= Some(HYDRATION_RADIUS)

@@ -24,6 +24,7 @@ mod memory_cap;
 mod operation;
 mod peer_binding;
 mod promises;
+mod read_memory;
 mod recovery;
 mod restart;
 mod running_hosts;
