@@ -9,7 +9,7 @@ mod runs;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use futures::{FutureExt, StreamExt};
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use wakedisk_format::{
@@ -22,7 +22,7 @@ use self::runs::{RunCell, RunCheck};
 use crate::bucket::{DescriptorStore, HeadStore, LogStores, SnapshotQuery};
 use crate::error::{EngineError, Result};
 use crate::packs::PackStore;
-use crate::packs::index::load_run_usage;
+use crate::packs::index::stream_usage_changes;
 use crate::packs::inventory::{Inventory, add_to_inventory};
 use crate::packs::reader::decode_entry;
 use crate::util::bounded_map::{BoundedMap, create_bounded_map};
@@ -211,17 +211,13 @@ impl Checker<'_> {
         incomplete_packs: &Mutex<BTreeSet<PackId>>,
     ) -> Result<PackUsage> {
         manifest.runs.iter().try_for_each(|run| checks[run].result.clone())?;
-        let loads = manifest.runs.iter().map(|run| load_run_usage(&self.fsck.packs.pages, REQUESTER, run));
-        let (run_usages, history_entries) = futures::try_join!(
-            futures::future::try_join_all(loads),
+        let changes = stream_usage_changes(&self.fsck.packs.pages, REQUESTER, vec![manifest.clone()], 1);
+        let (usage, history_entries) = futures::try_join!(
+            changes.map_ok(|change| change.live_bytes).try_concat().boxed(),
             self.fsck.packs.reader.read_entries(REQUESTER, manifest.history.as_slice())
         )?;
         for (location, entry) in manifest.history.into_iter().zip(history_entries) {
             decode_entry(location, &entry)?;
-        }
-        let (mut usage, history) = (PackUsage::new(), manifest.history.map(|page| (page.pack, page.length.into())));
-        for (pack, live_bytes) in run_usages.into_iter().flatten().chain(history) {
-            *usage.entry(pack).or_default() += live_bytes;
         }
         let candidates = manifest.runs.iter().flat_map(|run| checks[run].incomplete_packs.iter());
         incomplete_packs.lock().extend(candidates.filter(|pack| usage.contains_key(pack)));
