@@ -258,12 +258,19 @@ async fn holder_that_was_taken_over_wakes_its_disk_under_a_new_name() {
     let (disk, mut image) = (holder.create_awake_disk("disk").await, Image::default());
     image.write_blocks(&disk, 0..10).await;
     disk.flush().await.unwrap();
-    let gate = holder.hold_requests(Method::Put, "");
+    let gate = holder.hold_requests(Method::Put, "logs/");
     sleep_seconds(60).await;
     soft_delete_disk(&other, "disk").await;
     undelete_disk(&other, "disk", "new").await.unwrap();
-    gate.open();
-    let undeleted = holder.wake_disk("new").await;
+    let wake = async {
+        let undeleted = holder.wake_disk("new").await;
+        assert_eq!(holder.engine.get_open_disks().len(), 1);
+        undeleted
+    };
+    let (undeleted, ()) = futures::join!(wake, async {
+        sleep_seconds(5).await;
+        gate.open();
+    });
     assert!(disk.flush().await.is_err());
     image.write_blocks(&undeleted, 5..15).await;
     undeleted.flush().await.unwrap();
