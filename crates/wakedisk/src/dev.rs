@@ -69,7 +69,17 @@ pub async fn run(args: DevArgs) -> Result<()> {
     dev_file.remove(&path)?;
     result?;
     print_message("Stopping the hosts. Interrupt again to kill them.");
-    run_until_interrupted(cluster.shut_down()).await?
+    run_until_interrupted(stop_cluster(cluster)).await?
+}
+
+/// Drains the hosts first: the next run has other addresses, so it could not resume suspended disks.
+async fn stop_cluster(cluster: Cluster) -> Result<()> {
+    for host in cluster.get_hosts().iter().filter(|host| host.get_process().get_exit_status().is_none()) {
+        if let Err(error) = host.client().drain_host().await {
+            print_message(&format!("cannot drain {}: {error}", host.name()));
+        }
+    }
+    cluster.shut_down().await
 }
 
 fn describe_cluster(cluster: &Cluster, dev_file_path: &Path) -> String {
