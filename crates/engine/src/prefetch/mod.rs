@@ -82,8 +82,8 @@ impl PrefetchLimits {
             read_around_credit: (2 * cache_capacity).min(MAX_READ_AROUND_CREDIT),
             readahead_chunk_count: (config.readahead_size.min(cache.get_probation_capacity()) / CHUNK_SIZE)
                 .saturating_as::<u32>(),
-            // The last quarter is for the small fragments within the readahead.
-            extension_size: config.readahead_size.min(cache.get_probation_capacity() / 4 * 3),
+            // The GETs of all packs are repeated at about the same time, while their previous frames are still needed.
+            extension_size: config.readahead_size.min(cache.get_probation_capacity() / 2),
         }
     }
 }
