@@ -36,5 +36,8 @@ On a shared 32-core machine at a load average of 25 to 50. The takeovers are thr
 | Last of 100 disks readable, ms | 3,865, 3,991, 4,016 | 3,798, 3,861, 3,792 |
 | PUTs of that takeover | 586, 583, 584 | 883, 876, 874 |
 
-Each batch costs one PUT per disk, and a batch (64 MiB by default) is half of a share that the recoverer copies itself.
-That probably explains the further PUTs. Batches of half the pool were not tried.
+Each batch costs one PUT per disk, and batches were a quarter of the pool. With half of the pool, and one share for all
+that the recoverer copies itself, one such takeover took 641 PUTs instead of 967.
+
+The index still never waits. Admitting only one large index at a time would serialize the takeovers after the loss of
+several hosts, and a stalled one would block the others. It was not tried.
