@@ -178,6 +178,7 @@ async fn takeover_and_fsck_report_two_emptied_zones() {
     );
     assert_eq!(scenario.peer.check_disks().await.problems.len(), 2);
     assert_eq!(scenario.cluster.zones.0[0].list_keys(""), [""; 0]);
+    scenario.peer.delete_disk("disk").await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -219,10 +220,17 @@ async fn deletes_slots_only_below_the_floors_of_an_active_descriptor() {
         let mut scenario = start_scenario(LEASE).await;
         scenario.write_and_flush([0]).await;
         if is_sealing {
+            // The lost heartbeat must start after the checkpoint, so that it carries the raised floors.
+            let previous_descriptor = scenario.get_descriptor_bytes();
+            while scenario.get_descriptor_bytes() == previous_descriptor {
+                sleep(Duration::from_millis(10)).await;
+            }
             set_script(&scenario.holder, [lose_requests(DESCRIPTOR_PUT)]);
-            scenario.begin_sealing().await;
         }
         assert!(scenario.start_checkpoint().await);
+        if is_sealing {
+            scenario.begin_sealing().await;
+        }
         sleep_seconds(20).await;
         assert_eq!(ALL_ZONES.iter().any(|zone| !list_commits(&scenario, *zone).is_empty()), is_sealing);
     }
