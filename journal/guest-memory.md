@@ -40,6 +40,5 @@ Peak resident memory in MiB, one run each on a busy machine. The changes were no
 
 ## Not bounded yet
 
-The deltas of a manifest are merged in memory, and accumulate while its tree is damaged. A prefetch GET of 4 MiB is
-decompressed at once, and skips the prefetch budget if a read waits for it. `fsck` batches leaves by count. Concurrent
-import and export requests are bounded only one by one.
+The deltas of a manifest are merged in memory, and accumulate while its tree is damaged. Concurrent import and
+export requests are bounded only one by one. Prefetch and `fsck` were [bounded later](aged-reads.md#memory).
