@@ -1,6 +1,6 @@
 # Heads and manifests
 
-These choices were made by reasoning about round trips and bytes. The alternatives were not built.
+These choices were made by reasoning about round trips and bytes. The alternatives were not built. [index.md](index.md) describes the runs that replaced the tree.
 
 | Choice | Alternative | Why |
 |---|---|---|
