@@ -136,3 +136,18 @@ runs failed an assertion.
 | `FenceAbsentOwner` | The pin of an absent owner is released without a tombstone | `fails_a_fork_that_is_overtaken_by_collection` |
 | `ReleaseAbandonedPins` | The pin of an absent owner is kept | `releases_the_pin_of_a_crashed_fork` |
 | `CompareOwnerId` | The comparison is skipped | `releases_the_pin_of_a_crashed_fork` |
+
+### `undelete`
+
+| Rule | Removal | Failing test |
+|---|---|---|
+| `ClaimSourceFirst` | The new head is created without a swap of the source | `only_one_of_two_racing_undeletes_succeeds` |
+| `ReadSourceBeforeDestination` | The destination is chosen first | `undeletes_a_disk_that_has_had_the_destination_name_meanwhile` |
+| `CompareDestinationId` | The comparison is skipped | `retains_a_disk_whose_destination_is_taken_by_a_create` |
+| `FenceAbsentDestination` | The destination is removed without a tombstone | `purge_and_expiry_fence_a_stalled_undelete` |
+| `PurgeOnlyWithoutDestination` | A purge ignores the destination | `purge_and_expiry_fence_a_stalled_undelete` |
+| `RetainSoftDeletedDisk` | GC purges at once | `keeps_snapshots_ancestors_and_forks_across_an_undelete` |
+| `RetainMovedDisk` | GC takes a `Moved` head for a final tombstone | `keeps_snapshots_ancestors_and_forks_across_an_undelete` |
+| `ConfirmOnlyLiveHead` | The state is not checked | `previous_head_of_an_undeleted_disk_neither_confirms_a_fork_nor_is_purged` |
+| `IgnoreWallClock` | The time is measured from `deleted_at` | `purges_after_a_day_despite_a_wrong_clock_two_collectors_and_restarts` |
+| `MeasureRetentionPerVersion` | The time is measured per key | `purges_after_a_day_despite_a_wrong_clock_two_collectors_and_restarts` |
