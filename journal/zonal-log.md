@@ -47,6 +47,8 @@ flushes/s, but only 3.8 times for 100 serial disks.
   protocol, compression and HTTP, on a machine that ran seven benchmarks at once.
 - The guess that 100 serial guests would merge into one batch per round trip was wrong. Batches had about 53 records, so
   two cohorts alternate, and each waits for the 10 ms interval. At 13 ms, their bytes alone would cost $1,000 a month.
-  A higher `--log-store-put-budget` and a longer linger are the untested levers.
+  `--log-store-put-budget 800` gave 12.5, 12.8 and 17.4 ms against 15.1, 14.6 and 19.8, for about $950 more (alternating
+  runs of 12 s, empty disks, a busy machine). The default stays, because of the cost target. A longer linger was not tried.
+- After a kill at 5,000 flushes/s, all 100 disks were readable in 4.0 s (one run, empty disks, a busy machine).
 - Zonal requests and bytes account for about $1,200 of the $1,546 at peak, and for $120 of the $265 at 20 flushes/s. The
   rest is the main bucket's checkpoints, heartbeats and garbage collection.
