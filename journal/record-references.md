@@ -51,8 +51,17 @@ the share of its first slot.
 
 ## Results
 
-d99bf8a has no references. The takeovers compare an earlier build, 4b3b089, on empty disks at a load average of 55 to
-130 on 32 cores, so their times are noisy. They include the [larger batches](takeover-memory.md#results).
+4b3b089 against 3e2e848, alternately, on empty disks and the `standard` store, with every read verified. The load average
+was 30 to 130 on 32 cores, so times are noisy.
+
+| `bench flush --real-blocks --warm-up 10s --duration 35s`, 112 PUT/s | Before | After | Target |
+|---|---|---|---|
+| Serial, mean, ms | 61.1, 65.4, 64.0 | 56.4, 73.9, 58.1 | 56 |
+| 5,000 flushes/s, p50, ms | 88, 89, 90 | 80, 88, 82 | 78 |
+| The same, p99, ms | 154, 156, 159 | 142, 152, 146 | 140 |
+| The same, host cores | 1.54, 1.51, 1.60 | 1.56, 1.44, 1.61 | |
+
+The takeovers include the gain of [larger batches](takeover-memory.md#results).
 
 | `bench takeover --real-blocks` | Last disk readable, s | PUTs | GETs | MiB read |
 |---|---|---|---|---|
