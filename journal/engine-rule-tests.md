@@ -136,6 +136,15 @@ runs failed an assertion.
 | `FenceAbsentOwner` | The pin of an absent owner is released without a tombstone | `fails_a_fork_that_is_overtaken_by_collection` |
 | `ReleaseAbandonedPins` | The pin of an absent owner is kept | `releases_the_pin_of_a_crashed_fork` |
 | `CompareOwnerId` | The comparison is skipped | `releases_the_pin_of_a_crashed_fork` |
+| `ForkConfirmedManifest` | A fork uses the manifest of its first read | `fork_uses_the_manifest_of_a_compaction_that_precedes_its_pin` |
+| `RetainPreviousManifests` | Previous manifests are not roots | `keeps_the_previous_manifest_of_a_snapshot_that_is_forked_during_its_compaction` |
+| `CompactOnlyWithoutPreviousManifest` | A substitution changes every named snapshot | `keeps_the_first_previous_manifest_of_a_snapshot`, a unit test |
+| `TransferOnlyFromTombstone` | A fork inherits the packs of a live parent | `only_fork_of_a_live_parent_deletes_none_of_its_packs` |
+| `TransferOnlyToSoleFork` | The owner of the first pin becomes the successor | `keeps_a_deleted_base_shared_until_one_fork_remains` |
+| `SkipTransferredTombstone` | A tombstone with a successor is collected like any other | `keeps_a_deleted_base_shared_until_one_fork_remains` |
+| `CompareSuccessorId` | The comparison is skipped | `collector_of_a_deleted_fork_does_not_inherit_the_packs_of_its_sibling` |
+| `FinalizeOnlyWithoutPacks` | The packs are not listed | `frees_what_a_chain_of_forks_has_overwritten` |
+| `FinalizeOnlyAfterParent` | The parent is not read | `keeps_the_pin_of_a_tombstone_without_packs_whose_successor_reads_an_ancestor` |
 
 ### `undelete`
 

@@ -1,0 +1,69 @@
+# Space with snapshots and purged ancestors
+
+## Problem
+
+In 0.1.0, compaction skipped every pack that a snapshot referenced, so a disk that always had one recent snapshot was
+never compacted. A fork kept the whole snapshot of every ancestor. [The benchmarks](../docs/benchmarks.md#space) have
+the figures before and after: 8.8 and 203 stored bytes per needed byte at worst.
+
+Only the chosen options were built. The others were rejected on the reasoning given, and have no measurements.
+
+## Compacting snapshots
+
+| Option for the manifests | Verdict |
+|---|---|
+| Append the moved blocks to each manifest and merge, as for a disk | Every snapshot gets an index of its own |
+| A table of moved frames that reads consult | One more lookup on every first read, and the table never shrinks |
+| **Write each affected run again, and substitute it in all manifests** | Runs stay shared. Reads and takeovers run the same code as before |
+
+| Option for a fork that races with the swap | Verdict |
+|---|---|
+| Move the name to a new snapshot id, and mark the old one | Needs no new rule, but a delete that has resolved the old id is lost, and a repeated fork no longer recognizes itself |
+| Store the manifest in the pin | Every collection reads every pin |
+| **Keep the previous manifest until a listing shows no pin** | One more swap per compaction |
+
+Usage pages give a pack's live bytes per run, not their union over manifests. The maximum over manifests is exact while
+history is linear. A new pack that mixed the blocks of several snapshots would look sparse forever, and be compacted
+again and again, so blocks are grouped by the oldest manifest that has them.
+
+A snapshot can capture a manifest whose background merge has not finished. Its overwritten data would count as live for
+as long as the snapshot exists, so GC does that merge for it.
+
+## Purged ancestors
+
+| Option | Verdict |
+|---|---|
+| Release the pin once the fork names no pack of an ancestor | Helps only if the fork overwrites everything |
+| Copy all ancestors' data once they hold 1.5 times what is needed | The peak is 2.5 times, in one burst of the disk's size |
+| The ancestor's GC keeps the union of its forks' packs | Reads 1,000 manifests per pass for a shared base, and scattered overwrites empty no pack |
+| Pin the nearest needed ancestor instead of the parent | A new pin on a marked snapshot races with a listing, also that of 0.1.0 |
+| **A tombstone with one pin transfers its packs to that fork** | One swap. The fork's ordinary collection and compaction do the rest, and a base with several forks is untouched |
+
+0.1.0 cannot decode a pin or a head of format 2, and skips the disk, so it collects nothing that they protect.
+
+## Costs
+
+With the method of the benchmarks, one run each.
+
+| | 0.1.0 | Now |
+|---|---|---|
+| Rolling snapshots, 10 GiB: bytes moved per overwritten byte | 0 | 1.1 |
+| The same: peak RSS, MiB | 430 | 1,255 |
+| The same: stored per needed byte while 6% is overwritten every 7 s, worst | 2.9 and rising | 2.0 |
+| Rolling snapshots, 256 MiB, while 6% is overwritten every 1.3 s, worst of 20 samples | 9.5 | 2.7 |
+| The same every 9 s, worst | | 1.33 |
+| Chain of 9 forks, 256 MiB, each overwriting 25% and living 45 s | | 1.17 to 1.45 in 6 samples |
+
+The RSS was measured before a relocation's fragments were charged to the memory limit.
+
+## What did not work
+
+- A chain whose forks each live for 2 s is not compacted while it grows: a fork is pinned before GC reaches it. It peaked
+  at 13.8 times (256 MiB) and 3.05 times (10 GiB), and fell only once the last fork stayed.
+- Finding the inherited disks reads the tombstones one after another, and empty ones become final one after another. A
+  `wakedisk gc` after 200 forks took 6 minutes on the standard store.
+- Tombstones below an ancestor that still exists stay, without packs, until their successor is purged.
+- The first model found no counterexample for `FinalizeOnlyAfterParent`, because each of its forks had a pack of its
+  own. It needed a fork that trims its blocks.
+- The simulator found an older fault: a victim that became garbage while compaction waited for a checkpoint was
+  reported as damage.
