@@ -140,6 +140,15 @@ impl HeadStore {
         }
     }
 
+    /// Loads all snapshots of the live head `stored`. Fails if a version that is not live has replaced its pages.
+    pub async fn load_live_snapshots(&self, requester: Requester, stored: StoredHead) -> Result<StoredHead> {
+        let stored = self.load_snapshots(requester, stored, &SnapshotQuery::All).await?;
+        match stored.head.state {
+            DiskState::Live => Ok(stored),
+            _ => Err(EngineError::from_missing_disk(&stored.key.name)),
+        }
+    }
+
     /// Like [`Self::load_snapshots`], but reads nothing if the snapshot is in the head.
     pub async fn load_snapshot_by_id(
         &self,

@@ -2,7 +2,7 @@
 
 use std::sync::OnceLock;
 
-use wakedisk_format::{DiskName, Head, Snapshot, SnapshotId, SnapshotName};
+use wakedisk_format::{DiskName, DiskState, Head, Snapshot, SnapshotId, SnapshotName};
 use wakedisk_store::Class;
 
 use super::DiskManager;
@@ -96,7 +96,7 @@ impl DiskManager {
     /// Lists a disk's snapshots, oldest first.
     pub async fn list_snapshots(&self, disk_name: &DiskName) -> Result<Vec<SnapshotInfo>> {
         let stored = self.heads.read_live_head(Class::Control.into(), disk_name).await?;
-        let stored = self.heads.load_snapshots(Class::Control.into(), stored, &SnapshotQuery::All).await?;
+        let stored = self.heads.load_live_snapshots(Class::Control.into(), stored).await?;
         Ok(stored.head.get_all_snapshots().iter().filter_map(describe_snapshot).collect())
     }
 
@@ -105,6 +105,10 @@ impl DiskManager {
         let query = SnapshotQuery::from_name(name);
         let (disk, name, resolved_id) = (disk_name.clone(), name.clone(), OnceLock::new());
         let mark = move |head: &mut Head| {
+            // A `Moved` head lacks the snapshot even if the undeleted disk still has it.
+            if head.state == DiskState::Moved {
+                return Err(EngineError::from_missing_disk(&disk));
+            }
             // The name is resolved once, because a retry could find it on a newer snapshot.
             let id = match resolved_id.get() {
                 Some(id) => *id,

@@ -7,7 +7,7 @@ use wakedisk_format::{DiskName, PackId, PackUsage, Snapshot, SnapshotName};
 use wakedisk_store::{Class, Requester};
 
 use super::DiskManager;
-use crate::bucket::{SnapshotQuery, StoredHead};
+use crate::bucket::StoredHead;
 use crate::error::Result;
 use crate::packs::index::stream_usage_changes;
 
@@ -63,7 +63,7 @@ impl DiskManager {
     pub async fn get_disk_usage(&self, name: &DiskName) -> Result<DiskUsage> {
         let mut stored = self.heads.read_live_head(Class::Control.into(), name).await?;
         loop {
-            stored = self.heads.load_snapshots(Class::Control.into(), stored, &SnapshotQuery::All).await?;
+            stored = self.heads.load_live_snapshots(Class::Control.into(), stored).await?;
             let error = match self.compute_usage(&stored).await {
                 Ok(usage) => return Ok(usage),
                 Err(error) => error,

@@ -5,7 +5,7 @@ use wakedisk_engine::{Creation, EngineError, WakeMode};
 use wakedisk_format::Head;
 use wakedisk_store::Method;
 
-use crate::fixture::{Cluster, DISK_SIZE, Host, Image, parse_name, sleep_seconds};
+use crate::fixture::{Cluster, DISK_SIZE, Gate, Host, Image, parse_name, sleep_seconds};
 
 const HOUR_SECONDS: u64 = 3600;
 
@@ -276,4 +276,44 @@ async fn holder_that_was_taken_over_wakes_its_disk_under_a_new_name() {
     undeleted.flush().await.unwrap();
     holder.process.crash();
     cluster.assert_content("new", &image).await;
+}
+
+/// Once `gate` is reached, moves `disk` to `new` and deletes `deleted_snapshots` of it. Then opens `gate`.
+async fn move_disk_at_gate(host: &Host, gate: Gate, deleted_snapshots: &[&str]) {
+    gate.wait_until_reached().await;
+    soft_delete_disk(host, "disk").await;
+    undelete_disk(host, "disk", "new").await.unwrap();
+    for name in deleted_snapshots {
+        host.delete_snapshot("new", name).await;
+    }
+    host.collect_garbage().await;
+    gate.open();
+}
+
+#[tokio::test(start_paused = true)]
+async fn snapshot_deletion_that_an_undelete_preempts_fails() {
+    let cluster = Cluster::default();
+    let (host, other) = (cluster.start_host().await, cluster.start_host().await);
+    host.create_filled_disk("disk", 10).await;
+    host.create_snapshot("disk", "snapshot").await;
+    let (name, snapshot_name) = (parse_name("disk"), parse_name("snapshot"));
+    let move_disk = move_disk_at_gate(&other, host.hold_requests(Method::Put, "heads/disk/"), &[]);
+    let (result, ()) = futures::join!(host.engine.delete_snapshot(&name, &snapshot_name), move_disk);
+    assert_eq!(other.engine.list_snapshots(&parse_name("new")).await.unwrap().len(), 1);
+    assert!(matches!(result, Err(EngineError::NotFound(_))), "{result:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn reads_of_snapshot_pages_that_an_undelete_preempts_report_no_empty_disk() {
+    let cluster = Cluster::default();
+    let (host, name) = (cluster.start_host().await, parse_name("disk"));
+    let other = cluster.start_configured_host(|config| config.index.page_snapshot_count = 1).await;
+    other.create_filled_disk("disk", 10).await;
+    other.create_snapshot("disk", "first").await;
+    other.create_snapshot("disk", "second").await;
+    let move_disk = move_disk_at_gate(&other, host.hold_requests(Method::Get, "snapshots/"), &["first"]);
+    let (snapshots, usage, ()) =
+        futures::join!(host.engine.list_snapshots(&name), host.engine.get_disk_usage(&name), move_disk);
+    let results = (snapshots, usage);
+    assert!(matches!(results, (Err(EngineError::NotFound(_)), Err(EngineError::NotFound(_)))), "{results:?}");
 }
