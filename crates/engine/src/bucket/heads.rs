@@ -92,6 +92,10 @@ pub(crate) struct HeadStore {
 }
 
 impl HeadStore {
+    pub fn format_key(key: &DiskKey) -> String {
+        keys::format_head_key(key)
+    }
+
     pub fn new(
         store: Arc<Store>,
         hedges: Arc<HedgeBudget>,

@@ -111,7 +111,7 @@ impl Checker<'_> {
             .await
             .unwrap_or_else(|error| FsckReport { problems: vec![error.to_string()], ..FsckReport::default() });
         if let Some(successor) = successor.as_ref().filter(|_| report.disk_count > 0) {
-            let (key, successor) = (keys::format_head_key(key), keys::format_head_key(successor));
+            let (key, successor) = (HeadStore::format_key(key), HeadStore::format_key(successor));
             report.problems.push(format!("{key} is live, but the name has the newer incarnation {successor}"));
         }
         report.problems.iter_mut().for_each(|problem| *problem = format!("disk {}: {problem}", key.name));
