@@ -47,6 +47,8 @@ pub struct LogDescriptor {
     pub log_stores: Vec<LogStoreAddress>,
     /// The lanes in `log_stores` that recovery must read, in order of number.
     pub lane_groups: Vec<LaneGroup>,
+    /// The endpoint at which the log's host reaches the main bucket. A copy of the bucket may differ in nothing else.
+    pub store_endpoint: String,
 }
 
 /// Names a record. Its parent is the previous generation of the same disk and epoch.

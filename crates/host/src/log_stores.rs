@@ -52,7 +52,7 @@ impl LogStoreSettings {
     }
 }
 
-fn normalize_url(url: &str) -> &str {
+pub fn normalize_url(url: &str) -> &str {
     trim_setting(url).trim_end_matches('/')
 }
 

@@ -15,7 +15,7 @@ use wakedisk_store::{S3Backend, S3Options, SystemEnvironment};
 use crate::api_server::serve_api;
 use crate::credentials::Credentials;
 use crate::daemon::{Daemon, DaemonConfig, DaemonDependencies};
-use crate::log_stores::create_connector;
+use crate::log_stores::{create_connector, normalize_url};
 use crate::settings::Settings;
 use crate::signals::TerminationSignals;
 use crate::socket_directory::SocketDirectory;
@@ -90,13 +90,14 @@ async fn start_daemon(settings: &Settings, address: SocketAddr, token: &str) -> 
     let mut store_options = S3Options::from_environment();
     store_options.use_instance_credentials = settings.instance_credentials;
     let backend = Arc::new(S3Backend::new(&settings.store, &store_options)?);
+    let store_endpoint = normalize_url(store_options.get_endpoint().unwrap_or_default()).to_owned();
     let log_store_connector = Some(create_connector(&settings.store, store_options));
     let log_stores = settings.log_stores.get_addresses()?;
     let sockets = Arc::new(UnixSockets::new(SocketDirectory::open(&settings.socket_dir)?));
     let cache = Arc::new(open_cache(settings).await?);
 
     let config = DaemonConfig {
-        engine: EngineConfig { log_stores, ..settings.engine.to_config(name, api_url) },
+        engine: EngineConfig { log_stores, store_endpoint, ..settings.engine.to_config(name, api_url) },
         store_name: settings.describe_store(),
         api_timeout: settings.api_timeout,
         tls_ca: settings.tls_ca.clone(),

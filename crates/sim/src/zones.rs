@@ -48,7 +48,8 @@ impl ZoneConnections {
     pub fn create_connector(&self) -> LogStoreConnector {
         let connections = self.0.clone();
         Arc::new(move |address| {
-            let index = Zones::list_addresses().iter().position(|other| other == address).ok_or("unknown bucket")?;
+            let index =
+                Zones::list_addresses().iter().position(|other| other.url == address.url).ok_or("unknown bucket")?;
             Ok(connections[index].clone())
         })
     }

@@ -68,7 +68,7 @@ impl LogCleaner {
                 tokio::join!(self.slots.delete_slots(class, log_id, round), self.wait_for_round());
             }
             self.slots.delete_slots(class, log_id, remaining).await;
-            clean_up_log_stores(&self.log_stores, class, log_id, descriptor).await;
+            clean_up_log_stores(&self.log_stores, &self.config.store_endpoint, class, log_id, descriptor).await;
         }
         self.descriptors.delete_marker(class, log_id).await;
     }

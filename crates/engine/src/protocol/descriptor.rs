@@ -37,6 +37,7 @@ pub(crate) fn open_log(config: &EngineConfig, nonce: u64, status: HostStatus) ->
         host_version: env!("CARGO_PKG_VERSION").to_owned(),
         host_format_version: FORMAT_VERSION,
         log_stores: config.log_stores.clone(),
+        store_endpoint: config.store_endpoint.clone(),
         ..LogDescriptor::default()
     }
 }

@@ -146,6 +146,14 @@ impl Recoverer {
         })?;
         let share: RepackShare = decode_peer_message(REQUEST_CONTEXT, request)
             .map_err(|error| EngineError::InvalidArgument(format!("invalid repack request: {error}")))?;
+        // Requests to a log store carry this host's credentials, so only the main bucket may name one.
+        if !share.log_stores.is_empty() {
+            let stored = self.descriptors.read_descriptor(Class::Control, share.log_id).await?;
+            if stored.descriptor.log_stores != share.log_stores {
+                let message = format!("the repack request's log_stores are not those of log {}", share.log_id);
+                return Err(EngineError::InvalidArgument(message));
+            }
+        }
         let repacked = share.repack(self).await.into_iter().collect::<Result<Vec<_>>>()?.concat();
         self.counters.peer_share_count.fetch_add(1, Relaxed);
         Ok(encode_peer_message(RESPONSE_CONTEXT, &repacked))

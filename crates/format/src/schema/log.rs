@@ -21,6 +21,7 @@ define_message!(LogDescriptor => DescriptorMessage {
     #[prost(uint32, tag = "14")] host_format_version: u32,
     #[prost(message, repeated, tag = "20")] log_stores: Vec<LogStoreMessage>,
     #[prost(message, repeated, tag = "21")] lane_groups: Vec<LaneGroupMessage>,
+    #[prost(string, tag = "22")] store_endpoint: String,
 });
 
 define_message!(LogStoreAddress => LogStoreMessage {

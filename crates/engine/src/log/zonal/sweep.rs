@@ -39,9 +39,12 @@ fn collect_floors(groups: &[LaneGroup]) -> BTreeMap<usize, u64> {
     groups.iter().flat_map(|group| group.iter_members().flat_map(|member| group.iter_lanes(member))).collect()
 }
 
-/// Deletes the records of a `Recovered` log from its log stores.
+/// Deletes the records of a `Recovered` log from its log stores. If `store_endpoint` is not the descriptor's, this host
+/// may serve a copy of the main bucket. A log store with its own endpoint is then shared with the original, which may
+/// still need the records.
 pub(in crate::log) async fn clean_up_log_stores(
     log_stores: &LogStores,
+    store_endpoint: &str,
     class: Class,
     log_id: LogId,
     descriptor: &LogDescriptor,
@@ -49,6 +52,9 @@ pub(in crate::log) async fn clean_up_log_stores(
     let floors = &collect_floors(&descriptor.lane_groups);
     let clean_ups = descriptor.log_stores.iter().map(|address| async move {
         let cause = match log_stores.connect(address) {
+            Ok(_) if !address.endpoint.is_empty() && descriptor.store_endpoint != store_endpoint => {
+                format!("its host used the main bucket at {:?}, not at {store_endpoint:?}", descriptor.store_endpoint)
+            }
             Ok(log_store) => match timeout(CLEAN_UP_TIMEOUT, clean_up_store(&log_store, class, log_id, floors)).await {
                 Ok(()) => return,
                 Err(_) => log_store.describe_stall(),

@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
 use wakedisk_engine::{EngineError, WakeMode};
-use wakedisk_format::{CommitHeader, keys};
+use wakedisk_format::{CommitHeader, LogStoreAddress, encode_peer_message, keys};
 use wakedisk_sim::{Fault, Method, Zones};
 
 use super::script::*;
-use crate::fixture::{Gate, Host, parse_name, sleep_seconds};
+use crate::fixture::{Cluster, Gate, Host, parse_name, sleep_seconds};
 
 const LEASE: Duration = Duration::from_millis(2500);
 const NO_LEASE: Duration = Duration::ZERO;
@@ -324,4 +324,47 @@ async fn takeover_starts_again_when_a_zone_fails_after_it_was_indexed() {
         wake.await;
         scenario.image.assert_equal(&*scenario.peer.wake_disk("disk").await).await;
     }
+}
+
+fn list_addresses_with_endpoints() -> Vec<LogStoreAddress> {
+    let set_endpoint = |address| LogStoreAddress { endpoint: "https://zones.invalid".to_owned(), ..address };
+    Zones::list_addresses().into_iter().map(set_endpoint).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn takeover_in_a_copy_of_the_main_bucket_keeps_the_records_of_the_original() {
+    const ORIGINAL_ENDPOINT: &str = "https://original.invalid";
+    let mut scenario = Scenario::start_configured(|config| {
+        (config.log_stores, config.store_endpoint) = (list_addresses_with_endpoints(), ORIGINAL_ENDPOINT.to_owned())
+    })
+    .await;
+    flush_to_first_zones(&mut scenario).await;
+    scenario.holder.process.crash();
+
+    let (store, zones) = (scenario.cluster.store.copy(), scenario.cluster.zones.clone());
+    let copy = Cluster { store, zones, host_count: 100.into(), ..Cluster::default() };
+    let copy_host =
+        copy.start_configured_host(|config| config.store_endpoint = "https://copy.invalid".to_owned()).await;
+    start_forced_wake(&copy_host, "disk").await;
+    sleep_seconds(120).await;
+
+    let host =
+        scenario.cluster.start_configured_host(|config| config.store_endpoint = ORIGINAL_ENDPOINT.to_owned()).await;
+    scenario.image.assert_equal(&*start_forced_wake(&host, "disk").await).await;
+    sleep_seconds(30).await;
+    assert_eq!(ALL_ZONES.map(|zone| list_commits(&scenario, zone).len()), [0; 3]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn repack_request_may_name_only_the_log_stores_of_its_log() {
+    let cluster = Cluster::default();
+    let host = cluster.start_configured_host(|config| config.log_stores = Zones::list_addresses()).await;
+    let log_id = keys::parse_log_marker_key(&cluster.store.list_keys(keys::LOG_MARKERS_PREFIX)[0]).unwrap();
+    let request_repack = async |log_stores: Vec<LogStoreAddress>| {
+        let request = encode_peer_message("repack request 2", &(log_id, log_stores, Vec::<()>::new()));
+        host.engine.repack_share(&request).await
+    };
+    request_repack(Zones::list_addresses()).await.unwrap();
+    let result = request_repack(list_addresses_with_endpoints()).await;
+    assert!(matches!(&result, Err(EngineError::InvalidArgument(text)) if text.contains("log_stores")), "{result:?}");
 }
