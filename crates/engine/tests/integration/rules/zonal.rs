@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
+use wakedisk_block::BlockDevice;
 use wakedisk_engine::{EngineError, WakeMode};
 use wakedisk_format::{CommitHeader, LogStoreAddress, encode_peer_message, keys};
 use wakedisk_sim::{Fault, Method, Zones};
 
 use super::script::*;
-use crate::fixture::{Cluster, Gate, Host, parse_name, sleep_seconds};
+use crate::fixture::{Cluster, Gate, Host, generate_block, parse_name, sleep_seconds};
 
 const LEASE: Duration = Duration::from_millis(2500);
 const NO_LEASE: Duration = Duration::ZERO;
@@ -367,4 +368,32 @@ async fn repack_request_may_name_only_the_log_stores_of_its_log() {
     request_repack(Zones::list_addresses()).await.unwrap();
     let result = request_repack(list_addresses_with_endpoints()).await;
     assert!(matches!(&result, Err(EngineError::InvalidArgument(text)) if text.contains("log_stores")), "{result:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn recovers_dependent_records_from_all_buckets_despite_a_corrupt_zone() {
+    for corrupt_zone in ALL_ZONES {
+        let scenario = start_scenario(LEASE).await;
+        set_script(&scenario.holder, [lose_requests(HEAD_PUT)]);
+        let (mut data, mut expected) = (generate_block(1).to_vec(), Vec::new());
+        let lost_zones: [&[usize]; 4] = [&[0], &[1], &ALL_ZONES, &[2]];
+        for (index, lost_zones) in lost_zones.repeat(2).into_iter().enumerate() {
+            scenario.holder.zone_connections.0.iter().for_each(|zone| zone.clear_interceptor());
+            lose_zone_requests(&scenario.holder, lost_zones, RECORD_PUT);
+            data[index] ^= 1;
+            scenario.disk.write(expected.len() as u64, data.clone().into()).await.unwrap();
+            expected.extend(&data);
+            assert!(try_flush(&scenario.disk).await);
+        }
+        assert_eq!(scenario.holder.get_metric("dependent_flush_records"), 7.0);
+        scenario.holder.process.crash();
+        let store = &scenario.cluster.zones.0[corrupt_zone];
+        for key in list_commits(&scenario, corrupt_zone) {
+            let mut bytes = store.get_object(&key).unwrap().to_vec();
+            *bytes.last_mut().unwrap() ^= 1;
+            store.set_object(&key, Some(bytes.into()));
+        }
+        let disk = start_forced_wake(&scenario.peer, "disk").await;
+        assert!(disk.read(0, expected.len()).await.unwrap() == expected, "corrupt_zone={corrupt_zone}");
+    }
 }
