@@ -52,3 +52,11 @@ flushes/s, but only 3.8 times for 100 serial disks.
 - After a kill at 5,000 flushes/s, all 100 disks were readable in 4.0 s (one run, empty disks, a busy machine).
 - Zonal requests and bytes account for about $1,200 of the $1,546 at peak, and for $120 of the $265 at 20 flushes/s. The
   rest is the main bucket's checkpoints, heartbeats and garbage collection.
+
+## Copies of the main bucket
+
+Keys in a log store begin with the main bucket's name and prefix. That did not separate a copy with the same URL on
+another server: in a test, its takeover deleted the original's records, and the original's takeover failed with `damaged`.
+Adding the endpoint to the keys would make takeovers fail between hosts that reach one server by different endpoints. Seals
+and reads lose nothing, so the descriptor records the endpoint, and only deletion requires it to match. Two servers that
+are reached by the same endpoint, such as a local proxy, are still not told apart.
