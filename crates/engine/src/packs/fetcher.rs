@@ -4,12 +4,13 @@
 
 mod cache_jobs;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use az::StrictAs;
 use bytes::Bytes;
+use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use wakedisk_cache::{Cache, FrameKey, Lookup};
 use wakedisk_format::{BLOCK_SIZE, BlockMask, CHUNK_SIZE, Location, keys};
@@ -115,6 +116,15 @@ pub(crate) struct Fetcher {
     cache_writes: CacheJobs,
     /// Bounds the bytes waiting to be written to the cache.
     insert_bytes: Arc<Semaphore>,
+    /// Any write job stores all of these, because a busy runtime starts fewer jobs than it completes GETs.
+    queued_inserts: Arc<Mutex<VecDeque<QueuedInsert>>>,
+}
+
+struct QueuedInsert {
+    owner: u128,
+    kind: EntryKind,
+    frames: Frames,
+    _reservation: OwnedSemaphorePermit,
 }
 
 impl Fetcher {
@@ -129,6 +139,7 @@ impl Fetcher {
             cache,
             environment,
             in_flight: Arc::default(),
+            queued_inserts: Arc::default(),
             cache_reads: CacheJobs::new("read", MAX_CACHE_READS, CACHE_READ_TIMEOUT),
             cache_writes: CacheJobs::new("write", MAX_CACHE_WRITES, STALL_THRESHOLD),
             insert_bytes: Arc::new(Semaphore::new((config.memory_limit / 4) as usize)),
@@ -366,31 +377,28 @@ impl Fetcher {
         if let Ok(reservation) =
             self.insert_bytes.clone().try_acquire_many_owned(count_frame_bytes(&frames).strict_as::<u32>())
         {
-            self.write_cache(owner, kind, frames, Some(reservation)).await;
+            let queue = self.queued_inserts.clone();
+            queue.lock().push_back(QueuedInsert { owner, kind, frames, _reservation: reservation });
+            let write_queue = move |cache: &Arc<Cache>| {
+                let insert_count = queue.lock().len();
+                for insert in std::iter::from_fn(|| queue.lock().pop_front()).take(insert_count) {
+                    let QueuedInsert { owner, kind, frames, .. } = &insert;
+                    match kind {
+                        EntryKind::Frame => cache.insert(*owner, frames),
+                        EntryKind::Page => {
+                            frames.iter().for_each(|(key, parts)| cache.insert_page(*owner, key, &parts[0]))
+                        }
+                    }
+                }
+            };
+            self.update_cache(write_queue).await;
         }
     }
 
     /// Writes `frames`, whose memory the caller accounts for, to the cache. Waits for at most `STALL_THRESHOLD`.
     pub async fn insert_reserved_frames(&self, owner: u128, frames: Frames) {
-        self.write_cache(owner, EntryKind::Frame, frames, None).await;
-    }
-
-    async fn write_cache(
-        &self,
-        owner: u128,
-        kind: EntryKind,
-        frames: Frames,
-        reservation: Option<OwnedSemaphorePermit>,
-    ) {
         if !frames.is_empty() {
-            let job = move |cache: &Arc<Cache>| {
-                match kind {
-                    EntryKind::Frame => cache.insert(owner, &frames),
-                    EntryKind::Page => frames.iter().for_each(|(key, parts)| cache.insert_page(owner, key, &parts[0])),
-                }
-                drop((frames, reservation));
-            };
-            self.update_cache(job).await;
+            self.update_cache(move |cache| cache.insert(owner, &frames)).await;
         }
     }
 
