@@ -80,7 +80,9 @@ columns are from an idle machine.
 
 - Pages in the local cache were expected to end the GETs of cached reads by themselves. They did with 30 disks of 10 GiB
   and 8 MiB of decoded pages. With 100 disks of 100 GiB, a warm-up of 800 concurrent reads left most of what it fetched
-  uncached: its second pass still sent 175,000 GETs, and later reads had a p99 of 230–282 ms.
+  uncached: its second pass still sent 175,000 GETs, and later reads had a p99 of 230–282 ms. Each GET's insert had
+  waited for a write job of its own. With each job storing all queued inserts, the second pass and later reads send no
+  GET: p50 0.3–0.4 ms, p99 3.3–5.0 ms and 600 MiB of RSS, with the cache on tmpfs.
 - A directory was expected to give an export its ranges. A page can span a hole of any size, so sparse pages are read.
 - A compaction plan holds its victims' fragments. The simulator found victims that were deleted while the plan waited.
 - Forks with a write in every leaf no longer have an index of their own: they share the oldest run. `bench age` now
