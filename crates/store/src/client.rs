@@ -8,13 +8,14 @@ use std::time::Duration;
 use az::SaturatingAs;
 use bytes::Bytes;
 use futures::TryFutureExt;
+use tokio::time::Instant;
 
 use crate::health::{Health, Operation};
 use crate::resend::Resender;
 use crate::scheduler::Scheduler;
 use crate::{
     Backend, Class, Direction, ETag, Environment, ListPage, ListedObject, MAX_KEYS_PER_REQUEST, Object, Permit,
-    PutCondition, Requester, StoreError,
+    PutCondition, PutSample, Requester, StoreError, Uploads,
 };
 
 const BASE_TIMEOUT: Duration = Duration::from_secs(4);
@@ -73,13 +74,23 @@ pub struct Store {
     resenders: [Resender; Class::ALL.len()],
     created_object_count: AtomicU64,
     health: Health,
+    uploads: Uploads,
 }
 
 impl Store {
     pub fn new(backend: Arc<dyn Backend>, environment: Arc<dyn Environment>) -> Self {
-        let (counters, created_object_count, health) = Default::default();
+        let (counters, created_object_count, health, uploads) = Default::default();
         let resenders = Class::ALL.map(|_| Resender::new());
-        Self { backend, environment, scheduler: Scheduler::new(), counters, resenders, created_object_count, health }
+        Self {
+            backend,
+            environment,
+            scheduler: Scheduler::new(),
+            counters,
+            resenders,
+            created_object_count,
+            health,
+            uploads,
+        }
     }
 
     pub fn get_counters(&self, class: Class, method: Method) -> &RequestCounters {
@@ -93,6 +104,10 @@ impl Store {
 
     pub fn health(&self) -> &Health {
         &self.health
+    }
+
+    pub fn uploads(&self) -> &Uploads {
+        &self.uploads
     }
 
     /// Returns the factor, at least 1, by which the store's throttling asks this host to slow down.
@@ -119,9 +134,13 @@ impl Store {
         // After an outage, a heartbeat must get through before the peers that saw the store return declare this host dead.
         let multiplier = if class == Class::Heartbeat { 1 } else { 1 + attempt.min(3) };
         let timeout = (BASE_TIMEOUT + Duration::from_secs(byte_count / MIN_BYTES_PER_SECOND)) * multiplier;
+        let sent_at = Instant::now();
         let result = tokio::time::timeout(timeout, request)
             .await
             .unwrap_or_else(|_| Err(StoreError::Unavailable(format!("no response within {timeout:?}"))));
+        if method == Method::Put && result.is_ok() {
+            self.uploads.record_put(PutSample { class, byte_count, sent_at, latency: sent_at.elapsed() });
+        }
         let error = result.as_ref().err().filter(|error| error.is_transient());
         match error {
             Some(StoreError::Throttled) => {
@@ -272,6 +291,7 @@ impl Store {
 
     /// Writes an object whose key is never given any other content.
     pub async fn put_immutable(&self, requester: Requester, key: &str, body: Bytes) {
+        let _permit = self.uploads.acquire_permit(requester.class, body.len() as u64).await;
         let create_request = || self.backend.put(key, vec![body.clone()], PutCondition::None);
         let operation = self.health.start_operation(requester, Method::Put, key);
         self.retry_until_success(operation, body.len() as u64, create_request).await;

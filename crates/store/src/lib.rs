@@ -11,6 +11,7 @@ mod s3;
 mod s3_options;
 mod scheduler;
 mod throttle;
+mod uploads;
 
 pub use backend::{Backend, ETag, ListPage, ListedObject, MAX_KEYS_PER_REQUEST, Object, PutCondition, StoreError};
 pub use client::{Method, RequestCounters, Store, WriteOutcome};
@@ -20,3 +21,4 @@ pub use probe::{ProbeError, probe_store};
 pub use s3::S3Backend;
 pub use s3_options::{S3ConfigError, S3Options};
 pub use scheduler::{Class, Direction, Permit, Requester};
+pub use uploads::{PutSample, Uploads};

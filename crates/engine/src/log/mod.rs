@@ -29,16 +29,14 @@ use crate::bucket::{DescriptorStore, LogStore, SlotStore};
 use crate::config::EngineConfig;
 use crate::error::Result;
 use crate::metrics::Counters;
+use crate::pacing::commit::CommitController;
 use crate::pacing::window::Window;
 use crate::protocol::Lease;
 use crate::protocol::descriptor::{HostStatus, open_log};
 use crate::util::supervisor::Supervisor;
-use crate::util::token_bucket::TokenBucket;
 
 /// New records wait while the log holds this many times its size target.
 const MAX_LOG_SIZE_FACTOR: u64 = 4;
-/// The most upload bandwidth that small commit objects can save for large records, in bytes.
-const MAX_SPARE_BYTES: f64 = (96 << 20) as f64;
 /// Heartbeats that are further apart than this many intervals do not count as an unbroken run.
 const MAX_HEARTBEAT_GAP: u32 = 4;
 
@@ -58,8 +56,8 @@ pub(crate) struct Log {
     counters: Arc<Counters>,
     descriptors: Arc<DescriptorStore>,
     queue: Mutex<LogQueue>,
-    /// Bytes by which commit objects have stayed below their size target at the full request rate.
-    spare_bytes: Mutex<TokenBucket>,
+    /// Locked after `queue`.
+    controller: Mutex<CommitController>,
     has_work: Notify,
     zonal: ZonalLog,
     heartbeats: Mutex<Heartbeats>,
@@ -105,10 +103,7 @@ impl Log {
 
     /// Charges the spare bandwidth for a large record, unless too little would remain to hedge it.
     pub fn try_admit_large_record(&self, byte_count: u64) -> bool {
-        let mut spare_bytes = self.spare_bytes.lock();
-        let is_admitted = spare_bytes.get_token_count() >= (MAX_SPARE_BYTES / 2.0).max(byte_count as f64);
-        spare_bytes.take(if is_admitted { byte_count as f64 } else { 0.0 });
-        is_admitted
+        self.controller.lock().try_admit_large_record(byte_count, Instant::now())
     }
 
     pub fn get_retained_bytes(&self) -> u64 {
@@ -295,8 +290,6 @@ pub(crate) async fn run_logs(writer: Arc<LogWriter>) {
         let descriptor = open_log(config, writer.environment.generate_random(), writer.get_host_status());
         let first_sent_at = writer.environment.get_boot_time();
         let stored = writer.descriptors.create_descriptor(descriptor).await;
-        let mut spare_bytes = TokenBucket::new(0.0, MAX_SPARE_BYTES);
-        spare_bytes.take(MAX_SPARE_BYTES);
         let log = Arc::new(Log {
             id: stored.log_id,
             config: config.clone(),
@@ -304,7 +297,7 @@ pub(crate) async fn run_logs(writer: Arc<LogWriter>) {
             counters: writer.counters.clone(),
             descriptors: writer.descriptors.clone(),
             queue: Mutex::new(LogQueue::new(config.lane_count, config.log_size_target * MAX_LOG_SIZE_FACTOR)),
-            spare_bytes: Mutex::new(spare_bytes),
+            controller: Mutex::new(CommitController::new(config, Instant::now())),
             has_work: Notify::new(),
             zonal: ZonalLog::default(),
             heartbeats: Mutex::default(),

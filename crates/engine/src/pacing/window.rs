@@ -22,8 +22,8 @@ const MAX_LATENCY_RATIO: f64 = 2.0;
 const GAIN: f64 = 0.1;
 /// The base latency is the mean of about this many commits.
 const BASE_SAMPLE_COUNT: f64 = 1024.0;
-/// The limit applies once the host commits at this rate. Fewer commits are too weak a signal.
-const MIN_COMMITS_PER_SECOND: f64 = 16.0;
+/// The limit applies from this commit rate, that of one serial guest without hedges. Less is too weak a signal.
+const MIN_COMMITS_PER_SECOND: f64 = 8.0;
 /// That rate must have lasted this long. The guests of a mass wake flush as they mount, and would limit themselves.
 const MIN_BUSY_DURATION: Duration = Duration::from_secs(10);
 /// It then applies down to this rate. Congestion and throttling slow the commits just when the limit is needed most.

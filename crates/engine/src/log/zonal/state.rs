@@ -12,7 +12,8 @@ use tokio::time::Instant;
 use wakedisk_format::LaneGroup;
 
 use super::group::Group;
-use crate::log::queue::{MAX_NEW_BYTES, MIN_RETAINED_SIZE, RegisteredRecord, Sequence};
+use crate::log::queue::{MIN_RETAINED_SIZE, RegisteredRecord, Sequence};
+use crate::pacing::commit::MAX_NEW_BYTES;
 
 /// Guests that are acknowledged together tend to flush again together. A batch waits this long for all of them.
 const MAX_LINGER: Duration = Duration::from_millis(3);
