@@ -7,6 +7,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
+use tokio::time::Instant;
 
 use crate::throttle::Throttle;
 
@@ -123,12 +124,13 @@ pub enum Direction {
 pub(crate) struct Scheduler {
     queues: [Arc<Mutex<ClassQueue>>; Class::ALL.len()],
     throttles: [Mutex<Throttle>; 2],
+    write_throttled_at: Mutex<Instant>,
 }
 
 impl Scheduler {
     pub fn new() -> Self {
         let throttles = std::array::from_fn(|_| Mutex::new(Throttle::new()));
-        Self { queues: Default::default(), throttles }
+        Self { queues: Default::default(), throttles, write_throttled_at: Instant::now().into() }
     }
 
     pub fn get_throttle_factor(&self, direction: Direction) -> f64 {
@@ -137,6 +139,9 @@ impl Scheduler {
 
     pub fn record_response(&self, direction: Direction, is_throttled: bool) {
         self.throttles[direction as usize].lock().record_response(is_throttled);
+        if is_throttled && direction == Direction::Write {
+            *self.write_throttled_at.lock() = Instant::now();
+        }
     }
 
     pub async fn acquire_permit(&self, Requester { class, owner }: Requester, direction: Direction) -> Permit {
@@ -161,6 +166,11 @@ impl Scheduler {
         let delay = class.get_throttle_delay().mul_f64(factor - 1.0);
         if !delay.is_zero() {
             tokio::time::sleep(delay).await;
+            // A 503 during the delay restarts it once, which leaves the store's next admissions to commits.
+            let resume_at = *self.write_throttled_at.lock() + delay;
+            if direction == Direction::Write {
+                tokio::time::sleep_until(resume_at).await;
+            }
         }
         permit
     }
