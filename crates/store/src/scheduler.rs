@@ -166,8 +166,8 @@ impl Scheduler {
         let delay = class.get_throttle_delay().mul_f64(factor - 1.0);
         if !delay.is_zero() {
             tokio::time::sleep(delay).await;
-            // A 503 during the delay restarts it once, which leaves the store's next admissions to commits.
-            let resume_at = *self.write_throttled_at.lock() + delay;
+            // A recent 503 extends the delay once, which leaves the store's next admissions to commits.
+            let resume_at = *self.write_throttled_at.lock() + delay / 2;
             if direction == Direction::Write {
                 tokio::time::sleep_until(resume_at).await;
             }

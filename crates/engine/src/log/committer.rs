@@ -72,7 +72,13 @@ async fn write_slot(writer: Arc<LogWriter>, log: Arc<Log>, mut batch: Batch, byt
     let landed = {
         let mut queue = log.queue.lock();
         let landed = queue.complete_batch(batch);
-        log.controller.lock().record_completion(byte_count, landed.len(), queue.get_pending_count(), Instant::now());
+        log.controller.lock().record_completion(
+            byte_count,
+            landed.len(),
+            queue.get_pending_count(),
+            started_at,
+            Instant::now(),
+        );
         landed
     };
     landed.into_iter().for_each(|(progress, id)| progress.record_landed(id.epoch, id.generation));

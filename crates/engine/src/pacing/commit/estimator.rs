@@ -94,6 +94,8 @@ pub(super) struct Estimator {
     /// Since when every large PUT has completed late, and how many of them were also sent after that time.
     late_period: Option<(Instant, usize)>,
     pub is_store_overloaded: bool,
+    /// The share of recent commits that outlasted the p99 latency, mostly because a request hung or was refused.
+    overdue_fraction: f64,
 }
 
 fn push_sample<T>(samples: &mut VecDeque<T>, sample: T) {
@@ -133,6 +135,12 @@ impl Estimator {
         // On a very slow link, too few commits complete for `persistent_delay`.
         let is_overloaded = self.late_period.is_some_and(|(_, late_count)| late_count > 1);
         class_index > 0 && (is_overloaded || self.persistent_delay >= SATURATION_SECONDS)
+    }
+
+    /// `duration` includes all attempts to write the commit.
+    pub fn record_commit_duration(&mut self, duration: f64) {
+        let is_overdue = duration > self.get_p99_commit_latency();
+        self.overdue_fraction += (f64::from(is_overdue) - self.overdue_fraction) / SAMPLE_COUNT as f64;
     }
 
     /// Brings the estimates up to date with the recorded PUTs.
@@ -290,7 +298,10 @@ impl Estimator {
         let step = self.grid_step * scale;
         let min_latency = self.grid_start * scale + self.get_commit_transfer_time();
         let spacing = (sends.last_at - sends.first_at).as_secs_f64() / (sends.count - 1).max(1) as f64;
-        let get_survival = |index: usize| self.survival.get(index).copied().unwrap_or(TAIL_PROBABILITY);
+        let get_survival = |index: usize| {
+            let survival = self.survival.get(index).copied().unwrap_or(TAIL_PROBABILITY);
+            survival + (1.0 - survival) * (self.overdue_fraction - TAIL_PROBABILITY).max(0.0)
+        };
         // The probability, at each time of the grid, that the copy has landed and no earlier send has.
         let mut probabilities = self.survival.map(|survival| 1.0 - survival);
         for send_index in 0..sends.count {

@@ -18,8 +18,8 @@ use crate::config::EngineConfig;
 
 /// Bounds the new records of one commit object. A single record may exceed it.
 pub(crate) const MAX_NEW_BYTES: usize = 8 << 20;
-/// A record that no slot has confirmed this long after it was last sent, and for twice the p99 latency, is sent again
-/// whatever the limits on copies.
+/// A record that no slot has confirmed this long after it was last sent, and for 1.5 times the p99 latency, is sent
+/// again whatever the limits on copies.
 const MIN_RESEND_DELAY: Duration = Duration::from_millis(400);
 /// Bounds the resent records of one commit object. A larger record waits for its own slot to be retried.
 const MAX_RESENT_BYTES: usize = 1 << 20;
@@ -196,7 +196,15 @@ impl CommitController {
     }
 
     /// Notes that an object of `byte_count` bytes confirmed `landed_count` records, and that `pending_count` remain.
-    pub fn record_completion(&mut self, byte_count: usize, landed_count: usize, pending_count: usize, now: Instant) {
+    pub fn record_completion(
+        &mut self,
+        byte_count: usize,
+        landed_count: usize,
+        pending_count: usize,
+        sent_at: Instant,
+        now: Instant,
+    ) {
+        self.estimator.record_commit_duration((now - sent_at).as_secs_f64());
         self.in_flight_bytes -= byte_count;
         if landed_count > 0 {
             let recent_landing = self.last_landing.filter(|(_, landed_at)| now < *landed_at + MAX_LINGER);
@@ -304,7 +312,7 @@ impl CommitController {
         let new_count = selection.sequences.len();
         let mut gain = (new_count + barrier_count) as f64;
 
-        let resend_delay = MIN_RESEND_DELAY.max(Duration::from_secs_f64(2.0 * self.estimator.get_p99_commit_latency()));
+        let resend_delay = MIN_RESEND_DELAY.max(Duration::from_secs_f64(1.5 * self.estimator.get_p99_commit_latency()));
         let resend_limit = selection.byte_count + MAX_RESENT_BYTES;
         let mut copies = Vec::new();
         for group in records.chunk_by(|left, right| left.sends == right.sends) {

@@ -157,7 +157,7 @@ impl Model {
             let is_landed = |record: &mut Candidate| sequences.binary_search(&record.sequence).is_ok();
             let landed_count = self.pending.extract_if(.., is_landed).count();
             self.uncheckpointed_bytes += landed_count * self.scenario.record_size;
-            self.controller.record_completion(byte_count, landed_count, self.pending.len(), now);
+            self.controller.record_completion(byte_count, landed_count, self.pending.len(), sent_at, now);
             let is_durable = |sequence| self.pending.binary_search_by_key(&sequence, |record| record.sequence).is_err();
             for flushes in &mut self.flushes {
                 while let Some((_, arrived_at)) = flushes.pop_front_if(|(sequence, _)| is_durable(*sequence)) {
