@@ -21,7 +21,8 @@ impl Collection<'_> {
         let elapsed = self.get_unchanged_duration((&stored.key, &stored.etag));
         // Rules `PurgeOnlyWithoutDestination` and `RetainMovedDisk`.
         if let Some(destination) = &stored.head.destination {
-            outcome.successor = Some(destination.clone());
+            // The head at `destination` is known to exist only once this one is `Moved`.
+            outcome.successor = (stored.head.state == DiskState::Moved).then(|| destination.clone());
             return self.complete_move(stored, elapsed).await.map(|()| false);
         }
         if elapsed >= Duration::from_millis(stored.head.retention_millis) {

@@ -1,7 +1,7 @@
 //! Soft deletion, undeletion, purges and expiry.
 
 use wakedisk_block::BlockDevice;
-use wakedisk_engine::{Creation, EngineError, WakeMode};
+use wakedisk_engine::{Creation, EngineError, GcConfig, WakeMode};
 use wakedisk_format::Head;
 use wakedisk_store::Method;
 
@@ -316,4 +316,21 @@ async fn reads_of_snapshot_pages_that_an_undelete_preempts_report_no_empty_disk(
         futures::join!(host.engine.list_snapshots(&name), host.engine.get_disk_usage(&name), move_disk);
     let results = (snapshots, usage);
     assert!(matches!(results, (Err(EngineError::NotFound(_)), Err(EngineError::NotFound(_)))), "{results:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn collection_does_not_report_the_absent_destination_of_an_undelete_as_damage() {
+    let cluster = Cluster::default();
+    let host = cluster.start_host().await;
+    let gc = GcConfig { is_enabled: false, ..GcConfig::default() };
+    let collector = cluster.start_configured_host(|config| config.gc = gc).await;
+    let image = host.create_filled_disk("disk", 10).await;
+    host.create_snapshot("disk", "snapshot").await;
+    host.create_fork("fork", "disk", "snapshot").await;
+    // Finalizing the fork makes the collection visit its parent again, and follow the parent's destination.
+    host.delete_disk("fork").await;
+    soft_delete_disk(&host, "disk").await;
+    let collect = async { drop(collector.collect_garbage().await) };
+    interrupt_undelete(&host, Method::Put, "heads/new/", collect).await.unwrap();
+    cluster.assert_content("new", &image).await;
 }
