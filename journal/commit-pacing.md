@@ -42,7 +42,7 @@ groups fell apart, and the gain shrank to 88 against 93 ms.
 
 # Spending requests by their gain
 
-The rule above was replaced in 7079250.
+The rule above was replaced in 7079250. The gain is now measured: see [commit-controller.md](commit-controller.md).
 
 ## Problem
 
