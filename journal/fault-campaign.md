@@ -252,6 +252,57 @@ No read or image was wrong. Two runs had small limits, `--no-lease` and `--gc-gr
 `--gc-reattach-timeout=5s`. The script reported five guest errors there, which that setting allows: their host returned
 7.6 s after its recovery.
 
+## Format 2 and log stores
+
+Each round ran two clusters at once, one for each kind of log. A cluster had seven machines: a `dev-store`, a recorder
+and five hosts of 4 cores. `record` ran with `--seed 1 --disks 500`, and each `machine` with `--guests 75 --operators 6
+--share-fault-percent 10` and a new seed after a power loss.
+
+| Settings | Hosts | Machines |
+|---|---|---|
+| Normal | `--cache-size=512M --gc-interval=20s --gc-rate=1000` | |
+| Small | `--cache-size=16M --memory-limit=64M --pack-size=256K --log-size-target=16M --gc-interval=2s --gc-rate=1000 --no-lease` | `--session-duration 8s --host-fault-interval 6s` |
+
+The counts leave out the machine faults: a power loss of one host and one of all five, a partition and a pause of 20 s,
+and a one-way partition of 16 s.
+
+| Commit | Settings | Log | Minutes | Faults | Acknowledged flushes (empty) | Zombie flushes | Blocks read | Snapshots | Longest flush | Result |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 435fe63 | Normal | Standard | 4 | 105 | 1,179,411 (186,863) | 6,516 | 2.9 M | 67 | 29 s | Passed |
+| 435fe63 | Normal | Zonal | 4 | 127 | 2,402,452 (300,203) | 3,894 | 3.8 M | 69 | 25 s | Passed |
+| 435fe63 | Small | Standard | 4 | 135 | 669,718 (84,155) | 10,826 | 4.1 M | 155 | 34 s | Passed |
+| 435fe63 | Small | Zonal | 4 | 167 | 816,343 (92,839) | 5,519 | 4.0 M | 141 | 26 s | Passed |
+
+A zonal run of 4 minutes emptied one zone 9 times, and had 4 outages of one zone, 4 of two, and 4 periods of throttling.
+It always empties the same zone, and none returns with old content.
+
+The campaign's workload misses much of format 2: its blocks never resemble each other, no disk has enough snapshots for a
+page or enough extents to spill, and no wake has a content version. Fourteen processes of another Python client, which is
+not in the repository, therefore used the same hosts through the CLI and `bench relay`, each with a byte-exact model. They
+wrote near copies of recent blocks, FUA writes, and 78,000 extents in one flush; restored snapshots; replaced disks by forks
+and purged the parents; undeleted; and woke with current and stale content versions. After each wake they compared the
+whole disk, or a sample of 6,400 blocks if it spills. They found nothing.
+
+| Run, in the order above | Wakes compared; after an error | Flushes of 78,000 extents | Snapshots compared; most on a disk | Forks | Undeletes | Versions accepted; refused |
+|---|---|---|---|---|---|---|
+| 1 | 283; 32 | 15 | 60; 100 | 83 | 29 | 99; 77 |
+| 2 | 247; 39 | 13 | 33; 96 | 78 | 34 | 88; 69 |
+| 3 | 199; 61 | 7 | 24; 53 | 49 | 16 | 59; 41 |
+| 4 | 176; 52 | 6 | 25; 32 | 42 | 24 | 55; 37 |
+
+As a negative control, a proxy in front of the store acknowledged each PUT of a log slot and discarded it. These runs of
+one minute at 435fe63 had to fail, and did, with `LostFlush` and `ZombieFlush`:
+
+| Control | Campaign's violations | Python client's |
+|---|---|---|
+| Standard | Did not start: the recorder came up before the proxy | |
+| Zonal | 28,230 | **Missed**, with three kills of a host |
+| Standard, with a kill of all hosts | 86,483 | 8 |
+| Zonal, with a kill of all hosts | 49,518 | 3 |
+
+At 435fe63, the final `fsck` took a minute for 1.3 to 1.6 GB, and 3 to 5 minutes for 0.9 GB with the small settings. It checked
+one snapshot after another, and in one sample its GETs averaged 280 bytes.
+
 ## Findings
 
 None breaks one of the five promises. Most are wrong answers of the API, or break the rule that faults cost time, not
