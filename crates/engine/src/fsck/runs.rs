@@ -20,6 +20,9 @@ use crate::packs::page_cache::{CacheMode, estimate_page_memory};
 use crate::util::batches::split_batches;
 use crate::util::memory::MemoryPool;
 
+/// Pages are read in batches of at least this much memory. With a round trip for each page, an awake disk would
+/// replace a run, and GC delete it, before any attempt had read it.
+const MIN_PAGE_BATCH_SIZE: u64 = 4 << 20;
 /// The directories of a group of runs, a batch of its pages, and its collected frames each take at most the size of
 /// the memory pool divided by this.
 const BATCH_SIZE_DIVISOR: u64 = 4;
@@ -118,7 +121,8 @@ impl RunGroup<'_> {
     /// Returns the size that each referenced pack must have, and the checksums of those of `pages` that are readable.
     async fn scan_pages(&mut self, pages: &[ListedPage]) -> (BTreeMap<PackId, u64>, Vec<(Location, u64)>) {
         let (max_size, is_data_verified) = (self.checker.get_batch_size(), self.checker.is_data_verified);
-        let batches = split_batches(pages, max_size, |page| estimate_page_memory(page.location));
+        let batches =
+            split_batches(pages, max_size.max(MIN_PAGE_BATCH_SIZE), |page| estimate_page_memory(page.location));
         let (mut references, mut page_checksums, mut verified_count) = (References::default(), Vec::new(), 0);
         for (index, batch) in batches.iter().enumerate() {
             let loaded = self.load_pages(batch).await;
