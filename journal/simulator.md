@@ -73,6 +73,8 @@ The oracle needed one more rule: a sleep on another host ends a recovered attach
 | Restart | The flush before a resume record was subject to `--request-deadline`, so a slow store left no record. | 3 of 5,000 seeds | Rely on the release instead |
 | Restart | If a release landed, its response was lost and the head was then edited, the disk was closed as fenced, not released. | 1 of 6,000 seeds, with the fix above | It stays fenced, and `suspend_disk` checks the head instead. Closing it as released was rejected: `sleep` could then return another guest's content version |
 | Restart | A disk could be resumed after a drain or shutdown had begun, which then missed it. | 3 of 45,000 seeds | Refuse it, and keep the record |
+| fsck | Under a small memory limit it read one page per round trip, so an awake disk replaced each run before it was read. It gave up, or outlasted the timeout. | 4 of 100,000 seeds | A minimum batch size |
+| Checkpoint | With both a spill and moved blocks, it merged a run whose pack it had not uploaded yet. If the caches had lost the page, the merge failed and GC reported damage. No data was lost. | 1 of 100,000 seeds | Upload that pack first |
 | Cache | A read that raced with eviction trusted its CRC. Found by reasoning from the first mistake below. | | [cache.md](cache.md) |
 
 Mistakes in the simulator itself:

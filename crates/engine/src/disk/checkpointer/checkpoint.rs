@@ -118,8 +118,12 @@ impl Checkpointer {
         let mut sink = PackSink::with_builder(writer, &allocate_pack, builder);
         let mut rewritten = std::mem::take(&mut extras.rewritten_blocks);
         if let Some(spilled_runs) = spilled_runs {
-            let rewritten = std::mem::take(&mut rewritten).to_change_set();
-            manifest.runs = append_run(&mut sink, &manifest.runs, rewritten.into()).await;
+            if !rewritten.is_empty() {
+                let rewritten = std::mem::take(&mut rewritten).to_change_set();
+                manifest.runs = append_run(&mut sink, &manifest.runs, rewritten.into()).await;
+                // `write_changes` may read this run, and the caches may have evicted its pages by then.
+                sink.upload_entries().await;
+            }
             manifest.runs.extend(spilled_runs);
         }
         // Trimming the whole disk discards its runs without reading them.

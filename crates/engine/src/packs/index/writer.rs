@@ -74,10 +74,15 @@ impl<'a> PackSink<'a> {
         pages.into_iter().for_each(|(location, page)| packs.pages.insert_page(location, Arc::new(page)));
     }
 
-    pub async fn finish(self) {
-        if let Some(builder) = self.builder {
+    /// Makes every appended entry readable from the store. Later entries go to a new pack.
+    pub async fn upload_entries(&mut self) {
+        if let Some(builder) = self.builder.take() {
             self.writer.upload_pack(builder).await;
         }
+    }
+
+    pub async fn finish(mut self) {
+        self.upload_entries().await;
     }
 }
 
