@@ -264,7 +264,8 @@ and five hosts of 4 cores. `record` ran with `--seed 1 --disks 500`, and each `m
 | Small | `--cache-size=16M --memory-limit=64M --pack-size=256K --log-size-target=16M --gc-interval=2s --gc-rate=1000 --no-lease` | `--session-duration 8s --host-fault-interval 6s` |
 
 The counts leave out the machine faults: a power loss of one host and one of all five, a partition and a pause of 20 s,
-and a one-way partition of 16 s.
+and a one-way partition of 16 s. From 550a39a on, the single host was destroyed and replaced instead, and all hosts' clocks
+jumped by 1 to 9 days and back. At 550a39a, the faults of the store and zones ended a minute early.
 
 | Commit | Settings | Log | Minutes | Faults | Acknowledged flushes (empty) | Zombie flushes | Blocks read | Snapshots | Longest flush | Result |
 |---|---|---|---|---|---|---|---|---|---|---|
@@ -272,9 +273,14 @@ and a one-way partition of 16 s.
 | 435fe63 | Normal | Zonal | 4 | 127 | 2,402,452 (300,203) | 3,894 | 3.8 M | 69 | 25 s | Passed |
 | 435fe63 | Small | Standard | 4 | 135 | 669,718 (84,155) | 10,826 | 4.1 M | 155 | 34 s | Passed |
 | 435fe63 | Small | Zonal | 4 | 167 | 816,343 (92,839) | 5,519 | 4.0 M | 141 | 26 s | Passed |
+| 550a39a | Normal | Standard | 6 | 151 | 2,154,378 (334,171) | 6,821 | 4.5 M | 121 | 30 s | Passed |
+| 550a39a | Normal | Zonal | 6 | 182 | 4,206,190 (502,351) | 5,408 | 5.7 M | 114 | 37 s | Passed |
+| 8b2ac2b | Normal | Standard | 6 | 162 | 1,915,552 (299,022) | 8,338 | 4.3 M | 99 | 46 s | Passed |
+| 8b2ac2b | Normal | Zonal | 6 | 200 | 3,139,211 (394,955) | 5,186 | 4.9 M | 104 | 34 s | Passed |
 
 A zonal run of 4 minutes emptied one zone 9 times, and had 4 outages of one zone, 4 of two, and 4 periods of throttling.
-It always empties the same zone, and none returns with old content.
+At 8b2ac2b those were 14, 7, 6 and 7. The same zone is emptied each time, and none returns with old content. These runs
+did not expose the defects that 8b2ac2b and b5766c2 fix, and none includes b5766c2.
 
 The campaign's workload misses much of format 2: its blocks never resemble each other, no disk has enough snapshots for a
 page or enough extents to spill, and no wake has a content version. Fourteen processes of another Python client, which is
@@ -289,6 +295,10 @@ whole disk, or a sample of 6,400 blocks if it spills. They found nothing.
 | 2 | 247; 39 | 13 | 33; 96 | 78 | 34 | 88; 69 |
 | 3 | 199; 61 | 7 | 24; 53 | 49 | 16 | 59; 41 |
 | 4 | 176; 52 | 6 | 25; 32 | 42 | 24 | 55; 37 |
+| 5 | 320; 55 | 18 | 52; 100 | 96 | 52 | 105; 96 |
+| 6 | 244; 48 | 19 | 26; 67 | 62 | 26 | 96; 80 |
+| 7 | 372; 71 | 21 | 64; 137 | 98 | 46 | 138; 106 |
+| 8 | 289; 50 | 16 | 46; 72 | 93 | 31 | 102; 85 |
 
 As a negative control, a proxy in front of the store acknowledged each PUT of a log slot and discarded it. These runs of
 one minute at 435fe63 had to fail, and did, with `LostFlush` and `ZombieFlush`:
@@ -301,7 +311,8 @@ one minute at 435fe63 had to fail, and did, with `LostFlush` and `ZombieFlush`:
 | Zonal, with a kill of all hosts | 49,518 | 3 |
 
 At 435fe63, the final `fsck` took a minute for 1.3 to 1.6 GB, and 3 to 5 minutes for 0.9 GB with the small settings. It checked
-one snapshot after another, and in one sample its GETs averaged 280 bytes.
+one snapshot after another, and in one sample its GETs averaged 280 bytes. At 550a39a, which verifies data by pack, it
+took 12 to 13 s for 2 GB. The small settings were not run again.
 
 ## Findings
 
