@@ -3,6 +3,40 @@
 `docs/benchmarks.md` gives one figure for each measurement. This file keeps the commits that they come from, the earlier
 and repeated runs, and what went wrong in them. Latencies are in ms, and bold figures missed their target.
 
+## Aged disks: 0.1.0 against 0.2.0
+
+Hosts of `f96b031` (0.1.0) and `550a39a` alternated three times on a dedicated 32-core machine, under the load generator
+and store of `550a39a`, by the [documented method](../docs/benchmarks.md#aged-disks). Each build had its own image, with
+51.7 and 31.5 MiB per fork. A run's twelve concurrent benchmarks used 15 to 20 cores on average. The flush loads of
+`550a39a` were read back; those of `f96b031` ran with `--no-verify` to save time. Disks are aged unless named empty.
+
+| Figure | Target | `f96b031` | `550a39a` |
+|---|---|---|---|
+| Serial mean, empty | 60 | 61.9–64.3 | **60.1–62.3** |
+| Serial mean | 60 | 62.3–63.5 | **61.3–62.9** |
+| Serial mean, real blocks | 56 | 60.1–63.2 | **57.7–58.9** |
+| Open loop p50 / p99, empty | 110 / 200 | 99–101 / 185–188 | 99–100 / 188–190 |
+| Open loop p50 / p99 | 110 / 200 | 101–102 / 187–192 | 98–99 / 186–188 |
+| Open loop cores; peak RSS in MiB, empty | 2; 2,048 | 1.1–1.2; 778–834 | 1.1–1.2; 876–923 |
+| Open loop cores; peak RSS in MiB | 2; 2,048 | 2.8–3.0; 1,771–1,843 | 1.1–1.2; 1,199–1,256 |
+| Open loop p50 / p99, real blocks | 78 / 140 | 88–89 / 156–160 | 77.7–**78.9** / **142–150** |
+| Its KiB uploaded per flush | | 33 | 14–15 |
+| Open loop p99 on 1 Gbit/s, each run | 230 | 1,393, 1,370, 405 | 217, **231**, 219 |
+| `sqlite-wal` wait in s, empty | | 14.5–14.9 | 14.1–14.2 |
+| `sqlite-wal` wait in s | Empty + 10% | 14.4–14.9 | 14.0–14.4 |
+| One disk on `steady`: PUTs per flush; mean | 1.2 PUTs | 4.11; 106–107 | 1.12; 111–112 |
+| One disk on `s3`: PUTs per flush; mean | 2.2 PUTs | 2.58–2.61; 23.0–23.3 | 2.03; 24.4–24.8 |
+| First read p50 / p99, empty | 300 / 600 | 159–180 / 278–312 | 149–166 / 253–282 |
+| First read p50 / p99 | 300 / 600 | 268–286 / 385–440 | 250–262 / 381–415 |
+
+- Ageing did not slow the flushes of `f96b031` under these loads, which write within 1 GiB of each disk. It cost CPU
+  time and memory. [index.md](index.md) covers writes scattered over the whole disk.
+- Two figures regressed: with fewer copies, one serial disk is 5 to 6% slower on `steady` and `s3`, and the open loop on
+  empty disks takes about 100 MiB more.
+- In the run with 231, the virtual CPUs waited 53 s for the hypervisor, against 3 to 11 s in the other five.
+- `91a18e4`, with a checkpoint for every flush, had these figures on empty disks in earlier runs: a serial mean of 221–223,
+  346–349 / 617–627 in the open loop at 893 PUT/s, and 45.7–46.1 s for `sqlite-wal`.
+
 ## Fleet
 
 [fleet.md](fleet.md) has the changes that these runs led to.
