@@ -264,7 +264,7 @@ and five hosts of 4 cores. `record` ran with `--seed 1 --disks 500`, and each `m
 | Small | `--cache-size=16M --memory-limit=64M --pack-size=256K --log-size-target=16M --gc-interval=2s --gc-rate=1000 --no-lease` | `--session-duration 8s --host-fault-interval 6s` |
 
 The counts leave out the machine faults: a power loss of one host and one of all five, a partition and a pause of 20 s,
-and a one-way partition of 16 s. From 550a39a on, the single host was destroyed and replaced instead, and all hosts' clocks
+and a one-way partition of 16 s. At 550a39a and 8b2ac2b, the single host was destroyed and replaced instead, and all hosts' clocks
 jumped by 1 to 9 days and back. At 550a39a, the faults of the store and zones ended a minute early.
 
 | Commit | Settings | Log | Minutes | Faults | Acknowledged flushes (empty) | Zombie flushes | Blocks read | Snapshots | Longest flush | Result |
@@ -277,10 +277,12 @@ jumped by 1 to 9 days and back. At 550a39a, the faults of the store and zones en
 | 550a39a | Normal | Zonal | 6 | 182 | 4,206,190 (502,351) | 5,408 | 5.7 M | 114 | 37 s | Passed |
 | 8b2ac2b | Normal | Standard | 6 | 162 | 1,915,552 (299,022) | 8,338 | 4.3 M | 99 | 46 s | Passed |
 | 8b2ac2b | Normal | Zonal | 6 | 200 | 3,139,211 (394,955) | 5,186 | 4.9 M | 104 | 34 s | Passed |
+| b5766c2 | Normal | Standard | 4 | 112 | 1,278,244 (201,116) | 6,026 | 3.2 M | 64 | 28 s | Passed |
+| b5766c2 | Normal | Zonal | 4 | 129 | 2,078,344 (266,291) | 3,172 | 3.6 M | 57 | 27 s | Passed |
 
 A zonal run of 4 minutes emptied one zone 9 times, and had 4 outages of one zone, 4 of two, and 4 periods of throttling.
 At 8b2ac2b those were 14, 7, 6 and 7. The same zone is emptied each time, and none returns with old content. These runs
-did not expose the defects that 8b2ac2b and b5766c2 fix, and none includes b5766c2.
+did not expose the defects that 8b2ac2b and b5766c2 fix.
 
 The campaign's workload misses much of format 2: its blocks never resemble each other, no disk has enough snapshots for a
 page or enough extents to spill, and no wake has a content version. Fourteen processes of another Python client, which is
@@ -299,6 +301,8 @@ whole disk, or a sample of 6,400 blocks if it spills. They found nothing.
 | 6 | 244; 48 | 19 | 26; 67 | 62 | 26 | 96; 80 |
 | 7 | 372; 71 | 21 | 64; 137 | 98 | 46 | 138; 106 |
 | 8 | 289; 50 | 16 | 46; 72 | 93 | 31 | 102; 85 |
+| 9 | 290; 49 | 17 | 62; 60 | 65 | 36 | 114; 80 |
+| 10 | 213; 48 | 8 | 30; 65 | 55 | 25 | 84; 57 |
 
 As a negative control, a proxy in front of the store acknowledged each PUT of a log slot and discarded it. These runs of
 one minute at 435fe63 had to fail, and did, with `LostFlush` and `ZombieFlush`:
