@@ -87,3 +87,9 @@ columns are from an idle machine.
 - A compaction plan holds its victims' fragments. The simulator found victims that were deleted while the plan waited.
 - Forks with a write in every leaf no longer have an index of their own: they share the oldest run. `bench age` now
   forces a merge.
+
+## Cached reads on an idle machine
+
+The p99 of 3.3-5.0 ms came from a busy machine. On an idle one, `bench index --case cached-read --duration 60s` on 100
+disks of format 1 gave p50 0.75 ms and p99 1.32 ms in one run, with no GET. Those include the generator's delay, whose
+p99 was 0.27 ms. The rest is not profiled.
