@@ -122,7 +122,7 @@ impl Log {
 
     /// Returns whether a takeover would need lanes that the host has stopped using because log stores failed.
     pub fn has_retired_lanes(&self) -> bool {
-        self.zonal.state.lock().has_retired_group()
+        self.zonal.state.lock().needs_checkpoints()
     }
 
     /// Waits until the descriptor has a lane group, if `is_expected`, or else until it has none.

@@ -27,6 +27,8 @@ pub(in crate::log) struct Member {
     pub store_index: usize,
     /// Cancelled once the group no longer writes to the store. That is final, so an undecided slot stays its lane's last.
     pub excluded: CancellationToken,
+    /// Whether the latest check of its marker failed, so that its records may be gone.
+    pub is_lost: bool,
     pub mean_latency: Duration,
     /// The writes in flight that have outlasted their hedge delay.
     pub overdue_count: usize,
@@ -67,6 +69,7 @@ impl Group {
         let create_member = |store_index| Member {
             store_index,
             excluded: sealed.child_token(),
+            is_lost: false,
             mean_latency: MAX_LATENCY_SAMPLE / 3,
             overdue_count: 0,
             lanes: Default::default(),
@@ -74,6 +77,18 @@ impl Group {
             first_lane: get_first_lane(number, store_index),
         };
         Self { number, sequence_end: 0, members: store_indices.map(create_member).collect() }
+    }
+
+    pub fn get_member_count(&self) -> usize {
+        self.members.len()
+    }
+
+    pub fn has_lost_member(&self) -> bool {
+        self.members.iter().any(|member| member.is_lost)
+    }
+
+    pub fn list_stores(&self) -> Vec<usize> {
+        self.members.iter().map(|member| member.store_index).collect()
     }
 
     pub fn iter_usable_members(&mut self) -> impl Iterator<Item = &mut Member> {

@@ -12,3 +12,4 @@ mod recovery;
 mod script;
 mod successors;
 mod zonal;
+mod zonal_membership;
