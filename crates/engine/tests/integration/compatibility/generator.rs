@@ -3,15 +3,16 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::ops::Range;
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use az::StrictAs;
 use sha2::{Digest, Sha256};
 use wakedisk_block::{BLOCK_SIZE, BlockDevice};
-use wakedisk_engine::{Codec, Disk, WakeMode};
+use wakedisk_engine::{Codec, Disk, GcOptions, LogStoreAddress, WakeMode};
 use wakedisk_format::{BLOCKS_PER_CHUNK, CHUNK_SIZE, FORMAT_VERSION};
-use wakedisk_sim::Method;
+use wakedisk_sim::{MemoryStore, Method, Zones};
 
 use super::{format_digest, get_data_directory};
 use crate::fixture::{BLOCK_BYTES, Cluster, Host, generate_block, parse_name, sleep_seconds};
@@ -34,7 +35,12 @@ struct Generator {
 
 impl Generator {
     async fn start_host(&self, codec: Codec) -> Host {
+        self.start_host_with_log_stores(codec, Vec::new()).await
+    }
+
+    async fn start_host_with_log_stores(&self, codec: Codec, log_stores: Vec<LogStoreAddress>) -> Host {
         let host = self.cluster.start_configured_host(|config| {
+            (config.log_stores, config.index.page_snapshot_count) = (log_stores, 2);
             (config.pack_codec, config.log_codec, config.gc.is_enabled) = (codec, codec, false);
             (config.lane_count, config.flush_hedge_count) = (2, 2);
             config.inline_limit = (INLINE_BLOCK_COUNT + 1) * BLOCK_BYTES;
@@ -79,6 +85,11 @@ impl Generator {
         self.contents.insert(format!("{disk_name}@{name}"), self.contents[disk_name].clone());
     }
 
+    async fn create_fork(&mut self, host: &Host, name: &str, parent: &str, snapshot: &str) {
+        host.create_fork(name, parent, snapshot).await;
+        self.contents.insert(name.to_owned(), self.contents[&format!("{parent}@{snapshot}")].clone());
+    }
+
     async fn delete_disk(&mut self, host: &Host, name: &str) {
         host.delete_disk(name).await;
         self.contents.retain(|source, _| source.split('@').next() != Some(name));
@@ -93,6 +104,63 @@ impl Generator {
         host.collect_garbage().await;
         self.create_awake_disk(host, "reused", SMALL_DISK_SIZE / 2).await;
         host.sleep_disk("reused").await;
+    }
+
+    /// A tombstone whose packs belong to its only fork.
+    async fn add_successor(&mut self, host: &Host) {
+        let disk = self.create_awake_disk(host, "predecessor", SMALL_DISK_SIZE).await;
+        self.write_blocks(&disk, 0..20).await;
+        self.create_snapshot(host, "predecessor", "base").await;
+        self.create_fork(host, "successor", "predecessor", "base").await;
+        host.sleep_disk("predecessor").await;
+        self.delete_disk(host, "predecessor").await;
+        host.collect_garbage().await;
+        self.write_blocks(&*host.wake_disk("successor").await, 18..22).await;
+        host.sleep_disk("successor").await;
+    }
+
+    /// A snapshot that is forked during its compaction, and therefore has two manifests.
+    async fn add_compacted_snapshot(&mut self, host: &Host) {
+        let disk = self.create_awake_disk(host, "compacted", SMALL_DISK_SIZE).await;
+        self.write_blocks(&disk, 0..64).await;
+        host.sleep_disk("compacted").await;
+        self.write_blocks(&*host.wake_disk("compacted").await, 0..48).await;
+        host.sleep_disk("compacted").await;
+        self.create_snapshot(host, "compacted", "base").await;
+        let collector = self.start_host(Codec::Zstd).await;
+        let swap = collector.hold_requests(Method::Put, "heads/compacted/");
+        let collection = collector.run_collection(GcOptions::default());
+        swap.wait_until_reached().await;
+        self.create_fork(host, "early-fork", "compacted", "base").await;
+        swap.open();
+        assert!(collection.await.moved_bytes > 0);
+        collector.engine.shut_down().await.unwrap();
+    }
+
+    /// Pages of snapshots, in a disk that was undeleted and is suspended.
+    async fn add_paged_snapshots(&mut self, host: &Host) {
+        let (disk, name) = (self.create_awake_disk(host, "paged", SMALL_DISK_SIZE).await, parse_name("paged"));
+        for index in 0..6 {
+            self.write_blocks(&disk, index..index + 2).await;
+            self.create_snapshot(host, "paged", &format!("s{index}")).await;
+        }
+        host.sleep_disk("paged").await;
+        host.engine.soft_delete_disk(&name).await.unwrap();
+        host.engine.undelete_disk(&name, None, &name).await.unwrap();
+        self.write_blocks(&*host.wake_disk("paged").await, 30..31).await;
+        host.engine.suspend_disk(&name).await.unwrap();
+    }
+
+    /// A soft-deleted fork with a snapshot and a live fork of its own.
+    async fn add_retained_disk(&mut self, host: &Host) {
+        self.create_fork(host, "retained", "sleeping", "first").await;
+        let disk = host.wake_disk("retained").await;
+        self.write_blocks(&disk, 8..12).await;
+        self.create_snapshot(host, "retained", "base").await;
+        self.create_fork(host, "retained-fork", "retained", "base").await;
+        self.write_blocks(&disk, 10..14).await;
+        host.sleep_disk("retained").await;
+        host.engine.soft_delete_disk(&parse_name("retained")).await.unwrap();
     }
 
     /// Two leaves, a partial last block, chunks of several fragments, snapshots, a history and an export's pin.
@@ -120,8 +188,7 @@ impl Generator {
         let disk = self.create_awake_disk(&host, "ancestor", SMALL_DISK_SIZE).await;
         self.write_blocks(&disk, 10..30).await;
         self.create_snapshot(&host, "ancestor", "base").await;
-        host.create_fork("fork", "ancestor", "base").await;
-        self.contents.insert("fork".to_owned(), self.contents["ancestor"].clone());
+        self.create_fork(&host, "fork", "ancestor", "base").await;
         host.sleep_disk("ancestor").await;
         self.delete_disk(&host, "ancestor").await;
         host.engine.shut_down().await.unwrap();
@@ -142,19 +209,31 @@ impl Generator {
         self.write_blocks(&disk, 2..20).await;
         self.zero_blocks(&disk, 1..10).await;
         self.write_blocks(&disk, 5..7).await;
+        // This record is compressed against the previous one.
+        let data = self.get_content(&disk)[5 * BLOCK_SIZE..7 * BLOCK_SIZE].to_vec();
+        self.get_content(&disk)[30 * BLOCK_SIZE..32 * BLOCK_SIZE].copy_from_slice(&data);
+        disk.write(30 * BLOCK_BYTES, data.into()).await.unwrap();
+        disk.flush().await.unwrap();
     }
 
     fn write_files(&self) {
         let directory = get_data_directory(FORMAT_VERSION);
         assert!(!directory.exists(), "{directory:?} exists; delete it only if no release has this format version");
-        for key in self.cluster.store.list_keys("") {
-            let path = directory.join("bucket").join(&key);
-            fs::create_dir_all(path.parent().unwrap()).unwrap();
-            fs::write(path, self.cluster.store.get_object(&key).unwrap()).unwrap();
+        save_objects(&self.cluster.store, &directory.join("bucket"));
+        for (index, zone) in self.cluster.zones.0.iter().enumerate() {
+            save_objects(zone, &directory.join(format!("zone-{index}")));
         }
         let format_line =
             |(source, content)| format!("{}  {source}\n", format_digest(Sha256::new_with_prefix(content)));
         fs::write(directory.join("SHA256SUMS"), self.contents.iter().map(format_line).collect::<String>()).unwrap();
+    }
+}
+
+fn save_objects(store: &MemoryStore, directory: &Path) {
+    for key in store.list_keys("") {
+        let path = directory.join(&key);
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        fs::write(path, store.get_object(&key).unwrap()).unwrap();
     }
 }
 
@@ -165,7 +244,11 @@ async fn generate_bucket() {
     generator.cluster.host_count.store(FIRST_SEED, Relaxed);
     let host = generator.start_host(Codec::Zstd).await;
     generator.add_reused_name(&host).await;
+    generator.add_successor(&host).await;
+    generator.add_compacted_snapshot(&host).await;
     generator.add_sleeping_disk(&host).await;
+    generator.add_retained_disk(&host).await;
+    generator.add_paged_snapshots(&host).await;
     generator.add_fork().await;
     let import = host.engine.begin_import(&parse_name("importing"), SMALL_DISK_SIZE).await.unwrap();
     import.write_extents(&[(0, generate_block(1))]).await.unwrap();
@@ -187,5 +270,10 @@ async fn generate_bucket() {
     gate.wait_until_reached().await;
     crashed_host.process.crash();
     assert!(wake.await.is_none());
+
+    // The last flushes of this disk are only in the log stores.
+    let zonal_host = generator.start_host_with_log_stores(Codec::Zstd, Zones::list_addresses()).await;
+    generator.add_logged_disk(&zonal_host, "zonal").await;
+    zonal_host.process.crash();
     generator.write_files();
 }

@@ -5,6 +5,7 @@ mod versions;
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
 use az::WrappingAs;
@@ -12,15 +13,18 @@ use sha2::{Digest, Sha256};
 use wakedisk_block::{BlockDevice, MAX_PAYLOAD_SIZE};
 use wakedisk_engine::WakeMode;
 use wakedisk_format::{
-    AccessHistory, CommitHeader, DiskState, Head, LogDescriptor, LogState, Marker, Pin, Record, decode_object,
-    decode_pack_entry, decode_page, keys,
+    AccessHistory, CommitHeader, DiskState, Head, LOG_STORE_COUNT, LogDescriptor, LogState, Marker, Pin, Record,
+    SnapshotDirectory, SnapshotPage, decode_object, decode_pack_entry, decode_page, keys,
 };
 use wakedisk_sim::MemoryStore;
 
-use crate::fixture::{Cluster, parse_name};
+use crate::fixture::{Cluster, Host, parse_name, sleep_seconds};
 
-/// The directory holds `bucket/`, with one file for each object, and `SHA256SUMS`, with one line for each `DISK` and
-/// `DISK@SNAPSHOT`.
+/// The versions that have a checked-in bucket.
+const STORED_VERSIONS: RangeInclusive<u8> = 1..=2;
+
+/// The directory holds `bucket/` and from version 2 `zone-N/`, with one file for each object, and `SHA256SUMS`, with
+/// one line for each `DISK` and `DISK@SNAPSHOT`, soft-deleted ones included.
 fn get_data_directory(version: u8) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/data/format-{version}"))
 }
@@ -43,31 +47,46 @@ fn load_objects(store: &MemoryStore, directory: &Path, prefix: &str) {
 fn load_cluster(version: u8) -> Cluster {
     let cluster = Cluster::default();
     load_objects(&cluster.store, &get_data_directory(version).join("bucket"), "");
+    for (index, zone) in cluster.zones.0.iter().enumerate().filter(|_| version > 1) {
+        load_objects(zone, &get_data_directory(version).join(format!("zone-{index}")), "");
+    }
     cluster
+}
+
+fn read_digests(version: u8) -> String {
+    fs::read_to_string(get_data_directory(version).join("SHA256SUMS")).unwrap()
+}
+
+/// Asserts that `host` reads the content in one `line` of `SHA256SUMS`.
+async fn assert_digest(host: &Host, line: &str) {
+    let (expected_digest, source) = line.split_once("  ").unwrap();
+    let name = source.replace('@', ".");
+    if let Some((disk_name, snapshot_name)) = source.split_once('@') {
+        host.create_fork(&name, disk_name, snapshot_name).await;
+    }
+    let disk = host.engine.wake_disk(&parse_name(&name), WakeMode::Force).await.unwrap();
+    let mut hasher = Sha256::new();
+    for offset in (0..disk.size()).step_by(MAX_PAYLOAD_SIZE) {
+        hasher.update(
+            disk.read(offset, MAX_PAYLOAD_SIZE.min((disk.size() - offset).wrapping_as::<usize>())).await.unwrap(),
+        );
+    }
+    assert_eq!(format_digest(hasher), expected_digest, "source={source}");
+    host.sleep_disk(&name).await;
+    if name != source {
+        host.delete_disk(&name).await;
+    }
 }
 
 /// Asserts that a new host reads the content in each line of `digests`, and that fsck finds nothing before or after.
 async fn assert_digests(cluster: &Cluster, digests: &str) {
     let host = cluster.start_host().await;
     assert_eq!(host.check_disks().await.problems, [""; 0]);
+    for disk in host.engine.list_deleted_disks(None).await.unwrap().disks {
+        host.engine.undelete_disk(&disk.name, None, &disk.name).await.unwrap();
+    }
     for line in digests.lines() {
-        let (expected_digest, source) = line.split_once("  ").unwrap();
-        let name = source.replace('@', ".");
-        if let Some((disk_name, snapshot_name)) = source.split_once('@') {
-            host.create_fork(&name, disk_name, snapshot_name).await;
-        }
-        let disk = host.engine.wake_disk(&parse_name(&name), WakeMode::Force).await.unwrap();
-        let mut hasher = Sha256::new();
-        for offset in (0..disk.size()).step_by(MAX_PAYLOAD_SIZE) {
-            hasher.update(
-                disk.read(offset, MAX_PAYLOAD_SIZE.min((disk.size() - offset).wrapping_as::<usize>())).await.unwrap(),
-            );
-        }
-        assert_eq!(format_digest(hasher), expected_digest, "source={source}");
-        host.sleep_disk(&name).await;
-        if name != source {
-            host.delete_disk(&name).await;
-        }
+        assert_digest(&host, line).await;
     }
     let disks = host.engine.list_disks(None, 100).await.unwrap().disks;
     assert_eq!(disks.len(), digests.lines().filter(|line| !line.contains('@')).count());
@@ -76,12 +95,36 @@ async fn assert_digests(cluster: &Cluster, digests: &str) {
 }
 
 #[tokio::test(start_paused = true)]
-async fn reads_version_1_before_and_after_collection() {
-    let cluster = load_cluster(1);
-    let digests = fs::read_to_string(get_data_directory(1).join("SHA256SUMS")).unwrap();
-    assert_digests(&cluster, &digests).await;
-    assert!(cluster.start_host().await.collect_garbage().await.deleted_object_count > 0);
-    assert_digests(&cluster, &digests).await;
+async fn reads_every_version_before_and_after_collection() {
+    for version in STORED_VERSIONS {
+        let (cluster, digests) = (load_cluster(version), read_digests(version));
+        assert_digests(&cluster, &digests).await;
+        assert!(cluster.start_host().await.collect_garbage().await.deleted_object_count > 0);
+        assert_digests(&cluster, &digests).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn reads_every_version_after_automatic_recovery_and_collection() {
+    for version in STORED_VERSIONS {
+        let cluster = load_cluster(version);
+        let host = cluster.start_collecting_host().await;
+        sleep_seconds(120).await;
+        host.engine.shut_down().await.unwrap();
+        assert_digests(&cluster, &read_digests(version)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn recovers_a_stored_zonal_log_without_any_one_zone() {
+    for version in STORED_VERSIONS.filter(|version| *version > 1) {
+        for zone in 0..LOG_STORE_COUNT {
+            let cluster = load_cluster(version);
+            cluster.zones.erase_zone(zone);
+            let digest = read_digests(version).lines().find(|line| line.ends_with(" zonal")).unwrap().to_owned();
+            assert_digest(&cluster.start_host().await, &digest).await;
+        }
+    }
 }
 
 /// Returns the codec of each section in `bytes`, using only the layout in `docs/formats.md`.
@@ -98,6 +141,7 @@ fn list_codecs(mut bytes: &[u8]) -> Vec<&'static str> {
 fn list_features(store: &MemoryStore, key: &str) -> Vec<&'static str> {
     let bytes = store.get_object(key).unwrap();
     let features = match key.split_once('/').unwrap().0 {
+        "heads" if key.contains("/-final-") => vec![("tombstone marker", decode_object::<Marker>(key, &bytes).is_ok())],
         "heads" => {
             let head = Head::decode(key, &bytes).unwrap();
             let history = head.manifest.history.map(|location| {
@@ -117,6 +161,11 @@ fn list_features(store: &MemoryStore, key: &str) -> Vec<&'static str> {
                 ("parent", head.parent.is_some()),
                 ("several runs", head.manifest.runs.len() > 1),
                 ("history", history_chunks.eq(generator::HISTORY_CHUNKS)),
+                ("soft-deleted head", head.state == DiskState::SoftDeleted),
+                ("moved head", head.state == DiskState::Moved),
+                ("suspended head", head.suspended_by.is_some()),
+                ("successor", head.successor.is_some()),
+                ("previous manifest", head.snapshots.iter().any(|snapshot| snapshot.previous_manifest.is_some())),
             ]
         }
         "packs" => list_codecs(&bytes).into_iter().map(|codec| (codec, true)).collect(),
@@ -124,6 +173,11 @@ fn list_features(store: &MemoryStore, key: &str) -> Vec<&'static str> {
             Pin::Fork(_) | Pin::Format1Fork(_) => vec![("fork pin", true)],
             Pin::Export { .. } => vec![("export pin", true)],
         },
+        "snapshots" => vec![
+            ("snapshot page", decode_object::<SnapshotPage>(key, &bytes).is_ok()),
+            ("snapshot directory", decode_object::<SnapshotDirectory>(key, &bytes).is_ok()),
+        ],
+        "logs" if key.contains("/group-") => vec![("group marker", decode_object::<Marker>(key, &bytes).is_ok())],
         "hosts" => vec![("marker", decode_object::<Marker>(key, &bytes).is_ok())],
         "logs" if key.ends_with("/descriptor") => {
             let descriptor: LogDescriptor = decode_object(key, &bytes).unwrap();
@@ -131,6 +185,7 @@ fn list_features(store: &MemoryStore, key: &str) -> Vec<&'static str> {
                 ("active log", descriptor.state == LogState::Active),
                 ("sealing log", descriptor.state == LogState::Sealing),
                 ("recovered log", matches!(descriptor.state, LogState::Recovered(_))),
+                ("lane group", !descriptor.lane_groups.is_empty()),
                 ("evicted attachment", descriptor.evicted_attachment.is_some()),
                 (
                     "raised floor",
@@ -139,12 +194,17 @@ fn list_features(store: &MemoryStore, key: &str) -> Vec<&'static str> {
             ]
         }
         "logs" => match CommitHeader::decode(key, &bytes).unwrap() {
-            (CommitHeader::Seal, _) => vec![("seal", bytes.len() == 19)],
+            (CommitHeader::Seal, _) => vec![("seal", true)],
             (CommitHeader::Records(entries), mut offset) => {
                 let mut features = Vec::new();
                 for entry in entries {
-                    let Record { changes, blocks } = Record::decode(entry.id, &bytes[offset..]).unwrap();
+                    let record = &bytes[offset..];
                     offset += entry.length as usize;
+                    if entry.dependency_count > 0 {
+                        features.push(("record with references", Record::verify(entry.id, record).is_ok()));
+                        continue;
+                    }
+                    let Record { changes, blocks } = Record::decode(entry.id, record).unwrap();
                     features.extend([
                         ("record copy", entry.is_copy),
                         ("record with blocks", !blocks.is_empty()),
@@ -161,10 +221,8 @@ fn list_features(store: &MemoryStore, key: &str) -> Vec<&'static str> {
 }
 
 #[test]
-fn decodes_every_kind_of_object_in_version_1() {
-    let store = load_cluster(1).store;
-    let features: BTreeSet<_> = store.list_keys("").iter().flat_map(|key| list_features(&store, key)).collect();
-    let expected_features = BTreeSet::from([
+fn decodes_every_kind_of_object_in_every_version() {
+    let mut expected_features = BTreeSet::from([
         "held head",
         "resumable head",
         "importing head",
@@ -192,5 +250,26 @@ fn decodes_every_kind_of_object_in_version_1() {
         "record with packs",
         "record with zeroed ranges",
     ]);
-    assert_eq!(features, expected_features);
+    for version in STORED_VERSIONS {
+        if version == 2 {
+            expected_features.extend([
+                "tombstone marker",
+                "soft-deleted head",
+                "moved head",
+                "suspended head",
+                "successor",
+                "previous manifest",
+                "snapshot page",
+                "snapshot directory",
+                "group marker",
+                "lane group",
+                "record with references",
+            ]);
+        }
+        let (cluster, mut features) = (load_cluster(version), BTreeSet::new());
+        for store in cluster.zones.0.iter().chain([&cluster.store]) {
+            features.extend(store.list_keys("").iter().flat_map(|key| list_features(store, key)));
+        }
+        assert_eq!(features, expected_features, "version={version}");
+    }
 }

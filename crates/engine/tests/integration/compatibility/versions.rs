@@ -7,7 +7,7 @@ use wakedisk_format::{
 };
 use wakedisk_sim::Method;
 
-use super::{assert_digests, get_data_directory, load_cluster};
+use super::{assert_digests, load_cluster, read_digests};
 use crate::fixture::{Cluster, DISK_SIZE, parse_name, sleep_seconds};
 
 /// Gives the section at `offset` of the object at `key` another version and a valid checksum.
@@ -103,7 +103,7 @@ async fn recovers_a_format_1_log_up_to_the_first_of_two_seals() {
     let _host = cluster.start_host().await;
     sleep_seconds(120).await;
     assert_eq!(cluster.store.list_keys(&keys::format_lane_prefix(log_id, 0)), seal_keys[..1]);
-    assert_digests(&cluster, &std::fs::read_to_string(get_data_directory(1).join("SHA256SUMS")).unwrap()).await;
+    assert_digests(&cluster, &read_digests(1)).await;
 }
 
 #[tokio::test(start_paused = true)]
