@@ -48,7 +48,7 @@ pub use snapshot_pages::{
 pub use wakedisk_block::BLOCK_SIZE;
 
 /// The highest version of any object that this release writes.
-pub const FORMAT_VERSION: u8 = 2;
+pub const FORMAT_VERSION: u8 = 3;
 /// A chunk is the most that one frame holds.
 pub const BLOCKS_PER_CHUNK: u64 = 16;
 pub const CHUNK_SIZE: u64 = BLOCKS_PER_CHUNK * BLOCK_SIZE as u64;

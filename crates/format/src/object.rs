@@ -34,13 +34,13 @@ macro_rules! define_object {
     };
 }
 
-define_object!(Head, version = 2, schema::HeadMessage, format1::parse_head);
-define_object!(Pin, version = 2, schema::PinMessage, format1::parse_pin);
-define_object!(LogDescriptor, version = 2, schema::DescriptorMessage, format1::parse_descriptor);
-define_object!(CommitHeader, version = 2, schema::CommitHeaderMessage, format1::parse_commit_header);
+define_object!(Head, version = 3, schema::HeadMessage, format1::parse_head);
+define_object!(Pin, version = 3, schema::PinMessage, format1::parse_pin);
+define_object!(LogDescriptor, version = 3, schema::DescriptorMessage, format1::parse_descriptor);
+define_object!(CommitHeader, version = 3, schema::CommitHeaderMessage, format1::parse_commit_header);
 define_object!(Marker, version = 2, schema::EmptyMessage, format1::parse_marker);
-define_object!(SnapshotPage, version = 2, schema::SnapshotPageMessage, refuse_format_1);
-define_object!(SnapshotDirectory, version = 2, schema::SnapshotDirectoryMessage, refuse_format_1);
+define_object!(SnapshotPage, version = 3, schema::SnapshotPageMessage, refuse_format_1);
+define_object!(SnapshotDirectory, version = 3, schema::SnapshotDirectoryMessage, refuse_format_1);
 
 fn refuse_format_1<T>(_payload: &[u8]) -> Result<T, FormatError> {
     Err(FormatError::from_cause("format 1 has no such object"))

@@ -1,4 +1,4 @@
-//! The encodings against `docs/formats.md`. The engine's `compatibility` tests read a whole bucket of format 1.
+//! The encodings against `docs/formats.md`. The engine's `compatibility` tests read a whole bucket of each format.
 
 use std::fmt::Debug;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -17,7 +17,7 @@ fn encode_section(context: &[u8], version: u8, payload: &[u8]) -> Vec<u8> {
 
 /// Returns the payload of an uncompressed section.
 fn get_payload(section: &[u8]) -> &[u8] {
-    assert_eq!(section[..2], [2, 0]);
+    assert_eq!(section[..2], [3, 0]);
     &section[10..section.len() - 8]
 }
 
@@ -38,10 +38,10 @@ fn create_change_set() -> ChangeSet {
 
 fn assert_object_round_trip<T: StoredObject + PartialEq + Debug>(value: T) {
     let encoded = encode_object(KEY, &value);
-    assert_eq!(encoded[0], 2);
+    assert_eq!(encoded[0], T::VERSION);
     assert_eq!(decode_object(KEY, &encoded), Ok(value));
-    let newer = decode_object::<T>(KEY, &encode_section(KEY.as_bytes(), 3, b"any payload"));
-    assert_eq!(newer, Err(FormatError::UnsupportedVersion { version: 3, max_version: 2 }));
+    let newer = decode_object::<T>(KEY, &encode_section(KEY.as_bytes(), T::VERSION + 1, b"any payload"));
+    assert_eq!(newer, Err(FormatError::UnsupportedVersion { version: T::VERSION + 1, max_version: T::VERSION }));
 }
 
 fn assert_page_round_trip<T: StoredPage + PartialEq + Debug>(page: T) {

@@ -49,9 +49,12 @@ fn replays_keys() {
 
 #[test]
 fn replays_stored_objects_of_every_version() {
-    let kinds =
-        ["head", "pin", "descriptor", "commit header", "marker", "record", "directory", "changes", "usage", "history"];
-    let versioned_kinds = (1..=FORMAT_VERSION).flat_map(|version| kinds.map(|kind| format!("{kind} {version}")));
+    let current_kinds = ["head", "pin", "descriptor", "commit header"].map(|kind| (kind, FORMAT_VERSION));
+    let unchanged_kinds = ["marker", "record", "directory", "changes", "usage", "history"].map(|kind| (kind, 2));
+    let versioned_kinds = current_kinds
+        .into_iter()
+        .chain(unchanged_kinds)
+        .flat_map(|(kind, max_version)| (1..=max_version).map(move |version| format!("{kind} {version}")));
     let codecs = (0..3).map(|codec| format!("codec {codec}"));
     replay_corpus("objects", versioned_kinds.chain(codecs).chain(["dependent record".to_owned()]));
 }

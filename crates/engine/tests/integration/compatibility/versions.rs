@@ -3,12 +3,15 @@
 use wakedisk_block::BlockDevice;
 use wakedisk_engine::{EngineError, GcOptions, WakeMode};
 use wakedisk_format::{
-    CommitHeader, Head, LogDescriptor, LogId, LogState, Marker, RecoveryOutcome, decode_object, encode_object, keys,
+    CommitHeader, FORMAT_VERSION, Head, LogDescriptor, LogId, LogState, Marker, RecoveryOutcome, decode_object,
+    encode_object, keys,
 };
 use wakedisk_sim::Method;
 
 use super::{assert_digests, load_cluster, read_digests};
 use crate::fixture::{Cluster, DISK_SIZE, parse_name, sleep_seconds};
+
+const NEWER_VERSION: u8 = FORMAT_VERSION + 1;
 
 /// Gives the section at `offset` of the object at `key` another version and a valid checksum.
 fn set_section_version(cluster: &Cluster, key: &str, offset: usize, context: &[u8], version: u8) {
@@ -46,8 +49,8 @@ fn list_logs(cluster: &Cluster) -> Vec<LogId> {
 
 #[track_caller]
 fn assert_unsupported<T>(result: Result<T, EngineError>) {
-    let error = result.map(drop).unwrap_err();
-    assert!(matches!(&error, EngineError::UnsupportedFormat(message) if message.contains("version 3")), "{error:?}");
+    let (error, version) = (result.map(drop).unwrap_err(), format!("version {NEWER_VERSION}"));
+    assert!(matches!(&error, EngineError::UnsupportedFormat(message) if message.contains(&version)), "{error:?}");
 }
 
 #[tokio::test(start_paused = true)]
@@ -61,7 +64,7 @@ async fn keeps_a_record_of_a_newer_version_through_restore_and_delete() {
     disk.flush().await.unwrap();
     sleep_seconds(1).await;
     host.process.crash();
-    set_record_versions(&cluster, 3);
+    set_record_versions(&cluster, NEWER_VERSION);
 
     let host = cluster.start_collecting_host().await;
     assert_unsupported(host.engine.wake_disk(&name, WakeMode::Force).await);
@@ -78,17 +81,17 @@ async fn keeps_a_head_of_a_newer_version_and_its_packs() {
     let (cluster, name, key) = (Cluster::default(), parse_name("disk"), "heads/disk/00000000");
     let host = cluster.start_host().await;
     let image = host.create_filled_disk("disk", 4).await;
-    set_section_version(&cluster, key, 0, key.as_bytes(), 3);
+    set_section_version(&cluster, key, 0, key.as_bytes(), NEWER_VERSION);
     assert_unsupported(host.engine.wake_disk(&name, WakeMode::Force).await);
     assert_unsupported(host.engine.create_disk(&name, DISK_SIZE).await);
     assert_unsupported(host.engine.delete_disk(&name).await);
     let report = host.run_collection(GcOptions::default()).await;
     assert_eq!((report.error_count, report.deleted_object_count), (1, 0));
-    set_section_version(&cluster, key, 0, key.as_bytes(), 2);
+    set_section_version(&cluster, key, 0, key.as_bytes(), FORMAT_VERSION);
     cluster.assert_content("disk", &image).await;
 }
 
-/// A recoverer of release 0.1.0 takes a seal of format 2 for a commit object, and seals the next slot.
+/// A recoverer of release 0.1.0 takes a seal of a later format for a commit object, and seals the next slot.
 #[tokio::test(start_paused = true)]
 async fn recovers_a_format_1_log_up_to_the_first_of_two_seals() {
     let cluster = load_cluster(1);
@@ -146,7 +149,7 @@ async fn lists_disks_without_reading_the_final_tombstones_of_either_format() {
 
     let requests = host.record_requests();
     host.engine.list_disks(None, 100).await.unwrap();
-    for (key, version) in [("heads/reused/00000000", 1), (head_key, 2)] {
+    for (key, version) in [("heads/reused/00000000", 1), (head_key, FORMAT_VERSION)] {
         let object = cluster.store.get_object(key).unwrap();
         assert!(object[0] == version && Head::decode(key, &object).unwrap().is_final_tombstone(), "key={key}");
         assert!(!requests.lock().contains(&(Method::Get, key.to_owned())), "key={key}");
