@@ -309,11 +309,25 @@ impl Client {
             return Ok(response);
         }
         let body = response.bytes().await.map_err(|error| self.convert_transport_error(&error))?;
-        Err(serde_json::from_slice(&body).unwrap_or_else(|_| {
-            let message =
-                format!("{} answered {status} without a wakedisk error; is it a wakedisk host?", self.api_url);
-            ApiError::new(ErrorKind::Internal, message)
-        }))
+        Err(self.parse_error(status, &body))
+    }
+
+    fn parse_error(&self, status: StatusCode, body: &[u8]) -> ApiError {
+        let api_url = &self.api_url;
+        let Ok(error) = serde_json::from_slice::<ApiError>(body) else {
+            let message = format!("{api_url} answered {status} without a wakedisk error; is it a wakedisk host?");
+            return ApiError::new(ErrorKind::Internal, message);
+        };
+        // Releases before 0.3.0 report an unknown path as `not_found`, which a caller would take for an absent disk.
+        if status == StatusCode::METHOD_NOT_ALLOWED || error.message.starts_with("no route has the path") {
+            let message = format!(
+                "the host at {api_url} does not know this request, and did nothing: \
+                 upgrade it, or use a host of release {} ({error})",
+                env!("CARGO_PKG_VERSION")
+            );
+            return ApiError::new(ErrorKind::UnknownRoute, message);
+        }
+        error
     }
 
     /// A probe precedes every request that has effects, so a host that would ignore the binding never receives one.

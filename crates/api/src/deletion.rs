@@ -4,6 +4,7 @@ use reqwest::Method;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
+use crate::types::deserialize_non_null;
 use crate::{ApiError, Client, Creation};
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize, IntoParams)]
@@ -14,6 +15,15 @@ pub struct DeleteQuery {
     #[serde(default)]
     pub purge: bool,
     /// With `purge`, the `id` of the deleted disk to purge instead.
+    pub id: Option<String>,
+}
+
+#[derive(Debug, Clone, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct PurgeRequest {
+    /// The `id` of the deleted disk. The default is the last disk, live or deleted, to have had this name.
+    #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "deserialize_non_null")]
+    #[schema(nullable = false)]
     pub id: Option<String>,
 }
 
@@ -56,13 +66,13 @@ pub struct DeletedDiskPage {
 impl Client {
     /// Frees the name of a sleeping disk. The disk can be undeleted until its retention has passed.
     pub async fn delete_disk(&self, name: &str) -> Result<(), ApiError> {
-        self.get_response(self.build_disk_request(Method::DELETE, name, "")?).await.map(drop)
+        self.get_response(self.build_disk_request(Method::POST, name, "/delete")?).await.map(drop)
     }
 
     /// Irreversibly deletes the deleted disk with `name` and `id`, or else the last disk to have had `name`.
     pub async fn purge_disk(&self, name: &str, id: Option<&str>) -> Result<(), ApiError> {
-        let query = DeleteQuery { purge: true, id: id.map(str::to_owned) };
-        self.get_response(self.build_disk_request(Method::DELETE, name, "")?.query(&query)).await.map(drop)
+        let request = PurgeRequest { id: id.map(str::to_owned) };
+        self.get_response(self.build_disk_request(Method::POST, name, "/purge")?.json(&request)).await.map(drop)
     }
 
     pub async fn undelete_disk(&self, name: &str, request: &UndeleteRequest) -> Result<Creation, ApiError> {

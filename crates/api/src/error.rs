@@ -12,6 +12,8 @@ pub enum ErrorKind {
     /// The bearer token is missing or wrong.
     Unauthorized,
     NotFound,
+    /// The host has no such route, so it did nothing. It may run an older release.
+    UnknownRoute,
     AlreadyExists,
     /// Another host holds the disk. A forced wake takes it over.
     HeldElsewhere,
@@ -45,7 +47,7 @@ impl ErrorKind {
         match self {
             Self::InvalidArgument => 400,
             Self::Unauthorized => 401,
-            Self::NotFound => 404,
+            Self::NotFound | Self::UnknownRoute => 404,
             Self::AlreadyExists | Self::HeldElsewhere | Self::Conflict | Self::ContentChanged | Self::Fenced => 409,
             Self::Damaged | Self::Internal => 500,
             Self::UnsupportedFormat => 501,

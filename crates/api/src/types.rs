@@ -176,8 +176,10 @@ pub struct WakeRequest {
     pub if_content_version: Option<String>,
 }
 
-/// A null `content_version` that a caller passes on must not turn a conditional wake into an unconditional one.
-fn deserialize_non_null<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<Option<String>, D::Error> {
+/// For a condition: a null that a caller passes on must not make the request unconditional.
+pub(crate) fn deserialize_non_null<'de, D: serde::Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Option<String>, D::Error> {
     String::deserialize(deserializer).map(Some)
 }
 

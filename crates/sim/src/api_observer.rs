@@ -69,7 +69,7 @@ fn classify_request(
         ("DELETE", ["snapshots", _]) => DiskRequest::DeleteSnapshot,
         ("PUT", []) => DiskRequest::Replace(Operation::Create(vec![0; world.layout.get_cell_count()])),
         ("POST", ["undelete"]) => DiskRequest::Replace(Operation::Undelete),
-        ("DELETE", []) => DiskRequest::Replace(Operation::Delete),
+        ("POST", ["delete" | "purge"]) => DiskRequest::Replace(Operation::Delete),
         ("POST", ["snapshots", name, "restore"]) => DiskRequest::Replace(Operation::Restore(find_image(name)?)),
         ("POST", ["snapshots", name, "forks"]) => {
             record = find_disk(&serde_json::from_slice::<ForkRequest>(body).ok()?.name)?;
@@ -135,7 +135,7 @@ pub async fn serve_request(
     let is_expected = match error.as_ref().map(|error| error.kind) {
         None => !is_late || method == "GET" || (has_other_clock && !is_forwarded),
         Some(ErrorKind::Store) => is_forwarded && method == "GET",
-        Some(ErrorKind::Unauthorized | ErrorKind::PeerRefused | ErrorKind::Internal) => false,
+        Some(ErrorKind::Unauthorized | ErrorKind::UnknownRoute | ErrorKind::PeerRefused | ErrorKind::Internal) => false,
         // The log of a share is deleted once any host has recovered it.
         Some(ErrorKind::Damaged | ErrorKind::InvalidArgument) => url.path() == "/v1/host/repack",
         Some(_) => true,

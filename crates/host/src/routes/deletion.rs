@@ -6,7 +6,9 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
 use utoipa_axum::routes;
-use wakedisk_api::{ApiError, Creation, DeleteQuery, DeletedDisk, DeletedDiskPage, DeletedDiskQuery, UndeleteRequest};
+use wakedisk_api::{
+    ApiError, Creation, DeleteQuery, DeletedDisk, DeletedDiskPage, DeletedDiskQuery, PurgeRequest, UndeleteRequest,
+};
 use wakedisk_engine::{DeletedDiskInfo, DiskId, DiskKey};
 
 use super::Routes;
@@ -16,7 +18,12 @@ use crate::daemon::Daemon;
 use crate::error::{HostError, HostResult};
 
 pub fn build_routes() -> Routes {
-    Routes::new().routes(routes!(delete_disk)).routes(routes!(undelete_disk)).routes(routes!(list_deleted_disks))
+    Routes::new()
+        .routes(routes!(delete_disk))
+        .routes(routes!(purge_disk))
+        .routes(routes!(delete_or_purge_disk))
+        .routes(routes!(undelete_disk))
+        .routes(routes!(list_deleted_disks))
 }
 
 fn parse_disk_id(text: String) -> HostResult<DiskId> {
@@ -34,22 +41,46 @@ fn parse_cursor(text: String) -> HostResult<DiskKey> {
 
 /// Delete a sleeping disk and its snapshots
 ///
-/// The name is free at once. Without `purge`, the disk can be undeleted for 24 hours by default. Its forks are not
-/// affected.
-#[utoipa::path(delete, path = "/v1/disks/{name}", tag = "disks", params(("name" = String, Path), DeleteQuery),
+/// The name is free at once. The disk can be undeleted for 24 hours by default. Its forks are not affected.
+#[utoipa::path(post, path = "/v1/disks/{name}/delete", tag = "disks", params(("name" = String, Path)),
     responses((status = NO_CONTENT), (status = "default", body = ApiError)))]
-async fn delete_disk(
+async fn delete_disk(State(daemon): State<Arc<Daemon>>, NamePath(name): NamePath) -> HostResult<StatusCode> {
+    daemon.run_with_timeout(daemon.engine.soft_delete_disk(&name)).await?;
+    tracing::info!(disk = %name, "disk was deleted");
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// Irreversibly delete a sleeping or deleted disk and its snapshots
+///
+/// Its forks are not affected.
+#[utoipa::path(post, path = "/v1/disks/{name}/purge", tag = "disks", params(("name" = String, Path)),
+    request_body = PurgeRequest, responses((status = NO_CONTENT), (status = "default", body = ApiError)))]
+async fn purge_disk(
     State(daemon): State<Arc<Daemon>>,
     NamePath(name): NamePath,
+    JsonBody(PurgeRequest { id }): JsonBody<PurgeRequest>,
+) -> HostResult<StatusCode> {
+    daemon.run_with_timeout(daemon.engine.purge_disk(&name, id.map(parse_disk_id).transpose()?)).await?;
+    tracing::info!(disk = %name, "disk was purged");
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// Delete or purge a disk
+///
+/// Prefer `POST /v1/disks/{name}/delete` and `/purge`: a host of release 0.1.0 answers this request by purging the live
+/// disk, whatever its parameters are.
+#[utoipa::path(delete, path = "/v1/disks/{name}", tag = "disks", params(("name" = String, Path), DeleteQuery),
+    responses((status = NO_CONTENT), (status = "default", body = ApiError)))]
+async fn delete_or_purge_disk(
+    daemon: State<Arc<Daemon>>,
+    name: NamePath,
     QueryParameters(DeleteQuery { purge, id }): QueryParameters<DeleteQuery>,
 ) -> HostResult<StatusCode> {
-    match (purge, id.map(parse_disk_id).transpose()?) {
-        (true, id) => daemon.run_with_timeout(daemon.engine.purge_disk(&name, id)).await?,
-        (false, None) => daemon.run_with_timeout(daemon.engine.soft_delete_disk(&name)).await?,
-        (false, Some(_)) => return Err(HostError::invalid_argument("id is valid only with purge=true".to_owned())),
+    match (purge, id) {
+        (true, id) => purge_disk(daemon, name, JsonBody(PurgeRequest { id })).await,
+        (false, None) => delete_disk(daemon, name).await,
+        (false, Some(_)) => Err(HostError::invalid_argument("id is valid only with purge=true")),
     }
-    tracing::info!(disk = %name, purge, "disk was deleted");
-    Ok(StatusCode::NO_CONTENT)
 }
 
 /// Undelete a disk with its snapshots

@@ -1,4 +1,7 @@
 //! The HTTP API. Each submodule returns its routes, and `ROUTER` merges them with their OpenAPI description.
+//!
+//! A released request never changes its meaning, because an older host would run it with the old one. A new meaning
+//! needs a new path, which every release refuses, or a new field in a JSON body that the route has always had.
 
 mod binding;
 mod deadline;
@@ -74,7 +77,10 @@ async fn check_token(State(tokens): State<Arc<AcceptedTokens>>, request: Request
 }
 
 async fn reject_path(uri: Uri) -> HostError {
-    HostError::new(ErrorKind::NotFound, format!("no route has the path {}; /v1/openapi.json lists them", uri.path()))
+    HostError::new(
+        ErrorKind::UnknownRoute,
+        format!("no route has the path {}; /v1/openapi.json lists them", uri.path()),
+    )
 }
 
 async fn reject_method(method: Method, uri: Uri) -> (StatusCode, Json<ApiError>) {

@@ -65,7 +65,7 @@ async fn every_route_but_healthz_is_documented_and_requires_the_token() {
 
 #[tokio::test]
 async fn malformed_requests_get_typed_errors() {
-    use ErrorKind::{AlreadyExists, Conflict, InvalidArgument, NotFound};
+    use ErrorKind::{AlreadyExists, Conflict, InvalidArgument, NotFound, UnknownRoute};
     let fixture = Fixture::start(StoreKind::DevStore, 1).await;
     fixture.get_host(0).client().create_disk("disk", DISK_SIZE).await.unwrap();
     let large_body = " ".repeat(65 << 10);
@@ -85,7 +85,10 @@ async fn malformed_requests_get_typed_errors() {
         ("PUT", "/v1/disks/disk/limits", "", 409, Conflict, "asleep"),
         ("GET", "/v1/disks?limit=1001", "", 400, InvalidArgument, "1000"),
         ("GET", "/v1/disks?limit=many", "", 400, InvalidArgument, "limit"),
-        ("GET", "/v2/disks", "", 404, NotFound, "/v2/disks"),
+        ("GET", "/v2/disks", "", 404, UnknownRoute, "/v2/disks"),
+        ("POST", "/v1/disks/disk/purge", r#"{"id": null}"#, 400, InvalidArgument, "id"),
+        ("POST", "/v1/disks/disk/purge", r#"{"id": ""}"#, 400, InvalidArgument, "id"),
+        ("DELETE", "/v1/disks/disk?purge=true&id=", "", 400, InvalidArgument, "id"),
         ("PATCH", "/v1/disks", "", 405, InvalidArgument, "PATCH"),
     ] {
         let (status, text) = send_request(&fixture, Some(fixture.cluster.token()), method, path, body).await;

@@ -7,13 +7,14 @@ use std::path::{Path, PathBuf};
 
 use futures::future::join_all;
 use tempfile::TempDir;
-use wakedisk_api::{ApiError, Client, DiskState, FsckRequest, GcReport, GcRequest, WakeRequest};
+use wakedisk_api::{ApiError, Client, DiskState, ErrorKind, FsckRequest, GcReport, GcRequest, WakeRequest};
 use wakedisk_bench::Guest;
 use wakedisk_bench::load::{Load, LoadArgs, collect_samples};
 use wakedisk_dev_cluster::{Cluster, ClusterConfig, StoreConfig};
 use wakedisk_dev_store::Settings;
 
 use crate::fixture::*;
+use crate::http_api::send_request;
 
 const BINARY_VARIABLE: &str = "WAKEDISK_PREVIOUS_BINARY";
 const PREVIOUS_VERSION: &str = "0.1.0";
@@ -110,6 +111,13 @@ impl MixedCluster {
         wait_until("the recovery", is_released).await;
     }
 
+    /// Sends the request with which the previous release's own client deletes a disk to host 0.
+    async fn delete_disk_as_previous_release(&self, name: &str) -> Result<(), ApiError> {
+        let (token, path) = (Some(self.fixture.cluster.token()), format!("/v1/disks/{name}"));
+        let (status, body) = send_request(&self.fixture, token, "DELETE", &path, "").await;
+        if status == 204 { Ok(()) } else { Err(serde_json::from_str(&body).unwrap()) }
+    }
+
     async fn collect_garbage(&self, host_index: usize) -> GcReport {
         self.get_client(host_index).collect_garbage(GcRequest::default(), drop).await.unwrap()
     }
@@ -204,14 +212,14 @@ async fn previous_release_refuses_and_keeps_the_objects_of_this_one() {
     // The parent keeps format 1, and only a pin of format 2 protects its packs.
     cluster.add_hosts(Release::Current, 1).await;
     cluster.get_client(1).create_fork("fork", "parent", "base").await.unwrap();
-    previous.delete_disk("parent").await.unwrap();
+    cluster.delete_disk_as_previous_release("parent").await.unwrap();
     let (guests, load) = cluster.start_guests(1).await;
     fixture.destroy_host(&guests);
     load.stop().await;
 
     for name in ["fork", &guests[0].disk.name] {
         assert_refused(previous.wake_disk(name, &WakeRequest { force: true, ..WakeRequest::default() }).await);
-        assert_refused(previous.delete_disk(name).await);
+        assert_refused(cluster.delete_disk_as_previous_release(name).await);
         assert_refused(previous.create_disk(name, DISK_SIZE).await);
     }
     let has_refused_log = async || {
@@ -229,6 +237,22 @@ async fn previous_release_refuses_and_keeps_the_objects_of_this_one() {
     let fork = fixture.connect_guest("fork", 2, false).await;
     assert_eq!(fork.session.device().read(0, expected_data.len()).await.unwrap(), expected_data);
     cluster.assert_bucket_is_intact(2).await;
+}
+
+#[tokio::test]
+async fn previous_release_refuses_the_deletes_and_purges_of_this_one() {
+    let Some(cluster) = MixedCluster::start().await else { return };
+    cluster.add_hosts(Release::Previous, 1).await;
+    let client = cluster.get_client(0);
+    let expected_disks = [client.create_disk("disk", DISK_SIZE).await.unwrap().disk];
+    for result in [
+        client.delete_disk("disk").await,
+        client.purge_disk("disk", None).await,
+        client.purge_disk("disk", Some("00112233445566778899aabbccddeeff")).await,
+    ] {
+        assert_eq!(result.unwrap_err().kind, ErrorKind::UnknownRoute);
+    }
+    assert_eq!(client.list_all_disks().await.unwrap(), expected_disks);
 }
 
 /// The holder can read neither the seals in its log, nor the eviction in its descriptor.
