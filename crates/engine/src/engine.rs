@@ -12,7 +12,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use wakedisk_cache::Cache;
 use wakedisk_format::LogId;
-use wakedisk_store::{Backend, Class, Environment, Method, Store, probe_store};
+use wakedisk_store::{Backend, Environment, Method, Store, probe_store};
 
 use crate::bucket::{Deleter, DescriptorStore, HeadStore, LogStore, LogStoreConnector, LogStores, SlotStore};
 use crate::config::EngineConfig;
@@ -54,10 +54,8 @@ pub struct Engine {
     store: Arc<Store>,
     own_log_stores: Vec<Arc<LogStore>>,
     window: Arc<Window>,
-    descriptors: Arc<DescriptorStore>,
     fetcher: Arc<Fetcher>,
     logs: Arc<OwnLogs>,
-    cleaner: Arc<LogCleaner>,
     recoverer: Arc<Recoverer>,
     collector: Arc<Collector>,
     manager: Arc<DiskManager>,
@@ -114,16 +112,8 @@ impl Engine {
         let fetcher = packs.fetcher.clone();
 
         let (logs, disks) = (Arc::new(OwnLogs::default()), Arc::new(OpenDisks::default()));
-        let cleaner = Arc::new(LogCleaner {
-            config: config.clone(),
-            environment: environment.clone(),
-            supervisor: supervisor.clone(),
-            heads: heads.clone(),
-            descriptors: descriptors.clone(),
-            slots: slots.clone(),
-            log_stores: log_stores.clone(),
-            running_clean_ups: Mutex::default(),
-        });
+        let cleaner =
+            Arc::new(LogCleaner { config: config.clone(), environment: environment.clone(), slots: slots.clone() });
         let counted_disks = disks.clone();
         let log_writer = Arc::new(LogWriter {
             config: config.clone(),
@@ -158,7 +148,8 @@ impl Engine {
             slots: slots.clone(),
             packs: packs.clone(),
             logs: logs.clone(),
-            cleaner: cleaner.clone(),
+            cleaner,
+            supervisor: supervisor.clone(),
             peers: peers.clone(),
             log_stores: log_stores.clone(),
             recoveries: Recoveries::default(),
@@ -227,7 +218,6 @@ impl Engine {
             descriptors: descriptors.clone(),
             packs,
             logs: logs.clone(),
-            cleaner: cleaner.clone(),
             prefetcher,
             peers,
             recoverer: recoverer.clone(),
@@ -247,10 +237,8 @@ impl Engine {
             memory,
             store,
             window,
-            descriptors,
             fetcher,
             logs,
-            cleaner,
             recoverer,
             collector,
             manager,
@@ -267,7 +255,7 @@ impl Engine {
         self.logs.begin_retirement();
         let descriptor = self.recoverer.start_recovery(log_id, None, None).await?;
         // Deleting is slow after throttling, and guests wait for a restart. The log's watchers finish what is left.
-        let clean_up = self.cleaner.clean_up_log(Class::Control, log_id, &descriptor);
+        let clean_up = self.recoverer.clean_up_own_log(log_id, &descriptor);
         let save_cache = saved_cache::save_cache(&self.fetcher, log_id, &descriptor);
         _ = tokio::join!(save_cache, tokio::time::timeout(CLEAN_UP_TIMEOUT, clean_up));
         self.supervisor.stop_tasks();
@@ -325,7 +313,7 @@ impl Engine {
     /// Checks that a request is for this process, and comes from a host of its store. Sealed logs count, because a
     /// host outlives them, so a success stays valid for the life of the process.
     pub async fn verify_binding(&self, binding: PeerBinding) -> Result<(), BindingError> {
-        binding.verify(&self.logs, &self.descriptors).await
+        self.recoverer.verify_binding(binding).await
     }
 
     /// Answers the `request` of [`Peers::request_repack`].

@@ -11,6 +11,7 @@ use wakedisk_api::{ApiError, Client, ClientOptions, ErrorKind, SleepQuery, Trans
 use wakedisk_engine::{AttachmentId, DiskName, LogId, Peer, Peers};
 
 use crate::daemon::{Daemon, DaemonConfig};
+use crate::placement::PROBE_TIMEOUT;
 
 /// How long a takeover waits for another host to answer a probe. A host that does is given time for the request.
 const TAKEOVER_PROBE_TIMEOUT: Duration = Duration::from_millis(300);
@@ -91,6 +92,10 @@ impl Peers for PeerClients {
         let query = SleepQuery { attachment: Some(attachment_id.to_string()) };
         let result = async { self.get_takeover_client(peer)?.sleep_attachment(name.as_str(), &query).await }.await;
         result.inspect_err(|error| tracing::info!(disk = %name, %error, "the holder did not release the disk")).is_ok()
+    }
+
+    async fn probe_host(&self, peer: &Peer) -> bool {
+        async { self.get_client(peer)?.with_timeout(PROBE_TIMEOUT).get_host().await }.await.is_ok()
     }
 
     async fn has_writes_after(&self, peer: &Peer, name: &DiskName, generation: u64) -> bool {

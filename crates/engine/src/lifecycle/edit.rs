@@ -144,7 +144,7 @@ impl DiskManager {
                     protocol::head::clear_recovered_holder(&mut head);
                     let write = self.heads.swap_head(requester, &loaded, head).await?;
                     if let Some(holder) = loaded.head.holder.as_ref().filter(|_| options.is_content_discarded) {
-                        self.cleaner.start_damaged_log_clean_up(holder.log_id);
+                        self.recoverer.start_clean_up(holder.log_id);
                     }
                     let current = match write {
                         HeadWrite::Written(written) => return Ok(written),

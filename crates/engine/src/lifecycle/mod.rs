@@ -33,7 +33,7 @@ use crate::bucket::{DescriptorStore, HeadStore};
 use crate::config::EngineConfig;
 use crate::disk::{CheckpointerServices, Disk, DiskServices, OpenDisks};
 use crate::gc::Collector;
-use crate::log::{LogCleaner, OwnLogs};
+use crate::log::OwnLogs;
 use crate::packs::PackStore;
 use crate::prefetch::Prefetcher;
 use crate::takeover::{Peers, Recoverer};
@@ -54,7 +54,6 @@ pub struct DiskManager {
     pub(crate) descriptors: Arc<DescriptorStore>,
     pub(crate) packs: Arc<PackStore>,
     pub(crate) logs: Arc<OwnLogs>,
-    pub(crate) cleaner: Arc<LogCleaner>,
     pub(crate) prefetcher: Arc<Prefetcher>,
     pub(crate) peers: Arc<dyn Peers>,
     pub(crate) recoverer: Arc<Recoverer>,

@@ -1,23 +1,18 @@
 //! Deletes slots: those below the floors that this host's `Active` descriptor has published, and those of `Recovered`
 //! logs. Thousands become garbage at once, and deleting them at once would get the commits of all hosts throttled.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use az::{SaturatingAs, StrictAs};
 use futures::{StreamExt, stream};
-use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::sleep;
-use wakedisk_format::{LogDescriptor, LogId, LogState};
+use wakedisk_format::LogId;
 use wakedisk_store::{Class, Environment};
 
-use super::zonal::sweep::clean_up_log_stores;
-use crate::bucket::{DescriptorStore, HeadStore, LogStores, SlotId, SlotStore};
+use crate::bucket::{SlotId, SlotStore};
 use crate::config::EngineConfig;
-use crate::error::Result;
-use crate::util::supervisor::Supervisor;
 
 const ROUND_INTERVAL: Duration = Duration::from_millis(500);
 /// Floors rise in steps. Each round deletes only this share of the backlog, so that the store sees an even rate.
@@ -33,71 +28,17 @@ const SWEEP_INTERVAL: Duration = Duration::from_secs(600);
 pub(crate) struct LogCleaner {
     pub config: Arc<EngineConfig>,
     pub environment: Arc<dyn Environment>,
-    pub supervisor: Arc<Supervisor>,
-    pub heads: Arc<HeadStore>,
-    pub descriptors: Arc<DescriptorStore>,
     pub slots: Arc<SlotStore>,
-    pub log_stores: Arc<LogStores>,
-    /// The `Recovered` logs whose slots this host is deleting.
-    pub running_clean_ups: Mutex<BTreeSet<LogId>>,
 }
 
 impl LogCleaner {
-    /// Cleans up a `Recovered` log at an even rate, unless this host is doing so already.
-    pub fn start_log_clean_up(self: &Arc<Self>, log_id: LogId, descriptor: LogDescriptor) {
-        if self.running_clean_ups.lock().insert(log_id) {
-            let cleaner = self.clone();
-            self.supervisor.spawn_task("log clean-up", async move {
-                cleaner.clean_up_log(Class::Gc, log_id, &descriptor).await;
-                cleaner.running_clean_ups.lock().remove(&log_id);
-            });
+    /// Deletes `slots` from the main bucket, at an even rate if `class` is `Gc`.
+    pub async fn delete_in_rounds(&self, class: Class, log_id: LogId, mut slots: &[SlotId]) {
+        let round_size = if class == Class::Gc { self.get_max_round_size().strict_as::<usize>() } else { usize::MAX };
+        while let Some(round) = slots.split_off(..round_size) {
+            tokio::join!(self.slots.delete_slots(class, log_id, round), self.wait_for_round());
         }
-    }
-
-    /// Deletes what a `Recovered` log no longer needs, in rounds if `class` is `Gc`. Its descriptor and seals stay for
-    /// ever: without them a paused host could create a slot and take that for success.
-    pub async fn clean_up_log(&self, class: Class, log_id: LogId, descriptor: &LogDescriptor) {
-        let LogState::Recovered(outcome) = &descriptor.state else { return };
-        if outcome.damaged_disks.is_empty() {
-            let mut garbage = self.slots.list_slots(class, log_id, outcome.seals.len()).await;
-            garbage.retain(|id| id.slot != outcome.seals[id.lane]);
-            let round_size =
-                if class == Class::Gc { self.get_max_round_size().strict_as::<usize>() } else { usize::MAX };
-            let mut remaining = &garbage[..];
-            while let Some(round) = remaining.split_off(..round_size) {
-                tokio::join!(self.slots.delete_slots(class, log_id, round), self.wait_for_round());
-            }
-            self.slots.delete_slots(class, log_id, remaining).await;
-            clean_up_log_stores(&self.log_stores, &self.config.store_endpoint, class, log_id, descriptor).await;
-        }
-        self.descriptors.delete_marker(class, log_id).await;
-    }
-
-    /// Deletes the slots of the `Recovered` log `log_id` in the background, unless one of its damaged disks still names
-    /// it as the holder. No head starts to name a `Recovered` log again, so one read of each head decides that.
-    pub fn start_damaged_log_clean_up(self: &Arc<Self>, log_id: LogId) {
-        let cleaner = self.clone();
-        self.supervisor.spawn_task("log clean-up", async move {
-            if let Err(error) = cleaner.clean_up_damaged_log(log_id).await {
-                tracing::warn!(log = %log_id, %error, "cannot clean up the damaged log");
-            }
-        });
-    }
-
-    async fn clean_up_damaged_log(self: &Arc<Self>, log_id: LogId) -> Result<()> {
-        let mut descriptor = self.descriptors.read_descriptor(Class::Gc, log_id).await?.descriptor;
-        let LogState::Recovered(outcome) = &mut descriptor.state else { return Ok(()) };
-        let damaged_disks = std::mem::take(&mut outcome.damaged_disks);
-        for key in &damaged_disks {
-            let holder = self.heads.read_existing_head(Class::Gc.into(), key).await?.head.holder;
-            if holder.is_some_and(|holder| holder.log_id == log_id) {
-                return Ok(());
-            }
-        }
-        if !damaged_disks.is_empty() {
-            self.start_log_clean_up(log_id, descriptor);
-        }
-        Ok(())
+        self.slots.delete_slots(class, log_id, slots).await;
     }
 
     pub async fn delete_truncated_slots(&self, log_id: LogId, floors: watch::Receiver<Vec<u64>>) {

@@ -78,7 +78,7 @@ impl Recoverer {
             releases.push(clear_holder(key));
         }
         try_join_all(releases).await?;
-        self.cleaner.start_damaged_log_clean_up(log_id);
+        self.start_clean_up(log_id);
         Ok(())
     }
 

@@ -3,6 +3,7 @@
 //! Any number of hosts may recover one log at once, at any speed. A recoverer that keeps swapping the `Sealing`
 //! descriptor thereby claims the work, but that only saves the others from repeating it.
 
+mod clean_up;
 mod damage;
 mod delegate;
 mod index;
@@ -12,8 +13,9 @@ mod repack;
 mod replay;
 mod seal;
 mod watcher;
+mod witness;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -36,6 +38,7 @@ use crate::packs::PackStore;
 use crate::protocol::compute_lease_expiry;
 use crate::protocol::descriptor::{claim_recovery, finish_recovery};
 use crate::util::memory::MemoryBudget;
+use crate::util::supervisor::Supervisor;
 
 /// A claim that has not been renewed for this many heartbeat intervals is taken over.
 const CLAIM_INTERVAL_COUNT: u32 = 4;
@@ -48,6 +51,8 @@ type Recovery = Shared<BoxFuture<'static, Result<LogDescriptor>>>;
 
 pub(crate) struct Recoveries {
     running: Mutex<BTreeMap<LogId, Recovery>>,
+    running_clean_ups: Mutex<BTreeSet<clean_up::CleanUpKey>>,
+    witnessed_logs: witness::WitnessedLogs,
     peer_shares: Semaphore,
     streamed_disks: Semaphore,
     /// Bounds the wakes that poll their head or their holder's descriptor.
@@ -60,6 +65,8 @@ impl Default for Recoveries {
     fn default() -> Self {
         Self {
             running: Mutex::default(),
+            running_clean_ups: Mutex::default(),
+            witnessed_logs: Default::default(),
             peer_shares: Semaphore::new(delegate::MAX_SHARES_PER_PEER),
             streamed_disks: Semaphore::new(MAX_STREAMED_DISKS),
             polling_wakes: Semaphore::new(4),
@@ -72,6 +79,7 @@ impl Default for Recoveries {
 pub(crate) struct Recoverer {
     pub config: Arc<EngineConfig>,
     pub environment: Arc<dyn Environment>,
+    pub supervisor: Arc<Supervisor>,
     pub counters: Arc<Counters>,
     pub memory: Arc<MemoryBudget>,
     pub heads: Arc<HeadStore>,
@@ -149,7 +157,7 @@ async fn recover_log(
 
 /// Marks the log `Recovered`, and starts its clean-up.
 async fn publish_outcome(
-    recoverer: &Recoverer,
+    recoverer: &Arc<Recoverer>,
     mut stored: StoredDescriptor,
     outcome: RecoveryOutcome,
 ) -> Result<LogDescriptor> {
@@ -161,7 +169,7 @@ async fn publish_outcome(
     }
     tracing::info!(log = %log_id, host = stored.descriptor.host_name, "recovered log");
     recoverer.counters.recovery_count.fetch_add(1, Relaxed);
-    recoverer.cleaner.start_log_clean_up(log_id, stored.descriptor.clone());
+    recoverer.start_clean_up(log_id);
     Ok(stored.descriptor)
 }
 

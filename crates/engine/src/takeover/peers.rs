@@ -23,6 +23,11 @@ pub trait Peers: Send + Sync + 'static {
     /// may arrive at any later time, so it must not affect another attachment.
     async fn request_sleep(&self, peer: &Peer, name: &DiskName, attachment_id: AttachmentId) -> bool;
 
+    /// Returns whether `peer` promptly accepts a request, which shows that both hosts serve the same store.
+    async fn probe_host(&self, _peer: &Peer) -> bool {
+        false
+    }
+
     /// Returns true if `peer` reports that it holds the disk, and has completed writes that `generation` lacks.
     async fn has_writes_after(&self, _peer: &Peer, _name: &DiskName, _generation: u64) -> bool {
         false

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::future::join_all;
-use wakedisk_format::{FORMAT_VERSION, LogId};
+use wakedisk_format::{FORMAT_VERSION, LogId, LogState};
 use wakedisk_store::Class;
 
 use super::Recoverer;
@@ -27,11 +27,10 @@ pub(crate) async fn run_watcher(recoverer: Arc<Recoverer>) {
         log_ids.sort_by_key(|log_id| u128::from(*log_id).wrapping_sub(own_id.into()));
         let passive_count = count_passive_logs(&watched);
         log_ids.truncate(WATCHED_LOG_COUNT + passive_count);
-        for stored in
-            watched.values().flatten().filter(|stored| has_older_host(stored) && !log_ids.contains(&stored.log_id))
-        {
-            // A recoverer of an older release keeps the slots if it cannot read the head of a disk that has moved on.
-            recoverer.cleaner.start_damaged_log_clean_up(stored.log_id);
+        for log_id in watched.keys().filter(|log_id| !log_ids.contains(log_id)) {
+            // Its recoverer may be no witness of the log, or run an older release that keeps the slots if it cannot read
+            // the head of a disk that has moved on.
+            recoverer.start_clean_up(*log_id);
         }
         watched = log_ids.into_iter().map(|log_id| (log_id, watched.remove(&log_id).flatten())).collect();
         for _ in 0..CHECKS_PER_LISTING {
@@ -46,13 +45,10 @@ pub(crate) async fn run_watcher(recoverer: Arc<Recoverer>) {
     }
 }
 
-/// Counts the logs that are `Recovered`, or belong to a host that cannot read this release's format.
+/// Counts the logs that are not `Active`, or belong to a host that cannot read this release's format.
 fn count_passive_logs(watched: &BTreeMap<LogId, Option<StoredDescriptor>>) -> usize {
-    watched.values().flatten().filter(|stored| stored.is_recovered() || has_older_host(stored)).count()
-}
-
-fn has_older_host(stored: &StoredDescriptor) -> bool {
-    stored.descriptor.host_format_version < FORMAT_VERSION
+    let descriptors = watched.values().flatten().map(|stored| &stored.descriptor);
+    descriptors.filter(|log| log.state != LogState::Active || log.host_format_version < FORMAT_VERSION).count()
 }
 
 /// Recovers or cleans up the log if its descriptor was unchanged while this host could reach the store.
@@ -66,14 +62,18 @@ async fn check_log(recoverer: &Arc<Recoverer>, log_id: LogId, observed: &mut Opt
         Ok(stored) => observed.insert(stored),
         Err(error) => return tracing::error!(log = %log_id, %error, "cannot watch log"),
     };
+    if stored.descriptor.state == LogState::Active {
+        let (witness, stored) = (recoverer.clone(), stored.clone());
+        recoverer.supervisor.spawn_task("peer probe", async move { witness.become_witness(&stored).await });
+    }
     let Some(healthy_since) = recoverer.logs.get_newest().and_then(|log| log.get_healthy_since()) else { return };
     let timeout = recoverer.config.failure_timeout * if stored.is_recovered() { CLEAN_UP_TIMEOUT_COUNT } else { 1 };
     if started_at < stored.observed_at.max(healthy_since) + timeout {
         return;
     }
     if stored.is_recovered() {
-        recoverer.cleaner.start_log_clean_up(log_id, stored.descriptor.clone());
+        recoverer.start_clean_up(log_id);
     } else {
-        drop(recoverer.start_recovery(log_id, observed.take(), None));
+        drop(recoverer.start_recovery(log_id, Some(stored.clone()), None));
     }
 }

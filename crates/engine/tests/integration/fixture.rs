@@ -33,7 +33,7 @@ pub async fn sleep_seconds(seconds: u64) {
     tokio::time::sleep(Duration::from_secs(seconds)).await;
 }
 
-/// The hosts by API URL. None of them releases a disk on request, or verifies a request's binding.
+/// The hosts by API URL. None of them releases a disk on request, and only a probe's binding is verified.
 #[derive(Default)]
 pub struct HostRegistry {
     hosts: Mutex<BTreeMap<String, (Weak<Engine>, Process)>>,
@@ -47,6 +47,13 @@ impl Peers for HostRegistry {
         let latency = *self.sleep_request_latency.lock();
         tokio::time::sleep(latency).await;
         false
+    }
+
+    async fn probe_host(&self, peer: &Peer) -> bool {
+        let Some((engine, process)) = self.hosts.lock().get(&peer.api_url).cloned() else { return false };
+        let (Some(engine), binding) = (engine.upgrade(), peer.binding) else { return false };
+        let result = process.run(async move { engine.verify_binding(binding).await });
+        tokio::time::timeout(Duration::from_secs(1), result).await == Ok(Some(Ok(())))
     }
 
     async fn request_repack(&self, peer: &Peer, request: Bytes) -> Option<Bytes> {

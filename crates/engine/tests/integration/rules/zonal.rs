@@ -334,24 +334,58 @@ fn list_addresses_with_endpoints() -> Vec<LogStoreAddress> {
 
 #[tokio::test(start_paused = true)]
 async fn takeover_in_a_copy_of_the_main_bucket_keeps_the_records_of_the_original() {
-    const ORIGINAL_ENDPOINT: &str = "https://original.invalid";
-    let mut scenario = Scenario::start_configured(|config| {
-        (config.log_stores, config.store_endpoint) = (list_addresses_with_endpoints(), ORIGINAL_ENDPOINT.to_owned())
-    })
-    .await;
+    for is_outdated in [false, true] {
+        let mut scenario = start_scenario(LEASE).await;
+        let (store, zones) = (scenario.cluster.store.copy(), scenario.cluster.zones.clone());
+        // The holder opens a lane group that the outdated copy does not name.
+        scenario.cluster.zones.erase_zone(2);
+        sleep_seconds(10).await;
+        flush_to_first_zones(&mut scenario).await;
+        let store = if is_outdated { store } else { scenario.cluster.store.copy() };
+        // The copy's host has the same settings as the original's, and reaches them.
+        let registry = scenario.cluster.registry.clone();
+        let copy = Cluster { store, zones, registry, host_count: 100.into(), ..Cluster::default() };
+        let copy_host = copy.start_host().await;
+        sleep_seconds(1).await;
+        scenario.holder.process.crash();
+        start_forced_wake(&copy_host, "disk").await;
+        sleep_seconds(120).await;
+        assert_eq!(ALL_ZONES.map(|zone| list_commits(&scenario, zone).len()), [30, 30, 0], "is_outdated={is_outdated}");
+
+        scenario.image.assert_equal(&*start_forced_wake(&scenario.peer, "disk").await).await;
+        sleep_seconds(30).await;
+        assert_eq!(ALL_ZONES.map(|zone| list_commits(&scenario, zone).len()), [0; 3]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn running_host_keeps_the_records_after_its_bucket_was_replaced_by_a_backup() {
+    let mut scenario = start_scenario(NO_LEASE).await;
+    let backup = scenario.cluster.store.copy();
+    sleep_seconds(5).await;
     flush_to_first_zones(&mut scenario).await;
     scenario.holder.process.crash();
-
-    let (store, zones) = (scenario.cluster.store.copy(), scenario.cluster.zones.clone());
-    let copy = Cluster { store, zones, host_count: 100.into(), ..Cluster::default() };
-    let copy_host =
-        copy.start_configured_host(|config| config.store_endpoint = "https://copy.invalid".to_owned()).await;
-    start_forced_wake(&copy_host, "disk").await;
+    // The peer's heartbeat in flight keeps it from noticing the replacement before the takeover has finished.
+    let (heartbeat, store) = (Gate::default(), &scenario.cluster.store);
+    set_script(&scenario.peer, [hold_first_key(DESCRIPTOR_PUT, &heartbeat)]);
+    heartbeat.wait_until_reached().await;
+    store.list_keys("").iter().for_each(|key| store.set_object(key, backup.get_object(key)));
+    start_forced_wake(&scenario.peer, "disk").await;
+    sleep_seconds(5).await;
+    heartbeat.open();
     sleep_seconds(120).await;
+    assert_eq!(ALL_ZONES.map(|zone| list_commits(&scenario, zone).len()), [30, 30, 0]);
+}
 
-    let host =
-        scenario.cluster.start_configured_host(|config| config.store_endpoint = ORIGINAL_ENDPOINT.to_owned()).await;
-    scenario.image.assert_equal(&*start_forced_wake(&host, "disk").await).await;
+#[tokio::test(start_paused = true)]
+async fn watcher_deletes_the_records_that_a_new_host_has_recovered() {
+    let mut scenario = start_scenario(LEASE).await;
+    let _watcher = scenario.cluster.start_host().await;
+    flush_to_first_zones(&mut scenario).await;
+    scenario.holder.process.crash();
+    scenario.peer.process.crash();
+    let host = scenario.start_host().await;
+    start_forced_wake(&host, "disk").await;
     sleep_seconds(30).await;
     assert_eq!(ALL_ZONES.map(|zone| list_commits(&scenario, zone).len()), [0; 3]);
 }

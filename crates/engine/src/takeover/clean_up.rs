@@ -1,0 +1,129 @@
+//! Deletes the slots of `Recovered` logs. Descriptors and seals stay for ever: without them a paused host could create a
+//! slot and take that for success.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use futures::future::join_all;
+use wakedisk_format::{LogDescriptor, LogId, LogState, RecoveryOutcome};
+use wakedisk_store::Class;
+
+use super::Recoverer;
+use crate::bucket::SlotId;
+use crate::error::Result;
+use crate::protocol::head::is_held_by;
+
+/// A log, with the index of one of its log stores, or `None` for the main bucket.
+pub(super) type CleanUpKey = (LogId, Option<usize>);
+
+impl Recoverer {
+    /// Cleans up `log_id` in the background, if it is `Recovered`.
+    pub fn start_clean_up(self: &Arc<Self>, log_id: LogId) {
+        let recoverer = self.clone();
+        self.supervisor.spawn_task("log clean-up", async move {
+            if let Err(error) = recoverer.clean_up_log(log_id).await {
+                tracing::warn!(log = %log_id, %error, "cannot clean up the log");
+            }
+        });
+    }
+
+    /// Cleans up the log that this host has just retired, without pacing.
+    pub async fn clean_up_own_log(&self, log_id: LogId, descriptor: &LogDescriptor) {
+        let LogState::Recovered(outcome) = &descriptor.state else { return };
+        if outcome.damaged_disks.is_empty() {
+            self.clean_up_main_bucket(Class::Control, log_id, outcome).await;
+            self.clean_up_log_stores(Class::Control, log_id, descriptor).await;
+        }
+    }
+
+    async fn clean_up_log(&self, log_id: LogId) -> Result<()> {
+        let descriptor = self.descriptors.read_descriptor(Class::Gc, log_id).await?.descriptor;
+        let LogState::Recovered(outcome) = &descriptor.state else { return Ok(()) };
+        if self.has_held_disk(log_id, outcome).await {
+            self.descriptors.delete_marker(Class::Gc, log_id).await;
+            return Ok(());
+        }
+        let clean_up_log_stores = async {
+            if descriptor.log_stores.is_empty() || self.logs.contains(log_id) {
+            } else if self.confirm_same_bucket(log_id).await {
+                self.clean_up_log_stores(Class::Gc, log_id, &descriptor).await;
+            } else {
+                tracing::info!(
+                    log = %log_id,
+                    "leaving the log's records in its log stores: this host never exchanged a request with the log's \
+                     host, so it may serve a copy of the main bucket"
+                );
+            }
+        };
+        let clean_up_main_bucket = self.run_once((log_id, None), self.clean_up_main_bucket(Class::Gc, log_id, outcome));
+        futures::join!(clean_up_main_bucket, clean_up_log_stores);
+        Ok(())
+    }
+
+    /// No head starts to name a `Recovered` log again, so one read of each damaged disk's head decides this.
+    async fn has_held_disk(&self, log_id: LogId, outcome: &RecoveryOutcome) -> bool {
+        for key in &outcome.damaged_disks {
+            let stored = self.heads.read_existing_head(Class::Gc.into(), key).await;
+            if stored.map_or(true, |stored| is_held_by(&stored.head, log_id)) {
+                return true;
+            }
+        }
+        false
+    }
+
+    /// Skips `clean_up` if another with the same `key` is running.
+    async fn run_once(&self, key: CleanUpKey, clean_up: impl Future<Output = ()>) {
+        if self.recoveries.running_clean_ups.lock().insert(key) {
+            clean_up.await;
+            self.recoveries.running_clean_ups.lock().remove(&key);
+        }
+    }
+
+    /// Ends with the log's marker, which gives it a share of garbage collection that nobody does.
+    async fn clean_up_main_bucket(&self, class: Class, log_id: LogId, outcome: &RecoveryOutcome) {
+        let mut garbage = self.slots.list_slots(class, log_id, outcome.seals.len()).await;
+        garbage.retain(|id| id.slot != outcome.seals[id.lane]);
+        self.cleaner.delete_in_rounds(class, log_id, &garbage).await;
+        self.descriptors.delete_marker(class, log_id).await;
+    }
+
+    /// Waits for log stores that are down.
+    async fn clean_up_log_stores(&self, class: Class, log_id: LogId, descriptor: &LogDescriptor) {
+        let clean_up = async |index| {
+            if let Err(error) = self.clean_up_log_store(class, log_id, descriptor, index).await {
+                tracing::warn!(log = %log_id, %error, "leaving the log's records in a log store");
+            }
+        };
+        let indices = 0..descriptor.log_stores.len();
+        join_all(indices.map(|index| self.run_once((log_id, Some(index)), clean_up(index)))).await;
+    }
+
+    /// Rule `KeepZonalSeals`. The recovery may have left this store out, so each lane is first made to end in a seal.
+    async fn clean_up_log_store(
+        &self,
+        class: Class,
+        log_id: LogId,
+        descriptor: &LogDescriptor,
+        store_index: usize,
+    ) -> Result<()> {
+        let slots = &self.log_stores.connect(&descriptor.log_stores[store_index])?.slots;
+        // Covers all stores, so that two addresses of one bucket do not delete each other's seals.
+        let groups = descriptor.lane_groups.iter();
+        let floors = BTreeMap::from_iter(
+            groups.flat_map(|group| group.iter_members().flat_map(|index| group.iter_lanes(index))),
+        );
+        let mut garbage = slots.list_slots(class, log_id, usize::MAX).await;
+        let find_tail = |id: &SlotId| Some((id.lane, id.slot.max(*floors.get(&id.lane)?)));
+        let tails: BTreeMap<usize, u64> = garbage.iter().filter_map(find_tail).collect();
+        let seal_lane = |(lane, mut slot)| async move {
+            while !slots.create_seal(log_id, SlotId { lane, slot }).await {
+                slot += 1;
+            }
+            SlotId { lane, slot }
+        };
+        let seals = join_all(tails.into_iter().map(seal_lane)).await;
+        garbage.retain(|id| !seals.contains(id));
+        slots.delete_slots(class, log_id, &garbage).await;
+        Ok(())
+    }
+}
