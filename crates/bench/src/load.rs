@@ -1,5 +1,6 @@
 //! The load generator: writes that are each followed by a flush, serially or as an open loop.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -59,6 +60,9 @@ pub struct LoadArgs {
     /// Length of the range, at the start of each disk, that receives the writes
     #[arg(long, value_name = "SIZE", default_value = "1G", value_parser = parse_aligned_size)]
     pub working_set: u64,
+    /// Spread the working set evenly over the whole disk
+    #[arg(long, conflicts_with = "real_blocks")]
+    pub scatter: bool,
     /// Before each flush, write what a recorded guest wrote before one. The disks take the traces in turn [default: the built-in real-* traces]
     #[arg(long, value_name = "TRACE", num_args = 0.., value_delimiter = ',')]
     #[arg(conflicts_with_all = ["write_size", "compressibility", "empty_fraction", "block_skew", "working_set"])]
@@ -85,7 +89,8 @@ impl LoadArgs {
             let names = if names.is_empty() { "the built-in traces".to_owned() } else { names.join(", ") };
             return format!("{mode}, real blocks of {names}, disk skew {}", self.disk_skew);
         }
-        let skew = format!("disk skew {}, block skew {}", self.disk_skew, self.block_skew);
+        let mut skew = format!("disk skew {}, block skew {}", self.disk_skew, self.block_skew);
+        skew.extend(self.scatter.then_some(", scattered"));
         let (size, ratio) = (format_size(self.write_size), self.compressibility.get_ratio());
         format!("{mode}, {size} at {ratio:.1}:1, empty fraction {}, {skew}", self.empty_fraction)
     }
@@ -106,6 +111,10 @@ impl FlushSample {
     /// Includes the write.
     pub fn get_latency(&self) -> Duration {
         self.end_time - self.scheduled_time
+    }
+
+    pub(crate) fn is_write_scheduled_in(&self, period: &Range<Instant>) -> bool {
+        !self.is_empty && period.contains(&self.scheduled_time)
     }
 }
 
@@ -135,6 +144,8 @@ struct LoadedDisk {
 
 struct Generator {
     disks: Vec<LoadedDisk>,
+    /// Multiplies the rate of the open loop.
+    rate_factor: Mutex<f64>,
     stop: CancellationToken,
     tasks: TaskTracker,
 }
@@ -168,13 +179,13 @@ impl Generator {
         let mut random = SmallRng::from_os_rng();
         let mut next_time = Instant::now() + Duration::from_secs_f64(random.sample(intervals));
         while !self.stop.is_cancelled() {
-            let now = Instant::now();
+            let (now, rate_factor) = (Instant::now(), *self.rate_factor.lock());
             while next_time <= now {
                 let disk_index = random.sample(&disk_shares);
                 let generator = self.clone();
                 let operation = async move { generator.run_operation(disk_index, next_time).await };
                 self.tasks.spawn_on(operation, &runtime);
-                next_time += Duration::from_secs_f64(random.sample(intervals));
+                next_time += Duration::from_secs_f64(random.sample(intervals) / rate_factor);
             }
             std::thread::sleep(next_time.saturating_duration_since(Instant::now()).min(MAX_SLEEP));
         }
@@ -210,7 +221,8 @@ impl Load {
                 result: Mutex::default(),
             })
             .collect();
-        let generator = Arc::new(Generator { disks, stop: CancellationToken::new(), tasks: TaskTracker::new() });
+        let (stop, tasks) = (CancellationToken::new(), TaskTracker::new());
+        let generator = Arc::new(Generator { disks, rate_factor: Mutex::new(1.0), stop, tasks });
         if let Some(rate) = rate {
             let intervals = Exp::new(rate * guests.len() as f64)?;
             let disk_shares = WeightedIndex::new((1..=guests.len()).map(|rank| (rank as f64).powf(-disk_skew)))?;
@@ -222,6 +234,11 @@ impl Load {
             }
         }
         Ok(Self { stop_guard: generator.stop.clone().drop_guard(), generator })
+    }
+
+    /// From now on, the open loop runs at `factor` times its initial rate.
+    pub(crate) fn set_rate_factor(&self, factor: f64) {
+        *self.generator.rate_factor.lock() = factor;
     }
 
     pub fn get_progress(&self) -> Vec<DiskProgress> {

@@ -80,13 +80,14 @@ fn create_generated_source(args: LoadArgs, guest: &Guest) -> Result<OperationSou
     ensure!(offset_count > 0, "{} is smaller than --write-size {}", guest.disk.name, args.write_size);
     let (popularity, mut random) = (Zipf::new(offset_count as f64, args.block_skew)?, SmallRng::from_os_rng());
     let block_count = args.write_size / BLOCK_BYTES;
+    let stride = if args.scatter { guest.session.device().size() / BLOCK_BYTES / offset_count } else { block_count };
     Ok(Box::new(move || {
         if random.random_bool(args.empty_fraction) {
             return Operation::EmptyFlush;
         }
         let offset_index =
             (random.sample(popularity).strict_as::<u128>() * SCATTER_MULTIPLIER) % u128::from(offset_count);
-        let first_block = offset_index.strict_as::<u64>() * block_count;
+        let first_block = offset_index.strict_as::<u64>() * stride;
         let blocks = first_block..first_block + block_count;
         Operation::Generated(vec![blocks], args.compressibility)
     }))

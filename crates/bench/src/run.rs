@@ -4,6 +4,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
 use tokio::time::sleep;
+use wakedisk_dev_store::Settings;
 use wakedisk_workload::Recorder;
 
 use crate::guest::{Guest, release_guests, verify_after_move};
@@ -25,6 +26,9 @@ pub struct RunArgs {
     /// Skip reading the data back. A new cluster reads it on new hosts, after destroying the old ones
     #[arg(long)]
     no_verify: bool,
+    /// Remove dev-store's latency and limits while the data is read back
+    #[arg(long, conflicts_with = "no_verify")]
+    fast_verify: bool,
 }
 
 impl RunArgs {
@@ -37,10 +41,18 @@ impl RunArgs {
         report: &mut Report,
     ) -> Result<()> {
         if self.no_verify {
-            release_guests(setup, guests).await
-        } else {
-            verify_after_move(setup, recorder, guests, report).await
+            return release_guests(setup, guests).await;
         }
+        if !self.fast_verify {
+            return verify_after_move(setup, recorder, guests, report).await;
+        }
+        let control = setup.get_store_control()?;
+        let settings = control.get_settings().await?;
+        // The hosts die first, so that they cannot use the faster store to publish more than they acknowledged.
+        setup.kill_hosts();
+        control.set_settings(&Settings::UNLIMITED).await?;
+        let result = verify_after_move(setup, recorder, guests, report).await;
+        result.and(control.set_settings(&settings).await)
     }
 }
 

@@ -136,7 +136,7 @@ impl SetupArgs {
         match (disks, self.running.uris.len()) {
             (Some(count), _) => count as usize,
             (None, 0) => 100,
-            (None, uri_count) => (uri_count - reserved_uri_count).max(1),
+            (None, uri_count) => uri_count.saturating_sub(reserved_uri_count).max(1),
         }
     }
 
@@ -259,6 +259,11 @@ impl Setup {
             Some(cluster) => cluster.shut_down().await,
             None => Ok(()),
         }
+    }
+
+    /// Kills the hosts of a new cluster.
+    pub fn kill_hosts(&self) {
+        self.cluster.iter().flat_map(Cluster::get_hosts).for_each(|host| host.kill());
     }
 
     /// `host_index` may be that of a host that was added to the cluster later.

@@ -58,7 +58,10 @@ impl Report {
         if !end.hosts.is_empty() {
             let get_start_usage = |pid| start.hosts.get(pid).copied().unwrap_or_default();
             let cores = end.hosts.iter().map(|(pid, usage)| count_cores(&get_start_usage(pid), usage));
-            self.add_value("host_cores", cores.sum());
+            let cores: f64 = cores.sum();
+            self.add_value("host_cores", cores);
+            self.add_value("host_cpu_us", cores * seconds * 1e6);
+            self.add_ratio(&format!("host_cpu_us_per_{operation}"), "host_cpu_us", &format!("{operation}_count"));
             let peak_bytes = end.hosts.values().map(|usage| usage.peak_resident_bytes).max().unwrap_or(0);
             self.add_maximum("host_peak_rss_mib", peak_bytes as f64 / BYTES_PER_MIB);
         }
@@ -86,8 +89,12 @@ impl Report {
         let uploaded_bytes = count_increase(&|counters| counters.sum_rows(|_| true).received_bytes);
         let downloaded_bytes = count_increase(&|counters| counters.sum_rows(|_| true).sent_bytes);
         let is_failure = |row: &CounterRow| row.status >= 500 || row.status == STATUS_NO_RESPONSE;
-        let sum_dollars = |counters: &Counters| counters.rows.iter().map(compute_dollars).sum::<f64>();
-        let dollars = (sum_dollars(end) - sum_dollars(start)).max(0.0);
+        let compute_monthly_dollars = |includes_bucket: fn(&str) -> bool| {
+            let sum_dollars = |counters: &Counters| -> f64 {
+                counters.rows.iter().filter(|row| includes_bucket(&row.bucket)).map(compute_dollars).sum()
+            };
+            (sum_dollars(end) - sum_dollars(start)).max(0.0) / seconds * SECONDS_PER_MONTH
+        };
         for (name, value) in [
             ("put_count", put_count),
             ("get_count", get_count),
@@ -99,7 +106,11 @@ impl Report {
             ("downloaded_kib", downloaded_bytes / 1024.0),
             ("puts_per_second", put_count / seconds),
             ("gets_per_second", get_count / seconds),
-            ("request_cost_dollars_per_month", dollars / seconds * SECONDS_PER_MONTH),
+            ("uploaded_mb_per_second", uploaded_bytes / 1e6 / seconds),
+            ("downloaded_mb_per_second", downloaded_bytes / 1e6 / seconds),
+            ("stored_mib", end.stored_bytes as f64 / BYTES_PER_MIB),
+            ("request_cost_dollars_per_month", compute_monthly_dollars(|_| true)),
+            ("zonal_cost_dollars_per_month", compute_monthly_dollars(is_zonal_bucket)),
         ] {
             self.add_maximum(name, value);
         }

@@ -83,6 +83,30 @@ fn flush_reports_are_verified_and_mergeable() {
     assert_eq!(get_figure(&merged, "/flush_latency_ms/count"), 2.0 * get_figure(&report, "/flush_latency_ms/count"));
 }
 
+#[test]
+fn flush_benchmark_reports_each_group_of_guests_and_each_phase_of_a_disturbance() {
+    let directory = tempfile::tempdir().unwrap();
+    let command_line = "bench flush --disks 4 --rate 20 --scatter --light-disks 2 --light-rate 20 --neighbours 2 \
+                        --bulk-rate 2M --large-flush-size 64K,1536K --large-flush-pause 100ms --duration 6s \
+                        --warm-up 0s --interval 2s --disturbance-at 2s --disturbance-duration 2s --burst-factor 8 \
+                        --slow-down-fraction 0.2 --load-link-rate 1Gbit --disturbed-link-rate 500Mbit \
+                        --host-metric flush_records_total --fast-verify --latency 5ms";
+    let report = read_json(&mut build_command(directory.path(), command_line));
+    let get_figure = |path: &str| report["figures"].pointer(path).and_then(Value::as_f64).expect(path);
+    assert!(get_figure("/flush_latency_during_ms/count") > 2.0 * get_figure("/flush_latency_before_ms/count"));
+    for path in [
+        "/light_flush_latency_after_ms/count",
+        "/large_flush_64k_latency_ms/count",
+        "/flush_worst_interval_p99_ms",
+        "/uploaded_mb_per_second_during",
+        "/wakedisk_flush_records_total_at_2s",
+        "/store_error_count",
+        "/verified_block_count",
+    ] {
+        assert!(get_figure(path) > 0.0, "{path}: {report}");
+    }
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn flush_benchmark_runs_on_existing_hosts_and_uris() {
     let fixture = Fixture::start(StoreKind::DevStore, 1).await;
