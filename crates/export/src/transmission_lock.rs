@@ -12,7 +12,7 @@ const REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub type TransmissionGuard<'a> = MutexGuard<'a, ()>;
 
-/// Held by the transmitting connection until its last request has completed. Otherwise a write of a broken connection
+/// Held by the transmitting connection until its last request has ended. Otherwise a write of a broken connection
 /// could overwrite a later write of its replacement.
 pub struct TransmissionLock<S> {
     lock: Mutex<()>,
@@ -43,7 +43,7 @@ impl<S: AsFd> TransmissionLock<S> {
 }
 
 /// Returns whether the peer has closed both directions, even if some of its data is unread.
-fn is_peer_closed(socket: &impl AsFd) -> bool {
+pub(crate) fn is_peer_closed(socket: &impl AsFd) -> bool {
     let mut descriptors = [PollFd::new(socket, PollFlags::empty())];
     rustix::event::poll(&mut descriptors, Some(&Timespec::default())).is_ok_and(|ready_count| ready_count > 0)
 }

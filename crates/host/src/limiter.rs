@@ -13,9 +13,13 @@ use wakedisk_api::Limits;
 const BURST_DURATION: Duration = Duration::from_millis(100);
 
 /// Delays requests; it never fails one. Without limits, a request costs one atomic load.
+///
+/// A request is charged when it starts, so one that is cancelled while it waits delays no other.
 pub struct Limiter {
     is_limited: AtomicBool,
     state: Mutex<State>,
+    /// Held by the request that starts next. The others wait for it in their order of arrival.
+    queue: tokio::sync::Mutex<()>,
     limits_changed: Notify,
 }
 
@@ -53,6 +57,7 @@ impl Limiter {
         Self {
             is_limited: AtomicBool::new(limits != Limits::default()),
             state: Mutex::new(State::new(limits)),
+            queue: tokio::sync::Mutex::default(),
             limits_changed: Notify::new(),
         }
     }
@@ -87,24 +92,22 @@ impl Limiter {
 
     /// Waits until a request of `byte_count` bytes may start. Returns whether it had to wait.
     pub async fn acquire(&self, byte_count: usize) -> bool {
-        let mut has_waited = false;
-        while self.is_limited.load(Ordering::Relaxed) {
+        if !self.is_limited.load(Ordering::Relaxed) {
+            return false;
+        }
+        let (_queue_guard, mut has_waited) = match self.queue.try_lock() {
+            Ok(guard) => (guard, false),
+            Err(_) => (self.queue.lock().await, true),
+        };
+        loop {
             let limits_changed = self.limits_changed.notified();
-            let delay = {
-                let (mut state, now) = (self.state.lock(), Instant::now());
-                let delay = state.get_delay(now);
-                state.charge_request(now, byte_count);
-                delay
-            };
-            if delay.is_zero() {
-                break;
-            }
-            has_waited = true;
-            if tokio::time::timeout(delay, limits_changed).await.is_err() {
-                break;
+            let delay = self.state.lock().get_delay(Instant::now());
+            has_waited |= !delay.is_zero();
+            if delay.is_zero() || tokio::time::timeout(delay, limits_changed).await.is_err() {
+                self.charge_request(byte_count);
+                return has_waited;
             }
         }
-        has_waited
     }
 }
 
@@ -145,6 +148,14 @@ mod tests {
         limiter.charge_request(2000);
         assert!(limiter.is_throttling());
         assert_eq!(measure_milliseconds(&limiter, 1, 1).await, 1900);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn cancelled_requests_are_not_charged() {
+        let limiter = create_limiter(0, 1000);
+        let requests = measure_milliseconds(&limiter, 100, 1000);
+        tokio::time::timeout(Duration::from_millis(500), requests).await.unwrap_err();
+        assert_eq!(measure_milliseconds(&limiter, 1, 1).await, 400);
     }
 
     #[tokio::test(start_paused = true)]

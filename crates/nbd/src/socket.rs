@@ -70,6 +70,10 @@ impl Socket {
         }
     }
 
+    pub async fn wait_for_hang_up(&self) {
+        wakedisk_export::wait_for_hang_up(&self.descriptor).await;
+    }
+
     pub async fn receive_exact(&self, length: usize) -> io::Result<Vec<u8>> {
         let mut buffer = Vec::new();
         while buffer.len() < length {

@@ -30,6 +30,7 @@ pub struct Controller {
     disk: Arc<Disk>,
     runtime: Handle,
     stop: CancellationToken,
+    cancellation: CancellationToken,
     queue_tasks: TaskTracker,
     budget: Arc<SharedBudget>,
     features: u64,
@@ -50,12 +51,19 @@ struct Ring {
 }
 
 impl Controller {
-    /// Queues run in `queue_tasks` on the current runtime, until `stop` is cancelled.
-    pub fn new(disk: Arc<Disk>, stop: CancellationToken, queue_tasks: TaskTracker) -> Self {
+    /// Queues run in `queue_tasks` on the current runtime, until `stop` is cancelled. `cancellation` fails their
+    /// requests in flight.
+    pub fn new(
+        disk: Arc<Disk>,
+        stop: CancellationToken,
+        cancellation: CancellationToken,
+        queue_tasks: TaskTracker,
+    ) -> Self {
         Self {
             disk,
             runtime: Handle::current(),
             stop,
+            cancellation,
             queue_tasks,
             budget: Arc::default(),
             features: 0,
@@ -117,6 +125,7 @@ impl Controller {
             memory: self.memory.memory().clone(),
             disk: self.disk.clone(),
             budget: self.budget.clone(),
+            cancellation: self.cancellation.clone(),
             is_write_through: self.features & 1 << VIRTIO_BLK_F_FLUSH == 0,
             kick,
             call: ring.call.clone(),

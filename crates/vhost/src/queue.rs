@@ -40,6 +40,8 @@ pub struct QueueSetup {
     pub memory: GuestMemoryMmap,
     pub disk: Arc<Disk>,
     pub budget: Arc<SharedBudget>,
+    /// Fails the requests in flight once the VMM has hung up.
+    pub cancellation: CancellationToken,
     pub is_write_through: bool,
     pub kick: Arc<File>,
     pub call: Option<Arc<File>>,
@@ -234,6 +236,8 @@ impl Worker {
         let execution = async move {
             execute_operation(disk, operation, payload?, is_write_through).map_err(|_| Failure::Io).await
         };
+        let execution = self.setup.cancellation.clone().run_until_cancelled_owned(execution);
+        let execution = execution.map(|result| result.unwrap_or(Err(Failure::Io)));
         let create_completion = move |result| Completion { head_index, request, reserved_bytes, result };
         self.in_flight.push(if operation.get_payload_length() <= MAX_INLINE_SIZE {
             execution.map(create_completion).boxed()

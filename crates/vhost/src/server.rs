@@ -15,7 +15,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 use vhost::vhost_user::{BackendReqHandler, Error};
 use wakedisk_block::BlockDevice;
-use wakedisk_export::{Listener, TransmissionLock, format_socket_uri};
+use wakedisk_export::{Listener, TransmissionLock, format_socket_uri, wait_for_hang_up};
 
 use crate::URI_SCHEME;
 use crate::control::Controller;
@@ -75,27 +75,37 @@ async fn serve_connection(export: Arc<Export>, stream: UnixStream, shutdown: Can
     };
     let _transmission_guard = guard.ok_or_else(|| io::Error::other("the export is in use by another VMM"))?;
 
-    let (stop, queue_tasks) = (shutdown.child_token(), TaskTracker::new());
-    let controller = Controller::new(export.disk.clone(), stop.clone(), queue_tasks.clone());
-    let result = shutdown.run_until_cancelled(serve_control_messages(&stream, controller)).await;
+    stream.set_nonblocking(false)?;
+    // SAFETY: the `Arc` keeps the socket open, and a `UnixStream` never changes its descriptor.
+    let socket = unsafe { AsyncFd::register_with_interest(stream.clone(), Interest::READABLE) }?;
+    let (stop, cancellation, queue_tasks) = (shutdown.child_token(), CancellationToken::new(), TaskTracker::new());
+    let controller = Controller::new(export.disk.clone(), stop.clone(), cancellation.clone(), queue_tasks.clone());
+    let result = tokio::select! {
+        biased;
+        () = shutdown.cancelled() => Ok(()),
+        result = serve_control_messages(&socket, controller) => result,
+        () = wait_for_hang_up(&socket) => Ok(()),
+    };
 
     // A disconnected VMM may reuse the guest's buffers, so the queues drain first. None starts after `stop`.
     stop.cancel();
     queue_tasks.close();
+    tokio::select! {
+        () = queue_tasks.wait() => {}
+        () = wait_for_hang_up(&socket) => cancellation.cancel(),
+    }
     queue_tasks.wait().await;
     stream.shutdown(Shutdown::Both)?;
-    result.unwrap_or(Ok(()))
+    result
 }
 
 /// The vhost crate blocks on its socket, and a message can wait for a stalled request. Each burst of messages therefore
 /// gets a thread: not one of the blocking pool, which that request may need.
-async fn serve_control_messages(stream: &Arc<UnixStream>, controller: Controller) -> io::Result<()> {
-    stream.set_nonblocking(false)?;
-    // SAFETY: the `Arc` keeps the socket open, and a `UnixStream` never changes its descriptor.
-    let readiness = unsafe { AsyncFd::register_with_interest(stream.clone(), Interest::READABLE) }?;
+async fn serve_control_messages(socket: &AsyncFd<Arc<UnixStream>>, controller: Controller) -> io::Result<()> {
+    let stream = socket.get_ref();
     let mut handler = BackendReqHandler::from_stream(stream.try_clone()?, Arc::new(Mutex::new(controller)));
     loop {
-        readiness.readable().await?.clear_ready();
+        socket.readable().await?.clear_ready();
         let (stream, (result_sender, result)) = (stream.clone(), oneshot::channel());
         std::thread::Builder::new().name("vhost-control".into()).spawn(move || {
             let result = handle_burst(&stream, &mut handler);

@@ -1,7 +1,7 @@
 //! The transmission phase. One task receives, executes and answers all requests of a connection.
 //!
-//! Requests that need no waiting complete inline, between one batched receive and one batched send. A device call is
-//! never cancelled, so when `serve_requests` returns nothing of this connection can still reach the device.
+//! Requests that need no waiting complete inline, between one batched receive and one batched send. When
+//! `serve_requests` returns, every device call has completed or been dropped, so none can still reach the device.
 
 use std::future::poll_fn;
 use std::io;
@@ -31,6 +31,8 @@ const MAX_REQUESTS_PER_POLL: usize = 128;
 const FINAL_SEND_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Serves requests until the client disconnects or `shutdown` is cancelled, then completes those in flight.
+///
+/// The requests of a client that hangs up are cancelled, unless it sent `NBD_CMD_DISC`, which asks for their completion.
 pub async fn serve_requests(
     socket: &Socket,
     device: &Arc<dyn BlockDevice>,
@@ -47,9 +49,22 @@ pub async fn serve_requests(
         in_flight: FuturesUnordered::new(),
         request_bytes: 0,
         budget: MemoryBudget::default(),
+        cancellation: CancellationToken::new(),
     };
-    let result = shutdown.run_until_cancelled(poll_fn(|context| connection.poll_serve(context))).await;
-    poll_fn(|context| connection.poll_drain(context)).await;
+    let result = tokio::select! {
+        biased;
+        () = shutdown.cancelled() => None,
+        result = poll_fn(|context| connection.poll_serve(context)) => Some(result),
+        () = socket.wait_for_hang_up() => None,
+    };
+    let has_disconnect_request = matches!(result, Some(Ok(())));
+    tokio::select! {
+        () = poll_fn(|context| connection.poll_drain(context)) => {}
+        () = socket.wait_for_hang_up(), if !has_disconnect_request => {
+            connection.cancellation.cancel();
+            poll_fn(|context| connection.poll_drain(context)).await;
+        }
+    }
     let final_send = poll_fn(|context| connection.output.poll_send(context, socket));
     let send_result = tokio::time::timeout(FINAL_SEND_TIMEOUT, final_send).await;
     result.unwrap_or(Ok(())).and(send_result?)
@@ -67,6 +82,8 @@ struct Connection<'a> {
     /// The memory of `in_flight`.
     request_bytes: usize,
     budget: MemoryBudget,
+    /// Ends the requests of `in_flight` once no client can receive their replies.
+    cancellation: CancellationToken,
 }
 
 /// The outcome of one attempt to take a request from the socket.
@@ -188,6 +205,9 @@ impl Connection<'_> {
         let request_bytes = get_request_bytes(&request);
         self.request_bytes += request_bytes;
         let execution = execute_request(self.device.clone(), request, payload);
+        let execution = self.cancellation.clone().run_until_cancelled_owned(execution).map(|reply| {
+            reply.unwrap_or_else(|| Reply::Failed(Failure { code: ESHUTDOWN, message: "the client hung up".into() }))
+        });
         self.in_flight.push(if request_bytes <= MAX_INLINE_SIZE {
             execution.map(move |reply| (request, reply)).boxed()
         } else {

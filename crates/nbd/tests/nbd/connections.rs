@@ -32,11 +32,43 @@ async fn refuses_a_second_client_and_keeps_the_first() {
 }
 
 #[tokio::test]
-async fn drains_a_broken_connection_before_serving_its_replacement() {
+async fn cancels_the_requests_of_a_client_that_hangs_up() {
+    // Requests that run inline and as tasks, and more than the connection admits.
+    for (length, read_count) in [(512, 1), (MIB, 1), (MIB, 300)] {
+        let fixture = Fixture::new(FaultyDevice::new(1 << 30));
+        fixture.device.set_stalled(true);
+        let mut broken = fixture.connect_raw().await;
+        broken.write_all(&[encode_request(CMD_WRITE, 0, 0, length), vec![1; length]].concat()).await.unwrap();
+        broken.write_all(&encode_request(CMD_READ, 0, 0, length).repeat(read_count)).await.unwrap();
+        fixture.device.wait_until_started(2).await;
+        drop(broken);
+
+        let replacement = timeout(OBSERVATION_PERIOD * 200, fixture.connect()).await.expect("the requests still run");
+        fixture.device.set_stalled(false);
+        sleep(OBSERVATION_PERIOD).await;
+        assert_eq!(replacement.read(0, 1).await.unwrap(), [0][..], "a write outlived its connection");
+    }
+}
+
+#[tokio::test]
+async fn answers_a_client_that_has_closed_only_its_sending_direction() {
+    let fixture = Fixture::new(FaultyDevice::new(1 << 30));
+    fixture.device.set_stalled(true);
+    let mut stream = fixture.connect_raw().await;
+    stream.write_all(&encode_request(CMD_FLUSH, 0, 0, 0)).await.unwrap();
+    stream.shutdown().await.unwrap();
+    sleep(OBSERVATION_PERIOD).await;
+    fixture.device.set_stalled(false);
+    assert_eq!(read_error_code(&mut stream).await, 0);
+}
+
+#[tokio::test]
+async fn drains_a_disconnected_client_before_serving_its_replacement() {
     let fixture = Fixture::new(FaultyDevice::new(1 << 30));
     fixture.device.set_stalled(true);
     let mut broken = fixture.connect_raw().await;
     broken.write_all(&[encode_request(CMD_WRITE, 0, 0, 1), vec![1]].concat()).await.unwrap();
+    broken.write_all(&encode_request(CMD_DISC, 0, 0, 0)).await.unwrap();
     fixture.device.wait_until_started(1).await;
     drop(broken);
 

@@ -5,8 +5,8 @@ use std::thread::sleep;
 use tokio::time::timeout;
 use vhost::{VhostBackend, VhostUserMemoryRegionInfo};
 use virtio_bindings::virtio_blk::*;
-use vm_memory::Bytes;
-use wakedisk_block::{FaultyDevice, MemoryDevice};
+use vm_memory::{Bytes, GuestAddress};
+use wakedisk_block::{BlockDevice, FaultyDevice, MemoryDevice};
 
 use crate::driver::*;
 
@@ -58,22 +58,23 @@ fn stopping_a_queue_waits_for_its_requests() {
 }
 
 #[test]
-fn serves_one_vmm_and_drains_it_before_the_next() {
+fn serves_one_vmm_and_fails_its_requests_before_the_next() {
     let fixture = Fixture::new(FaultyDevice::new(SIZE));
     let (mut first, second) = (Guest::new(1), Guest::new(1));
     let frontend = first.connect(&fixture.socket_path, 0).unwrap();
     assert!(second.connect(&fixture.socket_path, 0).is_err());
     fixture.device.set_stalled(true);
-    first.queues[0].add_request(VIRTIO_BLK_T_FLUSH, 0, &[]);
+    first.memory.write_obj(1u8, GuestAddress(DATA_ADDRESS)).unwrap();
+    let status_address = first.queues[0].add_request(VIRTIO_BLK_T_OUT, 0, &[(DATA_ADDRESS, 512, false)]);
     first.queues[0].kick();
     wait_until(|| fixture.device.started_count() == 1);
     drop(frontend);
-    let socket_path = fixture.socket_path.clone();
-    let replacement = std::thread::spawn(move || second.connect(&socket_path, 0).is_ok());
-    sleep(OBSERVATION_PERIOD);
-    assert!(!replacement.is_finished());
+    let _frontend = second.connect(&fixture.socket_path, 0).unwrap();
+    assert_eq!(first.queues[0].get_used_index(), 1);
+    assert_eq!(u32::from(first.memory.read_obj::<u8>(status_address).unwrap()), VIRTIO_BLK_S_IOERR);
     fixture.device.set_stalled(false);
-    assert!(replacement.join().unwrap());
+    sleep(OBSERVATION_PERIOD);
+    assert_eq!(fixture.runtime.block_on(fixture.device.memory().read(0, 1)).unwrap(), [0][..]);
 }
 
 #[test]
