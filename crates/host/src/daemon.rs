@@ -1,97 +1,44 @@
-//! The exports of one host, and the operations that open and close them.
+//! The components of one host, and the time limits of the API requests that use them.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
-use futures::future::join_all;
-use parking_lot::Mutex;
+use az::SaturatingAs;
 use tokio::sync::Semaphore;
-use tokio::time::Instant;
-use wakedisk_api::{Attachment, ErrorKind, Host, HostState, Limits, Protocol, Transport, WakeRequest};
-use wakedisk_cache::Cache;
-use wakedisk_engine::{
-    AttachmentId, Dependencies, Disk, DiskInfo, DiskName, Engine, EngineConfig, EngineError, LogStoreConnector,
-    RequestScope, WakeMode,
-};
-use wakedisk_store::{Backend, Environment};
+use wakedisk_api::{ApiError, Client, ErrorKind, Host, HostState, HostTime};
+use wakedisk_engine::{Dependencies, Engine, LogId};
+use wakedisk_store::Environment;
 
+pub use crate::config::DaemonConfig;
+use crate::config::DaemonDependencies;
 use crate::error::{HostError, HostResult};
-use crate::export::Export;
-use crate::metered_device::MeteredDevice;
+use crate::exports::Exports;
+use crate::host_directory::HostDirectory;
 use crate::metrics::Metrics;
 use crate::peers::PeerClients;
-use crate::placement::HostDirectory;
-use crate::sockets::Sockets;
 use crate::transfers::Transfers;
 
-/// How long the client of a lost disk stays connected, so that its requests get errors instead of a disconnection.
-const LOST_EXPORT_LINGER: Duration = Duration::from_secs(60);
-/// A check of the socket directory that takes longer than this has failed.
-const SOCKET_CHECK_TIMEOUT: Duration = Duration::from_secs(10);
 /// The most gc and fsck requests that run at once.
 pub const MAX_MAINTENANCE_JOB_COUNT: usize = 4;
-
-pub struct DaemonConfig {
-    pub engine: EngineConfig,
-    /// Identifies the store in resume records.
-    pub store_name: String,
-    pub api_timeout: Duration,
-    pub tls_ca: Option<PathBuf>,
-    pub max_awake_disks: usize,
-    pub default_limits: Limits,
-}
-
-/// Everything through which the daemon reaches the outside, so that the simulator can replace it.
-pub struct DaemonDependencies {
-    pub backend: Arc<dyn Backend>,
-    pub log_store_connector: Option<LogStoreConnector>,
-    pub cache: Arc<Cache>,
-    pub environment: Arc<dyn Environment>,
-    pub sockets: Arc<dyn Sockets>,
-    /// Replaces HTTP for requests to other hosts.
-    pub transport: Option<Arc<dyn Transport>>,
-}
+/// A query that has taken this long fails if the most recent store request failed.
+const QUERY_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 
 pub struct Daemon {
     pub name: String,
     pub api_url: String,
     /// Tells this process's clock from any other.
     pub clock_id: u64,
-    pub config: DaemonConfig,
+    pub config: Arc<DaemonConfig>,
     /// The source of all tasks and randomness.
     pub environment: Arc<dyn Environment>,
     pub engine: Arc<Engine>,
     pub peers: Arc<PeerClients>,
-    pub sockets: Arc<dyn Sockets>,
+    pub exports: Arc<Exports>,
     pub hosts: HostDirectory,
-    pub metrics: Metrics,
-    pub transfers: Transfers,
+    pub metrics: Arc<Metrics>,
+    pub transfers: Arc<Transfers>,
     pub maintenance_permits: Arc<Semaphore>,
-    state: Mutex<State>,
-}
-
-#[derive(Default)]
-struct State {
-    exports: BTreeMap<DiskName, Arc<Export>>,
-    /// Has an entry only while an operation on that disk runs or waits.
-    disk_locks: BTreeMap<DiskName, Arc<tokio::sync::Mutex<()>>>,
-    /// Wakes that were admitted and have no export yet.
-    pending_wake_count: usize,
-    is_shutting_down: bool,
-    /// Why the latest check of `sockets` failed.
-    socket_error: Option<String>,
-}
-
-/// Runs a closure when dropped.
-struct DropGuard<F: FnMut()>(F);
-
-impl<F: FnMut()> Drop for DropGuard<F> {
-    fn drop(&mut self) {
-        (self.0)();
-    }
 }
 
 impl Daemon {
@@ -111,74 +58,26 @@ impl Daemon {
             peers: peers.clone(),
         };
         let engine = Engine::start(config.engine.clone(), dependencies).await;
+        let engine = engine.with_context(|| format!("cannot use {}", config.store_name))?;
+        let (config, metrics) = (Arc::new(config), Arc::new(Metrics::new()));
         Ok(Arc::new(Self {
-            engine: engine.with_context(|| format!("cannot use {}", config.store_name))?,
+            exports: Exports::new(config.clone(), engine.clone(), sockets, environment.clone(), metrics.clone()),
+            engine,
             name: config.engine.host_name.clone(),
             api_url: config.engine.api_url.clone(),
             clock_id: environment.generate_random(),
             config,
             environment,
             peers,
-            sockets,
             hosts: HostDirectory::default(),
-            metrics: Metrics::new(),
-            transfers: Transfers::default(),
+            metrics,
+            transfers: Arc::default(),
             maintenance_permits: Arc::new(Semaphore::new(MAX_MAINTENANCE_JOB_COUNT)),
-            state: Mutex::default(),
         }))
     }
 
-    /// Checks that a new export would work, and keeps the result for [`Self::get_host`].
-    pub async fn check_sockets(&self) -> HostResult<()> {
-        let error = match tokio::time::timeout(SOCKET_CHECK_TIMEOUT, self.sockets.check_usable()).await {
-            Ok(result) => result.err().map(|error| format!("{error:#}")),
-            Err(_) => Some(format!("--socket-dir did not respond within {SOCKET_CHECK_TIMEOUT:?}")),
-        };
-        if std::mem::replace(&mut self.state.lock().socket_error, error.clone()) != error {
-            match &error {
-                Some(error) => tracing::error!(error, "refusing wakes"),
-                None => tracing::info!("accepting wakes again"),
-            }
-        }
-        error.map_or(Ok(()), |message| Err(HostError::new(ErrorKind::HostUnavailable, message)))
-    }
-
-    /// Runs `operation` when no other operation on the disk `name` runs. Once started, it finishes even if this
-    /// future is dropped, so a timeout or a disconnected client cannot leave a disk open without its export.
-    pub async fn run_exclusively<T, F>(
-        self: &Arc<Self>,
-        name: &DiskName,
-        operation: impl FnOnce(Arc<Self>, DiskName) -> F,
-    ) -> HostResult<T>
-    where
-        T: Send + 'static,
-        F: Future<Output = HostResult<T>> + Send + 'static,
-    {
-        let (daemon, entry_name) = (self.clone(), name.clone());
-        let entry_guard = DropGuard(move || {
-            let locks = &mut daemon.state.lock().disk_locks;
-            if locks.get(&entry_name).is_some_and(|lock| Arc::strong_count(lock) == 1) {
-                locks.remove(&entry_name);
-            }
-        });
-        let lock = self.state.lock().disk_locks.entry(name.clone()).or_default().clone();
-        let lock_guard = lock.lock_owned().await;
-        let (engine, operation) = (self.engine.clone(), operation(self.clone(), name.clone()));
-        let task = self.environment.run_detached(RequestScope::propagate_to(async move {
-            let _guards = (lock_guard, entry_guard);
-            engine.check_request_scope()?;
-            operation.await
-        }));
-        task.await
-    }
-
-    pub fn get_export(&self, name: &DiskName) -> Option<Arc<Export>> {
-        self.state.lock().exports.get(name).cloned()
-    }
-
     pub fn get_host(&self) -> Host {
-        let error = self.engine.get_store_error().or_else(|| self.state.lock().socket_error.clone());
-        let state = self.state.lock();
+        let error = self.engine.get_store_error().or_else(|| self.exports.get_socket_error());
         Host {
             name: self.name.clone(),
             api_url: self.api_url.clone(),
@@ -188,222 +87,56 @@ impl Daemon {
                 Some(_) => HostState::Stalled,
                 None => HostState::Healthy,
             },
-            awake_disk_count: (state.exports.len() + state.pending_wake_count) as u64,
+            awake_disk_count: self.exports.get_awake_count() as u64,
             error: error.or_else(|| self.engine.get_cache_error()).or_else(|| self.engine.get_deletion_error()),
         }
     }
 
-    /// Wakes the disk `name` on this host, whatever `request.on` says.
-    pub async fn wake_disk(self: &Arc<Self>, name: &DiskName, request: &WakeRequest) -> HostResult<Attachment> {
-        let WakeRequest { force, protocol, limits, .. } = *request;
-        let expected_version = request.if_content_version.as_deref().map(str::parse).transpose()?;
-        let mode = if force { WakeMode::Force } else { WakeMode::Normal };
-        let wake = self.run_exclusively(name, async move |daemon, name| {
-            let start = Instant::now();
-            let _admission = daemon.admit_wake(&name)?;
-            if daemon.get_export(&name).is_none() {
-                daemon.check_sockets().await?;
-            }
-            let disk = daemon.engine.wake_disk_if(&name, mode, expected_version).await?;
-            let export = match daemon.get_export(&name) {
-                Some(export) if Arc::ptr_eq(export.disk(), &disk) && !export.is_closed() => {
-                    let restoration = export.socket.clone().restore_file().await;
-                    restoration.map_err(|error| {
-                        HostError::new(ErrorKind::Conflict, format!("disk {name} is awake without a socket: {error:#}"))
-                    })?;
-                    daemon.engine.check_request_scope()?;
-                    update_export(&export, protocol, limits)?;
-                    export
-                }
-                _ => {
-                    let limits = merge_limits(limits, daemon.config.default_limits);
-                    let export = daemon.open_export(disk, protocol, limits).await?;
-                    daemon.metrics.wake_duration.observe(start.elapsed().as_secs_f64());
-                    export
-                }
-            };
-            Ok(daemon.describe_attachment(&export))
+    pub fn read_clock(&self) -> HostTime {
+        HostTime { clock_id: self.clock_id, time: self.engine.get_boot_time() }
+    }
+
+    /// Shortens `timeout` to end by the deadline of the current request, in whole milliseconds.
+    fn limit_timeout(&self, timeout: Duration) -> Duration {
+        let round_down = |remaining: Duration| Duration::from_millis(remaining.as_millis().saturating_as::<u64>());
+        self.engine.get_remaining_request_time().map_or(timeout, |remaining| timeout.min(round_down(remaining)))
+    }
+
+    /// Returns a client of another host whose next call expires before the current request does.
+    pub fn get_forwarding_client(&self, api_url: &str, log_id: LogId) -> Result<Client, ApiError> {
+        let client = self.get_peer_client(api_url, log_id)?;
+        Ok(client.with_timeout(self.limit_timeout(client.timeout())))
+    }
+
+    /// Fails after the API timeout or at the request's deadline, with an error that names the store's current failure.
+    pub async fn run_with_timeout<T, E: Into<HostError>>(
+        &self,
+        operation: impl Future<Output = Result<T, E>>,
+    ) -> HostResult<T> {
+        let timeout = self.limit_timeout(self.config.api_timeout);
+        let result = tokio::time::timeout(timeout, operation).await.map_err(|_| {
+            let cause = self.engine.get_store_error().map_or(String::new(), |error| format!(": {error}"));
+            let (name, timeout) = (&self.name, humantime::format_duration(timeout));
+            let message =
+                format!("host {name} did not finish the request within {timeout}, and it may still take effect");
+            HostError::new(ErrorKind::Timeout, message + &cause)
         });
-        self.run_with_timeout(wake).await
+        result?.map_err(Into::into)
     }
 
-    /// Counts a wake of `name` as pending until the result is dropped, or refuses it.
-    fn admit_wake(&self, name: &DiskName) -> HostResult<impl Sized + use<'_>> {
-        let mut state = self.state.lock();
-        let added_count = usize::from(!state.exports.contains_key(name));
-        let max_count = self.config.max_awake_disks;
-        let refusal = if state.is_shutting_down {
-            "is shutting down".to_owned()
-        } else if self.engine.is_draining() {
-            "is draining; `wakedisk drain --undo` makes it accept wakes".to_owned()
-        } else if added_count > 0 && state.exports.len() + state.pending_wake_count >= max_count {
-            format!("has reached its --max-awake-disks of {max_count}")
-        } else {
-            state.pending_wake_count += added_count;
-            return Ok(DropGuard(move || self.state.lock().pending_wake_count -= added_count));
-        };
-        Err(HostError::new(ErrorKind::HostUnavailable, format!("host {} {refusal}", self.name)))
-    }
-
-    /// Serves `disk`, or puts it back to sleep if that fails. The caller runs exclusively.
-    pub async fn open_export(
-        self: &Arc<Self>,
-        disk: Arc<Disk>,
-        protocol: Protocol,
-        limits: Limits,
-    ) -> HostResult<Arc<Export>> {
-        let name = disk.name().clone();
-        let export = match Export::bind(&*self.sockets, MeteredDevice::new(disk, limits, &self.metrics), protocol).await
-        {
-            Ok(export) => Arc::new(export),
-            Err(error) => {
-                self.engine.sleep_disk(&name).await?;
-                return Err(HostError::new(
-                    ErrorKind::HostUnavailable,
-                    format!("cannot export disk {name}: {error:#}"),
-                ));
-            }
-        };
-        tracing::info!(disk = %name, epoch = export.disk().get_status().epoch, %protocol, "disk is awake");
-        self.state.lock().exports.insert(name, export.clone());
-        self.environment.spawn(self.clone().remove_export_when_closed(export.clone()));
-        Ok(export)
-    }
-
-    async fn remove_export_when_closed(self: Arc<Self>, export: Arc<Export>) {
-        let reason = export.disk().wait_until_closed().await;
-        self.remove_export(&export);
-        if !export.is_closed() {
-            tracing::error!(disk = %export.disk().name(), reason, "export failed permanently");
-            self.metrics.lost_exports.inc();
-            if let Err(error) = export.socket.clone().remove_file().await {
-                tracing::warn!(path = %export.socket.path().display(), %error, "cannot remove the socket");
-            }
-            tokio::time::sleep(LOST_EXPORT_LINGER).await;
-            export.close().await;
-        }
-    }
-
-    fn remove_export(&self, export: &Arc<Export>) {
-        let (exports, name) = (&mut self.state.lock().exports, export.disk().name());
-        if exports.get(name).is_some_and(|current| Arc::ptr_eq(current, export)) {
-            exports.remove(name);
-        }
-    }
-
-    fn describe_attachment(&self, export: &Export) -> Attachment {
-        let status = export.disk().get_status();
-        Attachment {
-            id: export.disk().attachment_id().to_string(),
-            disk: export.disk().name().to_string(),
-            host: self.name.clone(),
-            api_url: self.api_url.clone(),
-            size: wakedisk_block::BlockDevice::size(&*export.device),
-            epoch: status.epoch,
-            generation: status.generation,
-            protocol: export.protocol,
-            uri: export.socket.uri().to_owned(),
-            socket_path: export.socket.path().to_owned(),
-        }
-    }
-
-    /// With `attachment_id`, leaves any other attachment of the disk awake.
-    pub async fn sleep_disk(
-        self: &Arc<Self>,
-        name: &DiskName,
-        attachment_id: Option<AttachmentId>,
-    ) -> HostResult<DiskInfo> {
-        let sleep = self.run_exclusively(name, async move |daemon, name| match daemon.get_export(&name) {
-            Some(export) if attachment_id.is_none_or(|id| id == export.disk().attachment_id()) => {
-                let info = daemon.sleep_export(&export).await?;
-                if export.disk().is_fenced() {
-                    daemon.finish_fenced_sleep(&name, attachment_id).await
-                } else {
-                    Ok(info)
+    /// Like [`Self::run_with_timeout`] for an operation without effects, but returns early while the store fails.
+    pub async fn run_query<T, E: Into<HostError>>(&self, query: impl Future<Output = Result<T, E>>) -> HostResult<T> {
+        let wait_for_store_error = async {
+            loop {
+                tokio::time::sleep(QUERY_CHECK_INTERVAL).await;
+                if let Some(error) = self.engine.get_store_error() {
+                    return HostError::new(ErrorKind::Timeout, format!("host {} cannot answer: {error}", self.name));
                 }
             }
-            Some(_) if daemon.engine.get_owned_disk(&name).await.is_some() => {
-                Ok(daemon.engine.get_disk_info(&name).await?)
-            }
-            _ => Ok(daemon.engine.end_attachment(&name, attachment_id).await?),
-        });
-        self.run_with_timeout(sleep).await
-    }
-
-    /// Resolves `name` again after a sleep found its disk lost: by now it may belong to another attachment or disk.
-    /// Leaves that one awake if it has a holder.
-    async fn finish_fenced_sleep(&self, name: &DiskName, attachment_id: Option<AttachmentId>) -> HostResult<DiskInfo> {
-        loop {
-            match self.engine.end_attachment(name, attachment_id).await {
-                Err(EngineError::HeldElsewhere { .. }) => {}
-                result => return Ok(result?),
-            }
-            let info = self.engine.get_disk_info(name).await?;
-            if info.holder.is_some() {
-                return Ok(info);
-            }
+        };
+        tokio::select! {
+            result = self.run_with_timeout(query) => result,
+            error = wait_for_store_error => Err(error),
         }
     }
-
-    /// Closes `export` and puts its disk to sleep. The caller runs exclusively.
-    pub async fn sleep_export(&self, export: &Arc<Export>) -> HostResult<DiskInfo> {
-        export.close().await;
-        let info = self.engine.sleep_disk(export.disk().name()).await?;
-        self.remove_export(export);
-        tracing::info!(disk = %info.name, generation = info.generation, "disk is asleep");
-        Ok(info)
-    }
-
-    pub fn set_draining(&self, is_draining: bool) {
-        // The lock orders this with `admit_wake`.
-        let state = self.state.lock();
-        self.engine.set_draining(is_draining || state.is_shutting_down);
-        tracing::info!(is_draining, "drain state changed");
-    }
-
-    /// Refuses wakes from now on.
-    pub fn begin_shutdown(&self) {
-        let mut state = self.state.lock();
-        state.is_shutting_down = true;
-        self.engine.set_draining(true);
-    }
-
-    /// Runs `operation` concurrently on every export, including those of wakes that have already been admitted.
-    pub async fn run_on_exports<T, F>(
-        self: &Arc<Self>,
-        operation: impl Fn(Arc<Self>, Arc<Export>) -> F + Copy + Send + 'static,
-    ) -> Vec<(DiskName, HostResult<T>)>
-    where
-        T: Send + 'static,
-        F: Future<Output = HostResult<T>> + Send + 'static,
-    {
-        let names: BTreeSet<DiskName> = {
-            let state = self.state.lock();
-            state.exports.keys().chain(state.disk_locks.keys()).cloned().collect()
-        };
-        let results = join_all(names.iter().map(|name| {
-            self.run_exclusively(name, async move |daemon, name| match daemon.get_export(&name) {
-                Some(export) => operation(daemon, export).await.map(Some),
-                None => Ok(None),
-            })
-        }))
-        .await;
-        names.into_iter().zip(results).filter_map(|(name, result)| Some((name, result.transpose()?))).collect()
-    }
-}
-
-fn merge_limits(limits: Limits, fallback: Limits) -> Limits {
-    Limits { iops: limits.iops.or(fallback.iops), bandwidth: limits.bandwidth.or(fallback.bandwidth) }
-}
-
-/// Applies a repeated wake to the existing `export`.
-fn update_export(export: &Export, protocol: Protocol, limits: Limits) -> HostResult<()> {
-    if export.protocol != protocol {
-        let (name, current) = (export.disk().name(), export.protocol);
-        let message =
-            format!("disk {name} is awake with protocol {current}: sleep it before waking it with {protocol}");
-        return Err(HostError::new(ErrorKind::Conflict, message));
-    }
-    export.device.limiter.set_limits(merge_limits(limits, export.device.limiter.get_limits()));
-    Ok(())
 }

@@ -1,11 +1,14 @@
 //! The host daemon: one engine, the sockets that serve its disks, and the HTTP API.
 
 mod api_server;
+mod config;
 mod config_file;
 mod credentials;
 mod daemon;
 mod error;
 mod export;
+mod exports;
+mod host_directory;
 mod limiter;
 mod log_stores;
 mod metered_device;
@@ -20,13 +23,13 @@ mod settings;
 mod signals;
 mod socket_directory;
 mod sockets;
-mod timeouts;
 mod transfers;
 mod unix_sockets;
 
+pub use config::{DaemonConfig, DaemonDependencies};
 pub use config_file::HostArgs;
 pub use credentials::AcceptedTokens;
-pub use daemon::{Daemon, DaemonConfig, DaemonDependencies};
+pub use daemon::Daemon;
 pub use process::run;
 pub use restart::{resume_export, shut_down};
 pub use routes::build_router;

@@ -23,10 +23,6 @@ const SAMPLE_SIZE: usize = 4;
 /// Once one sampled host accepts wakes, the others have this long to answer.
 const PROBE_GRACE: Duration = Duration::from_millis(250);
 
-/// The latest listing of hosts, and when it was started.
-#[derive(Default)]
-pub struct HostDirectory(tokio::sync::Mutex<Option<(Instant, Vec<HostInfo>)>>);
-
 fn group_logs_by_host(hosts: &[HostInfo]) -> Vec<&[HostInfo]> {
     hosts.chunk_by(|left, right| left.name == right.name && left.api_url == right.api_url).collect()
 }
@@ -104,7 +100,7 @@ impl Daemon {
         request: &WakeRequest,
     ) -> HostResult<Attachment> {
         if api_url == self.api_url {
-            return self.wake_disk(name, request).await;
+            return self.run_with_timeout(self.exports.wake_disk(name, request)).await;
         }
         Ok(self
             .get_forwarding_client(api_url, log_id)?

@@ -13,14 +13,16 @@ use wakedisk_engine::EngineConfig;
 use wakedisk_store::{S3Backend, S3Options, SystemEnvironment};
 
 use crate::api_server::serve_api;
+use crate::config::{DaemonConfig, DaemonDependencies};
+use crate::config_file::HostArgs;
 use crate::credentials::Credentials;
-use crate::daemon::{Daemon, DaemonConfig, DaemonDependencies};
+use crate::daemon::Daemon;
 use crate::log_stores::{create_connector, normalize_url};
 use crate::settings::Settings;
 use crate::signals::TerminationSignals;
 use crate::socket_directory::SocketDirectory;
 use crate::unix_sockets::UnixSockets;
-use crate::{HostArgs, restart, routes};
+use crate::{restart, routes};
 
 /// Thousands of wakes can arrive at once. The kernel caps this at `net.core.somaxconn`.
 const LISTEN_BACKLOG: u32 = 4096;
@@ -54,7 +56,9 @@ pub async fn run(args: HostArgs) -> anyhow::Result<()> {
     };
     tokio::spawn(credentials.reload_on_change(daemon.clone(), settings.clone(), hangup));
     tokio::spawn(monitor_socket_directory(daemon.clone()));
-    if let Ok(result) = tokio::time::timeout(RESUME_WAIT, tokio::spawn(restart::resume_exports(daemon.clone()))).await {
+    if let Ok(result) =
+        tokio::time::timeout(RESUME_WAIT, tokio::spawn(restart::resume_exports(daemon.exports.clone()))).await
+    {
         result??;
     }
     let handle = axum_server::Handle::new();
@@ -72,7 +76,7 @@ pub async fn run(args: HostArgs) -> anyhow::Result<()> {
     };
     tracing::info!("shutting down: making every completed write durable");
     tokio::select! {
-        result = restart::shut_down(&daemon) => result?,
+        result = restart::shut_down(&daemon.exports) => result?,
         () = report_shutdown_progress(&daemon) => {}
         failure = daemon.engine.wait_for_failure() => bail!("the engine stopped: {failure}"),
         _ = signals.receive() => bail!("stopped by a second signal; writes that were not flushed may be lost"),
@@ -127,7 +131,7 @@ async fn open_cache(settings: &Settings) -> anyhow::Result<Cache> {
 /// Keeps the host's state current while no wake arrives.
 async fn monitor_socket_directory(daemon: Arc<Daemon>) {
     loop {
-        let _ = daemon.check_sockets().await;
+        let _ = daemon.exports.check_sockets().await;
         tokio::time::sleep(SOCKET_CHECK_INTERVAL).await;
     }
 }

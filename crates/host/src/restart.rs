@@ -10,50 +10,49 @@ use futures::future::join_all;
 use wakedisk_api::ErrorKind;
 use wakedisk_engine::{AttachmentId, DiskName, WakeMode};
 
-use crate::daemon::Daemon;
 use crate::error::{HostError, HostResult};
 use crate::export::Export;
+use crate::exports::Exports;
 use crate::resume_record::ResumeRecord;
 
 /// Makes every completed write durable, suspends every disk and retires the host.
-pub async fn shut_down(daemon: &Arc<Daemon>) -> anyhow::Result<()> {
-    daemon.begin_shutdown();
+pub async fn shut_down(exports: &Arc<Exports>) -> anyhow::Result<()> {
+    exports.begin_shutdown();
     let mut failure_count = 0;
-    for (name, result) in daemon.run_on_exports(suspend_export).await {
+    for (name, result) in exports.run_on_exports(suspend_export).await {
         if let Err(error) = result {
             tracing::error!(disk = %name, error = %error.into_api_error(), "cannot suspend the disk");
             failure_count += 1;
         }
     }
-    daemon.engine.shut_down().await?;
+    exports.engine.shut_down().await?;
     anyhow::ensure!(failure_count == 0, "{failure_count} disks were not suspended and will not be resumed");
     Ok(())
 }
 
-async fn suspend_export(daemon: Arc<Daemon>, export: Arc<Export>) -> HostResult<()> {
+async fn suspend_export(exports: Arc<Exports>, export: Arc<Export>) -> HostResult<()> {
     let disk = export.disk();
     let limits = export.device.limiter.get_limits();
     export.close().await;
-    let info = daemon.engine.suspend_disk(disk.name()).await?;
+    let info = exports.engine.suspend_disk(disk.name()).await?;
     tracing::info!(disk = %info.name, generation = info.generation, "disk is suspended");
     let record = ResumeRecord {
         disk: disk.name().to_string(),
         protocol: export.protocol,
         limits,
-        store: Some(daemon.config.store_name.clone()),
+        store: Some(exports.config.store_name.clone()),
         generation: Some(info.generation),
     };
-    let result =
-        export.socket.clone().save_record(serde_json::to_string(&record).expect("records always serialize")).await;
+    let result = export.save_record(serde_json::to_string(&record).expect("records always serialize")).await;
     result.map_err(|error| HostError::new(ErrorKind::Internal, format!("cannot save the resume record: {error:#}")))
 }
 
 /// Serves again the disks that the previous process suspended, unless they have been woken or changed since.
-pub async fn resume_exports(daemon: Arc<Daemon>) -> anyhow::Result<()> {
-    let records = daemon.sockets.list_records().await?;
-    let daemon = &daemon;
+pub async fn resume_exports(exports: Arc<Exports>) -> anyhow::Result<()> {
+    let records = exports.sockets.list_records().await?;
+    let exports = &exports;
     join_all(records.into_iter().map(async |attachment_id| {
-        if let Err(error) = resume_export(daemon, attachment_id).await {
+        if let Err(error) = resume_export(exports, attachment_id).await {
             tracing::warn!(%attachment_id, error = format!("{error:#}"), "disk was not resumed");
         }
     }))
@@ -61,32 +60,32 @@ pub async fn resume_exports(daemon: Arc<Daemon>) -> anyhow::Result<()> {
     Ok(())
 }
 
-pub async fn resume_export(daemon: &Arc<Daemon>, attachment_id: AttachmentId) -> anyhow::Result<()> {
-    let record: ResumeRecord = serde_json::from_str(&daemon.sockets.read_record(attachment_id).await?)?;
-    let store = &daemon.config.store_name;
+pub async fn resume_export(exports: &Arc<Exports>, attachment_id: AttachmentId) -> anyhow::Result<()> {
+    let record: ResumeRecord = serde_json::from_str(&exports.sockets.read_record(attachment_id).await?)?;
+    let store = &exports.config.store_name;
     if let Some(expected) = record.store.as_ref().filter(|expected| *expected != store) {
         anyhow::bail!("disk {} is in {expected}, not in {store}: restart with that store to resume it", record.disk);
     }
     let name: DiskName = record.disk.parse().map_err(|error| anyhow::anyhow!("{error}"))?;
-    let resumption = daemon.run_exclusively(&name, async move |daemon, name| {
+    let resumption = exports.run_exclusively(&name, async move |exports, name| {
         // A drain or shutdown that has begun would miss this disk. The record stays for the next process.
-        if daemon.engine.is_draining() {
+        if exports.engine.is_draining() {
             return Err(HostError::new(ErrorKind::HostUnavailable, "the host is draining or shutting down"));
         }
         // If the process is killed from here on, its successor finds no record and the guest is refused.
-        let claim = daemon.sockets.claim_record(attachment_id).await;
+        let claim = exports.sockets.claim_record(attachment_id).await;
         claim.map_err(|error| HostError::new(ErrorKind::Conflict, format!("cannot claim its record: {error:#}")))?;
-        let generation = daemon.engine.get_disk_info(&name).await?.generation;
-        if daemon.get_export(&name).is_some() || record.generation.is_some_and(|expected| expected != generation) {
+        let generation = exports.engine.get_disk_info(&name).await?.generation;
+        if exports.get_export(&name).is_some() || record.generation.is_some_and(|expected| expected != generation) {
             return Err(HostError::new(ErrorKind::Conflict, "it was opened or changed since the record was written"));
         }
-        let disk = daemon.engine.wake_disk(&name, WakeMode::Resume(attachment_id)).await?;
-        daemon.open_export(disk, record.protocol, record.limits).await.map(drop)
+        let disk = exports.engine.wake_disk(&name, WakeMode::Resume(attachment_id)).await?;
+        exports.open_export(disk, record.protocol, record.limits).await.map(drop)
     });
     let result = resumption.await;
     if result.is_err() {
         // The next process releases space that remains reserved.
-        let _ = daemon.sockets.release_record(attachment_id).await;
+        let _ = exports.sockets.release_record(attachment_id).await;
     }
     result.map_err(HostError::into_api_error).with_context(|| format!("disk {name}"))
 }

@@ -9,8 +9,8 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::Instant;
 use wakedisk_api::ErrorKind;
 use wakedisk_engine::Import;
+use wakedisk_store::Environment;
 
-use crate::daemon::Daemon;
 use crate::error::{HostError, HostResult};
 
 const MAX_IMPORT_COUNT: usize = 64;
@@ -58,19 +58,17 @@ impl Transfers {
     pub fn remove_import(&self, id: &str) {
         self.imports.lock().remove(id);
     }
-}
 
-impl Daemon {
     /// Keeps `import` until it ends, or cancels it once it is idle. Returns its id.
-    pub fn register_import(self: &Arc<Self>, import: Import) -> String {
-        let (daemon, id) = (self.clone(), import.get_disk_id());
-        self.transfers.imports.lock().insert(id.clone(), (Arc::new(import), Instant::now()));
+    pub fn register_import(self: &Arc<Self>, import: Import, environment: &Arc<dyn Environment>) -> String {
+        let (transfers, id) = (self.clone(), import.get_disk_id());
+        self.imports.lock().insert(id.clone(), (Arc::new(import), Instant::now()));
         let task_id = id.clone();
-        self.environment.spawn(async move {
-            let get_entry = || daemon.transfers.imports.lock().get(&task_id).cloned();
+        environment.spawn(async move {
+            let get_entry = || transfers.imports.lock().get(&task_id).cloned();
             while let Some((import, used_at)) = get_entry() {
                 if used_at.elapsed() >= IMPORT_IDLE_TIMEOUT {
-                    daemon.transfers.remove_import(&task_id);
+                    transfers.remove_import(&task_id);
                     let error = import.cancel().await.err();
                     return tracing::warn!(id = task_id, ?error, "cancelled an idle import");
                 }

@@ -182,7 +182,7 @@ impl Host {
     pub async fn resume_attachment(self: Arc<Self>, record: Arc<DiskRecord>, attachment_id: AttachmentId) {
         let daemon = self.get_daemon().clone();
         let resume = async move {
-            let error = wakedisk_host::resume_export(&daemon, attachment_id).await.err();
+            let error = wakedisk_host::resume_export(&daemon.exports, attachment_id).await.err();
             let describe_claimed = |error: anyhow::Error| ApiError::new(ErrorKind::Conflict, error.to_string());
             ((), error.map(|error| error.downcast().unwrap_or_else(describe_claimed)))
         };
@@ -195,7 +195,7 @@ impl Host {
         self.is_stopping.store(true, Relaxed);
         self.may_refuse_wakes.store(true, Relaxed);
         let (daemon, trace) = (self.get_daemon().clone(), Arc::<RequestTrace>::default());
-        let shut_down = async move { wakedisk_host::shut_down(&daemon).await };
+        let shut_down = async move { wakedisk_host::shut_down(&daemon.exports).await };
         if self.run_request(trace.clone(), shut_down, std::future::pending()).await.is_some() {
             // Saving a record has checked the sleep of each other socket.
             trace.closed_sockets.lock().iter().for_each(|socket| socket.check_sleep(Err("it has no resume record")));

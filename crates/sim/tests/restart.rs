@@ -71,11 +71,11 @@ async fn keeps_a_disk_suspended_once_a_drain_or_shutdown_has_begun() {
         daemon.engine.suspend_disk(&name).await.unwrap();
 
         if is_shutdown {
-            daemon.begin_shutdown()
+            daemon.exports.begin_shutdown()
         } else {
-            daemon.set_draining(true)
+            daemon.exports.set_draining(true)
         }
-        let error: ApiError = resume_export(&daemon, attachment_id).await.unwrap_err().downcast().unwrap();
+        let error: ApiError = resume_export(&daemon.exports, attachment_id).await.unwrap_err().downcast().unwrap();
         assert_eq!(error.kind, ErrorKind::HostUnavailable, "is_shutdown={is_shutdown} error={error}");
         assert!(daemon.engine.get_disk_info(&name).await.unwrap().suspended_by.is_some());
     }

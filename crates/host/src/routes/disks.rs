@@ -15,6 +15,7 @@ use super::Routes;
 use super::extract::{JsonBody, NamePath, Origin, QueryParameters, parse_name};
 use crate::daemon::Daemon;
 use crate::error::{HostError, HostResult};
+use crate::export::Phase;
 
 pub fn build_routes() -> Routes {
     Routes::new()
@@ -108,7 +109,7 @@ async fn get_disk_status(
         failure: None,
         cache_error: None,
     };
-    if let Some(export) = daemon.get_export(&name) {
+    if let Some(export) = daemon.exports.get_export(&name) {
         let engine_status = export.disk().get_status();
         (status.disk.epoch, status.disk.generation) = (engine_status.epoch, engine_status.generation);
         status.export = Some(export.get_status());
@@ -138,7 +139,7 @@ async fn wake_disk(
     let attachment = match request.on.as_deref() {
         Some(AUTO_HOST) => daemon.wake_on_any_host(&name, &request).await,
         Some(host_name) if host_name != daemon.name => daemon.wake_on_named_host(host_name, &name, &request).await,
-        _ => daemon.wake_disk(&name, &request).await,
+        _ => daemon.run_with_timeout(daemon.exports.wake_disk(&name, &request)).await,
     };
     attachment.map(Json)
 }
@@ -157,7 +158,7 @@ async fn sleep_disk(
     let attachment_id = query.attachment.as_deref().map(str::parse::<AttachmentId>).transpose();
     let attachment_id =
         attachment_id.map_err(|error| HostError::invalid_argument(format!("invalid attachment: {error}")))?;
-    let result = daemon.sleep_disk(&name, attachment_id).await.map(describe_disk);
+    let result = daemon.run_with_timeout(daemon.exports.sleep_disk(&name, attachment_id)).await.map(describe_disk);
     origin
         .forward_to_holder(&daemon, result, async |client| client.sleep_attachment(name.as_str(), &query).await)
         .await
@@ -173,8 +174,8 @@ async fn set_limits(
     origin: Origin,
     JsonBody(limits): JsonBody<Limits>,
 ) -> HostResult<Json<Limits>> {
-    let result = match daemon.get_export(&name) {
-        Some(export) if export.is_closed() => {
+    let result = match daemon.exports.get_export(&name) {
+        Some(export) if export.get_phase() == Phase::Closing => {
             Err(HostError::new(ErrorKind::Conflict, format!("disk {name} is going to sleep")))
         }
         Some(export) => {

@@ -14,6 +14,7 @@ use super::Routes;
 use crate::daemon::Daemon;
 use crate::error::{HostError, HostResult};
 use crate::export::Export;
+use crate::exports::Exports;
 
 pub fn build_routes() -> Routes {
     Routes::new()
@@ -73,11 +74,10 @@ async fn list_hosts(State(daemon): State<Arc<Daemon>>) -> HostResult<Json<HostLi
 #[utoipa::path(post, path = "/v1/host/drain", tag = "hosts",
     responses((status = OK, body = DrainReport), (status = "default", body = ApiError)))]
 async fn drain_host(State(daemon): State<Arc<Daemon>>) -> HostResult<Json<DrainReport>> {
-    daemon.set_draining(true);
-    let draining_daemon = daemon.clone();
-    let drain = daemon
-        .environment
-        .run_detached(async move { HostResult::Ok(draining_daemon.run_on_exports(drain_export).await) });
+    daemon.exports.set_draining(true);
+    let exports = daemon.exports.clone();
+    let drain =
+        daemon.environment.run_detached(async move { HostResult::Ok(exports.run_on_exports(drain_export).await) });
     let mut slept_disks = Vec::new();
     for (name, result) in daemon.run_with_timeout(drain).await? {
         match result {
@@ -92,12 +92,12 @@ async fn drain_host(State(daemon): State<Arc<Daemon>>) -> HostResult<Json<DrainR
 }
 
 /// Returns false if another host has taken the disk, which leaves nothing to drain.
-async fn drain_export(daemon: Arc<Daemon>, export: Arc<Export>) -> HostResult<bool> {
+async fn drain_export(exports: Arc<Exports>, export: Arc<Export>) -> HostResult<bool> {
     // The drain may have waited for an earlier operation on the disk.
-    if !daemon.engine.is_draining() {
+    if !exports.engine.is_draining() {
         return Err(HostError::new(ErrorKind::Conflict, "the drain was undone"));
     }
-    match daemon.sleep_export(&export).await {
+    match exports.sleep_export(&export).await {
         Err(_) if export.disk().is_fenced() => Ok(false),
         result => result.map(|info| info.holder.is_none()),
     }
@@ -107,6 +107,6 @@ async fn drain_export(daemon: Arc<Daemon>, export: Arc<Export>) -> HostResult<bo
 #[utoipa::path(delete, path = "/v1/host/drain", tag = "hosts",
     responses((status = OK, body = Host), (status = "default", body = ApiError)))]
 async fn cancel_drain(State(daemon): State<Arc<Daemon>>) -> Json<Host> {
-    daemon.set_draining(false);
+    daemon.exports.set_draining(false);
     Json(daemon.get_host())
 }

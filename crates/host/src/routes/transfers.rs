@@ -45,7 +45,7 @@ async fn begin_import(
 ) -> HostResult<Json<ImageImport>> {
     daemon.transfers.check_import_count()?;
     let import = daemon.run_with_timeout(daemon.engine.begin_import(&parse_name(&request.name)?, request.size)).await?;
-    Ok(Json(ImageImport { id: daemon.register_import(import) }))
+    Ok(Json(ImageImport { id: daemon.transfers.register_import(import, &daemon.environment) }))
 }
 
 /// Upload part of an image

@@ -1,0 +1,33 @@
+//! The configuration of a daemon, and what it is given to reach the outside.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use wakedisk_api::{Limits, Transport};
+use wakedisk_cache::Cache;
+use wakedisk_engine::{EngineConfig, LogStoreConnector};
+use wakedisk_store::{Backend, Environment};
+
+use crate::sockets::Sockets;
+
+pub struct DaemonConfig {
+    pub engine: EngineConfig,
+    /// Identifies the store in resume records.
+    pub store_name: String,
+    pub api_timeout: Duration,
+    pub tls_ca: Option<PathBuf>,
+    pub max_awake_disks: usize,
+    pub default_limits: Limits,
+}
+
+/// Everything through which the daemon reaches the outside, so that the simulator can replace it.
+pub struct DaemonDependencies {
+    pub backend: Arc<dyn Backend>,
+    pub log_store_connector: Option<LogStoreConnector>,
+    pub cache: Arc<Cache>,
+    pub environment: Arc<dyn Environment>,
+    pub sockets: Arc<dyn Sockets>,
+    /// Replaces HTTP for requests to other hosts.
+    pub transport: Option<Arc<dyn Transport>>,
+}

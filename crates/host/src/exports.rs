@@ -1,0 +1,298 @@
+//! The exports of one host, and the operations that open and close them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use parking_lot::Mutex;
+use tokio::time::Instant;
+use wakedisk_api::{Attachment, ErrorKind, Limits, Protocol, WakeRequest};
+use wakedisk_engine::{AttachmentId, Disk, DiskInfo, DiskName, Engine, EngineError, RequestScope, WakeMode};
+use wakedisk_store::Environment;
+
+use crate::config::DaemonConfig;
+use crate::error::{HostError, HostResult};
+use crate::export::{Export, Phase, merge_limits};
+use crate::metered_device::MeteredDevice;
+use crate::metrics::Metrics;
+use crate::sockets::Sockets;
+
+/// A check of the socket directory that takes longer than this has failed.
+const SOCKET_CHECK_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Owns every [`Export`]. An export changes its phase only inside [`Self::run_exclusively`], or when its disk is lost.
+pub struct Exports {
+    pub config: Arc<DaemonConfig>,
+    pub engine: Arc<Engine>,
+    pub sockets: Arc<dyn Sockets>,
+    environment: Arc<dyn Environment>,
+    metrics: Arc<Metrics>,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    exports: BTreeMap<DiskName, Arc<Export>>,
+    /// Has an entry only while an operation on that disk runs or waits.
+    disk_locks: BTreeMap<DiskName, Arc<tokio::sync::Mutex<()>>>,
+    /// Wakes that were admitted and have no export yet.
+    pending_wake_count: usize,
+    is_shutting_down: bool,
+    /// Why the latest check of `sockets` failed.
+    socket_error: Option<String>,
+}
+
+/// Runs a closure when dropped.
+struct DropGuard<F: FnMut()>(F);
+
+impl<F: FnMut()> Drop for DropGuard<F> {
+    fn drop(&mut self) {
+        (self.0)();
+    }
+}
+
+impl Exports {
+    pub fn new(
+        config: Arc<DaemonConfig>,
+        engine: Arc<Engine>,
+        sockets: Arc<dyn Sockets>,
+        environment: Arc<dyn Environment>,
+        metrics: Arc<Metrics>,
+    ) -> Arc<Self> {
+        Arc::new(Self { config, engine, sockets, environment, metrics, state: Mutex::default() })
+    }
+
+    /// Checks that a new export would work, and keeps the result for [`Self::get_socket_error`].
+    pub async fn check_sockets(&self) -> HostResult<()> {
+        let error = match tokio::time::timeout(SOCKET_CHECK_TIMEOUT, self.sockets.check_usable()).await {
+            Ok(result) => result.err().map(|error| format!("{error:#}")),
+            Err(_) => Some(format!("--socket-dir did not respond within {SOCKET_CHECK_TIMEOUT:?}")),
+        };
+        if std::mem::replace(&mut self.state.lock().socket_error, error.clone()) != error {
+            match &error {
+                Some(error) => tracing::error!(error, "refusing wakes"),
+                None => tracing::info!("accepting wakes again"),
+            }
+        }
+        error.map_or(Ok(()), |message| Err(HostError::new(ErrorKind::HostUnavailable, message)))
+    }
+
+    /// Runs `operation` when no other operation on the disk `name` runs. Once started, it finishes even if this
+    /// future is dropped, so a timeout or a disconnected client cannot leave a disk open without its export.
+    pub async fn run_exclusively<T, F>(
+        self: &Arc<Self>,
+        name: &DiskName,
+        operation: impl FnOnce(Arc<Self>, DiskName) -> F,
+    ) -> HostResult<T>
+    where
+        T: Send + 'static,
+        F: Future<Output = HostResult<T>> + Send + 'static,
+    {
+        let (this, entry_name) = (self.clone(), name.clone());
+        let entry_guard = DropGuard(move || {
+            let locks = &mut this.state.lock().disk_locks;
+            if locks.get(&entry_name).is_some_and(|lock| Arc::strong_count(lock) == 1) {
+                locks.remove(&entry_name);
+            }
+        });
+        let lock = self.state.lock().disk_locks.entry(name.clone()).or_default().clone();
+        let lock_guard = lock.lock_owned().await;
+        let (engine, operation) = (self.engine.clone(), operation(self.clone(), name.clone()));
+        let task = self.environment.run_detached(RequestScope::propagate_to(async move {
+            let _guards = (lock_guard, entry_guard);
+            engine.check_request_scope()?;
+            operation.await
+        }));
+        task.await
+    }
+
+    pub fn get_export(&self, name: &DiskName) -> Option<Arc<Export>> {
+        self.state.lock().exports.get(name).cloned()
+    }
+
+    /// Includes the wakes that were admitted and have no export yet.
+    pub fn get_awake_count(&self) -> usize {
+        let state = self.state.lock();
+        state.exports.len() + state.pending_wake_count
+    }
+
+    /// Returns why the latest [`Self::check_sockets`] failed.
+    pub fn get_socket_error(&self) -> Option<String> {
+        self.state.lock().socket_error.clone()
+    }
+
+    /// Wakes the disk `name` on this host, whatever `request.on` says.
+    pub async fn wake_disk(self: &Arc<Self>, name: &DiskName, request: &WakeRequest) -> HostResult<Attachment> {
+        let WakeRequest { force, protocol, limits, .. } = *request;
+        let expected_version = request.if_content_version.as_deref().map(str::parse).transpose()?;
+        let mode = if force { WakeMode::Force } else { WakeMode::Normal };
+        self.run_exclusively(name, async move |this, name| {
+            let start = Instant::now();
+            let _admission = this.admit_wake(&name)?;
+            if this.get_export(&name).is_none() {
+                this.check_sockets().await?;
+            }
+            let disk = this.engine.wake_disk_if(&name, mode, expected_version).await?;
+            let export = match this.get_export(&name) {
+                Some(export) if Arc::ptr_eq(export.disk(), &disk) && export.get_phase() == Phase::Serving => {
+                    let restoration = export.restore_socket().await;
+                    restoration.map_err(|error| {
+                        HostError::new(ErrorKind::Conflict, format!("disk {name} is awake without a socket: {error:#}"))
+                    })?;
+                    this.engine.check_request_scope()?;
+                    export.apply_repeated_wake(protocol, limits)?;
+                    export
+                }
+                _ => {
+                    let limits = merge_limits(limits, this.config.default_limits);
+                    let export = this.open_export(disk, protocol, limits).await?;
+                    this.metrics.wake_duration.observe(start.elapsed().as_secs_f64());
+                    export
+                }
+            };
+            Ok(export.describe_attachment(&this.config.engine))
+        })
+        .await
+    }
+
+    /// Counts a wake of `name` as pending until the result is dropped, or refuses it.
+    fn admit_wake(&self, name: &DiskName) -> HostResult<impl Sized + use<'_>> {
+        let mut state = self.state.lock();
+        let added_count = usize::from(!state.exports.contains_key(name));
+        let max_count = self.config.max_awake_disks;
+        let refusal = if state.is_shutting_down {
+            "is shutting down".to_owned()
+        } else if self.engine.is_draining() {
+            "is draining; `wakedisk drain --undo` makes it accept wakes".to_owned()
+        } else if added_count > 0 && state.exports.len() + state.pending_wake_count >= max_count {
+            format!("has reached its --max-awake-disks of {max_count}")
+        } else {
+            state.pending_wake_count += added_count;
+            return Ok(DropGuard(move || self.state.lock().pending_wake_count -= added_count));
+        };
+        Err(HostError::new(ErrorKind::HostUnavailable, format!("host {} {refusal}", self.config.engine.host_name)))
+    }
+
+    /// Serves `disk`, or puts it back to sleep if that fails. The caller runs exclusively.
+    pub async fn open_export(
+        self: &Arc<Self>,
+        disk: Arc<Disk>,
+        protocol: Protocol,
+        limits: Limits,
+    ) -> HostResult<Arc<Export>> {
+        let name = disk.name().clone();
+        let export = match Export::bind(&*self.sockets, MeteredDevice::new(disk, limits, &self.metrics), protocol).await
+        {
+            Ok(export) => Arc::new(export),
+            Err(error) => {
+                self.engine.sleep_disk(&name).await?;
+                return Err(HostError::new(
+                    ErrorKind::HostUnavailable,
+                    format!("cannot export disk {name}: {error:#}"),
+                ));
+            }
+        };
+        tracing::info!(disk = %name, epoch = export.disk().get_status().epoch, %protocol, "disk is awake");
+        self.state.lock().exports.insert(name, export.clone());
+        self.environment.spawn(self.clone().remove_export_when_closed(export.clone()));
+        Ok(export)
+    }
+
+    async fn remove_export_when_closed(self: Arc<Self>, export: Arc<Export>) {
+        let reason = export.disk().wait_until_closed().await;
+        self.remove_export(&export);
+        if export.mark_lost() {
+            tracing::error!(disk = %export.disk().name(), reason, "export failed permanently");
+            self.metrics.lost_exports.inc();
+            export.close_after_loss().await;
+        }
+    }
+
+    fn remove_export(&self, export: &Arc<Export>) {
+        let (exports, name) = (&mut self.state.lock().exports, export.disk().name());
+        if exports.get(name).is_some_and(|current| Arc::ptr_eq(current, export)) {
+            exports.remove(name);
+        }
+    }
+
+    /// With `attachment_id`, leaves any other attachment of the disk awake.
+    pub async fn sleep_disk(
+        self: &Arc<Self>,
+        name: &DiskName,
+        attachment_id: Option<AttachmentId>,
+    ) -> HostResult<DiskInfo> {
+        self.run_exclusively(name, async move |this, name| match this.get_export(&name) {
+            Some(export) if attachment_id.is_none_or(|id| id == export.disk().attachment_id()) => {
+                let info = this.sleep_export(&export).await?;
+                if export.disk().is_fenced() { this.finish_fenced_sleep(&name, attachment_id).await } else { Ok(info) }
+            }
+            Some(_) if this.engine.get_owned_disk(&name).await.is_some() => {
+                Ok(this.engine.get_disk_info(&name).await?)
+            }
+            _ => Ok(this.engine.end_attachment(&name, attachment_id).await?),
+        })
+        .await
+    }
+
+    /// Resolves `name` again after a sleep found its disk lost: by now it may belong to another attachment or disk.
+    /// Leaves that one awake if it has a holder.
+    async fn finish_fenced_sleep(&self, name: &DiskName, attachment_id: Option<AttachmentId>) -> HostResult<DiskInfo> {
+        loop {
+            match self.engine.end_attachment(name, attachment_id).await {
+                Err(EngineError::HeldElsewhere { .. }) => {}
+                result => return Ok(result?),
+            }
+            let info = self.engine.get_disk_info(name).await?;
+            if info.holder.is_some() {
+                return Ok(info);
+            }
+        }
+    }
+
+    /// Closes `export` and puts its disk to sleep. The caller runs exclusively.
+    pub async fn sleep_export(&self, export: &Arc<Export>) -> HostResult<DiskInfo> {
+        export.close().await;
+        let info = self.engine.sleep_disk(export.disk().name()).await?;
+        self.remove_export(export);
+        tracing::info!(disk = %info.name, generation = info.generation, "disk is asleep");
+        Ok(info)
+    }
+
+    pub fn set_draining(&self, is_draining: bool) {
+        // The lock orders this with `admit_wake`.
+        let state = self.state.lock();
+        self.engine.set_draining(is_draining || state.is_shutting_down);
+        tracing::info!(is_draining, "drain state changed");
+    }
+
+    /// Refuses wakes from now on.
+    pub fn begin_shutdown(&self) {
+        let mut state = self.state.lock();
+        state.is_shutting_down = true;
+        self.engine.set_draining(true);
+    }
+
+    /// Runs `operation` concurrently on every export, including those of wakes that have already been admitted.
+    pub async fn run_on_exports<T, F>(
+        self: &Arc<Self>,
+        operation: impl Fn(Arc<Self>, Arc<Export>) -> F + Copy + Send + 'static,
+    ) -> Vec<(DiskName, HostResult<T>)>
+    where
+        T: Send + 'static,
+        F: Future<Output = HostResult<T>> + Send + 'static,
+    {
+        let names: BTreeSet<DiskName> = {
+            let state = self.state.lock();
+            state.exports.keys().chain(state.disk_locks.keys()).cloned().collect()
+        };
+        let results = join_all(names.iter().map(|name| {
+            self.run_exclusively(name, async move |this, name| match this.get_export(&name) {
+                Some(export) => operation(this, export).await.map(Some),
+                None => Ok(None),
+            })
+        }))
+        .await;
+        names.into_iter().zip(results).filter_map(|(name, result)| Some((name, result.transpose()?))).collect()
+    }
+}
