@@ -1,4 +1,4 @@
-//! The structure of the engine's source code.
+//! The structure of the source code of the engine and of the host.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
@@ -6,7 +6,9 @@ use std::path::Path;
 use proc_macro2::{TokenStream, TokenTree};
 
 /// A top-level module may refer only to the modules of earlier rows.
-const LAYERS: &[&[&str]] = &[
+type Layers = &'static [&'static [&'static str]];
+
+const ENGINE_LAYERS: Layers = &[
     &["config", "error", "metrics"],
     &["util"],
     &["protocol"],
@@ -19,6 +21,27 @@ const LAYERS: &[&[&str]] = &[
     &["gc"],
     &["lifecycle", "fsck"],
     &["engine"],
+];
+
+const HOST_LAYERS: Layers = &[
+    &[
+        "api_server",
+        "error",
+        "host_directory",
+        "limiter",
+        "log_stores",
+        "metrics",
+        "resume_record",
+        "signals",
+        "sockets",
+    ],
+    &["config", "metered_device", "settings", "socket_directory", "transfers"],
+    &["config_file", "export", "peers", "unix_sockets"],
+    &["exports"],
+    &["daemon", "restart"],
+    &["credentials", "placement"],
+    &["routes"],
+    &["process"],
 ];
 
 /// The items of `wakedisk_format::keys` whose names start with these are reserved to `bucket`.
@@ -60,8 +83,8 @@ fn read_modules(directory: &Path, module: &[String]) -> BTreeMap<ItemPath, Strin
     sources
 }
 
-fn read_engine_modules() -> BTreeMap<ItemPath, String> {
-    read_modules(&Path::new(env!("CARGO_MANIFEST_DIR")).join("src"), &[])
+fn read_crate_modules(crate_name: &str) -> BTreeMap<ItemPath, String> {
+    read_modules(&Path::new(env!("CARGO_MANIFEST_DIR")).join("..").join(crate_name).join("src"), &[])
 }
 
 /// Resolves the path or `use` tree at the start of `tokens`, relative to `base`.
@@ -119,11 +142,11 @@ fn describe_reference((module, target): &Reference) -> String {
     format!("{} -> {}", module.join("::"), target.join("::"))
 }
 
-/// A module that `LAYERS` lacks is a violation too, and so is the use of a re-export of the crate root.
-fn find_layer_violations(references: &[Reference]) -> Vec<String> {
+/// A module that `layers` lacks is a violation too, and so is the use of a re-export of the crate root.
+fn find_layer_violations(layers: Layers, references: &[Reference]) -> Vec<String> {
     let find_layer = |path: &ItemPath| {
         let name = path.first()?;
-        LAYERS.iter().position(|layer| layer.contains(&name.as_str()))
+        layers.iter().position(|layer| layer.contains(&name.as_str()))
     };
     let is_allowed = |(module, target): &Reference| {
         module.is_empty()
@@ -164,14 +187,16 @@ fn find_cycles(references: &[Reference]) -> Vec<String> {
 
 #[test]
 fn modules_refer_only_to_lower_layers() {
-    let references = parse_references(read_engine_modules());
-    assert!(references.len() > 100, "found only {} references", references.len());
-    assert_eq!(find_layer_violations(&references), [""; 0], "LAYERS = {LAYERS:?}");
+    for (crate_name, layers) in [("engine", ENGINE_LAYERS), ("host", HOST_LAYERS)] {
+        let references = parse_references(read_crate_modules(crate_name));
+        assert!(references.len() > 50, "found only {} references in {crate_name}", references.len());
+        assert_eq!(find_layer_violations(layers, &references), [""; 0], "the layers of {crate_name} are {layers:?}");
+    }
 }
 
 #[test]
 fn only_bucket_builds_the_keys_of_heads_pins_descriptors_and_slots() {
-    for (module, source) in read_engine_modules() {
+    for (module, source) in read_crate_modules("engine") {
         let prefix = BUCKET_KEY_PREFIXES.iter().find(|prefix| source.contains(**prefix));
         assert!(prefix.is_none() || module[0] == "bucket", "module {module:?} uses {prefix:?}");
     }
@@ -189,11 +214,13 @@ fn detects_upward_references_and_cycles_in_sample_modules() {
     let references = parse_references(
         sources.map(|(module, source)| (module.split("::").map(String::from).collect(), source.to_owned())).into(),
     );
-    assert_eq!(find_layer_violations(&references), ["util -> log::Log", "util -> Engine::start"]);
+    assert_eq!(find_layer_violations(ENGINE_LAYERS, &references), ["util -> log::Log", "util -> Engine::start"]);
     assert_eq!(find_cycles(&references), ["log::committer -> log::queue", "log::queue -> log::committer"]);
 }
 
 #[test]
 fn modules_form_no_cycle() {
-    assert_eq!(find_cycles(&parse_references(read_engine_modules())), [""; 0]);
+    for crate_name in ["engine", "host"] {
+        assert_eq!(find_cycles(&parse_references(read_crate_modules(crate_name))), [""; 0], "{crate_name}");
+    }
 }

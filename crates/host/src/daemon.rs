@@ -10,8 +10,7 @@ use wakedisk_api::{ApiError, Client, ErrorKind, Host, HostState, HostTime};
 use wakedisk_engine::{Dependencies, Engine, LogId};
 use wakedisk_store::Environment;
 
-pub use crate::config::DaemonConfig;
-use crate::config::DaemonDependencies;
+use crate::config::{DaemonConfig, DaemonDependencies};
 use crate::error::{HostError, HostResult};
 use crate::exports::Exports;
 use crate::host_directory::HostDirectory;
@@ -90,6 +89,13 @@ impl Daemon {
             awake_disk_count: self.exports.get_awake_count() as u64,
             error: error.or_else(|| self.engine.get_cache_error()).or_else(|| self.engine.get_deletion_error()),
         }
+    }
+
+    /// Returns a client of the host that registered `log_id` at `api_url`.
+    pub fn get_peer_client(&self, api_url: &str, log_id: LogId) -> Result<Client, ApiError> {
+        let describe_shutdown =
+            || ApiError::new(ErrorKind::HostUnavailable, format!("host {} is shutting down", self.name));
+        self.peers.get_client(&self.engine.bind_peer(api_url, log_id).ok_or_else(describe_shutdown)?)
     }
 
     pub fn read_clock(&self) -> HostTime {

@@ -8,11 +8,12 @@ use async_trait::async_trait;
 use axum::body::Bytes;
 use parking_lot::Mutex;
 use wakedisk_api::{ApiError, Client, ClientOptions, ErrorKind, SleepQuery, Transport};
-use wakedisk_engine::{AttachmentId, DiskName, LogId, Peer, Peers};
+use wakedisk_engine::{AttachmentId, DiskName, Peer, Peers};
 
-use crate::daemon::{Daemon, DaemonConfig};
-use crate::placement::PROBE_TIMEOUT;
+use crate::config::DaemonConfig;
 
+/// How long another host has to describe itself before it counts as unreachable.
+pub const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long a takeover waits for another host to answer a probe. A host that does is given time for the request.
 const TAKEOVER_PROBE_TIMEOUT: Duration = Duration::from_millis(300);
 
@@ -56,7 +57,7 @@ impl PeerClients {
     }
 
     /// Fails for this host's own URL: whoever registered it before this process cannot answer there.
-    fn get_client(&self, Peer { api_url, binding }: &Peer) -> Result<Client, ApiError> {
+    pub fn get_client(&self, Peer { api_url, binding }: &Peer) -> Result<Client, ApiError> {
         if *api_url == self.own_url {
             return Err(describe_replaced_process(api_url));
         }
@@ -74,15 +75,6 @@ impl PeerClients {
 
     fn get_takeover_client(&self, peer: &Peer) -> Result<Client, ApiError> {
         Ok(self.get_client(peer)?.with_probe_timeout(TAKEOVER_PROBE_TIMEOUT))
-    }
-}
-
-impl Daemon {
-    /// Returns a client of the host that registered `log_id` at `api_url`.
-    pub fn get_peer_client(&self, api_url: &str, log_id: LogId) -> Result<Client, ApiError> {
-        let describe_shutdown =
-            || ApiError::new(ErrorKind::HostUnavailable, format!("host {} is shutting down", self.name));
-        self.peers.get_client(&self.engine.bind_peer(api_url, log_id).ok_or_else(describe_shutdown)?)
     }
 }
 

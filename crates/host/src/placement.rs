@@ -14,8 +14,8 @@ use wakedisk_engine::{DiskName, HostInfo, LogId};
 
 use crate::daemon::Daemon;
 use crate::error::{HostError, HostResult};
+use crate::peers::PROBE_TIMEOUT;
 
-pub const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 /// A burst of wakes shares one listing of this age at most.
 const MAX_LISTING_AGE: Duration = Duration::from_secs(2);
 /// `auto` compares this many random hosts, so its cost does not grow with the cluster.

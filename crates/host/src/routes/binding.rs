@@ -11,8 +11,7 @@ use wakedisk_engine::{BindingError, PeerBinding};
 
 use crate::daemon::Daemon;
 use crate::error::{HostError, HostResult};
-use crate::peers::{MAX_PEER_COUNT, describe_replaced_process};
-use crate::placement::PROBE_TIMEOUT;
+use crate::peers::{MAX_PEER_COUNT, PROBE_TIMEOUT, describe_replaced_process};
 
 pub struct BindingVerifier {
     daemon: Arc<Daemon>,

@@ -11,8 +11,7 @@ use wakedisk_engine::{DiskName, HolderInfo};
 
 use crate::daemon::Daemon;
 use crate::error::{HostError, HostResult};
-use crate::peers::describe_replaced_process;
-use crate::placement::PROBE_TIMEOUT;
+use crate::peers::{PROBE_TIMEOUT, describe_replaced_process};
 
 const MAX_JSON_BODY_SIZE: usize = 64 << 10;
 
