@@ -9,7 +9,7 @@ use crate::error::S3Error;
 use crate::request::get_header;
 
 /// Header, algorithm and width in bytes.
-const CRC_HEADERS: [(&str, CrcAlgorithm, usize); 3] = [
+pub(crate) const CRC_HEADERS: [(&str, CrcAlgorithm, usize); 3] = [
     ("x-amz-checksum-crc32", CrcAlgorithm::Crc32IsoHdlc, 4),
     ("x-amz-checksum-crc32c", CrcAlgorithm::Crc32Iscsi, 4),
     ("x-amz-checksum-crc64nvme", CrcAlgorithm::Crc64Nvme, 8),

@@ -10,11 +10,12 @@ pub(crate) struct S3Error {
     status: StatusCode,
     code: &'static str,
     message: String,
+    key: Option<String>,
 }
 
 impl S3Error {
     pub fn new(status: StatusCode, code: &'static str, message: impl Into<String>) -> Self {
-        Self { status, code, message: message.into() }
+        Self { status, code, message: message.into(), key: None }
     }
 
     pub fn bad_request(code: &'static str, message: impl Into<String>) -> Self {
@@ -30,7 +31,10 @@ impl S3Error {
     }
 
     pub fn no_such_key(key: &str) -> Self {
-        Self::new(StatusCode::NOT_FOUND, "NoSuchKey", format!("key {key:?} does not exist"))
+        Self {
+            key: Some(key.to_owned()),
+            ..Self::new(StatusCode::NOT_FOUND, "NoSuchKey", format!("key {key:?} does not exist"))
+        }
     }
 
     pub fn precondition_failed() -> Self {
@@ -42,8 +46,11 @@ impl S3Error {
     }
 
     pub fn into_response(self) -> Response<Bytes> {
-        let mut response =
-            XmlDocument::new("Error").add("Code", self.code).add("Message", self.message).into_response();
+        let mut response = XmlDocument::new("Error")
+            .add("Code", self.code)
+            .add("Message", self.message)
+            .add_optional("Key", self.key)
+            .into_response();
         *response.status_mut() = self.status;
         response
     }

@@ -34,6 +34,16 @@ pub enum FaultKind {
     DropRequest,
     /// Applied, and no response; the connection closes when the fault is removed. A one-way network partition.
     DropResponse,
+    /// Not applied; a proxy's 200 with a web page and its ETag.
+    WebPage,
+    /// Not applied; a proxy's 200 with an ETag and no body.
+    EmptySuccess,
+    /// Not applied; a proxy's 302 to a web page.
+    Redirect,
+    /// Not applied; 404 NoSuchKey for another key, as from a proxy whose error page is missing from another bucket.
+    ForeignNotFound,
+    /// Applied; one bit of the object's data in the response is flipped. Affects GETs of objects only.
+    CorruptBody,
 }
 
 /// A fault and the requests that it affects. It is evaluated at the moment at which a request would take effect.
@@ -97,6 +107,7 @@ impl Fault {
         let is_applicable = match self.kind {
             FaultKind::Conflict => request.is_conditional_write(),
             FaultKind::DelayedApply { .. } => request.is_write(),
+            FaultKind::CorruptBody => request.get_kind() == RequestKind::Get,
             _ => true,
         };
         is_applicable

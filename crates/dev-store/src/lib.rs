@@ -9,6 +9,7 @@ mod fault;
 mod listing;
 mod multipart;
 mod operations;
+mod proxy;
 mod request;
 mod response;
 mod router;

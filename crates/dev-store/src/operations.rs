@@ -9,12 +9,12 @@ use std::time::UNIX_EPOCH;
 
 use anyhow::Context;
 use bytes::Bytes;
-use hyper::header::{ACCEPT_RANGES, CONTENT_LENGTH, CONTENT_RANGE, ETAG, LAST_MODIFIED};
+use hyper::header::{ACCEPT_RANGES, CONTENT_LENGTH, CONTENT_RANGE, CONTENT_TYPE, ETAG, LAST_MODIFIED};
 use hyper::{Response, StatusCode};
 use parking_lot::RwLock;
 
 use crate::bucket::{Bucket, StagedObject};
-use crate::checksum::{compute_etag, matches_etag, verify_upload};
+use crate::checksum::{CRC_HEADERS, compute_etag, matches_etag, verify_upload};
 use crate::error::S3Error;
 use crate::listing::ListQuery;
 use crate::multipart::Uploads;
@@ -136,7 +136,12 @@ impl Store {
                 }
             }
             Operation::GetObject | Operation::HeadObject => get_object(&*bucket?, request)?,
-            Operation::PutObject => Response::builder().header(ETAG, etag).body(Bytes::new())?,
+            Operation::PutObject => {
+                let checksums = request.parts.headers.iter().filter(|(name, _)| is_checksum_header(name.as_str()));
+                let response =
+                    checksums.fold(Response::builder(), |response, (name, value)| response.header(name, value));
+                response.header(ETAG, etag).body(Bytes::new())?
+            }
             Operation::DeleteObject => {
                 bucket?.delete_object(key)?;
                 create_response(StatusCode::NO_CONTENT, "")
@@ -200,10 +205,14 @@ pub(crate) fn parse_bucket_name(name: &str) -> Result<String, String> {
     })
 }
 
+fn is_checksum_header(name: &str) -> bool {
+    CRC_HEADERS.iter().any(|(header, ..)| *header == name)
+}
+
 fn get_stored_headers(request: &S3Request) -> Vec<(String, String)> {
     let names = request.parts.headers.keys().map(|name| name.as_str());
     names
-        .filter(|name| STORED_HEADERS.contains(name) || name.starts_with("x-amz-meta-"))
+        .filter(|name| STORED_HEADERS.contains(name) || is_checksum_header(name) || name.starts_with("x-amz-meta-"))
         .filter_map(|name| Some((name.to_owned(), request.get_header(name)?.to_owned())))
         .collect()
 }
@@ -220,8 +229,15 @@ fn get_object(bucket: &Bucket, request: &S3Request) -> Result<Response<Bytes>, S
     if request.get_header("if-none-match").is_some_and(|etag| matches_etag(etag, &metadata.etag)) {
         return Ok(response.status(StatusCode::NOT_MODIFIED).body(Bytes::new())?);
     }
-    for (name, value) in &metadata.headers {
+    let has_checksum = request.get_header("x-amz-checksum-mode").is_some() && request.get_header("range").is_none();
+    for (name, value) in metadata.headers.iter().filter(|(name, _)| has_checksum || !is_checksum_header(name)) {
         response = response.header(name, value);
+    }
+    if let (Some(content_type), Some(headers)) =
+        (request.get_parameter("response-content-type"), response.headers_mut())
+    {
+        let invalid = |_| S3Error::bad_request("InvalidArgument", "response-content-type is not a header value");
+        headers.insert(CONTENT_TYPE, content_type.parse().map_err(invalid)?);
     }
     let size = metadata.size;
     let range = match request.get_header("range").and_then(|header| parse_range(header, size)) {

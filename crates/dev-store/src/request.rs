@@ -16,7 +16,7 @@ use crate::{RequestKind, is_zonal_bucket};
 pub(crate) const MAX_OBJECT_SIZE: usize = 5 << 30;
 const MAX_KEY_LENGTH: usize = 1024;
 const MAX_DELETE_KEY_COUNT: usize = 1000;
-/// Any other query parameter selects a feature that is not implemented, such as `acl` or `versionId`.
+/// Any other query parameter that does not start with "x-" selects a feature that is not implemented, such as `acl` or `versionId`.
 const KNOWN_PARAMETERS: [&str; 16] = [
     "continuation-token",
     "delete",
@@ -29,11 +29,11 @@ const KNOWN_PARAMETERS: [&str; 16] = [
     "max-keys",
     "partNumber",
     "prefix",
+    "response-content-type",
     "session",
     "start-after",
     "uploadId",
     "uploads",
-    "x-id",
 ];
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -160,7 +160,9 @@ impl S3Request {
 }
 
 fn reject_unimplemented_features(parts: &Parts, parameters: &BTreeMap<String, String>) -> Result<(), S3Error> {
-    if let Some(name) = parameters.keys().find(|name| !KNOWN_PARAMETERS.contains(&name.as_str())) {
+    if let Some(name) =
+        parameters.keys().find(|name| !name.starts_with("x-") && !KNOWN_PARAMETERS.contains(&name.as_str()))
+    {
         return Err(S3Error::not_implemented(&format!("the query parameter {name:?}")));
     }
     let feature = if parts.headers.contains_key("x-amz-copy-source") {

@@ -20,6 +20,11 @@ pub(crate) fn create_response(status: StatusCode, body: impl Into<Bytes>) -> Res
     response
 }
 
+pub(crate) fn add_request_id(mut response: Response<Bytes>) -> Response<Bytes> {
+    response.headers_mut().insert("x-amz-request-id", rand::random::<u64>().into());
+    response
+}
+
 pub(crate) fn create_control_response(result: anyhow::Result<Bytes>) -> Response<Bytes> {
     result.map_or_else(|error| create_response(StatusCode::BAD_REQUEST, format!("{error:#}\n")), Response::new)
 }

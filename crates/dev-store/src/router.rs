@@ -20,7 +20,7 @@ use hyper_util::rt::{TokioExecutor, TokioTimer};
 use crate::control_client::CONTROL_PREFIX;
 use crate::listing::{ListQuery, Listing};
 use crate::request::{Operation, S3Request, parse_path, receive_body};
-use crate::response::{Body, create_body, create_control_response};
+use crate::response::{Body, add_request_id, create_body, create_control_response};
 use crate::shard::{SECONDARY_HEADER, SHARD_HEADER, Shard, get_shard_index};
 use crate::{ControlClient, Counters};
 
@@ -90,7 +90,8 @@ impl Router {
             anyhow::Ok(Response::from_parts(parts, body.collect().await?.to_bytes()))
         };
         let primary = exchange(primary_index).await?;
-        if !primary.status().is_success() {
+        // An injected fault's response has no request id.
+        if !primary.status().is_success() || !primary.headers().contains_key("x-amz-request-id") {
             return Ok(primary);
         }
         let secondary_indexes = (0..self.shards.len()).filter(|&index| index != primary_index);
@@ -105,7 +106,7 @@ impl Router {
         for response in secondaries.iter().chain([&primary]) {
             listing.merge(serde_json::from_slice(response.body())?);
         }
-        Ok(listing.into_response(request, &query))
+        Ok(add_request_id(listing.into_response(request, &query)))
     }
 
     /// Reaches every live shard, even if another one fails.

@@ -21,12 +21,12 @@ use crate::error::S3Error;
 use crate::fault::FaultTable;
 use crate::operations::{Prepared, Store};
 use crate::request::{Operation, S3Request, get_header, receive_body};
-use crate::response::{Body, create_body, create_control_response};
+use crate::response::{Body, add_request_id, create_body, create_control_response};
 use crate::shard::{SECONDARY_HEADER, SHARD_HEADER, Shard};
 use crate::throttle::{Demand, Throttle};
 use crate::timer::sleep_until;
 use crate::{
-    CounterRow, Counters, Fault, FaultId, FaultKind, Latency, RequestKind, STATUS_NO_RESPONSE, Settings, Totals,
+    CounterRow, Counters, Fault, FaultId, FaultKind, Latency, RequestKind, STATUS_NO_RESPONSE, Settings, Totals, proxy,
     signature, zonal,
 };
 
@@ -91,6 +91,9 @@ impl Service {
         let body = receive_body(body).await;
         if let (Some(path), Ok(body)) = (parts.uri.path().strip_prefix(CONTROL_PREFIX), &body) {
             return Ok(create_control_response(self.handle_control(&parts.method, path, body)).map(create_body));
+        }
+        if parts.uri.path() == proxy::PAGE_PATH {
+            return Ok(proxy::create_web_page().map(create_body));
         }
         let accepted = match body.and_then(|body| self.accept_request(parts, body)) {
             Ok(accepted) => Arc::new(accepted),
@@ -185,6 +188,13 @@ impl Service {
             Some((FaultKind::Conflict, _)) => {
                 fail(S3Error::new(StatusCode::CONFLICT, "ConditionalRequestConflict", "injected fault"))
             }
+            Some((FaultKind::WebPage, _)) => Outcome::Respond(proxy::create_web_page()),
+            Some((FaultKind::EmptySuccess, _)) => Outcome::Respond(proxy::create_empty_success()),
+            Some((FaultKind::Redirect, _)) => Outcome::Respond(proxy::create_redirect()),
+            Some((FaultKind::ForeignNotFound, _)) => Outcome::Respond(proxy::create_foreign_not_found()),
+            Some((FaultKind::CorruptBody, _)) => {
+                Outcome::Respond(proxy::corrupt_body(self.apply_request(&accepted, prepared).await))
+            }
             Some((FaultKind::Disconnect, _)) => Outcome::Disconnect,
             Some((FaultKind::DropRequest, removal)) => Outcome::Stall(removal),
             Some((FaultKind::ErrorAfterApply, _)) => {
@@ -236,7 +246,7 @@ impl Service {
             return S3Error::slow_down().into_response();
         }
         let step = |store: &Store, accepted: &Accepted| store.apply(&accepted.request, prepared?, accepted.shard);
-        self.run_step(accepted, step).await.unwrap_or_else(S3Error::into_response)
+        add_request_id(self.run_step(accepted, step).await.unwrap_or_else(S3Error::into_response))
     }
 
     fn admit_request(&self, accepted: &Accepted) -> bool {

@@ -71,12 +71,18 @@ pub enum StoreError {
     /// The store refuses the request as configured: bad credentials, no permission or no such bucket.
     #[error("object store rejected the request: {0}")]
     Rejected(String),
+    /// The response does not prove that the store did what was asked. A write may have been applied.
+    #[error("a proxy or another server answered instead of the object store: {0}")]
+    Unproven(String),
+    /// The credential service or CreateSession fails, and the store accepts no earlier credentials.
+    #[error("no valid credentials for the object store: {0}")]
+    NoCredentials(String),
 }
 
 impl StoreError {
     /// Rejections count as transient: guests should stall, not fail, while an operator repairs credentials.
     pub(crate) fn is_transient(&self) -> bool {
-        matches!(self, Self::Throttled | Self::Unavailable(_) | Self::Rejected(_))
+        !matches!(self, Self::NotFound | Self::PreconditionFailed | Self::InvalidRange)
     }
 
     /// Turns an answer that the request cannot have, such as 412 for a GET, into a rejection.
@@ -102,4 +108,7 @@ pub trait Backend: Send + Sync + 'static {
 
     /// Sets whether `If-Match` quotes its ETag, as HTTP requires. Ceph RGW 16 matches only an unquoted one.
     fn set_etag_quoting(&self, _is_quoted: bool) {}
+
+    /// Ends the discovery of proofs: from now on, responses must have those that the store has given so far.
+    fn freeze_proofs(&self) {}
 }

@@ -9,6 +9,7 @@ use bytes::Bytes;
 
 use crate::{Backend, ETag, Environment, PutCondition, StoreError};
 
+pub(crate) const PROBE_PREFIX: &str = "probes/";
 const DELETE_ATTEMPT_COUNT: u32 = 4;
 /// Includes attempts with both forms of `If-Match`, any of which can meet a spurious 409.
 const WRITE_ATTEMPT_COUNT: u32 = 12;
@@ -54,8 +55,11 @@ async fn send_with_retries<T, F: Future<Output = Result<T, StoreError>>>(
             .await
             .unwrap_or_else(|_| Err(StoreError::Unavailable(format!("no response within {TIMEOUT:?}"))));
         match result {
-            Err(StoreError::Throttled | StoreError::Unavailable(_))
-                if attempt < REQUEST_ATTEMPT_COUNT && started_at.elapsed() < RETRY_PERIOD =>
+            Err(error)
+                if error.is_transient()
+                    && !matches!(error, StoreError::Rejected(_))
+                    && attempt < REQUEST_ATTEMPT_COUNT
+                    && started_at.elapsed() < RETRY_PERIOD =>
             {
                 attempt += 1
             }
@@ -188,10 +192,12 @@ impl Probe<'_> {
 
 /// Checks conditional writes, reads, ranges, listings and deletes on scratch keys, in five round trips.
 pub async fn probe_store(backend: &dyn Backend, environment: &(dyn Environment + 'static)) -> Result<(), ProbeError> {
-    let prefix = format!("probes/{:032x}/", environment.generate_id::<u128>());
+    let prefix = format!("{PROBE_PREFIX}{:032x}/", environment.generate_id::<u128>());
     let probe = Probe { backend, keys: std::array::from_fn(|index| format!("{prefix}{index}")), prefix };
     match probe.check_writes_and_reads().await {
-        Err(error @ ProbeError::Request { error: StoreError::Unavailable(_), .. }) => Err(error),
-        result => result.and(probe.check_deletion().await),
+        Err(error @ ProbeError::Request { error: StoreError::Unavailable(_), .. }) => return Err(error),
+        result => result.and(probe.check_deletion().await)?,
     }
+    backend.freeze_proofs();
+    Ok(())
 }

@@ -68,8 +68,13 @@ impl S3Options {
         ["AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL", "AWS_ENDPOINT"].into_iter().find_map(|name| self.get_variable(name))
     }
 
-    fn get_variable(&self, name: &str) -> Option<&str> {
+    pub(crate) fn get_variable(&self, name: &str) -> Option<&str> {
         self.variables.get(name).map(String::as_str)
+    }
+
+    pub(crate) fn is_enabled(&self, name: &str) -> bool {
+        self.get_variable(name)
+            .is_some_and(|value| matches!(value.to_ascii_lowercase().as_str(), "1" | "true" | "on" | "yes" | "y"))
     }
 
     pub(crate) fn configure_builder(&self, mut builder: AmazonS3Builder) -> Result<AmazonS3Builder, S3ConfigError> {
@@ -109,11 +114,8 @@ impl S3Options {
 
     fn validate_endpoint(&self) -> Result<(), S3ConfigError> {
         let Some(endpoint) = self.get_endpoint() else { return Ok(()) };
-        let allows_http = self
-            .get_variable("AWS_ALLOW_HTTP")
-            .is_some_and(|value| matches!(value.to_ascii_lowercase().as_str(), "1" | "true" | "on" | "yes" | "y"));
         match url::Url::parse(endpoint).as_ref().map(url::Url::scheme) {
-            Ok("http") if !allows_http => Err(S3ConfigError::HttpNotAllowed(endpoint.to_owned())),
+            Ok("http") if !self.is_enabled("AWS_ALLOW_HTTP") => Err(S3ConfigError::HttpNotAllowed(endpoint.to_owned())),
             Ok("http" | "https") => Ok(()),
             _ => Err(S3ConfigError::InvalidEndpoint(endpoint.to_owned())),
         }

@@ -17,7 +17,8 @@ use wakedisk_store::{
 type Rule = fn(&Parts) -> Option<(u16, &'static str)>;
 
 const DENIAL: (u16, &str) = (403, "<Error><Code>AccessDenied</Code></Error>");
-const EMPTY_LISTING: (u16, &str) = (200, "<ListBucketResult></ListBucketResult>");
+const EMPTY_LISTING: (u16, &str) =
+    (200, "<ListBucketResult><Prefix>PREFIX</Prefix><IsTruncated>false</IsTruncated></ListBucketResult>");
 
 async fn start_proxy(rule: impl Fn(&Parts) -> Option<(u16, &'static str)> + Copy + Send + Sync + 'static) -> S3Options {
     let store = Arc::new(DevStore::start(&DevStoreArgs::for_tests()).await.unwrap());
@@ -25,8 +26,27 @@ async fn start_proxy(rule: impl Fn(&Parts) -> Option<(u16, &'static str)> + Copy
     let handle_request = move |request: Request| async move {
         let (parts, body) = request.into_parts();
         let body = to_bytes(body, usize::MAX).await.unwrap();
-        if let Some((status, body)) = rule(&parts) {
+        if let Some((status, response_body)) = rule(&parts) {
+            let get_parameter = |expected_name| {
+                let mut parameters = url::form_urlencoded::parse(parts.uri.query().unwrap_or_default().as_bytes());
+                parameters.find(|(name, _)| name == expected_name).unwrap_or_default().1
+            };
+            let checksum = parts.headers.get("x-amz-checksum-crc64nvme").map(|value| value.to_str().unwrap());
+            let body = response_body.replace("PREFIX", &get_parameter("prefix")).replace(
+                "KEYS",
+                String::from_utf8_lossy(&body)
+                    .replace("Object>", "Deleted>")
+                    .replace("</Delete>", "")
+                    .split_once('>')
+                    .unwrap_or_default()
+                    .1,
+            );
+            // The response has every proof, like that of a store that is itself faulty.
+            let content_type = get_parameter("response-content-type");
             let headers = [
+                ("x-amz-request-id", "1"),
+                ("content-type", &content_type),
+                checksum.map_or(("server", "proxy"), |checksum| ("x-amz-checksum-crc64nvme", checksum)),
                 ("etag", "\"proxy\""),
                 ("last-modified", "Thu, 01 Jan 2026 00:00:00 GMT"),
                 ("content-range", "bytes 2-4/10"),
@@ -88,10 +108,7 @@ async fn probe_names_each_deviation() {
         (|request| has_query(request, "start-after").then_some(EMPTY_LISTING), "LIST with start-after"),
         (|request| has_query(request, "delete").then_some(DENIAL), "check of DELETE"),
         (
-            |request| {
-                has_query(request, "delete")
-                    .then_some((200, "<DeleteResult><Deleted><Key>a</Key></Deleted></DeleteResult>"))
-            },
+            |request| has_query(request, "delete").then_some((200, "<DeleteResult>KEYS</DeleteResult>")),
             "LIST after DELETE",
         ),
     ];

@@ -1,0 +1,160 @@
+//! The four requests of the S3 API that wakedisk sends. Each has the proofs that its response must give.
+
+use std::ops::Range;
+
+use az::SaturatingAs;
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
+use bytes::Bytes;
+use http::request::Builder;
+use http::{HeaderMap, Method};
+use object_store::PutPayload;
+use object_store::client::HttpRequestBody;
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
+
+use super::http_client::MAX_DOCUMENT_SIZE;
+use super::responses::{
+    CHECKSUM_HEADER, ListQuery, Proofs, Response, compute_checksum, require_proof, verify_deletion, verify_get,
+    verify_listing, verify_put,
+};
+use super::signing::BucketClient;
+use crate::{ETag, ListedObject, Object, StoreError};
+
+/// What Signature Version 4 encodes in a query, and in a path.
+const QUERY_CHARACTERS: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_').remove(b'~');
+const PATH_CHARACTERS: &AsciiSet = &QUERY_CHARACTERS.remove(b'/');
+/// The most that a GET without a range reads.
+const MAX_OBJECT_SIZE: usize = 1 << 30;
+
+/// All keys include the store's prefix.
+pub(super) struct Bucket {
+    pub client: BucketClient,
+    /// Without a trailing '/'.
+    pub url: String,
+    /// The headers of server-side encryption.
+    pub put_headers: HeaderMap,
+    pub get_headers: HeaderMap,
+}
+
+/// A media type that no other request has. It also keeps a caching proxy from answering.
+fn generate_nonce() -> String {
+    format!("application/x-{:016x}", rand::random::<u64>())
+}
+
+impl Bucket {
+    fn build_request(&self, method: Method, key: Option<&str>, parameters: &[(&str, Option<&str>)]) -> Builder {
+        let mut url = self.url.clone();
+        if let Some(key) = key {
+            url.push('/');
+            url.extend(utf8_percent_encode(key, PATH_CHARACTERS));
+        }
+        let parameters = parameters.iter().filter_map(|&(name, value)| Some((name, value?)));
+        for (index, (name, value)) in parameters.enumerate() {
+            url.extend([if index == 0 { "?" } else { "&" }, name, "="]);
+            url.extend(utf8_percent_encode(value, QUERY_CHARACTERS));
+        }
+        http::Request::builder().method(method).uri(url)
+    }
+
+    async fn send_request(
+        &self,
+        request: Builder,
+        body: HttpRequestBody,
+        max_size: usize,
+    ) -> Result<Response, StoreError> {
+        let request = request.body(body).map_err(|error| StoreError::Rejected(format!("invalid request: {error}")))?;
+        self.client.send_request(request, max_size).await
+    }
+
+    pub async fn get_object(
+        &self,
+        key: &str,
+        range: Option<&Range<u64>>,
+        proofs: Proofs,
+    ) -> Result<Object, StoreError> {
+        let nonce = generate_nonce();
+        let parameters = [("response-content-type", proofs.echoes_nonce.then_some(nonce.as_str()))];
+        let request = self.build_request(Method::GET, Some(key), &parameters);
+        let request = self.get_headers.iter().fold(request, |request, (name, value)| request.header(name, value));
+        let (request, max_size) = match range {
+            Some(range) => (
+                request.header("range", format!("bytes={}-{}", range.start, range.end - 1)),
+                MAX_DOCUMENT_SIZE.max((range.end - range.start).saturating_as()),
+            ),
+            None => (request.header("x-amz-checksum-mode", "ENABLED"), MAX_OBJECT_SIZE),
+        };
+        verify_get(&self.send_request(request, HttpRequestBody::empty(), max_size).await?, key, range, &nonce, proofs)
+    }
+
+    /// Succeeds only on the cheapest of three proofs that the store gives: it echoes the body's checksum, or the ETag
+    /// is the body's MD5, or a GET returns the body. `condition` is a header's name and value.
+    pub async fn put_object(
+        &self,
+        key: &str,
+        body: &[Bytes],
+        condition: Option<(&str, &str)>,
+        proofs: Proofs,
+    ) -> Result<ETag, StoreError> {
+        let (payload, checksum) = (body.iter().cloned().collect::<PutPayload>(), compute_checksum(body));
+        let request = self.build_request(Method::PUT, Some(key), &[]);
+        let request = self.put_headers.iter().fold(request, |request, (name, value)| request.header(name, value));
+        let request = condition.into_iter().fold(request, |request, (name, value)| request.header(name, value));
+        let request = request.header(CHECKSUM_HEADER, &checksum).header("content-length", payload.content_length());
+        let response = self.send_request(request, payload.clone().into(), MAX_DOCUMENT_SIZE).await?;
+        let (etag, is_proven) = verify_put(&response, &checksum)?;
+        if is_proven || compute_md5(payload).await.is_some_and(|md5| md5.eq_ignore_ascii_case(&etag.0)) {
+            return Ok(etag);
+        }
+        let stored_etag = match self.get_object(key, None, proofs).await {
+            Ok(object) => (object.bytes == body.concat()).then_some(object.etag),
+            Err(StoreError::NotFound) => None,
+            Err(error) => return Err(error.into_transient()),
+        };
+        require_proof(&response, stored_etag.is_some(), "reports a write that a GET does not show")?;
+        Ok(stored_etag.unwrap_or(etag))
+    }
+
+    pub async fn list_objects(
+        &self,
+        query: &ListQuery,
+        proofs: Proofs,
+    ) -> Result<(Vec<ListedObject>, Option<String>), StoreError> {
+        let (max_keys, nonce) = (query.max_keys.map(|count| count.to_string()), generate_nonce());
+        let parameters = [
+            ("continuation-token", query.continuation_token.as_deref()),
+            ("list-type", Some("2")),
+            ("max-keys", max_keys.as_deref()),
+            ("prefix", Some(query.prefix.as_str())),
+            ("start-after", query.start_after.as_deref()),
+            // S3 ignores a parameter whose name starts with "x-".
+            ("x-nonce", proofs.echoes_nonce.then_some(nonce.as_str())),
+        ];
+        let request = self.build_request(Method::GET, None, &parameters);
+        verify_listing(&self.send_request(request, HttpRequestBody::empty(), MAX_DOCUMENT_SIZE).await?, query, proofs)
+    }
+
+    pub async fn delete_objects(&self, keys: &[String], proofs: Proofs) -> Result<(), StoreError> {
+        let format_object = |key: &String| format!("<Object><Key>{}</Key></Object>", quick_xml::escape::escape(key));
+        let objects: String = keys.iter().map(format_object).collect();
+        let body = format!("<Delete xmlns=\"http://s3.amazonaws.com/doc/2006-03-01/\">{objects}</Delete>");
+        let sha256 = <sha2::Sha256 as sha2::Digest>::digest(&body);
+        // Directory buckets need a checksum header, and older stores need Content-MD5.
+        let request = self
+            .build_request(Method::POST, None, &[("delete", Some(""))])
+            .header("content-type", "application/xml")
+            .header("content-length", body.len())
+            .header("content-md5", BASE64_STANDARD.encode(md5::compute(&body).0))
+            .header("x-amz-checksum-sha256", BASE64_STANDARD.encode(sha256));
+        verify_deletion(&self.send_request(request, body.into(), MAX_DOCUMENT_SIZE).await?, keys, proofs)
+    }
+}
+
+/// Runs off the runtime's threads, since a pack takes 30 ms. Returns `None` while the runtime shuts down.
+async fn compute_md5(payload: PutPayload) -> Option<String> {
+    let hash_payload = move || {
+        let mut context = md5::Context::new();
+        payload.iter().for_each(|part| context.consume(part));
+        format!("{:x}", context.finalize())
+    };
+    tokio::task::spawn_blocking(hash_payload).await.ok()
+}

@@ -1,0 +1,157 @@
+//! Signs the requests to one bucket, with the host's credentials or with a session of S3 Express One Zone.
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use http::{HeaderValue, StatusCode};
+use object_store::aws::{AwsAuthorizer, AwsCredential, AwsCredentialProvider};
+use object_store::client::{HttpClient, HttpRequest, HttpRequestBody};
+use serde::Deserialize;
+
+use super::http_client::{MAX_DOCUMENT_SIZE, describe_error, fetch_response};
+use super::refresher::{RETRY_INTERVAL, Refresher};
+use super::responses::{Response, classify_failure, parse_document};
+use crate::StoreError;
+
+/// What AWS grants.
+const MAX_SESSION_DURATION: Duration = Duration::from_secs(300);
+
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase")]
+struct SessionDocument {
+    credentials: SessionCredentials,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase")]
+struct SessionCredentials {
+    access_key_id: String,
+    secret_access_key: String,
+    session_token: String,
+    expiration: String,
+}
+
+pub(super) struct Session {
+    credential: AwsCredential,
+    token: HeaderValue,
+}
+
+/// Sends requests with the host's own credentials.
+pub(super) struct Signer {
+    client: HttpClient,
+    region: String,
+    is_requester_paying: bool,
+    credentials: Refresher<Arc<AwsCredential>>,
+}
+
+impl Signer {
+    pub fn new(client: HttpClient, region: String, is_requester_paying: bool, provider: AwsCredentialProvider) -> Self {
+        // A provider answers from its own cache until five minutes before the expiration.
+        let credentials = Refresher::new("the credential service", move || {
+            let provider = provider.clone();
+            async move {
+                let credential = provider.get_credential().await.map_err(|error| describe_error(&error))?;
+                let fields = [&credential.key_id, &credential.secret_key];
+                let is_valid = fields.iter().all(|field| !field.is_empty())
+                    && credential.token.iter().chain(fields).all(|field| HeaderValue::from_str(field).is_ok());
+                is_valid.then_some((credential, RETRY_INTERVAL)).ok_or_else(|| "its keys are malformed".to_owned())
+            }
+        });
+        Self { client, region, is_requester_paying, credentials }
+    }
+
+    async fn send_request(
+        &self,
+        mut request: HttpRequest,
+        session: Option<&Session>,
+        max_size: usize,
+    ) -> Result<Response, StoreError> {
+        let own_credential;
+        let credential = if let Some(session) = session {
+            request.headers_mut().insert("x-amz-s3session-token", session.token.clone());
+            &session.credential
+        } else {
+            own_credential = self.credentials.get_value().await.map_err(StoreError::NoCredentials)?;
+            &own_credential
+        };
+        // The store verifies each upload by its CRC, which is 30 times as fast as the SHA-256 of a signed payload.
+        AwsAuthorizer::new(credential, "s3", &self.region)
+            .with_sign_payload(false)
+            .with_request_payer(self.is_requester_paying)
+            .try_authorize(&mut request, None)
+            .map_err(|error| StoreError::Rejected(describe_error(&error)))?;
+        let response = fetch_response(&self.client, request, max_size).await?;
+        if session.is_none() { blame_failed_renewal(response, &self.credentials) } else { Ok(response) }
+    }
+
+    /// Returns a session, and when to renew it. With `is_optional`, a server that refuses gives `None`.
+    async fn create_session(
+        &self,
+        url: &str,
+        is_optional: bool,
+    ) -> Result<(Option<Arc<Session>>, Duration), StoreError> {
+        let request = http::Request::get(format!("{url}?session")).body(HttpRequestBody::empty());
+        let request = request.map_err(|error| StoreError::Rejected(error.to_string()))?;
+        let response = self.send_request(request, None, MAX_DOCUMENT_SIZE).await?;
+        match (parse_session(&response, SystemTime::now()), classify_failure(&response)) {
+            (Some((session, duration)), _) => Ok((Some(Arc::new(session)), duration / 2)),
+            (None, _) if is_optional && !response.status().is_server_error() => Ok((None, MAX_SESSION_DURATION)),
+            (None, StoreError::Rejected(_)) if is_optional => Ok((None, MAX_SESSION_DURATION)),
+            (None, error) => Err(error),
+        }
+    }
+}
+
+/// Returns the session in the response to CreateSession, and its remaining duration.
+pub(super) fn parse_session(response: &Response, now: SystemTime) -> Option<(Session, Duration)> {
+    let fields = parse_document::<SessionDocument>(response, "CreateSessionResult")?.credentials;
+    let mut token = HeaderValue::from_str(&fields.session_token).ok()?;
+    token.set_sensitive(true);
+    HeaderValue::from_str(&fields.access_key_id).ok().filter(|_| response.status() == StatusCode::OK)?;
+    let credential = AwsCredential { key_id: fields.access_key_id, secret_key: fields.secret_access_key, token: None };
+    // If the clocks disagree, the store's rejection of an expired session requests the next one.
+    let duration = humantime::parse_rfc3339(&fields.expiration).ok().and_then(|end| end.duration_since(now).ok());
+    Some((Session { credential, token }, duration.unwrap_or(MAX_SESSION_DURATION).min(MAX_SESSION_DURATION)))
+}
+
+/// If the store rejects credentials that could not be renewed, the service that renews them is at fault.
+fn blame_failed_renewal<T: Clone + Send + Sync + 'static>(
+    response: Response,
+    refresher: &Refresher<T>,
+) -> Result<Response, StoreError> {
+    let is_rejected = matches!(response.status(), StatusCode::BAD_REQUEST | StatusCode::FORBIDDEN);
+    match is_rejected.then(|| refresher.request_refresh()).flatten() {
+        Some(cause) => Err(StoreError::NoCredentials(format!("{cause}; {}", classify_failure(&response)))),
+        None => Ok(response),
+    }
+}
+
+/// Sends signed requests to one bucket.
+pub(super) struct BucketClient {
+    signer: Arc<Signer>,
+    /// Set for a zonal bucket. Yields `None` if its server has no sessions.
+    sessions: Option<Refresher<Option<Arc<Session>>>>,
+}
+
+impl BucketClient {
+    pub fn new(signer: Signer) -> Self {
+        Self { signer: Arc::new(signer), sessions: None }
+    }
+
+    /// `is_optional` allows for servers other than AWS, which accept the host's own credentials.
+    pub fn with_sessions(self, bucket_url: String, is_optional: bool) -> Self {
+        let signer = self.signer.clone();
+        let sessions = Refresher::new("CreateSession", move || {
+            let (signer, bucket_url) = (signer.clone(), bucket_url.clone());
+            async move { signer.create_session(&bucket_url, is_optional).await.map_err(|error| error.to_string()) }
+        });
+        Self { sessions: Some(sessions), ..self }
+    }
+
+    /// Fails if the response's body exceeds `max_size`.
+    pub async fn send_request(&self, request: HttpRequest, max_size: usize) -> Result<Response, StoreError> {
+        let Some(sessions) = &self.sessions else { return self.signer.send_request(request, None, max_size).await };
+        let session = sessions.get_value().await.map_err(StoreError::NoCredentials)?;
+        blame_failed_renewal(self.signer.send_request(request, session.as_deref(), max_size).await?, sessions)
+    }
+}
