@@ -1,193 +1,101 @@
 // SPDX-License-Identifier: Apache-2.0 OR GPL-2.0-only
 /*
- * A stacking block driver that drops the preflush of a PREFLUSH|FUA write.
+ * Drops the preflush of each PREFLUSH|FUA write to a disk that declares ordered publication.
  *
  * The preflush keeps a journal's commit block from becoming durable before the writes that completed earlier. A
  * wakedisk disk publishes only whole points in its write order, so the flush after the commit block does that too.
+ *
+ * The tracepoint block_bio_queue runs in the submitter's context, before the block layer splits such a write into
+ * requests. A probe there needs no stacked device, so disks keep their names, partitions and UUIDs.
  */
 #define pr_fmt(format) KBUILD_MODNAME ": " format
 
 #include <linux/blkdev.h>
-#include <linux/file.h>
 #include <linux/module.h>
 #include <linux/version.h>
+#include <trace/events/block.h>
+
+#ifndef CONFIG_TRACEPOINTS
+#error "wakedisk_ordered needs a kernel with CONFIG_TRACEPOINTS"
+#endif
 
 /* The write-zeroes limit, in sectors, by which a device declares ordered publication: crates/vhost/src/config.rs. */
 #define ORDERED_PUBLICATION_SIGNATURE 4085320
-#define MAX_DISK_COUNT 16
 
-struct ordered_disk {
-	struct gendisk *upper;
-	struct block_device *lower;
-	struct file *lower_file;
-};
-
-static struct ordered_disk disks[MAX_DISK_COUNT];
-/* Changes only under kernel_param_lock(), which the kernel holds around update_capacities(). */
-static unsigned int disk_count;
-static char *device_paths[MAX_DISK_COUNT];
-static unsigned int device_path_count;
-
-#if LINUX_VERSION_CODE >= KERNEL_VERSION(6, 11, 0)
-static int open_lower(struct ordered_disk *disk, const char *path)
-{
-	disk->lower_file = bdev_file_open_by_path(path, BLK_OPEN_READ | BLK_OPEN_WRITE, disk, NULL);
-	if (IS_ERR(disk->lower_file))
-		return PTR_ERR(disk->lower_file);
-	disk->lower = file_bdev(disk->lower_file);
-	return 0;
-}
-
-static void close_lower(struct ordered_disk *disk)
-{
-	fput(disk->lower_file);
-}
-
-static struct gendisk *allocate_upper(struct block_device *lower)
-{
-	struct queue_limits limits;
-
-	blk_set_stacking_limits(&limits);
-	queue_limits_stack_bdev(&limits, lower, 0, KBUILD_MODNAME);
-	limits.features |= BLK_FEAT_WRITE_CACHE | BLK_FEAT_FUA;
-	return blk_alloc_disk(&limits, NUMA_NO_NODE);
-}
-#elif LINUX_VERSION_CODE < KERNEL_VERSION(6, 5, 0)
-#define LOWER_MODE (FMODE_READ | FMODE_WRITE | FMODE_EXCL)
-
-static int open_lower(struct ordered_disk *disk, const char *path)
-{
-	disk->lower = blkdev_get_by_path(path, LOWER_MODE, disk);
-	return PTR_ERR_OR_ZERO(disk->lower);
-}
-
-static void close_lower(struct ordered_disk *disk)
-{
-	blkdev_put(disk->lower, LOWER_MODE);
-}
-
-static struct gendisk *allocate_upper(struct block_device *lower)
-{
-	struct gendisk *upper = blk_alloc_disk(NUMA_NO_NODE);
-
-	if (!upper)
-		return ERR_PTR(-ENOMEM);
-	blk_set_stacking_limits(&upper->queue->limits);
-	disk_stack_limits(upper, lower, 0);
-	blk_queue_write_cache(upper->queue, true, true);
-	return upper;
-}
-#else
-#error "Linux 6.5 to 6.10 are not supported"
-#endif
-
-static void submit_ordered_bio(struct bio *bio)
-{
-	struct ordered_disk *disk = bio->bi_bdev->bd_disk->private_data;
-
-	/* A flush without data has no write for REQ_FUA to follow, so it keeps REQ_PREFLUSH. */
-	if (bio_op(bio) == REQ_OP_WRITE && bio_sectors(bio) > 0 && (bio->bi_opf & REQ_FUA))
-		bio->bi_opf &= ~REQ_PREFLUSH;
-	bio_set_dev(bio, disk->lower);
-	submit_bio_noacct(bio);
-}
-
-static const struct block_device_operations ordered_operations = {
-	.owner = THIS_MODULE,
-	.submit_bio = submit_ordered_bio,
-};
+static struct tracepoint *queue_tracepoint;
+static atomic_long_t dropped_flush_count;
 
 /* A stacked device inherits the signature, but may cache writes or spread them over several disks. */
-static bool has_ordered_publication(struct block_device *lower)
+static bool has_ordered_publication(struct gendisk *disk)
 {
-	struct device *parent = disk_to_dev(lower->bd_disk)->parent;
+	struct device *parent = disk_to_dev(disk)->parent;
 
-	return parent && parent->bus && strcmp(parent->bus->name, "virtio") == 0 && !bdev_is_partition(lower) &&
-	       bdev_write_zeroes_sectors(lower) == ORDERED_PUBLICATION_SIGNATURE;
+	return disk->queue->limits.max_write_zeroes_sectors == ORDERED_PUBLICATION_SIGNATURE && parent && parent->bus &&
+	       strcmp(parent->bus->name, "virtio") == 0;
 }
 
-static int add_upper(struct ordered_disk *disk)
+static struct gendisk *get_bio_disk(struct bio *bio)
 {
-	struct gendisk *upper = allocate_upper(disk->lower);
-	int error;
-
-	if (IS_ERR(upper))
-		return PTR_ERR(upper);
-	upper->fops = &ordered_operations;
-	upper->private_data = disk;
-	snprintf(upper->disk_name, DISK_NAME_LEN, "ordered-%pg", disk->lower);
-	set_capacity(upper, bdev_nr_sectors(disk->lower));
-	disk->upper = upper;
-	error = add_disk(upper);
-	if (error)
-		put_disk(upper);
-	return error;
+#if LINUX_VERSION_CODE >= KERNEL_VERSION(5, 12, 0)
+	return bio->bi_bdev->bd_disk;
+#else
+	return bio->bi_disk;
+#endif
 }
 
-static int attach_disk(struct ordered_disk *disk, const char *path)
+#if LINUX_VERSION_CODE >= KERNEL_VERSION(5, 11, 0)
+static void drop_preflush(void *data, struct bio *bio)
+#else
+static void drop_preflush(void *data, struct request_queue *queue, struct bio *bio)
+#endif
 {
-	int error = open_lower(disk, path);
-
-	if (error) {
-		pr_err("cannot open %s exclusively: %pe\n", path, ERR_PTR(error));
-		return error;
+	/* A flush without data has no write for REQ_FUA to follow, so it keeps REQ_PREFLUSH. */
+	if (bio_op(bio) != REQ_OP_WRITE || !(bio->bi_opf & REQ_PREFLUSH) || !(bio->bi_opf & REQ_FUA) || !bio_sectors(bio))
+		return;
+	if (!has_ordered_publication(get_bio_disk(bio))) {
+		pr_info_once("%s keeps its flushes: it does not declare ordered publication\n", get_bio_disk(bio)->disk_name);
+		return;
 	}
-	if (has_ordered_publication(disk->lower)) {
-		error = add_upper(disk);
-	} else {
-		pr_err("%s is not a whole virtio disk that declares ordered publication\n", path);
-		error = -EINVAL;
-	}
-	if (error)
-		close_lower(disk);
-	return error;
+	bio->bi_opf &= ~REQ_PREFLUSH;
+	atomic_long_inc(&dropped_flush_count);
 }
 
-static void detach_disks(void)
+/* The kernel does not export the tracepoint's symbol. */
+static void find_tracepoint(struct tracepoint *tracepoint, void *data)
 {
-	kernel_param_lock(THIS_MODULE);
-	while (disk_count > 0) {
-		struct ordered_disk *disk = &disks[--disk_count];
-
-		del_gendisk(disk->upper);
-		put_disk(disk->upper);
-		close_lower(disk);
-	}
-	kernel_param_unlock(THIS_MODULE);
+	if (strcmp(tracepoint->name, "block_bio_queue") == 0)
+		queue_tracepoint = tracepoint;
 }
 
-static int __init attach_disks(void)
+static int __init register_probe(void)
 {
-	int error = 0;
-
-	if (device_path_count == 0) {
-		pr_err("the parameter devices is required, as in devices=/dev/vdb\n");
-		return -EINVAL;
-	}
-	kernel_param_lock(THIS_MODULE);
-	for (; disk_count < device_path_count; disk_count++) {
-		error = attach_disk(&disks[disk_count], device_paths[disk_count]);
-		if (error)
-			break;
-	}
-	kernel_param_unlock(THIS_MODULE);
-	if (error)
-		detach_disks();
-	return error;
+	/* Fails to compile if the tracepoint has other arguments. */
+	check_trace_callback_type_block_bio_queue(drop_preflush);
+	for_each_kernel_tracepoint(find_tracepoint, NULL);
+	return queue_tracepoint ? tracepoint_probe_register(queue_tracepoint, drop_preflush, NULL) : -ENOENT;
 }
 
-static int update_capacities(const char *value, const struct kernel_param *parameter)
+static void __exit unregister_probe(void)
 {
-	for (unsigned int index = 0; index < disk_count; index++)
-		set_capacity_and_notify(disks[index].upper, bdev_nr_sectors(disks[index].lower));
-	return 0;
+	tracepoint_probe_unregister(queue_tracepoint, drop_preflush, NULL);
+	tracepoint_synchronize_unregister();
 }
 
-module_param_array_named(devices, device_paths, charp, &device_path_count, 0444);
-MODULE_PARM_DESC(devices, "Comma-separated paths of disks. /dev/vdb appears as /dev/ordered-vdb");
-module_param_call(resize, update_capacities, NULL, NULL, 0200);
-MODULE_PARM_DESC(resize, "Write any value after a disk has grown");
-module_init(attach_disks);
-module_exit(detach_disks);
+static int format_dropped_flush_count(char *buffer, const struct kernel_param *parameter)
+{
+	return sysfs_emit(buffer, "%ld\n", atomic_long_read(&dropped_flush_count));
+}
+
+static int refuse_value(const char *value, const struct kernel_param *parameter)
+{
+	return -EPERM;
+}
+
+module_param_call(dropped_flush_count, refuse_value, format_dropped_flush_count, NULL, 0444);
+MODULE_PARM_DESC(dropped_flush_count, "How many flushes the module has dropped (read-only)");
+module_init(register_probe);
+module_exit(unregister_probe);
 MODULE_DESCRIPTION("Halves the flushes of journal commits on wakedisk disks");
 MODULE_LICENSE("GPL");
+/* udev loads the module in any guest that has a virtio disk. */
+MODULE_ALIAS("virtio:d00000002v*");

@@ -17,26 +17,27 @@ async fn xfs_keeps_its_commits_after_host_loss() {
 
 #[tokio::test]
 #[ignore = "needs the guest that prepare.sh builds"]
-async fn refuses_a_device_that_does_not_declare_ordered_publication() {
-    let (cluster, transport) = (start_cluster().await, Transport::QemuNbd);
-    let attachment = wake_disk(&cluster.get_host(0), transport, false).await;
-    let guest = Machine::boot(&attachment, transport, "SCENARIO=commit ORDERED=1");
-    guest.wait_for_line("/dev/vda is not a whole virtio disk that declares ordered publication").await;
-    guest.wait_for_line("scenario failed").await;
+async fn drops_no_flush_of_a_device_that_does_not_declare_ordered_publication() {
+    let [_, loaded_count, dropped_count] = count_flushes(Transport::QemuNbd).await;
+    assert!(loaded_count >= 200, "each of the 100 commits needs two flushes, but they sent {loaded_count}");
+    assert_eq!(dropped_count, 0);
 }
 
 #[tokio::test]
 #[ignore = "needs the guest that prepare.sh builds"]
-async fn saves_one_flush_of_each_journal_commit() {
-    let (cluster, transport) = (start_cluster().await, Transport::VhostUserBlk);
+async fn saves_one_flush_of_each_journal_commit_on_a_mounted_partition() {
+    let counts @ [unloaded_count, loaded_count, dropped_count] = count_flushes(Transport::VhostUserBlk).await;
+    assert!(loaded_count >= 100, "each of the 100 commits needs a flush: {counts:?}");
+    assert!(loaded_count * 100 <= unloaded_count * 55 && dropped_count >= 100, "{counts:?}");
+}
+
+/// Returns the flushes of 100 SQLite commits without and with the driver, and the number that it reports as dropped.
+async fn count_flushes(transport: Transport) -> [u64; 3] {
+    let cluster = start_cluster().await;
     let attachment = wake_disk(&cluster.get_host(0), transport, false).await;
     let guest = Machine::boot(&attachment, transport, "SCENARIO=compare-flushes JOBS=sqlite");
     guest.wait_for_line("scenario passed").await;
     let console = guest.read_console();
-    let get_flush_count = |device_path: &str| -> u64 {
-        let (_, rest) = console.split_once(&format!("flushes sqlite {device_path} ")).unwrap();
-        rest.split_whitespace().next().unwrap().parse().unwrap()
-    };
-    assert!(get_flush_count("/dev/ordered-vda") >= 100, "each of the 100 commits needs a flush:\n{console}");
-    assert!(get_flush_count("/dev/ordered-vda") * 100 <= get_flush_count("/dev/vda") * 55, "{console}");
+    ["flushes sqlite unloaded ", "flushes sqlite loaded ", "dropped flushes "]
+        .map(|label| console.split_once(label).unwrap().1.split_whitespace().next().unwrap().parse().unwrap())
 }

@@ -1,5 +1,6 @@
 # shellcheck shell=dash
-# Prints `flushes JOB DEVICE_PATH COUNT` for each of $JOBS, first without the guest driver and then with it.
+# Prints `flushes JOB unloaded|loaded COUNT` for each of $JOBS, first without the guest driver and then with it.
+# The filesystem is on a partition, and the driver is loaded while it is mounted.
 
 run_sqlite() {
   { echo 'PRAGMA journal_mode=WAL; PRAGMA synchronous=FULL; CREATE TABLE items (data);'
@@ -21,11 +22,12 @@ run_dpkg() {
 
 count_flushes() {
   sh -eu /format.sh
+  [ "$1" = unloaded ] || insmod /wakedisk_ordered.ko
   for job in ${JOBS:-sqlite git dpkg}; do
     sync
     initial_count=$(awk '{ print $16 }' "/sys/block/$DEVICE/stat")
     "run_$job" >/dev/null
-    echo "flushes $job $DEVICE_PATH $(($(awk '{ print $16 }' "/sys/block/$DEVICE/stat") - initial_count))"
+    echo "flushes $job $1 $(($(awk '{ print $16 }' "/sys/block/$DEVICE/stat") - initial_count))"
   done
   umount /mnt
 }
@@ -39,8 +41,9 @@ for number in $(seq 5); do
   rm -r /tmp/package
 done
 
-count_flushes
-insmod /wakedisk_ordered.ko devices="$DEVICE_PATH"
-DEVICE_PATH=/dev/ordered-$DEVICE
-count_flushes
+printf '%s\n' o n p 1 2048 '' w | fdisk -u "$DEVICE_PATH" >/dev/null
+DEVICE_PATH=${DEVICE_PATH}1
+count_flushes unloaded
+count_flushes loaded
+echo "dropped flushes $(cat /sys/module/wakedisk_ordered/parameters/dropped_flush_count)"
 rmmod wakedisk_ordered

@@ -1,7 +1,7 @@
 #!/bin/busybox sh
 # shellcheck shell=dash
 # Runs the script /$SCENARIO.sh on /dev/vda, or on the kernel's NBD client if $NBD_EXPORT is set.
-# With $ORDERED, $DEVICE_PATH is the guest driver's device on top of it. The variables come from the kernel command line.
+# $ORDERED loads the guest driver. The variables come from the kernel command line.
 /bin/busybox --install -s /bin
 mount -t devtmpfs dev /dev
 mount -t proc proc /proc
@@ -16,10 +16,7 @@ if [ -n "$NBD_EXPORT" ]; then
   /bin/nbd-client 10.0.2.100 10809 /dev/nbd0 -name "$NBD_EXPORT" -block-size 4096
 fi
 export DEVICE_PATH="/dev/$DEVICE" FILESYSTEM="${FILESYSTEM:-ext4}"
-if [ -n "$ORDERED" ]; then
-  insmod /wakedisk_ordered.ko devices="$DEVICE_PATH"
-  DEVICE_PATH=/dev/ordered-$DEVICE
-fi
+[ -z "$ORDERED" ] || insmod /wakedisk_ordered.ko
 
 if sh -eu "/$SCENARIO.sh"; then echo 'scenario passed'; else echo 'scenario failed'; fi
 poweroff -f
