@@ -33,7 +33,7 @@ flush is merely kept. The price is `CONFIG_TRACEPOINTS`, which a minimal kernel 
 |---|---|---|
 | 5.10, Debian 11 | `dkms install` in a chroot, then a boot with `root=UUID=` and the stock initramfs; udev loaded the module | 107 |
 | 6.1, Debian 12 | Loaded under a mounted filesystem; host loss on ext4 and XFS | 213 to 107 |
-| 6.8, Ubuntu's source with a minimal configuration | Loaded under a mounted filesystem | 213 to 107 |
+| 6.8, Ubuntu's source with a minimal configuration | Loaded under a mounted filesystem | 212 to 107 |
 | 6.12, Debian 12 | Loaded under a mounted filesystem | 213 to 107 |
 
 ## How a device declares ordered publication
