@@ -339,7 +339,8 @@ pub(crate) fn parse_descriptor(payload: &[u8]) -> Result<crate::LogDescriptor> {
 pub(crate) fn parse_commit_header(payload: &[u8]) -> Result<crate::CommitHeader> {
     Ok(match parse_payload(payload)? {
         CommitHeader::Records(entries) => {
-            crate::CommitHeader::Records(entries.into_iter().map(convert_commit_entry).collect::<Result<_>>()?)
+            let entries = entries.into_iter().map(convert_commit_entry).collect::<Result<_>>()?;
+            crate::CommitHeader::Records { entries, ends: Vec::new() }
         }
         CommitHeader::Seal => crate::CommitHeader::Seal,
     })

@@ -6,8 +6,8 @@ use wakedisk_block::SECTOR_SIZE;
 
 use crate::{
     AccessHistory, BLOCK_SIZE, CHUNK_SIZE, ChangeSet, CommitHeader, Directory, DiskState, FormatError, FragmentTable,
-    Head, LANES_PER_RANGE, LOG_STORE_COUNT, LaneGroup, LogDescriptor, LogState, MAX_DISK_SIZE, ManifestRef, Marker,
-    PackPosition, PackUsage, Pin, Record, Snapshot, SnapshotDirectory, SnapshotPage, WRITE_QUORUM,
+    GroupMarker, Head, LANES_PER_RANGE, LOG_STORE_COUNT, LaneGroup, LogDescriptor, LogState, MAX_DISK_SIZE,
+    ManifestRef, Marker, PackPosition, PackUsage, Pin, Record, Snapshot, SnapshotDirectory, SnapshotPage, WRITE_QUORUM,
 };
 
 const MAX_BLOCK_COUNT: u64 = MAX_DISK_SIZE / BLOCK_SIZE as u64;
@@ -42,6 +42,7 @@ pub trait Invariants: Sized {
 impl Invariants for AccessHistory {}
 impl Invariants for CommitHeader {}
 impl Invariants for Marker {}
+impl Invariants for GroupMarker {}
 impl Invariants for PackUsage {}
 impl Invariants for Pin {}
 impl Invariants for SnapshotDirectory {}
@@ -114,7 +115,7 @@ impl Invariants for LogDescriptor {
         ensure!(!floors.is_empty(), "a log has no lanes");
         let store_count = self.log_stores.len();
         ensure!([0, LOG_STORE_COUNT].contains(&store_count), "a log has {store_count} log stores");
-        for LaneGroup { number, members, floors } in &self.lane_groups {
+        for LaneGroup { number, members, floors, ends } in &self.lane_groups {
             ensure!(
                 members.len() >= WRITE_QUORUM
                     && members.is_sorted_by(|left, right| left < right)
@@ -122,6 +123,12 @@ impl Invariants for LogDescriptor {
                     && floors.len().is_multiple_of(members.len())
                     && (1..=LANES_PER_RANGE).contains(&(floors.len() / members.len())),
                 "lane group {number} has {} lanes in members {members:?} of {store_count} log stores",
+                floors.len()
+            );
+            ensure!(
+                [0, floors.len()].contains(&ends.len()),
+                "lane group {number} has {} ends for {} lanes",
+                ends.len(),
                 floors.len()
             );
         }

@@ -31,7 +31,7 @@ pub use ids::{
 pub use invariants::Invariants;
 pub use log::{CommitEntry, CommitHeader, LogDescriptor, LogState, RecordId, RecoveryOutcome};
 pub use log_stores::{
-    LANES_PER_RANGE, LOG_STORE_COUNT, LaneGroup, LogStoreAddress, WRITE_QUORUM, get_first_lane, get_log_store_index,
+    GroupLane, GroupMarker, LANES_PER_RANGE, LOG_STORE_COUNT, LaneGroup, LogStoreAddress, WRITE_QUORUM, get_first_lane,
 };
 pub use manifest::{BlockMask, ChangeSet, Fragment, FragmentTable, LocationTable, ManifestRef, Masks, PackUsage};
 pub use object::{Marker, StoredObject, decode_object, encode_object};

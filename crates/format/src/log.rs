@@ -97,7 +97,11 @@ impl CommitEntry {
 /// The first section of a slot. The records follow it in the order of the entries.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum CommitHeader {
-    Records(Vec<CommitEntry>),
+    Records {
+        entries: Vec<CommitEntry>,
+        /// In a log store, the [`LaneGroup::ends`] of the slot's group when it was sent. Otherwise empty.
+        ends: Vec<u64>,
+    },
     Seal,
 }
 

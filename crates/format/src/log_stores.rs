@@ -1,5 +1,7 @@
 //! The part of a log that lies in log stores: zonal buckets, of which two must confirm each record.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 
 /// A log has this many log stores, or none.
@@ -32,6 +34,8 @@ pub struct LaneGroup {
     pub members: Vec<u8>,
     /// The floors of the first member's lanes, then those of the next. All members have equally many.
     pub floors: Vec<u64>,
+    /// In the same order, the slot below which each lane is known to have got records. Empty in format 2.
+    pub ends: Vec<u64>,
 }
 
 impl LaneGroup {
@@ -39,19 +43,33 @@ impl LaneGroup {
         self.members.iter().map(|member| usize::from(*member))
     }
 
-    /// Iterates over the number and floor of each lane in the log store `store_index`.
-    pub fn iter_lanes(&self, store_index: usize) -> impl Iterator<Item = (usize, u64)> {
-        let mut chunks = self.iter_members().zip(self.floors.chunks(self.floors.len() / self.members.len()));
-        let floors = chunks.find_map(|(member, floors)| (member == store_index).then_some(floors));
-        (get_first_lane(self.number, store_index)..).zip(floors.unwrap_or_default().iter().copied())
+    /// Iterates over the lanes of all members, in the order of `floors`.
+    pub fn iter_lanes(&self) -> impl Iterator<Item = GroupLane> {
+        let lane_count = self.floors.len() / self.members.len();
+        self.floors.iter().enumerate().map(move |(index, floor)| {
+            let member = usize::from(self.members[index / lane_count]);
+            let end = *self.ends.get(index).unwrap_or(floor).max(floor);
+            GroupLane { number: get_first_lane(self.number, member) + index % lane_count, member, slots: *floor..end }
+        })
     }
+}
+
+/// One lane of a [`LaneGroup`].
+pub struct GroupLane {
+    pub number: usize,
+    /// The index of its log store.
+    pub member: usize,
+    /// The slots that must hold records. Later ones may.
+    pub slots: Range<u64>,
 }
 
 pub fn get_first_lane(group_number: u32, store_index: usize) -> usize {
     (1 + group_number as usize * LOG_STORE_COUNT + store_index) * LANES_PER_RANGE
 }
 
-/// Returns the index of the log store that has `lane`, or `None` for the main bucket.
-pub fn get_log_store_index(lane: usize) -> Option<usize> {
-    Some((lane / LANES_PER_RANGE).checked_sub(1)? % LOG_STORE_COUNT)
+/// Shows that a log store has not been emptied since it joined a lane group, and which member it is.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct GroupMarker {
+    /// `None` in format 2.
+    pub store_index: Option<u8>,
 }

@@ -56,5 +56,8 @@ fn replays_stored_objects_of_every_version() {
         .chain(unchanged_kinds)
         .flat_map(|(kind, max_version)| (1..=max_version).map(move |version| format!("{kind} {version}")));
     let codecs = (0..3).map(|codec| format!("codec {codec}"));
-    replay_corpus("objects", versioned_kinds.chain(codecs).chain(["dependent record".to_owned()]));
+    replay_corpus(
+        "objects",
+        versioned_kinds.chain(codecs).chain(["dependent record", "group marker 3"].map(String::from)),
+    );
 }

@@ -157,6 +157,14 @@ impl MemoryStore {
         })))
     }
 
+    /// Exchanges the objects of two stores, as if each had moved to the other's address.
+    pub fn exchange_objects(&self, other: &Self) {
+        let (mut bucket, mut other) = (self.0.lock(), other.0.lock());
+        std::mem::swap(&mut bucket.objects, &mut other.objects);
+        let upload_count = bucket.upload_count.max(other.upload_count);
+        (bucket.upload_count, other.upload_count) = (upload_count, upload_count);
+    }
+
     pub fn list_keys(&self, prefix: &str) -> Vec<String> {
         self.0.lock().objects.keys().filter(|key| key.starts_with(prefix)).cloned().collect()
     }

@@ -3,14 +3,15 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use az::StrictAs;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
-use wakedisk_format::{LogId, LogStoreAddress, Marker, encode_object, get_log_store_index, keys};
+use wakedisk_format::{GroupMarker, LogId, LogStoreAddress, decode_object, encode_object, keys};
 use wakedisk_store::{Backend, Class, Environment, ProbeError, Store, WriteOutcome, probe_store};
 
 use super::deleter::Deleter;
-use super::slots::SlotStore;
+use super::slots::{RecordLocation, SlotStore};
 use crate::error::{EngineError, Result};
 use crate::util::memory::MemoryBudget;
 
@@ -26,7 +27,7 @@ pub(crate) struct LogStore {
     pub store: Arc<Store>,
     pub slots: Arc<SlotStore>,
     backend: Arc<dyn Backend>,
-    environment: Arc<dyn Environment>,
+    pub environment: Arc<dyn Environment>,
     probed: OnceCell<()>,
 }
 
@@ -37,10 +38,11 @@ impl LogStore {
     }
 
     /// Returns whether the marker was written. Rule `WriteMarkerOnce`: it counts only after a swap, so a duplicate of
-    /// either request that arrives after the bucket was emptied cannot restore it.
-    pub async fn write_marker(&self, log_id: LogId, group_number: u32) -> bool {
+    /// either request that arrives after the bucket was emptied cannot restore it. Of several addresses of one bucket,
+    /// at most one succeeds.
+    pub async fn write_marker(&self, log_id: LogId, group_number: u32, store_index: usize) -> bool {
         let (key, requester) = (keys::format_group_marker_key(log_id, group_number), Class::Control.into());
-        let marker = encode_object(&key, &Marker);
+        let marker = encode_object(&key, &GroupMarker { store_index: Some(store_index.strict_as()) });
         match self.store.create(requester, &key, vec![PENDING_MARKER]).await {
             WriteOutcome::Written(etag) => {
                 matches!(self.store.swap(requester, &key, &etag, marker).await, WriteOutcome::Written(_))
@@ -50,12 +52,26 @@ impl LogStore {
         }
     }
 
-    /// Fails if the bucket has been emptied since it got the marker, or is another bucket.
-    pub async fn check_marker(&self, class: Class, log_id: LogId, group_number: u32) -> Result<()> {
+    /// Returns the index under which this bucket joined the group. A marker of format 2 has none. Fails if the bucket
+    /// has been emptied since, or never joined.
+    pub async fn read_marker(&self, class: Class, log_id: LogId, group_number: u32) -> Result<Option<usize>> {
         let key = keys::format_group_marker_key(log_id, group_number);
-        match self.store.get(class.into(), &key, None).await {
-            Some(object) if object.bytes == encode_object(&key, &Marker) => Ok(()),
-            _ => Err(EngineError::Damaged(format!("it has no marker {key}, so it was emptied or is another bucket"))),
+        let object = self.store.get(class.into(), &key, None).await;
+        match object.and_then(|object| decode_object(&key, &object.bytes).ok()) {
+            Some(GroupMarker { store_index }) => Ok(store_index.map(usize::from)),
+            None => {
+                Err(EngineError::Damaged(format!("it has no marker {key}, so it was emptied or is another bucket")))
+            }
+        }
+    }
+
+    /// Rule `CheckStoreIdentity`. Fails unless this is the bucket that joined the group as `store_index`.
+    pub async fn check_marker(&self, class: Class, log_id: LogId, group_number: u32, store_index: usize) -> Result<()> {
+        match self.read_marker(class, log_id, group_number).await? {
+            Some(actual) if actual != store_index => Err(EngineError::Damaged(format!(
+                "its address reaches the bucket of log store {actual}, expected that of log store {store_index}"
+            ))),
+            _ => Ok(()),
         }
     }
 
@@ -96,10 +112,10 @@ impl LogStores {
         addresses.iter().map(|address| self.connect(address)).collect()
     }
 
-    /// Returns the bucket of `lane`, in a log whose descriptor names `addresses`.
-    pub fn get_lane_slots(&self, addresses: &[LogStoreAddress], lane: usize) -> Result<Arc<SlotStore>> {
-        let Some(index) = get_log_store_index(lane) else { return Ok(self.main_slots.clone()) };
-        let describe_lane = || EngineError::InvalidArgument(format!("lane {lane} is in no log store of its log"));
-        Ok(self.connect(addresses.get(index).ok_or_else(describe_lane)?)?.slots.clone())
+    /// Returns the bucket of `location`, in a log whose descriptor names `addresses`.
+    pub fn get_slots(&self, addresses: &[LogStoreAddress], location: RecordLocation) -> Result<Arc<SlotStore>> {
+        let Some(index) = location.store_index else { return Ok(self.main_slots.clone()) };
+        let describe_index = || EngineError::InvalidArgument(format!("the log has no log store {index}"));
+        Ok(self.connect(addresses.get(usize::from(index)).ok_or_else(describe_index)?)?.slots.clone())
     }
 }

@@ -29,7 +29,7 @@ impl SlotId {
         EngineError::from_format_error(&record, error)
     }
 
-    fn format_key(self, log_id: LogId) -> String {
+    pub fn format_key(self, log_id: LogId) -> String {
         keys::format_slot_key(log_id, self.lane, self.slot)
     }
 }
@@ -37,6 +37,8 @@ impl SlotId {
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct RecordLocation {
     pub slot: SlotId,
+    /// The log store in which the slot was found, or `None` for the main bucket.
+    pub store_index: Option<u8>,
     offset: u64,
     length: u32,
 }
@@ -51,6 +53,14 @@ impl RecordLocation {
 pub(crate) struct RecordCopy {
     pub entry: CommitEntry,
     pub location: RecordLocation,
+}
+
+/// The header of a commit object.
+#[derive(Default)]
+pub(crate) struct IndexedCommit {
+    pub copies: Vec<RecordCopy>,
+    /// See [`CommitHeader::Records`].
+    pub ends: Vec<u64>,
 }
 
 /// Returns the bytes from the first to the last of `locations`, which are in one slot.
@@ -82,9 +92,10 @@ impl SlotStore {
         slot: SlotId,
         entries: Vec<CommitEntry>,
         records: Vec<Bytes>,
+        ends: Vec<u64>,
     ) -> bool {
         let key = slot.format_key(log_id);
-        let body = [encode_object(&key, &CommitHeader::Records(entries))].into_iter().chain(records).collect();
+        let body = [encode_object(&key, &CommitHeader::Records { entries, ends })].into_iter().chain(records).collect();
         matches!(self.store.create(Class::Commit.into(), &key, body).await, WriteOutcome::Written(_))
     }
 
@@ -124,12 +135,12 @@ impl SlotStore {
     }
 
     /// Reads the header of `slot`. Returns `None` for a seal.
-    pub async fn index_slot(&self, class: Class, log_id: LogId, slot: SlotId) -> Result<Option<Vec<RecordCopy>>> {
+    pub async fn index_slot(&self, class: Class, log_id: LogId, slot: SlotId) -> Result<Option<IndexedCommit>> {
         let (key, mut read_size) = (slot.format_key(log_id), HEADER_READ_SIZE);
-        let (entries, header_size) = loop {
+        let (entries, ends, header_size) = loop {
             let object = self.store.get(class.into(), &key, Some(0..read_size)).await;
             match CommitHeader::decode(&key, &object.ok_or_else(|| EngineError::from_missing_object(&key))?.bytes) {
-                Ok((CommitHeader::Records(entries), header_size)) => break (entries, header_size),
+                Ok((CommitHeader::Records { entries, ends }, header_size)) => break (entries, ends, header_size),
                 Ok((CommitHeader::Seal, _)) => return Ok(None),
                 Err(FormatError::Truncated { expected, .. }) if expected as u64 > read_size => {
                     read_size = expected as u64
@@ -139,11 +150,11 @@ impl SlotStore {
         };
         let mut offset = header_size as u64;
         let locate_record = |entry: CommitEntry| {
-            let location = RecordLocation { slot, offset, length: entry.length };
+            let location = RecordLocation { slot, store_index: None, offset, length: entry.length };
             offset = location.get_range().end;
             RecordCopy { entry, location }
         };
-        Ok(Some(entries.into_iter().map(locate_record).collect()))
+        Ok(Some(IndexedCommit { copies: entries.into_iter().map(locate_record).collect(), ends }))
     }
 
     /// Reserves the memory that [`Self::read_records`] needs for each element of `slots`.

@@ -1,6 +1,7 @@
 //! Checks the commit logs that heads name, which hold the flushes since each disk's checkpoint.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -75,7 +76,7 @@ impl LogChecker<'_> {
             _ if self.is_data_verified => Depth::Originals,
             _ => Depth::Listing,
         };
-        let main_lanes = descriptor.floors.iter().copied().enumerate().collect();
+        let main_lanes = descriptor.floors.iter().map(|floor| *floor..*floor).enumerate().collect();
         let mut main_errors = self.check_lanes(&self.fsck.log_stores.main_slots, main_lanes, depth).await;
         let mut member_results = BTreeMap::new();
         for group in &descriptor.lane_groups {
@@ -106,7 +107,7 @@ impl LogChecker<'_> {
         let (mut errors, mut failures) = (Vec::new(), Vec::new());
         for (index, result) in group.iter_members().zip(results) {
             let describe = |cause| EngineError::Damaged(format!("log store {}: {cause}", descriptor.log_stores[index]));
-            let floors = BTreeMap::from_iter(group.iter_lanes(index));
+            let floors = BTreeMap::from_iter(group.iter_lanes().map(|lane| (lane.number, lane.slots.start)));
             match result {
                 Ok(mut damaged) => {
                     damaged.retain(|(id, _)| id.slot >= floors[&id.lane]);
@@ -124,10 +125,11 @@ impl LogChecker<'_> {
 
     async fn check_member(&self, log_store: &LogStore, group: &LaneGroup, index: usize, depth: Depth) -> MemberResult {
         let check_marker = || async {
-            let check = log_store.check_marker(REQUESTER.class, self.log_id, group.number);
+            let check = log_store.check_marker(REQUESTER.class, self.log_id, group.number, index);
             timeout(MARKER_TIMEOUT, check).await.map_err(|_| EngineError::Store(log_store.describe_stall()))?
         };
-        let mut check = std::pin::pin!(self.check_lanes(&log_store.slots, group.iter_lanes(index).collect(), depth));
+        let lanes = group.iter_lanes().filter(|lane| lane.member == index).map(|lane| (lane.number, lane.slots));
+        let mut check = std::pin::pin!(self.check_lanes(&log_store.slots, lanes.collect(), depth));
         loop {
             let result = timeout(MARKER_TIMEOUT / 10, &mut check).await;
             check_marker().await?;
@@ -137,9 +139,9 @@ impl LogChecker<'_> {
         }
     }
 
-    /// `lanes` has the number and the floor of each.
-    async fn check_lanes(&self, slots: &SlotStore, lanes: Vec<(usize, u64)>, depth: Depth) -> DamagedSlots {
-        join_all(lanes.into_iter().map(|(lane, floor)| self.check_lane(slots, lane, floor, depth))).await.concat()
+    /// `lanes` has the number of each, and the slots from its floor on that the descriptor knows of.
+    async fn check_lanes(&self, slots: &SlotStore, lanes: Vec<(usize, Range<u64>)>, depth: Depth) -> DamagedSlots {
+        join_all(lanes.into_iter().map(|(lane, known)| self.check_lane(slots, lane, known, depth))).await.concat()
     }
 
     /// Returns `None` once the log has released all of the disks.
@@ -152,10 +154,11 @@ impl LogChecker<'_> {
         Ok(is_needed.then_some(descriptor))
     }
 
-    /// Returns the damaged slots from `floor` on. A lane never skips a slot, so its last one tells which must exist.
-    async fn check_lane(&self, store: &SlotStore, lane: usize, floor: u64, depth: Depth) -> DamagedSlots {
+    /// Returns the damaged slots from the floor on. A lane never skips a slot, so its last one tells which must exist.
+    async fn check_lane(&self, store: &SlotStore, lane: usize, known: Range<u64>, depth: Depth) -> DamagedSlots {
+        let floor = known.start;
         let listed = store.list_lane(REQUESTER.class, self.log_id, lane, floor).await;
-        let end = listed.last().map_or(floor, |last| last + 1);
+        let end = listed.last().map_or(floor, |last| last + 1).max(known.end);
         let listed = BTreeSet::from_iter(listed);
         // A listing can miss a slot that is created while it runs, so only a read shows that one is absent.
         let slots: Vec<u64> = (floor..end).filter(|slot| depth != Depth::Listing || !listed.contains(slot)).collect();
@@ -168,7 +171,7 @@ impl LogChecker<'_> {
 
     /// Verifies the header, and the records of the disks.
     async fn check_slot(&self, store: &SlotStore, slot: SlotId, depth: Depth) -> Result<()> {
-        let mut records = store.index_slot(REQUESTER.class, self.log_id, slot).await?.unwrap_or_default();
+        let mut records = store.index_slot(REQUESTER.class, self.log_id, slot).await?.unwrap_or_default().copies;
         records.retain(|record| {
             (depth == Depth::Copies || !record.entry.is_copy) && self.disks.contains(&record.entry.disk_key)
         });

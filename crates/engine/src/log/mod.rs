@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, OnceCell, oneshot, watch};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
-use wakedisk_format::{AttachmentId, DiskId, DiskKey, Holder, LogId, RecordId};
+use wakedisk_format::{AttachmentId, DiskId, DiskKey, Holder, LogId, LogState, RecordId};
 use wakedisk_store::{Class, Environment, Store};
 
 pub(crate) use self::progress::Progress;
@@ -142,6 +142,16 @@ impl Log {
 
     fn has_valid_lease(&self) -> bool {
         self.heartbeats.lock().lease.is_valid(self.environment.get_boot_time())
+    }
+
+    /// Rule `ReadDescriptorWithoutLease`. Returns true if no takeover had begun before this call.
+    async fn confirm_active_descriptor(&self) -> bool {
+        let stored = self.sealed.run_until_cancelled(self.descriptors.read_descriptor(Class::Commit, self.id)).await;
+        let is_active = matches!(stored, Some(Ok(stored)) if stored.descriptor.state == LogState::Active);
+        if !is_active {
+            self.mark_sealed();
+        }
+        is_active
     }
 
     /// Returns true if, at some moment since this call, no recoverer could have released any of the log's disks.

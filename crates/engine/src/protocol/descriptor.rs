@@ -65,6 +65,12 @@ pub(crate) fn claim_recovery(current: &LogDescriptor, evicted_attachment: Option
     }
 }
 
+/// Keeps what a recoverer has seen of the lanes in the log stores. Rule `CheckPublishedEnds`.
+pub(crate) fn publish_ends(current: &LogDescriptor, lane_groups: Vec<LaneGroup>) -> LogDescriptor {
+    assert_eq!(current.state, LogState::Sealing, "only a recoverer publishes ends outside a heartbeat");
+    LogDescriptor { lane_groups, ..current.clone() }
+}
+
 /// Releases every disk that still names the log, except the damaged ones. Rules `WaitForLeaseExpiry` (the caller has
 /// waited) and `KeepSeals`.
 pub(crate) fn finish_recovery(current: &LogDescriptor, outcome: RecoveryOutcome) -> LogDescriptor {
@@ -90,10 +96,20 @@ pub(crate) fn check_transition(old: &LogDescriptor, new: &LogDescriptor) -> Resu
             (allowed.awake_disk_count, allowed.is_draining) = (new.awake_disk_count, new.is_draining);
         }
         (LogState::Active, LogState::Sealing) => allowed.evicted_attachment = new.evicted_attachment,
-        (LogState::Sealing, LogState::Sealing | LogState::Recovered(_)) => {}
+        (LogState::Sealing, LogState::Sealing) => {
+            allowed.lane_groups.iter_mut().zip(&new.lane_groups).for_each(|(old, new)| old.ends.clone_from(&new.ends));
+        }
+        (LogState::Sealing, LogState::Recovered(_)) => {}
         (LogState::Recovered(_), _) => return Err(Violation("KeepRecoveredDescriptor")),
         (LogState::Sealing, LogState::Active) => return Err(Violation("RenewLeaseOnlyActive")),
         (LogState::Active, LogState::Recovered(_)) => return Err(Violation("WaitForLeaseExpiry")),
+    }
+    for group in &new.lane_groups {
+        let old_lanes = old.lane_groups.iter().filter(|old| old.number == group.number).flat_map(LaneGroup::iter_lanes);
+        check_rule(
+            old_lanes.zip(group.iter_lanes()).all(|(old, new)| old.slots.end <= new.slots.end),
+            "ends never fall",
+        )?;
     }
     check_rule(new.floors == allowed.floors, "TruncateOnlyActive")?;
     check_rule(new.lane_groups == allowed.lane_groups, "RaiseZonalFloorsOnlyWhileActive")?;

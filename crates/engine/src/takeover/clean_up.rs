@@ -108,10 +108,8 @@ impl Recoverer {
     ) -> Result<()> {
         let slots = &self.log_stores.connect(&descriptor.log_stores[store_index])?.slots;
         // Covers all stores, so that two addresses of one bucket do not delete each other's seals.
-        let groups = descriptor.lane_groups.iter();
-        let floors = BTreeMap::from_iter(
-            groups.flat_map(|group| group.iter_members().flat_map(|index| group.iter_lanes(index))),
-        );
+        let lanes = descriptor.lane_groups.iter().flat_map(|group| group.iter_lanes());
+        let floors = BTreeMap::from_iter(lanes.map(|lane| (lane.number, lane.slots.start)));
         let mut garbage = slots.list_slots(class, log_id, usize::MAX).await;
         let find_tail = |id: &SlotId| Some((id.lane, id.slot.max(*floors.get(&id.lane)?)));
         let tails: BTreeMap<usize, u64> = garbage.iter().filter_map(find_tail).collect();

@@ -12,7 +12,7 @@ use wakedisk_format::{AttachmentId, DiskKey, LogDescriptor, LogId, LogState, Rec
 use wakedisk_store::Class;
 
 use super::index::LogIndex;
-use super::quorum::Quorum;
+use super::quorum::ZonalRecovery;
 use super::replay::release_disks;
 use super::{Recoverer, publish_outcome};
 use crate::bucket::{ListedHead, SlotId, StoredDescriptor};
@@ -100,9 +100,10 @@ impl Recoverer {
             LogState::Recovered(_) => return Ok(stored.descriptor),
             LogState::Sealing => {}
         }
-        if stored.descriptor.lease_milliseconds == 0 {
-            // Without a lease, only seals stop the commits to log stores.
-            Quorum::seal_groups(self, log_id, &stored.descriptor, &Mutex::new(LogIndex::new(&self.memory))).await?;
+        if stored.descriptor.lease_milliseconds == 0 && stored.descriptor.host_format_version < 3 {
+            // Without a lease, only seals stop the zonal commits of release 0.2.0.
+            let index = Mutex::new(LogIndex::new(&self.memory));
+            ZonalRecovery::new(self, log_id, &stored.descriptor).seal_groups(&index).await?;
         }
         let lanes = stored.descriptor.floors.iter().copied().enumerate();
         let seals = join_all(lanes.map(|(lane, floor)| self.seal_unreadable_lane(log_id, lane, floor))).await;

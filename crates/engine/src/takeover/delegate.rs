@@ -20,7 +20,7 @@ use crate::bucket::{SlotId, get_span};
 use crate::error::{EngineError, Result};
 
 /// Checksum contexts of the messages. A release that changes a message must change its context.
-const REQUEST_CONTEXT: &str = "repack request 2";
+const REQUEST_CONTEXT: &str = "repack request 3";
 const RESPONSE_CONTEXT: &str = "repack response 1";
 
 /// A log at its size target makes up to this many shares. Each costs one PUT per disk.

@@ -1,81 +1,239 @@
-//! Seals and reads enough of a log's log stores to meet every quorum that acknowledged a record.
+//! Seals and reads the log stores of a log, until those that are complete meet every quorum that acknowledged a record.
 
-use std::sync::Arc;
+mod store_view;
+
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::StreamExt;
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tokio_util::sync::CancellationToken;
-use wakedisk_format::{LaneGroup, LogDescriptor, LogId, WRITE_QUORUM};
+use wakedisk_format::{LaneGroup, LogDescriptor, LogId, LogState, LogStoreAddress, WRITE_QUORUM};
 use wakedisk_store::Class;
 
+use self::store_view::{Change, StoreView, raise_ends};
 use super::Recoverer;
 use super::index::LogIndex;
-use super::seal::seal_lane;
-use crate::bucket::LogStore;
+use crate::bucket::DescriptorWrite;
 use crate::error::{EngineError, Result};
+use crate::protocol::descriptor::publish_ends;
 
-/// A store beyond the required ones has this much longer. Its copies replace damaged ones.
-const SPARE_STORE_TIMEOUT: Duration = Duration::from_millis(200);
+/// A store that has answered nothing for this long is left out, if the others suffice. It exceeds a request's timeout.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
 const STALL_REPORT_INTERVAL: Duration = Duration::from_secs(10);
 const MARKER_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
-/// The lanes of one group in one log store, sealed and read.
-struct SealedMember {
-    log_store: Arc<LogStore>,
-    group_number: u32,
-    /// Each lane with the slot of its seal.
-    seals: Vec<(usize, u64)>,
+/// The lane groups of a log, with what all attempts at its recovery have seen of them.
+pub(super) struct ZonalRecovery<'a> {
+    recoverer: &'a Recoverer,
+    log_id: LogId,
+    addresses: &'a [LogStoreAddress],
+    groups: Mutex<Vec<LaneGroup>>,
+    /// The group number and index of each member that has lost a seal.
+    lost_members: Mutex<BTreeSet<(u32, usize)>>,
+}
+
+impl<'a> ZonalRecovery<'a> {
+    pub fn new(recoverer: &'a Recoverer, log_id: LogId, descriptor: &'a LogDescriptor) -> Self {
+        let (addresses, groups) = (&descriptor.log_stores, Mutex::new(descriptor.lane_groups.clone()));
+        Self { recoverer, log_id, addresses, groups, lost_members: Mutex::default() }
+    }
+
+    /// Seals the lane groups, and adds their records to `index`. Waits while too many stores are unreachable.
+    pub async fn seal_groups(&self, index: &Mutex<LogIndex>) -> Result<Quorum<'_>> {
+        let group_count = self.groups.lock().len();
+        let views = try_join_all((0..group_count).map(|group_index| self.seal_group(group_index, index))).await?;
+        Ok(Quorum { log: self, views: views.into_iter().flatten().collect(), verified: CancellationToken::new() })
+    }
+
+    /// Stores the ends that were seen in the descriptor, so that a store that is losing slots does not look complete
+    /// to a later recoverer.
+    pub async fn publish_ends(&self) -> Result<()> {
+        let descriptors = &self.recoverer.descriptors;
+        let mut stored = descriptors.read_descriptor(Class::Control, self.log_id).await?;
+        while stored.descriptor.state == LogState::Sealing {
+            let mut groups = stored.descriptor.lane_groups.clone();
+            groups.iter_mut().zip(&*self.groups.lock()).for_each(|(group, seen)| raise_ends(group, &seen.ends));
+            if groups == stored.descriptor.lane_groups {
+                break;
+            }
+            match descriptors.swap_descriptor(Class::Control, &stored, publish_ends(&stored.descriptor, groups)).await?
+            {
+                DescriptorWrite::Written(_) => break,
+                DescriptorWrite::Conflict(current) => stored = current,
+            }
+        }
+        Ok(())
+    }
+
+    /// Rule `ReadEveryAnsweringStore`: a store can lose the last slots of its lanes without a trace, so a quorum suffices
+    /// only if the other members are silent. Every address is tried, since any of them may reach a member by now.
+    async fn seal_group(&self, group_index: usize, index: &Mutex<LogIndex>) -> Result<Vec<StoreView>> {
+        let (log_id, group) = (self.log_id, &self.groups.lock()[group_index].clone());
+        // Rule `SealZonalQuorum`: the other members are too few to have acknowledged a record.
+        let required_count = group.members.len() - (WRITE_QUORUM - 1);
+        let is_member = |store_index: usize| group.iter_members().any(|member| member == store_index);
+        // For each address that is still being read, when it last answered.
+        let answered_at = &Mutex::new(vec![Some(Instant::now()); self.addresses.len()]);
+        let read_store = |store_index: usize| async move {
+            let record_progress = || answered_at.lock()[store_index] = Some(Instant::now());
+            let store_records = Mutex::new(LogIndex::new(&self.recoverer.memory));
+            let read = async {
+                let log_store = self.recoverer.log_stores.connect(&self.addresses[store_index])?;
+                StoreView::seal_and_read(log_store, store_index, log_id, group, &store_records, record_progress).await
+            };
+            let result = read.await;
+            (store_index, result.map(|view| (view, store_records.into_inner())))
+        };
+        let mut reads: FuturesUnordered<_> = (0..self.addresses.len()).map(read_store).collect();
+        let (mut views, mut indexes, mut read_failures) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut gaps, mut complete_count) = (Vec::new(), 0);
+        loop {
+            let has_quorum = complete_count >= required_count;
+            let Some(last_answer) = answered_at.lock().iter().flatten().max().copied() else { break };
+            if has_quorum && count_members(views.iter()) == group.members.len() {
+                break;
+            }
+            let mut deadline = last_answer + SILENCE_TIMEOUT;
+            if Instant::now() >= deadline {
+                let silent_members =
+                    Vec::from_iter(group.iter_members().filter(|member| answered_at.lock()[*member].is_some()));
+                if has_quorum || silent_members.is_empty() {
+                    break;
+                }
+                let silent_stores =
+                    silent_members.into_iter().map(|member| format!("{} does not answer", self.addresses[member]));
+                let causes =
+                    Vec::from_iter(silent_stores.chain(read_failures.clone()).chain(gaps.iter().flatten().cloned()));
+                let cause = format!("it needs {required_count} complete log stores; {}", causes.join("; "));
+                tracing::warn!(log = %log_id, cause, "the takeover waits for unreachable log stores");
+                deadline = Instant::now() + STALL_REPORT_INTERVAL;
+            }
+            let Ok(Some((store_index, result))) = timeout_at(deadline, reads.next()).await else { continue };
+            answered_at.lock()[store_index] = None;
+            match result {
+                Ok((view, store_records)) => {
+                    raise_ends(&mut self.groups.lock()[group_index], &view.group.ends);
+                    views.push(view);
+                    indexes.push(store_records);
+                    gaps = self.find_gaps(group_index, &views);
+                    complete_count =
+                        count_members(views.iter().zip(&gaps).filter(|(_, gap)| gap.is_none()).map(|(view, _)| view));
+                    if gaps.iter().any(Option::is_some) {
+                        self.publish_ends().await?;
+                    }
+                }
+                Err(error @ EngineError::UnsupportedFormat(_)) => return Err(error),
+                Err(error) if is_member(store_index) => {
+                    read_failures.push(format!("{}: {error}", self.addresses[store_index]))
+                }
+                Err(_) => {}
+            }
+        }
+        let failures = Vec::from_iter(read_failures.into_iter().chain(gaps.iter().flatten().cloned())).join("; ");
+        if complete_count < required_count {
+            return Err(EngineError::Damaged(format!(
+                "log {log_id} needs {required_count} of its log stores; {failures}"
+            )));
+        }
+        if complete_count < group.members.len() {
+            let cause =
+                if failures.is_empty() { "it does not answer, or its address reaches another" } else { &failures };
+            tracing::warn!(log = %log_id, cause, "the takeover does without one log store");
+        }
+        let complete = views.into_iter().zip(indexes).zip(gaps).filter(|(_, gap)| gap.is_none());
+        let merge_index = |((view, store_records), _)| {
+            index.lock().merge(store_records);
+            view
+        };
+        Ok(complete.map(merge_index).collect())
+    }
+
+    /// Returns for each of `views` why it does not count. Such a store may lose more, so it fills no gap of another.
+    fn find_gaps(&self, group_index: usize, views: &[StoreView]) -> Vec<Option<String>> {
+        let (group, lost_members) = (&self.groups.lock()[group_index], self.lost_members.lock());
+        let mut gaps = vec![None; views.len()];
+        // Each round but the last finds another gap.
+        for _ in views {
+            let complete =
+                Vec::from_iter(views.iter().zip(&gaps).filter(|(_, gap)| gap.is_none()).map(|(view, _)| view));
+            let describe_gap = |view: &StoreView| {
+                let lost_seal =
+                    lost_members.contains(&(group.number, view.member)).then(|| "it has lost a seal".to_owned());
+                let cause = lost_seal.or_else(|| view.find_gap(self.log_id, group, &complete))?;
+                Some(format!("{}: {cause}", view.log_store.address))
+            };
+            gaps = views.iter().zip(gaps).map(|(view, gap)| gap.or_else(|| describe_gap(view))).collect();
+        }
+        gaps
+    }
+}
+
+/// Rule `CheckStoreIdentity`: two addresses of one store count once.
+fn count_members<'a>(views: impl Iterator<Item = &'a StoreView>) -> usize {
+    BTreeSet::from_iter(views.map(|view| view.member)).len()
+}
+
+/// What [`Quorum::check_stores`] verifies.
+#[derive(Clone, Copy)]
+pub(super) enum Depth {
+    Marker,
+    /// Also that the store has the same records and seals as when it was read.
+    Slots,
 }
 
 /// The log stores that one attempt at a recovery relies on. A log without lane groups has none.
-pub(super) struct Quorum {
-    log_id: LogId,
-    members: Vec<SealedMember>,
+pub(super) struct Quorum<'a> {
+    log: &'a ZonalRecovery<'a>,
+    views: Vec<StoreView>,
     verified: CancellationToken,
 }
 
-impl Quorum {
-    /// Seals the lane groups, and adds their records to `index`. Waits while too many stores are unreachable.
-    pub async fn seal_groups(
-        recoverer: &Recoverer,
-        log_id: LogId,
-        descriptor: &LogDescriptor,
-        index: &Mutex<LogIndex>,
-    ) -> Result<Self> {
-        let groups = descriptor.lane_groups.iter().map(|group| seal_group(recoverer, log_id, descriptor, group, index));
-        let members = try_join_all(groups).await?.into_iter().flatten().collect();
-        Ok(Self { log_id, members, verified: CancellationToken::new() })
-    }
-
-    pub fn iter_seals(&self) -> impl Iterator<Item = (usize, u64)> {
-        self.members.iter().flat_map(|member| member.seals.iter().copied())
-    }
-
-    /// Rule `CheckMarkers`. Returns false if a store has been emptied, or does not answer within `check_timeout`.
-    pub async fn are_markers_present(&self, check_timeout: Duration) -> bool {
-        let checks = self
-            .members
+impl Quorum<'_> {
+    /// Lists each lane with its end.
+    pub fn list_ends(&self) -> Vec<(usize, u64)> {
+        self.log
+            .groups
+            .lock()
             .iter()
-            .map(|member| member.log_store.check_marker(Class::Heartbeat, self.log_id, member.group_number));
-        matches!(timeout(check_timeout, try_join_all(checks)).await, Ok(Ok(_)))
+            .flat_map(LaneGroup::iter_lanes)
+            .map(|lane| (lane.number, lane.slots.end))
+            .collect()
+    }
+
+    /// Returns false if a store has changed, or does not answer within `check_timeout`.
+    pub async fn check_stores(&self, depth: Depth, check_timeout: Duration) -> bool {
+        let check_view = async |view: &StoreView| {
+            let result = match depth {
+                Depth::Marker => view.check_marker(self.log.log_id).await,
+                Depth::Slots => view.check_slots(self.log.log_id).await,
+            };
+            if let Err(Change::LostSeal) = result {
+                self.log.lost_members.lock().insert((view.group.number, view.member));
+            }
+            result.is_ok()
+        };
+        timeout(check_timeout, join_all(self.views.iter().map(check_view)))
+            .await
+            .is_ok_and(|checks| !checks.contains(&false))
     }
 
     /// Returns when a store fails, so that reads from it would stall or find nothing. Rules `WaitForHeartbeatLease` and
     /// `CheckMarkersAfterLease`: until the boot time `lease_end`, the old host counts writes to a store that has lost
     /// its seals, so only a later check verifies the quorum.
-    pub async fn watch_markers(&self, recoverer: &Recoverer, lease_end: Duration, check_timeout: Duration) {
-        let get_remaining_lease = || lease_end.saturating_sub(recoverer.environment.get_boot_time());
-        if self.members.is_empty() {
+    pub async fn watch_stores(&self, lease_end: Duration, check_timeout: Duration) {
+        let get_remaining_lease = || lease_end.saturating_sub(self.log.recoverer.environment.get_boot_time());
+        if self.views.is_empty() {
             self.verified.cancel();
             return std::future::pending().await;
         }
         loop {
             let is_lease_expired = get_remaining_lease().is_zero();
-            if !self.are_markers_present(check_timeout).await {
+            let is_final = is_lease_expired && !self.verified.is_cancelled();
+            if !self.check_stores(if is_final { Depth::Slots } else { Depth::Marker }, check_timeout).await {
                 return;
             }
             if is_lease_expired {
@@ -91,57 +249,4 @@ impl Quorum {
     pub async fn wait_until_verified(&self) {
         self.verified.cancelled().await;
     }
-}
-
-async fn seal_group(
-    recoverer: &Recoverer,
-    log_id: LogId,
-    descriptor: &LogDescriptor,
-    group: &LaneGroup,
-    index: &Mutex<LogIndex>,
-) -> Result<Vec<SealedMember>> {
-    // Rule `SealZonalQuorum`: the other members are too few to have acknowledged a record.
-    let required_count = group.members.len() - (WRITE_QUORUM - 1);
-    let try_member = |store_index| async move {
-        let address = &descriptor.log_stores[store_index];
-        let seal =
-            async { seal_member(recoverer, log_id, recoverer.log_stores.connect(address)?, group, store_index).await };
-        seal.await.map_err(|error| (address, error))
-    };
-    let mut attempts: FuturesUnordered<_> = group.iter_members().map(try_member).collect();
-    let (mut members, mut failures) = (Vec::new(), Vec::new());
-    while members.len() + attempts.len() >= required_count {
-        let has_quorum = members.len() >= required_count;
-        match timeout(if has_quorum { SPARE_STORE_TIMEOUT } else { STALL_REPORT_INTERVAL }, attempts.next()).await {
-            Ok(Some(Ok((member, member_index)))) => {
-                index.lock().merge(member_index);
-                members.push(member);
-            }
-            Ok(Some(Err((_, error @ EngineError::UnsupportedFormat(_))))) => return Err(error),
-            Ok(Some(Err((address, error)))) => failures.push(format!("{address}: {error}")),
-            _ if has_quorum => return Ok(members),
-            _ => tracing::warn!(
-                log = %log_id, log_stores = ?descriptor.log_stores, sealed_count = members.len(), required_count, ?failures,
-                "the takeover waits for unreachable log stores"
-            ),
-        }
-    }
-    Err(EngineError::Damaged(format!("log {log_id} needs {required_count} of its log stores; {}", failures.join("; "))))
-}
-
-/// Rule `RefuseMissingZonalSlot`: a store with any unreadable slot contributes nothing.
-async fn seal_member(
-    recoverer: &Recoverer,
-    log_id: LogId,
-    log_store: Arc<LogStore>,
-    group: &LaneGroup,
-    store_index: usize,
-) -> Result<(SealedMember, LogIndex)> {
-    log_store.check_marker(Class::Control, log_id, group.number).await?;
-    let index = Mutex::new(LogIndex::new(&recoverer.memory));
-    let lanes =
-        group.iter_lanes(store_index).map(|(lane, floor)| seal_lane(&log_store.slots, log_id, lane, floor, &index));
-    let seals = try_join_all(lanes).await?;
-    let seals = group.iter_lanes(store_index).map(|(lane, _)| lane).zip(seals).collect();
-    Ok((SealedMember { log_store, group_number: group.number, seals }, index.into_inner()))
 }

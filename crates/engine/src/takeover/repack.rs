@@ -109,7 +109,7 @@ pub(super) struct Repacker<'a> {
 impl<'a> Repacker<'a> {
     /// `locations` are in one slot, and not empty.
     async fn read_records(self, requester: Requester, locations: &[RecordLocation]) -> Result<Vec<Bytes>> {
-        let slots = self.recoverer.log_stores.get_lane_slots(self.log_stores, locations[0].slot.lane)?;
+        let slots = self.recoverer.log_stores.get_slots(self.log_stores, locations[0])?;
         slots.read_records(requester, self.log_id, locations).await
     }
 

@@ -17,7 +17,7 @@ use super::Recoverer;
 use super::delegate::{find_peers, fits_in_one_share, repack_records};
 use super::index::{DiskRecords, LogIndex};
 use super::peers::Peer;
-use super::quorum::Quorum;
+use super::quorum::{Depth, Quorum, ZonalRecovery};
 use super::repack::{LoggedRecord, Repacker, allocate_pack};
 use super::seal::seal_lane;
 use crate::bucket::{SlotId, StoredHead};
@@ -53,20 +53,23 @@ pub(super) async fn release_disks(
     descriptor: &LogDescriptor,
     lease_end: Duration,
 ) -> Result<RecoveryOutcome> {
-    let mut marker_timeout = FIRST_MARKER_TIMEOUT;
+    let (zonal, mut marker_timeout) = (ZonalRecovery::new(recoverer, log_id, descriptor), FIRST_MARKER_TIMEOUT);
     loop {
-        let (quorum, sealed) = seal_log(recoverer, log_id, descriptor).await?;
+        let (quorum, sealed) = seal_log(recoverer, log_id, descriptor, &zonal).await?;
         tokio::select! {
             biased;
-            () = quorum.watch_markers(recoverer, lease_end, marker_timeout) => {}
+            () = quorum.watch_stores(lease_end, marker_timeout) => {}
             result = replay_log(recoverer, log_id, descriptor, lease_end, &quorum, sealed) => {
-                // Records that vanished with their log store are not damaged.
-                let is_intact = result.as_ref().is_ok_and(|outcome| outcome.damaged_disks.is_empty());
-                if is_intact || quorum.are_markers_present(marker_timeout).await {
+                if descriptor.lane_groups.is_empty() || result.as_ref().is_ok_and(|outcome| outcome.damaged_disks.is_empty()) {
                     return result;
+                }
+                // Records that vanished from a failing log store are not damaged.
+                if quorum.check_stores(Depth::Slots, marker_timeout).await {
+                    return zonal.publish_ends().await.and(result);
                 }
             }
         }
+        zonal.publish_ends().await?;
         tracing::warn!(log = %log_id, "a log store failed during the takeover, which starts again");
         marker_timeout = (marker_timeout * 2).min(MAX_MARKER_TIMEOUT);
     }
@@ -79,7 +82,12 @@ struct SealedLog {
     peers: Vec<Peer>,
 }
 
-async fn seal_log(recoverer: &Recoverer, log_id: LogId, descriptor: &LogDescriptor) -> Result<(Quorum, SealedLog)> {
+async fn seal_log<'a>(
+    recoverer: &Recoverer,
+    log_id: LogId,
+    descriptor: &LogDescriptor,
+    zonal: &'a ZonalRecovery<'a>,
+) -> Result<(Quorum<'a>, SealedLog)> {
     let index = Mutex::new(LogIndex::new(&recoverer.memory));
     let lanes = descriptor
         .floors
@@ -89,7 +97,7 @@ async fn seal_log(recoverer: &Recoverer, log_id: LogId, descriptor: &LogDescript
     // A host that retires its own log has checkpointed its disks.
     let peers =
         async { if recoverer.logs.contains(log_id) { Vec::new() } else { find_peers(recoverer, log_id).await } };
-    let quorum = Quorum::seal_groups(recoverer, log_id, descriptor, &index);
+    let quorum = zonal.seal_groups(&index);
     let (seals, quorum, peers) = futures::join!(try_join_all(lanes), quorum, peers);
     tracing::debug!(log = %log_id, "sealed and indexed the lanes");
     Ok((quorum?, SealedLog { seals: seals?, index, peers }))
@@ -100,7 +108,7 @@ async fn replay_log(
     log_id: LogId,
     descriptor: &LogDescriptor,
     lease_end: Duration,
-    quorum: &Quorum,
+    quorum: &Quorum<'_>,
     SealedLog { seals, index, peers }: SealedLog,
 ) -> Result<RecoveryOutcome> {
     let records_by_disk = BTreeMap::from_iter(std::mem::take(&mut index.lock().disks));
@@ -114,7 +122,7 @@ async fn replay_log(
     tracing::debug!(log = %log_id, disk_count = disks.len(), "read the heads");
 
     let evicted_attachment = descriptor.evicted_attachment;
-    let all_seals = seals.iter().copied().enumerate().chain(quorum.iter_seals()).collect();
+    let all_seals = seals.iter().copied().enumerate().chain(quorum.list_ends()).collect();
     let log_stores = &descriptor.log_stores;
     let replay =
         Replay { recoverer, log_id, log_stores, evicted_attachment, lease_end, quorum, seals: all_seals, peers };
@@ -143,7 +151,7 @@ struct Replay<'a> {
     evicted_attachment: Option<AttachmentId>,
     lease_end: Duration,
     log_stores: &'a [LogStoreAddress],
-    quorum: &'a Quorum,
+    quorum: &'a Quorum<'a>,
     /// By lane.
     seals: BTreeMap<usize, u64>,
     peers: Vec<Peer>,

@@ -12,7 +12,7 @@ use super::index::LogIndex;
 use crate::bucket::{SlotId, SlotStore};
 use crate::error::Result;
 
-const HEADER_READS_PER_LANE: usize = 24;
+pub(super) const HEADER_READS_PER_LANE: usize = 24;
 
 /// Puts a seal in the lane's first free slot, unless it has one. Returns the slot of its first seal, and adds the records
 /// from `floor` on to `index`.
@@ -23,11 +23,26 @@ pub(super) async fn seal_lane(
     floor: u64,
     index: &Mutex<LogIndex>,
 ) -> Result<u64> {
-    let first_seal = AtomicU64::new(u64::MAX);
+    let read_slot = |slot| async move {
+        let commit = slots.index_slot(Class::Control, log_id, slot).await?;
+        Ok(commit.map(|commit| index.lock().insert_copies(commit.copies)).is_none())
+    };
+    seal_and_read_lane(slots, log_id, lane, floor..floor, read_slot).await
+}
+
+/// Like [`seal_lane`], but passes the slots to `read_slot`, which returns whether one is a seal. `known_slots` start at
+/// the floor and are known to have got records, so no seal fills the gap of a lost one.
+pub(super) async fn seal_and_read_lane<F: Future<Output = Result<bool>>>(
+    slots: &SlotStore,
+    log_id: LogId,
+    lane: usize,
+    known_slots: Range<u64>,
+    read_slot: impl Fn(SlotId) -> F,
+) -> Result<u64> {
+    let (floor, first_seal) = (known_slots.start, AtomicU64::new(u64::MAX));
     let index_slot = async |slot| {
-        match slots.index_slot(Class::Control, log_id, SlotId { lane, slot }).await? {
-            Some(copies) => index.lock().insert_copies(copies),
-            None => _ = first_seal.fetch_min(slot, Relaxed),
+        if read_slot(SlotId { lane, slot }).await? {
+            first_seal.fetch_min(slot, Relaxed);
         }
         Result::Ok(())
     };
@@ -42,12 +57,13 @@ pub(super) async fn seal_lane(
         if first_seal.load(Relaxed) < tail.end {
             return Ok(());
         }
-        let mut slot = tail.end;
+        let start = tail.end.max(known_slots.end);
+        let mut slot = start;
         while !slots.create_seal(log_id, SlotId { lane, slot }).await {
             slot += 1;
         }
         first_seal.fetch_min(slot, Relaxed);
-        index_slots(tail.end..slot).await
+        index_slots(start..slot).await
     };
     // A recoverer of release 0.1.0 cannot read this release's seal, and may have put its own after it.
     futures::try_join!(seal_tail, index_slots(floor..tail.start)).map(|_| first_seal.load(Relaxed))

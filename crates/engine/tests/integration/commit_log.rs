@@ -171,7 +171,7 @@ async fn reattachment_after_a_recovery_reads_the_head_once() {
 pub fn damage_records(cluster: &Cluster, name: &str) -> Vec<(String, bytes::Bytes)> {
     let damage_slot = |key: String| {
         let original = cluster.store.get_object(&key).unwrap();
-        let (CommitHeader::Records(entries), mut offset) = CommitHeader::decode(&key, &original).unwrap() else {
+        let (CommitHeader::Records { entries, .. }, mut offset) = CommitHeader::decode(&key, &original).unwrap() else {
             panic!("{key} is a seal");
         };
         let mut damaged = original.to_vec();

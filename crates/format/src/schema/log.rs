@@ -2,8 +2,8 @@
 
 use super::{ChangeSetMessage, DiskKeyMessage, EmptyMessage, Wire, convert_field, require_field};
 use crate::{
-    CommitEntry, CommitHeader, DiskKey, FormatError, LaneGroup, LogDescriptor, LogState, LogStoreAddress, RecordId,
-    RecoveryOutcome,
+    CommitEntry, CommitHeader, DiskKey, FormatError, GroupMarker, LaneGroup, LogDescriptor, LogState, LogStoreAddress,
+    RecordId, RecoveryOutcome,
 };
 
 define_message!(LogDescriptor => DescriptorMessage {
@@ -33,6 +33,11 @@ define_message!(LaneGroup => LaneGroupMessage {
     #[prost(uint32, tag = "1")] number: u32,
     #[prost(uint32, repeated, tag = "2")] members: Vec<u32>,
     #[prost(uint64, repeated, tag = "3")] floors: Vec<u64>,
+    #[prost(uint64, repeated, tag = "4")] ends: Vec<u64>,
+});
+
+define_message!(GroupMarker => GroupMarkerMessage {
+    #[prost(uint32, optional, tag = "1")] store_index: Option<u32>,
 });
 
 type IdBytes = Vec<u8>;
@@ -76,19 +81,23 @@ pub struct CommitHeaderMessage {
     entries: Vec<CommitEntryMessage>,
     #[prost(bool, tag = "2")]
     is_seal: bool,
+    #[prost(uint64, repeated, tag = "3")]
+    ends: Vec<u64>,
 }
 
 impl Wire<CommitHeaderMessage> for CommitHeader {
     fn to_wire(&self) -> CommitHeaderMessage {
         match self {
-            Self::Records(entries) => CommitHeaderMessage { entries: entries.to_wire(), is_seal: false },
-            Self::Seal => CommitHeaderMessage { entries: Vec::new(), is_seal: true },
+            Self::Records { entries, ends } => {
+                CommitHeaderMessage { entries: entries.to_wire(), is_seal: false, ends: ends.clone() }
+            }
+            Self::Seal => CommitHeaderMessage { is_seal: true, ..CommitHeaderMessage::default() },
         }
     }
 
     fn from_wire(message: CommitHeaderMessage) -> Result<Self, FormatError> {
         match (message.is_seal, message.entries.len()) {
-            (false, _) => Ok(Self::Records(convert_field("entries", message.entries)?)),
+            (false, _) => Ok(Self::Records { entries: convert_field("entries", message.entries)?, ends: message.ends }),
             (true, 0) => Ok(Self::Seal),
             (true, entry_count) => Err(FormatError::from_cause(format!("a seal has {entry_count} entries"))),
         }

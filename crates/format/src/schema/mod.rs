@@ -46,7 +46,7 @@ mod log;
 mod pages;
 
 pub use head::{HeadMessage, PinMessage, SnapshotDirectoryMessage, SnapshotPageMessage};
-pub use log::{CommitHeaderMessage, DescriptorMessage, RecordMessage, ReferencesMessage};
+pub use log::{CommitHeaderMessage, DescriptorMessage, GroupMarkerMessage, RecordMessage, ReferencesMessage};
 pub use pages::{ChangeSetMessage, HistoryMessage, TableMessage, UsageMessage};
 
 /// Converts a type to and from `W`, its protobuf representation.

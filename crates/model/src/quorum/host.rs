@@ -13,6 +13,10 @@ pub enum LaneStep {
     Put {
         is_answered: bool,
     },
+    /// The PUT succeeds in `zone`, which is not the lane's.
+    MisroutePut {
+        zone: usize,
+    },
     Count,
     RaiseFloor,
     Delete {
@@ -22,6 +26,7 @@ pub enum LaneStep {
 
 impl QuorumModel {
     pub(super) fn apply_lane_step(&self, state: &mut State, lane_index: usize, step: LaneStep) -> Option<()> {
+        let ends = self.get_ends(state);
         let (lane, bucket) = (&mut state.lanes[lane_index], self.lane_buckets[lane_index]);
         match (step, lane.request) {
             (LaneStep::Send { record }, Request::Idle) if lane.next_slot < self.commits_per_lane => {
@@ -32,7 +37,15 @@ impl QuorumModel {
                     (state.group_state == GroupState::Published || is_early).then_some(())?;
                     state.group_records |= 1 << record;
                 }
+                if self.has_silent_zone && state.witnessed_ends[usize::from(record)].is_none() {
+                    state.witnessed_ends[usize::from(record)] = Some(ends);
+                    state.history.predecessors[usize::from(record)] = state.acknowledged_records;
+                }
                 lane.request = Request::Undecided(record);
+            }
+            (LaneStep::MisroutePut { zone }, Request::Undecided(record)) if zone != bucket => {
+                state.misrouted_records[zone] |= 1 << record;
+                (lane.request, lane.next_slot) = (Request::Written(record), lane.next_slot + 1);
             }
             (LaneStep::Put { is_answered }, Request::Undecided(record)) => {
                 let slot = &mut lane.slots[usize::from(lane.next_slot)];
@@ -45,8 +58,13 @@ impl QuorumModel {
             }
             (LaneStep::Count, Request::Written(record)) => {
                 lane.request = Request::Idle;
-                let is_valid =
-                    if self.uses_lease { state.has_valid_lease } else { state.unmarked_zones & 1 << bucket == 0 };
+                let is_valid = if self.uses_lease {
+                    state.has_valid_lease
+                } else if self.has_rule(Rule::ReadDescriptorWithoutLease) {
+                    state.log_state == LogState::Active
+                } else {
+                    state.unmarked_zones & 1 << bucket == 0
+                };
                 (is_valid || bucket == MAIN_BUCKET || !self.has_rule(Rule::ValidateZonalWrite)).then_some(())?;
                 let confirmations = &mut state.confirmations[usize::from(record)];
                 let is_miscounted = *confirmations != 0 && !self.has_rule(Rule::CountDistinctBuckets);

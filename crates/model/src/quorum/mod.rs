@@ -3,6 +3,7 @@
 //! Re-attachment and empty flushes depend only on the main bucket, and are in [`crate::takeover`].
 
 mod host;
+mod loss;
 mod recovery;
 mod rule;
 mod state;
@@ -10,12 +11,14 @@ mod state;
 use stateright::{Model, Property};
 
 pub use self::host::LaneStep;
+pub use self::loss::LossStep;
 pub use self::recovery::RecoveryStep;
 pub use self::rule::Rule;
 use self::state::{GroupState, LogState, RECORD_COUNT, RecordMask, ZONE_COUNT};
 pub use self::state::{MAIN_BUCKET, State};
 
-/// This covers fencing too: a flush that was issued after the release is not in the released head.
+/// This covers fencing too: a flush that was issued after the release is not in the released head. Only
+/// [`QuorumModel::has_silent_zone`] has exceptions.
 pub const RELEASED_HEADS_HAVE_EVERY_FLUSH: &str = "a released head includes every flush that is ever acknowledged";
 
 /// The bounds of one scenario. There are two records.
@@ -30,6 +33,15 @@ pub struct QuorumModel {
     pub uses_lease: bool,
     /// One zonal bucket loses all its objects once, and then accepts requests again.
     pub has_erasure: bool,
+    /// One zonal bucket loses any of its objects, one by one.
+    pub has_gradual_loss: bool,
+    /// With `has_gradual_loss`, that bucket can also return to any earlier content.
+    pub has_old_content: bool,
+    /// With `has_gradual_loss`, a second fault: an intact bucket does not answer the recoverer. A flush may then be
+    /// lost if its copy was lost, it preceded the release, and neither a heartbeat nor a recovered record followed it.
+    pub has_silent_zone: bool,
+    /// Any PUT of the host may reach another zonal bucket than that of its lane.
+    pub has_misrouting: bool,
     /// Enables checkpoints, floors and the deletion of slots.
     pub has_truncation: bool,
     /// Heartbeats add the zonal lanes to the descriptor, and drop them. Enables checkpoints.
@@ -42,13 +54,26 @@ pub struct QuorumModel {
 /// A transition of [`QuorumModel`].
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Action {
-    Lane { lane: usize, step: LaneStep },
-    Recovery { recoverer: usize, step: RecoveryStep },
+    Lane {
+        lane: usize,
+        step: LaneStep,
+    },
+    Recovery {
+        recoverer: usize,
+        step: RecoveryStep,
+    },
     Heartbeat,
     AdvanceGroup,
-    Checkpoint { record: usize },
-    Erase { zone: usize },
+    Checkpoint {
+        record: usize,
+    },
+    Erase {
+        zone: usize,
+    },
+    Loss(LossStep),
     RewriteMarkers,
+    /// The address of the erased bucket now reaches another bucket of the group.
+    RerouteErasedZone,
 }
 
 impl QuorumModel {
@@ -82,6 +107,12 @@ impl Model for QuorumModel {
         if self.has_truncation {
             lane_steps.extend((0..=self.commits_per_lane).map(|slot| Delete { slot }).chain([RaiseFloor]));
         }
+        if self.has_misrouting {
+            lane_steps.extend((0..ZONE_COUNT).map(|zone| MisroutePut { zone }));
+        }
+        if self.has_gradual_loss {
+            actions.extend(self.list_loss_steps().map(Action::Loss));
+        }
         if self.has_truncation || self.has_group_changes {
             actions.extend((0..RECORD_COUNT).map(|record| Action::Checkpoint { record }));
         }
@@ -92,7 +123,7 @@ impl Model for QuorumModel {
             actions.extend(self.list_recovery_steps().map(|step| Action::Recovery { recoverer, step }));
         }
         actions.extend((0..ZONE_COUNT).map(|zone| Action::Erase { zone }));
-        actions.extend([Action::Heartbeat, Action::AdvanceGroup, Action::RewriteMarkers]);
+        actions.extend([Action::Heartbeat, Action::AdvanceGroup, Action::RewriteMarkers, Action::RerouteErasedZone]);
     }
 
     fn next_state(&self, previous_state: &State, action: Action) -> Option<State> {
@@ -104,7 +135,15 @@ impl Model for QuorumModel {
                     self.apply_recovery_step(&mut state, previous_state.recoverers[recoverer], step)?;
                 state.recoverers[..self.recoverer_count].sort_unstable();
             }
-            Action::Heartbeat if state.log_state == LogState::Active => state.has_valid_lease = self.uses_lease,
+            Action::Heartbeat if state.log_state == LogState::Active => {
+                state.has_valid_lease = self.uses_lease;
+                if self.has_silent_zone {
+                    let ends = self.get_ends(&state);
+                    state.lanes.iter_mut().zip(ends).for_each(|(lane, end)| lane.published_end = end);
+                    state.history.announced_records = state.acknowledged_records;
+                }
+            }
+            Action::Loss(step) => self.apply_loss_step(&mut state, step),
             Action::AdvanceGroup if self.has_group_changes && state.log_state == LogState::Active => {
                 let is_checkpointed = state.group_records & !state.published_records == 0;
                 state.group_state = match state.group_state {
@@ -125,6 +164,7 @@ impl Model for QuorumModel {
                 }
             }
             Action::RewriteMarkers if !self.has_rule(Rule::WriteMarkerOnce) => state.unmarked_zones = 0,
+            Action::RerouteErasedZone if !self.has_rule(Rule::CheckStoreIdentity) => state.unmarked_zones = 0,
             _ => return None,
         }
         (state != *previous_state).then_some(state)
@@ -133,12 +173,14 @@ impl Model for QuorumModel {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::<Self>::always(RELEASED_HEADS_HAVE_EVERY_FLUSH, |_, state| {
-                state.acknowledged_records & state.released_records & !state.published_records == 0
+                let expected_records = state.acknowledged_records & !state.history.undetectable_records;
+                expected_records & state.released_records & !state.published_records == 0
             }),
             Property::<Self>::sometimes("an acknowledged flush is recovered", |model, state| {
                 state.log_state == LogState::Recovered
                     && state.acknowledged_records != 0
                     && state.has_erased == model.has_erasure
+                    && (state.history.lost_records != 0) == model.has_silent_zone
             }),
         ]
     }

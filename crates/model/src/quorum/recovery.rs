@@ -1,7 +1,8 @@
 //! The steps of a recoverer. A bucket that is down is one on whose lanes it takes no step.
 
 use super::state::{
-    ALL_ZONES, BucketMask, GroupState, LogState, MAIN_BUCKET, RECORD_COUNT, Recoverer, Sealing, Slot, State, ZONE_COUNT,
+    ALL_ZONES, BucketMask, FAULTY_ZONE, GroupState, LogState, MAIN_BUCKET, RECORD_COUNT, Recoverer, SILENT_ZONE,
+    Sealing, Slot, State, ZONE_COUNT,
 };
 use super::{QuorumModel, Rule};
 
@@ -29,7 +30,9 @@ pub enum RecoveryStep {
 impl QuorumModel {
     pub(super) fn list_recovery_steps(&self) -> impl Iterator<Item = RecoveryStep> {
         use RecoveryStep::*;
-        let lane_steps = (0..self.lane_buckets.len()).flat_map(|lane| [Seal { lane }, Read { lane }]);
+        let is_answering = |lane: &usize| !self.has_silent_zone || self.lane_buckets[*lane] != SILENT_ZONE;
+        let lane_steps =
+            (0..self.lane_buckets.len()).filter(is_answering).flat_map(|lane| [Seal { lane }, Read { lane }]);
         lane_steps
             .chain((0..ZONE_COUNT).map(|zone| CheckMarker { zone }))
             .chain((0..RECORD_COUNT).map(|record| Release { record }))
@@ -40,6 +43,17 @@ impl QuorumModel {
     fn select_buckets(&self, predicate: impl Fn(usize) -> bool) -> BucketMask {
         let excluded = self.lane_buckets.iter().enumerate().filter(|(lane, _)| !predicate(*lane));
         excluded.fold(ALL_ZONES | 1 << MAIN_BUCKET, |buckets, (_, bucket)| buckets & !(1 << bucket))
+    }
+
+    /// Returns the buckets whose seals are not below the ends in the commit objects that were read.
+    fn select_complete_buckets(&self, state: &State, sealing: &Sealing) -> BucketMask {
+        let is_witness =
+            |record: &usize| sealing.found_records & 1 << record != 0 && self.has_rule(Rule::CheckWitnessedEnds);
+        self.select_buckets(|lane| {
+            let mut witnessed_ends =
+                (0..RECORD_COUNT).filter(is_witness).filter_map(|record| state.witnessed_ends[record]);
+            witnessed_ends.all(|ends| sealing.seals[lane].unwrap_or(0) >= ends[lane])
+        })
     }
 
     pub(super) fn apply_recovery_step(
@@ -60,6 +74,9 @@ impl QuorumModel {
             }
             (Recoverer::Sealing(sealing), _) => return self.apply_sealing_step(state, sealing, step),
             (Recoverer::Releasing(found_records), RecoveryStep::Release { record }) => {
+                if self.has_silent_zone {
+                    self.record_undetectable_losses(state, found_records);
+                }
                 let held_records = self.get_disk_records(record) & !state.released_records;
                 for chain in (0..RECORD_COUNT).map(|record| self.get_chain(record)) {
                     if chain & !(found_records | state.published_records) == 0 {
@@ -79,13 +96,16 @@ impl QuorumModel {
     fn apply_sealing_step(&self, state: &mut State, mut sealing: Sealing, step: RecoveryStep) -> Option<Recoverer> {
         let sealed_buckets = self.select_buckets(|lane| sealing.seals[lane].is_some());
         let read_buckets = self.select_buckets(|lane| sealing.read_lanes & 1 << lane != 0);
-        let is_lease_irrelevant =
-            sealing.has_waited || read_buckets & ALL_ZONES == ALL_ZONES || !self.has_rule(Rule::WaitForHeartbeatLease);
+        // A misrouted PUT meets no seal.
+        let is_fenced = read_buckets & ALL_ZONES == ALL_ZONES && !self.has_misrouting;
+        let is_lease_irrelevant = sealing.has_waited || is_fenced || !self.has_rule(Rule::WaitForHeartbeatLease);
         match step {
             RecoveryStep::Seal { lane } if sealing.seals[lane].is_none() => {
+                let end = if self.has_rule(Rule::CheckPublishedEnds) { state.lanes[lane].published_end } else { 0 };
                 let slots = &mut state.lanes[lane].slots;
-                let seal = (sealing.floors[lane]..=self.commits_per_lane)
-                    .find(|slot| !matches!(slots[usize::from(*slot)], Slot::Record(_)))?;
+                let last_record =
+                    (0..self.commits_per_lane).rfind(|slot| matches!(slots[usize::from(*slot)], Slot::Record(_)));
+                let seal = last_record.map_or(0, |slot| slot + 1).max(sealing.floors[lane]).max(end);
                 slots[usize::from(seal)] = Slot::Seal;
                 sealing.seals[lane] = Some(seal);
             }
@@ -98,22 +118,41 @@ impl QuorumModel {
                     }
                 }
                 sealing.read_lanes |= 1 << lane;
-                (sealing.floors[lane], sealing.seals[lane]) = (0, Some(0));
+                if !self.has_gradual_loss || self.lane_buckets[lane] != FAULTY_ZONE {
+                    (sealing.floors[lane], sealing.seals[lane]) = (0, Some(0));
+                }
             }
             RecoveryStep::WaitForLease => (sealing.has_waited, state.has_valid_lease) = (true, false),
             RecoveryStep::CheckMarker { zone } if sealed_buckets & !state.unmarked_zones & 1 << zone != 0 => {
                 (is_lease_irrelevant || !self.has_rule(Rule::CheckMarkersAfterLease)).then_some(())?;
+                if self.has_gradual_loss && zone == FAULTY_ZONE && self.has_rule(Rule::CheckSealsAfterLease) {
+                    let has_seal = |lane: usize| {
+                        sealing.seals[lane].is_some_and(|slot| state.lanes[lane].slots[usize::from(slot)] == Slot::Seal)
+                    };
+                    (self.select_buckets(has_seal) & 1 << zone != 0).then_some(())?;
+                }
+                if self.has_rule(Rule::ReadMisroutedSlots) {
+                    sealing.found_records |= state.misrouted_records[zone];
+                }
                 sealing.marked_zones |= 1 << zone;
             }
             RecoveryStep::CopyRecords if is_lease_irrelevant => {
                 let marked_zones = if self.has_rule(Rule::CheckMarkers) { sealing.marked_zones } else { ALL_ZONES };
+                let counted_zones = read_buckets & marked_zones & self.select_complete_buckets(state, &sealing);
+                let answering_zones = match self {
+                    Self { has_misrouting: true, .. } => ALL_ZONES,
+                    Self { has_gradual_loss: true, has_silent_zone: false, .. } => ALL_ZONES & !(1 << FAULTY_ZONE),
+                    _ => 0,
+                };
+                (answering_zones & !counted_zones == 0 || !self.has_rule(Rule::ReadEveryAnsweringStore))
+                    .then_some(())?;
                 let required_zone_count = match state.group_state {
                     GroupState::Published if self.has_rule(Rule::SealZonalQuorum) => 2,
                     GroupState::Published => 1,
                     GroupState::Proposed | GroupState::Dropped => 0,
                 };
                 let has_main_bucket = read_buckets & 1 << MAIN_BUCKET != 0 || !self.has_rule(Rule::SealMainBucket);
-                return (has_main_bucket && (read_buckets & marked_zones).count_ones() >= required_zone_count)
+                return (has_main_bucket && counted_zones.count_ones() >= required_zone_count)
                     .then_some(Recoverer::Releasing(sealing.found_records));
             }
             _ => return None,

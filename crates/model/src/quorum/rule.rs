@@ -7,9 +7,10 @@ pub enum Rule {
     CountDistinctBuckets,
     /// An acknowledgement needs every ancestor of the record to be durable, not only stored once.
     RequireDurableAncestors,
-    /// A zonal PUT counts only if the heartbeat lease is valid after it. Without a lease, it counts only if the
-    /// bucket's marker is read after it.
+    /// A zonal PUT counts only if the heartbeat lease is valid after it. Without a lease, it counts only after a read.
     ValidateZonalWrite,
+    /// That read is of the `Active` descriptor, not of the bucket's marker, which can outlive its seals.
+    ReadDescriptorWithoutLease,
     /// Only a swap of the `Active` descriptor renews the heartbeat lease, never a commit.
     RenewLeaseOnlyByHeartbeat,
     /// Recovery seals every lane of the main bucket.
@@ -20,6 +21,18 @@ pub enum Rule {
     RefuseMissingZonalSlot,
     /// A zonal bucket counts for recovery only if it still has its marker.
     CheckMarkers,
+    /// A marker names its bucket, so one bucket never counts as another.
+    CheckStoreIdentity,
+    /// Recovery seals and reads every zonal bucket that answers, not only a quorum.
+    ReadEveryAnsweringStore,
+    /// Recovery reads a group's slots from whichever bucket has them.
+    ReadMisroutedSlots,
+    /// A bucket counts only if it has every slot below the ends that the descriptor has for its lanes.
+    CheckPublishedEnds,
+    /// A bucket counts only if it has every slot below the ends that any commit object has for its lanes.
+    CheckWitnessedEnds,
+    /// With the markers, recovery checks that its seals still exist.
+    CheckSealsAfterLease,
     /// Recovery waits out the heartbeat lease unless it has sealed and read all zonal buckets.
     WaitForHeartbeatLease,
     /// Recovery checks the markers after that wait.

@@ -4,6 +4,10 @@ pub const ZONE_COUNT: usize = 3;
 /// The index of the main bucket. Lower indices are zonal buckets.
 pub const MAIN_BUCKET: usize = ZONE_COUNT;
 pub const ALL_ZONES: BucketMask = (1 << ZONE_COUNT) - 1;
+/// The zone that loses single objects. The zones are symmetric.
+pub const FAULTY_ZONE: usize = 0;
+/// The intact zone that may not answer recoverers.
+pub const SILENT_ZONE: usize = 1;
 pub const MAX_LANE_COUNT: usize = 4;
 /// The last slot of a lane only ever holds a seal.
 pub const SLOT_COUNT: usize = 3;
@@ -57,6 +61,10 @@ pub struct Lane {
     pub slots: [Slot; SLOT_COUNT],
     pub floor: u8,
     pub next_slot: u8,
+    /// The `next_slot` of the latest heartbeat.
+    pub published_end: u8,
+    /// The content that an old copy of the bucket has.
+    pub backup: [Slot; SLOT_COUNT],
     pub request: Request,
 }
 
@@ -80,6 +88,19 @@ pub enum Recoverer {
     Releasing(RecordMask),
 }
 
+/// What the property needs to know of the past. No step depends on it.
+#[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
+pub struct History {
+    /// The records of which [`FAULTY_ZONE`] has lost a copy.
+    pub lost_records: RecordMask,
+    /// The records that were acknowledged before a heartbeat.
+    pub announced_records: RecordMask,
+    /// For each record, those that were acknowledged before it was first sent.
+    pub predecessors: [RecordMask; RECORD_COUNT],
+    /// The records whose loss no recoverer could detect.
+    pub undetectable_records: RecordMask,
+}
+
 /// The buckets, the host's memory and the recoverers.
 #[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
 pub struct State {
@@ -98,5 +119,10 @@ pub struct State {
     pub(super) confirmations: [BucketMask; RECORD_COUNT],
     pub(super) acknowledged_records: RecordMask,
     pub(super) has_valid_lease: bool,
+    /// For each zone, the records that it got in lanes of other zones.
+    pub(super) misrouted_records: [RecordMask; ZONE_COUNT],
+    /// For each record, the `next_slot` of each lane when it was first sent. Its commit objects have at least these.
+    pub(super) witnessed_ends: [Option<[u8; MAX_LANE_COUNT]>; RECORD_COUNT],
+    pub(super) history: History,
     pub(super) recoverers: [Recoverer; 2],
 }

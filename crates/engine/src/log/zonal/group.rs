@@ -22,6 +22,12 @@ struct Lane {
     sequence_ends: VecDeque<Sequence>,
 }
 
+impl Lane {
+    fn get_end(&self) -> u64 {
+        self.floor + self.sequence_ends.len() as u64
+    }
+}
+
 /// The lanes of one log store.
 pub(in crate::log) struct Member {
     pub store_index: usize,
@@ -45,8 +51,7 @@ impl Member {
     /// The lane stays busy until [`Self::complete_slot`], so it never skips a slot.
     pub fn take_slot(&mut self) -> SlotId {
         let index = self.free_lanes.pop_front().expect("choose_member found a free lane");
-        let lane = &self.lanes[index];
-        SlotId { lane: self.first_lane + index, slot: lane.floor + lane.sequence_ends.len() as u64 }
+        SlotId { lane: self.first_lane + index, slot: self.lanes[index].get_end() }
     }
 
     pub fn complete_slot(&mut self, slot: SlotId, sequence_end: Sequence) {
@@ -110,6 +115,12 @@ impl Group {
             .min_by_key(|member| (member.overdue_count, member.mean_latency))
     }
 
+    /// Returns the slot below which each lane is known to have records. Rules `CheckPublishedEnds` and
+    /// `CheckWitnessedEnds`: a store that later lacks one of them has lost it.
+    pub fn list_ends(&self) -> Vec<u64> {
+        self.members.iter().flat_map(|member| &member.lanes).map(Lane::get_end).collect()
+    }
+
     /// Raises each lane's floor over the slots whose records are all before `oldest_needed`.
     pub fn raise_floors(&mut self, oldest_needed: Sequence) -> LaneGroup {
         let raise_floor = |lane: &mut Lane| {
@@ -122,6 +133,7 @@ impl Group {
             number: self.number,
             members: self.members.iter().map(|member| member.store_index.strict_as()).collect(),
             floors: self.members.iter_mut().flat_map(|member| &mut member.lanes).map(raise_floor).collect(),
+            ends: self.list_ends(),
         }
     }
 }

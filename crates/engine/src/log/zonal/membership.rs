@@ -82,17 +82,22 @@ pub(in crate::log) async fn maintain_groups(writer: &LogWriter, log: &Log) {
 async fn mark_store(writer: &LogWriter, log: &Log, group_number: u32, store_index: usize) -> Option<usize> {
     let log_store = &writer.log_stores[store_index];
     timeout(FAILURE_TIMEOUT, log_store.probe_once()).await.ok()?.ok()?;
-    timeout(FAILURE_TIMEOUT, log_store.write_marker(log.id, group_number)).await.ok()?.then_some(store_index)
+    timeout(FAILURE_TIMEOUT, log_store.write_marker(log.id, group_number, store_index))
+        .await
+        .ok()?
+        .then_some(store_index)
 }
 
 /// Checks the marker of every member of every group, and excludes the members that fail.
 async fn check_groups(writer: &LogWriter, log: &Log) {
     let check_member = async |group: &SharedGroup, store_index: usize| {
         let (log_store, number, started_at) = (&writer.log_stores[store_index], group.lock().number, Instant::now());
-        let result = match timeout(FAILURE_TIMEOUT, log_store.check_marker(Class::Heartbeat, log.id, number)).await {
-            Ok(result) => result.map_err(|error| error.to_string()),
-            Err(_) => Err(log_store.describe_stall()),
-        };
+        let result =
+            match timeout(FAILURE_TIMEOUT, log_store.check_marker(Class::Heartbeat, log.id, number, store_index)).await
+            {
+                Ok(result) => result.map_err(|error| error.to_string()),
+                Err(_) => Err(log_store.describe_stall()),
+            };
         group.lock().get_member(store_index).is_lost = result.is_err();
         match result {
             // The store that gets no commits has no other samples.

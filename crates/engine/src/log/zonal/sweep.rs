@@ -33,5 +33,5 @@ pub(in crate::log) async fn delete_truncated_slots(
 
 /// Covers all stores, so that two addresses of one bucket do not delete each other's lanes.
 fn collect_floors(groups: &[LaneGroup]) -> BTreeMap<usize, u64> {
-    groups.iter().flat_map(|group| group.iter_members().flat_map(|member| group.iter_lanes(member))).collect()
+    groups.iter().flat_map(LaneGroup::iter_lanes).map(|lane| (lane.number, lane.slots.start)).collect()
 }

@@ -195,7 +195,7 @@ fn list_features(store: &MemoryStore, key: &str) -> Vec<&'static str> {
         }
         "logs" => match CommitHeader::decode(key, &bytes).unwrap() {
             (CommitHeader::Seal, _) => vec![("seal", true)],
-            (CommitHeader::Records(entries), mut offset) => {
+            (CommitHeader::Records { entries, .. }, mut offset) => {
                 let mut features = Vec::new();
                 for entry in entries {
                     let record = &bytes[offset..];

@@ -28,7 +28,7 @@ fn set_section_version(cluster: &Cluster, key: &str, offset: usize, context: &[u
 fn set_record_versions(cluster: &Cluster, version: u8) {
     for key in cluster.store.list_keys("logs/").iter().filter(|key| keys::parse_slot_key(key).is_some()) {
         let header = CommitHeader::decode(key, &cluster.store.get_object(key).unwrap()).unwrap();
-        let (CommitHeader::Records(entries), mut offset) = header else { continue };
+        let (CommitHeader::Records { entries, .. }, mut offset) = header else { continue };
         for entry in entries {
             let varints = [entry.id.epoch, entry.id.generation].map(|value| u8::try_from(value).unwrap());
             let context = [&u128::from(entry.id.disk_id).to_be_bytes()[..], &varints].concat();

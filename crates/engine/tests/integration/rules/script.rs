@@ -86,7 +86,7 @@ pub struct Scenario {
     /// Every completed write to `disk`.
     pub image: Image,
     /// Of the holder's first log.
-    descriptor_key: String,
+    pub descriptor_key: String,
 }
 
 impl Scenario {

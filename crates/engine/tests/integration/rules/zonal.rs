@@ -8,6 +8,8 @@ use wakedisk_engine::{EngineError, WakeMode};
 use wakedisk_format::{CommitHeader, LogStoreAddress, encode_peer_message, keys};
 use wakedisk_sim::{Fault, Method, Zones};
 
+mod proofs;
+
 use super::script::*;
 use crate::fixture::{Cluster, Gate, Host, generate_block, parse_name, sleep_seconds};
 
@@ -396,7 +398,7 @@ async fn repack_request_may_name_only_the_log_stores_of_its_log() {
     let host = cluster.start_configured_host(|config| config.log_stores = Zones::list_addresses()).await;
     let log_id = keys::parse_log_marker_key(&cluster.store.list_keys(keys::LOG_MARKERS_PREFIX)[0]).unwrap();
     let request_repack = async |log_stores: Vec<LogStoreAddress>| {
-        let request = encode_peer_message("repack request 2", &(log_id, log_stores, Vec::<()>::new()));
+        let request = encode_peer_message("repack request 3", &(log_id, log_stores, Vec::<()>::new()));
         host.engine.repack_share(&request).await
     };
     request_repack(Zones::list_addresses()).await.unwrap();

@@ -1,0 +1,151 @@
+//! What one log store has of one lane group, and which members the stores together show to be complete.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use az::StrictAs;
+use futures::future::{join_all, try_join_all};
+use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use wakedisk_format::{GroupLane, LaneGroup, LogId};
+use wakedisk_store::Class;
+
+use crate::bucket::{LogStore, SlotId};
+use crate::error::{EngineError, Result};
+use crate::takeover::index::LogIndex;
+use crate::takeover::seal::{HEADER_READS_PER_LANE, seal_and_read_lane};
+
+#[derive(PartialEq)]
+enum SlotContent {
+    Records,
+    Seal,
+    /// With the cause.
+    Unreadable(String),
+}
+
+/// Why a [`StoreView`] is out of date.
+pub(super) enum Change {
+    /// The store is being emptied or has returned to old content, which no missing record may show.
+    LostSeal,
+    Other,
+}
+
+pub(super) struct StoreView {
+    pub log_store: Arc<LogStore>,
+    /// The member that the store's marker names, whichever address reached it.
+    pub member: usize,
+    /// With the ends that the store's slots prove.
+    pub group: LaneGroup,
+    slots: BTreeMap<SlotId, SlotContent>,
+}
+
+impl StoreView {
+    /// Seals the lanes of the member that `log_store` turns out to be, and adds every record that it has of `group` to
+    /// `index`. `store_index` is that of its address. Calls `record_progress` whenever the store has answered.
+    pub async fn seal_and_read(
+        log_store: Arc<LogStore>,
+        store_index: usize,
+        log_id: LogId,
+        group: &LaneGroup,
+        index: &Mutex<LogIndex>,
+        record_progress: impl Fn(),
+    ) -> Result<Self> {
+        let member = log_store.read_marker(Class::Control, log_id, group.number).await?.unwrap_or(store_index);
+        if !group.iter_members().any(|other| other == member) {
+            return Err(EngineError::Damaged(format!("it is log store {member}, which is not in the lane group")));
+        }
+        record_progress();
+        let slots = log_store.slots.clone();
+        let view = Mutex::new(Self { log_store, member, group: group.clone(), slots: BTreeMap::new() });
+        let read_slot = async |slot| {
+            let content = match slots.index_slot(Class::Control, log_id, slot).await {
+                Ok(Some(mut commit)) => {
+                    commit.copies.iter_mut().for_each(|copy| copy.location.store_index = Some(store_index.strict_as()));
+                    index.lock().insert_copies(commit.copies);
+                    // Rule `CheckWitnessedEnds`.
+                    raise_ends(&mut view.lock().group, &commit.ends);
+                    SlotContent::Records
+                }
+                Ok(None) => SlotContent::Seal,
+                Err(error @ EngineError::UnsupportedFormat(_)) => return Err(error),
+                Err(error) => SlotContent::Unreadable(error.to_string()),
+            };
+            record_progress();
+            let is_seal = content == SlotContent::Seal;
+            view.lock().slots.insert(slot, content);
+            Ok(is_seal)
+        };
+        let read_lane = async |GroupLane { number: lane, member: lane_member, slots: known_slots }| {
+            if lane_member == member {
+                let slot = seal_and_read_lane(&slots, log_id, lane, known_slots, &read_slot).await?;
+                record_progress();
+                view.lock().slots.insert(SlotId { lane, slot }, SlotContent::Seal);
+                return Ok(());
+            }
+            // Rule `ReadMisroutedSlots`: the host notices only later that an address reaches another store.
+            let listed = slots.list_lane(Class::Control, log_id, lane, known_slots.start).await;
+            record_progress();
+            let reads = stream::iter(listed).map(|slot| read_slot(SlotId { lane, slot }));
+            reads.buffer_unordered(HEADER_READS_PER_LANE).map_ok(drop).try_collect().await
+        };
+        try_join_all(group.iter_lanes().map(read_lane)).await?;
+        let mut view = view.into_inner();
+        let ends = Vec::from_iter(group.iter_lanes().map(|lane| view.find_end(lane.number)));
+        raise_ends(&mut view.group, &ends);
+        Ok(view)
+    }
+
+    /// A lane never skips a slot, so it got records up to its last one, and below its first seal.
+    fn find_end(&self, lane: usize) -> u64 {
+        let slots = self.slots.range(SlotId { lane, slot: 0 }..=SlotId { lane, slot: u64::MAX });
+        let record_end =
+            slots.clone().rfind(|(_, content)| **content == SlotContent::Records).map(|(id, _)| id.slot + 1);
+        let first_seal = slots.clone().find(|(_, content)| **content == SlotContent::Seal).map(|(id, _)| id.slot);
+        record_end.max(first_seal).unwrap_or(0)
+    }
+
+    pub async fn check_marker(&self, log_id: LogId) -> Result<(), Change> {
+        let check = self.log_store.check_marker(Class::Heartbeat, log_id, self.group.number, self.member);
+        check.await.map_err(|_| Change::Other)
+    }
+
+    /// Rules `CheckMarkers` and `CheckSealsAfterLease`. Fails unless the store has exactly the slots that were read.
+    pub async fn check_slots(&self, log_id: LogId) -> Result<(), Change> {
+        let slots = &self.log_store.slots;
+        let list_lane = async |GroupLane { number: lane, slots: known_slots, .. }| {
+            let listed = slots.list_lane(Class::Control, log_id, lane, known_slots.start).await;
+            Vec::from_iter(listed.into_iter().map(|slot| SlotId { lane, slot }))
+        };
+        let seals =
+            Vec::from_iter(self.slots.iter().filter(|(_, content)| **content == SlotContent::Seal).map(|(id, _)| *id));
+        let has_seal = async |id| matches!(slots.index_slot(Class::Control, log_id, id).await, Ok(None));
+        let (listed, seals) =
+            futures::join!(join_all(self.group.iter_lanes().map(list_lane)), join_all(seals.into_iter().map(has_seal)));
+        self.check_marker(log_id).await?;
+        if seals.contains(&false) {
+            return Err(Change::LostSeal);
+        }
+        let listed = BTreeSet::from_iter(listed.concat());
+        let is_unchanged = listed.iter().all(|id| self.slots.contains_key(id))
+            && self.slots.iter().all(|(id, content)| *content != SlotContent::Records || listed.contains(id));
+        if is_unchanged { Ok(()) } else { Err(Change::Other) }
+    }
+
+    /// Rules `RefuseMissingZonalSlot` and `CheckPublishedEnds`. Describes a slot of this member, below the ends of
+    /// `group`, that none of `views` has.
+    pub fn find_gap(&self, log_id: LogId, group: &LaneGroup, views: &[&Self]) -> Option<String> {
+        let lanes = group.iter_lanes().filter(|lane| lane.member == self.member);
+        let mut expected = lanes.flat_map(|lane| lane.slots.map(move |slot| SlotId { lane: lane.number, slot }));
+        let gap = expected.find(|id| !views.iter().any(|view| view.slots.get(id) == Some(&SlotContent::Records)))?;
+        Some(match self.slots.get(&gap) {
+            Some(SlotContent::Unreadable(cause)) => cause.clone(),
+            _ => format!("it has lost {}", gap.format_key(log_id)),
+        })
+    }
+}
+
+/// Raises the ends of `group` to `ends`, which are in the same order.
+pub(super) fn raise_ends(group: &mut LaneGroup, ends: &[u64]) {
+    group.ends.resize(group.floors.len(), 0);
+    group.ends.iter_mut().zip(ends).for_each(|(end, other)| *end = (*end).max(*other));
+}

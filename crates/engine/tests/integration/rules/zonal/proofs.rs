@@ -1,0 +1,204 @@
+//! Log stores that lose single objects, return with old content, or answer at each other's addresses.
+
+use wakedisk_format::{LogDescriptor, LogState, decode_object};
+
+use super::*;
+
+/// Deletes the slots of `zone`, seals included, and keeps its markers.
+fn delete_slots(scenario: &Scenario, zone: usize) {
+    let store = &scenario.cluster.zones.0[zone];
+    let slots = store.list_keys("logs/").into_iter().filter(|key| keys::parse_slot_key(key).is_some());
+    slots.for_each(|key| store.set_object(&key, None));
+}
+
+fn swap_zones(scenario: &Scenario, left: usize, right: usize) {
+    scenario.cluster.zones.0[left].exchange_objects(&scenario.cluster.zones.0[right]);
+}
+
+/// Starts a scenario whose descriptor never learns of a slot.
+async fn start_without_heartbeats() -> Scenario {
+    let scenario = start_scenario(Duration::from_secs(10)).await;
+    scenario.holder.cut_off_store();
+    scenario
+}
+
+async fn assert_recovered(scenario: &Scenario) {
+    scenario.holder.process.crash();
+    scenario.image.assert_equal(&*start_forced_wake(&scenario.peer, "disk").await).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn takeover_reads_a_slow_zone() {
+    for latency in [300, 3000] {
+        let mut scenario = start_without_heartbeats().await;
+        flush_to_first_zones(&mut scenario).await;
+        delete_slots(&scenario, 0);
+        scenario.peer.zone_connections.0[1].set_latency(latency..latency + 1);
+        assert_recovered(&scenario).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn takeover_does_without_a_zone_that_answers_only_reads() {
+    let mut scenario = start_scenario(LEASE).await;
+    flush_to_first_zones(&mut scenario).await;
+    lose_zone_requests(&scenario.peer, &[1], LOG_PUT);
+    assert_recovered(&scenario).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn heartbeat_exposes_a_zone_that_lost_its_last_slots() {
+    for is_restored in [false, true] {
+        let mut scenario = start_scenario(LEASE).await;
+        flush_to_first_zones(&mut scenario).await;
+        let backup = scenario.cluster.zones.0[0].copy();
+        scenario.write_and_flush([30]).await;
+        sleep(Duration::from_millis(1100)).await;
+        scenario.holder.process.crash();
+        if is_restored {
+            scenario.cluster.zones.0[0].exchange_objects(&backup);
+        } else {
+            delete_slots(&scenario, 0);
+        }
+        let problems = scenario.peer.check_disks().await.problems;
+        assert!(!problems.is_empty() && problems.iter().all(|problem| problem.contains("s3://zone-0")), "{problems:?}");
+        assert_takeover_needs(&scenario, &[1]).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn later_commit_exposes_a_zone_that_lost_the_last_slot_of_a_lane() {
+    let mut scenario = start_without_heartbeats().await;
+    flush_to_first_zones(&mut scenario).await;
+    // The first lane has the 1st, 13th and 25th of the 30 commits.
+    scenario.cluster.zones.0[0].set_object(&list_commits(&scenario, 0)[2], None);
+    assert_takeover_needs(&scenario, &[1]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn zone_that_lacked_a_slot_does_not_count_for_a_later_recoverer() {
+    let mut scenario = start_without_heartbeats().await;
+    flush_to_first_zones(&mut scenario).await;
+    scenario.holder.process.crash();
+    scenario.cluster.zones.0[0].set_object(&list_commits(&scenario, 0)[0], None);
+    let recoverer = scenario.start_host().await;
+    lose_zone_requests(&recoverer, &[1], ANY_REQUEST);
+    drop(start_forced_wake(&recoverer, "disk"));
+    sleep_seconds(3).await;
+    recoverer.process.crash();
+    delete_slots(&scenario, 0);
+    assert_takeover_needs(&scenario, &[1]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn zone_that_lost_only_its_seals_does_not_acknowledge_a_fenced_flush() {
+    for lease_duration in [LEASE, NO_LEASE] {
+        let mut scenario = start_scenario(lease_duration).await;
+        set_script(&scenario.holder, [lose_requests(LOG_PUT), lose_requests(HEAD_PUT)]);
+        lose_zone_requests(&scenario.holder, &[1], RECORD_PUT);
+        lose_zone_requests(&scenario.peer, &[2], ANY_REQUEST);
+        start_forced_wake(&scenario.peer, "disk").await;
+        delete_slots(&scenario, 0);
+        scenario.write_blocks([0]).await;
+        assert!(!try_flush(&scenario.disk).await, "lease_duration={lease_duration:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn recovers_a_flush_that_replaced_a_deleted_seal() {
+    for is_deleted_again in [false, true] {
+        let mut scenario = start_without_heartbeats().await;
+        lose_zone_requests(&scenario.holder, &[1], RECORD_PUT);
+        lose_zone_requests(&scenario.peer, &[2], ANY_REQUEST);
+        let wake = start_forced_wake(&scenario.peer, "disk");
+        sleep_seconds(7).await;
+        delete_slots(&scenario, 0);
+        scenario.write_and_flush([0]).await;
+        if is_deleted_again {
+            delete_slots(&scenario, 0);
+        }
+        sleep_seconds(60).await;
+        scenario.peer.zone_connections.0[2].clear_interceptor();
+        scenario.image.assert_equal(&*wake.await).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn recovers_from_zones_that_return_at_swapped_addresses() {
+    for (left, right) in [(0, 1), (0, 2)] {
+        let mut scenario = start_scenario(LEASE).await;
+        flush_to_first_zones(&mut scenario).await;
+        scenario.holder.process.crash();
+        swap_zones(&scenario, left, right);
+        let problems = scenario.peer.check_disks().await.problems;
+        assert!(problems.iter().any(|problem| problem.contains("expected that of log store 0")), "{problems:?}");
+        assert_recovered(&scenario).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn recovers_flushes_that_went_to_swapped_zones() {
+    for is_followed in [false, true] {
+        let mut scenario = start_without_heartbeats().await;
+        flush_to_first_zones(&mut scenario).await;
+        // The holder must not notice.
+        lose_zone_requests(&scenario.holder, &[0, 1], |request| request.method == Method::Get);
+        swap_zones(&scenario, 0, 1);
+        scenario.write_and_flush([30]).await;
+        swap_zones(&scenario, 0, 1);
+        for block in (0..20).filter(|_| is_followed) {
+            scenario.write_and_flush([block]).await;
+        }
+        assert_recovered(&scenario).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_addresses_of_one_zone_count_once() {
+    let mut scenario = start_without_heartbeats().await;
+    flush_to_first_zones(&mut scenario).await;
+    scenario.holder.process.crash();
+    scenario.cluster.zones.0[0].exchange_objects(&scenario.cluster.zones.0[2].copy());
+    assert_takeover_needs(&scenario, &[1]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn host_stops_using_an_address_that_reaches_another_zone() {
+    let scenario = start_scenario(LEASE).await;
+    lose_zone_requests(&scenario.holder, &[0], MARKER_PUT);
+    scenario.cluster.zones.0[0].exchange_objects(&scenario.cluster.zones.0[2].copy());
+    sleep_seconds(5).await;
+    assert_eq!(scenario.holder.get_metric("log_store_usable"), 0.0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn slots_that_vanish_during_a_takeover_damage_no_disk() {
+    for is_erased in [false, true] {
+        let (mut scenario, head_read) = (start_scenario(NO_LEASE).await, Gate::default());
+        flush_to_first_zones(&mut scenario).await;
+        scenario.holder.process.crash();
+        // Each record then has one copy that the first attempt knows of.
+        lose_zone_requests(&scenario.peer, &[1], ANY_REQUEST);
+        let is_head_read: Matcher = |request| request.method == Method::Get && request.key.starts_with("heads/disk/");
+        set_script(&scenario.peer, [hold_after(is_head_read, 0, &head_read)]);
+        let wake = start_forced_wake(&scenario.peer, "other");
+        head_read.wait_until_reached().await;
+        // The quorum is verified by now, and the replay fails before its next check.
+        sleep(Duration::from_millis(100)).await;
+        if is_erased {
+            scenario.cluster.zones.erase_zone(0);
+        } else {
+            list_commits(&scenario, 0).iter().for_each(|key| scenario.cluster.zones.0[0].set_object(key, None));
+        }
+        scenario.peer.zone_connections.0[1].clear_interceptor();
+        head_read.open();
+        wake.await;
+        let descriptor: LogDescriptor =
+            decode_object(&scenario.descriptor_key, &scenario.get_descriptor_bytes()).unwrap();
+        assert!(
+            matches!(&descriptor.state, LogState::Recovered(outcome) if outcome.damaged_disks.is_empty()),
+            "{descriptor:?}"
+        );
+        scenario.image.assert_equal(&*scenario.peer.wake_disk("disk").await).await;
+    }
+}

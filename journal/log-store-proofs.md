@@ -1,0 +1,46 @@
+# What a log store must prove
+
+## Problem
+
+A takeover counted a log store if it had an empty marker object, and gave a third store 200 ms. Three faults lost
+acknowledged flushes without an error, each with at most one zone damaged:
+
+- Two servers returned at each other's addresses. Both had markers, and neither had the lanes that were asked of it, so
+  the wake succeeded without 200 of 200 flushes.
+- A bucket that is emptied object by object has a time in which its slots are gone and its marker is not. If the other
+  copy's zone was 300 ms away, the takeover left it out.
+- With `--no-lease`, a write counted if the marker was there afterwards, although the seals might not be.
+
+The model had only one kind of loss, of everything at once.
+
+## The limit
+
+A flush is in stores A and B, and C never saw it. If A loses it and B is silent, nothing that a recoverer can read differs
+from a history without that flush. So no protocol with two copies detects every loss beside a silent store. The aim became
+to lose nothing with one faulty store, and to make the undetectable set as small as is free.
+
+## Options
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| When to leave a store out | After 5 s without any answer to the takeover's own requests | A fixed time after the quorum: it measures slowness. Polling the marker: a store that serves GETs and refuses PUTs would block for ever |
+| Evidence of completeness | The end of every lane, in each heartbeat and each commit object: about 40 to 110 bytes | Heartbeats alone: the loss of any of the 12 newest slots would be silent. With ends in commits, only a suffix in time is. A third copy of everything: half as much cost again |
+| Remembering an incomplete store | The recoverer stores the ends that it saw in the descriptor | Storing the verdict: a listing that went to the wrong server, or objects that are restored later, would leave intact disks unwakeable |
+| Swapped addresses | Follow the marker's index, and read a group's lanes wherever they are | Refusing: a host that runs through a swap opens a new group under the new addresses, after which no assignment satisfies both groups. Commits also land in the wrong bucket until the next marker check |
+| Records of an incomplete store | Not used, though its ends are | Using them: every further deletion restarts the takeover |
+| `--no-lease` | Read the descriptor in the main bucket after the quorum | Any evidence in the zone itself, which the model refutes. Reading the descriptor beside the PUTs: a whole takeover fits between the two |
+| Aliases | Create one key through all addresses at start; markers with different bodies exclude the rest | Comparing names or resolved addresses: proxies defeat both |
+
+## Cost
+
+A takeover of a host whose zone is down with it takes up to 5 s longer. A zone that failed earlier has left the group, and
+costs nothing. Each store gets 36 listings instead of 12, twice. With `--no-lease`, a flush waits for a GET from the main
+bucket instead of one from the zone.
+
+## Model
+
+Seven rules were added, each with a counterexample. With all three buckets, any loss, backups and a silent zone at once,
+the checker passed 2 GB without finishing, so the scenarios are split: 756,000 states for gradual loss, 540,000 with a
+silent zone, 170,000 and 96,000 for old content, and 43,000 for misrouted commits. Once `--no-lease` read the descriptor,
+`KeepZonalSeals` and `RaiseZonalFloorsOnlyWhileActive` had counterexamples only with a lease. A misrouted PUT meets no
+seal, so reading all three stores no longer excuses the wait for the lease there; the engine always waited.
