@@ -73,8 +73,7 @@ impl S3Options {
     }
 
     pub(crate) fn is_enabled(&self, name: &str) -> bool {
-        self.get_variable(name)
-            .is_some_and(|value| matches!(value.to_ascii_lowercase().as_str(), "1" | "true" | "on" | "yes" | "y"))
+        self.get_variable(name).is_some_and(is_true)
     }
 
     pub(crate) fn configure_builder(&self, mut builder: AmazonS3Builder) -> Result<AmazonS3Builder, S3ConfigError> {
@@ -120,4 +119,8 @@ impl S3Options {
             _ => Err(S3ConfigError::InvalidEndpoint(endpoint.to_owned())),
         }
     }
+}
+
+pub(crate) fn is_true(value: &str) -> bool {
+    matches!(value.to_ascii_lowercase().as_str(), "1" | "true" | "on" | "yes" | "y")
 }

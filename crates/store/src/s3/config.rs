@@ -1,24 +1,18 @@
 //! Turns the `AWS_*` variables into a bucket's URL, headers and client.
 
-use std::time::Duration;
-
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use http::{HeaderMap, HeaderName, HeaderValue};
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
-use object_store::client::{HttpConnector, ReqwestConnector};
+use object_store::client::HttpConnector;
 use object_store::{ClientOptions, RetryConfig};
 
 use super::ZONAL_BUCKET_SUFFIX;
 use super::bucket::Bucket;
 use super::http_client::{SizeLimited, describe_error};
 use super::signing::{BucketClient, Signer};
+use crate::transport::TransportConnector;
 use crate::{S3ConfigError, S3Options};
-
-/// Allows for one retransmitted SYN.
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
-/// Shorter than the server's idle timeout, so that a request rarely meets a connection that is closing.
-const POOL_IDLE_TIMEOUT: Duration = Duration::from_secs(15);
 
 pub(super) fn configure_bucket(bucket_name: &str, options: &S3Options) -> Result<Bucket, S3ConfigError> {
     let convert_error = |error: object_store::Error| S3ConfigError::Invalid(describe_error(&error));
@@ -27,14 +21,13 @@ pub(super) fn configure_bucket(bucket_name: &str, options: &S3Options) -> Result
     let region = builder.get_config_value(&AmazonS3ConfigKey::Region).unwrap_or_else(|| "us-east-1".to_owned());
     let is_requester_paying = options.is_enabled("AWS_REQUEST_PAYER")
         || options.get_variable("AWS_REQUEST_PAYER").is_some_and(|value| value.eq_ignore_ascii_case("requester"));
-    let connector = ReqwestConnector::default();
-    let http_client = connector.connect(&client_options).map_err(convert_error)?;
+    let http_client = TransportConnector.connect(&client_options).map_err(convert_error)?;
     // Building a client validates the variables, and is the only way to get the credential provider that they select.
     let validated_client = builder
         .with_bucket_name(bucket_name)
         .with_s3_express(false)
         .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
-        .with_http_connector(SizeLimited(connector))
+        .with_http_connector(SizeLimited(TransportConnector))
         .build()
         .map_err(convert_error)?;
     let url = format_bucket_url(bucket_name, &region, options)?;
@@ -48,13 +41,11 @@ pub(super) fn configure_bucket(bucket_name: &str, options: &S3Options) -> Result
 }
 
 fn get_client_options(options: &S3Options) -> ClientOptions {
-    let defaults = ClientOptions::new()
-        .with_timeout_disabled()
-        .with_connect_timeout(CONNECT_TIMEOUT)
-        .with_pool_idle_timeout(POOL_IDLE_TIMEOUT);
-    options.variables.iter().fold(defaults, |client_options, (name, value)| match name.to_ascii_lowercase().parse() {
-        Ok(AmazonS3ConfigKey::Client(key)) => client_options.with_config(key, value),
-        _ => client_options,
+    options.variables.iter().fold(ClientOptions::new(), |client_options, (name, value)| {
+        match name.to_ascii_lowercase().parse() {
+            Ok(AmazonS3ConfigKey::Client(key)) => client_options.with_config(key, value),
+            _ => client_options,
+        }
     })
 }
 

@@ -31,6 +31,7 @@ mod running_hosts;
 mod signals;
 mod sqlite;
 mod store_faults;
+mod store_transport;
 mod suspension;
 mod takeover_memory;
 mod traces;
