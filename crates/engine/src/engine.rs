@@ -29,7 +29,9 @@ use crate::packs::PackStore;
 use crate::packs::fetcher::Fetcher;
 use crate::packs::reader::PackReader;
 use crate::prefetch::Prefetcher;
-use crate::takeover::{BindingError, Peer, PeerBinding, Peers, Recoverer, Recoveries, run_watcher};
+use crate::takeover::{
+    BindingError, Goal, Peer, PeerBinding, Peers, Recoverer, Recoveries, TakeoverRequest, run_watcher,
+};
 use crate::util::memory::MemoryBudget;
 use crate::util::request_scope::{check_request_scope, get_remaining_request_time};
 use crate::util::supervisor::Supervisor;
@@ -150,7 +152,7 @@ impl Engine {
             logs: logs.clone(),
             cleaner,
             supervisor: supervisor.clone(),
-            peers: peers.clone(),
+            peers,
             log_stores: log_stores.clone(),
             recoveries: Recoveries::default(),
         });
@@ -219,7 +221,6 @@ impl Engine {
             packs,
             logs: logs.clone(),
             prefetcher,
-            peers,
             recoverer: recoverer.clone(),
             disks,
             disk_services,
@@ -253,7 +254,8 @@ impl Engine {
         self.close_lane_groups().await;
         let log_id = self.logs.wait_for_active().await.id;
         self.logs.begin_retirement();
-        let descriptor = self.recoverer.start_recovery(log_id, None, None).await?;
+        let descriptor =
+            self.recoverer.start_takeover(TakeoverRequest::new(log_id, Goal::Recover)).wait_for_result().await?;
         // Deleting is slow after throttling, and guests wait for a restart. The log's watchers finish what is left.
         let clean_up = self.recoverer.clean_up_own_log(log_id, &descriptor);
         let save_cache = saved_cache::save_cache(&self.fetcher, log_id, &descriptor);
@@ -280,6 +282,11 @@ impl Engine {
     /// Returns why requests wait for the store, if they do.
     pub fn get_store_error(&self) -> Option<String> {
         self.store.health().get_stall_cause()
+    }
+
+    /// Returns why a takeover on this host waits, and with it the operations on that log's disks.
+    pub fn get_takeover_stall(&self) -> Option<String> {
+        self.recoverer.get_stall_cause()
     }
 
     /// Returns why the cache is bypassed. That slows reads, but stalls no guest.

@@ -28,13 +28,13 @@ pub use error::{EngineError, HolderInfo};
 pub use fsck::{FsckOptions, FsckReport};
 pub use gc::{GcOptions, GcReport};
 pub use lifecycle::{
-    ContentUsage, Creation, DeletedDiskInfo, DeletedDiskPage, DiskManager, DiskPage, DiskUsage, HostInfo, ImageExport,
-    Import, MAX_TRANSFER_SIZE, SnapshotInfo, WakeMode,
+    ContentUsage, Creation, DeletedDiskInfo, DeletedDiskPage, DiskManager, DiskPage, DiskUsage, FlushLoss, HostInfo,
+    ImageExport, Import, MAX_TRANSFER_SIZE, SnapshotInfo, TakeoverState, WakeMode,
 };
 pub use metrics::{Metric, MetricKind};
 pub use takeover::{BindingError, Peer, PeerBinding, Peers};
 pub use util::request_scope::RequestScope;
 pub use wakedisk_format::{
-    AttachmentId, Codec, DiskId, DiskKey, DiskName, LOG_STORE_COUNT, LogId, LogStoreAddress, MAX_DISK_SIZE,
+    AttachmentId, Claim, Codec, DiskId, DiskKey, DiskName, LOG_STORE_COUNT, LogId, LogStoreAddress, MAX_DISK_SIZE,
     SnapshotName,
 };

@@ -29,7 +29,7 @@ pub use ids::{
     AttachmentId, DiskId, DiskKey, DiskName, LogId, NameError, PackId, PackPosition, PinId, SnapshotId, SnapshotName,
 };
 pub use invariants::Invariants;
-pub use log::{CommitEntry, CommitHeader, LogDescriptor, LogState, RecordId, RecoveryOutcome};
+pub use log::{Claim, CommitEntry, CommitHeader, LogDescriptor, LogState, RecordId, RecoveryOutcome};
 pub use log_stores::{
     GroupLane, GroupMarker, LANES_PER_RANGE, LOG_STORE_COUNT, LaneGroup, LogStoreAddress, WRITE_QUORUM, get_first_lane,
 };

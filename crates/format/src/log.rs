@@ -23,6 +23,16 @@ pub struct RecoveryOutcome {
     pub damaged_disks: Vec<DiskKey>,
 }
 
+/// What the recoverer that last swapped a `Sealing` descriptor reports. No result depends on it.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Claim {
+    pub host_name: String,
+    /// It makes no progress, so other hosts do not wait for it.
+    pub is_stalled: bool,
+    /// What it is doing, or why it is stalled. Only displayed.
+    pub status: String,
+}
+
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct LogDescriptor {
     /// With `nonce`, makes each body and therefore each ETag unique.
@@ -49,6 +59,14 @@ pub struct LogDescriptor {
     pub lane_groups: Vec<LaneGroup>,
     /// The endpoint at which the log's host reaches the main bucket. A copy of the bucket may differ in nothing else.
     pub store_endpoint: String,
+    pub claim: Option<Claim>,
+}
+
+impl LogDescriptor {
+    /// Returns whether the log is `Recovered`, but has not released the disk at `key`.
+    pub fn is_damaged(&self, key: &DiskKey) -> bool {
+        matches!(&self.state, LogState::Recovered(outcome) if outcome.damaged_disks.contains(key))
+    }
 }
 
 /// Names a record. Its parent is the previous generation of the same disk and epoch.

@@ -121,7 +121,8 @@ impl Daemon {
     ) -> HostResult<T> {
         let timeout = self.limit_timeout(self.config.api_timeout);
         let result = tokio::time::timeout(timeout, operation).await.map_err(|_| {
-            let cause = self.engine.get_store_error().map_or(String::new(), |error| format!(": {error}"));
+            let cause = self.engine.get_store_error().or_else(|| self.engine.get_takeover_stall());
+            let cause = cause.map_or(String::new(), |error| format!(": {error}"));
             let (name, timeout) = (&self.name, humantime::format_duration(timeout));
             let message =
                 format!("host {name} did not finish the request within {timeout}, and it may still take effect");

@@ -64,6 +64,8 @@ enum Command {
     Usage(ClientCommand<commands::usage::UsageArgs>),
     /// Check that all referenced data exists, and report space usage
     Fsck(ClientCommand<maintenance::FsckArgs>),
+    /// Show what a disk whose log is lost would lose, or make it continue from its last checkpoint
+    AcceptCheckpoint(ClientCommand<commands::lost_log::AcceptCheckpointArgs>),
     /// List the hosts and their health
     Hosts(ClientCommand<hosts::HostsArgs>),
     /// Put all of a host's disks to sleep and make it refuse wakes
@@ -104,6 +106,7 @@ async fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Gc(command) => command.run().await,
         Command::Usage(command) => command.run().await,
         Command::Fsck(command) => command.run().await,
+        Command::AcceptCheckpoint(command) => command.run().await,
         Command::Hosts(command) => command.run().await,
         Command::Drain(command) => command.run().await,
         Command::Metrics(command) => command.run().await,

@@ -13,6 +13,7 @@ use crate::bucket::{ContentVersion, HeadWrite, SnapshotLoad, SnapshotQuery, Stor
 use crate::disk::{DiskInfo, HeadEdit};
 use crate::error::{EngineError, HolderInfo, Result};
 use crate::protocol;
+use crate::takeover::DamagePolicy;
 
 impl DiskManager {
     /// Grows a disk that sleeps or is awake on this host.
@@ -92,7 +93,7 @@ impl DiskManager {
         query: SnapshotQuery,
         edit: impl HeadEdit,
     ) -> Result<StoredHead> {
-        let options = ReleaseOptions { is_content_discarded: true, ..ReleaseOptions::default() };
+        let options = ReleaseOptions { damage_policy: DamagePolicy::Ignore, ..ReleaseOptions::default() };
         self.edit_sleeping_disk(name, verb, options, query, edit).await
     }
 
@@ -143,7 +144,9 @@ impl DiskManager {
                     let Some(mut head) = apply_edit(&loaded)? else { return Ok(loaded) };
                     protocol::head::clear_recovered_holder(&mut head);
                     let write = self.heads.swap_head(requester, &loaded, head).await?;
-                    if let Some(holder) = loaded.head.holder.as_ref().filter(|_| options.is_content_discarded) {
+                    if let Some(holder) =
+                        loaded.head.holder.as_ref().filter(|_| options.damage_policy == DamagePolicy::Ignore)
+                    {
                         self.recoverer.start_clean_up(holder.log_id);
                     }
                     let current = match write {

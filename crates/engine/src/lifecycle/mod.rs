@@ -8,6 +8,7 @@ mod export;
 mod fork;
 mod hosts;
 mod import;
+mod lost_log;
 mod snapshots;
 mod suspension;
 mod undelete;
@@ -25,6 +26,7 @@ pub use self::create::Creation;
 pub use self::export::ImageExport;
 pub use self::hosts::HostInfo;
 pub use self::import::Import;
+pub use self::lost_log::{FlushLoss, TakeoverState};
 pub use self::snapshots::SnapshotInfo;
 pub use self::undelete::{DeletedDiskInfo, DeletedDiskPage};
 pub use self::usage::{ContentUsage, DiskUsage};
@@ -36,7 +38,7 @@ use crate::gc::Collector;
 use crate::log::OwnLogs;
 use crate::packs::PackStore;
 use crate::prefetch::Prefetcher;
-use crate::takeover::{Peers, Recoverer};
+use crate::takeover::Recoverer;
 use crate::util::name_locks::NameLocks;
 use crate::util::request_scope::RequestScope;
 use crate::util::supervisor::Supervisor;
@@ -55,7 +57,6 @@ pub struct DiskManager {
     pub(crate) packs: Arc<PackStore>,
     pub(crate) logs: Arc<OwnLogs>,
     pub(crate) prefetcher: Arc<Prefetcher>,
-    pub(crate) peers: Arc<dyn Peers>,
     pub(crate) recoverer: Arc<Recoverer>,
     pub(crate) disks: Arc<OpenDisks>,
     pub(crate) disk_services: Arc<DiskServices>,

@@ -1,13 +1,12 @@
 //! Waking disks and putting them to sleep.
 
 use std::sync::Arc;
-use std::time::Duration;
 
-use wakedisk_format::{AttachmentId, DiskKey, DiskName, FORMAT_VERSION, Holder, LogState};
+use wakedisk_format::{AttachmentId, DiskName, DiskState, Holder, LogState};
 use wakedisk_store::Class;
 
 use super::DiskManager;
-use crate::bucket::{ContentVersion, HeadWrite, StoredDescriptor, StoredHead, check_content_version};
+use crate::bucket::{ContentVersion, HeadWrite, StoredHead, check_content_version};
 use crate::disk::{Disk, DiskInfo};
 use crate::error::{EngineError, Result};
 use crate::gc::run_awake_collection;
@@ -15,12 +14,8 @@ use crate::packs::manifest::Manifest;
 use crate::prefetch::WakePrefetch;
 use crate::protocol;
 use crate::protocol::head::Attachment;
-use crate::takeover::Peer;
+use crate::takeover::{DamagePolicy, Release};
 use crate::util::request_scope::check_request_scope;
-
-/// How long a forced wake waits for the holder to report its writes, and to put the disk to sleep.
-const HOLDER_REQUEST_TIMEOUT: Duration = Duration::from_millis(1500);
-const POLL_DELAY: Duration = Duration::from_millis(100);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum WakeMode {
@@ -37,8 +32,7 @@ pub enum WakeMode {
 pub(crate) struct ReleaseOptions {
     /// Begins a takeover if the holder does not release the disk.
     pub is_forced: bool,
-    /// Accepts a head that lacks flushed generations because their records are damaged.
-    pub is_content_discarded: bool,
+    pub damage_policy: DamagePolicy,
     /// Refuses any head with another version, before its holder is disturbed and again after the release.
     pub expected_version: Option<ContentVersion>,
 }
@@ -76,10 +70,13 @@ impl DiskManager {
     /// Finishes any takeover of the disk, or begins one if `options.is_forced`, and returns the head once nobody holds
     /// the disk. The head may still name a `Recovered` log.
     pub(crate) async fn ensure_released(&self, name: &DiskName, options: ReleaseOptions) -> Result<StoredHead> {
-        let ReleaseOptions { is_forced, is_content_discarded, expected_version } = options;
-        let mut recovered_log = None;
+        let ReleaseOptions { is_forced, damage_policy, expected_version } = options;
+        let (mut recovered_log, mut changed_head) = (None, None::<StoredHead>);
         loop {
-            let stored = self.heads.read_live_head(Class::Control.into(), name).await?;
+            let stored = match changed_head.take().filter(|stored| stored.head.state == DiskState::Live) {
+                Some(stored) => check_request_scope(&*self.environment).map(|()| stored)?,
+                None => self.heads.read_live_head(Class::Control.into(), name).await?,
+            };
             check_content_version(name, expected_version, Some((&stored.head).into()))?;
             let holder = stored.head.holder.as_ref().filter(|holder| Some(holder.log_id) != recovered_log);
             let Some(holder) = holder else { return Ok(stored) };
@@ -94,103 +91,21 @@ impl DiskManager {
                     return Err(EngineError::Conflict(format!("disk {name} is awake on this host")));
                 }
                 if let Some(version) = expected_version.filter(|_| !is_own)
-                    && self.has_holder_written(holder, name, version).await
+                    && self.recoverer.has_holder_written(holder, name, version.generation).await
                 {
                     check_content_version(name, expected_version, None)?;
                 }
                 check_request_scope(&*self.environment)?;
-                if !is_own && self.request_sleep(holder, name, stored.head.attachment_id, &mut observed).await {
+                if !self.recoverer.prepare_eviction(&stored, &mut observed).await? {
                     continue;
-                } else if observed.descriptor.host_format_version < FORMAT_VERSION {
-                    // The holder could not read its eviction, and would move the disk to its next log. A head that it
-                    // cannot read either makes it close the disk instead.
-                    let write = self.heads.swap_head(Class::Control.into(), &stored, stored.head.clone()).await?;
-                    if let HeadWrite::Conflict(_) = write {
-                        continue;
-                    }
                 }
             }
             let evicted_attachment = is_forced.then_some(stored.head.attachment_id);
-            let release = async {
-                if is_content_discarded {
-                    return self.recoverer.recover_despite_damage(observed, evicted_attachment).await.map(drop);
-                }
-                self.recoverer
-                    .release_from_log(&stored.key, holder.log_id, Some(observed), evicted_attachment)
-                    .await
-                    .map(drop)
-            };
-            tokio::select! {
-                biased;
-                result = release => {
-                    result?;
-                    recovered_log = Some(holder.log_id);
-                }
-                () = self.wait_for_local_release(&stored.key) => {}
-                () = self.wait_for_holder_change(&stored) => {}
+            match self.recoverer.release_disk(&stored, Some(observed), evicted_attachment, damage_policy).await? {
+                Release::LogRecovered(_) => recovered_log = Some(holder.log_id),
+                Release::HeadChanged(current) => changed_head = Some(*current),
             }
         }
-    }
-
-    async fn wait_for_local_release(&self, key: &DiskKey) {
-        let mut released_disks = self.recoverer.recoveries.released_disks.subscribe();
-        while released_disks.recv().await.as_ref() != Ok(key) {}
-    }
-
-    /// A sealed host that is still alive releases the disk long before a recovery would. The polls are not hedged.
-    async fn wait_for_holder_change(&self, stored: &StoredHead) {
-        let _permit = self.recoverer.recoveries.polling_wakes.acquire().await;
-        loop {
-            tokio::time::sleep(POLL_DELAY).await;
-            let current = self.heads.read_existing_head(Class::Heartbeat.into(), &stored.key).await;
-            if current.is_ok_and(|current| current.head.holder != stored.head.holder) {
-                return;
-            }
-        }
-    }
-
-    /// Keeps `observed` up to date, and never returns. The wait for the lease counts from the first read of the last
-    /// heartbeat, which may have been in flight when the wake began.
-    async fn poll_descriptor(&self, observed: &mut StoredDescriptor) -> ! {
-        let _permit = self.recoverer.recoveries.polling_wakes.acquire().await;
-        loop {
-            tokio::time::sleep(POLL_DELAY).await;
-            if let Ok(current) = self.descriptors.refresh_descriptor(Class::Heartbeat, observed.clone()).await {
-                *observed = current;
-            }
-        }
-    }
-
-    /// Returns whether the holder promptly reports writes since `version`, which its head need not show yet.
-    async fn has_holder_written(&self, holder: &Holder, name: &DiskName, version: ContentVersion) -> bool {
-        let Some(peer) = Peer::bind(&self.logs, &holder.api_url, holder.log_id) else { return false };
-        let request = self.peers.has_writes_after(&peer, name, version.generation);
-        tokio::time::timeout(HOLDER_REQUEST_TIMEOUT, request).await == Ok(true)
-    }
-
-    /// Returns whether the holder ended the attachment promptly. `observed` is the descriptor of its log.
-    async fn request_sleep(
-        &self,
-        holder: &Holder,
-        name: &DiskName,
-        attachment_id: AttachmentId,
-        observed: &mut StoredDescriptor,
-    ) -> bool {
-        let Some(peer) = Peer::bind(&self.logs, &holder.api_url, holder.log_id) else { return false };
-        let request = self.peers.request_sleep(&peer, name, attachment_id);
-        let result = tokio::select! {
-            biased;
-            result = tokio::time::timeout(HOLDER_REQUEST_TIMEOUT, request) => result,
-            never = self.poll_descriptor(observed) => never,
-        };
-        if result != Ok(true) {
-            return false;
-        }
-        // The answer may come from a later process at the holder's address, so only the head counts.
-        let stored = self.heads.read_live_head(Class::Control.into(), name).await;
-        stored.map_or(true, |StoredHead { head, .. }| {
-            head.holder.as_ref() != Some(holder) || head.attachment_id != attachment_id
-        })
     }
 
     async fn open_disk(

@@ -1,6 +1,6 @@
 //! The transitions of a log descriptor. Each returns the next version.
 
-use wakedisk_format::{AttachmentId, FORMAT_VERSION, LaneGroup, LogDescriptor, LogState, RecoveryOutcome};
+use wakedisk_format::{AttachmentId, Claim, FORMAT_VERSION, LaneGroup, LogDescriptor, LogState, RecoveryOutcome};
 
 use super::{Violation, check_rule};
 use crate::config::EngineConfig;
@@ -57,10 +57,15 @@ pub(crate) fn publish_lane_groups(current: LogDescriptor, lane_groups: Vec<LaneG
 
 /// Claims the log's recovery, or renews a claim. Only the first claim sets `evicted_attachment`, and it makes the
 /// host's next heartbeat fail. Rules `RenewLeaseOnlyActive` and `CheckEvictionOnReattach`.
-pub(crate) fn claim_recovery(current: &LogDescriptor, evicted_attachment: Option<AttachmentId>) -> LogDescriptor {
+pub(crate) fn claim_recovery(
+    current: &LogDescriptor,
+    evicted_attachment: Option<AttachmentId>,
+    claim: Claim,
+) -> LogDescriptor {
+    let claim = Some(claim);
     match current.state {
-        LogState::Active => LogDescriptor { state: LogState::Sealing, evicted_attachment, ..current.clone() },
-        LogState::Sealing => current.clone(),
+        LogState::Active => LogDescriptor { state: LogState::Sealing, evicted_attachment, claim, ..current.clone() },
+        LogState::Sealing => LogDescriptor { claim, ..current.clone() },
         LogState::Recovered(_) => panic!("a recovered log cannot be claimed"),
     }
 }
@@ -74,13 +79,18 @@ pub(crate) fn publish_ends(current: &LogDescriptor, lane_groups: Vec<LaneGroup>)
 /// Releases every disk that still names the log, except the damaged ones. Rules `WaitForLeaseExpiry` (the caller has
 /// waited) and `KeepSeals`.
 pub(crate) fn finish_recovery(current: &LogDescriptor, outcome: RecoveryOutcome) -> LogDescriptor {
-    LogDescriptor { state: LogState::Recovered(outcome), ..current.clone() }
+    LogDescriptor { state: LogState::Recovered(outcome), claim: None, ..current.clone() }
 }
 
 pub(crate) fn check_transition(old: &LogDescriptor, new: &LogDescriptor) -> Result<(), Violation> {
     check_rule(new.swap_count == old.swap_count + 1, "UseUniqueSwapBodies")?;
-    let mut allowed =
-        LogDescriptor { swap_count: new.swap_count, nonce: new.nonce, state: new.state.clone(), ..old.clone() };
+    let mut allowed = LogDescriptor {
+        swap_count: new.swap_count,
+        nonce: new.nonce,
+        state: new.state.clone(),
+        claim: new.claim.clone(),
+        ..old.clone()
+    };
     match (&old.state, &new.state) {
         (LogState::Active, LogState::Active) => {
             check_rule(new.floors.len() == old.floors.len(), "the lane count is constant")?;
@@ -129,19 +139,19 @@ mod tests {
         let active = open_log(&config, 0, HostStatus::default());
         assert_eq!(active.lease_milliseconds, 2);
         let truncated = renew_lease(&active, vec![3], HostStatus { awake_disk_count: 1, is_draining: true });
-        let sealing = claim_recovery(&truncated, Some(1.into()));
+        let sealing = claim_recovery(&truncated, Some(1.into()), Claim::default());
         let recovered = finish_recovery(&sealing, RecoveryOutcome { seals: vec![3], damaged_disks: Vec::new() });
         let cases = [
             (&active, truncated.clone(), None),
             (&truncated, sealing.clone(), None),
-            (&sealing, claim_recovery(&sealing, Some(2.into())), None),
+            (&sealing, claim_recovery(&sealing, Some(2.into()), Claim::default()), None),
             (&sealing, recovered.clone(), None),
             (&truncated, active.clone(), Some("floors never fall")),
             (&truncated, recovered.clone(), Some("WaitForLeaseExpiry")),
             (&active, LogDescriptor { lease_milliseconds: 1, ..active.clone() }, Some("the other fields are constant")),
             (&sealing, truncated.clone(), Some("RenewLeaseOnlyActive")),
             (&sealing, LogDescriptor { floors: vec![4], ..sealing.clone() }, Some("TruncateOnlyActive")),
-            (&sealing, claim_recovery(&truncated, None), Some("the other fields are constant")),
+            (&sealing, claim_recovery(&truncated, None, Claim::default()), Some("the other fields are constant")),
             (&recovered, recovered.clone(), Some("KeepRecoveredDescriptor")),
         ];
         for (index, (old, new, rule)) in cases.into_iter().enumerate() {

@@ -17,6 +17,7 @@ use wakedisk_store::Class;
 use self::store_view::{Change, StoreView, raise_ends};
 use super::Recoverer;
 use super::index::LogIndex;
+use super::progress::Takeover;
 use crate::bucket::DescriptorWrite;
 use crate::error::{EngineError, Result};
 use crate::protocol::descriptor::publish_ends;
@@ -29,6 +30,7 @@ const MARKER_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// The lane groups of a log, with what all attempts at its recovery have seen of them.
 pub(super) struct ZonalRecovery<'a> {
     recoverer: &'a Recoverer,
+    takeover: &'a Takeover,
     log_id: LogId,
     addresses: &'a [LogStoreAddress],
     groups: Mutex<Vec<LaneGroup>>,
@@ -37,9 +39,9 @@ pub(super) struct ZonalRecovery<'a> {
 }
 
 impl<'a> ZonalRecovery<'a> {
-    pub fn new(recoverer: &'a Recoverer, log_id: LogId, descriptor: &'a LogDescriptor) -> Self {
+    pub fn new(recoverer: &'a Recoverer, takeover: &'a Takeover, descriptor: &'a LogDescriptor) -> Self {
         let (addresses, groups) = (&descriptor.log_stores, Mutex::new(descriptor.lane_groups.clone()));
-        Self { recoverer, log_id, addresses, groups, lost_members: Mutex::default() }
+        Self { recoverer, takeover, log_id: takeover.log_id, addresses, groups, lost_members: Mutex::default() }
     }
 
     /// Seals the lane groups, and adds their records to `index`. Waits while too many stores are unreachable.
@@ -97,7 +99,7 @@ impl<'a> ZonalRecovery<'a> {
             if has_quorum && count_members(views.iter()) == group.members.len() {
                 break;
             }
-            let mut deadline = last_answer + SILENCE_TIMEOUT;
+            let (mut deadline, mut _stall) = (last_answer + SILENCE_TIMEOUT, None);
             if Instant::now() >= deadline {
                 let silent_members =
                     Vec::from_iter(group.iter_members().filter(|member| answered_at.lock()[*member].is_some()));
@@ -108,12 +110,15 @@ impl<'a> ZonalRecovery<'a> {
                     silent_members.into_iter().map(|member| format!("{} does not answer", self.addresses[member]));
                 let causes =
                     Vec::from_iter(silent_stores.chain(read_failures.clone()).chain(gaps.iter().flatten().cloned()));
-                let cause = format!("it needs {required_count} complete log stores; {}", causes.join("; "));
+                let cause = format!("log {log_id} needs {required_count} complete log stores; {}", causes.join("; "));
                 tracing::warn!(log = %log_id, cause, "the takeover waits for unreachable log stores");
-                deadline = Instant::now() + STALL_REPORT_INTERVAL;
+                (deadline, _stall) = (Instant::now() + STALL_REPORT_INTERVAL, Some(self.takeover.report_stall(cause)));
             }
             let Ok(Some((store_index, result))) = timeout_at(deadline, reads.next()).await else { continue };
-            answered_at.lock()[store_index] = None;
+            // Silence counts only beside an answer: until now this host may have been cut off from every store.
+            for (other_index, time) in answered_at.lock().iter_mut().enumerate() {
+                *time = time.filter(|_| other_index != store_index).map(|_| Instant::now());
+            }
             match result {
                 Ok((view, store_records)) => {
                     raise_ends(&mut self.groups.lock()[group_index], &view.group.ends);

@@ -17,6 +17,7 @@ use super::Recoverer;
 use super::delegate::{find_peers, fits_in_one_share, repack_records};
 use super::index::{DiskRecords, LogIndex};
 use super::peers::Peer;
+use super::progress::{Phase, Takeover};
 use super::quorum::{Depth, Quorum, ZonalRecovery};
 use super::repack::{LoggedRecord, Repacker, allocate_pack};
 use super::seal::seal_lane;
@@ -49,17 +50,19 @@ struct LoggedDisk {
 /// is swapped before the boot time `lease_end`.
 pub(super) async fn release_disks(
     recoverer: &Arc<Recoverer>,
-    log_id: LogId,
+    takeover: &Takeover,
     descriptor: &LogDescriptor,
     lease_end: Duration,
 ) -> Result<RecoveryOutcome> {
-    let (zonal, mut marker_timeout) = (ZonalRecovery::new(recoverer, log_id, descriptor), FIRST_MARKER_TIMEOUT);
+    let log_id = takeover.log_id;
+    let (zonal, mut marker_timeout) = (ZonalRecovery::new(recoverer, takeover, descriptor), FIRST_MARKER_TIMEOUT);
     loop {
+        takeover.set_phase(Phase::Sealing);
         let (quorum, sealed) = seal_log(recoverer, log_id, descriptor, &zonal).await?;
         tokio::select! {
             biased;
             () = quorum.watch_stores(lease_end, marker_timeout) => {}
-            result = replay_log(recoverer, log_id, descriptor, lease_end, &quorum, sealed) => {
+            result = replay_log(recoverer, takeover, descriptor, lease_end, &quorum, sealed) => {
                 if descriptor.lane_groups.is_empty() || result.as_ref().is_ok_and(|outcome| outcome.damaged_disks.is_empty()) {
                     return result;
                 }
@@ -105,12 +108,14 @@ async fn seal_log<'a>(
 
 async fn replay_log(
     recoverer: &Arc<Recoverer>,
-    log_id: LogId,
+    takeover: &Takeover,
     descriptor: &LogDescriptor,
     lease_end: Duration,
     quorum: &Quorum<'_>,
     SealedLog { seals, index, peers }: SealedLog,
 ) -> Result<RecoveryOutcome> {
+    let log_id = takeover.log_id;
+    takeover.set_phase(Phase::Copying);
     let records_by_disk = BTreeMap::from_iter(std::mem::take(&mut index.lock().disks));
 
     // Heads are read only now that no record can be added, so each has the newest epoch that the log knows.
@@ -124,8 +129,17 @@ async fn replay_log(
     let evicted_attachment = descriptor.evicted_attachment;
     let all_seals = seals.iter().copied().enumerate().chain(quorum.list_ends()).collect();
     let log_stores = &descriptor.log_stores;
-    let replay =
-        Replay { recoverer, log_id, log_stores, evicted_attachment, lease_end, quorum, seals: all_seals, peers };
+    let replay = Replay {
+        recoverer,
+        takeover,
+        log_id,
+        log_stores,
+        evicted_attachment,
+        lease_end,
+        quorum,
+        seals: all_seals,
+        peers,
+    };
     let (urgent, others): (Vec<_>, Vec<_>) = disks.into_iter().partition(|disk| replay.is_urgent(disk));
     let failures = join_all([replay.release_group(&urgent), replay.release_group(&others)]).await.concat();
     // A restore or delete discards the records of a damaged disk, so an unreadable one is left to a newer host instead.
@@ -135,8 +149,15 @@ async fn replay_log(
     };
     let damaged_disks = failures.into_iter().map(check_failure).collect::<Result<_>>()?;
     // Disks without records are released by the `Recovered` state itself, so that must wait for the lease too.
+    takeover.set_phase(Phase::WaitingForLease);
     replay.wait_for_lease_end().await;
     Ok(RecoveryOutcome { seals, damaged_disks })
+}
+
+pub(super) async fn wait_for_boot_time(recoverer: &Recoverer, boot_time: Duration) {
+    while recoverer.environment.get_boot_time() < boot_time {
+        tokio::time::sleep(boot_time.saturating_sub(recoverer.environment.get_boot_time())).await;
+    }
 }
 
 /// Iterates over the unbroken chain of records after the head's generation.
@@ -147,6 +168,7 @@ fn iter_chain<'a>(head: &Head, records: &'a DiskRecords) -> impl Iterator<Item =
 
 struct Replay<'a> {
     recoverer: &'a Recoverer,
+    takeover: &'a Takeover,
     log_id: LogId,
     evicted_attachment: Option<AttachmentId>,
     lease_end: Duration,
@@ -196,11 +218,7 @@ impl Replay<'_> {
     }
 
     async fn wait_for_lease_end(&self) {
-        while let Some(remaining) = self.lease_end.checked_sub(self.recoverer.environment.get_boot_time())
-            && !remaining.is_zero()
-        {
-            tokio::time::sleep(remaining).await;
-        }
+        wait_for_boot_time(self.recoverer, self.lease_end).await;
         self.quorum.wait_until_verified().await;
     }
 
@@ -222,7 +240,7 @@ impl Replay<'_> {
             self.wait_for_lease_end().await;
             stored = self.recoverer.heads.swap_head(requester, &stored, head).await?.into_current();
         }
-        _ = self.recoverer.recoveries.released_disks.send(stored.key);
+        self.takeover.record_release(stored);
         Ok(())
     }
 

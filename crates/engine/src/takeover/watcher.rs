@@ -7,7 +7,7 @@ use futures::future::join_all;
 use wakedisk_format::{FORMAT_VERSION, LogId, LogState};
 use wakedisk_store::Class;
 
-use super::Recoverer;
+use super::{Goal, Recoverer, TakeoverRequest};
 use crate::bucket::StoredDescriptor;
 
 /// Logs whose hosts cannot recover a host of this release are watched on top of these.
@@ -74,6 +74,9 @@ async fn check_log(recoverer: &Arc<Recoverer>, log_id: LogId, observed: &mut Opt
     if stored.is_recovered() {
         recoverer.start_clean_up(log_id);
     } else {
-        drop(recoverer.start_recovery(log_id, Some(stored.clone()), None));
+        recoverer.start_takeover(TakeoverRequest {
+            observed: Some(stored.clone()),
+            ..TakeoverRequest::new(log_id, Goal::Recover)
+        });
     }
 }

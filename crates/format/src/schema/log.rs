@@ -2,8 +2,8 @@
 
 use super::{ChangeSetMessage, DiskKeyMessage, EmptyMessage, Wire, convert_field, require_field};
 use crate::{
-    CommitEntry, CommitHeader, DiskKey, FormatError, GroupMarker, LaneGroup, LogDescriptor, LogState, LogStoreAddress,
-    RecordId, RecoveryOutcome,
+    Claim, CommitEntry, CommitHeader, DiskKey, FormatError, GroupMarker, LaneGroup, LogDescriptor, LogState,
+    LogStoreAddress, RecordId, RecoveryOutcome,
 };
 
 define_message!(LogDescriptor => DescriptorMessage {
@@ -22,6 +22,13 @@ define_message!(LogDescriptor => DescriptorMessage {
     #[prost(message, repeated, tag = "20")] log_stores: Vec<LogStoreMessage>,
     #[prost(message, repeated, tag = "21")] lane_groups: Vec<LaneGroupMessage>,
     #[prost(string, tag = "22")] store_endpoint: String,
+    #[prost(message, optional, tag = "30")] claim: Option<ClaimMessage>,
+});
+
+define_message!(Claim => ClaimMessage {
+    #[prost(string, tag = "1")] host_name: String,
+    #[prost(bool, tag = "2")] is_stalled: bool,
+    #[prost(string, tag = "3")] status: String,
 });
 
 define_message!(LogStoreAddress => LogStoreMessage {

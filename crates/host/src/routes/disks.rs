@@ -9,7 +9,7 @@ use wakedisk_api::{
     AUTO_HOST, ApiError, Attachment, CreateRequest, Creation, Disk, DiskPage, DiskState, DiskStatus, ErrorKind, Limits,
     ListQuery, MAX_PAGE_SIZE, SleepQuery, WakeRequest,
 };
-use wakedisk_engine::{AttachmentId, DiskInfo, DiskName};
+use wakedisk_engine::{AttachmentId, Claim, DiskInfo, DiskName, TakeoverState};
 
 use super::Routes;
 use super::extract::{JsonBody, NamePath, Origin, QueryParameters, parse_name};
@@ -49,6 +49,11 @@ pub fn describe_disk(info: DiskInfo) -> Disk {
 
 pub fn describe_creation(creation: wakedisk_engine::Creation) -> Creation {
     Creation { disk: describe_disk(creation.disk), already_existed: creation.already_existed }
+}
+
+fn describe_takeover(claim: Option<&Claim>) -> String {
+    let Some(Claim { host_name, is_stalled, status }) = claim else { return "its host is being taken over".to_owned() };
+    format!("its host's takeover is {} on host {host_name}: {status}", if *is_stalled { "stalled" } else { "running" })
 }
 
 /// Returns the error for a request that needs an export which this host does not have.
@@ -101,7 +106,7 @@ async fn get_disk_status(
     NamePath(name): NamePath,
     origin: Origin,
 ) -> HostResult<Json<DiskStatus>> {
-    let info = daemon.run_query(daemon.engine.get_disk_info(&name)).await?;
+    let (info, takeover) = daemon.run_query(daemon.engine.get_disk_and_takeover(&name)).await?;
     let mut status = DiskStatus {
         disk: describe_disk(info.clone()),
         export: None,
@@ -116,6 +121,10 @@ async fn get_disk_status(
         status.stall_reason = engine_status.stall_reason.or_else(|| export.get_stall_reason());
         status.failure = engine_status.failure;
         status.cache_error = daemon.engine.get_cache_error();
+    } else if let Some(TakeoverState::Running(claim)) = &takeover {
+        status.stall_reason = Some(describe_takeover(claim.as_ref()));
+    } else if takeover == Some(TakeoverState::Damaged) {
+        status.failure = Some(format!("its flushes are in a damaged log: see `wakedisk accept-checkpoint {name}`"));
     } else if info.holder.is_some() && !origin.is_forwarded {
         let send_request = async |client: wakedisk_api::Client| client.get_disk_status(name.as_str()).await;
         match origin.forward_to_holder(&daemon, Err(describe_missing_export(&info)), send_request).await {

@@ -11,6 +11,7 @@ mod extract;
 mod hosts;
 mod input;
 mod lifecycle;
+mod lost_log;
 mod maintenance;
 mod openapi;
 mod repack;
@@ -41,6 +42,7 @@ static ROUTER: LazyLock<Router<Arc<Daemon>>> = LazyLock::new(|| {
         .merge(hosts::build_routes())
         .merge(deletion::build_routes())
         .merge(lifecycle::build_routes())
+        .merge(lost_log::build_routes())
         .merge(maintenance::build_routes())
         .merge(repack::build_routes())
         .merge(transfers::build_routes())

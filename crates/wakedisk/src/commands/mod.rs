@@ -4,6 +4,7 @@ pub mod deletion;
 pub mod disks;
 pub mod hosts;
 pub mod lifecycle;
+pub mod lost_log;
 pub mod maintenance;
 pub mod trace;
 pub mod transfers;

@@ -19,6 +19,7 @@ use crate::log::Log;
 use crate::packs::manifest::Manifest;
 use crate::protocol;
 use crate::protocol::head::{Attachment, Reattachment};
+use crate::takeover::{DamagePolicy, Release};
 
 impl Checkpointer {
     /// Moves the disk from `old_log`, which is sealed, to an active log. Every error closes the disk.
@@ -113,17 +114,16 @@ impl Checkpointer {
                 Reattachment::Fenced => return Ok(None),
             }
             if let Some(holder) = current.head.holder.as_ref().filter(|holder| Some(holder.log_id) != recovered_log) {
-                if services
-                    .recoverer
-                    .release_from_log(&self.disk.key, holder.log_id, None, None)
-                    .await?
-                    .evicted_attachment
-                    == Some(self.disk.attachment_id)
-                {
-                    return Ok(None);
-                }
-                recovered_log = Some(holder.log_id);
-                current = services.heads.read_existing_head(requester, &self.disk.key).await?;
+                current = match services.recoverer.release_disk(&current, None, None, DamagePolicy::Fail).await? {
+                    Release::HeadChanged(changed) => *changed,
+                    Release::LogRecovered(log) if log.evicted_attachment == Some(self.disk.attachment_id) => {
+                        return Ok(None);
+                    }
+                    Release::LogRecovered(_) => {
+                        recovered_log = Some(holder.log_id);
+                        services.heads.read_existing_head(requester, &self.disk.key).await?
+                    }
+                };
                 continue;
             }
             let log = services.logs.wait_for_active().await;

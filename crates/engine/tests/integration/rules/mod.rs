@@ -10,6 +10,7 @@ mod pins;
 mod reattachment;
 mod recovery;
 mod script;
+mod stalls;
 mod successors;
 mod zonal;
 mod zonal_membership;

@@ -1,0 +1,101 @@
+//! Disks that wait for their holder's log: the state of its takeover, and accepting the last checkpoint if it is lost.
+
+use wakedisk_format::{Claim, DiskName, LogState};
+use wakedisk_store::Class;
+
+use super::DiskManager;
+use super::wake::ReleaseOptions;
+use crate::bucket::HeadWrite;
+use crate::disk::DiskInfo;
+use crate::error::{EngineError, Result};
+use crate::protocol::head::{clear_recovered_holder, end_attachment};
+use crate::takeover::{DamagePolicy, Goal, TakeoverRequest};
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum TakeoverState {
+    /// A recoverer of an older release publishes no claim.
+    Running(Option<Claim>),
+    /// The takeover has ended without releasing the disk.
+    Damaged,
+}
+
+/// What a disk loses by continuing from its checkpoint.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct FlushLoss {
+    /// Why the flushes since the checkpoint cannot be recovered.
+    pub cause: String,
+    /// The flushes that the rest of the log names. Later ones may have left no trace.
+    pub known_flush_count: u64,
+}
+
+impl DiskManager {
+    /// Like [`Self::get_disk_info`], with the takeover that the disk waits for.
+    pub async fn get_disk_and_takeover(&self, name: &DiskName) -> Result<(DiskInfo, Option<TakeoverState>)> {
+        if let Some(disk) = self.get_open_disk(name) {
+            return Ok((disk.get_info(), None));
+        }
+        let stored = self.heads.read_live_head(Class::Control.into(), name).await?;
+        let read_takeover = async {
+            let Some(holder) = &stored.head.holder else { return Ok(None) };
+            let descriptor = self.descriptors.read_descriptor(Class::Control, holder.log_id).await?.descriptor;
+            Ok(match descriptor.state {
+                LogState::Sealing => Some(TakeoverState::Running(descriptor.claim)),
+                _ => descriptor.is_damaged(&stored.key).then_some(TakeoverState::Damaged),
+            })
+        };
+        futures::try_join!(self.describe_disk(&stored), read_takeover)
+    }
+
+    /// Tries to recover the disk, and returns no loss if that succeeds. Otherwise discards the flushes since its
+    /// checkpoint if `is_loss_accepted`, which releases it.
+    pub async fn accept_checkpoint(
+        &self,
+        name: &DiskName,
+        is_loss_accepted: bool,
+    ) -> Result<(DiskInfo, Option<FlushLoss>)> {
+        self.run_exclusively(name, async move |manager, name| manager.recover_or_discard(&name, is_loss_accepted).await)
+            .await
+    }
+
+    async fn recover_or_discard(
+        &self,
+        name: &DiskName,
+        is_loss_accepted: bool,
+    ) -> Result<(DiskInfo, Option<FlushLoss>)> {
+        let requester = Class::Control.into();
+        loop {
+            let stored = self.heads.read_live_head(requester, name).await?;
+            let Some(log_id) = stored.head.holder.as_ref().map(|holder| holder.log_id) else {
+                return Ok((self.describe_disk(&stored).await?, None));
+            };
+            let options = ReleaseOptions { damage_policy: DamagePolicy::FailOnStall, ..ReleaseOptions::default() };
+            let cause = match self.ensure_released(name, options).await {
+                Ok(released) => return Ok((self.describe_disk(&released).await?, None)),
+                Err(EngineError::Damaged(cause)) => cause,
+                Err(error) => return Err(error),
+            };
+            if self.heads.read_live_head(requester, name).await?.etag != stored.etag {
+                continue;
+            }
+            let descriptor = self.descriptors.read_descriptor(Class::Control, log_id).await?.descriptor;
+            let newest_generation = self.recoverer.find_newest_generation(log_id, &descriptor, &stored.head).await;
+            let loss = FlushLoss { cause, known_flush_count: newest_generation - stored.head.generation };
+            if !is_loss_accepted {
+                return Ok((DiskInfo::from(&stored), Some(loss)));
+            }
+            let takeover = self.recoverer.start_takeover(TakeoverRequest::new(log_id, Goal::Abandon));
+            // The log stores may have returned, and a takeover succeeded, meanwhile.
+            if !takeover.wait_for_result().await?.is_damaged(&stored.key) {
+                continue;
+            }
+            let mut head = stored.head.clone();
+            clear_recovered_holder(&mut head);
+            end_attachment(&mut head);
+            if let HeadWrite::Written(written) = self.heads.swap_head(requester, &stored, head).await? {
+                tracing::warn!(disk = %name, log = %log_id, ?loss, "discarded the flushes since the checkpoint");
+                self.recoverer.start_clean_up(log_id);
+                return Ok((DiskInfo::from(&written), Some(loss)));
+            }
+        }
+    }
+}

@@ -1,0 +1,43 @@
+//! Finds what is left of a disk's flushes in a log that cannot be recovered.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use futures::{StreamExt, stream};
+use tokio::time::timeout;
+use wakedisk_format::{Head, LogDescriptor, LogId, RecordId};
+use wakedisk_store::Class;
+
+use super::Recoverer;
+use crate::bucket::SlotStore;
+
+/// A bucket is left out once it has answered nothing for this long.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
+const CONCURRENT_HEADER_READS: usize = 64;
+
+impl Recoverer {
+    /// Returns the highest generation of `head` that a readable commit header names, or else that of its checkpoint.
+    pub async fn find_newest_generation(&self, log_id: LogId, descriptor: &LogDescriptor, head: &Head) -> u64 {
+        let log_stores = descriptor.log_stores.iter().filter_map(|address| self.log_stores.connect(address).ok());
+        let buckets = Vec::from_iter(log_stores.map(|log_store| log_store.slots.clone()).chain([self.slots.clone()]));
+        let generations = join_all(buckets.iter().map(|slots| search_bucket(slots, log_id, head))).await;
+        generations.into_iter().fold(head.generation, u64::max)
+    }
+}
+
+async fn search_bucket(slots: &SlotStore, log_id: LogId, head: &Head) -> u64 {
+    let listed = timeout(SILENCE_TIMEOUT, slots.list_slots(Class::Control, log_id, usize::MAX)).await;
+    let read_header = |slot| slots.index_slot(Class::Control, log_id, slot);
+    let mut headers =
+        stream::iter(listed.unwrap_or_default()).map(read_header).buffer_unordered(CONCURRENT_HEADER_READS);
+    let mut newest_generation = 0;
+    while let Ok(Some(header)) = timeout(SILENCE_TIMEOUT, headers.next()).await {
+        for copy in header.ok().flatten().unwrap_or_default().copies {
+            let RecordId { disk_id, epoch, generation } = copy.entry.id;
+            if (disk_id, epoch) == (head.id, head.epoch) {
+                newest_generation = newest_generation.max(generation);
+            }
+        }
+    }
+    newest_generation
+}

@@ -1,0 +1,204 @@
+//! The state machine of a takeover.
+//!
+//! ```text
+//! Claiming ──> Replaying or Abandoning ──> Finishing ──> Recovered ──> Done
+//!  │  ^                     │                              ^   │        ^
+//!  v  │                     └── another host finished ─────┤   v        │
+//! Following ───────────────────────────────────────────────┘  Repairing ┘
+//! ```
+//!
+//! Any number of hosts may run it for one log at once, at any speed. A recoverer that keeps swapping the `Sealing`
+//! descriptor thereby claims the work, but that only saves the others from repeating it.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use tokio::time::sleep;
+use wakedisk_format::{AttachmentId, Claim, LogDescriptor, LogState, RecoveryOutcome};
+use wakedisk_store::Class;
+
+use super::progress::Takeover;
+use super::{Goal, Recoverer, TakeoverRequest, damage, replay};
+use crate::bucket::{DescriptorWrite, StoredDescriptor};
+use crate::error::{EngineError, Result};
+use crate::protocol::compute_lease_expiry;
+use crate::protocol::descriptor::{claim_recovery, finish_recovery};
+
+/// A claim that has not been renewed for this many heartbeat intervals is taken over.
+const CLAIM_INTERVAL_COUNT: u32 = 4;
+/// Every host that follows a takeover polls the same key, without hedging. The delay grows with the time waited.
+const MIN_POLL_DELAY: Duration = Duration::from_millis(50);
+const POLL_DELAY_DIVISOR: u32 = 32;
+
+enum State {
+    /// Swaps the descriptor to `Sealing` with this host's claim.
+    Claiming(StoredDescriptor),
+    /// Waits while another host renews its claim.
+    Following(StoredDescriptor),
+    /// Seals the lanes, and releases each disk with its records.
+    Replaying(StoredDescriptor),
+    /// Seals the lanes, and lists every disk as damaged.
+    Abandoning(StoredDescriptor),
+    /// Swaps the descriptor to `Recovered`.
+    Finishing(StoredDescriptor, RecoveryOutcome),
+    Recovered(LogDescriptor),
+    /// Replays a `Recovered` log again for its damaged disks.
+    Repairing(LogDescriptor),
+    Done(LogDescriptor),
+}
+
+struct Machine<'a> {
+    recoverer: &'a Arc<Recoverer>,
+    takeover: &'a Takeover,
+    goal: Goal,
+    evicted_attachment: Option<AttachmentId>,
+    /// This process opened the log, and has revoked its lease.
+    is_own: bool,
+    /// A boot time that is later than the sending of the last heartbeat that succeeded.
+    lease_start: Option<Duration>,
+}
+
+/// Returns the `Recovered` descriptor.
+pub(super) async fn run_takeover(
+    recoverer: &Arc<Recoverer>,
+    takeover: &Takeover,
+    TakeoverRequest { log_id, goal, observed, evicted_attachment }: TakeoverRequest,
+) -> Result<LogDescriptor> {
+    let is_own = recoverer.logs.revoke_if_own(log_id);
+    let mut machine = Machine { recoverer, takeover, goal, evicted_attachment, is_own, lease_start: None };
+    let mut state = machine.choose_state(match observed {
+        Some(observed) => observed,
+        None => recoverer.descriptors.read_descriptor(Class::Control, log_id).await?,
+    });
+    loop {
+        state = match state {
+            State::Claiming(stored) => machine.claim_log(stored).await?,
+            State::Following(stored) => machine.follow_claim(stored).await?,
+            State::Replaying(stored) => {
+                let (descriptor, lease_end) = (stored.descriptor.clone(), machine.get_lease_end(&stored));
+                machine.hold_claim(stored, replay::release_disks(recoverer, takeover, &descriptor, lease_end)).await?
+            }
+            State::Abandoning(stored) => {
+                let (descriptor, lease_end) = (stored.descriptor.clone(), machine.get_lease_end(&stored));
+                machine.hold_claim(stored, damage::abandon_disks(recoverer, takeover, &descriptor, lease_end)).await?
+            }
+            State::Finishing(stored, outcome) => machine.publish_outcome(stored, outcome).await?,
+            State::Recovered(descriptor) if goal == Goal::Repair => State::Repairing(descriptor),
+            State::Recovered(descriptor) => State::Done(descriptor),
+            State::Repairing(descriptor) => {
+                damage::release_repaired_disks(recoverer, takeover, &descriptor).await?;
+                State::Done(descriptor)
+            }
+            State::Done(descriptor) => return Ok(descriptor),
+        };
+    }
+}
+
+impl Machine<'_> {
+    /// Returns the state in which this host, without a claim, continues from `stored`.
+    fn choose_state(&mut self, stored: StoredDescriptor) -> State {
+        match stored.descriptor.state {
+            LogState::Active => return State::Claiming(stored),
+            LogState::Recovered(_) => return State::Recovered(stored.descriptor),
+            LogState::Sealing => _ = self.lease_start.get_or_insert(stored.observed_at),
+        }
+        let claim_end = stored.observed_at + self.recoverer.config.heartbeat_interval * CLAIM_INTERVAL_COUNT;
+        let is_claim_over = self.recoverer.environment.get_boot_time() >= claim_end
+            || stored.descriptor.claim.as_ref().is_some_and(|claim| claim.is_stalled);
+        // The log's own host has no lease to wait out, so it does not defer to a claim.
+        if is_claim_over || self.is_own || self.goal == Goal::Abandon {
+            State::Claiming(stored)
+        } else {
+            State::Following(stored)
+        }
+    }
+
+    fn get_lease_end(&self, stored: &StoredDescriptor) -> Duration {
+        compute_lease_expiry(&stored.descriptor, self.lease_start.unwrap_or(stored.observed_at), self.is_own)
+    }
+
+    fn describe_claim(&self) -> Claim {
+        self.takeover.describe_claim(&self.recoverer.config.host_name)
+    }
+
+    async fn swap_claim(&self, stored: &StoredDescriptor, claim: Claim) -> Result<DescriptorWrite> {
+        let descriptor = claim_recovery(&stored.descriptor, self.evicted_attachment, claim);
+        self.recoverer.descriptors.swap_descriptor(Class::Control, stored, descriptor).await
+    }
+
+    async fn claim_log(&mut self, stored: StoredDescriptor) -> Result<State> {
+        let written = match self.swap_claim(&stored, self.describe_claim()).await? {
+            DescriptorWrite::Written(written) => written,
+            DescriptorWrite::Conflict(current) => return Ok(self.choose_state(current)),
+        };
+        self.lease_start.get_or_insert(stored.observed_at);
+        tracing::info!(log = %written.log_id, host = written.descriptor.host_name, "recovering log");
+        Ok(if self.goal == Goal::Abandon { State::Abandoning(written) } else { State::Replaying(written) })
+    }
+
+    async fn follow_claim(&mut self, stored: StoredDescriptor) -> Result<State> {
+        let (environment, max_delay) = (&self.recoverer.environment, self.recoverer.config.heartbeat_interval);
+        let waited = environment.get_boot_time().saturating_sub(self.lease_start.unwrap_or_default());
+        sleep((waited / POLL_DELAY_DIVISOR).min(max_delay).max(MIN_POLL_DELAY)).await;
+        Ok(self.choose_state(self.recoverer.descriptors.refresh_descriptor(Class::Heartbeat, stored).await?))
+    }
+
+    /// Runs `work` unless another host finishes first.
+    async fn hold_claim(
+        &self,
+        mut stored: StoredDescriptor,
+        work: impl Future<Output = Result<RecoveryOutcome>>,
+    ) -> Result<State> {
+        let error = tokio::select! {
+            biased;
+            result = work => match result {
+                Ok(outcome) => return Ok(State::Finishing(stored, outcome)),
+                Err(error) => error,
+            },
+            result = self.renew_claim(&mut stored) => return result.map(|()| State::Recovered(stored.descriptor)),
+        };
+        self.give_up_claim(error).await
+    }
+
+    /// Returns once `stored` is `Recovered`. A stalled claim is published once, and not renewed.
+    async fn renew_claim(&self, stored: &mut StoredDescriptor) -> Result<()> {
+        let mut published_claim = stored.descriptor.claim.clone();
+        while !stored.is_recovered() {
+            sleep(self.recoverer.config.heartbeat_interval).await;
+            let claim = self.describe_claim();
+            *stored = if claim.is_stalled && published_claim.as_ref() == Some(&claim) {
+                self.recoverer.descriptors.read_descriptor(Class::Heartbeat, stored.log_id).await?
+            } else {
+                let write = self.swap_claim(stored, claim.clone()).await?;
+                published_claim = matches!(write, DescriptorWrite::Written(_)).then_some(claim);
+                write.into_current()
+            };
+        }
+        Ok(())
+    }
+
+    async fn give_up_claim(&self, error: EngineError) -> Result<State> {
+        let stored = self.recoverer.descriptors.read_descriptor(Class::Control, self.takeover.log_id).await?;
+        // Slots are missing, without any damage, if another host has finished and cleaned up meanwhile.
+        if stored.is_recovered() {
+            return Ok(State::Recovered(stored.descriptor));
+        }
+        let _stall = self.takeover.report_stall(error.to_string());
+        self.swap_claim(&stored, self.describe_claim()).await?;
+        Err(error)
+    }
+
+    async fn publish_outcome(&self, mut stored: StoredDescriptor, outcome: RecoveryOutcome) -> Result<State> {
+        let (recoverer, log_id) = (self.recoverer, stored.log_id);
+        // Only the first recoverer to finish may publish its seals: a later one may have found slots already deleted.
+        while !stored.is_recovered() {
+            let descriptor = finish_recovery(&stored.descriptor, outcome.clone());
+            stored = recoverer.descriptors.swap_descriptor(Class::Control, &stored, descriptor).await?.into_current();
+        }
+        tracing::info!(log = %log_id, host = stored.descriptor.host_name, "recovered log");
+        recoverer.counters.recovery_count.fetch_add(1, Relaxed);
+        recoverer.start_clean_up(log_id);
+        Ok(State::Recovered(stored.descriptor))
+    }
+}

@@ -1,0 +1,97 @@
+//! What a running takeover shares with the operations that wait for it.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
+
+use parking_lot::Mutex;
+use tokio::sync::{SetOnce, watch};
+use wakedisk_format::{Claim, DiskKey, LogDescriptor, LogId};
+
+use crate::bucket::StoredHead;
+use crate::error::Result;
+
+#[derive(Debug, Clone, Copy)]
+pub(super) enum Phase {
+    Sealing,
+    Copying,
+    WaitingForLease,
+    ListingDisks,
+}
+
+/// One run of the state machine on this host.
+pub(crate) struct Takeover {
+    pub log_id: LogId,
+    phase: Mutex<Phase>,
+    stall_cause: watch::Sender<Weak<String>>,
+    /// Lets a wake proceed before the other disks of the log are released.
+    released_disks: Mutex<BTreeMap<DiskKey, Arc<SetOnce<StoredHead>>>>,
+    pub(super) result: SetOnce<Result<LogDescriptor>>,
+}
+
+impl Takeover {
+    pub(super) fn new(log_id: LogId) -> Self {
+        Self {
+            log_id,
+            phase: Mutex::new(Phase::Sealing),
+            stall_cause: watch::Sender::default(),
+            released_disks: Mutex::default(),
+            result: SetOnce::new(),
+        }
+    }
+
+    pub(super) fn set_phase(&self, phase: Phase) {
+        *self.phase.lock() = phase;
+    }
+
+    /// The takeover counts as stalled until the result is dropped.
+    #[must_use]
+    pub(super) fn report_stall(&self, cause: String) -> Arc<String> {
+        let cause = Arc::new(cause);
+        self.stall_cause.send_replace(Arc::downgrade(&cause));
+        cause
+    }
+
+    pub(super) fn get_stall_cause(&self) -> Option<String> {
+        self.stall_cause.borrow().upgrade().map(Arc::unwrap_or_clone)
+    }
+
+    pub(super) async fn wait_for_stall(&self) -> String {
+        let mut changes = self.stall_cause.subscribe();
+        loop {
+            if let Some(cause) = self.get_stall_cause() {
+                return cause;
+            }
+            changes.changed().await.expect("self holds the sender");
+        }
+    }
+
+    pub(super) fn describe_claim(&self, host_name: &str) -> Claim {
+        let stall_cause = self.get_stall_cause();
+        let phase = match *self.phase.lock() {
+            Phase::Sealing => "sealing and reading the log",
+            Phase::Copying => "copying the log's records",
+            Phase::WaitingForLease => "waiting for the lease to expire",
+            Phase::ListingDisks => "listing the disks that the damaged log holds",
+        };
+        let is_stalled = stall_cause.is_some();
+        Claim { host_name: host_name.to_owned(), is_stalled, status: stall_cause.unwrap_or_else(|| phase.to_owned()) }
+    }
+
+    fn get_release(&self, key: &DiskKey) -> Arc<SetOnce<StoredHead>> {
+        self.released_disks.lock().entry(key.clone()).or_default().clone()
+    }
+
+    /// `stored` is a version of the head that the log does not hold.
+    pub(super) fn record_release(&self, stored: StoredHead) {
+        _ = self.get_release(&stored.key).set(stored);
+    }
+
+    pub(super) async fn wait_for_release(&self, key: &DiskKey) -> StoredHead {
+        self.get_release(key).wait().await.clone()
+    }
+
+    /// Returns the `Recovered` descriptor.
+    pub async fn wait_for_result(&self) -> Result<LogDescriptor> {
+        self.result.wait().await.clone()
+    }
+}

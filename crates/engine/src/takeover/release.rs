@@ -1,0 +1,155 @@
+//! What an operation on one disk does until its holder's log releases it.
+
+use std::convert::Infallible;
+use std::future::pending;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::{sleep, timeout};
+use wakedisk_format::{AttachmentId, DiskName, FORMAT_VERSION, Holder, LogDescriptor, LogId};
+use wakedisk_store::Class;
+
+use super::peers::Peer;
+use super::{Goal, Recoverer, TakeoverRequest};
+use crate::bucket::{HeadWrite, StoredDescriptor, StoredHead};
+use crate::error::{EngineError, Result};
+use crate::protocol::head::is_held_by;
+
+/// How long a forced wake waits for the holder to report its writes, and to put the disk to sleep.
+const HOLDER_REQUEST_TIMEOUT: Duration = Duration::from_millis(1500);
+const POLL_DELAY: Duration = Duration::from_millis(100);
+
+/// What to do about a disk whose records cannot be read.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) enum DamagePolicy {
+    /// Waits for log stores that do not answer, and fails if records are damaged.
+    #[default]
+    Fail,
+    /// Also fails instead of waiting.
+    FailOnStall,
+    /// Succeeds, because the caller discards the disk's content.
+    Ignore,
+}
+
+pub(crate) enum Release {
+    /// The log is `Recovered`, and holds the disk no longer, although the head may still name it.
+    LogRecovered(Box<LogDescriptor>),
+    /// A newer version of the head, which does not name the log.
+    HeadChanged(Box<StoredHead>),
+}
+
+impl Recoverer {
+    /// Takes over the log that holds `stored`, and returns as soon as this disk is released. `observed` and
+    /// `evicted_attachment` are those of [`TakeoverRequest`].
+    pub async fn release_disk(
+        self: &Arc<Self>,
+        stored: &StoredHead,
+        observed: Option<StoredDescriptor>,
+        evicted_attachment: Option<AttachmentId>,
+        policy: DamagePolicy,
+    ) -> Result<Release> {
+        let log_id = stored.head.holder.as_ref().expect("the disk has a holder").log_id;
+        let mut request = TakeoverRequest { log_id, goal: Goal::Recover, observed, evicted_attachment };
+        loop {
+            let (goal, takeover) = (request.goal, self.start_takeover(request));
+            let wait_for_release = async {
+                let released = takeover.wait_for_release(&stored.key).await;
+                // A wake that was in flight on the log's host can make a released head name the log again.
+                if released.head.swap_count > stored.head.swap_count { released } else { pending().await }
+            };
+            let result = tokio::select! {
+                biased;
+                released = wait_for_release => return Ok(Release::HeadChanged(released.into())),
+                result = takeover.wait_for_result() => result,
+                cause = takeover.wait_for_stall(), if policy == DamagePolicy::FailOnStall => {
+                    Err(EngineError::Damaged(cause))
+                }
+                current = self.poll_head(stored, log_id) => return Ok(Release::HeadChanged(current.into())),
+            };
+            let goal = match (goal, policy, result) {
+                (Goal::Repair, _, result) => return self.check_repair(stored, log_id, result.err()).await,
+                (Goal::Recover, DamagePolicy::Ignore, Err(EngineError::Damaged(_))) => Goal::Abandon,
+                (_, _, Err(error)) => return Err(error),
+                (_, _, Ok(descriptor)) if policy != DamagePolicy::Ignore && descriptor.is_damaged(&stored.key) => {
+                    Goal::Repair
+                }
+                (_, _, Ok(descriptor)) => return Ok(Release::LogRecovered(descriptor.into())),
+            };
+            request = TakeoverRequest::new(log_id, goal);
+        }
+    }
+
+    /// Only the head counts: another host may have released the disk, and deleted the slots, meanwhile.
+    async fn check_repair(&self, stored: &StoredHead, log_id: LogId, error: Option<EngineError>) -> Result<Release> {
+        let current = self.heads.read_existing_head(Class::Control.into(), &stored.key).await?;
+        if !is_held_by(&current.head, log_id) {
+            return Ok(Release::HeadChanged(current.into()));
+        }
+        let message =
+            format!("flushed data of disk {} in log {log_id} is damaged; see the host's log", stored.key.name);
+        Err(error.unwrap_or(EngineError::Damaged(message)))
+    }
+
+    /// A sealed host that is still alive releases the disk long before a takeover would. The polls are not hedged.
+    async fn poll_head(&self, stored: &StoredHead, log_id: LogId) -> StoredHead {
+        let _permit = self.recoveries.polling_wakes.acquire().await;
+        loop {
+            sleep(POLL_DELAY).await;
+            match self.heads.read_existing_head(Class::Heartbeat.into(), &stored.key).await {
+                Ok(current) if !is_held_by(&current.head, log_id) => return current,
+                _ => {}
+            }
+        }
+    }
+
+    /// Returns whether the holder promptly reports writes since `generation`, which its head need not show yet.
+    pub async fn has_holder_written(&self, holder: &Holder, name: &DiskName, generation: u64) -> bool {
+        let Some(peer) = Peer::bind(&self.logs, &holder.api_url, holder.log_id) else { return false };
+        timeout(HOLDER_REQUEST_TIMEOUT, self.peers.has_writes_after(&peer, name, generation)).await == Ok(true)
+    }
+
+    /// Precedes the takeover of a forced wake, and returns false if the head has changed instead. `observed` is the
+    /// `Active` descriptor of the holder's log.
+    pub async fn prepare_eviction(&self, stored: &StoredHead, observed: &mut StoredDescriptor) -> Result<bool> {
+        if !self.logs.contains(observed.log_id) && self.request_sleep(stored, observed).await {
+            return Ok(false);
+        } else if observed.descriptor.host_format_version >= FORMAT_VERSION {
+            return Ok(true);
+        }
+        // The holder could not read its eviction, and would move the disk to its next log. A head that it cannot read
+        // either makes it close the disk instead.
+        let write = self.heads.swap_head(Class::Control.into(), stored, stored.head.clone()).await?;
+        Ok(matches!(write, HeadWrite::Written(_)))
+    }
+
+    /// Returns whether the holder ended the attachment promptly.
+    async fn request_sleep(&self, StoredHead { key, head, .. }: &StoredHead, observed: &mut StoredDescriptor) -> bool {
+        let Some(peer) = Peer::bind(&self.logs, &observed.descriptor.api_url, observed.log_id) else { return false };
+        let request = self.peers.request_sleep(&peer, &key.name, head.attachment_id);
+        let result = tokio::select! {
+            biased;
+            result = timeout(HOLDER_REQUEST_TIMEOUT, request) => result,
+            never = self.poll_descriptor(observed) => match never {},
+        };
+        if result != Ok(true) {
+            return false;
+        }
+        // The answer may come from a later process at the holder's address, so only the head counts.
+        let current = self.heads.read_live_head(Class::Control.into(), &key.name).await;
+        current.map_or(true, |current| {
+            current.head.holder != head.holder || current.head.attachment_id != head.attachment_id
+        })
+    }
+
+    /// Keeps `observed` up to date. The wait for the lease counts from the first read of the last heartbeat, which may
+    /// have been in flight when the wake began.
+    async fn poll_descriptor(&self, observed: &mut StoredDescriptor) -> Infallible {
+        let _permit = self.recoveries.polling_wakes.acquire().await;
+        loop {
+            sleep(POLL_DELAY).await;
+            if let Ok(current) = self.descriptors.refresh_descriptor(Class::Heartbeat, observed.clone()).await {
+                *observed = current;
+            }
+        }
+    }
+}

@@ -1,0 +1,116 @@
+//! Takeovers that cannot progress, and logs that are lost.
+
+use std::time::Duration;
+
+use tokio::time::timeout;
+use wakedisk_engine::{EngineError, FlushLoss, TakeoverState, WakeMode};
+use wakedisk_format::keys;
+use wakedisk_sim::Zones;
+
+use super::script::*;
+use crate::fixture::{Cluster, Host, Image, parse_name, sleep_seconds};
+
+fn cut_off_zones(host: &Host, zones: &[usize]) {
+    zones.iter().for_each(|zone| host.zone_connections.0[*zone].set_interceptor(lose_requests(ANY_REQUEST)));
+}
+
+/// Crashes a holder after a checkpoint and three more flushes of `disk`, which zones 1 and 2 have. Returns the
+/// checkpoint's content.
+async fn crash_zonal_holder() -> (Scenario, Image) {
+    let mut scenario = Scenario::start_configured(|config| config.log_stores = Zones::list_addresses()).await;
+    scenario.write_and_flush([0]).await;
+    assert!(scenario.start_checkpoint().await);
+    let checkpoint = scenario.image.clone();
+    cut_off_zones(&scenario.holder, &[0]);
+    for block in 0..3 {
+        scenario.write_and_flush([block]).await;
+    }
+    scenario.holder.process.crash();
+    (scenario, checkpoint)
+}
+
+async fn accept_checkpoint(host: &Host, name: &str, is_loss_accepted: bool) -> Result<Option<FlushLoss>, EngineError> {
+    let name = parse_name(name);
+    let result = timeout(Duration::from_secs(60), host.engine.accept_checkpoint(&name, is_loss_accepted)).await;
+    result.expect("the request stalled").map(|(_, loss)| loss)
+}
+
+async fn get_takeover_state(host: &Host, name: &str) -> Option<TakeoverState> {
+    host.engine.get_disk_and_takeover(&parse_name(name)).await.unwrap().1
+}
+
+#[tokio::test(start_paused = true)]
+async fn stalled_takeover_shows_its_cause_and_blocks_no_other_host() {
+    let (scenario, _) = crash_zonal_holder().await;
+    cut_off_zones(&scenario.peer, &[0, 1]);
+    let stalled_wake = start_forced_wake(&scenario.peer, "other");
+    sleep_seconds(20).await;
+    let host = scenario.start_host().await;
+    let Some(TakeoverState::Running(Some(claim))) = get_takeover_state(&host, "disk").await else { panic!("no claim") };
+    assert!(claim.is_stalled && claim.status.contains("s3://zone-1 does not answer"), "{claim:?}");
+    assert_eq!(scenario.peer.engine.get_takeover_stall(), Some(claim.status));
+
+    let disk = timeout(Duration::from_secs(4), start_forced_wake(&host, "disk")).await.unwrap();
+    scenario.image.assert_equal(&disk).await;
+    stalled_wake.await;
+    assert_eq!(scenario.peer.engine.get_takeover_stall(), None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn accepts_the_checkpoint_of_a_disk_whose_zones_are_lost() {
+    for is_reachable in [false, true] {
+        let (scenario, checkpoint) = crash_zonal_holder().await;
+        let host = &scenario.peer;
+        assert!(matches!(accept_checkpoint(host, "disk", true).await, Err(EngineError::HeldElsewhere { .. })));
+        [0, 1].into_iter().for_each(|zone| scenario.cluster.zones.erase_zone(zone));
+        cut_off_zones(host, if is_reachable { &[] } else { &[0, 1] });
+        let wake = timeout(Duration::from_secs(20), host.engine.wake_disk(&parse_name("other"), WakeMode::Force)).await;
+        assert!(!wake.is_ok_and(|result| result.is_ok()));
+
+        for is_loss_accepted in [false, false, true] {
+            let loss = accept_checkpoint(host, "disk", is_loss_accepted).await.unwrap().unwrap();
+            assert!(loss.known_flush_count == 3 && loss.cause.contains("s3://zone-1"), "{loss:?}");
+        }
+        assert_eq!(accept_checkpoint(host, "disk", true).await, Ok(None));
+        checkpoint.assert_equal(&*host.wake_disk("disk").await).await;
+
+        // It has no record in the remaining zone, but may have had one in the others.
+        assert_eq!(get_takeover_state(host, "other").await, Some(TakeoverState::Damaged));
+        assert_eq!(accept_checkpoint(host, "other", true).await.unwrap().unwrap().known_flush_count, 0);
+        host.wake_disk("other").await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn accepting_a_checkpoint_discards_nothing_that_can_be_recovered() {
+    let (scenario, _) = crash_zonal_holder().await;
+    cut_off_zones(&scenario.peer, &[0, 1]);
+    scenario.begin_sealing().await;
+    accept_checkpoint(&scenario.peer, "other", true).await.unwrap().unwrap();
+    sleep_seconds(120).await;
+    scenario.peer.zone_connections.0[1].clear_interceptor();
+    assert_eq!(accept_checkpoint(&scenario.peer, "disk", true).await, Ok(None));
+    scenario.image.assert_equal(&*scenario.peer.wake_disk("disk").await).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn unrecoverable_logs_do_not_stop_failure_detection() {
+    let cluster = Cluster::default();
+    for index in 0..24 {
+        let log_stores = if index % 2 == 0 { Zones::list_addresses() } else { Vec::new() };
+        start_passive_host(&cluster, |config| config.log_stores = log_stores).await.process.crash();
+    }
+    [0, 1].into_iter().for_each(|zone| cluster.zones.erase_zone(zone));
+    let watcher = cluster.start_host().await;
+    sleep_seconds(300).await;
+    assert_eq!(watcher.get_metric("recoveries"), 12.0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn recovered_log_gives_up_its_share_of_gc_while_a_zone_is_down() {
+    let (scenario, _) = crash_zonal_holder().await;
+    cut_off_zones(&scenario.peer, &[1]);
+    start_forced_wake(&scenario.peer, "disk").await;
+    sleep_seconds(10).await;
+    assert_eq!(scenario.cluster.count_objects(keys::LOG_MARKERS_PREFIX), 1);
+}

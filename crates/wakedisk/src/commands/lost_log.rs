@@ -1,0 +1,39 @@
+//! `accept-checkpoint`.
+
+use wakedisk_api::{AcceptCheckpointRequest, CheckpointReport, Client, FlushLoss};
+
+use super::Action;
+
+#[derive(clap::Args)]
+pub struct AcceptCheckpointArgs {
+    /// Name of the disk
+    name: String,
+    /// Irreversibly discard the flushes since the checkpoint. Otherwise they are only reported
+    #[arg(long)]
+    discard_flushes: bool,
+}
+
+impl Action for AcceptCheckpointArgs {
+    type Output = CheckpointReport;
+
+    async fn execute(&self, client: &Client) -> anyhow::Result<CheckpointReport> {
+        let request = AcceptCheckpointRequest { discard_flushes: self.discard_flushes };
+        Ok(client.accept_checkpoint(&self.name, request).await?)
+    }
+
+    fn format_output(&self, CheckpointReport { disk, loss }: &CheckpointReport) -> String {
+        let (name, generation) = (&disk.name, disk.generation);
+        let Some(FlushLoss { cause, known_flush_count, is_discarded }) = loss else {
+            return format!("{name} needs nothing from a lost log");
+        };
+        let result = match is_discarded {
+            true => format!("discarded them: {name} can be woken"),
+            false => "nothing was changed: repair the log, or repeat with --discard-flushes".to_owned(),
+        };
+        format!(
+            "the log of {name} cannot be recovered: {cause}\n\
+             its checkpoint at generation {generation} lacks {known_flush_count} known flushes, and any later ones that \
+             left no trace\n{result}"
+        )
+    }
+}
