@@ -1,6 +1,6 @@
-//! Hosts of the previous release and of this one in one cluster.
+//! Hosts of an earlier release and of this one in one cluster. Each test runs with every earlier release.
 //!
-//! `WAKEDISK_PREVIOUS_BINARY` is the path that `scripts/build-previous-release.sh` prints.
+//! Each of their variables is the path that `scripts/build-previous-release.sh VERSION` prints.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -16,11 +16,56 @@ use wakedisk_dev_store::Settings;
 use crate::fixture::*;
 use crate::http_api::send_request;
 
-const BINARY_VARIABLE: &str = "WAKEDISK_PREVIOUS_BINARY";
-const PREVIOUS_VERSION: &str = "0.1.0";
 const CURRENT_VERSION: &str = env!("CARGO_PKG_VERSION");
-/// How the previous release refuses an object of this one.
-const REFUSAL: &str = "format version 2 is not supported";
+
+struct PreviousRelease {
+    version: &'static str,
+    binary_variable: &'static str,
+    /// How it refuses an object of this release.
+    refusal: &'static str,
+}
+
+/// Defines the module `$module`, which runs each test with the release `$release`.
+macro_rules! define_tests {
+    ($module:ident, $release:expr) => {
+        mod $module {
+            const RELEASE: super::PreviousRelease = $release;
+            define_tests!(
+                @tests
+                rolling_upgrade_under_load_survives_a_crash_of_each_release,
+                previous_release_refuses_and_keeps_the_objects_of_this_one,
+                previous_release_refuses_the_deletes_and_purges_of_this_one,
+                forced_wake_fences_a_running_holder_of_the_previous_release,
+                paused_host_of_the_previous_release_cannot_flush_after_its_recovery
+            );
+        }
+    };
+    (@tests $($name:ident),*) => {$(
+        #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+        async fn $name() {
+            if let Some(cluster) = super::MixedCluster::start(RELEASE).await {
+                super::$name(cluster).await;
+            }
+        }
+    )*};
+}
+
+define_tests!(
+    from_0_1_0,
+    super::PreviousRelease {
+        version: "0.1.0",
+        binary_variable: "WAKEDISK_OLDEST_BINARY",
+        refusal: "format version 3 is not supported",
+    }
+);
+define_tests!(
+    from_0_2_0,
+    super::PreviousRelease {
+        version: "0.2.0",
+        binary_variable: "WAKEDISK_PREVIOUS_BINARY",
+        refusal: "it has format version 3, and this release reads up to version 2",
+    }
+);
 
 #[derive(Clone, Copy)]
 enum Release {
@@ -30,6 +75,7 @@ enum Release {
 
 struct MixedCluster {
     fixture: Fixture,
+    previous: PreviousRelease,
     previous_binary: PathBuf,
     /// Holds the symbolic link through which every host is started.
     link_directory: TempDir,
@@ -37,10 +83,11 @@ struct MixedCluster {
 
 impl MixedCluster {
     /// Starts a store without hosts, or returns `None` if the previous release is not available.
-    async fn start() -> Option<Self> {
-        let Some(previous_binary) = std::env::var_os(BINARY_VARIABLE) else {
-            assert!(std::env::var_os("CI").is_none(), "{BINARY_VARIABLE} must be set in CI");
-            eprintln!("skipped: {BINARY_VARIABLE} is not set");
+    async fn start(previous: PreviousRelease) -> Option<Self> {
+        let variable = previous.binary_variable;
+        let Some(previous_binary) = std::env::var_os(variable) else {
+            assert!(std::env::var_os("CI").is_none(), "{variable} must be set in CI");
+            eprintln!("skipped: {variable} is not set");
             return None;
         };
         let link_directory = tempfile::tempdir().unwrap();
@@ -54,7 +101,7 @@ impl MixedCluster {
             ..ClusterConfig::new(BINARY)
         };
         let fixture = Fixture::from_cluster(Cluster::start(config).await.unwrap());
-        Some(Self { fixture, previous_binary: fs::canonicalize(previous_binary).unwrap(), link_directory })
+        Some(Self { fixture, previous, previous_binary: fs::canonicalize(previous_binary).unwrap(), link_directory })
     }
 
     fn install_release(&self, release: Release) {
@@ -111,9 +158,9 @@ impl MixedCluster {
         wait_until("the recovery", is_released).await;
     }
 
-    /// Sends the request with which the previous release's own client deletes a disk to host 0.
+    /// Sends the request with which the previous release's own client purges a disk to host 0.
     async fn delete_disk_as_previous_release(&self, name: &str) -> Result<(), ApiError> {
-        let (token, path) = (Some(self.fixture.cluster.token()), format!("/v1/disks/{name}"));
+        let (token, path) = (Some(self.fixture.cluster.token()), format!("/v1/disks/{name}?purge=true"));
         let (status, body) = send_request(&self.fixture, token, "DELETE", &path, "").await;
         if status == 204 { Ok(()) } else { Err(serde_json::from_str(&body).unwrap()) }
     }
@@ -148,15 +195,13 @@ async fn finish_load(guests: &[Guest], load: Load) {
 }
 
 #[track_caller]
-fn assert_refused<T: std::fmt::Debug>(result: Result<T, ApiError>) {
+fn assert_refused<T: std::fmt::Debug>(cluster: &MixedCluster, result: Result<T, ApiError>) {
     let error = result.unwrap_err();
-    assert!(error.message.contains(REFUSAL), "{error}");
+    assert!(error.message.contains(cluster.previous.refusal), "{error}");
 }
 
 /// The procedure in `docs/operation.md`, with a crash of a host of each release in the middle.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn rolling_upgrade_under_load_survives_a_crash_of_each_release() {
-    let Some(cluster) = MixedCluster::start().await else { return };
+async fn rolling_upgrade_under_load_survives_a_crash_of_each_release(cluster: MixedCluster) {
     let fixture = &cluster.fixture;
     let [upgraded, crashed_previous, crashed_current, survivor] = [0, 1, 2, 3];
     cluster.add_hosts(Release::Previous, 2).await;
@@ -164,7 +209,7 @@ async fn rolling_upgrade_under_load_survives_a_crash_of_each_release() {
     let (previous_guests, previous_load) = cluster.start_guests(crashed_previous).await;
     cluster.add_hosts(Release::Current, 2).await;
     let (current_guests, current_load) = cluster.start_guests(crashed_current).await;
-    let expected_versions = [PREVIOUS_VERSION, PREVIOUS_VERSION, CURRENT_VERSION, CURRENT_VERSION];
+    let expected_versions = [cluster.previous.version, cluster.previous.version, CURRENT_VERSION, CURRENT_VERSION];
     wait_until("the listing of all hosts", async || cluster.list_versions(survivor).await == expected_versions).await;
 
     let recovered_guests = join_all([
@@ -197,9 +242,7 @@ async fn rolling_upgrade_under_load_survives_a_crash_of_each_release() {
     fixture.take_over(&recovered_guests, upgraded).await;
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn previous_release_refuses_and_keeps_the_objects_of_this_one() {
-    let Some(cluster) = MixedCluster::start().await else { return };
+async fn previous_release_refuses_and_keeps_the_objects_of_this_one(cluster: MixedCluster) {
     let fixture = &cluster.fixture;
     cluster.add_hosts(Release::Previous, 1).await;
     let previous = cluster.get_client(0);
@@ -209,7 +252,7 @@ async fn previous_release_refuses_and_keeps_the_objects_of_this_one() {
     previous.create_snapshot("parent", "base").await.unwrap();
     previous.sleep_disk("parent").await.unwrap();
 
-    // The parent keeps format 1, and only a pin of format 2 protects its packs.
+    // The parent keeps its format, and only a pin of this release protects its packs.
     cluster.add_hosts(Release::Current, 1).await;
     cluster.get_client(1).create_fork("fork", "parent", "base").await.unwrap();
     cluster.delete_disk_as_previous_release("parent").await.unwrap();
@@ -218,18 +261,21 @@ async fn previous_release_refuses_and_keeps_the_objects_of_this_one() {
     load.stop().await;
 
     for name in ["fork", &guests[0].disk.name] {
-        assert_refused(previous.wake_disk(name, &WakeRequest { force: true, ..WakeRequest::default() }).await);
-        assert_refused(cluster.delete_disk_as_previous_release(name).await);
-        assert_refused(previous.create_disk(name, DISK_SIZE).await);
+        assert_refused(
+            &cluster,
+            previous.wake_disk(name, &WakeRequest { force: true, ..WakeRequest::default() }).await,
+        );
+        assert_refused(&cluster, cluster.delete_disk_as_previous_release(name).await);
+        assert_refused(&cluster, previous.create_disk(name, DISK_SIZE).await);
     }
     let has_refused_log = async || {
         let log = fs::read_to_string(fixture.cluster.directory().join("host-0/host.log")).unwrap();
-        log.lines().any(|line| line.contains("cannot watch log") && line.contains(REFUSAL))
+        log.lines().any(|line| line.contains("cannot watch log") && line.contains(cluster.previous.refusal))
     };
     wait_until("the watcher's refusal", has_refused_log).await;
     let report = cluster.collect_garbage(0).await;
     assert_eq!((report.deleted_object_count, report.error_count), (0, 4), "{report:?}");
-    assert!(report.errors.iter().all(|error| error.contains(REFUSAL)), "{report:?}");
+    assert!(report.errors.iter().all(|error| error.contains(cluster.previous.refusal)), "{report:?}");
     assert!(report.errors.iter().any(|error| error.contains("pins/")), "{report:?}");
 
     cluster.add_hosts(Release::Current, 1).await;
@@ -239,9 +285,7 @@ async fn previous_release_refuses_and_keeps_the_objects_of_this_one() {
     cluster.assert_bucket_is_intact(2).await;
 }
 
-#[tokio::test]
-async fn previous_release_refuses_the_deletes_and_purges_of_this_one() {
-    let Some(cluster) = MixedCluster::start().await else { return };
+async fn previous_release_refuses_the_deletes_and_purges_of_this_one(cluster: MixedCluster) {
     cluster.add_hosts(Release::Previous, 1).await;
     let client = cluster.get_client(0);
     let expected_disks = [client.create_disk("disk", DISK_SIZE).await.unwrap().disk];
@@ -256,9 +300,7 @@ async fn previous_release_refuses_the_deletes_and_purges_of_this_one() {
 }
 
 /// The holder can read neither the seals in its log, nor the eviction in its descriptor.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn forced_wake_fences_a_running_holder_of_the_previous_release() {
-    let Some(cluster) = MixedCluster::start().await else { return };
+async fn forced_wake_fences_a_running_holder_of_the_previous_release(cluster: MixedCluster) {
     cluster.add_hosts(Release::Previous, 1).await;
     cluster.add_hosts(Release::Current, 1).await;
     let (guests, load) = cluster.start_guests(0).await;
@@ -274,9 +316,7 @@ async fn forced_wake_fences_a_running_holder_of_the_previous_release() {
     cluster.assert_bucket_is_intact(1).await;
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn paused_host_of_the_previous_release_cannot_flush_after_its_recovery() {
-    let Some(cluster) = MixedCluster::start().await else { return };
+async fn paused_host_of_the_previous_release_cannot_flush_after_its_recovery(cluster: MixedCluster) {
     cluster.add_hosts(Release::Previous, 1).await;
     cluster.add_hosts(Release::Current, 1).await;
     let (guests, load) = cluster.start_guests(0).await;
