@@ -122,6 +122,8 @@ pub struct Head {
     pub parent: Option<Parent>,
     /// Only a tombstone without snapshots has one.
     pub successor: Option<Successor>,
+    /// In a tombstone that has a successor, an ancestor whose packs it has inherited. The ancestors in between have none.
+    pub shortcut: Option<Parent>,
     /// Drawn by each restore, so that it can recognize its own swap.
     pub restore_nonce: u64,
     /// When the disk was soft-deleted, in Unix seconds; only displayed.
@@ -156,6 +158,7 @@ impl Head {
             paged_snapshots: None,
             parent: None,
             successor: None,
+            shortcut: None,
             restore_nonce: 0,
             deleted_at: 0,
             retention_millis: 0,

@@ -11,12 +11,14 @@ const STREAMING: PackModel = PackModel {
     maintenance_count: 1,
     has_compaction: false,
     has_spill: false,
+    has_unflushed_collection: false,
     has_log_switches: false,
     max_epoch: 1,
     removed_rule: None,
 };
 const COMPACTION: PackModel = PackModel { write_count: 1, has_compaction: true, has_log_switches: true, ..STREAMING };
 const SPILL: PackModel = PackModel { checkpoint_count: 2, has_spill: true, has_log_switches: true, ..STREAMING };
+const UNFLUSHED: PackModel = PackModel { has_unflushed_collection: true, maintenance_count: 0, ..SPILL };
 const MAINTENANCE: PackModel = PackModel { checkpoint_count: 2, maintenance_count: 2, max_epoch: 2, ..STREAMING };
 const LOG_SWITCH: PackModel = PackModel { maintenance_count: 1, has_log_switches: true, ..MAINTENANCE };
 const SNAPSHOTS: PackModel = PackModel { write_count: 1, snapshot_count: 1, maintenance_count: 1, ..MAINTENANCE };
@@ -39,6 +41,16 @@ fn verifies_maintenance_and_reattachment() {
 #[test]
 fn verifies_spills() {
     assert_properties(SPILL);
+}
+
+#[test]
+fn verifies_collection_of_unflushed_packs() {
+    assert_properties(UNFLUSHED);
+}
+
+#[test]
+fn verifies_collection_of_unflushed_packs_during_compaction() {
+    assert_properties(PackModel { has_compaction: true, has_spill: false, has_log_switches: false, ..UNFLUSHED });
 }
 
 #[test]
@@ -67,6 +79,9 @@ define_rule_tests! {
     requires_protect_earlier_epochs: ProtectEarlierEpochs, STREAMING, REACHABLE_PACKS_EXIST;
     requires_protect_moved_packs: ProtectMovedPacks, COMPACTION, REACHABLE_PACKS_EXIST;
     requires_protect_spilled_runs: ProtectSpilledRuns, SPILL, REACHABLE_PACKS_EXIST;
+    requires_collect_unflushed_only_without_records: CollectUnflushedOnlyWithoutRecords, UNFLUSHED, REACHABLE_PACKS_EXIST;
+    requires_retain_unflushed_packs: RetainUnflushedPacks, UNFLUSHED, REACHABLE_PACKS_EXIST;
+    requires_protect_pending_packs: ProtectPendingPacks, UNFLUSHED, REACHABLE_PACKS_EXIST;
     requires_protect_packs_on_log_switch: ProtectPacksOnLogSwitch, LOG_SWITCH, REACHABLE_PACKS_EXIST;
     requires_keep_watermark_in_recovery: KeepWatermarkInRecovery, STREAMING, REACHABLE_PACKS_EXIST;
     requires_number_delta_above_watermark: NumberDeltaAboveWatermark, STREAMING, REACHABLE_PACKS_EXIST;

@@ -2,16 +2,14 @@
 
 use std::sync::Arc;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 use wakedisk_engine::{Engine, EngineError, WakeMode};
 
-use crate::lifecycle::{check_disks, collect_garbage, read_snapshot};
+use crate::fixed_point::collect_to_fixed_point;
+use crate::lifecycle::{check_disks, read_snapshot};
 use crate::oracle::Operation;
 use crate::world::World;
 use crate::{MemoryStore, audit};
-
-/// A pass can release one generation of a chain of forks.
-const MAX_PASS_COUNT: usize = 10;
 
 /// Runs on `store`, a copy of the bucket.
 async fn check_collection(world: &World, engine: &Engine, store: &MemoryStore) -> anyhow::Result<()> {
@@ -20,12 +18,11 @@ async fn check_collection(world: &World, engine: &Engine, store: &MemoryStore) -
         engine.wake_disk(&info.name, WakeMode::Force).await?;
         engine.sleep_disk(&info.name).await?;
     }
-    collect_garbage(engine).await?;
+    collect_to_fixed_point(engine, store).await?;
     undelete_disks(world, engine).await?;
-    collect_until(engine, async || {
-        Ok(Some(check_disks(engine).await?.unreferenced_pack_count).filter(|count| *count > 0))
-    })
-    .await?;
+    collect_to_fixed_point(engine, store).await?;
+    let pack_count = check_disks(engine).await?.unreferenced_pack_count;
+    ensure!(pack_count == 0, "{pack_count} unreferenced packs remain");
     for record in world.get_disks() {
         let now = record.oracle.lock().advance_time();
         audit::audit_disk(world, engine, &record, now).await?;
@@ -37,21 +34,22 @@ async fn check_collection(world: &World, engine: &Engine, store: &MemoryStore) -
     }
 
     let mut disks = engine.list_disks(None, 1000).await?.disks;
+    for disk in &disks {
+        engine.sleep_disk(&disk.name).await?;
+    }
     while !disks.is_empty() {
         let name = disks.swap_remove(world.random.draw(0..disks.len())).name;
-        engine.sleep_disk(&name).await?;
         engine.delete_disk(&name).await?;
         ensure!(matches!(engine.get_disk_info(&name).await, Err(EngineError::NotFound(_))), "{name} was not deleted");
         if world.random.draw_bool(0.3) {
-            collect_garbage(engine).await?;
+            collect_to_fixed_point(engine, store).await?;
             check_disks(engine).await?;
         }
     }
-    let list_leftovers = async || {
-        Ok(Some([store.list_keys("packs/"), store.list_keys("pins/"), store.list_keys("snapshots/")].concat())
-            .filter(|keys| !keys.is_empty()))
-    };
-    collect_until(engine, list_leftovers).await
+    collect_to_fixed_point(engine, store).await?;
+    let leftovers = ["packs/", "pins/", "snapshots/"].map(|prefix| store.list_keys(prefix)).concat();
+    ensure!(leftovers.is_empty(), "garbage remains: {leftovers:?}");
+    Ok(())
 }
 
 /// Undeletes every retained disk under a new name, and checks that it has its last flush.
@@ -66,22 +64,6 @@ async fn undelete_disks(world: &World, engine: &Engine) -> anyhow::Result<()> {
         let mut oracle = record.oracle.lock();
         let now = oracle.advance_time();
         oracle.check_copy(deleted.id, &image, now..now + 1).map_err(anyhow::Error::msg)?;
-    }
-    Ok(())
-}
-
-/// Repeats GC until `find_garbage` returns `None`.
-async fn collect_until<T: std::fmt::Debug, F: Future<Output = anyhow::Result<Option<T>>>>(
-    engine: &Engine,
-    find_garbage: impl Fn() -> F,
-) -> anyhow::Result<()> {
-    let mut pass_count = 0;
-    while let Some(garbage) = find_garbage().await? {
-        if pass_count == MAX_PASS_COUNT {
-            bail!("garbage remains after {pass_count} passes: {garbage:?}");
-        }
-        collect_garbage(engine).await?;
-        pass_count += 1;
     }
     Ok(())
 }

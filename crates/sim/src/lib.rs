@@ -9,6 +9,7 @@ mod api_observer;
 mod audit;
 mod faults;
 mod final_check;
+mod fixed_point;
 mod guest;
 mod host;
 mod layout;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use futures::{Stream, StreamExt, stream};
 use wakedisk_format::{
-    DiskKey, DiskName, DiskState, FORMAT_1_FINAL_TOMBSTONE_SIZE, Head, Marker, Parent, SnapshotId, SnapshotName,
+    DiskKey, DiskName, DiskState, FORMAT_1_FINAL_TOMBSTONE_SIZE, Head, Marker, SnapshotId, SnapshotName,
     SnapshotObjectId, encode_object, keys,
 };
 use wakedisk_store::{
@@ -61,6 +61,7 @@ impl StoredHead {
 pub(crate) struct ListedHead {
     pub key: DiskKey,
     pub etag: ETag,
+    /// Also set for a head that is `Moved`, and for a tombstone that has a successor and no packs.
     pub is_final_tombstone: bool,
 }
 
@@ -120,7 +121,13 @@ impl HeadStore {
     ) -> Result<SnapshotLoad> {
         match self.snapshot_pages.read_pages(requester, &stored.head, query).await {
             Ok(pages) if pages.is_empty() => {}
-            Ok(pages) => {
+            Ok(mut pages) => {
+                if stored.head.state == DiskState::Deleted {
+                    pages
+                        .iter_mut()
+                        .flat_map(|(_, page)| &mut page.snapshots)
+                        .for_each(|snapshot| snapshot.name = None);
+                }
                 inline_pages(&mut stored.head, &pages);
                 Arc::make_mut(&mut stored.loaded_pages).extend(pages);
             }
@@ -253,18 +260,20 @@ impl HeadStore {
     }
 
     /// Returns the ancestors that have transferred their packs to `head`, directly or through one another, nearest
-    /// first. Rule `CompareSuccessorId`.
-    pub async fn find_inherited_disks(&self, requester: Requester, head: &Head) -> Result<Vec<Parent>> {
-        let (mut inherited, mut child_id, mut next_parent) = (Vec::new(), head.id, head.parent.clone());
-        while let Some(parent) = next_parent {
-            let parent_head = self.resolve_head(requester, &parent.key).await?.head;
-            if parent_head.successor.is_none_or(|successor| successor.disk_id != child_id) {
-                break;
+    /// first. Those that a shortcut skips have no packs. Rule `CompareSuccessorId`.
+    pub async fn find_inherited_disks(&self, requester: Requester, head: &Head) -> Result<Vec<StoredHead>> {
+        let mut inherited: Vec<StoredHead> = Vec::new();
+        loop {
+            let child = inherited.last().map_or(head, |stored| &stored.head);
+            let Some(link) = child.shortcut.as_ref().or(child.parent.as_ref()) else { return Ok(inherited) };
+            let ancestor = self.resolve_head(requester, &link.key).await?;
+            match &ancestor.head.successor {
+                Some(successor) if successor.disk_id == child.id || child.shortcut.is_some() => {
+                    inherited.push(ancestor)
+                }
+                _ => return Ok(inherited),
             }
-            (child_id, next_parent) = (parent.disk_id, parent_head.parent);
-            inherited.push(parent);
         }
-        Ok(inherited)
     }
 
     /// Sends one LIST. Returns the heads after `cursor`, and the next page's cursor unless this page is the last.
@@ -290,13 +299,19 @@ impl HeadStore {
         let object = self.store.get(requester, &keys::format_head_key(key), None).await;
         if let Some(object) = object.filter(|object| object.bytes.len() as u64 != FORMAT_1_FINAL_TOMBSTONE_SIZE) {
             let StoredHead { head, etag, .. } = StoredHead::decode(key, object)?;
-            let marker_key = keys::format_final_marker_key(key, &etag.0);
-            let is_final = head.is_final_tombstone() || head.state == DiskState::Moved;
-            if is_final && self.store.get(requester, &marker_key, None).await.is_none() {
-                self.store.put_immutable(requester, &marker_key, encode_object(&marker_key, &Marker)).await;
+            if head.is_final_tombstone() || head.state == DiskState::Moved {
+                self.write_marker(requester, key, &etag).await;
             }
         }
         Ok(())
+    }
+
+    /// Makes listings skip the version `etag` of the head at `key`.
+    pub async fn write_marker(&self, requester: Requester, key: &DiskKey, etag: &ETag) {
+        let marker_key = keys::format_final_marker_key(key, &etag.0);
+        if self.store.get(requester, &marker_key, None).await.is_none() {
+            self.store.put_immutable(requester, &marker_key, encode_object(&marker_key, &Marker)).await;
+        }
     }
 
     /// Lists every head, and awaits `wait_between_pages` before each LIST but the first.

@@ -36,6 +36,11 @@ pub(crate) struct PendingRewrite {
 }
 
 impl Disk {
+    /// Returns the `limit` that [`Self::get_unflushed_extents`] would return.
+    pub(crate) fn get_unflushed_limit(&self) -> Option<PackPosition> {
+        self.state.lock().get_unflushed_limit()
+    }
+
     /// Runs `rewrite_chunks` in the background. It is abandoned if the disk sleeps first.
     pub fn request_rewrite(&self, chunks: BTreeSet<u32>) {
         let disk = self.to_arc();

@@ -17,7 +17,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::mem::{replace, take};
 use std::sync::Arc;
 
-use wakedisk_format::{PackPosition, RecordWindow, RunRef};
+use wakedisk_format::{Fragment, PackPosition, RecordWindow, RunRef};
 
 use crate::packs::layer::{ChunkView, Layer};
 use crate::util::memory::{ExtentCharge, MemoryAccount};
@@ -100,7 +100,7 @@ impl Layers {
             }
     }
 
-    fn has_staged_changes(&self) -> bool {
+    pub fn has_staged_changes(&self) -> bool {
         !self.staged.is_empty() || self.spill.as_ref().is_some_and(|spill| !spill.is_committed)
     }
 
@@ -152,6 +152,16 @@ impl Layers {
         self.spill.as_ref().filter(|spill| spill.is_committed).map(|spill| &*spill.runs)
     }
 
+    pub fn get_staged(&self) -> &Layer {
+        &self.staged
+    }
+
+    /// Redirects blocks of the next generation to copies with the same content.
+    pub fn stage_fragments(&mut self, fragments: Vec<(u32, Fragment)>) {
+        fragments.into_iter().for_each(|(chunk, fragment)| self.staged.write_fragment(chunk, fragment));
+        self.update_totals();
+    }
+
     pub fn get_staged_extent_count(&self) -> usize {
         self.staged.get_metadata_count()
     }
@@ -174,17 +184,21 @@ impl Layers {
         queued.chain(self.frozen.as_ref().map(|layer| layer.get_memory_bytes() + get_extent_bytes(layer))).sum()
     }
 
-    /// Returns the lowest pack that a later checkpoint or a log record newer than `frozen` may name. A spill counts
-    /// even while it is being published: a swap can land and report a conflict, and its runs are then appended again.
-    pub fn find_lowest_unpublished_pack(&self) -> Option<PackPosition> {
+    /// Returns the lowest pack that is reserved, or whose changes have not reached `staged`.
+    pub fn find_lowest_pending_pack(&self) -> Option<PackPosition> {
         let queued = self.queue.iter().filter_map(|entry| match entry {
             QueueEntry::Uploading(pack, _) => Some(*pack),
             QueueEntry::Ready(layer) => layer.lowest_pack(),
             QueueEntry::Cut => None,
         });
-        let queued = queued.chain(self.reserved_packs.first().copied());
-        let queued = queued.chain(self.spill.as_ref().map(|spill| spill.lowest_pack));
-        queued.chain(self.staged.lowest_pack()).chain(self.committed.lowest_pack()).min()
+        queued.chain(self.reserved_packs.first().copied()).min()
+    }
+
+    /// Returns the lowest pack that a later checkpoint or a log record newer than `frozen` may name. A spill counts
+    /// even while it is being published: a swap can land and report a conflict, and its runs are then appended again.
+    pub fn find_lowest_unpublished_pack(&self) -> Option<PackPosition> {
+        let (pending, spilled) = (self.find_lowest_pending_pack(), self.spill.as_ref().map(|spill| spill.lowest_pack));
+        [pending, spilled, self.staged.lowest_pack(), self.committed.lowest_pack()].into_iter().flatten().min()
     }
 
     /// Queues the open layer for upload to `pack`, and returns it.

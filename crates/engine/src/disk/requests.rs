@@ -1,11 +1,12 @@
 //! The operations of a disk that its checkpointer carries out.
 
+use std::collections::BTreeSet;
 use std::pin::pin;
 use std::sync::Arc;
 
 use tokio::sync::oneshot;
 use tokio::time::Instant;
-use wakedisk_format::Head;
+use wakedisk_format::{Head, PackId};
 use wakedisk_store::Class;
 
 use super::Disk;
@@ -16,6 +17,7 @@ use super::state::{Phase, State};
 use crate::bucket::{SnapshotLoad, SnapshotQuery, StoredHead};
 use crate::error::Result;
 use crate::packs::manifest::Manifest;
+use crate::packs::rewrite::UnflushedExtents;
 use crate::util::request_scope::RequestScope;
 
 impl Disk {
@@ -65,6 +67,20 @@ impl Disk {
     /// Publishes `rewrites` in a checkpoint now.
     pub(crate) async fn publish_rewrites(&self, rewrites: Vec<PendingRewrite>) -> Result<()> {
         self.call_checkpointer(|reply| Request::PublishRewrites(rewrites, reply)).await
+    }
+
+    pub(crate) async fn get_unflushed_extents(&self) -> Result<Option<UnflushedExtents>> {
+        self.call_checkpointer(Request::GetUnflushedExtents).await
+    }
+
+    /// Applies `rewrite` to the unflushed writes that follow `generation`, unless a flush has ended them.
+    pub(crate) async fn move_unflushed_extents(&self, generation: u64, rewrite: PendingRewrite) -> Result<()> {
+        self.call_checkpointer(|reply| Request::MoveUnflushedExtents(generation, rewrite, reply)).await
+    }
+
+    /// Starts a merge that is due, or that includes every run which names one of `packs`. Fails if the last one failed.
+    pub(crate) async fn request_merge(&self, packs: BTreeSet<PackId>) -> Result<()> {
+        self.call_checkpointer(|reply| Request::MergeRuns(packs, reply)).await
     }
 
     pub(super) async fn save_history(&self) -> Result<()> {

@@ -79,6 +79,13 @@ impl State {
         std::mem::replace(&mut self.manifest, manifest)
     }
 
+    /// Returns the `limit` of the unflushed extents if there are any, and the head has every record. Rules
+    /// `CollectUnflushedOnlyWithoutRecords` and `ProtectPendingPacks`.
+    pub fn get_unflushed_limit(&self) -> Option<PackPosition> {
+        (self.layers.has_staged_changes() && !self.layers.has_committed_changes())
+            .then(|| self.layers.find_lowest_pending_pack().unwrap_or(self.next_pack))
+    }
+
     pub fn allocate_pack(&mut self) -> PackPosition {
         let pack = self.next_pack;
         self.next_pack.sequence += 1;

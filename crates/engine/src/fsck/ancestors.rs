@@ -14,7 +14,7 @@ impl Checker<'_> {
             return Ok(Inventory::new());
         }
         let inherited = self.fsck.heads.find_inherited_disks(REQUESTER, head).await?;
-        let listings = inherited.iter().map(|parent| parent.disk_id).chain([head.id]).map(|id| self.list_packs(id));
+        let listings = inherited.iter().map(|ancestor| ancestor.head.id).chain([head.id]).map(|id| self.list_packs(id));
         Ok(futures::future::join_all(listings).await.into_iter().flatten().collect())
     }
 

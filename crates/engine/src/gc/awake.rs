@@ -10,13 +10,15 @@ use wakedisk_format::{Head, ManifestRef, SnapshotId, SnapshotObjectId};
 use wakedisk_store::{Class, Direction};
 
 use super::compaction::{Victim, is_any_in_snapshot};
+use super::inheritance::find_unmerged_pack;
 use super::pins::get_pending_releases;
-use super::roots::Roots;
+use super::roots::{Roots, get_own_runs};
+use super::unflushed::extract_unflushed_garbage;
 use super::{AWAKE_STEP_COUNT, Collection, Collector};
 use crate::disk::{Disk, PendingRewrite};
 use crate::error::{EngineError, Result};
 use crate::pacing::gc_rate::GcPriority;
-use crate::packs::index::{MergePolicy, PackSink};
+use crate::packs::index::PackSink;
 use crate::packs::inventory::Inventory;
 use crate::packs::writer::PackWriter;
 use crate::protocol;
@@ -32,7 +34,7 @@ struct AwakeCollection<'a> {
     collection: Collection<'a>,
     disk: &'a Arc<Disk>,
     roots: Roots,
-    /// When the ancestors were last read.
+    /// When the ancestors were last read, which happens once in each pass interval.
     ancestors_read_at: Option<Instant>,
     /// The snapshots that compaction has found pinned since then.
     pinned_ids: BTreeSet<SnapshotId>,
@@ -76,15 +78,22 @@ impl<'a> AwakeCollection<'a> {
         let collector = self.collection.collector;
         let config = &collector.config.gc;
         let (mut collected_etag, mut collected_at) = (self.disk.get_head().await?.etag, Instant::now());
+        let mut collected_limit = None;
         loop {
             tokio::time::sleep(collector.environment.add_jitter(config.awake_interval)).await;
             let stored = self.disk.get_head().await?;
-            if stored.etag == collected_etag && collected_at.elapsed() < config.pass_interval {
-                continue;
+            let is_head_due = stored.etag != collected_etag || collected_at.elapsed() >= config.pass_interval;
+            let limit = self.disk.get_unflushed_limit();
+            let is_unflushed_due = limit.is_some() && std::mem::replace(&mut collected_limit, limit) != limit;
+            let (mut head, mut result) = (stored.head, Ok(()));
+            if is_unflushed_due {
+                result = self.collect_unflushed_writes(&mut head).await;
             }
-            (collected_etag, collected_at) = (stored.etag, Instant::now());
-            let mut head = stored.head;
-            if let Err(error @ (EngineError::Damaged(_) | EngineError::UnsupportedFormat(_))) = self.collect_head(&mut head).await
+            if is_head_due && result.is_ok() {
+                (collected_etag, collected_at) = (stored.etag, Instant::now());
+                result = self.collect_head(&mut head).await;
+            }
+            if let Err(error @ (EngineError::Damaged(_) | EngineError::UnsupportedFormat(_))) = result
                 // The pages of a head version that has been replaced are garbage, so their absence is no damage.
                 && self.is_head_current(&head).await
             {
@@ -115,24 +124,65 @@ impl<'a> AwakeCollection<'a> {
             .is_none_or(|current| (current.head.swap_count, current.head.nonce) == (head.swap_count, head.nonce))
     }
 
-    /// Keeps `head` at the newest version that it works from.
-    async fn collect_head(&mut self, head: &mut Head) -> Result<()> {
-        let (collection, collector) = (self.collection, self.collection.collector);
-        *head = self.load_head().await?;
-        self.drop_released_snapshots(head).await?;
-        self.refresh_inherited_disks(head).await?;
+    /// Finds the packs that the disk owns, unless they are known.
+    async fn refresh_inventory(&mut self, head: &Head) -> Result<()> {
+        let (collection, config) = (self.collection, &self.collection.collector.config.gc);
+        let mut inherited = Vec::new();
+        if self.ancestors_read_at.is_none_or(|time| time.elapsed() >= config.pass_interval) {
+            inherited = collection.find_inherited_disks(head).await?;
+            let roots = Roots::new(head, &inherited);
+            if roots.disk_ids != self.roots.disk_ids {
+                (self.roots, self.listing) = (roots, None);
+            }
+            self.ancestors_read_at = Some(Instant::now());
+            self.pinned_ids.clear();
+        }
         // Recovery, which a new epoch follows, writes packs that this host has not recorded.
-        let audit_interval = collector.config.gc.audit_interval;
-        if self.listing.is_none_or(|(time, epoch)| epoch != head.epoch || time.elapsed() >= audit_interval) {
+        if self.listing.is_none_or(|(time, epoch)| epoch != head.epoch || time.elapsed() >= config.audit_interval) {
             self.with_inventory(Inventory::clear);
             let listed = collection.list_packs(&self.roots.disk_ids).await;
             self.with_inventory(|inventory| inventory.extend(listed));
             self.listing = Some((Instant::now(), head.epoch));
         }
+        if inherited.is_empty() {
+            return Ok(());
+        }
+        collection.write_shortcuts(&inherited, &self.with_inventory(|inventory| inventory.clone())).await
+    }
+
+    /// Frees what the guest has overwritten since its last flush. Sets `head` to the version that it works from.
+    async fn collect_unflushed_writes(&mut self, head: &mut Head) -> Result<()> {
+        let (collection, collector) = (self.collection, self.collection.collector);
+        self.refresh_inventory(head).await?;
+        let Some(extents) = self.disk.get_unflushed_extents().await? else { return Ok(()) };
+        head.clone_from(&extents.stored.head);
+        self.queue_garbage(&collection.load_all_snapshots(extents.stored.clone()).await?.head).await?;
+        let usage = collection.load_unflushed_usage(&extents).await?;
+        let (garbage, inventory) = self.with_inventory(|inventory| {
+            (extract_unflushed_garbage(&extents, &self.roots, &usage, inventory), inventory.clone())
+        });
+        collector.state.pending_deletions.lock().extend(garbage);
+        let mut plan = collection.plan_unflushed_compaction(&extents, &usage, &inventory).await?;
+        let steps: Vec<_> = (0..AWAKE_STEP_COUNT).map_while(|_| plan.take_step(collector.config.pack_size)).collect();
+        let manifest = ManifestRef::default();
+        let uploads: Vec<_> = steps.iter().map(|victims| self.upload_step(&manifest, victims)).collect();
+        for rewrite in try_join_all(uploads).await? {
+            self.disk.move_unflushed_extents(head.generation, rewrite).await?;
+        }
+        Ok(())
+    }
+
+    /// Keeps `head` at the newest version that it works from.
+    async fn collect_head(&mut self, head: &mut Head) -> Result<()> {
+        let (collection, collector) = (self.collection, self.collection.collector);
+        *head = self.load_head().await?;
+        self.drop_released_snapshots(head).await?;
+        self.refresh_inventory(head).await?;
         self.queue_garbage(head).await?;
         // Until a merge that is due, much of what counts as live may have been overwritten.
-        if MergePolicy::new(&collector.config.index).is_merge_due(&head.manifest.runs) {
-            return Ok(());
+        let unmerged_pack = find_unmerged_pack(head, &self.roots);
+        if unmerged_pack.is_some() || self.roots.is_merge_due(&collector.config.index, &head.manifest) {
+            return self.disk.request_merge(unmerged_pack.into_iter().collect()).await;
         }
         if self.is_compaction_postponed() {
             return Ok(());
@@ -148,7 +198,8 @@ impl<'a> AwakeCollection<'a> {
             return self.compact_snapshots(head, victims).await;
         }
         let freed_bytes: u64 = victims.iter().map(|victim| victim.size - victim.live_bytes).sum();
-        let mut plan = collection.plan_compaction(head, &self.roots, victims).await?;
+        let mut plan =
+            collection.plan_compaction(get_own_runs(&self.roots.disk_ids, &head.manifest), &[], victims).await?;
         // The copies take space until they are published, so they are made just before a checkpoint that is due anyway.
         // Freeing several packs is worth a checkpoint of its own.
         if freed_bytes <= 2 * collector.config.pack_size {
@@ -176,6 +227,10 @@ impl<'a> AwakeCollection<'a> {
     }
 
     async fn upload_step(&self, manifest: &ManifestRef, victims: &[Victim]) -> Result<PendingRewrite> {
+        // The disk's writes do not pace the erasure of a purged ancestor's data.
+        if victims.iter().any(|victim| victim.pack.disk_id != self.disk.id()) {
+            self.collection.charge_step(victims).await;
+        }
         let _permit = self.collection.collector.state.awake_steps.acquire().await;
         let rewrite = self.collection.prepare_rewrite(manifest, victims).await?;
         let moved_bytes: u64 = rewrite.fragments.iter().map(|(_, fragment)| fragment.get_live_bytes()).sum();
@@ -200,20 +255,6 @@ impl<'a> AwakeCollection<'a> {
         if !releases.is_empty() {
             self.disk.edit_roots(move |head| protocol::head::release_snapshots(head, &releases)).await?;
             *head = self.load_head().await?;
-        }
-        Ok(())
-    }
-
-    /// Finds the ancestors that have transferred their packs, once in each pass interval.
-    async fn refresh_inherited_disks(&mut self, head: &Head) -> Result<()> {
-        if self.ancestors_read_at.is_none_or(|time| time.elapsed() >= self.collection.collector.config.gc.pass_interval)
-        {
-            let roots = Roots::new(head, &self.collection.find_inherited_disks(head).await?);
-            if roots.disk_ids != self.roots.disk_ids {
-                (self.roots, self.listing) = (roots, None);
-            }
-            self.ancestors_read_at = Some(Instant::now());
-            self.pinned_ids.clear();
         }
         Ok(())
     }

@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use az::StrictAs;
-use wakedisk_format::{Fragment, Head, Location, ManifestRef, PackId, PackUsage, Snapshot, SnapshotId};
+use wakedisk_format::{Fragment, Head, Location, ManifestRef, PackId, PackUsage, RunRef, Snapshot, SnapshotId};
 
-use super::roots::{CombinedUsage, Roots, get_own_runs};
+use super::inheritance::choose_inherited_victims;
+use super::roots::{CombinedUsage, Roots};
 use super::{Collection, Collector};
 use crate::error::Result;
 use crate::packs::index::RunScan;
@@ -39,6 +40,10 @@ pub(super) struct Victim {
 }
 
 impl Victim {
+    pub fn new(pack: PackId, size: u64, live_bytes: u64) -> Self {
+        Self { pack, size, live_bytes: live_bytes.min(size), source_bytes: 0, fragments: Vec::new() }
+    }
+
     fn push_fragment(&mut self, chunk: u32, fragment: Fragment) {
         self.source_bytes += u64::from(fragment.location.length) + FRAGMENT_OVERHEAD;
         self.fragments.push((chunk, fragment));
@@ -50,26 +55,31 @@ pub(super) fn is_any_in_snapshot(victims: &[Victim], roots: &Roots) -> bool {
     victims.iter().any(|victim| roots.snapshots.max_usage.contains_key(&victim.pack))
 }
 
-/// Returns the packs to empty, best first. `immovable` packs are left out, since they stay anyway.
-fn choose_victims(
+pub(super) fn sort_sparsest_first(victims: &mut [Victim]) {
+    let get_utilization = |victim: &Victim| victim.live_bytes as f64 / victim.size as f64;
+    victims.sort_by(|left, right| get_utilization(left).total_cmp(&get_utilization(right)));
+}
+
+/// Returns the referenced packs, except `immovable` ones, which stay anyway.
+fn list_candidates(roots: &Roots, inventory: &Inventory, immovable: &PackUsage) -> Vec<Victim> {
+    let movable = inventory.iter().filter(|(pack, _)| !immovable.contains_key(pack));
+    movable.filter_map(|(&pack, &size)| Some(Victim::new(pack, size, roots.get_live_bytes(pack)?))).collect()
+}
+
+/// Returns the `candidates` to empty for their space, best first. The disk's pages have `page_bytes`.
+fn choose_sparse_victims(
     collector: &Collector,
     head: &Head,
-    roots: &Roots,
-    inventory: &Inventory,
-    immovable: &PackUsage,
+    mut candidates: Vec<Victim>,
+    page_bytes: u64,
 ) -> Vec<Victim> {
-    let describe_pack = |(&pack, &size): (&PackId, &u64)| {
-        let live_bytes = roots.get_live_bytes(pack).filter(|_| !immovable.contains_key(&pack))?.min(size);
-        Some(Victim { pack, size, live_bytes, source_bytes: 0, fragments: Vec::new() })
-    };
-    let mut candidates: Vec<Victim> = inventory.iter().filter_map(describe_pack).collect();
     // Inherited packs are the oldest.
     candidates.sort_by_key(|victim| victim.pack.disk_id == head.id);
     let live_bytes = candidates.iter().map(|victim| victim.live_bytes).sum::<u64>() as f64;
     let stored_bytes = candidates.iter().map(|victim| victim.size).sum::<u64>() as f64;
-    // Compaction writes the runs that name its victims again, and must free more than that leaves behind as garbage.
-    let run_bytes = roots.current.page_bytes + roots.snapshots.page_bytes;
-    let min_freed_bytes = collector.config.gc.min_compaction_bytes.max(2 * run_bytes) as f64;
+    // Compaction must free more than it leaves behind. It writes pages again, which can make all of them garbage. As
+    // many bytes may only seem to be garbage, because a pack's live bytes count the pages of one manifest.
+    let min_freed_bytes = collector.config.gc.min_compaction_bytes.max(2 * page_bytes) as f64;
     if stored_bytes <= live_bytes * TRIGGER_RATIO || stored_bytes - live_bytes <= min_freed_bytes {
         return Vec::new();
     }
@@ -102,8 +112,7 @@ impl Plan {
     /// The fragments of one pack must be added consecutively.
     pub fn push_fragment(&mut self, chunk: u32, fragment: Fragment) {
         let pack = fragment.location.pack;
-        let empty = Victim { pack, size: 0, live_bytes: 0, source_bytes: 0, fragments: Vec::new() };
-        let mut victim = self.0.pop_back_if(|victim| victim.pack == pack).unwrap_or(empty);
+        let mut victim = self.0.pop_back_if(|victim| victim.pack == pack).unwrap_or(Victim::new(pack, 0, 0));
         victim.live_bytes += fragment.get_live_bytes();
         victim.push_fragment(chunk, fragment);
         self.0.push_back(victim);
@@ -142,15 +151,29 @@ impl Collection<'_> {
         inventory: &Inventory,
         pinned_ids: &mut BTreeSet<SnapshotId>,
     ) -> Result<Vec<Victim>> {
-        let immovable = self.load_immovable_packs(head, roots, pinned_ids).await?;
-        let victims = choose_victims(self.collector, head, roots, inventory, &immovable);
-        if !is_any_in_snapshot(&victims, roots) {
+        let choose_victims = |immovable: &PackUsage, page_bytes| {
+            let victims =
+                choose_sparse_victims(self.collector, head, list_candidates(roots, inventory, immovable), page_bytes);
+            if victims.is_empty() {
+                choose_inherited_victims(head, list_candidates(roots, inventory, immovable))
+            } else {
+                victims
+            }
+        };
+        let mut immovable = self.load_immovable_packs(head, roots, pinned_ids).await?;
+        let victims = choose_victims(&immovable, roots.current.page_bytes + roots.snapshots.page_bytes);
+        if victims.is_empty() {
             return Ok(victims);
         }
-        let ids = head.snapshots.iter().map(|snapshot| snapshot.id).collect();
-        *pinned_ids = self.find_pinned_snapshots(head.id, &ids).await?;
-        let immovable = self.load_immovable_packs(head, roots, pinned_ids).await?;
-        Ok(choose_victims(self.collector, head, roots, inventory, &immovable))
+        // With an estimate that is too low, compaction would never end.
+        let mut snapshot_page_bytes = roots.snapshots.page_bytes;
+        if is_any_in_snapshot(&victims, roots) {
+            *pinned_ids = self.find_pinned_snapshots(head.id, None).await?;
+            immovable = self.load_immovable_packs(head, roots, pinned_ids).await?;
+            snapshot_page_bytes = snapshot_page_bytes.max(self.measure_page_bytes(&roots.snapshots).await?);
+        }
+        let current_page_bytes = roots.current.page_bytes.max(self.measure_page_bytes(&roots.current).await?);
+        Ok(choose_victims(&immovable, current_page_bytes + snapshot_page_bytes))
     }
 
     /// Returns the packs that the owner of a pin can name.
@@ -177,15 +200,18 @@ impl Collection<'_> {
         Ok(decode_entry(location, &entry)?.into())
     }
 
-    /// Finds the live fragments of each victim. This reads all of the disk's own runs, once for many steps. The last
-    /// victims are left to a later plan if their fragments take too much memory.
-    pub(super) async fn plan_compaction(self, head: &Head, roots: &Roots, mut victims: Vec<Victim>) -> Result<Plan> {
+    /// Finds the live fragments of each victim in `runs` and `fragments`. This reads all of `runs`, once for many
+    /// steps. The last victims are left to a later plan if their fragments take too much memory.
+    pub(super) async fn plan_compaction(
+        self,
+        runs: &[RunRef],
+        fragments: &[(u32, Fragment)],
+        mut victims: Vec<Victim>,
+    ) -> Result<Plan> {
         let indices: BTreeMap<PackId, usize> = victims.iter().map(|victim| victim.pack).zip(0..).collect();
         let max_size = (self.collector.config.memory_limit / PLAN_SIZE_DIVISOR).strict_as::<usize>();
-        let runs = get_own_runs(&roots.disk_ids, &head.manifest);
-        let mut scan = RunScan::open(&self.collector.packs, self.get_requester(), runs, 0..u32::MAX).await?;
-        while let Some(batch) = scan.read_batch().await? {
-            for (chunk, fragment) in batch.fragments {
+        let mut add_fragments = |fragments: &[(u32, Fragment)]| {
+            for &(chunk, fragment) in fragments {
                 if let Some(victim) = indices.get(&fragment.location.pack).and_then(|index| victims.get_mut(*index)) {
                     victim.push_fragment(chunk, fragment);
                 }
@@ -196,6 +222,11 @@ impl Collection<'_> {
                 size += size_of_val(victim.fragments.as_slice());
                 is_within_limit
             });
+        };
+        add_fragments(fragments);
+        let mut scan = RunScan::open(&self.collector.packs, self.get_requester(), runs, 0..u32::MAX).await?;
+        while let Some(batch) = scan.read_batch().await? {
+            add_fragments(&batch.fragments);
         }
         Ok(Plan(victims.into()))
     }

@@ -5,6 +5,7 @@
 
 mod awake;
 mod compaction;
+mod inheritance;
 mod pass;
 mod pins;
 mod relocation;
@@ -14,6 +15,7 @@ mod sleeping;
 mod snapshot_merges;
 mod snapshot_pages;
 mod tombstones;
+mod unflushed;
 
 use std::collections::BTreeSet;
 use std::hash::{BuildHasher, Hash};

@@ -27,22 +27,23 @@ impl<'a> Collection<'a> {
     /// before the pins are listed, so the confirmation of a later pin sees the mark or the new manifest.
     pub(super) async fn find_released_snapshots(self, head: &Head) -> Result<BTreeMap<SnapshotId, Release>> {
         let mut releases = get_pending_releases(&head.snapshots);
-        let pinned_ids = self.find_pinned_snapshots(head.id, &releases.keys().copied().collect()).await?;
+        let pinned_ids = self.find_pinned_snapshots(head.id, Some(&releases.keys().copied().collect())).await?;
         releases.retain(|id, _| !pinned_ids.contains(id));
         Ok(releases)
     }
 
-    /// Returns those of `ids` that have a needed pin.
+    /// Returns the snapshots that have a needed pin, of `ids` or else of all.
     pub(super) async fn find_pinned_snapshots(
         self,
         disk_id: DiskId,
-        ids: &BTreeSet<SnapshotId>,
+        ids: Option<&BTreeSet<SnapshotId>>,
     ) -> Result<BTreeSet<SnapshotId>> {
-        if ids.is_empty() {
+        if ids.is_some_and(BTreeSet::is_empty) {
             return Ok(BTreeSet::new());
         }
         self.charge_operations(1).await;
-        let mut pinned_ids = &self.get_pin_store().list_pinned_snapshots(disk_id).await & ids;
+        let mut pinned_ids = self.get_pin_store().list_pinned_snapshots(disk_id).await;
+        pinned_ids.retain(|id| ids.is_none_or(|ids| ids.contains(id)));
         for id in pinned_ids.clone() {
             if self.find_needed_pins(PinCursor::from_snapshot(disk_id, id), 1).await?.is_empty() {
                 pinned_ids.remove(&id);

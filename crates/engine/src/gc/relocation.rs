@@ -147,13 +147,14 @@ impl Collection<'_> {
 
     async fn move_step(self, sink: &PackSink<'_>, victims: Vec<Victim>) -> Result<Vec<MovedFragment>> {
         let (state, is_sleeping) = (&self.collector.state, self.priority == GcPriority::Sleeping);
-        let _permit = if is_sleeping { &state.sleeping_steps } else { &state.awake_steps }.acquire().await;
-        if is_sleeping {
+        let pack = (sink.allocate_pack)();
+        if is_sleeping || victims.iter().any(|victim| victim.pack.disk_id != pack.disk_id) {
             self.charge_step(&victims).await;
         }
+        let _permit = if is_sleeping { &state.sleeping_steps } else { &state.awake_steps }.acquire().await;
         let mut fragments: Vec<_> = victims.into_iter().flat_map(|victim| victim.fragments).collect();
         fragments.sort_by_key(|(chunk, _)| *chunk);
-        move_fragments(sink.writer, (sink.allocate_pack)(), fragments).await
+        move_fragments(sink.writer, pack, fragments).await
     }
 
     /// Writes every run and history page of `head` that references a victim again.

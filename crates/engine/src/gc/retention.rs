@@ -16,7 +16,8 @@ use crate::protocol;
 const DEDUCTION_INTERVAL: Duration = Duration::from_secs(3600);
 
 impl Collection<'_> {
-    /// Advances a head that is `SoftDeleted` or `Moved`. Returns whether it has become a tombstone.
+    /// Advances a head that is `SoftDeleted` or `Moved`. Returns whether its packs are to be collected: those of a
+    /// tombstone, and of a retained disk that has inherited the packs of a purged one.
     pub(super) async fn expire_disk(self, stored: &mut StoredHead, outcome: &mut Outcome) -> Result<bool> {
         let elapsed = self.get_unchanged_duration((&stored.key, &stored.etag));
         // Rules `PurgeOnlyWithoutDestination` and `RetainMovedDisk`.
@@ -26,7 +27,6 @@ impl Collection<'_> {
             return self.complete_move(stored, elapsed).await.map(|()| false);
         }
         if elapsed >= Duration::from_millis(stored.head.retention_millis) {
-            *stored = self.load_all_snapshots(stored.clone()).await?;
             let mut head = stored.head.clone();
             protocol::head::delete_disk(&mut head);
             return self.swap_head(stored, head).await;
@@ -34,11 +34,13 @@ impl Collection<'_> {
         if elapsed >= DEDUCTION_INTERVAL {
             let mut head = stored.head.clone();
             protocol::soft_deletion::deduct_retention(&mut head, elapsed);
-            self.swap_head(stored, head).await?;
+            if !self.swap_head(stored, head).await? {
+                return Ok(false);
+            }
             // Starts the measurement of the new version.
             self.get_unchanged_duration((&stored.key, &stored.etag));
         }
-        Ok(false)
+        Ok(!self.find_inherited_disks(&stored.head).await?.is_empty())
     }
 
     /// Cancels an undelete that has made no progress for `elapsed`, or lets listings skip the head of a finished one.

@@ -3,11 +3,13 @@
 use std::collections::BTreeSet;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use wakedisk_format::{DiskId, Head, ManifestRef, PackId, PackUsage, Parent, RunRef, Snapshot, keys};
+use wakedisk_format::{DiskId, Head, Location, ManifestRef, PackId, PackUsage, RunRef, Snapshot, keys};
 
 use super::Collection;
+use crate::bucket::StoredHead;
+use crate::config::IndexConfig;
 use crate::error::Result;
-use crate::packs::index::stream_usage_changes;
+use crate::packs::index::{MergePolicy, measure_run_pages, stream_usage_changes};
 use crate::packs::inventory::{Inventory, add_to_inventory};
 
 /// Bounds the usage pages and listings that are in memory at once.
@@ -24,6 +26,7 @@ pub(super) struct CombinedUsage {
     /// An estimate of the stored bytes of all distinct pages.
     pub page_bytes: u64,
     runs: BTreeSet<RunRef>,
+    histories: BTreeSet<Location>,
 }
 
 /// The packs that one version of a head references.
@@ -38,8 +41,11 @@ pub(super) struct Roots {
 }
 
 impl Roots {
-    pub fn new(head: &Head, inherited: &[Parent]) -> Self {
-        Self { disk_ids: inherited.iter().map(|parent| parent.disk_id).chain([head.id]).collect(), ..Self::default() }
+    pub fn new(head: &Head, inherited: &[StoredHead]) -> Self {
+        Self {
+            disk_ids: inherited.iter().map(|ancestor| ancestor.head.id).chain([head.id]).collect(),
+            ..Self::default()
+        }
     }
 
     /// Returns `None` if `pack` is not referenced.
@@ -49,6 +55,11 @@ impl Roots {
 
     pub fn contains(&self, pack: PackId) -> bool {
         self.get_live_bytes(pack).is_some()
+    }
+
+    /// An unchanged fork is never due, so that it keeps sharing its runs.
+    pub fn is_merge_due(&self, config: &IndexConfig, manifest: &ManifestRef) -> bool {
+        !get_own_runs(&self.disk_ids, manifest).is_empty() && MergePolicy::new(config).is_merge_due(&manifest.runs)
     }
 
     /// Removes the garbage from `inventory`, and returns its keys and sizes. These must be the roots of `head`. An
@@ -67,13 +78,6 @@ pub(super) fn get_own_runs<'a>(disk_ids: &BTreeSet<DiskId>, manifest: &'a Manife
 }
 
 impl Collection<'_> {
-    /// Returns the ancestors that have transferred their packs to `head`, nearest first.
-    pub(super) async fn find_inherited_disks(self, head: &Head) -> Result<Vec<Parent>> {
-        let inherited = self.collector.heads.find_inherited_disks(self.get_requester(), head).await?;
-        self.charge_operations(inherited.len() + usize::from(head.parent.is_some())).await;
-        Ok(inherited)
-    }
-
     pub(super) async fn list_packs(self, disk_ids: &BTreeSet<DiskId>) -> Inventory {
         let list_disk = async |disk_id: DiskId| {
             let (prefix, mut inventory) = (keys::format_packs_prefix(disk_id), Inventory::new());
@@ -98,6 +102,10 @@ impl Collection<'_> {
             usage.page_bytes +=
                 run.extent_count * STORED_EXTENT_SIZE + u64::from(run.directory.length) + u64::from(run.usage.length);
         }
+        let histories = manifests.iter().filter_map(|manifest| manifest.history);
+        for history in histories.filter(|history| usage.histories.insert(*history)) {
+            usage.page_bytes += u64::from(history.length);
+        }
         let mut changes =
             stream_usage_changes(&self.collector.packs.pages, self.get_requester(), manifests, CONCURRENT_LOAD_COUNT);
         while let Some(change) = changes.try_next().await? {
@@ -109,6 +117,18 @@ impl Collection<'_> {
             }
         }
         Ok(usage)
+    }
+
+    /// Returns what `usage.page_bytes` estimates. This reads the directory of each run.
+    pub(super) async fn measure_page_bytes(self, usage: &CombinedUsage) -> Result<u64> {
+        let measure_run = async |run: RunRef| {
+            let pages = &self.collector.packs.pages;
+            self.charge_operations(usize::from(!pages.contains_page(run.directory))).await;
+            measure_run_pages(pages, self.get_requester(), run).await
+        };
+        let measurements: Vec<_> = usage.runs.iter().copied().map(measure_run).collect();
+        let run_bytes: Vec<u64> = stream::iter(measurements).buffered(CONCURRENT_LOAD_COUNT).try_collect().await?;
+        Ok(usage.histories.iter().map(|history| u64::from(history.length)).chain(run_bytes).sum())
     }
 
     /// Makes `roots` those of `head`. Fails unless every root is readable, so that an error never makes a live pack

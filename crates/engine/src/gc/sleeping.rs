@@ -3,16 +3,17 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use wakedisk_format::{DiskKey, DiskState, Head, LogState, PackId, Parent, Snapshot, SnapshotId};
+use wakedisk_format::{DiskKey, DiskState, Head, LogState, PackId, Snapshot, SnapshotId};
 use wakedisk_store::{Class, ETag};
 
 use super::compaction::{Victim, is_any_in_snapshot};
+use super::inheritance::{find_unmerged_pack, has_packs};
 use super::roots::{Roots, get_own_runs};
 use super::snapshot_merges::Prefixes;
 use super::{Collection, Outcome, PUT_COST};
 use crate::bucket::{HeadWrite, StoredHead};
 use crate::error::{EngineError, Result};
-use crate::packs::index::{MergePolicy, PackSink, update_manifest};
+use crate::packs::index::{PackSink, update_manifest};
 use crate::packs::inventory::Inventory;
 use crate::packs::manifest::Manifest;
 use crate::packs::rewrite::{Rewrite, move_fragments, select_unchanged};
@@ -23,7 +24,7 @@ use crate::protocol::head::Substitution;
 /// Leaves a wake enough time to read and swap the head between two steps.
 const STEP_INTERVAL: Duration = Duration::from_secs(1);
 /// What remains after this many rounds of maintenance is left to the next pass.
-const MAX_ROUND_COUNT: usize = 4;
+const MAX_ROUND_COUNT: usize = 8;
 
 impl<'a> Collection<'a> {
     /// Collects the disk at `key`. A disk that is awake is left to its holder, unless `is_awake_swept`.
@@ -57,8 +58,9 @@ impl<'a> Collection<'a> {
                 return Ok(());
             }
         }
-        let is_retained = matches!(stored.head.state, DiskState::SoftDeleted | DiskState::Moved);
-        if is_retained && !self.expire_disk(&mut stored, outcome).await? {
+        if matches!(stored.head.state, DiskState::SoftDeleted | DiskState::Moved)
+            && !self.expire_disk(&mut stored, outcome).await?
+        {
             return Ok(());
         }
         if self.is_held(&stored).await? {
@@ -67,18 +69,27 @@ impl<'a> Collection<'a> {
             }
             return Ok(());
         }
-        stored = self.load_all_snapshots(stored).await?;
+        let is_tombstone = stored.head.state == DiskState::Deleted;
         // Rule `SkipTransferredTombstone`.
         if let Some(successor) = stored.head.successor.clone() {
             if !self.release_successor(&mut stored).await? {
                 outcome.successor = Some(successor.key);
-                return Ok(());
+                return self.delete_objects(&self.list_garbage_pages(&stored).await?).await;
             }
             outcome.affected_disks.push(successor.key);
+        } else if is_tombstone && stored.head.is_pin_needed() {
+            if !self.release_tombstone_snapshots(&mut stored).await? {
+                return Ok(());
+            } else if let Some(successor) = &stored.head.successor {
+                outcome.affected_disks.extend([successor.key.clone(), stored.key.clone()]);
+                return Ok(());
+            }
         }
+        stored = self.load_all_snapshots(stored).await?;
 
         for _ in 0..MAX_ROUND_COUNT {
-            let releases = self.find_released_snapshots(&stored.head).await?;
+            let releases =
+                if is_tombstone { Default::default() } else { self.find_released_snapshots(&stored.head).await? };
             if !releases.is_empty() {
                 let mut head = stored.head.clone();
                 protocol::head::release_snapshots(&mut head, &releases);
@@ -87,12 +98,6 @@ impl<'a> Collection<'a> {
                 }
             }
             outcome.version = Some(stored.etag.clone());
-            let is_tombstone = stored.head.state == DiskState::Deleted;
-            if is_tombstone && stored.head.is_pin_needed() && self.transfer_packs(&mut stored).await? {
-                self.delete_objects(&self.list_garbage_pages(&stored).await?).await?;
-                outcome.affected_disks.extend(stored.head.successor.map(|successor| successor.key));
-                break;
-            }
             let head = &stored.head;
             let (roots, inventory) = self.delete_garbage(&stored, outcome).await?;
             if !head.is_pin_needed() {
@@ -101,21 +106,26 @@ impl<'a> Collection<'a> {
                 break;
             }
 
-            // Until a merge that is due, much of what counts as live may have been overwritten. An unchanged fork keeps
-            // sharing its runs.
-            let is_merge_due = !get_own_runs(&roots.disk_ids, &head.manifest).is_empty()
-                && MergePolicy::new(&self.collector.config.index).is_merge_due(&head.manifest.runs);
+            // Until a merge that is due, much of what counts as live may have been overwritten.
+            let unmerged_pack = find_unmerged_pack(head, &roots);
+            let is_merge_due =
+                unmerged_pack.is_some() || roots.is_merge_due(&self.collector.config.index, &head.manifest);
             // After a crash, the watermark is behind.
             let has_orphans = inventory.keys().any(|pack| !roots.contains(*pack));
             let mut pinned_ids = BTreeSet::new();
-            let prefixes = self.find_snapshot_merges(head, &roots, &mut pinned_ids).await?;
+            let prefixes = match unmerged_pack {
+                Some(_) => Prefixes::new(),
+                None => self.find_snapshot_merges(head, &roots, &mut pinned_ids).await?,
+            };
             let is_merge_due = is_merge_due || !prefixes.is_empty();
             let victims = match is_merge_due {
                 true => Vec::new(),
                 false => self.select_victims(head, &roots, &inventory, &mut pinned_ids).await?,
             };
             if victims.is_empty() && !is_merge_due && !has_orphans {
-                outcome.is_settled = !head.snapshots.iter().any(Snapshot::is_awaiting_release);
+                // A later pass has to measure the retention of a soft-deleted disk.
+                outcome.is_settled =
+                    head.state == DiskState::Live && !head.snapshots.iter().any(Snapshot::is_awaiting_release);
                 break;
             }
             if self.is_dry_run {
@@ -123,10 +133,16 @@ impl<'a> Collection<'a> {
                 break;
             }
             // A holder that did not sleep the disk may be alive, and maintenance would stop it from re-attaching.
-            let is_released = head.watermark.epoch > head.epoch;
+            let is_released = !protocol::head::may_be_reattached(head);
             let is_done = (is_released || self.is_unchanged_for((&stored.key, &stored.etag), config.reattach_timeout))
                 && match is_any_in_snapshot(&victims, &roots) {
                     _ if !prefixes.is_empty() => self.merge_snapshots(&mut stored, prefixes, pinned_ids).await?,
+                    _ if victims.is_empty() => {
+                        let _permit = self.collector.state.sleeping_steps.acquire().await;
+                        let rewrite =
+                            Rewrite { evacuated_packs: unmerged_pack.into_iter().collect(), ..Rewrite::default() };
+                        self.publish_rewrite(&mut stored, rewrite).await?
+                    }
                     true => self.compact_snapshots(&mut stored, &roots, victims, pinned_ids).await?,
                     false => self.maintain_disk(&mut stored, &roots, victims, &mut outcome.version).await?,
                 };
@@ -141,18 +157,19 @@ impl<'a> Collection<'a> {
     async fn delete_garbage(self, stored: &StoredHead, outcome: &mut Outcome) -> Result<(Roots, Inventory)> {
         self.delete_objects(&self.list_garbage_pages(stored).await?).await?;
         let head = &stored.head;
-        let inherited = self.find_inherited_disks(head).await?;
-        let mut roots = Roots::new(head, &inherited);
+        // A damaged ancestor does not keep the disk's own garbage stored.
+        let inherited = self.find_inherited_disks(head).await;
+        let mut roots = Roots::new(head, inherited.as_deref().unwrap_or_default());
         let disk_ids = roots.disk_ids.clone();
         let (result, mut inventory) = futures::join!(self.update_roots(&mut roots, head), self.list_packs(&disk_ids));
         result?;
-        let has_packs =
-            |inventory: &Inventory, parent: &Parent| inventory.keys().any(|pack| pack.disk_id == parent.disk_id);
-        let oldest = inherited.last().filter(|oldest| has_packs(&inventory, oldest));
-        self.delete_objects(&roots.extract_garbage(head, &mut inventory)).await?;
-        outcome
-            .affected_disks
-            .extend(oldest.filter(|oldest| !has_packs(&inventory, oldest)).map(|oldest| oldest.key.clone()));
+        let (listed, garbage) = (inventory.clone(), roots.extract_garbage(head, &mut inventory));
+        self.delete_objects(&garbage).await?;
+        let inherited = inherited?;
+        let is_emptied =
+            |ancestor: &&StoredHead| has_packs(&listed, ancestor.head.id) && !has_packs(&inventory, ancestor.head.id);
+        outcome.affected_disks.extend(inherited.iter().filter(is_emptied).map(|ancestor| ancestor.key.clone()));
+        self.write_shortcuts(&inherited, &inventory).await?;
         Ok((roots, inventory))
     }
 
@@ -174,6 +191,8 @@ impl<'a> Collection<'a> {
         }
         self.charge_operations(PUT_COST).await;
         match self.collector.heads.swap_head(self.get_requester(), stored, head).await? {
+            // A page of a tombstone may be damaged, and need never be read.
+            HeadWrite::Written(written) if written.head.state == DiskState::Deleted => *stored = written,
             HeadWrite::Written(written) => *stored = self.load_all_snapshots(written).await?,
             HeadWrite::Conflict(_) => return Ok(false),
         }
@@ -236,7 +255,7 @@ impl<'a> Collection<'a> {
         });
     }
 
-    /// Merges the runs that are due, raises the watermark and empties `victims`. Returns false if it was preempted.
+    /// Empties `victims`, which only the current content references. Returns false if it was preempted.
     async fn maintain_disk(
         self,
         stored: &mut StoredHead,
@@ -245,10 +264,7 @@ impl<'a> Collection<'a> {
         version: &mut Option<ETag>,
     ) -> Result<bool> {
         let _permit = self.collector.state.sleeping_steps.acquire().await;
-        if victims.is_empty() {
-            return self.publish_rewrite(stored, Rewrite::default()).await;
-        }
-        let mut plan = self.plan_compaction(&stored.head, roots, victims).await?;
+        let mut plan = self.plan_compaction(get_own_runs(&roots.disk_ids, &stored.head.manifest), &[], victims).await?;
         let (mut delay, mut evacuated_packs) = (Duration::ZERO, BTreeSet::new());
         while let Some(victims) = plan.take_step(self.collector.config.pack_size) {
             tokio::time::sleep(std::mem::replace(&mut delay, STEP_INTERVAL)).await;
@@ -269,6 +285,7 @@ impl<'a> Collection<'a> {
     }
 
     /// A wake, a checkpoint and a sleep in one swap, so that the disk is never held and any other swap preempts it.
+    /// It merges the runs that are due, and raises the watermark.
     async fn publish_rewrite(self, stored: &mut StoredHead, rewrite: Rewrite) -> Result<bool> {
         let (collector, requester, mut head) = (self.collector, self.get_requester(), stored.head.clone());
         let allocate_pack = || self.allocate_maintenance_pack(&stored.head);

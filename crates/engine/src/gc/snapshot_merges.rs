@@ -1,21 +1,23 @@
 //! Merges for snapshots that were created while one was due. Until then, overwritten data counts as live in them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use wakedisk_format::{Head, RunRef, Snapshot, SnapshotId};
 
 use super::Collection;
+use super::inheritance::get_inherited_runs;
 use super::roots::{Roots, get_own_runs};
 use crate::error::Result;
 use crate::packs::index::{MergePolicy, PackSink, merge_runs};
 use crate::protocol::head::Substitution;
 
-/// Lists of runs with which manifests start.
-pub(super) type Prefixes = BTreeSet<Vec<RunRef>>;
+/// Lists of runs with which manifests start, each with the index from which it is to be merged.
+pub(super) type Prefixes = BTreeMap<Vec<RunRef>, usize>;
 
 impl Collection<'_> {
-    /// Returns the shortest prefix in which a merge is due, of each snapshot without a pin. Adds to `pinned_ids`.
+    /// Returns the shortest prefix in which a merge is due, of each snapshot without a pin. The runs of purged
+    /// ancestors are always due, because they may hide data from one another. Adds to `pinned_ids`.
     pub(super) async fn find_snapshot_merges(
         self,
         head: &Head,
@@ -23,21 +25,26 @@ impl Collection<'_> {
         pinned_ids: &mut BTreeSet<SnapshotId>,
     ) -> Result<Prefixes> {
         let policy = MergePolicy::new(&self.collector.config.index);
-        let is_due = |snapshot: &&Snapshot| {
-            !snapshot.is_awaiting_release()
-                && !pinned_ids.contains(&snapshot.id)
-                && !get_own_runs(&roots.disk_ids, &snapshot.manifest).is_empty()
-                && policy.is_merge_due(&snapshot.manifest.runs)
+        let find_prefix = |Snapshot { manifest, .. }: &Snapshot| {
+            let own_start = manifest.runs.len() - get_own_runs(&roots.disk_ids, manifest).len();
+            let inherited_count = get_inherited_runs(head, roots, manifest).len();
+            if inherited_count > 1 {
+                return Some((manifest.runs[..own_start + inherited_count].to_vec(), own_start));
+            } else if own_start == manifest.runs.len() || !policy.is_merge_due(&manifest.runs) {
+                return None;
+            }
+            let mut prefixes = (1..=manifest.runs.len()).map(|length| &manifest.runs[..length]);
+            let prefix = prefixes.find(|prefix| policy.is_merge_due(prefix))?;
+            Some((prefix.to_vec(), policy.choose_first_index(prefix, Default::default())))
         };
-        let mut snapshots: Vec<&Snapshot> = head.snapshots.iter().filter(is_due).collect();
-        let ids = snapshots.iter().map(|snapshot| snapshot.id).collect();
-        pinned_ids.extend(self.find_pinned_snapshots(head.id, &ids).await?);
-        snapshots.retain(|snapshot| !pinned_ids.contains(&snapshot.id));
-        let find_prefix = |snapshot: &Snapshot| {
-            let mut prefixes = (1..=snapshot.manifest.runs.len()).map(|length| &snapshot.manifest.runs[..length]);
-            prefixes.find(|prefix| policy.is_merge_due(prefix)).map(<[_]>::to_vec)
-        };
-        Ok(snapshots.into_iter().filter_map(find_prefix).collect())
+        let snapshots = head
+            .snapshots
+            .iter()
+            .filter(|snapshot| !snapshot.is_awaiting_release() && !pinned_ids.contains(&snapshot.id));
+        let prefixes: BTreeMap<_, _> =
+            snapshots.filter_map(|snapshot| Some((snapshot.id, find_prefix(snapshot)?))).collect();
+        pinned_ids.extend(self.find_pinned_snapshots(head.id, Some(&prefixes.keys().copied().collect())).await?);
+        Ok(prefixes.into_iter().filter(|(id, _)| !pinned_ids.contains(id)).map(|(_, prefix)| prefix).collect())
     }
 
     pub(super) async fn merge_prefixes(
@@ -47,10 +54,8 @@ impl Collection<'_> {
         pinned_ids: BTreeSet<SnapshotId>,
     ) -> Result<Substitution> {
         let _permit = self.collector.state.relocations.acquire().await;
-        let policy = MergePolicy::new(&self.collector.config.index);
         let mut substitution = Substitution { excluded_snapshots: pinned_ids, ..Substitution::default() };
-        for prefix in prefixes {
-            let first_index = policy.choose_first_index(&prefix, Default::default());
+        for (prefix, first_index) in prefixes {
             let merged_runs = merge_runs(&mut sink, &prefix, first_index, Arc::default()).await?;
             substitution.prefixes.insert(prefix, merged_runs);
         }

@@ -8,9 +8,13 @@ use crate::bucket::{SnapshotLoad, SnapshotQuery, StoredHead};
 use crate::error::{EngineError, Result};
 
 impl Collection<'_> {
-    /// Inlines every page of `stored`. Fails with [`EngineError::Conflict`] if a newer version has replaced them.
     pub(super) async fn load_all_snapshots(self, stored: StoredHead) -> Result<StoredHead> {
-        match self.collector.heads.try_load_snapshots(self.get_requester(), stored, &SnapshotQuery::All).await? {
+        self.load_snapshots(stored, &SnapshotQuery::All).await
+    }
+
+    /// Inlines the pages that match `query`. Fails with [`EngineError::Conflict`] if a newer version has replaced them.
+    pub(super) async fn load_snapshots(self, stored: StoredHead, query: &SnapshotQuery) -> Result<StoredHead> {
+        match self.collector.heads.try_load_snapshots(self.get_requester(), stored, query).await? {
             SnapshotLoad::Loaded(loaded) => Ok(loaded),
             SnapshotLoad::Superseded(current) => {
                 Err(EngineError::Conflict(format!("disk {} changed during its collection", current.key.name)))

@@ -1,29 +1,52 @@
 //! The last steps of a deleted disk: transferring its packs to its only fork, and becoming final.
 
+use std::collections::BTreeSet;
+
 use wakedisk_format::Head;
 
 use super::pins::NeededPin;
 use super::{Collection, Outcome, PUT_COST};
-use crate::bucket::{PinCursor, StoredHead};
+use crate::bucket::{PinCursor, SnapshotQuery, StoredHead};
 use crate::error::Result;
 use crate::protocol;
 
 impl Collection<'_> {
-    /// Transfers the packs of the tombstone `stored` to the owner of its only pin. Returns whether it did.
-    pub(super) async fn transfer_packs(self, stored: &mut StoredHead) -> Result<bool> {
-        let pins = self.find_needed_pins(PinCursor::from_disk(stored.head.id), 2).await?;
-        let [NeededPin { successor: Some(successor) }] = pins.as_slice() else { return Ok(false) };
-        let mut head = stored.head.clone();
-        protocol::head::transfer_packs(&mut head, successor.clone());
+    /// Transfers the packs of the tombstone `stored` to the owner of its only pin, or else drops its snapshots that have
+    /// no pin. This reads only the pages that remain needed. Returns false if another swap preempted it.
+    pub(super) async fn release_tombstone_snapshots(self, stored: &mut StoredHead) -> Result<bool> {
+        let (disk_id, mut head) = (stored.head.id, stored.head.clone());
+        match self.find_needed_pins(PinCursor::from_disk(disk_id), 2).await?.as_slice() {
+            [] => protocol::head::retain_pinned_snapshots(&mut head, &BTreeSet::new()),
+            [NeededPin { successor: Some(successor) }] => protocol::head::transfer_packs(&mut head, successor.clone()),
+            _ => {
+                let pinned_ids = self.find_pinned_snapshots(disk_id, None).await?;
+                *stored = self
+                    .load_snapshots(stored.clone(), &SnapshotQuery::new(&Vec::from_iter(pinned_ids.clone()), None))
+                    .await?;
+                head = stored.head.clone();
+                protocol::head::retain_pinned_snapshots(&mut head, &pinned_ids);
+                if head.count_snapshots() == stored.head.count_snapshots() {
+                    return Ok(true);
+                }
+            }
+        }
         self.swap_head(stored, head).await
     }
 
     /// Removes the successor of `stored` if it can name no pack of that disk or its ancestors. Returns whether it did.
     pub(super) async fn release_successor(self, stored: &mut StoredHead) -> Result<bool> {
         let mut head = stored.head.clone();
-        let is_pinned = !self.find_needed_pins(PinCursor::from_disk(head.id), 1).await?.is_empty();
-        if is_pinned && (self.has_ancestors(&head).await? || !self.list_packs(&[head.id].into()).await.is_empty()) {
-            return Ok(false);
+        if !self.find_needed_pins(PinCursor::from_disk(head.id), 1).await?.is_empty() {
+            if !self.list_packs(&[head.id].into()).await.is_empty() {
+                return Ok(false);
+            } else if self.has_ancestors(&head).await? {
+                // Only its pin is still needed. Whoever finalizes its parent or its successor collects it again.
+                if !self.is_dry_run {
+                    self.charge_operations(2).await;
+                    self.collector.heads.write_marker(self.get_requester(), &stored.key, &stored.etag).await;
+                }
+                return Ok(false);
+            }
         }
         protocol::head::release_successor(&mut head);
         self.swap_head(stored, head).await

@@ -26,7 +26,7 @@ impl DiskManager {
             protocol::head::delete_disk(head);
             Ok(())
         };
-        match self.replace_content(name, "delete", SnapshotQuery::All, delete).await {
+        match self.replace_content(name, "delete", SnapshotQuery::NONE, delete).await {
             Err(EngineError::NotFound(_)) => self.delete_import(name).await,
             result => result.map(|stored| self.collector.request_collection(&stored.key)),
         }

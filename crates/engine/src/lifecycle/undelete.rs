@@ -9,7 +9,7 @@ use wakedisk_store::Class;
 use super::DiskManager;
 use super::create::{Creation, NameState};
 use super::wake::ReleaseOptions;
-use crate::bucket::{HeadCursor, SnapshotLoad, SnapshotQuery, StoredHead};
+use crate::bucket::{HeadCursor, SnapshotQuery, StoredHead};
 use crate::error::{EngineError, Result};
 use crate::protocol::{self, soft_deletion};
 use crate::util::request_scope::check_request_scope;
@@ -91,14 +91,9 @@ impl DiskManager {
                 stored = self.heads.read_existing_head(requester, &stored.key).await?;
                 continue;
             }
-            stored = match self.heads.try_load_snapshots(requester, stored, &SnapshotQuery::All).await? {
-                SnapshotLoad::Superseded(current) => current,
-                SnapshotLoad::Loaded(loaded) => {
-                    let mut head = loaded.head.clone();
-                    protocol::head::delete_disk(&mut head);
-                    self.heads.swap_head(requester, &loaded, head).await?.into_current()
-                }
-            };
+            let mut head = stored.head.clone();
+            protocol::head::delete_disk(&mut head);
+            stored = self.heads.swap_head(requester, &stored, head).await?.into_current();
         }
         self.collector.request_collection(&stored.key);
         match stored.head.state {

@@ -83,7 +83,7 @@ impl DiskManager {
             self.heads.find_inherited_disks(requester, head),
             self.get_pin_store().list_pinned_snapshots(head.id)
         );
-        let disk_ids = inherited?.iter().map(|parent| parent.disk_id).chain([head.id]).collect();
+        let disk_ids = inherited?.iter().map(|ancestor| ancestor.head.id).chain([head.id]).collect();
         let inventory = self.packs.list_packs(requester, disk_ids).await;
         let load_changes =
             |manifests| stream_usage_changes(&self.packs.pages, requester, manifests, CONCURRENT_LOAD_COUNT);

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use az::StrictAs;
 use bytes::Bytes;
-use wakedisk_format::{Fragment, Location, Masks, PackBuilder, PackId};
+use wakedisk_format::{Fragment, Location, Masks, PackBuilder, PackId, PackPosition, RunRef};
 use wakedisk_store::Requester;
 
 use super::PackStore;
@@ -14,6 +14,7 @@ use super::manifest::Manifest;
 use super::page_cache::PageCache;
 use super::reader::{decode_live_blocks, describe_entry_error};
 use super::writer::PackWriter;
+use crate::bucket::StoredHead;
 use crate::error::Result;
 use crate::util::batches::split_batches;
 
@@ -33,6 +34,18 @@ pub(crate) struct Rewrite {
     pub history: Option<(Location, Vec<u8>)>,
 }
 
+/// The stored part of a generation that no flush has ended.
+pub(crate) struct UnflushedExtents {
+    /// The head, which has every earlier generation.
+    pub stored: StoredHead,
+    /// A pack of this holder below `limit` that neither `stored` nor these extents name will never be referenced.
+    pub limit: PackPosition,
+    pub spilled_runs: Vec<RunRef>,
+    /// These take precedence over `spilled_runs`.
+    pub fragments: Vec<(u32, Fragment)>,
+}
+
+#[derive(Clone)]
 pub(crate) struct MovedFragment {
     pub chunk: u32,
     pub source: Location,

@@ -205,6 +205,11 @@ pub(crate) fn restore_snapshot(head: &mut Head, id: SnapshotId, replacement: Att
     replace_attachment(head, replacement);
 }
 
+/// Returns whether a holder that did not sleep the disk could still re-attach it.
+pub(crate) fn may_be_reattached(head: &Head) -> bool {
+    head.epoch > 0 && head.watermark.epoch <= head.epoch && head.attachment_id != 0.into()
+}
+
 /// Returns the position of a pack that [`publish_maintenance`] may publish over `head`. It is above the watermark, and
 /// no holder uses it. Rules `NumberMaintenanceInNextEpoch` and `RandomizeMaintenanceSequence`.
 pub(crate) fn get_maintenance_position(head: &Head, random: u64) -> PackPosition {
@@ -218,24 +223,39 @@ pub(crate) fn publish_maintenance(head: &mut Head, manifest: ManifestRef, wake_n
     close_epoch(head);
 }
 
-/// Also cancels an import. Rule `RetainTombstoneSnapshots`: the snapshots are only marked.
+/// Also cancels an import. Rule `RetainTombstoneSnapshots`: the snapshots are only marked. Those in pages,
+/// which may be damaged, are marked when they are loaded.
 pub(crate) fn delete_disk(head: &mut Head) {
     (head.state, head.manifest, head.watermark) = (DiskState::Deleted, ManifestRef::default(), PackPosition::MAX);
     replace_attachment(head, Attachment { id: 0.into(), wake_nonce: 0 });
     head.snapshots.iter_mut().for_each(|snapshot| snapshot.name = None);
+    head.paged_snapshots.iter_mut().for_each(|paged| paged.named_count = 0);
+}
+
+/// Drops all snapshots of a tombstone but `pinned_ids`, which must be loaded. Rule `ReadHeadBeforePins`.
+pub(crate) fn retain_pinned_snapshots(head: &mut Head, pinned_ids: &BTreeSet<SnapshotId>) {
+    assert_eq!(head.state, DiskState::Deleted, "disk {} needs its own snapshots", head.id);
+    head.snapshots.retain(|snapshot| pinned_ids.contains(&snapshot.id));
+    head.paged_snapshots = None;
 }
 
 /// Rules `TransferOnlyFromTombstone` and `TransferOnlyToSoleFork`: the caller read the tombstone `head`, and then found
 /// no pin but that of `successor`.
 pub(crate) fn transfer_packs(head: &mut Head, successor: Successor) {
-    assert_eq!(head.state, DiskState::Deleted, "disk {} needs its own packs", head.id);
-    head.snapshots.clear();
+    retain_pinned_snapshots(head, &BTreeSet::new());
     head.successor = Some(successor);
 }
 
 /// The successor's pin is released, or rules `FinalizeOnlyWithoutPacks` and `FinalizeOnlyAfterParent` hold.
 pub(crate) fn release_successor(head: &mut Head) {
-    head.successor = None;
+    (head.successor, head.shortcut) = (None, None);
+}
+
+/// The caller found that `ancestor` has transferred its packs to `head`, through ancestors that have no packs. Both
+/// stay true, and the pins in between stay, so a shortcut only saves reads.
+pub(crate) fn set_shortcut(head: &mut Head, ancestor: Parent) {
+    assert!(head.successor.is_some(), "disk {} has no successor", head.id);
+    head.shortcut = Some(ancestor);
 }
 
 // Transitions of both held and released heads.

@@ -94,7 +94,10 @@ fn check_watermark(old: &Head, new: &Head) -> Result<(), Violation> {
 }
 
 fn check_snapshots(old: &Head, new: &Head) -> Result<(), Violation> {
-    check_rule(new.paged_snapshots == old.paged_snapshots, "a transition changes only inlined snapshots")?;
+    check_rule(
+        new.paged_snapshots == old.paged_snapshots || new.state == DiskState::Deleted,
+        "only a tombstone changes snapshots that are not inlined",
+    )?;
     let mut remaining: BTreeMap<_, _> = old.snapshots.iter().map(|snapshot| (snapshot.id, snapshot)).collect();
     for snapshot in &new.snapshots {
         let content = (snapshot.size, snapshot.generation, &snapshot.manifest);

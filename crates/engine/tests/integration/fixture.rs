@@ -18,7 +18,7 @@ use wakedisk_engine::{
     AttachmentId, Dependencies, Disk, DiskName, Engine, EngineConfig, FsckOptions, FsckReport, GcConfig, GcOptions,
     GcReport, Peer, Peers, WakeMode,
 };
-use wakedisk_sim::{Connection, Fault, MemoryStore, Method, Process, ZoneConnections, Zones};
+use wakedisk_sim::{Connection, Fault, MemoryStore, Method, Process, ProcessOptions, ZoneConnections, Zones};
 use wakedisk_store::{Backend, StoreError};
 
 pub const DISK_SIZE: u64 = 1 << 30;
@@ -74,6 +74,7 @@ pub struct Cluster {
     /// Also the random seed of the next host.
     pub host_count: AtomicU64,
     pub registry: Arc<HostRegistry>,
+    pub process_options: ProcessOptions,
 }
 
 impl Cluster {
@@ -101,7 +102,7 @@ impl Cluster {
         configure: impl FnOnce(&mut EngineConfig),
     ) -> Host {
         let index = self.host_count.fetch_add(1, Relaxed);
-        let (connection, process) = (self.store.connect(index), Process::new(index));
+        let (connection, process) = (self.store.connect(index), Process::with_options(index, self.process_options));
         let gc = GcConfig {
             pass_interval: Duration::from_secs(30),
             grace_period: Duration::ZERO,

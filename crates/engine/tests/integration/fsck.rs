@@ -198,3 +198,19 @@ async fn slots_that_are_truncated_or_recovered_during_the_check_are_no_problem()
         assert_eq!(tokio::join!(checker.check_disks(), delete_slots).0.problems, [""; 0]);
     }
 }
+
+/// With a round trip for each page, an awake disk replaces its runs faster than they are checked.
+#[tokio::test(start_paused = true)]
+async fn reads_pages_in_batches_under_a_small_memory_limit() {
+    let cluster = Cluster::default();
+    let host = cluster.start_configured_host(|config| config.index.page_extent_count = 1).await;
+    let image = host.create_filled_disk("disk", 0).await;
+    host.update_disk("disk", &image, (0..200).map(|chunk| 16 * chunk)).await;
+    let host = cluster.start_configured_host(|config| config.memory_limit = 16 << 10).await;
+    let (requests, report) = (host.record_requests(), Mutex::default());
+    host.engine.check_disks(&FsckOptions::default(), &report).await.unwrap();
+    assert_eq!(report.into_inner().problems, [""; 0]);
+    let get_count =
+        requests.lock().iter().filter(|(method, key)| *method == Method::Get && key.starts_with("packs/")).count();
+    assert!(get_count <= 10, "get_count={get_count}");
+}

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures::future::join_all;
 use tokio::time::{Instant, timeout};
 use wakedisk_block::{BLOCK_SIZE, BlockDevice};
 use wakedisk_engine::{Disk, EngineConfig, IndexConfig, WakeMode};
@@ -245,4 +246,58 @@ async fn a_merge_that_overlaps_a_checkpoint_and_gc_is_published_only_if_its_inpu
         assert_eq!(get_runs(&cluster).len(), if is_trimmed { 0 } else { 2 });
         cluster.assert_content("disk", &image).await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn checkpoint_of_moved_blocks_and_a_spill_reads_only_uploaded_packs() {
+    let cluster = Cluster::default();
+    let host = start_host(&cluster, |_| {}).await;
+    let image = host.create_filled_disk("disk", 160).await;
+    let mut image = host.update_disk("disk", &image, (0..160).filter(|block| block % 16 != 0)).await;
+    let configure = |config: &mut EngineConfig| {
+        (config.gc.is_enabled, config.page_cache_size, config.index.inline_merge_extent_count) = (true, 0, 1000);
+    };
+    host.engine.shut_down().await.unwrap();
+    let host = start_host(&cluster, configure).await;
+    let disk = host.wake_disk("disk").await;
+
+    // The checkpointer spills while the moved blocks reach its queue, and a flush then commits the spill.
+    let compaction = host.hold_requests(Method::Put, "packs/");
+    compaction.wait_until_reached().await;
+    sleep_seconds(1).await;
+    let spill = host.hold_requests(Method::Put, "packs/");
+    for block in scatter_blocks(SPILL_EXTENT_COUNT as u64, 1000) {
+        image.trim_blocks(&disk, block..block + 1).await;
+    }
+    spill.wait_until_reached().await;
+    let requests = host.record_requests();
+    compaction.open();
+    sleep_seconds(1).await;
+    let (flush, ()) = tokio::join!(disk.flush(), async { spill.open() });
+    flush.unwrap();
+    assert!(host.get_metric("gc_moved_bytes") > 0.0);
+    let requests = requests.lock().clone();
+    for (index, (_, key)) in requests.iter().enumerate().filter(|(_, (method, _))| *method == Method::Get) {
+        assert!(!requests[index..].contains(&(Method::Put, key.clone())) || !key.starts_with("packs/"), "key={key}");
+    }
+    cluster.assert_content("disk", &image).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn caches_every_read_although_cache_jobs_start_more_slowly_than_reads_complete() {
+    const READ_COUNT: u64 = 5000;
+    let mut cluster = Cluster::with_cache(256 << 20);
+    let host = cluster.start_host().await;
+    let image = host.create_filled_disk("disk", 0).await;
+    let image = host.update_disk("disk", &image, scatter_blocks(READ_COUNT, 0)).await;
+    cluster.process_options.start_delay_probability = 1.0;
+    let host = start_host(&cluster, |_| {}).await;
+    let disk = host.wake_disk("disk").await;
+    host.connection.set_latency(1..2);
+    let read_blocks = || join_all(scatter_blocks(READ_COUNT, 0).map(|block| assert_block(&disk, &image, block)));
+    read_blocks().await;
+    sleep_seconds(10).await;
+    let requests = host.record_requests();
+    read_blocks().await;
+    assert_eq!(requests.lock().iter().filter(|(_, key)| key.starts_with("packs/")).count(), 0);
 }

@@ -39,8 +39,12 @@ async fn attributes_bytes_to_snapshots_forks_and_successors() {
     let stored_bytes = cluster.get_pack_bytes();
     assert_eq!(disk_usage.stored_bytes + fork_usage.stored_bytes, stored_bytes);
 
+    // With a second fork, the first does not yet inherit the packs and compact them.
+    host.create_fork("sibling", "disk", "first").await;
     host.delete_disk("disk").await;
     host.collect_garbage().await;
     assert_eq!(stored_bytes - cluster.get_pack_bytes(), disk_usage.total.exclusive_bytes);
+    host.delete_disk("sibling").await;
+    host.collect_garbage().await;
     assert_eq!(count_units(&host, "fork").await, [[7, 0], [7, 0]]);
 }

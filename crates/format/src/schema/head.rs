@@ -31,6 +31,7 @@ define_message!(Head => HeadMessage {
     #[prost(fixed64, tag = "17")] restore_nonce: u64,
     #[prost(message, optional, tag = "18")] suspended_by: Option<HolderMessage>,
     #[prost(message, optional, tag = "24")] successor: Option<SuccessorMessage>,
+    #[prost(message, optional, tag = "25")] shortcut: Option<ParentMessage>,
 });
 
 define_message!(Holder => HolderMessage {

@@ -34,6 +34,8 @@ pub struct PackModel {
     pub has_compaction: bool,
     /// Whether the holder spills once.
     pub has_spill: bool,
+    /// Whether the holder once deletes the packs that unflushed changes have overwritten.
+    pub has_unflushed_collection: bool,
     pub has_log_switches: bool,
     /// At most 3. Each wake, log switch, re-attachment and maintenance increments the epoch.
     pub max_epoch: u8,
@@ -53,6 +55,8 @@ pub enum Action {
     MoveBlocks,
     /// The holder stores the extents of its unflushed changes as a run. Only a checkpoint can then publish them.
     Spill,
+    /// The holder deletes the packs that no flush will name, although they are above the watermark.
+    CollectUnflushed,
     StartCheckpoint {
         generation: u8,
         is_compacting: bool,
@@ -114,6 +118,11 @@ impl PackModel {
         let is_checkpointed = holder.checkpoint.is_none() && holder.base_generation == holder.logged_generation;
         if self.has_spill && !state.has_spilled && is_checkpointed && holder.base_generation < holder.change_count {
             actions.push(Action::Spill);
+        }
+        let can_collect =
+            is_checkpointed || holder.checkpoint.is_none() && !self.has_rule(Rule::CollectUnflushedOnlyWithoutRecords);
+        if self.has_unflushed_collection && !state.has_collected_unflushed && can_collect {
+            actions.push(Action::CollectUnflushed);
         }
         match holder.checkpoint {
             Some(_) if holder.is_checkpoint_applied => actions.push(Action::ConfirmCheckpoint),
@@ -232,6 +241,11 @@ impl Model for PackModel {
         if self.snapshot_count > 0 {
             properties.push(Property::<Self>::sometimes("only a snapshot retains a pack", |_, State { head, .. }| {
                 head.get_root_packs() != head.manifest.get_packs() && head.is_wake_nonce_replaced
+            }));
+        }
+        if self.has_unflushed_collection {
+            properties.push(Property::<Self>::sometimes("a pack above the watermark is collected", |_, state| {
+                (state.uploaded_packs & state.deletable_packs) >> state.head.watermark != 0
             }));
         }
         if self.has_log_switches {

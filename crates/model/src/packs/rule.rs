@@ -31,6 +31,12 @@ pub enum Rule {
     ProtectMovedPacks,
     /// The watermark does not pass a spilled run until the checkpoint that publishes it is confirmed.
     ProtectSpilledRuns,
+    /// A holder deletes packs above the watermark only while the head has all its records.
+    CollectUnflushedOnlyWithoutRecords,
+    /// It then keeps the packs that its unflushed changes and its spilled runs name.
+    RetainUnflushedPacks,
+    /// It also keeps every pack from the first that is uploading or holds moved blocks.
+    ProtectPendingPacks,
     /// A log switch computes its watermark like any checkpoint, although it increments the epoch.
     ProtectPacksOnLogSwitch,
     /// Recovery does not move the watermark.

@@ -162,6 +162,7 @@ pub struct State {
     pub(super) maintenance: Option<Swap>,
     pub(super) has_moved_blocks: bool,
     pub(super) has_spilled: bool,
+    pub(super) has_collected_unflushed: bool,
     /// Uploads in flight. Each may finish at any later time, even after its process died.
     pub(super) uploading_packs: PackSet,
     /// Uploads that finished, whether or not the pack was deleted since.

@@ -1,7 +1,7 @@
 //! The effect of each action.
 
-use super::state::{Change, CheckpointKind, FIRST_SEQUENCE, Head, HeadStatus, Holder, Manifest};
-use super::state::{PackId, PackSet, State, Swap, build_pack_id};
+use super::state::{Change, CheckpointKind, FIRST_RANDOM_SEQUENCE, FIRST_SEQUENCE, Head, HeadStatus, Holder, Manifest};
+use super::state::{PackId, PackSet, SEQUENCE_COUNT, State, Swap, build_pack_id};
 use super::{Action, PackModel, Rule};
 
 impl PackModel {
@@ -29,6 +29,7 @@ impl PackModel {
                 (state.holder.spill, state.has_spilled) = (Some((pack, state.holder.change_count)), true);
                 self.apply_action(state, Action::FinishUpload(pack));
             }
+            Action::CollectUnflushed => self.collect_unflushed_packs(state),
             Action::StartCheckpoint { generation, is_compacting, kind } => {
                 // No generation ends inside a spill.
                 if holder.spill.is_some_and(|(_, end)| (holder.base_generation + 1..end).contains(&generation)) {
@@ -139,6 +140,33 @@ impl PackModel {
         }
         state.holder.checkpoint = Some(swap);
         state.checkpoint_count += 1;
+    }
+
+    /// The uploaded, unflushed changes become one layer, in which an overwritten change no longer names its pack.
+    fn collect_unflushed_packs(&self, state: &mut State) {
+        let holder = &mut state.holder;
+        let is_uploading = |index: &u8| state.uploading_packs & (1 << holder.changes[usize::from(*index)].pack) != 0;
+        let staged_end =
+            (holder.logged_generation..holder.change_count).find(is_uploading).unwrap_or(holder.change_count);
+        let (spilled_packs, spill_end) = holder.spill.map_or((0, 0), |(pack, end)| (1 << pack, end));
+        let staged_start = holder.logged_generation.max(spill_end).min(staged_end);
+        for index in staged_start..staged_end {
+            let block = holder.changes[usize::from(index)].block;
+            let newest = holder.get_changes(index, staged_end).iter().rfind(|change| change.block == block);
+            holder.changes[usize::from(index)] = *newest.expect("the change itself has the block");
+        }
+        let mut limit = build_pack_id(holder.epoch, holder.next_sequence);
+        if self.has_rule(Rule::ProtectPendingPacks) {
+            let pending_packs = holder.get_changes(staged_end, holder.change_count).iter().map(|change| change.pack);
+            limit = pending_packs.chain(holder.moved_blocks.map(|(pack, _)| pack)).fold(limit, PackId::min);
+        }
+        let mut root_packs = state.head.get_root_packs();
+        if self.has_rule(Rule::RetainUnflushedPacks) {
+            root_packs |= spilled_packs | holder.get_packs(holder.logged_generation, staged_end);
+        }
+        let own_packs = (0..limit).filter(|pack| pack % SEQUENCE_COUNT < FIRST_RANDOM_SEQUENCE);
+        state.deletable_packs |= own_packs.fold(0, |packs: PackSet, pack| packs | 1 << pack) & !root_packs;
+        state.has_collected_unflushed = true;
     }
 
     fn compute_watermark(&self, state: &State, generation: u8) -> PackId {

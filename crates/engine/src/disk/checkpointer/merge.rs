@@ -19,23 +19,25 @@ use crate::packs::writer::PackWriter;
 pub(super) struct MergeState {
     /// The newest input of the background merge.
     merging_run: Option<RunRef>,
-    /// The oldest input of the last merge that failed.
-    failed_run: Option<RunRef>,
+    /// The oldest input of the last merge that failed, with the error. It is not merged until GC has seen that.
+    failure: Option<(RunRef, EngineError)>,
     /// Packs that compaction has emptied. They stay referenced until the runs that name them are merged.
     pub evacuated_packs: BTreeSet<PackId>,
 }
 
 pub(in crate::disk) struct CompletedMerge {
-    oldest_input: RunRef,
-    result: Result<RunReplacement>,
+    old_runs: Vec<RunRef>,
+    first_index: usize,
+    result: Result<Vec<RunRef>>,
     reservation: PackReservation,
 }
 
 impl Checkpointer {
     /// Returns the policy for `runs`, of which the first `excluded_run_count` are not merged.
     async fn load_merge_policy(&self, runs: &[RunRef], excluded_run_count: usize) -> MergePolicy {
-        let MergeState { merging_run, failed_run, evacuated_packs } = &self.merge;
-        let unavailable_index = runs.iter().rposition(|run| [merging_run, failed_run].contains(&&Some(*run)));
+        let MergeState { merging_run, failure, evacuated_packs } = &self.merge;
+        let unavailable_runs = [*merging_run, failure.as_ref().map(|(run, _)| *run)];
+        let unavailable_index = runs.iter().rposition(|run| unavailable_runs.contains(&Some(*run)));
         let (pages, requester) = (&self.services.packs.pages, self.disk.get_requester(Class::Checkpoint));
         MergePolicy {
             excluded_run_count: excluded_run_count.max(unavailable_index.map_or(0, |index| index + 1)),
@@ -45,9 +47,9 @@ impl Checkpointer {
         }
     }
 
-    fn record_failed_merge(&mut self, oldest_input: RunRef, error: &EngineError) {
+    fn record_failed_merge(&mut self, oldest_input: RunRef, error: EngineError) {
         tracing::warn!(disk = %self.disk.name(), %error, "cannot merge the runs of the manifest");
-        self.merge.failed_run = Some(oldest_input);
+        self.merge.failure = Some((oldest_input, error));
     }
 
     /// Returns `runs` with `changes` on top, after a small merge that is due. The first `excluded_run_count` stay. New
@@ -65,7 +67,7 @@ impl Checkpointer {
             let first_index = policy.choose_first_index(runs, RunSize::from(&*changes));
             match merge_runs(sink, runs, first_index, changes.clone()).await {
                 Ok(runs) => return runs,
-                Err(error) => self.record_failed_merge(runs[first_index], &error),
+                Err(error) => self.record_failed_merge(runs[first_index], error),
             }
         }
     }
@@ -93,13 +95,22 @@ impl Checkpointer {
         }
     }
 
+    /// Serves [`Request::MergeRuns`]. A merge that failed is attempted again, since its cause may have passed.
+    pub(super) async fn restart_merges(&mut self, evacuated_packs: BTreeSet<PackId>) -> Result<()> {
+        let failure = self.merge.failure.take().filter(|(run, _)| self.stored.head.manifest.runs.contains(run));
+        self.merge.evacuated_packs.extend(evacuated_packs);
+        self.start_due_merge().await;
+        failure.map_or(Ok(()), |(_, error)| Err(error))
+    }
+
     pub(super) async fn install_merge(&mut self, merge: CompletedMerge) -> Result<()> {
         self.merge.merging_run = None;
         // The next swap publishes the packs or leaves them as garbage, unless a spill keeps the watermark below them.
         drop(merge.reservation);
         let (published_runs, manifest) =
             (&self.stored.head.manifest.runs, self.disk.lock_open_state()?.manifest.clone());
-        match merge.result {
+        let CompletedMerge { old_runs, first_index, result, .. } = merge;
+        match result.map(|new_runs| RunReplacement { old_runs: old_runs.clone(), new_runs }) {
             Ok(replacement) if published_runs.starts_with(&replacement.old_runs) => {
                 let extras = CheckpointExtras { merged_runs: Some(replacement), ..CheckpointExtras::default() };
                 return self.write_checkpoint(Class::Checkpoint, extras, &|_| Ok(())).await;
@@ -111,7 +122,9 @@ impl Checkpointer {
                     self.install_manifest(|state| state.layers.set_spilled_runs(spilled_runs));
                 }
             }
-            Err(error) => self.record_failed_merge(merge.oldest_input, &error),
+            // GC deletes the pages of inputs that have been replaced, so their absence is no damage.
+            Err(_) if !manifest.reference.runs.starts_with(&old_runs) => {}
+            Err(error) => self.record_failed_merge(old_runs[first_index], error),
         }
         self.start_due_merge().await;
         Ok(())
@@ -122,14 +135,13 @@ impl Checkpointer {
 async fn run_background_merge(disk: &Disk, old_runs: Vec<RunRef>, first_index: usize) -> Result<()> {
     let packs = &disk.services.packs;
     let _permit = packs.background_merges.acquire().await;
-    let (reservation, oldest_input) = (disk.reserve_pack()?, old_runs[first_index]);
+    let reservation = disk.reserve_pack()?;
     let (requester, allocate_pack) = (disk.get_requester(Class::Checkpoint), || disk.allocate_pack());
     let mut sink = PackSink::new(PackWriter { packs, requester, is_cached: true }, &allocate_pack);
     let result = merge_runs(&mut sink, &old_runs, first_index, Arc::default()).await;
     if result.is_ok() {
         sink.finish().await;
     }
-    let result = result.map(|new_runs| RunReplacement { old_runs, new_runs });
-    drop(disk.requests.send(Request::InstallMerge(CompletedMerge { oldest_input, result, reservation })));
+    drop(disk.requests.send(Request::InstallMerge(CompletedMerge { old_runs, first_index, result, reservation })));
     Ok(())
 }

@@ -7,7 +7,9 @@ mod checkpoint;
 mod merge;
 mod reattach;
 mod spill;
+mod unflushed;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -15,7 +17,7 @@ use std::time::Duration;
 use futures::future::OptionFuture;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
-use wakedisk_format::Head;
+use wakedisk_format::{Head, PackId};
 use wakedisk_store::{Class, Environment};
 
 use self::checkpoint::CheckpointExtras;
@@ -32,7 +34,7 @@ use crate::log::OwnLogs;
 use crate::metrics::Counters;
 use crate::packs::PackStore;
 use crate::packs::manifest::Manifest;
-use crate::packs::rewrite::select_unchanged;
+use crate::packs::rewrite::{UnflushedExtents, select_unchanged};
 use crate::takeover::Recoverer;
 use crate::util::supervisor::Supervisor;
 
@@ -52,6 +54,12 @@ pub(super) enum Request {
     PublishRewrites(Vec<PendingRewrite>, Reply<()>),
     /// Moves the extents of unflushed, uploaded changes from memory to an unpublished run.
     Spill,
+    /// Replies with what unflushed writes have stored, unless a flush is waiting for its checkpoint.
+    GetUnflushedExtents(Reply<Option<UnflushedExtents>>),
+    /// Redirects unflushed writes to their copies, unless a flush has ended the given generation.
+    MoveUnflushedExtents(u64, PendingRewrite, Reply<()>),
+    /// Starts a merge that is due, or that releases the given packs. Replies with the error of a merge that failed.
+    MergeRuns(BTreeSet<PackId>, Reply<()>),
     InstallMerge(CompletedMerge),
     SaveHistory(Reply<()>),
     GetHead(Reply<StoredHead>),
@@ -124,6 +132,11 @@ impl Checkpointer {
                 drop(reply.send(self.write_background_checkpoint(rewrites).await))
             }
             Request::Spill => drop(self.spill_staged_extents().await),
+            Request::GetUnflushedExtents(reply) => drop(reply.send(Ok(self.get_unflushed_extents()))),
+            Request::MoveUnflushedExtents(generation, rewrite, reply) => {
+                drop(reply.send(self.move_unflushed_extents(generation, rewrite).await))
+            }
+            Request::MergeRuns(packs, reply) => drop(reply.send(self.restart_merges(packs).await)),
             Request::InstallMerge(merge) => drop(self.install_merge(merge).await),
             Request::SaveHistory(reply) => drop(reply.send(self.save_history().await)),
             Request::GetHead(reply) => drop(reply.send(Ok(self.stored.clone()))),

@@ -102,3 +102,11 @@ pub(crate) async fn load_run_usage(pages: &PageCache, requester: Requester, run:
     add_usage(&mut usage, run.get_summary_usage());
     Ok(usage)
 }
+
+/// Returns the stored bytes of all pages of `run`.
+pub(crate) async fn measure_run_pages(pages: &PageCache, requester: Requester, run: RunRef) -> Result<u64> {
+    let run = Run::new(run);
+    let directory = run.load_directory(pages, requester, CacheMode::ReadWrite).await?;
+    let lengths = directory.iter().map(|(_, location, _)| u64::from(location.length));
+    Ok(lengths.chain(run.get_summary_usage().into_iter().map(|(_, length)| length)).sum())
+}

@@ -169,3 +169,25 @@ async fn collects_the_unflushed_packs_of_a_crashed_holder() {
     assert!(scenario.cluster.start_host().await.collect_garbage().await.deleted_object_count > 0);
     scenario.cluster.assert_no_data();
 }
+
+#[tokio::test(start_paused = true)]
+async fn holder_keeps_a_logged_pack_that_unflushed_writes_overwrite() {
+    let mut scenario = Scenario::start_configured(|config| config.gc.is_enabled = true).await;
+    scenario.write_and_flush(FULL_PACK).await;
+    scenario.image.clone().write_blocks(&scenario.disk, FULL_PACK).await;
+    sleep_seconds(10).await;
+    scenario.assert_durable().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn holder_keeps_an_unflushed_pack_that_waits_for_an_earlier_upload() {
+    let (mut scenario, upload) =
+        (Scenario::start_configured(|config| config.gc.is_enabled = true).await, Gate::default());
+    scenario.write_blocks(0..256).await;
+    sleep_seconds(1).await;
+    set_script(&scenario.holder, [hold_first_key(PACK_PUT, &upload)]);
+    scenario.write_blocks(256..768).await;
+    sleep_seconds(10).await;
+    upload.open();
+    assert_unflushed_packs_are_kept(&scenario).await;
+}

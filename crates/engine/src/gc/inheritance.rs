@@ -1,0 +1,80 @@
+//! What the successor of purged disks does with their packs, besides collecting them like its own.
+//!
+//! It erases the data in them that it does not use, and keeps the number of ancestors that it has to read bounded.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use wakedisk_format::{DiskId, Head, ManifestRef, PackId, RunRef};
+
+use super::Collection;
+use super::compaction::{Victim, sort_sparsest_first};
+use super::roots::Roots;
+use crate::bucket::StoredHead;
+use crate::error::Result;
+use crate::packs::inventory::Inventory;
+use crate::protocol;
+
+/// If more ancestors than this have packs, the smallest are emptied until half as many remain.
+const MAX_ANCESTOR_COUNT: usize = 16;
+/// Bounds the time for which the disk's other compaction waits.
+const MAX_VICTIM_COUNT: usize = 256;
+
+pub(super) fn has_packs(inventory: &Inventory, disk_id: DiskId) -> bool {
+    let first_pack = PackId { disk_id, position: Default::default() };
+    inventory.range(first_pack..).next().is_some_and(|(pack, _)| pack.disk_id == disk_id)
+}
+
+/// Returns the oldest runs of `manifest`, as far as purged ancestors of `head` have written them.
+pub(super) fn get_inherited_runs<'a>(head: &Head, roots: &Roots, manifest: &'a ManifestRef) -> &'a [RunRef] {
+    let is_inherited =
+        |run: &&RunRef| run.directory.pack.disk_id != head.id && roots.disk_ids.contains(&run.directory.pack.disk_id);
+    let own_runs = super::roots::get_own_runs(&roots.disk_ids, manifest);
+    &own_runs[..own_runs.iter().take_while(is_inherited).count()]
+}
+
+/// Returns the pack of the oldest inherited run of `head`, if newer runs may hide some of its data. That data counts
+/// as live until a merge includes the run.
+pub(super) fn find_unmerged_pack(head: &Head, roots: &Roots) -> Option<PackId> {
+    let run = get_inherited_runs(head, roots, &head.manifest).first();
+    run.filter(|run| head.manifest.runs.last() != Some(run)).map(|run| run.directory.pack)
+}
+
+/// Returns the inherited packs to empty, of the `candidates` of `head`.
+pub(super) fn choose_inherited_victims(head: &Head, mut candidates: Vec<Victim>) -> Vec<Victim> {
+    candidates.retain(|victim| victim.pack.disk_id != head.id);
+    let mut live_bytes = BTreeMap::<DiskId, u64>::new();
+    candidates.iter().for_each(|victim| *live_bytes.entry(victim.pack.disk_id).or_default() += victim.live_bytes);
+    let mut ancestor_ids: Vec<DiskId> = live_bytes.keys().copied().collect();
+    ancestor_ids.sort_by_key(|id| live_bytes[id]);
+    let emptied_count =
+        if ancestor_ids.len() > MAX_ANCESTOR_COUNT { ancestor_ids.len() - MAX_ANCESTOR_COUNT / 2 } else { 0 };
+    let emptied_ids = BTreeSet::from_iter(&ancestor_ids[..emptied_count]);
+    candidates.retain(|victim| victim.live_bytes < victim.size || emptied_ids.contains(&victim.pack.disk_id));
+    sort_sparsest_first(&mut candidates);
+    candidates.truncate(MAX_VICTIM_COUNT);
+    candidates
+}
+
+impl Collection<'_> {
+    /// Returns the ancestors that have transferred their packs to `head`, nearest first.
+    pub(super) async fn find_inherited_disks(self, head: &Head) -> Result<Vec<StoredHead>> {
+        let inherited = self.collector.heads.find_inherited_disks(self.get_requester(), head).await?;
+        self.charge_operations(inherited.len() + usize::from(head.parent.is_some())).await;
+        Ok(inherited)
+    }
+
+    /// Lets later reads of `inherited` skip those between the first and the last that have no packs in `inventory`.
+    pub(super) async fn write_shortcuts(self, inherited: &[StoredHead], inventory: &Inventory) -> Result<()> {
+        let is_needed =
+            |index: &usize| [0, inherited.len() - 1].contains(index) || has_packs(inventory, inherited[*index].head.id);
+        let indices: Vec<usize> = (0..inherited.len()).filter(is_needed).collect();
+        for pair in indices.windows(2).filter(|pair| pair[1] > pair[0] + 1) {
+            let (mut stored, Head { shortcut, parent, .. }) =
+                (inherited[pair[0]].clone(), &inherited[pair[1] - 1].head);
+            let (mut head, link) = (stored.head.clone(), shortcut.as_ref().or(parent.as_ref()));
+            protocol::head::set_shortcut(&mut head, link.expect("the next ancestor was found by this link").clone());
+            self.swap_head(&mut stored, head).await?;
+        }
+        Ok(())
+    }
+}
