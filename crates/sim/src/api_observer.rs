@@ -134,7 +134,7 @@ pub async fn serve_request(
     let has_other_clock = deadline.is_some_and(|deadline| deadline.clock_id != host.get_daemon().clock_id);
     let is_expected = match error.as_ref().map(|error| error.kind) {
         None => !is_late || method == "GET" || (has_other_clock && !is_forwarded),
-        Some(ErrorKind::Store) => is_forwarded && method == "GET",
+        Some(ErrorKind::Store) => false,
         Some(ErrorKind::Unauthorized | ErrorKind::UnknownRoute | ErrorKind::PeerRefused | ErrorKind::Internal) => false,
         // The log of a share is deleted once any host has recovered it.
         Some(ErrorKind::Damaged | ErrorKind::InvalidArgument) => url.path() == "/v1/host/repack",

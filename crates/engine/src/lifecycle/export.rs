@@ -130,10 +130,23 @@ impl DiskManager {
     }
 
     async fn read_exported_snapshot(&self, id: &ExportId) -> Result<Snapshot> {
-        let stored = self.heads.read_head(Class::Control.into(), &id.key).await?;
-        let stored = stored.ok_or_else(|| refuse_ended_export(id))?;
-        let stored = self.heads.follow_destinations(Class::Control.into(), stored).await?;
-        let stored = self.heads.load_snapshot_by_id(Class::Control.into(), stored, id.pin.snapshot_id).await?;
-        stored.head.find_snapshot(id.pin.snapshot_id).cloned().ok_or_else(|| refuse_ended_export(id))
+        let requester = Class::Control.into();
+        let stored = self.heads.read_head(requester, &id.key).await?.ok_or_else(|| refuse_ended_export(id))?;
+        let mut stored = self.heads.follow_destinations(requester, stored).await?;
+        loop {
+            let key = stored.key.clone();
+            let loaded = self.heads.load_snapshot_by_id(requester, stored, id.pin.snapshot_id).await;
+            let result = loaded.and_then(|loaded| {
+                loaded.head.find_snapshot(id.pin.snapshot_id).cloned().ok_or_else(|| refuse_ended_export(id))
+            });
+            if result.is_ok() {
+                return result;
+            }
+            // An undelete may have moved the head while its pages were read, and GC may have deleted those since.
+            stored = self.heads.resolve_head(requester, &key).await?;
+            if stored.key == key {
+                return result;
+            }
+        }
     }
 }

@@ -149,3 +149,26 @@ async fn keeps_the_head_small_and_exports_at_the_snapshot_limit() {
     other.create_fork("fork", "disk", "s7000").await;
     assert_eq!(requests.lock().iter().filter(|(_, key)| key.starts_with("snapshots/")).count(), 2);
 }
+
+#[tokio::test(start_paused = true)]
+async fn export_follows_an_undelete_that_overtakes_its_read() {
+    let cluster = Cluster::default();
+    let (host, reader, name) = (start_host(&cluster).await, start_host(&cluster).await, parse_name("disk"));
+    let images = create_history(&host, 30).await;
+    host.sleep_disk("disk").await;
+    let export = host.engine.begin_export(&name, Some(&parse_name("s12"))).await.unwrap();
+    let gate = reader.hold_requests(Method::Get, "snapshots/");
+    let overtake = async {
+        gate.wait_until_reached().await;
+        host.engine.soft_delete_disk(&name).await.unwrap();
+        host.engine.undelete_disk(&name, None, &name).await.unwrap();
+        // This replaces the page of `s12`.
+        for index in [11, 13] {
+            host.delete_snapshot("disk", &format!("s{index}")).await;
+        }
+        host.collect_garbage().await;
+        gate.open();
+    };
+    let (extents, ()) = tokio::join!(reader.engine.read_export(&export.id, 0..4096), overtake);
+    assert_eq!(extents.unwrap(), [(0, images[12].get_block(0))]);
+}

@@ -38,12 +38,15 @@ impl BindingVerifier {
         })
     }
 
-    /// Fails before the sender's probe times out, so that a host with a failing store is not reported as unreachable.
-    async fn verify_query_header(&self, header: &str) -> HostResult<()> {
-        tokio::time::timeout(PROBE_TIMEOUT / 2, self.verify_header(header)).await.map_err(|_| {
-            let cause = self.daemon.get_host().error.unwrap_or_else(|| "the object store is slow".to_owned());
-            HostError::new(ErrorKind::Store, format!("host {} cannot read the sender's log: {cause}", self.daemon.name))
-        })?
+    /// Answers before the sender's probe times out, however slow the store is. The verification continues, and its
+    /// result serves later requests. Until then a probe learns only this host's state, which needs no store request.
+    async fn verify_probe_header(self: &Arc<Self>, header: &str) -> HostResult<()> {
+        let (verifier, header) = (self.clone(), header.to_owned());
+        let verification = self
+            .daemon
+            .environment
+            .run_detached(async move { verifier.daemon.run_with_timeout(verifier.verify_header(&header)).await });
+        tokio::time::timeout(PROBE_TIMEOUT / 2, verification).await.unwrap_or(Ok(()))
     }
 }
 
@@ -55,8 +58,10 @@ pub async fn check_binding(
     // `/healthz` needs no token, so it must not cause a store request.
     if let Some(header) = request.headers().get(FORWARDED_HEADER).filter(|_| request.uri().path() != "/healthz") {
         let header = header.to_str().unwrap_or_default();
-        if request.method().is_safe() {
-            verifier.verify_query_header(header).await?;
+        if request.method().is_safe() && request.uri().path() == "/v1/host" {
+            verifier.verify_probe_header(header).await?;
+        } else if request.method().is_safe() {
+            verifier.daemon.run_query(verifier.verify_header(header)).await?;
         } else {
             verifier.daemon.run_with_timeout(verifier.verify_header(header)).await?;
             verifier.daemon.engine.check_request_scope()?;

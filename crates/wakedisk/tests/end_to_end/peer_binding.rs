@@ -143,3 +143,17 @@ async fn host_of_an_older_release_receives_only_the_probe() {
     let error = tokio::join!(client.sleep_disk("disk"), answer_one_request).0.unwrap_err();
     assert!(error.kind == ErrorKind::PeerRefused && error.message.contains("older release"), "{error:?}");
 }
+
+#[tokio::test]
+async fn hosts_on_a_slow_store_are_healthy_and_answer_each_other() {
+    let fixture = Fixture::start(StoreKind::DevStore, 2).await;
+    let _guest = fixture.create_guest("disk", 0).await;
+    // A host that has just started has no verified binding at any other.
+    let client = fixture.cluster.add_host(&[]).await.unwrap().client().clone();
+    let settings = Settings { latency: "1800ms".parse().unwrap(), ..Settings::default() };
+    fixture.get_store_control().set_settings(&settings).await.unwrap();
+    let (states, status) = tokio::join!(list_host_states(&client), client.get_disk_status("disk"));
+    assert_eq!(states, [HostState::Healthy; 3]);
+    let status = status.unwrap();
+    assert!(status.export.is_some(), "{status:?}");
+}
