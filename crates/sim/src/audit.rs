@@ -10,12 +10,13 @@ use wakedisk_engine::{
     AttachmentId, Dependencies, Disk, DiskName, Engine, EngineConfig, EngineError, GcConfig, Peer, Peers, WakeMode,
 };
 
+use crate::faults::connect_damaged_copy;
 use crate::guest::read_stamps;
 use crate::layout::Image;
 use crate::oracle::Time;
 use crate::store_observer::KeyKind;
 use crate::world::{DiskRecord, World};
-use crate::{Fault, MemoryStore, Process, Random};
+use crate::{MemoryStore, Process, Random};
 
 pub const PROBABILITY_PER_FLUSH: f64 = 0.02;
 
@@ -43,14 +44,7 @@ where
     let process = tracing::info_span!(parent: None, "auditor").in_scope(|| Process::new(world.random.draw_u64()));
     let connection = store.connect(world.random.draw_u64());
     connection.set_latency(1..4);
-    // The promises hold if one zone is destroyed with the hosts.
-    let zones = world.zones.copy();
-    let zone_connections = zones.connect(0);
-    match world.scenario.erasable_zone {
-        Some(zone) if world.random.draw_bool(0.5) => zones.erase_zone(zone),
-        Some(zone) => zone_connections.0[zone].set_interceptor(|_| Some(Fault::LoseRequest)),
-        None => {}
-    }
+    let zone_connections = connect_damaged_copy(world, &store);
     let dependencies = Dependencies {
         log_store_connector: Some(zone_connections.create_connector()),
         backend: connection,

@@ -1,5 +1,7 @@
 //! Faults of hosts, networks and caches. Each ends after a random time, or when faults stop.
 
+mod zones;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,6 +11,7 @@ use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 use wakedisk_store::StoreError;
 
+pub use self::zones::{ZoneLoss, connect_damaged_copy, inject_zone_faults, match_zone_problems};
 use crate::host::Host;
 use crate::memory_store::MAX_DELAY_MILLISECONDS;
 use crate::scenario::generate_fault_rates;
@@ -203,25 +206,5 @@ pub async fn inject_fault(world: Arc<World>) {
                 _ => host.cache_storage.corrupt(random.draw_u64(), random.draw(1..5)),
             }
         }
-    }
-}
-
-/// Makes zones fail or slow down, several at once too, and empties one of them.
-pub async fn inject_zone_faults(world: &Arc<World>) {
-    let Some(erasable_zone) = world.scenario.erasable_zone else { return };
-    loop {
-        tokio::time::sleep(world.random.draw_duration(0..2 * world.scenario.fault_interval_milliseconds)).await;
-        if world.random.draw_bool(0.4) {
-            world.recorder.record_event("fault.zone_erasure", erasable_zone);
-            world.zones.erase_zone(erasable_zone);
-            continue;
-        }
-        let (zone, duration) = (world.random.draw(0..world.zone_networks.len()), draw_fault_duration(&world.random));
-        world.recorder.record_event("fault.zone_outage", (zone, duration));
-        let task_world = world.clone();
-        world.tasks.spawn(async move {
-            let (network, name) = (&task_world.zone_networks[zone], format!("zone-{zone}"));
-            disrupt_network(&task_world, network, &name, Filter::default(), duration).await;
-        });
     }
 }

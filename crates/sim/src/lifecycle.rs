@@ -267,9 +267,14 @@ pub async fn collect_garbage(engine: &Engine) -> anyhow::Result<GcReport> {
 }
 
 pub async fn check_disks(engine: &Engine) -> anyhow::Result<FsckReport> {
+    check_disks_except(engine, |_| false).await
+}
+
+/// Fails for each problem that `is_expected` refuses.
+pub async fn check_disks_except(engine: &Engine, is_expected: impl Fn(&str) -> bool) -> anyhow::Result<FsckReport> {
     let report = Mutex::default();
     engine.check_disks(&FsckOptions { name: None, is_data_verified: true }, &report).await?;
     let report = report.into_inner();
-    ensure!(report.problems.is_empty(), "fsck failed: {:?}", report.problems);
+    ensure!(report.problems.iter().all(|problem| is_expected(problem)), "fsck failed: {:?}", report.problems);
     Ok(report)
 }

@@ -232,8 +232,11 @@ async fn perform_operation(world: &Arc<World>, host: &Arc<Host>, kind: Operation
             host.process.run(async move { lifecycle::collect_garbage(&engine).await }).await.transpose()?;
         }
         (CheckDisks, _) => {
-            let engine = host.get_engine().clone();
-            host.process.run(async move { lifecycle::check_disks(&engine).await }).await.transpose()?;
+            let (engine, is_expected) = (host.get_engine().clone(), crate::faults::match_zone_problems(world));
+            host.process
+                .run(async move { lifecycle::check_disks_except(&engine, is_expected).await })
+                .await
+                .transpose()?;
         }
     }
     Ok(())

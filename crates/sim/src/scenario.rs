@@ -5,11 +5,12 @@ use std::num::NonZeroU64;
 use std::ops::Range;
 use std::time::Duration;
 
+use az::StrictAs;
 use wakedisk_api::Limits;
 use wakedisk_engine::{Codec, EngineConfig, GcConfig, IndexConfig, LOG_STORE_COUNT};
 use wakedisk_host::DaemonConfig;
 
-use crate::faults::FaultKind;
+use crate::faults::{FaultKind, ZoneLoss};
 use crate::operations::OperationKind;
 use crate::{FaultRates, ProcessOptions, Random, Zones};
 
@@ -26,6 +27,7 @@ const ZONAL_SEED_INTERVAL: u64 = 3;
 pub struct Scenario {
     /// The only zone that is ever emptied, or `None` if no host has log stores.
     pub erasable_zone: Option<usize>,
+    pub zone_loss: ZoneLoss,
     /// Whether guests flush several MiB at once, and hosts put such flushes into their commit logs.
     pub has_large_records: bool,
     pub host_count: usize,
@@ -75,6 +77,8 @@ impl Scenario {
         Self {
             has_large_records: (seed + 1).is_multiple_of(LARGE_RECORD_SEED_INTERVAL),
             erasable_zone: (seed + 1).is_multiple_of(ZONAL_SEED_INTERVAL).then(|| random.draw(0..LOG_STORE_COUNT)),
+            zone_loss: ZoneLoss::CYCLE
+                [(seed / ZONAL_SEED_INTERVAL % ZoneLoss::CYCLE.len() as u64).strict_as::<usize>()],
             host_count: random.draw(2..=4),
             disk_count: random.draw(1..=3),
             duration: Duration::from_secs(duration_seconds),

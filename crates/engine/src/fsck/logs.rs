@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -17,7 +18,7 @@ use crate::util::memory::MemoryPool;
 /// With the lanes, bounds the slot headers in memory.
 const SLOT_READS_PER_LANE: usize = 4;
 /// A log store that does not return its marker within this time is reported as unreachable.
-const MARKER_TIMEOUT: Duration = Duration::from_secs(60);
+const MARKER_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// What is verified of a log's slots.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -40,7 +41,7 @@ struct LogChecker<'a> {
     is_data_verified: bool,
 }
 
-/// Returns what would keep a takeover of the log from recovering `disks`.
+/// Returns what would keep a takeover of the log from recovering `disks`, and each of its log stores that has failed.
 pub(super) async fn check_log(
     fsck: &Fsck,
     log_id: LogId,
@@ -67,6 +68,22 @@ fn verify_record(entry: &CommitEntry, bytes: &[u8]) -> Result<(), FormatError> {
     Ok(())
 }
 
+fn collect_group_errors(descriptor: &LogDescriptor, group: &LaneGroup, results: Vec<MemberResult>) -> Vec<EngineError> {
+    let floors = BTreeMap::from_iter(group.iter_lanes().map(|lane| (lane.number, lane.slots.start)));
+    let mut errors = Vec::new();
+    for (index, result) in group.iter_members().zip(results) {
+        let address = &descriptor.log_stores[index];
+        match result {
+            Ok(damaged) => {
+                let needed = damaged.into_iter().filter(|(id, _)| id.slot >= floors[&id.lane]);
+                errors.extend(needed.map(|(_, error)| EngineError::Damaged(format!("log store {address}: {error}"))));
+            }
+            Err(error) => errors.push(EngineError::Store(format!("log store {address} was not checked: {error}"))),
+        }
+    }
+    errors
+}
+
 impl LogChecker<'_> {
     async fn check_slots(&self) -> Result<Vec<EngineError>> {
         let Some(descriptor) = self.read_descriptor_if_needed().await? else { return Ok(Vec::new()) };
@@ -78,49 +95,45 @@ impl LogChecker<'_> {
         };
         let main_lanes = descriptor.floors.iter().map(|floor| *floor..*floor).enumerate().collect();
         let mut main_errors = self.check_lanes(&self.fsck.log_stores.main_slots, main_lanes, depth).await;
-        let mut member_results = BTreeMap::new();
-        for group in &descriptor.lane_groups {
-            let log_stores = self.fsck.log_stores.connect_all(&descriptor.log_stores)?;
+        let log_stores = &self.fsck.log_stores.connect_all(&descriptor.log_stores)?;
+        let check_group = async |group: &LaneGroup| {
             let checks = group.iter_members().map(|index| self.check_member(&log_stores[index], group, index, depth));
-            member_results.insert(group.number, join_all(checks).await);
-        }
+            (group.number, join_all(checks).await)
+        };
+        let (member_results, mut unreachable_stores) = futures::join!(
+            join_all(descriptor.lane_groups.iter().map(check_group)),
+            self.find_unreachable_stores(log_stores)
+        );
+        let mut member_results = BTreeMap::from_iter(member_results);
         let is_intact = |result: &MemberResult| result.as_ref().is_ok_and(Vec::is_empty);
-        if main_errors.is_empty() && member_results.values().flatten().all(is_intact) {
+        if main_errors.is_empty() && unreachable_stores.is_empty() && member_results.values().flatten().all(is_intact) {
             return Ok(Vec::new());
         }
         // A slot is deleted only after the descriptor has released it, so a newer descriptor explains every deletion.
         let Some(descriptor) = self.read_descriptor_if_needed().await? else { return Ok(Vec::new()) };
         main_errors.retain(|(id, _)| id.slot >= descriptor.floors[id.lane]);
+        let reported_groups = descriptor.lane_groups.iter().filter(|group| member_results.contains_key(&group.number));
+        let reported_stores = BTreeSet::from_iter(reported_groups.flat_map(LaneGroup::iter_members));
+        unreachable_stores.retain(|(index, _)| !reported_stores.contains(index));
         let group_errors = descriptor.lane_groups.iter().flat_map(|group| {
-            self.collect_group_errors(&descriptor, group, member_results.remove(&group.number).unwrap_or_default())
+            collect_group_errors(&descriptor, group, member_results.remove(&group.number).unwrap_or_default())
         });
-        Ok(main_errors.into_iter().map(|(_, error)| error).chain(group_errors).collect())
+        Ok(main_errors
+            .into_iter()
+            .map(|(_, error)| error)
+            .chain(group_errors)
+            .chain(unreachable_stores.into_iter().map(|(_, error)| error))
+            .collect())
     }
 
-    /// A takeover can do without one store of a group, so a single failed one is only logged.
-    fn collect_group_errors(
-        &self,
-        descriptor: &LogDescriptor,
-        group: &LaneGroup,
-        results: Vec<MemberResult>,
-    ) -> Vec<EngineError> {
-        let (mut errors, mut failures) = (Vec::new(), Vec::new());
-        for (index, result) in group.iter_members().zip(results) {
-            let describe = |cause| EngineError::Damaged(format!("log store {}: {cause}", descriptor.log_stores[index]));
-            let floors = BTreeMap::from_iter(group.iter_lanes().map(|lane| (lane.number, lane.slots.start)));
-            match result {
-                Ok(mut damaged) => {
-                    damaged.retain(|(id, _)| id.slot >= floors[&id.lane]);
-                    errors.extend(damaged.into_iter().map(|(_, error)| describe(error)));
-                }
-                Err(error) => failures.push(describe(error)),
-            }
-        }
-        match &failures[..] {
-            [error] => tracing::warn!(log = %self.log_id, %error, "a takeover would need all other log stores"),
-            _ => errors.extend(failures),
-        }
-        errors
+    /// Returns the index of each log store that does not answer, with the error. The log may have stopped using it.
+    async fn find_unreachable_stores(&self, log_stores: &[Arc<LogStore>]) -> Vec<(usize, EngineError)> {
+        let check_store = async |(index, log_store): (usize, &Arc<LogStore>)| {
+            timeout(MARKER_TIMEOUT, log_store.read_marker(REQUESTER.class, self.log_id, 0)).await.err()?;
+            let (address, cause) = (&log_store.address, log_store.describe_stall());
+            Some((index, EngineError::Store(format!("log store {address}, which the log no longer needs: {cause}"))))
+        };
+        join_all(log_stores.iter().enumerate().map(check_store)).await.into_iter().flatten().collect()
     }
 
     async fn check_member(&self, log_store: &LogStore, group: &LaneGroup, index: usize, depth: Depth) -> MemberResult {
@@ -131,7 +144,7 @@ impl LogChecker<'_> {
         let lanes = group.iter_lanes().filter(|lane| lane.member == index).map(|lane| (lane.number, lane.slots));
         let mut check = std::pin::pin!(self.check_lanes(&log_store.slots, lanes.collect(), depth));
         loop {
-            let result = timeout(MARKER_TIMEOUT / 10, &mut check).await;
+            let result = timeout(MARKER_TIMEOUT / 3, &mut check).await;
             check_marker().await?;
             if let Ok(damaged) = result {
                 return Ok(damaged);

@@ -202,3 +202,34 @@ async fn slots_that_vanish_during_a_takeover_damage_no_disk() {
         scenario.image.assert_equal(&*scenario.peer.wake_disk("disk").await).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn fsck_reports_a_failed_zone_before_and_after_it_leaves_the_group() {
+    for (is_erased, is_holder_running) in [(false, false), (false, true), (true, false)] {
+        let mut scenario = start_scenario(LEASE).await;
+        scenario.write_and_flush([0]).await;
+        if is_erased {
+            scenario.cluster.zones.erase_zone(1);
+        } else {
+            [&scenario.holder, &scenario.peer].into_iter().for_each(|host| lose_zone_requests(host, &[1], ANY_REQUEST));
+        }
+        if !is_holder_running {
+            scenario.holder.process.crash();
+        }
+        for _ in 0..2 {
+            let problems = scenario.peer.check_disks().await.problems;
+            assert!(matches!(&problems[..], [problem] if problem.contains("s3://zone-1")), "{problems:?}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn counts_every_flush_that_goes_to_the_main_bucket() {
+    let mut scenario = start_scenario(LEASE).await;
+    lose_zone_requests(&scenario.holder, &[0, 1], ANY_REQUEST);
+    for block in 0..10 {
+        scenario.write_and_flush([block]).await;
+        sleep_seconds(2).await;
+    }
+    assert_eq!(scenario.holder.get_metric("log_store_fallback_records"), 10.0);
+}

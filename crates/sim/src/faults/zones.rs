@@ -1,0 +1,158 @@
+//! Faults of the log stores. Each seed stays within what `docs/log-stores.md` promises to survive.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tokio::time::sleep;
+use wakedisk_engine::LOG_STORE_COUNT;
+use wakedisk_format::{CommitHeader, LogDescriptor, LogState, decode_object, keys};
+
+use super::{Action, Filter, disrupt_network, draw_fault_duration};
+use crate::world::World;
+use crate::{Fault, MemoryStore, ZoneConnections, Zones};
+
+/// What happens to the scenario's `erasable_zone`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum ZoneLoss {
+    /// It loses everything at once.
+    Erasure,
+    /// It loses its objects one by one, and some of them return.
+    Gradual,
+    /// It exchanges addresses with other zones, and loses nothing.
+    Swap,
+    /// It is destroyed, and never answers again.
+    Permanent,
+}
+
+impl ZoneLoss {
+    pub const CYCLE: [Self; 5] = [Self::Erasure, Self::Gradual, Self::Erasure, Self::Swap, Self::Permanent];
+}
+
+/// Makes zones fail or slow down, several at once too, and applies the scenario's `zone_loss`.
+pub async fn inject_zone_faults(world: &Arc<World>) {
+    let Some(erasable_zone) = world.scenario.erasable_zone else { return };
+    let (random, zone_loss) = (&world.random, world.scenario.zone_loss);
+    loop {
+        sleep(random.draw_duration(0..2 * world.scenario.fault_interval_milliseconds)).await;
+        if !random.draw_bool(0.4) {
+            start_outage(world);
+            continue;
+        }
+        match zone_loss {
+            ZoneLoss::Erasure => {
+                world.recorder.record_event("fault.zone_erasure", erasable_zone);
+                world.zones.erase_zone(erasable_zone);
+            }
+            ZoneLoss::Gradual => empty_gradually(world, &world.zones.0[erasable_zone]).await,
+            ZoneLoss::Swap => {}
+            ZoneLoss::Permanent => {
+                world.recorder.record_event("fault.zone_destruction", erasable_zone);
+                world.zones.erase_zone(erasable_zone);
+                let rule = (Filter::default(), Action::Inject(Fault::LoseRequest));
+                world.zone_networks[erasable_zone].0.lock().insert(world.allocate_id(), rule);
+            }
+        }
+    }
+}
+
+fn start_outage(world: &Arc<World>) {
+    let (zone, duration) = (world.random.draw(0..LOG_STORE_COUNT), draw_fault_duration(&world.random));
+    world.recorder.record_event("fault.zone_outage", (zone, duration));
+    let task_world = world.clone();
+    world.tasks.spawn(async move {
+        let (network, name) = (&task_world.zone_networks[zone], format!("zone-{zone}"));
+        disrupt_network(&task_world, network, &name, Filter::default(), duration).await;
+    });
+}
+
+fn list_descriptors(store: &MemoryStore, prefix: &str) -> Vec<LogDescriptor> {
+    let descriptor_keys = store.list_keys(prefix).into_iter().filter(|key| key.ends_with("descriptor"));
+    descriptor_keys.filter_map(|key| decode_object(&key, &store.get_object(&key)?).ok()).collect()
+}
+
+/// Returns true for a commit object that no heartbeat has followed. Its loss is undetectable while another zone is down.
+fn is_unpublished_commit(world: &World, key: &str, bytes: &Bytes) -> bool {
+    let Some((lane, slot)) = keys::parse_lane_and_slot(key) else { return false };
+    let log_prefix = key.rsplitn(3, '/').last().expect("a slot's key has a lane");
+    let groups = list_descriptors(&world.store, log_prefix).into_iter().flat_map(|descriptor| descriptor.lane_groups);
+    let is_published =
+        groups.into_iter().any(|group| group.iter_lanes().any(|other| other.number == lane && slot < other.slots.end));
+    !is_published && !matches!(CommitHeader::decode(key, bytes), Ok((CommitHeader::Seal, _)))
+}
+
+async fn empty_gradually(world: &World, store: &MemoryStore) {
+    let (random, mut deleted) = (&world.random, Vec::new());
+    let (spares_markers, max_pause_milliseconds) = (random.draw_bool(0.7), random.choose(&[1, 20, 300]));
+    for _ in 0..random.choose(&[1, 10, 100]) {
+        let mut object_keys = store.list_keys("logs/");
+        object_keys.retain(|key| !spares_markers || keys::parse_slot_key(key).is_some());
+        if object_keys.is_empty() {
+            break;
+        }
+        let key = random.choose(&object_keys);
+        if let Some(bytes) = store.get_object(&key).filter(|bytes| !is_unpublished_commit(world, &key, bytes)) {
+            world.recorder.record_event("fault.zone_object_deleted", &key);
+            store.set_object(&key, None);
+            deleted.push((key, bytes));
+        }
+        sleep(random.draw_duration(0..max_pause_milliseconds)).await;
+    }
+    let return_probability = random.choose(&[0.0, 0.5]);
+    for (key, bytes) in deleted {
+        if random.draw_bool(return_probability) && store.get_object(&key).is_none() {
+            store.set_object(&key, Some(bytes));
+        }
+    }
+}
+
+/// Returns a copy of the zones, after the worst that may happen to them while all hosts of `store` are destroyed.
+pub fn connect_damaged_copy(world: &World, store: &MemoryStore) -> ZoneConnections {
+    let (random, zones): (_, Zones) = (&world.random, world.zones.copy());
+    let connections = zones.connect(0);
+    let Some(zone) = world.scenario.erasable_zone else { return connections };
+    let other_zone = (zone + random.draw(1..LOG_STORE_COUNT)) % LOG_STORE_COUNT;
+    let destroy_zone = |zone: usize| match random.draw_bool(0.5) {
+        true => zones.erase_zone(zone),
+        false => connections.0[zone].set_interceptor(|_| Some(Fault::LoseRequest)),
+    };
+    match world.scenario.zone_loss {
+        ZoneLoss::Erasure => destroy_zone(zone),
+        ZoneLoss::Gradual => {
+            let probability = random.choose(&[0.1, 0.5, 1.0]);
+            let slot_keys =
+                zones.0[zone].list_keys("logs/").into_iter().filter(|key| keys::parse_slot_key(key).is_some());
+            slot_keys.filter(|_| random.draw_bool(probability)).for_each(|key| zones.0[zone].set_object(&key, None));
+            connections.0[other_zone].set_latency(200..600);
+        }
+        ZoneLoss::Swap => zones.0[zone].exchange_objects(&zones.0[other_zone]),
+        ZoneLoss::Permanent => {
+            destroy_zone(zone);
+            let needed =
+                list_descriptors(store, "logs/").into_iter().filter(|log| !matches!(log.state, LogState::Recovered(_)));
+            let groups = Vec::from_iter(needed.flat_map(|log| log.lane_groups));
+            if !groups.is_empty() && groups.iter().all(|group| group.iter_members().all(|member| member != zone)) {
+                world.recorder.record_event("oracle.second_zone_destroyed", other_zone);
+                destroy_zone(other_zone);
+            }
+        }
+    }
+    connections
+}
+
+/// Returns whether a problem that fsck reports is one that the scenario's zone faults cause.
+pub fn match_zone_problems(world: &World) -> impl Fn(&str) -> bool + Send + use<> {
+    let (erasable_zone, zone_loss) = (world.scenario.erasable_zone, world.scenario.zone_loss);
+    move |problem| {
+        let (Some(zone), Some(problem)) = (erasable_zone, problem.strip_prefix("commit log: log store ")) else {
+            return false;
+        };
+        let is_erasable = problem.starts_with(&Zones::list_addresses()[zone].url);
+        let is_unreachable = ["object store is", "does not respond"].iter().any(|cause| problem.contains(cause));
+        is_unreachable
+            || match zone_loss {
+                ZoneLoss::Erasure | ZoneLoss::Permanent => is_erasable && problem.contains("it has no marker"),
+                ZoneLoss::Gradual => is_erasable,
+                ZoneLoss::Swap => true,
+            }
+    }
+}
