@@ -11,14 +11,13 @@ use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
 use tokio::time::sleep;
 use wakedisk_dev_store::Settings;
-use wakedisk_format::keys;
-use wakedisk_store::{Backend, MAX_KEYS_PER_REQUEST, S3Backend};
+use wakedisk_store::S3Backend;
 use wakedisk_workload::Recorder;
 
 use crate::fork::{check_disks, import_disk, use_fork};
 use crate::guest::{Guest, verify_disks};
 use crate::load::{FlushSample, Load, LoadArgs, collect_samples};
-use crate::populate::{FIRST_DEAD_SEQUENCE, Population};
+use crate::populate::{Population, count_dead_objects};
 use crate::report::Report;
 use crate::setup::{Setup, SetupArgs, collect_concurrently};
 
@@ -142,35 +141,14 @@ impl Benchmark {
         Ok(())
     }
 
-    /// Lists all packs, and counts the prepared dead ones among them.
-    async fn count_dead_objects(&self) -> Result<usize> {
-        let count_prefix = async |first_byte: u8| {
-            let (prefix, mut after, mut count) = (format!("packs/{first_byte:02x}"), None, 0);
-            loop {
-                let Ok(mut page) = self.store.list(&prefix, after.as_deref(), MAX_KEYS_PER_REQUEST).await else {
-                    sleep(POLL_INTERVAL).await;
-                    continue;
-                };
-                let positions =
-                    page.objects.iter().filter_map(|object| Some(keys::parse_pack_key(&object.key)?.position));
-                count += positions
-                    .filter(|position| position.epoch == 0 && position.sequence >= FIRST_DEAD_SEQUENCE)
-                    .count();
-                if !page.is_truncated {
-                    return anyhow::Ok(count);
-                }
-                after = page.objects.pop().map(|object| object.key);
-            }
-        };
-        Ok(try_join_all((0..=u8::MAX).map(count_prefix)).await?.into_iter().sum())
-    }
-
     /// Keeps `progress` up to date, and returns when the last dead object is gone.
     async fn wait_for_collection(&self, initial_count: u64, progress: &Cell<f64>) -> Result<()> {
         let (control, start_time) = (self.setup.get_store_control()?, Instant::now());
         let expected_seconds = self.get_dead_count() as f64 / f64::from(self.args.gc_rate);
         // Logs and the load's packs blur the store's object count, so the end is confirmed by listing.
-        while (1.0 - progress.get()) * self.get_dead_count() as f64 > 30_000.0 || self.count_dead_objects().await? > 0 {
+        while (1.0 - progress.get()) * self.get_dead_count() as f64 > 30_000.0
+            || count_dead_objects(&self.store).await? > 0
+        {
             sleep(POLL_INTERVAL).await;
             let object_count = control.get_counters().await?.object_count;
             progress.set(initial_count.saturating_sub(object_count) as f64 / self.get_dead_count() as f64);

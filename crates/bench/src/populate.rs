@@ -1,14 +1,16 @@
 //! `bench populate`: sleeping disks with data, and dead objects for GC to delete.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
+use tokio::time::sleep;
 use wakedisk_api::{Client, format_size};
 use wakedisk_dev_cluster::StoreAccess;
 use wakedisk_format::{PackId, PackPosition, keys};
-use wakedisk_store::{Backend, PutCondition, S3Backend};
+use wakedisk_store::{Backend, MAX_KEYS_PER_REQUEST, PutCondition, S3Backend};
 
 use crate::fork::import_disk;
 use crate::load::parse_aligned_size;
@@ -16,8 +18,9 @@ use crate::report::Report;
 use crate::setup::{Setup, SetupArgs};
 
 /// Dead packs are numbered from here, in the epoch of the import, which the watermark has passed.
-pub const FIRST_DEAD_SEQUENCE: u64 = 1 << 32;
+const FIRST_DEAD_SEQUENCE: u64 = 1 << 32;
 const CONCURRENCY: usize = 48;
+const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Debug, Clone, clap::Args)]
 #[command(mut_arg("store_endpoint", |arg| arg.required(true)))]
@@ -62,6 +65,27 @@ impl Population {
         });
         tasks.buffer_unordered(CONCURRENCY).map(|result| result?).try_collect().await
     }
+}
+
+/// Lists all packs, and counts the prepared dead ones among them.
+pub async fn count_dead_objects(store: &S3Backend) -> Result<usize> {
+    let count_prefix = async |first_byte: u8| {
+        let (prefix, mut after, mut count) = (format!("packs/{first_byte:02x}"), None, 0);
+        loop {
+            let Ok(mut page) = store.list(&prefix, after.as_deref(), MAX_KEYS_PER_REQUEST).await else {
+                sleep(RETRY_INTERVAL).await;
+                continue;
+            };
+            let positions = page.objects.iter().filter_map(|object| Some(keys::parse_pack_key(&object.key)?.position));
+            count +=
+                positions.filter(|position| position.epoch == 0 && position.sequence >= FIRST_DEAD_SEQUENCE).count();
+            if !page.is_truncated {
+                return anyhow::Ok(count);
+            }
+            after = page.objects.pop().map(|object| object.key);
+        }
+    };
+    Ok(try_join_all((0..=u8::MAX).map(count_prefix)).await?.into_iter().sum())
 }
 
 pub async fn run(args: PopulateArgs) -> Result<Report> {

@@ -74,6 +74,18 @@ impl Recorder {
         self.initial_contents.lock().insert(disk_id, content);
     }
 
+    /// Returns a recorder for a fork of the sleeping disk `disk_id`. It knows the fork by the same id, and the fork's
+    /// sessions need higher epochs than the parent's.
+    pub fn fork_disk(&self, disk_id: u64) -> Self {
+        let sessions = self.sessions_by_disk.lock().get(&disk_id).map(|sessions| (disk_id, sessions.clone()));
+        let content = self.initial_contents.lock().get(&disk_id).map(|content| (disk_id, content.clone()));
+        Self {
+            clock: self.clock.clone(),
+            sessions_by_disk: Arc::new(Mutex::new(sessions.into_iter().collect())),
+            initial_contents: Arc::new(Mutex::new(content.into_iter().collect())),
+        }
+    }
+
     /// Starts a session. Call it after the wake has returned.
     ///
     /// `disk_id` is any number unique to the disk. `epoch` is the one that the wake returned; connections with equal

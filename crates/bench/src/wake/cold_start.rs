@@ -59,10 +59,11 @@ pub enum Fill {
 }
 
 /// What is done to each disk.
-struct Plan {
-    args: WakeArgs,
+pub struct Plan {
+    pub args: WakeArgs,
     condition: Condition,
-    trace: Trace,
+    pub trace: Trace,
+    previous_label: String,
     previous_trace: Trace,
     /// Its requests of `fill_kind` are the disk's data.
     fill_trace: Trace,
@@ -99,6 +100,23 @@ fn choose_other_start(trace: &Trace) -> Result<NamedTrace> {
 }
 
 impl Plan {
+    pub fn new(args: &WakeArgs, start: &NamedTrace, previous: Previous, condition: Condition) -> Result<Arc<Self>> {
+        let NamedTrace { label, trace } = start;
+        let NamedTrace { label: previous_label, trace: previous_trace } = match previous {
+            Previous::Same => NamedTrace { label: label.clone(), trace: trace.clone() },
+            Previous::Other => choose_other_start(trace)?,
+            Previous::None => NamedTrace { label: "nothing".to_owned(), trace: Trace::default() },
+        };
+        let (fill_trace, fill_kind) = match args.cold_start.fill {
+            Fill::Image => (Trace::load("image")?, RequestKind::Write),
+            Fill::Reads => {
+                (Trace { requests: [&trace.requests[..], &previous_trace.requests].concat() }, RequestKind::Read)
+            }
+        };
+        let (args, trace) = (args.clone(), trace.clone());
+        Ok(Arc::new(Self { args, condition, trace, previous_label, previous_trace, fill_trace, fill_kind }))
+    }
+
     /// Overwrites up to 16 KiB at a time: half of them in what the measured start reads, half anywhere in the data.
     async fn overwrite_at_random(&self, session: &Session) -> Result<()> {
         let hot_requests: Vec<_> = self.trace.find_requests(RequestKind::Read).collect();
@@ -116,7 +134,7 @@ impl Plan {
         Ok(session.flush().await?)
     }
 
-    async fn prepare_disk(self: Arc<Self>, disk: PlacedDisk) -> Result<()> {
+    pub async fn prepare_disk(self: Arc<Self>, disk: PlacedDisk) -> Result<()> {
         let guest = disk.wake(false).await?;
         fill_disk(&guest.session, &self.fill_trace, self.fill_kind).await?;
         disk.sleep(guest).await?;
@@ -131,7 +149,7 @@ impl Plan {
     }
 
     /// Returns the guest if it is still running, so that the crash finds it connected.
-    async fn run_previous_start(self: Arc<Self>, disk: PlacedDisk) -> Result<Option<Session>> {
+    pub async fn run_previous_start(self: Arc<Self>, disk: PlacedDisk) -> Result<Option<Session>> {
         let guest = disk.wake(false).await?;
         replay_trace(&guest.session, &self.previous_trace, self.args.cold_start.think_time).await?;
         match self.condition {
@@ -252,27 +270,10 @@ pub async fn measure_cold_starts(
 ) -> Result<()> {
     let prefix = format!("{}_{}", get_label(&condition), get_label(&previous));
     let mut totals = Totals::default();
-    for NamedTrace { label, trace } in traces {
-        let NamedTrace { label: previous_label, trace: previous_trace } = match previous {
-            Previous::Same => NamedTrace { label: label.clone(), trace: trace.clone() },
-            Previous::Other => choose_other_start(trace)?,
-            Previous::None => NamedTrace { label: "nothing".to_owned(), trace: Trace::default() },
-        };
-        let seen_percent = compute_seen_fraction(trace, &previous_trace) * 100.0;
-        let (fill_trace, fill_kind) = match args.cold_start.fill {
-            Fill::Image => (Trace::load("image")?, RequestKind::Write),
-            Fill::Reads => {
-                (Trace { requests: [&trace.requests[..], &previous_trace.requests].concat() }, RequestKind::Read)
-            }
-        };
-        let plan = Arc::new(Plan {
-            args: args.clone(),
-            condition,
-            trace: trace.clone(),
-            previous_trace,
-            fill_trace,
-            fill_kind,
-        });
+    for start in traces {
+        let plan = Plan::new(args, start, previous, condition)?;
+        let (label, previous_label) = (&start.label, &plan.previous_label);
+        let seen_percent = compute_seen_fraction(&plan.trace, &plan.previous_trace) * 100.0;
         let first_index = totals.timings.len();
         for _ in 0..args.repeats.unwrap_or(1) {
             run_plan(&plan, &mut totals).await.with_context(|| format!("{prefix}_{label} failed"))?;

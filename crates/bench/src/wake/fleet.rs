@@ -19,7 +19,7 @@ const REMOTE_CONCURRENCY: usize = 12;
 pub struct PlacedDisk {
     setup: Arc<Setup>,
     recorder: Recorder,
-    name: String,
+    pub name: String,
     host_index: usize,
 }
 
@@ -39,7 +39,7 @@ impl PlacedDisk {
 
 pub struct Fleet {
     pub setup: Arc<Setup>,
-    recorder: Recorder,
+    pub recorder: Recorder,
     pub disks: Vec<PlacedDisk>,
     move_count: usize,
 }

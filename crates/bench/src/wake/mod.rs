@@ -3,6 +3,7 @@
 mod cold_start;
 mod fleet;
 mod lifecycle;
+mod storm;
 
 use std::time::{Duration, SystemTime};
 
@@ -27,6 +28,8 @@ enum Case {
     IdleMemory,
     /// Recorded cold starts, for each --trace, --previous and --condition
     ColdStart,
+    /// Many cold starts at once beside other disks' flushes, for each --trace and --previous
+    Storm,
 }
 
 #[derive(Debug, Clone, clap::Args)]
@@ -39,7 +42,7 @@ pub struct WakeArgs {
         default_value = "first-read,sleep,idle-memory,cold-start"
     )]
     cases: Vec<Case>,
-    /// Number of disks that wake at once [default: 1 for cold-start, 50 for idle-memory, otherwise 10]
+    /// Number of disks that wake at once [default: 1 for cold-start, 50 for idle-memory, 200 for storm, otherwise 10]
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u32).range(1..=100_000))]
     disks: Option<u32>,
     /// Number of measurements, each on new hosts [default: 10 for first-read, 5 for sleep, 1 for cold-start]
@@ -53,6 +56,8 @@ pub struct WakeArgs {
     dense_size: u64,
     #[command(flatten, next_help_heading = "Cold starts")]
     cold_start: ColdStartArgs,
+    #[command(flatten, next_help_heading = "Storms")]
+    storm: storm::StormArgs,
     #[command(flatten)]
     setup: SetupArgs,
 }
@@ -131,6 +136,13 @@ pub async fn run(args: WakeArgs) -> Result<Report> {
             Case::FirstRead => lifecycle::measure_first_read(&args, &mut report).await?,
             Case::Sleep => lifecycle::measure_sleep(&args, &mut report).await?,
             Case::IdleMemory => lifecycle::measure_idle_memory(&args, &mut report).await?,
+            Case::Storm => {
+                for previous in select_variants(&cold_start.previous) {
+                    for trace in &traces {
+                        storm::measure_storm(&args, trace, previous, &mut report).await?;
+                    }
+                }
+            }
             Case::ColdStart => {
                 for condition in select_variants(&cold_start.conditions) {
                     for previous in select_variants(&cold_start.previous) {
