@@ -5,7 +5,7 @@ use std::fs::{self, File};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::Context;
 use bytes::Bytes;
@@ -21,7 +21,7 @@ use crate::multipart::Uploads;
 use crate::request::{Operation, S3Request};
 use crate::response::{XmlDocument, create_response};
 use crate::shard::Shard;
-use crate::zonal::{create_session, is_zonal_bucket};
+use crate::zonal::{SESSION_DURATION, create_session, is_zonal_bucket};
 
 const STORED_HEADERS: [&str; 4] = ["cache-control", "content-disposition", "content-encoding", "content-type"];
 /// Hashing a larger body would delay the other requests of a runtime thread.
@@ -41,12 +41,18 @@ pub(crate) struct Store {
     directory_lock: Option<File>,
     buckets: RwLock<BTreeMap<String, Arc<Bucket>>>,
     uploads: Uploads,
+    pub session_duration: Duration,
 }
 
 impl Store {
     pub fn open(directory: Option<&Path>, is_persistent: bool, bucket_names: &[String]) -> anyhow::Result<Self> {
-        let mut store =
-            Self { directory: None, directory_lock: None, buckets: RwLock::default(), uploads: Uploads::default() };
+        let mut store = Self {
+            directory: None,
+            directory_lock: None,
+            buckets: RwLock::default(),
+            uploads: Uploads::default(),
+            session_duration: SESSION_DURATION,
+        };
         let mut bucket_names = bucket_names.to_vec();
         if let Some(directory) = directory {
             let buckets_directory = directory.join("buckets");
@@ -124,7 +130,7 @@ impl Store {
                 self.create_bucket(&name.map_err(|message| S3Error::bad_request("InvalidBucketName", message))?)?;
                 Response::default()
             }
-            Operation::CreateSession => bucket.and_then(|_| create_session(request))?,
+            Operation::CreateSession => bucket.and_then(|_| create_session(request, self.session_duration))?,
             Operation::HeadBucket => bucket.map(|_| Response::default())?,
             Operation::GetBucketLocation => bucket.map(|_| XmlDocument::new("LocationConstraint").into_response())?,
             Operation::ListObjects => {

@@ -23,6 +23,7 @@ use crate::operations::{Store, parse_bucket_name};
 use crate::response::Body;
 use crate::router::Router;
 use crate::service::Service;
+use crate::zonal::SESSION_DURATION;
 use crate::{ControlClient, DEFAULT_BUCKET, LISTENING_PREFIX, Settings};
 
 /// Clients open thousands of connections at once, and a dropped SYN costs a second. The kernel caps this value.
@@ -44,6 +45,9 @@ pub struct DevStoreArgs {
     /// Bucket to create at start; can be repeated. One named NAME--ZONE--x-s3 is zonal
     #[arg(long = "bucket", value_name = "NAME", default_value = DEFAULT_BUCKET, value_parser = parse_bucket_name)]
     pub buckets: Vec<String>,
+    /// How long a zonal bucket's session is valid
+    #[arg(long, value_name = "DURATION", default_value = "5m", value_parser = parse_session_duration)]
+    pub session_duration: Duration,
     #[command(flatten)]
     pub settings: Settings,
     /// Store nothing, and route requests to these dev-stores. Every router must list them in the same order
@@ -60,10 +64,17 @@ impl DevStoreArgs {
             directory: None,
             base_directory: None,
             buckets: vec![DEFAULT_BUCKET.to_owned()],
+            session_duration: SESSION_DURATION,
             settings: Settings::UNLIMITED,
             shards: Vec::new(),
         }
     }
+}
+
+fn parse_session_duration(text: &str) -> Result<Duration> {
+    let duration = humantime::parse_duration(text)?;
+    anyhow::ensure!(duration <= SESSION_DURATION, "a session lasts at most {SESSION_DURATION:?}");
+    Ok(duration)
 }
 
 fn parse_shard_address(text: &str) -> Result<Authority, String> {
@@ -85,8 +96,9 @@ impl DevStore {
         let address = listener.local_addr()?;
         let acceptor = if args.shards.is_empty() {
             let directory = args.directory.as_deref().or(args.base_directory.as_deref());
-            let store = Store::open(directory, args.directory.is_some(), &args.buckets)
+            let mut store = Store::open(directory, args.directory.is_some(), &args.buckets)
                 .with_context(|| format!("cannot open the store in {:?}", directory.unwrap_or("memory".as_ref())))?;
+            store.session_duration = args.session_duration;
             spawn_acceptor(serve_connections(listener, Service::new(store, args.settings), Service::handle_request))
         } else {
             spawn_acceptor(serve_connections(listener, Router::new(args.shards.clone())?, Router::handle_request))

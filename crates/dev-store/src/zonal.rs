@@ -10,7 +10,7 @@ use crate::request::S3Request;
 use crate::response::XmlDocument;
 use crate::{SECRET_ACCESS_KEY, signature};
 
-const SESSION_DURATION: Duration = Duration::from_secs(300);
+pub(crate) const SESSION_DURATION: Duration = Duration::from_secs(300);
 /// Every client is in the zone whose id ends with this.
 const CLIENT_ZONE_SUFFIX: &str = "az1";
 
@@ -28,8 +28,8 @@ pub(crate) fn is_cross_zone(bucket: &str) -> bool {
 }
 
 /// The token names its bucket and expiration, so it is valid on every shard. The access key id stays the client's.
-pub(crate) fn create_session(request: &S3Request) -> Result<Response<Bytes>, S3Error> {
-    let expiration = humantime::format_rfc3339_seconds(SystemTime::now() + SESSION_DURATION);
+pub(crate) fn create_session(request: &S3Request, duration: Duration) -> Result<Response<Bytes>, S3Error> {
+    let expiration = humantime::format_rfc3339_seconds(SystemTime::now() + duration);
     Ok(XmlDocument::new("CreateSessionResult")
         .open("Credentials")
         .add("SessionToken", format!("{}/{expiration}", request.bucket))

@@ -210,6 +210,9 @@ impl Engine {
         supervisor.spawn_service("log watcher", run_watcher(recoverer.clone()));
         supervisor.spawn_service("writeback", run_writeback(writeback_services, disks.clone()));
         start_collector(&collector, &supervisor);
+        for store in own_log_stores.iter().map(|log_store| log_store.store.clone()).chain([store.clone()]) {
+            supervisor.spawn_service("probe sweep", async move { store.sweep_probe_keys().await });
+        }
 
         let manager = Arc::new_cyclic(|this| DiskManager {
             config,

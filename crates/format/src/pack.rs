@@ -3,7 +3,7 @@
 use az::StrictAs;
 use bytes::Bytes;
 
-use crate::section::{append_section, copy_section, decode_section};
+use crate::section::{append_section, copy_section, decode_section, verify_section};
 use crate::{Codec, FormatError, PackId, StoredPage, encode_page};
 
 /// The version of the sections of a pack. A frame is the same in both versions, and a page has a version of its own.
@@ -77,6 +77,13 @@ impl PackBuilder {
 
     pub fn into_bytes(self) -> Bytes {
         self.bytes.into()
+    }
+}
+
+impl Location {
+    /// Whether `bytes` start with this entry and its correct checksum. Decompresses nothing.
+    pub fn is_entry_intact(self, bytes: &[u8]) -> bool {
+        verify_section(&encode_context(self.pack, self.offset), bytes).is_ok()
     }
 }
 

@@ -142,7 +142,7 @@ pub(crate) fn get_raw_size(bytes: &[u8]) -> usize {
 }
 
 /// Verifies the section at the start of `bytes`, and returns its header and payload.
-fn verify_section<'a>(context: &[u8], bytes: &'a [u8]) -> Result<&'a [u8], FormatError> {
+pub(crate) fn verify_section<'a>(context: &[u8], bytes: &'a [u8]) -> Result<&'a [u8], FormatError> {
     let take = |expected| bytes.get(..expected).ok_or(FormatError::Truncated { expected, found: bytes.len() });
     let header = take(HEADER_SIZE)?;
     let payload_length = get_header_length(header, 6);

@@ -2,12 +2,13 @@
 //!
 //! Any request can be duplicated or applied late, so no step depends on a request taking effect exactly once.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
 
-use crate::{Backend, ETag, Environment, PutCondition, StoreError};
+use crate::{Backend, Class, ETag, Environment, PutCondition, Store, StoreError};
 
 pub(crate) const PROBE_PREFIX: &str = "probes/";
 const DELETE_ATTEMPT_COUNT: u32 = 4;
@@ -18,6 +19,8 @@ const REQUEST_ATTEMPT_COUNT: u32 = 12;
 /// No attempt starts later than this after the first.
 const RETRY_PERIOD: Duration = Duration::from_secs(25);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
+/// Far longer than any probe.
+const SWEEP_INTERVAL: Duration = Duration::from_secs(600);
 const FIRST_BODY: &str = "0123456789";
 const SECOND_BODY: &str = "abcdefghij";
 
@@ -31,6 +34,17 @@ pub enum ProbeError {
     ConditionRefused(&'static str),
     #[error("object store is incompatible: {request} returned {actual}, expected {expected}")]
     WrongResponse { request: String, actual: String, expected: String },
+}
+
+impl ProbeError {
+    /// Whether a later probe may succeed without a change of the configuration.
+    pub fn is_outage(&self) -> bool {
+        matches!(self, Self::Request { error, .. } if is_outage(error))
+    }
+}
+
+fn is_outage(error: &StoreError) -> bool {
+    error.is_transient() && !matches!(error, StoreError::Rejected(_))
 }
 
 fn check_response<T: PartialEq + std::fmt::Debug>(request: &str, actual: T, expected: T) -> Result<(), ProbeError> {
@@ -56,10 +70,7 @@ async fn send_with_retries<T, F: Future<Output = Result<T, StoreError>>>(
             .unwrap_or_else(|_| Err(StoreError::Unavailable(format!("no response within {TIMEOUT:?}"))));
         match result {
             Err(error)
-                if error.is_transient()
-                    && !matches!(error, StoreError::Rejected(_))
-                    && attempt < REQUEST_ATTEMPT_COUNT
-                    && started_at.elapsed() < RETRY_PERIOD =>
+                if is_outage(&error) && attempt < REQUEST_ATTEMPT_COUNT && started_at.elapsed() < RETRY_PERIOD =>
             {
                 attempt += 1
             }
@@ -175,10 +186,14 @@ impl Probe<'_> {
         create_result.and(swap_result).and(read_result.map(drop))
     }
 
+    async fn delete_keys(&self) -> Result<(), ProbeError> {
+        check_response("DELETE", send_with_retries("DELETE", || self.backend.delete(&self.keys)).await?, Ok(()))
+    }
+
     async fn check_deletion(&self) -> Result<(), ProbeError> {
         let mut attempt = 1;
         loop {
-            check_response("DELETE", send_with_retries("DELETE", || self.backend.delete(&self.keys)).await?, Ok(()))?;
+            self.delete_keys().await?;
             let page = send_with_retries("LIST", || self.backend.list(&self.prefix, None, self.keys.len())).await?;
             let keys = page.map(|page| page.objects.into_iter().map(|object| object.key).collect());
             match check_response("LIST after DELETE", keys, Ok(Vec::new())) {
@@ -190,14 +205,39 @@ impl Probe<'_> {
     }
 }
 
-/// Checks conditional writes, reads, ranges, listings and deletes on scratch keys, in five round trips.
+/// Checks conditional writes, reads, ranges, listings and deletes on scratch keys, in six round trips.
 pub async fn probe_store(backend: &dyn Backend, environment: &(dyn Environment + 'static)) -> Result<(), ProbeError> {
     let prefix = format!("{PROBE_PREFIX}{:032x}/", environment.generate_id::<u128>());
     let probe = Probe { backend, keys: std::array::from_fn(|index| format!("{prefix}{index}")), prefix };
+    // A store that fails deletes would keep the keys of every attempt.
+    probe.delete_keys().await?;
     match probe.check_writes_and_reads().await {
         Err(error @ ProbeError::Request { error: StoreError::Unavailable(_), .. }) => return Err(error),
         result => result.and(probe.check_deletion().await)?,
     }
     backend.freeze_proofs();
     Ok(())
+}
+
+impl Store {
+    /// Deletes the scratch keys of interrupted probes, which are those in two successive listings. Never returns.
+    pub async fn sweep_probe_keys(&self) {
+        let mut previous_keys = BTreeSet::new();
+        loop {
+            tokio::time::sleep(SWEEP_INTERVAL).await;
+            let objects = self.list_all(Class::Gc.into(), PROBE_PREFIX, None).await;
+            let keys = objects.into_iter().map(|object| object.key).filter(|key| is_probe_key(key));
+            let (stale_keys, new_keys): (Vec<_>, Vec<_>) = keys.partition(|key| previous_keys.contains(key));
+            self.delete(Class::Gc.into(), &stale_keys).await;
+            previous_keys = new_keys.into_iter().collect();
+        }
+    }
+}
+
+/// Another application can have keys under the same prefix.
+fn is_probe_key(key: &str) -> bool {
+    let segments = key.strip_prefix(PROBE_PREFIX).and_then(|suffix| suffix.split_once('/'));
+    segments.is_some_and(|(id, index)| {
+        id.len() == 32 && id.bytes().all(|byte| byte.is_ascii_hexdigit()) && matches!(index.as_bytes(), [b'0'..=b'3'])
+    })
 }

@@ -9,9 +9,7 @@ use axum::http::request::Parts;
 use axum::http::{Method, StatusCode};
 use axum::response::{IntoResponse, Response};
 use wakedisk_dev_store::{DEFAULT_BUCKET, DevStore, DevStoreArgs, SECRET_ACCESS_KEY};
-use wakedisk_store::{
-    Backend, Class, PutCondition, S3Backend, S3Options, Store, StoreError, SystemEnvironment, probe_store,
-};
+use wakedisk_store::{Backend, Class, PutCondition, S3Backend, S3Options, Store, SystemEnvironment, probe_store};
 
 /// Returns the status and body of the proxy's own response, or `None` to forward the request.
 type Rule = fn(&Parts) -> Option<(u16, &'static str)>;
@@ -181,13 +179,29 @@ async fn follows_the_credentials_file_unless_the_environment_has_another_key() {
     let static_backend = create_backend(&options);
     options.variables.remove("AWS_ACCESS_KEY_ID");
     let backend = create_backend(&options);
-    let is_accepted = async |backend: &S3Backend| backend.get("key", None).await.unwrap_err() == StoreError::NotFound;
+    let is_accepted = async |backend: &S3Backend| backend.list("", None, 1).await.is_ok();
     assert!(!is_accepted(&backend).await);
     write_credentials("new-key");
     wait_until(async || is_accepted(&backend).await).await;
+
+    write_credentials("mistyped-key");
+    tokio::time::sleep(Duration::from_millis(1500)).await;
+    assert!(is_accepted(&backend).await);
 
     std::fs::write(&file, "").unwrap();
     tokio::time::sleep(Duration::from_millis(1500)).await;
     assert!(is_accepted(&backend).await && !is_accepted(&static_backend).await);
     assert!(S3Backend::new("s3://data", &options).unwrap_err().to_string().contains("AWS_SHARED_CREDENTIALS_FILE"));
+}
+
+#[tokio::test]
+async fn probe_writes_nothing_while_deletes_fail() {
+    let backend = create_backend(
+        &start_proxy(|request| {
+            has_query(request, "delete").then_some((500, "<Error><Code>InternalError</Code></Error>"))
+        })
+        .await,
+    );
+    assert!(probe_store(&backend, &SystemEnvironment::new()).await.unwrap_err().is_outage());
+    assert!(backend.list("", None, 1).await.unwrap().objects.is_empty());
 }

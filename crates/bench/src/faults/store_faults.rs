@@ -15,6 +15,9 @@ use wakedisk_dev_store::{ControlClient, Fault, FaultKind};
 use super::host_faults::choose_fault_duration;
 use super::record::RecordStream;
 
+const PROXY_FAULTS: [FaultKind; 4] =
+    [FaultKind::WebPage, FaultKind::EmptySuccess, FaultKind::Redirect, FaultKind::ForeignNotFound];
+
 /// Returns the faults of one round with their names, in a random order.
 fn build_round(client_names: &[String], random: &mut StdRng) -> Vec<(&'static str, Fault)> {
     let delay_ms = random.random_range(100..15_000);
@@ -25,6 +28,7 @@ fn build_round(client_names: &[String], random: &mut StdRng) -> Vec<(&'static st
         ("store_one_way_partition", FaultKind::DropResponse),
         ("store_one_way_partition", FaultKind::DropResponse),
         ("store_disconnect", FaultKind::Disconnect),
+        ("proxy_outage", *PROXY_FAULTS.choose(random).expect("there are proxy faults")),
         ("store_late_write", FaultKind::DelayedApply { delay_ms }),
     ];
     let partial_faults = [
@@ -33,6 +37,8 @@ fn build_round(client_names: &[String], random: &mut StdRng) -> Vec<(&'static st
         ("store_conflict", FaultKind::Conflict),
         ("store_error_after_apply", FaultKind::ErrorAfterApply),
         ("store_lost_response", FaultKind::LostResponse),
+        ("proxy_response", *PROXY_FAULTS.choose(random).expect("there are proxy faults")),
+        ("proxy_corruption", FaultKind::CorruptBody),
         ("store_late_write", FaultKind::DelayedApply { delay_ms }),
     ];
     let mut faults = vec![("store_outage", Fault::new(outage_kind))];

@@ -12,6 +12,7 @@ use wakedisk_store::{Class, ListedObject, Requester, Store, WriteOutcome};
 use super::deleter::Deleter;
 use crate::error::{EngineError, Result};
 use crate::util::memory::{MemoryBudget, MemoryPool, Reservation};
+use crate::util::reread::read_until_confirmed;
 
 /// Holds the header of a commit object with about a thousand entries.
 const HEADER_READ_SIZE: u64 = 16 << 10;
@@ -138,8 +139,15 @@ impl SlotStore {
     pub async fn index_slot(&self, class: Class, log_id: LogId, slot: SlotId) -> Result<Option<IndexedCommit>> {
         let (key, mut read_size) = (slot.format_key(log_id), HEADER_READ_SIZE);
         let (entries, ends, header_size) = loop {
-            let object = self.store.get(class.into(), &key, Some(0..read_size)).await;
-            match CommitHeader::decode(&key, &object.ok_or_else(|| EngineError::from_missing_object(&key))?.bytes) {
+            let read_header = || async {
+                let bytes = self.store.get(class.into(), &key, Some(0..read_size)).await?.bytes;
+                Some((CommitHeader::decode(&key, &bytes), bytes))
+            };
+            let is_longer = |error: &FormatError| matches!(*error, FormatError::Truncated { expected, .. } if expected as u64 > read_size);
+            let header = read_until_confirmed(read_header, |header| {
+                header.as_ref().is_none_or(|(result, _)| result.as_ref().err().is_none_or(is_longer))
+            });
+            match header.await.ok_or_else(|| EngineError::from_missing_object(&key))?.0 {
                 Ok((CommitHeader::Records { entries, ends }, header_size)) => break (entries, ends, header_size),
                 Ok((CommitHeader::Seal, _)) => return Ok(None),
                 Err(FormatError::Truncated { expected, .. }) if expected as u64 > read_size => {

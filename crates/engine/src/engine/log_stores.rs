@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use tokio::time::timeout;
 use wakedisk_format::LOG_STORE_COUNT;
-use wakedisk_store::{Class, Method, ProbeError, RequestCounters, StoreError, WriteOutcome};
+use wakedisk_store::{Class, Method, RequestCounters, WriteOutcome};
 
 use super::Engine;
 use crate::bucket::LogStore;
@@ -28,10 +28,10 @@ pub(super) async fn probe_log_stores(log_stores: &[Arc<LogStore>]) -> Result<()>
         let address = &log_store.address;
         match result {
             Ok(Ok(())) => available.push(&**log_store),
-            Err(_) | Ok(Err(ProbeError::Request { error: StoreError::Unavailable(_) | StoreError::Throttled, .. })) => {
-                tracing::warn!(log_store = %address, "a log store is unavailable, and is not used until it works");
+            Ok(Err(error)) if !error.is_outage() => {
+                return Err(EngineError::Store(format!("log store {address}: {error}")));
             }
-            Ok(Err(error)) => return Err(EngineError::Store(format!("log store {address}: {error}"))),
+            _ => tracing::warn!(log_store = %address, "a log store is unavailable, and is not used until it works"),
         }
     }
     refuse_aliases(&available).await

@@ -280,7 +280,7 @@ impl Fetcher {
             EntryKind::Frame => Form::Decoded,
         };
         let copy_count = if is_hedged { self.reader.hedges.choose_copy_count(requester.class, byte_count) } else { 1 };
-        let bytes = self.reader.read_range_copies(requester, range.get_pack(), bytes, copy_count).await;
+        let bytes = self.reader.read_span(requester, &range.entries, copy_count).await;
         let (frames, _range) = self.complete_range(range, bytes, form).await;
         drop(reservation);
         self.insert_entries(requester.owner, kind, frames).await;

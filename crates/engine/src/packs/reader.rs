@@ -13,6 +13,7 @@ use wakedisk_store::{Environment, Requester, Store};
 use crate::error::{EngineError, Result};
 use crate::pacing::hedging::HedgeBudget;
 use crate::util::memory::{MemoryBudget, MemoryPool, Reservation};
+use crate::util::reread::read_until_confirmed;
 
 /// Transferring a gap of this size takes far less time than another request.
 pub(super) const MAX_GAP_BYTES: u64 = 256 << 10;
@@ -44,39 +45,51 @@ pub(crate) struct PackReader {
     pub environment: Arc<dyn Environment>,
 }
 
-impl PackReader {
-    /// Returns `bytes` of `pack`, which may be cut short by its end, or `None` if it has none of them. Hedges the GET if
-    /// `requester.class` is urgent and the budget allows it.
-    pub async fn read_range(&self, requester: Requester, pack: PackId, bytes: Range<u64>) -> Option<Bytes> {
-        let copy_count = self.hedges.choose_copy_count(requester.class, bytes.end - bytes.start);
-        self.read_range_copies(requester, pack, bytes, copy_count).await
-    }
+/// Returns the bytes of their pack that `entries`, which come from [`coalesce_ranges`], span.
+fn get_span<T>(entries: &[(Location, T)]) -> Range<u64> {
+    u64::from(entries[0].0.offset)..entries[entries.len() - 1].0.get_end()
+}
 
-    /// Like [`Self::read_range`], with `copy_count` identical requests.
-    pub(super) async fn read_range_copies(
+/// Whether `bytes`, which start at the first of `entries`, have all of them intact.
+fn has_intact_entries<T>(entries: &[(Location, T)], bytes: &[u8]) -> bool {
+    entries.iter().all(|(location, _)| {
+        bytes
+            .get((location.offset - entries[0].0.offset) as usize..)
+            .is_some_and(|entry| location.is_entry_intact(entry))
+    })
+}
+
+impl PackReader {
+    /// Returns the span of `entries`, which may be cut short by the pack's end, or `None` if the pack has none of it.
+    /// Sends `copy_count` identical requests. An entry in the result is damaged only if it is damaged in the store.
+    pub(super) async fn read_span<T>(
         &self,
         requester: Requester,
-        pack: PackId,
-        bytes: Range<u64>,
+        entries: &[(Location, T)],
         copy_count: usize,
     ) -> Option<Bytes> {
-        Some(self.store.get_hedged(requester, &keys::format_pack_key(pack), Some(bytes), copy_count).await?.bytes)
+        let key = keys::format_pack_key(entries[0].0.pack);
+        let read =
+            || async { Some(self.store.get_hedged(requester, &key, Some(get_span(entries)), copy_count).await?.bytes) };
+        read_until_confirmed(read, |bytes| bytes.as_ref().is_none_or(|bytes| has_intact_entries(entries, bytes))).await
     }
 
-    /// Like [`Self::read_range`], but makes a single attempt, under a `permit` that the caller has waited for.
-    pub async fn try_read_range(
-        &self,
-        permit: wakedisk_store::Permit,
-        pack: PackId,
-        bytes: Range<u64>,
-    ) -> Option<Bytes> {
-        self.store.try_get_range(permit, &keys::format_pack_key(pack), bytes).await.ok()
+    /// Like [`Self::read_span`], but makes a single attempt, under a `permit` that the caller has waited for, and returns
+    /// `None` if any entry is damaged.
+    pub async fn try_read_span<T>(&self, permit: wakedisk_store::Permit, entries: &[(Location, T)]) -> Option<Bytes> {
+        let bytes =
+            self.store.try_get_range(permit, &keys::format_pack_key(entries[0].0.pack), get_span(entries)).await;
+        bytes.ok().filter(|bytes| has_intact_entries(entries, bytes))
     }
 
     /// Fails unless `pack` exists and has at least `min_size` bytes. `min_size` must be positive.
     pub async fn check_pack_size(&self, requester: Requester, pack: PackId, min_size: u64) -> Result<()> {
-        let last_byte = self.read_range(requester, pack, min_size - 1..min_size).await.filter(|data| data.len() == 1);
-        last_byte.map(drop).ok_or_else(|| EngineError::from_missing_object(&keys::format_pack_key(pack)))
+        let (key, copy_count) = (keys::format_pack_key(pack), self.hedges.choose_copy_count(requester.class, 1));
+        let last_byte = self.store.get_hedged(requester, &key, Some(min_size - 1..min_size), copy_count).await;
+        last_byte
+            .filter(|object| object.bytes.len() == 1)
+            .map(drop)
+            .ok_or_else(|| EngineError::from_missing_object(&key))
     }
 
     /// Sends one GET for `range`, which comes from [`coalesce_ranges`]. Returns its entries as they are stored,
@@ -87,12 +100,13 @@ impl PackReader {
         range: &[(Location, T)],
     ) -> (Vec<Result<Bytes>>, Reservation) {
         let (pack, start) = (range[0].0.pack, range[0].0.offset);
-        let bytes = u64::from(start)..range[range.len() - 1].0.get_end();
+        let bytes = get_span(range);
         let range_size = bytes.end - bytes.start;
         let reservation = self.memory.reserve(MemoryPool::Scans, range_size).await;
         // A slice would keep the gaps between the entries in memory.
         let has_gaps = range.iter().map(|(location, _)| u64::from(location.length)).sum::<u64>() < range_size;
-        let bytes = self.read_range(requester, pack, bytes).await.unwrap_or_default();
+        let copy_count = self.hedges.choose_copy_count(requester.class, range_size);
+        let bytes = self.read_span(requester, range, copy_count).await.unwrap_or_default();
         let slice_entry = |(location, _): &(Location, T)| {
             let offset = (location.offset - start) as usize;
             match bytes.get(offset..offset + location.length as usize) {

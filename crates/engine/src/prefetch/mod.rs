@@ -299,7 +299,7 @@ impl Plan {
         prefetcher.environment.spawn(async move {
             let PlannedRange { range, cache_owner, _charges, .. } = planned;
             // After a failure, the reads that wait for the range send their own requests.
-            let Some(bytes) = reader.try_read_range(permit, range.get_pack(), bytes).await else { return };
+            let Some(bytes) = reader.try_read_span(permit, &range.entries).await else { return };
             drop(window);
             let (frames, _range) = fetcher.complete_range(range, Some(bytes), form).await;
             drop(reservation);

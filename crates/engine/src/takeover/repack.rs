@@ -23,6 +23,7 @@ use crate::packs::layer::{ChunkView, Layer, get_block_bit, get_chunk_index};
 use crate::packs::page_cache::Page;
 use crate::packs::writer::PackWriter;
 use crate::util::memory::{MemoryPool, Reservation};
+use crate::util::reread::read_until_confirmed;
 
 /// The bytes of change sets that a share's result may hold for each record.
 const RESULT_SIZE_PER_RECORD: u64 = 256;
@@ -230,7 +231,10 @@ impl<'a> Repacker<'a> {
         let mut first_error = None;
         for copy in std::iter::once(&record.location).chain(&record.other_copies) {
             let read_copy = async {
-                let encoded = self.read_records(requester, &[*copy]).await?.remove(0);
+                let read = || async { Ok(self.read_records(requester, &[*copy]).await?.remove(0)) };
+                let is_intact =
+                    |result: &Result<Bytes>| result.iter().all(|bytes| Record::verify(record.id, bytes).is_ok());
+                let encoded = read_until_confirmed(read, is_intact).await?;
                 let result = Record::verify(record.id, &encoded);
                 result.map(|()| encoded).map_err(|error| copy.slot.describe_record_error(self.log_id, record.id, error))
             };

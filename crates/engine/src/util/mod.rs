@@ -7,5 +7,6 @@ pub mod name_locks;
 pub mod range_set;
 pub mod rate_meter;
 pub mod request_scope;
+pub mod reread;
 pub mod supervisor;
 pub mod token_bucket;

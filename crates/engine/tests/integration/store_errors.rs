@@ -144,3 +144,14 @@ async fn collection_fails_while_deletes_are_denied_and_leaks_nothing() {
     cluster.assert_no_data();
     assert_eq!(host.engine.get_deletion_error(), None);
 }
+
+#[tokio::test(start_paused = true)]
+async fn keys_of_an_interrupted_probe_are_deleted() {
+    let cluster = Cluster::default();
+    for key in [&format!("probes/{:032x}/0", 1), "probes/of/another/application"] {
+        cluster.store.set_object(key, Some("0123456789".into()));
+    }
+    let _host = cluster.start_host().await;
+    sleep_seconds(1300).await;
+    assert_eq!(cluster.store.list_keys("probes/"), ["probes/of/another/application"]);
+}

@@ -7,18 +7,20 @@ use futures::future::BoxFuture;
 use tokio::sync::{Notify, watch};
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::StoreError;
+
 /// Also the shortest time between two fetches.
 pub(super) const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const FETCH_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Returns a value, and the time after which to fetch the next one.
-type Fetch<T> = Arc<dyn Fn() -> BoxFuture<'static, Result<(T, Duration), String>> + Send + Sync>;
+type Fetch<T> = Arc<dyn Fn() -> BoxFuture<'static, Result<(T, Duration), StoreError>> + Send + Sync>;
 
 struct State<T> {
     /// The last value that was fetched. It stays in use while renewals fail: the store decides when it has expired.
     value: Option<T>,
     /// Why the last fetch failed.
-    error: Option<String>,
+    error: Option<StoreError>,
 }
 
 pub(super) struct Refresher<T> {
@@ -33,7 +35,7 @@ pub(super) struct Refresher<T> {
 impl<T: Clone + Send + Sync + 'static> Refresher<T> {
     pub fn new<F>(service_name: &'static str, fetch: impl Fn() -> F + Send + Sync + 'static) -> Self
     where
-        F: Future<Output = Result<(T, Duration), String>> + Send + 'static,
+        F: Future<Output = Result<(T, Duration), StoreError>> + Send + 'static,
     {
         Self {
             service_name,
@@ -45,7 +47,7 @@ impl<T: Clone + Send + Sync + 'static> Refresher<T> {
     }
 
     /// Waits only for the first fetch.
-    pub async fn get_value(&self) -> Result<T, String> {
+    pub async fn get_value(&self) -> Result<T, StoreError> {
         if let Some(value) = &self.state.borrow().value {
             return Ok(value.clone());
         }
@@ -53,11 +55,11 @@ impl<T: Clone + Send + Sync + 'static> Refresher<T> {
         let mut receiver = self.state.subscribe();
         let state = receiver.wait_for(|state| state.value.is_some() || state.error.is_some()).await;
         let state = state.expect("self holds the sender");
-        state.value.clone().ok_or_else(|| state.error.clone().unwrap_or_default())
+        state.value.clone().ok_or_else(|| state.error.clone().expect("the state has a value or an error"))
     }
 
     /// Fetches a new value soon. Returns why the last fetch failed, if it did.
-    pub fn request_refresh(&self) -> Option<String> {
+    pub fn request_refresh(&self) -> Option<StoreError> {
         self.refresh_request.notify_one();
         self.state.borrow().error.clone()
     }
@@ -68,15 +70,23 @@ impl<T: Clone + Send + Sync + 'static> Refresher<T> {
         async move {
             loop {
                 let result = tokio::time::timeout(FETCH_TIMEOUT, fetch()).await;
-                let interval = match result.unwrap_or_else(|_| Err(format!("no response within {FETCH_TIMEOUT:?}"))) {
+                let interval = match result
+                    .unwrap_or_else(|_| Err(StoreError::NoCredentials(format!("no response within {FETCH_TIMEOUT:?}"))))
+                {
                     Ok((value, interval)) => {
                         state.send_replace(State { value: Some(value), error: None });
                         interval
                     }
                     Err(error) => {
-                        let error = format!("{service_name} failed: {error}");
+                        let error = match error {
+                            StoreError::Rejected(cause) => StoreError::Rejected(format!("{service_name}: {cause}")),
+                            StoreError::NoCredentials(cause) => {
+                                StoreError::NoCredentials(format!("{service_name} failed: {cause}"))
+                            }
+                            error => StoreError::NoCredentials(format!("{service_name} failed: {error}")),
+                        };
                         if state.borrow().error.is_none() {
-                            tracing::warn!(error, "cannot renew credentials; any previous ones stay in use");
+                            tracing::warn!(%error, "cannot renew credentials; any previous ones stay in use");
                         }
                         state.send_modify(|state| state.error = Some(error));
                         RETRY_INTERVAL

@@ -90,6 +90,8 @@ pub(super) struct ListQuery {
     pub start_after: Option<String>,
     pub max_keys: Option<usize>,
     pub continuation_token: Option<String>,
+    /// The pages requested so far.
+    pub page_count: usize,
     /// False for a zonal bucket.
     pub is_sorted: bool,
 }

@@ -6,6 +6,7 @@ use std::time::{Duration, SystemTime};
 use http::{HeaderValue, StatusCode};
 use object_store::aws::{AwsAuthorizer, AwsCredential, AwsCredentialProvider};
 use object_store::client::{HttpClient, HttpRequest, HttpRequestBody};
+use parking_lot::Mutex;
 use serde::Deserialize;
 
 use super::http_client::{MAX_DOCUMENT_SIZE, describe_error, fetch_response};
@@ -42,6 +43,10 @@ pub(super) struct Signer {
     region: String,
     is_requester_paying: bool,
     credentials: Refresher<Arc<AwsCredential>>,
+    /// The last one that the store accepted.
+    accepted_credential: Mutex<Option<Arc<AwsCredential>>>,
+    /// The last one whose rejection was logged.
+    reported_credential: Mutex<Option<Arc<AwsCredential>>>,
 }
 
 impl Signer {
@@ -50,38 +55,63 @@ impl Signer {
         let credentials = Refresher::new("the credential service", move || {
             let provider = provider.clone();
             async move {
-                let credential = provider.get_credential().await.map_err(|error| describe_error(&error))?;
+                let credential = provider
+                    .get_credential()
+                    .await
+                    .map_err(|error| StoreError::NoCredentials(describe_error(&error)))?;
                 let fields = [&credential.key_id, &credential.secret_key];
                 let is_valid = fields.iter().all(|field| !field.is_empty())
                     && credential.token.iter().chain(fields).all(|field| HeaderValue::from_str(field).is_ok());
-                is_valid.then_some((credential, RETRY_INTERVAL)).ok_or_else(|| "its keys are malformed".to_owned())
+                is_valid
+                    .then_some((credential, RETRY_INTERVAL))
+                    .ok_or_else(|| StoreError::NoCredentials("its keys are malformed".to_owned()))
             }
         });
-        Self { client, region, is_requester_paying, credentials }
+        Self {
+            client,
+            region,
+            is_requester_paying,
+            credentials,
+            accepted_credential: Mutex::default(),
+            reported_credential: Mutex::default(),
+        }
     }
 
-    async fn send_request(
+    /// New keys replace the previous ones only once the store accepts them: they may be mistyped, or not yet active.
+    async fn send_request(&self, request: HttpRequest, max_size: usize) -> Result<Response, StoreError> {
+        let credential = self.credentials.get_value().await?;
+        let previous_credential = self.accepted_credential.lock().clone().filter(|accepted| *accepted != credential);
+        let fallback = previous_credential.map(|credential| (request.clone(), credential));
+        let mut response = self.send_signed_request(request, &credential, max_size).await?;
+        if response.status().is_success() {
+            *self.accepted_credential.lock() = Some(credential);
+        } else if let Some((request, previous_credential)) = fallback.filter(|_| is_rejected(&response)) {
+            if self.reported_credential.lock().replace(credential.clone()).is_none_or(|reported| reported != credential)
+            {
+                let (key_id, error) = (&credential.key_id, classify_failure(&response));
+                tracing::warn!(key_id, %error, "the new credentials fail; the previous ones stay in use");
+            }
+            let second_response = self.send_signed_request(request, &previous_credential, max_size).await?;
+            if !is_rejected(&second_response) {
+                response = second_response;
+            }
+        }
+        blame_failed_renewal(response, &self.credentials)
+    }
+
+    async fn send_signed_request(
         &self,
         mut request: HttpRequest,
-        session: Option<&Session>,
+        credential: &AwsCredential,
         max_size: usize,
     ) -> Result<Response, StoreError> {
-        let own_credential;
-        let credential = if let Some(session) = session {
-            request.headers_mut().insert("x-amz-s3session-token", session.token.clone());
-            &session.credential
-        } else {
-            own_credential = self.credentials.get_value().await.map_err(StoreError::NoCredentials)?;
-            &own_credential
-        };
         // The store verifies each upload by its CRC, which is 30 times as fast as the SHA-256 of a signed payload.
         AwsAuthorizer::new(credential, "s3", &self.region)
             .with_sign_payload(false)
             .with_request_payer(self.is_requester_paying)
             .try_authorize(&mut request, None)
             .map_err(|error| StoreError::Rejected(describe_error(&error)))?;
-        let response = fetch_response(&self.client, request, max_size).await?;
-        if session.is_none() { blame_failed_renewal(response, &self.credentials) } else { Ok(response) }
+        fetch_response(&self.client, request, max_size).await
     }
 
     /// Returns a session, and when to renew it. With `is_optional`, a server that refuses gives `None`.
@@ -92,7 +122,7 @@ impl Signer {
     ) -> Result<(Option<Arc<Session>>, Duration), StoreError> {
         let request = http::Request::get(format!("{url}?session")).body(HttpRequestBody::empty());
         let request = request.map_err(|error| StoreError::Rejected(error.to_string()))?;
-        let response = self.send_request(request, None, MAX_DOCUMENT_SIZE).await?;
+        let response = self.send_request(request, MAX_DOCUMENT_SIZE).await?;
         match (parse_session(&response, SystemTime::now()), classify_failure(&response)) {
             (Some((session, duration)), _) => Ok((Some(Arc::new(session)), duration / 2)),
             (None, _) if is_optional && !response.status().is_server_error() => Ok((None, MAX_SESSION_DURATION)),
@@ -114,15 +144,21 @@ pub(super) fn parse_session(response: &Response, now: SystemTime) -> Option<(Ses
     Some((Session { credential, token }, duration.unwrap_or(MAX_SESSION_DURATION).min(MAX_SESSION_DURATION)))
 }
 
+/// Whether the store may have refused the request's credentials. An expired token gets 400.
+fn is_rejected(response: &Response) -> bool {
+    matches!(response.status(), StatusCode::BAD_REQUEST | StatusCode::FORBIDDEN)
+}
+
 /// If the store rejects credentials that could not be renewed, the service that renews them is at fault.
 fn blame_failed_renewal<T: Clone + Send + Sync + 'static>(
     response: Response,
     refresher: &Refresher<T>,
 ) -> Result<Response, StoreError> {
-    let is_rejected = matches!(response.status(), StatusCode::BAD_REQUEST | StatusCode::FORBIDDEN);
-    match is_rejected.then(|| refresher.request_refresh()).flatten() {
-        Some(cause) => Err(StoreError::NoCredentials(format!("{cause}; {}", classify_failure(&response)))),
-        None => Ok(response),
+    match is_rejected(&response).then(|| refresher.request_refresh()).flatten() {
+        Some(StoreError::NoCredentials(cause) | StoreError::Rejected(cause)) => {
+            Err(StoreError::NoCredentials(format!("{cause}; {}", classify_failure(&response))))
+        }
+        _ => Ok(response),
     }
 }
 
@@ -143,15 +179,20 @@ impl BucketClient {
         let signer = self.signer.clone();
         let sessions = Refresher::new("CreateSession", move || {
             let (signer, bucket_url) = (signer.clone(), bucket_url.clone());
-            async move { signer.create_session(&bucket_url, is_optional).await.map_err(|error| error.to_string()) }
+            async move { signer.create_session(&bucket_url, is_optional).await }
         });
         Self { sessions: Some(sessions), ..self }
     }
 
     /// Fails if the response's body exceeds `max_size`.
-    pub async fn send_request(&self, request: HttpRequest, max_size: usize) -> Result<Response, StoreError> {
-        let Some(sessions) = &self.sessions else { return self.signer.send_request(request, None, max_size).await };
-        let session = sessions.get_value().await.map_err(StoreError::NoCredentials)?;
-        blame_failed_renewal(self.signer.send_request(request, session.as_deref(), max_size).await?, sessions)
+    pub async fn send_request(&self, mut request: HttpRequest, max_size: usize) -> Result<Response, StoreError> {
+        if let Some(sessions) = &self.sessions
+            && let Some(session) = sessions.get_value().await?
+        {
+            request.headers_mut().insert("x-amz-s3session-token", session.token.clone());
+            let response = self.signer.send_signed_request(request, &session.credential, max_size).await?;
+            return blame_failed_renewal(response, sessions);
+        }
+        self.signer.send_request(request, max_size).await
     }
 }

@@ -61,6 +61,40 @@ async fn tolerates_writes_applied_late() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn tolerates_web_pages() {
+    verify_under_fault(FaultKind::WebPage, 200).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn tolerates_corrupt_responses() {
+    verify_under_fault(FaultKind::CorruptBody, 206).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn flush_stalls_while_a_proxy_answers_and_status_names_it() {
+    let fixture = Fixture::start(StoreKind::DevStore, 2).await;
+    let control = fixture.get_store_control();
+    let guests = fixture.create_guests(1, 0).await;
+    for kind in [FaultKind::WebPage, FaultKind::EmptySuccess, FaultKind::Redirect] {
+        control.add_fault(&Fault::new(kind)).await.unwrap();
+        write_blocks(&guests[0], 0, 4).await;
+        let mut flush = pin!(guests[0].session.flush());
+        let is_proxy_named = async || {
+            let status = read_stdout(&mut fixture.build_client_command(0, &["status", &guests[0].disk.name]));
+            status.contains("a proxy or another server answered")
+        };
+        tokio::select! {
+            result = &mut flush => panic!("the flush ended during {kind:?}: {result:?}"),
+            () = wait_until("the stall's cause", is_proxy_named) => {}
+        }
+        control.clear_faults().await.unwrap();
+        await_with_timeout("the stalled flush", flush).await.unwrap();
+    }
+    fixture.destroy_host(&guests);
+    fixture.take_over(&guests, 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn flush_stalls_during_an_outage_and_then_succeeds() {
     let fixture = Fixture::start(StoreKind::DevStore, 2).await;
     let control = fixture.get_store_control();
