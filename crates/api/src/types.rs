@@ -132,6 +132,8 @@ pub enum Protocol {
     #[default]
     Nbd,
     VhostUserBlk,
+    /// A block device of the host.
+    BlockDevice,
 }
 
 impl fmt::Display for Protocol {
@@ -139,6 +141,7 @@ impl fmt::Display for Protocol {
         formatter.write_str(match self {
             Self::Nbd => "nbd",
             Self::VhostUserBlk => "vhost-user-blk",
+            Self::BlockDevice => "block-device",
         })
     }
 }
@@ -166,6 +169,9 @@ pub struct WakeRequest {
     pub on: Option<String>,
     #[serde(default)]
     pub protocol: Protocol,
+    /// The name or id of a user of the host who may open the socket or device, besides the daemon's own user.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub user: Option<String>,
     /// Replaces the host's default limits. If the disk is already awake, a limit given here replaces the current one.
     #[serde(default)]
     pub limits: Limits,
@@ -183,7 +189,7 @@ pub(crate) fn deserialize_non_null<'de, D: serde::Deserializer<'de>>(
     String::deserialize(deserializer).map(Some)
 }
 
-/// An awake disk and the socket that serves it.
+/// An awake disk and the socket or block device that serves it.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Attachment {
     /// Lasts from a wake to the next sleep or forced wake, also across a graceful restart of the host.
@@ -198,11 +204,15 @@ pub struct Attachment {
     pub epoch: u64,
     pub generation: u64,
     pub protocol: Protocol,
-    /// `nbd+unix:///NAME?socket=PATH` or `vhost-user-blk+unix:///NAME?socket=PATH`.
+    /// `nbd+unix:///NAME?socket=PATH`, `vhost-user-blk+unix:///NAME?socket=PATH`, or the `device_path`.
     pub uri: String,
-    /// The Unix socket on `host`.
+    /// The Unix socket on `host`, or the `device_path`.
     #[schema(value_type = String)]
     pub socket_path: PathBuf,
+    /// The block device on `host`. Null unless `protocol` is `block-device`.
+    #[serde(default)]
+    #[schema(value_type = Option<String>)]
+    pub device_path: Option<PathBuf>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -24,17 +24,8 @@ const ENGINE_LAYERS: Layers = &[
 ];
 
 const HOST_LAYERS: Layers = &[
-    &[
-        "api_server",
-        "error",
-        "host_directory",
-        "limiter",
-        "log_stores",
-        "metrics",
-        "resume_record",
-        "signals",
-        "sockets",
-    ],
+    &["access", "api_server", "error", "host_directory", "limiter", "log_stores", "metrics", "signals", "sockets"],
+    &["block_device", "resume_record"],
     &["config", "metered_device", "settings", "socket_directory", "transfers"],
     &["config_file", "export", "peers", "unix_sockets"],
     &["exports"],

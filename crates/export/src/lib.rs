@@ -1,6 +1,8 @@
-//! What the NBD and vhost-user-blk servers share: listening, exclusive access and memory budgets.
+//! What the NBD and vhost-user-blk servers share: listening, exclusive access, memory budgets and hand-over.
 
 mod budget;
+mod channel;
+mod descriptor;
 mod hang_up;
 mod listener;
 mod socket_file;
@@ -8,8 +10,11 @@ mod transmission_lock;
 mod uri;
 
 pub use budget::MemoryBudget;
+pub use channel::{receive_message, receive_with_descriptors, send_message};
+pub use descriptor::Descriptor;
 pub use hang_up::wait_for_hang_up;
-pub use listener::Listener;
+pub use listener::{Connection, DetachedServer, Listener, Shutdown};
+pub use socket_file::SocketFile;
 pub use transmission_lock::{TransmissionGuard, TransmissionLock};
 pub use uri::{format_socket_uri, parse_socket_path};
 

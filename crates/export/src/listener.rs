@@ -1,73 +1,133 @@
-//! Accepts the connections of one export, and waits for them when it closes.
+//! Accepts the connections of one export, and waits for them when it closes or moves to another process.
 
 use std::io;
 use std::os::unix::fs::FileTypeExt;
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use tokio::net::UnixListener;
 use tokio::sync::{Semaphore, mpsc};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
+use crate::descriptor::Descriptor;
 use crate::socket_file::SocketFile;
 
 /// Further connections wait in the listen backlog.
 const MAX_CONNECTION_COUNT: usize = 16;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// How long a detachment waits for a client that has connected and is not transmitting yet.
+const HANDSHAKE_GRACE: Duration = Duration::from_millis(50);
+
+/// What another process needs to continue a server without its client noticing. `S` is the protocol's session state.
+#[derive(Serialize, Deserialize)]
+pub struct DetachedServer<S> {
+    /// Absent if the server has only `session`.
+    pub listener: Option<Descriptor>,
+    pub session: Option<S>,
+}
+
+impl<S> Default for DetachedServer<S> {
+    fn default() -> Self {
+        Self { listener: None, session: None }
+    }
+}
+
+pub enum Connection<S> {
+    /// The stream is non-blocking.
+    Accepted(UnixStream),
+    Resumed(S),
+}
+
+/// Tells the connections of a listener to drain and end.
+#[derive(Clone, Default)]
+pub struct Shutdown {
+    pub token: CancellationToken,
+    is_detaching: Arc<AtomicBool>,
+}
+
+impl Shutdown {
+    /// Whether the transmitting connection must leave its client connected, and return its session.
+    pub fn is_detaching(&self) -> bool {
+        self.is_detaching.load(Ordering::Acquire)
+    }
+
+    /// Runs `handshake`, which precedes transmission, unless the shutdown ends it.
+    pub async fn run_handshake<T>(&self, handshake: impl Future<Output = T>) -> Option<T> {
+        let wait_for_end = async {
+            self.token.cancelled().await;
+            if self.is_detaching() {
+                tokio::time::sleep(HANDSHAKE_GRACE).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = wait_for_end => None,
+            output = handshake => Some(output),
+        }
+    }
+}
 
 /// A listening Unix socket with its connections. Dropping it starts to close them.
-pub struct Listener {
+pub struct Listener<S> {
     path: PathBuf,
-    shutdown: CancellationToken,
-    tasks: TaskTracker,
+    connections: Connections<S>,
     /// Passes a new socket to the task that accepts connections.
     replacements: mpsc::UnboundedSender<(SocketFile, UnixListener)>,
 }
 
-impl Listener {
-    /// Listens at `path` with mode 0600, and runs `serve_connection` as a task for each non-blocking connection. That
-    /// task must drain and end once its token is cancelled.
-    pub fn bind<F>(
+struct Connections<S> {
+    shutdown: Shutdown,
+    tasks: TaskTracker,
+    /// What `tasks` have left to a successor.
+    detached: Arc<Mutex<DetachedServer<S>>>,
+}
+
+impl<S: Send + 'static> Listener<S> {
+    /// Continues `predecessor`, which listened at `path`, or else listens there with mode 0600. Runs `serve_connection`
+    /// as a task for each connection.
+    pub fn start<F>(
         path: &Path,
-        serve_connection: impl Fn(UnixStream, CancellationToken) -> F + Send + Sync + 'static,
+        predecessor: Option<DetachedServer<S>>,
+        serve_connection: impl Fn(Connection<S>, Shutdown) -> F + Send + Sync + 'static,
     ) -> io::Result<Self>
     where
-        F: Future<Output = io::Result<()>> + Send + 'static,
+        F: Future<Output = io::Result<Option<S>>> + Send + 'static,
     {
-        let (mut socket_file, mut listener) = bind_socket(path)?;
-        let (replacements, mut replacement_receiver) = mpsc::unbounded_channel();
-        let (path, shutdown, tasks) = (socket_file.path().to_owned(), CancellationToken::new(), TaskTracker::new());
-        let result = Self { path, shutdown: shutdown.clone(), tasks: tasks.clone(), replacements };
-        result.tasks.spawn(async move {
-            let permits = Arc::new(Semaphore::new(MAX_CONNECTION_COUNT));
-            let accept_connections = async {
-                loop {
-                    let accept = async { (permits.clone().acquire_owned().await, accept_stream(&listener).await) };
-                    let (permit, stream) = tokio::select! {
-                        accepted = accept => accepted,
-                        Some((new_file, new_listener)) = replacement_receiver.recv() => {
-                            socket_file.replace_with(new_file);
-                            listener = new_listener;
-                            continue;
-                        }
-                    };
-                    let connection = serve_connection(stream, shutdown.clone());
-                    let path = socket_file.path().to_owned();
-                    tasks.spawn(async move {
-                        log_connection_end(&path, connection.await);
-                        drop(permit);
-                    });
-                }
-            };
-            shutdown.run_until_cancelled(accept_connections).await;
-            // The file goes first: once nothing listens, a successor may replace it.
-            drop(socket_file);
-        });
-        result.tasks.close();
-        Ok(result)
+        let path = std::path::absolute(path)?;
+        let (socket, session) = match predecessor {
+            None => (Some(bind_socket(&path)?), None),
+            Some(DetachedServer { listener: None, session }) => (None, session),
+            Some(DetachedServer { listener: Some(listener), session }) => {
+                (Some((SocketFile::adopt(&path), UnixListener::from_std(listener.duplicate()?)?)), session)
+            }
+        };
+        let (replacements, replacement_receiver) = mpsc::unbounded_channel();
+        let connections =
+            Connections { shutdown: Shutdown::default(), tasks: TaskTracker::new(), detached: Arc::default() };
+        if let Some(session) = session {
+            // The first poll takes the transmission lock, before a newly accepted client could.
+            let mut connection = Box::pin(serve_connection(Connection::Resumed(session), connections.shutdown.clone()));
+            match connection.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
+                Poll::Ready(result) => connections.spawn_connection(&path, std::future::ready(result)),
+                Poll::Pending => connections.spawn_connection(&path, connection),
+            }
+        }
+        if let Some(socket) = socket {
+            connections.tasks.spawn(connections.share().accept_connections(
+                socket,
+                replacement_receiver,
+                serve_connection,
+            ));
+        }
+        connections.tasks.close();
+        Ok(Self { path, connections, replacements })
     }
 
     /// The absolute path of the socket.
@@ -85,14 +145,72 @@ impl Listener {
 
     /// Removes the socket and waits until every connection has ended. Idempotent and cancel-safe.
     pub async fn close(&self) {
-        self.shutdown.cancel();
-        self.tasks.wait().await;
+        self.connections.shutdown.token.cancel();
+        self.connections.tasks.wait().await;
+    }
+
+    /// Like [`Self::close`], but leaves the socket's file and keeps the transmitting client connected.
+    pub async fn detach(&self) -> DetachedServer<S> {
+        self.connections.shutdown.is_detaching.store(true, Ordering::Release);
+        self.close().await;
+        std::mem::take(&mut self.connections.detached.lock())
     }
 }
 
-impl Drop for Listener {
+impl<S> Drop for Listener<S> {
     fn drop(&mut self) {
-        self.shutdown.cancel();
+        self.connections.shutdown.token.cancel();
+    }
+}
+
+impl<S: Send + 'static> Connections<S> {
+    fn share(&self) -> Self {
+        Self { shutdown: self.shutdown.clone(), tasks: self.tasks.clone(), detached: self.detached.clone() }
+    }
+
+    fn spawn_connection(&self, path: &Path, connection: impl Future<Output = io::Result<Option<S>>> + Send + 'static) {
+        let (path, detached) = (path.to_owned(), self.detached.clone());
+        self.tasks.spawn(async move {
+            match connection.await {
+                Ok(Some(session)) => detached.lock().session = Some(session),
+                result => log_connection_end(&path, result.map(drop)),
+            }
+        });
+    }
+
+    async fn accept_connections<F>(
+        self,
+        (mut socket_file, mut listener): (SocketFile, UnixListener),
+        mut replacements: mpsc::UnboundedReceiver<(SocketFile, UnixListener)>,
+        serve_connection: impl Fn(Connection<S>, Shutdown) -> F,
+    ) where
+        F: Future<Output = io::Result<Option<S>>> + Send + 'static,
+    {
+        let permits = Arc::new(Semaphore::new(MAX_CONNECTION_COUNT));
+        loop {
+            let accept = async { (permits.clone().acquire_owned().await, accept_stream(&listener).await) };
+            tokio::select! {
+                biased;
+                () = self.shutdown.token.cancelled() => break,
+                Some((new_file, new_listener)) = replacements.recv() => {
+                    socket_file.replace_with(new_file);
+                    listener = new_listener;
+                }
+                (permit, stream) = accept => {
+                    let connection = serve_connection(Connection::Accepted(stream), self.shutdown.clone());
+                    self.spawn_connection(socket_file.path(), async move {
+                        let _permit = permit;
+                        connection.await
+                    });
+                }
+            }
+        }
+        if self.shutdown.is_detaching() {
+            self.detached.lock().listener = listener.into_std().ok().map(Descriptor::new);
+            return socket_file.keep();
+        }
+        // The file goes first: once nothing listens, a successor may replace it.
+        drop(socket_file);
     }
 }
 

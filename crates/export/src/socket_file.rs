@@ -47,11 +47,20 @@ impl SocketFile {
         Ok((file, socket.into()))
     }
 
+    /// Takes over the file of a socket that another process has bound at the absolute `path`.
+    pub fn adopt(path: &Path) -> Self {
+        Self { path: path.to_owned() }
+    }
+
+    /// Leaves the file to another process.
+    pub fn keep(mut self) {
+        self.path.clear();
+    }
+
     /// Replaces this file, which has been deleted, with `successor` at the same path.
     pub fn replace_with(&mut self, successor: Self) {
         // Dropping `self` with its path would remove the file of `successor`.
-        self.path.clear();
-        *self = successor;
+        std::mem::replace(self, successor).keep();
     }
 
     /// The absolute path.

@@ -11,6 +11,7 @@ use clap::builder::Resettable;
 use clap::parser::ValueSource;
 use clap::{Arg, ArgAction, ArgMatches, Args, Command, FromArgMatches};
 
+use crate::block_device::FLUSH_DEVICE_FLAG;
 use crate::settings::{Settings, TUNING_HEADING};
 
 const HELP_TUNING_FLAG: &str = "help-tuning";
@@ -33,9 +34,12 @@ impl Args for HostArgs {
             .long(HELP_TUNING_FLAG)
             .action(ArgAction::SetTrue)
             .help("Print the engine's tuning options, which a host does not normally need");
+        let flush_device =
+            Arg::new(FLUSH_DEVICE_FLAG).long(FLUSH_DEVICE_FLAG).value_parser(clap::value_parser!(PathBuf));
+        let command = command.arg(config).arg(help_tuning.display_order(usize::MAX)).arg(flush_device.hide(true));
         // The file can supply a required setting, so `load_settings` checks those.
-        Settings::augment_args(command.arg(config).arg(help_tuning.display_order(usize::MAX))).mut_args(|arg| {
-            let is_hidden = is_tuning_option(&arg);
+        Settings::augment_args(command).mut_args(|arg| {
+            let is_hidden = arg.is_hide_set() || is_tuning_option(&arg);
             arg.required(false).requires(Resettable::Reset).hide(is_hidden)
         })
     }
@@ -69,6 +73,10 @@ impl HostArgs {
                 .render_help()
                 .to_string()
         })
+    }
+
+    pub(crate) fn get_device_to_flush(&self) -> Option<&PathBuf> {
+        self.0.get_one(FLUSH_DEVICE_FLAG)
     }
 
     pub(crate) fn load_settings(&self) -> anyhow::Result<Settings> {

@@ -10,7 +10,7 @@ use wakedisk_engine::{Disk, EngineConfig};
 
 use crate::error::{HostError, HostResult};
 use crate::metered_device::MeteredDevice;
-use crate::sockets::{GuestSocket, Sockets};
+use crate::sockets::{DetachedSocket, GuestSocket, SocketOptions, Sockets};
 
 /// How long the client of a lost disk stays connected, so that its requests get errors instead of a disconnection.
 const LOST_EXPORT_LINGER: Duration = Duration::from_secs(60);
@@ -27,16 +27,21 @@ pub enum Phase {
 
 pub struct Export {
     pub device: Arc<MeteredDevice>,
-    pub protocol: Protocol,
+    pub options: SocketOptions,
     socket: Arc<dyn GuestSocket>,
     phase: Mutex<Phase>,
 }
 
 impl Export {
-    pub async fn bind(sockets: &dyn Sockets, device: MeteredDevice, protocol: Protocol) -> anyhow::Result<Self> {
+    pub async fn bind(
+        sockets: &dyn Sockets,
+        device: MeteredDevice,
+        options: SocketOptions,
+        predecessor: Option<DetachedSocket>,
+    ) -> anyhow::Result<Self> {
         let device = Arc::new(device);
-        let socket = sockets.bind_socket(device.disk.clone(), device.clone(), protocol).await?;
-        Ok(Self { device, protocol, socket, phase: Mutex::new(Phase::Serving) })
+        let socket = sockets.bind_socket(device.disk.clone(), device.clone(), options, predecessor).await?;
+        Ok(Self { device, options, socket, phase: Mutex::new(Phase::Serving) })
     }
 
     pub fn disk(&self) -> &Arc<Disk> {
@@ -47,11 +52,41 @@ impl Export {
         *self.phase.lock()
     }
 
-    /// Removes the socket and completes the requests in flight. Afterwards the guest cannot change the disk.
-    pub async fn close(&self) {
+    fn begin_closing(&self) {
         *self.phase.lock() = Phase::Closing;
         self.device.limiter.set_limits(Limits::default());
-        self.socket.close().await;
+    }
+
+    /// Removes the socket and completes the requests in flight. Afterwards the guest cannot change the disk.
+    pub async fn close(&self) {
+        self.begin_closing();
+        self.socket.clone().close().await;
+    }
+
+    /// Like [`Self::close`], but the guest can continue once the next process has resumed the disk.
+    pub async fn suspend(&self) -> anyhow::Result<()> {
+        self.begin_closing();
+        self.socket.clone().suspend().await
+    }
+
+    /// Passes to the disk what the host's page cache holds for it. Succeeds too if the disk takes no more writes.
+    pub async fn flush_page_cache(&self) -> HostResult<()> {
+        let is_writable = || self.get_phase() == Phase::Serving && self.disk().get_status().failure.is_none();
+        match if is_writable() { self.socket.clone().flush_page_cache().await } else { Ok(()) } {
+            Err(error) if is_writable() => {
+                let message = format!("disk {} lacks writes of the host's page cache: {error:#}", self.disk().name());
+                Err(HostError::new(ErrorKind::Internal, message))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    pub async fn announce_size(&self) -> HostResult<()> {
+        let result =
+            if self.get_phase() == Phase::Serving { self.socket.clone().announce_size().await } else { Ok(()) };
+        let describe_error =
+            |error| format!("disk {} has grown, but its guest was not told: {error:#}", self.disk().name());
+        result.map_err(|error| HostError::new(ErrorKind::Internal, describe_error(error)))
     }
 
     /// Changes the phase from `Serving` to `Lost`. Returns false in any other phase.
@@ -80,12 +115,17 @@ impl Export {
         self.socket.clone().save_record(text).await
     }
 
-    pub fn apply_repeated_wake(&self, protocol: Protocol, limits: Limits) -> HostResult<()> {
-        if self.protocol != protocol {
-            let (name, current) = (self.disk().name(), self.protocol);
-            let message =
-                format!("disk {name} is awake with protocol {current}: sleep it before waking it with {protocol}");
-            return Err(HostError::new(ErrorKind::Conflict, message));
+    pub fn apply_repeated_wake(&self, options: SocketOptions, limits: Limits) -> HostResult<()> {
+        let refuse = |current: String, requested: String| {
+            let name = self.disk().name();
+            let message = format!("disk {name} is awake with {current}: sleep it before waking it with {requested}");
+            Err(HostError::new(ErrorKind::Conflict, message))
+        };
+        if options.protocol != self.options.protocol {
+            return refuse(format!("protocol {}", self.options.protocol), options.protocol.to_string());
+        } else if let Some(user_id) = options.user_id.filter(|&id| Some(id) != self.options.user_id) {
+            let current = self.options.user_id.map_or("no user".to_owned(), |id| format!("user {id}"));
+            return refuse(current, format!("user {user_id}"));
         }
         self.device.limiter.set_limits(merge_limits(limits, self.device.limiter.get_limits()));
         Ok(())
@@ -101,16 +141,17 @@ impl Export {
             size: self.device.size(),
             epoch: status.epoch,
             generation: status.generation,
-            protocol: self.protocol,
+            protocol: self.options.protocol,
             uri: self.socket.uri().to_owned(),
             socket_path: self.socket.path().to_owned(),
+            device_path: (self.options.protocol == Protocol::BlockDevice).then(|| self.socket.path().to_owned()),
         }
     }
 
     pub fn get_status(&self) -> ExportStatus {
         let status = self.disk().get_status();
         ExportStatus {
-            protocol: self.protocol,
+            protocol: self.options.protocol,
             uri: self.socket.uri().to_owned(),
             limits: self.device.limiter.get_limits(),
             durable_generation: status.durable_generation,

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::time::Instant;
-use wakedisk_api::{Attachment, ErrorKind, Limits, Protocol, WakeRequest};
+use wakedisk_api::{Attachment, ErrorKind, Limits, WakeRequest};
 use wakedisk_engine::{AttachmentId, Disk, DiskInfo, DiskName, Engine, EngineError, RequestScope, WakeMode};
 use wakedisk_store::Environment;
 
@@ -16,7 +16,7 @@ use crate::error::{HostError, HostResult};
 use crate::export::{Export, Phase, merge_limits};
 use crate::metered_device::MeteredDevice;
 use crate::metrics::Metrics;
-use crate::sockets::Sockets;
+use crate::sockets::{DetachedSocket, SocketOptions, Sockets};
 
 /// A check of the socket directory that takes longer than this has failed.
 const SOCKET_CHECK_TIMEOUT: Duration = Duration::from_secs(10);
@@ -126,12 +126,18 @@ impl Exports {
     pub async fn wake_disk(self: &Arc<Self>, name: &DiskName, request: &WakeRequest) -> HostResult<Attachment> {
         let WakeRequest { force, protocol, limits, .. } = *request;
         let expected_version = request.if_content_version.as_deref().map(str::parse).transpose()?;
+        let user = request.user.clone();
         let mode = if force { WakeMode::Force } else { WakeMode::Normal };
         self.run_exclusively(name, async move |this, name| {
             let start = Instant::now();
             let _admission = this.admit_wake(&name)?;
-            if this.get_export(&name).is_none() {
-                this.check_sockets().await?;
+            let options = this.sockets.resolve_options(protocol, user).await.map_err(|error| {
+                HostError::invalid_argument(format!("host {}: {error:#}", this.config.engine.host_name))
+            })?;
+            match this.get_export(&name) {
+                None => this.check_sockets().await?,
+                Some(export) if expected_version.is_some() => export.flush_page_cache().await?,
+                Some(_) => {}
             }
             let disk = this.engine.wake_disk_if(&name, mode, expected_version).await?;
             let export = match this.get_export(&name) {
@@ -141,12 +147,12 @@ impl Exports {
                         HostError::new(ErrorKind::Conflict, format!("disk {name} is awake without a socket: {error:#}"))
                     })?;
                     this.engine.check_request_scope()?;
-                    export.apply_repeated_wake(protocol, limits)?;
+                    export.apply_repeated_wake(options, limits)?;
                     export
                 }
                 _ => {
                     let limits = merge_limits(limits, this.config.default_limits);
-                    let export = this.open_export(disk, protocol, limits).await?;
+                    let export = this.open_export(disk, options, limits, None).await?;
                     this.metrics.wake_duration.observe(start.elapsed().as_secs_f64());
                     export
                 }
@@ -178,22 +184,25 @@ impl Exports {
     pub async fn open_export(
         self: &Arc<Self>,
         disk: Arc<Disk>,
-        protocol: Protocol,
+        options: SocketOptions,
         limits: Limits,
+        predecessor: Option<DetachedSocket>,
     ) -> HostResult<Arc<Export>> {
         let name = disk.name().clone();
-        let export = match Export::bind(&*self.sockets, MeteredDevice::new(disk, limits, &self.metrics), protocol).await
-        {
-            Ok(export) => Arc::new(export),
-            Err(error) => {
-                self.engine.sleep_disk(&name).await?;
-                return Err(HostError::new(
-                    ErrorKind::HostUnavailable,
-                    format!("cannot export disk {name}: {error:#}"),
-                ));
-            }
-        };
-        tracing::info!(disk = %name, epoch = export.disk().get_status().epoch, %protocol, "disk is awake");
+        let export =
+            match Export::bind(&*self.sockets, MeteredDevice::new(disk, limits, &self.metrics), options, predecessor)
+                .await
+            {
+                Ok(export) => Arc::new(export),
+                Err(error) => {
+                    self.engine.sleep_disk(&name).await?;
+                    return Err(HostError::new(
+                        ErrorKind::HostUnavailable,
+                        format!("cannot export disk {name}: {error:#}"),
+                    ));
+                }
+            };
+        tracing::info!(disk = %name, epoch = export.disk().get_status().epoch, protocol = %options.protocol, "disk is awake");
         self.state.lock().exports.insert(name, export.clone());
         self.environment.spawn(self.clone().remove_export_when_closed(export.clone()));
         Ok(export)
@@ -214,6 +223,26 @@ impl Exports {
         if exports.get(name).is_some_and(|current| Arc::ptr_eq(current, export)) {
             exports.remove(name);
         }
+    }
+
+    /// Must precede an operation that captures the content of the disk `name`, in case it is awake on this host.
+    pub async fn flush_page_cache(&self, name: &DiskName) -> HostResult<()> {
+        match self.get_export(name) {
+            Some(export) => export.flush_page_cache().await,
+            None => Ok(()),
+        }
+    }
+
+    /// Grows the disk `name`, and tells its guest if it is awake on this host.
+    pub async fn resize_disk(self: &Arc<Self>, name: &DiskName, size: u64) -> HostResult<DiskInfo> {
+        let resize = self.run_exclusively(name, async move |this, name| {
+            let info = this.engine.resize_disk(&name, size).await?;
+            if let Some(export) = this.get_export(&name) {
+                export.announce_size().await?;
+            }
+            Ok(info)
+        });
+        resize.await
     }
 
     /// With `attachment_id`, leaves any other attachment of the disk awake.
@@ -252,6 +281,11 @@ impl Exports {
 
     /// Closes `export` and puts its disk to sleep. The caller runs exclusively.
     pub async fn sleep_export(&self, export: &Arc<Export>) -> HostResult<DiskInfo> {
+        let limits = export.device.limiter.get_limits();
+        export.device.limiter.set_limits(Limits::default());
+        // The flush can outlast the request, whose caller then expects the guest to continue.
+        let result = export.flush_page_cache().await.and_then(|()| Ok(self.engine.check_request_scope()?));
+        result.inspect_err(|_| export.device.limiter.set_limits(limits))?;
         export.close().await;
         let info = self.engine.sleep_disk(export.disk().name()).await?;
         self.remove_export(export);

@@ -1,6 +1,8 @@
 //! The host daemon: one engine, the sockets that serve its disks, and the HTTP API.
 
+mod access;
 mod api_server;
+mod block_device;
 mod config;
 mod config_file;
 mod credentials;
@@ -34,4 +36,4 @@ pub use process::run;
 pub use restart::{resume_export, shut_down};
 pub use routes::build_router;
 pub use signals::TerminationSignals;
-pub use sockets::{GuestSocket, Sockets};
+pub use sockets::{DetachedSocket, GuestSocket, SocketOptions, Sockets};

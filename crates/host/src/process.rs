@@ -13,6 +13,7 @@ use wakedisk_engine::EngineConfig;
 use wakedisk_store::{S3Backend, S3Options, SystemEnvironment};
 
 use crate::api_server::serve_api;
+use crate::block_device::flush_device;
 use crate::config::{DaemonConfig, DaemonDependencies};
 use crate::config_file::HostArgs;
 use crate::credentials::Credentials;
@@ -37,6 +38,9 @@ const RESPONSE_GRACE: Duration = Duration::from_secs(1);
 
 /// Runs the daemon until a termination signal. Once it is ready, it prints `listening on URL` on standard output.
 pub async fn run(args: HostArgs) -> anyhow::Result<()> {
+    if let Some(path) = args.get_device_to_flush() {
+        return flush_device(path);
+    }
     let mut signals = TerminationSignals::register_for_daemon()?;
     let hangup = signal(SignalKind::hangup())?;
     let settings = args.load_settings()?;

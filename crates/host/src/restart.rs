@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use futures::future::join_all;
-use wakedisk_api::ErrorKind;
+use wakedisk_api::{ErrorKind, Limits};
 use wakedisk_engine::{AttachmentId, DiskName, WakeMode};
 
 use crate::error::{HostError, HostResult};
@@ -31,14 +31,25 @@ pub async fn shut_down(exports: &Arc<Exports>) -> anyhow::Result<()> {
 }
 
 async fn suspend_export(exports: Arc<Exports>, export: Arc<Export>) -> HostResult<()> {
+    let result = suspend_and_record(&exports, &export).await;
+    if result.is_err() {
+        export.close().await;
+    }
+    result
+}
+
+async fn suspend_and_record(exports: &Exports, export: &Export) -> HostResult<()> {
     let disk = export.disk();
     let limits = export.device.limiter.get_limits();
-    export.close().await;
+    export.device.limiter.set_limits(Limits::default());
+    // The machine may be about to power off.
+    export.flush_page_cache().await?;
+    export.suspend().await.map_err(|error| HostError::new(ErrorKind::Internal, format!("{error:#}")))?;
     let info = exports.engine.suspend_disk(disk.name()).await?;
     tracing::info!(disk = %info.name, generation = info.generation, "disk is suspended");
     let record = ResumeRecord {
         disk: disk.name().to_string(),
-        protocol: export.protocol,
+        options: export.options,
         limits,
         store: Some(exports.config.store_name.clone()),
         generation: Some(info.generation),
@@ -80,11 +91,11 @@ pub async fn resume_export(exports: &Arc<Exports>, attachment_id: AttachmentId) 
             return Err(HostError::new(ErrorKind::Conflict, "it was opened or changed since the record was written"));
         }
         let disk = exports.engine.wake_disk(&name, WakeMode::Resume(attachment_id)).await?;
-        exports.open_export(disk, record.protocol, record.limits).await.map(drop)
+        exports.open_export(disk, record.options, record.limits, None).await.map(drop)
     });
     let result = resumption.await;
     if result.is_err() {
-        // The next process releases space that remains reserved.
+        // The next process removes what remains.
         let _ = exports.sockets.release_record(attachment_id).await;
     }
     result.map_err(HostError::into_api_error).with_context(|| format!("disk {name}"))

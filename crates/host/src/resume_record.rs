@@ -2,10 +2,14 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use serde::{Deserialize, Serialize};
-use wakedisk_api::{Limits, Protocol};
+use wakedisk_api::Limits;
+
+use crate::sockets::SocketOptions;
 
 pub const RECORD_EXTENSION: &str = "resume";
 pub const RESERVATION_EXTENSION: &str = "awake";
@@ -16,7 +20,8 @@ const RESERVATION_SIZE: usize = 4096;
 #[derive(Serialize, Deserialize)]
 pub struct ResumeRecord {
     pub disk: String,
-    pub protocol: Protocol,
+    #[serde(flatten)]
+    pub options: SocketOptions,
     pub limits: Limits,
     /// The store that holds the disk. Absent in format 1, like `generation`.
     pub store: Option<String>,
@@ -28,13 +33,19 @@ pub struct ResumeRecord {
 /// Dropping it removes the file.
 pub struct RecordReservation {
     path: PathBuf,
+    is_kept: AtomicBool,
 }
 
 impl RecordReservation {
-    pub fn create(socket_path: &Path) -> io::Result<Self> {
-        let reservation = Self { path: socket_path.with_extension(RESERVATION_EXTENSION) };
+    pub fn create(path: &Path) -> io::Result<Self> {
+        let reservation = Self { path: path.with_extension(RESERVATION_EXTENSION), is_kept: false.into() };
         reservation.overwrite_file("")?;
         Ok(reservation)
+    }
+
+    /// Leaves the file to another process.
+    pub fn keep(&self) {
+        self.is_kept.store(true, Ordering::Relaxed);
     }
 
     pub fn save_record(&self, text: &str) -> io::Result<()> {
@@ -44,7 +55,7 @@ impl RecordReservation {
 
     /// Pads `text` instead of truncating the file, which would release its space.
     fn overwrite_file(&self, text: &str) -> io::Result<()> {
-        let file = File::options().write(true).create(true).truncate(false).open(&self.path);
+        let file = File::options().write(true).create(true).truncate(false).mode(0o600).open(&self.path);
         file.and_then(|mut file| file.write_all(format!("{text:RESERVATION_SIZE$}").as_bytes()))
             .map_err(|error| io::Error::new(error.kind(), format!("cannot write {}: {error}", self.path.display())))
     }
@@ -52,7 +63,9 @@ impl RecordReservation {
 
 impl Drop for RecordReservation {
     fn drop(&mut self) {
-        // The next daemon removes a file that remains.
-        let _ = fs::remove_file(&self.path);
+        if !*self.is_kept.get_mut() {
+            // The next daemon removes a file that remains.
+            let _ = fs::remove_file(&self.path);
+        }
     }
 }

@@ -1,8 +1,16 @@
-//! The directory of export sockets and resume records, both named by attachment id.
+//! The directory of export sockets and resume records, all named by attachment id.
+//!
+//! | Name | Content |
+//! |---|---|
+//! | `ID.sock` | The socket |
+//! | `ID/sock` | The socket of another user. A bind mount of its directory stays valid across a restart |
+//! | `ID.device` | Marks an attachment that may have a host block device |
+//! | `ID.awake`, `ID.resume` | The reservation for a resume record, and the record |
 
-use std::fs::{self, DirBuilder, File, TryLockError};
+use std::collections::BTreeSet;
+use std::fs::{self, DirBuilder, File, Permissions, TryLockError};
 use std::io;
-use std::os::unix::fs::{DirBuilderExt, FileTypeExt, MetadataExt};
+use std::os::unix::fs::{DirBuilderExt, FileTypeExt, MetadataExt, PermissionsExt};
 use std::os::unix::net::UnixDatagram;
 use std::path::{Path, PathBuf};
 
@@ -10,11 +18,14 @@ use anyhow::{Context, bail, ensure};
 use parking_lot::Mutex;
 use wakedisk_engine::AttachmentId;
 
-use crate::resume_record::{RESERVATION_EXTENSION, RecordReservation};
+use crate::access::allow_search;
+use crate::block_device::HostDevice;
+use crate::resume_record::{RECORD_EXTENSION, RESERVATION_EXTENSION, RecordReservation};
 
 /// A socket path has at most 107 bytes, of which a separator, 32 hex digits and `.sock` take 38.
 const MAX_DIRECTORY_LENGTH: usize = 107 - 38;
 const SOCKET_EXTENSION: &str = "sock";
+pub const DEVICE_EXTENSION: &str = "device";
 const LOCK_FILE_NAME: &str = "wakedisk.lock";
 const PROBE_FILE_NAME: &str = "wakedisk.probe";
 /// A wake needs this many unused file descriptors, for its guest's connections and for store requests.
@@ -27,7 +38,7 @@ pub struct SocketDirectory {
 }
 
 impl SocketDirectory {
-    /// Creates `path` if necessary, locks it, and removes the sockets and reservations that a killed daemon left there.
+    /// Creates `path` if necessary, locks it, and removes what a killed daemon left there.
     pub fn open(path: &Path) -> anyhow::Result<Self> {
         Self::open_absolute(std::path::absolute(path)?.components().collect())
             .with_context(|| format!("cannot use --socket-dir {}", path.display()))
@@ -40,15 +51,45 @@ impl SocketDirectory {
             "its absolute path has {length} bytes, and the length limit of Unix sockets allows {MAX_DIRECTORY_LENGTH}"
         );
         let directory = Self { lock_file: Mutex::new(lock_directory(&path)?), path };
-        for (_, path) in directory.list_files(RESERVATION_EXTENSION)? {
-            fs::remove_file(path)?;
+        directory.remove_stale_files(&BTreeSet::new())?;
+        Ok(directory)
+    }
+
+    /// Applies [`Self::remove_attachment_files`] to every attachment but those of `served_ids`.
+    pub fn remove_stale_files(&self, served_ids: &BTreeSet<AttachmentId>) -> anyhow::Result<()> {
+        let mut ids = BTreeSet::new();
+        for extension in ["", SOCKET_EXTENSION, RESERVATION_EXTENSION, DEVICE_EXTENSION] {
+            ids.extend(self.list_files(extension)?);
         }
-        for (_, path) in directory.list_files(SOCKET_EXTENSION)? {
-            if fs::symlink_metadata(&path)?.file_type().is_socket() {
+        ids.difference(served_ids).try_for_each(|&id| self.remove_attachment_files(id))
+    }
+
+    /// Removes the files of an attachment that nothing serves. Keeps what its resumption needs if it has a record.
+    pub fn remove_attachment_files(&self, id: AttachmentId) -> anyhow::Result<()> {
+        for path in [false, true].map(|has_user| self.get_socket_path(id, has_user)) {
+            if fs::symlink_metadata(&path).is_ok_and(|metadata| metadata.file_type().is_socket()) {
                 fs::remove_file(path)?;
             }
         }
-        Ok(directory)
+        ignore_missing_file(fs::remove_file(self.get_file_path(id, RESERVATION_EXTENSION)))?;
+        if self.get_file_path(id, RECORD_EXTENSION).exists() {
+            return Ok(());
+        }
+        let marker_path = self.get_file_path(id, DEVICE_EXTENSION);
+        if marker_path.exists() {
+            HostDevice::remove(id)?;
+            ignore_missing_file(fs::remove_file(marker_path))?;
+        }
+        // Only the daemon can create files in it, and an empty directory that remains is harmless.
+        let _ = fs::remove_dir(self.get_file_path(id, ""));
+        Ok(())
+    }
+
+    /// Creates the directory of a socket for another user, unless it exists.
+    pub fn create_user_directory(&self, id: AttachmentId) -> anyhow::Result<()> {
+        let path = self.get_file_path(id, "");
+        DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
+        allow_search(&path).and_then(|()| allow_search(&self.path))
     }
 
     /// Creates and locks the directory again if it has been deleted.
@@ -84,29 +125,38 @@ impl SocketDirectory {
 
     /// A client that reconnects to this path reaches the same attachment or nothing. It therefore cannot flush
     /// writes that were lost with an earlier attachment.
-    pub fn get_socket_path(&self, attachment_id: AttachmentId) -> PathBuf {
+    pub fn get_socket_path(&self, attachment_id: AttachmentId, has_user: bool) -> PathBuf {
+        if has_user {
+            return self.get_file_path(attachment_id, "").join(SOCKET_EXTENSION);
+        }
         self.get_file_path(attachment_id, SOCKET_EXTENSION)
     }
 
     pub fn get_file_path(&self, attachment_id: AttachmentId, extension: &str) -> PathBuf {
-        self.path.join(format!("{attachment_id}.{extension}"))
+        self.path.join(attachment_id.to_string()).with_extension(extension)
     }
 
-    /// Lists the files named by an attachment id and `extension`.
-    pub fn list_files(&self, extension: &str) -> io::Result<Vec<(AttachmentId, PathBuf)>> {
-        let mut files = Vec::new();
+    /// Lists the attachments that have a file with `extension`.
+    pub fn list_files(&self, extension: &str) -> io::Result<Vec<AttachmentId>> {
+        let mut ids = Vec::new();
         for entry in fs::read_dir(&self.path)? {
             let path = entry?.path();
             let attachment_id = path.file_stem().and_then(|stem| stem.to_str()?.parse().ok());
-            files.extend(attachment_id.filter(|&id| path == self.get_file_path(id, extension)).map(|id| (id, path)));
+            ids.extend(attachment_id.filter(|&id| path == self.get_file_path(id, extension)));
         }
-        Ok(files)
+        Ok(ids)
     }
+}
+
+fn ignore_missing_file(result: io::Result<()>) -> io::Result<()> {
+    result.or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
 }
 
 fn lock_directory(path: &Path) -> anyhow::Result<File> {
     DirBuilder::new().recursive(true).mode(0o700).create(path)?;
     let lock_file = File::create(path.join(LOCK_FILE_NAME))?;
+    // Anyone who can open the file can lock it.
+    lock_file.set_permissions(Permissions::from_mode(0o600))?;
     match lock_file.try_lock() {
         Err(TryLockError::WouldBlock) => bail!("another wakedisk host is using it"),
         result => result?,
@@ -138,7 +188,11 @@ mod tests {
         let parent = tempfile::tempdir().unwrap();
         let name_length = MAX_DIRECTORY_LENGTH - parent.path().as_os_str().len() - 1;
         let directory = SocketDirectory::open(&parent.path().join("x".repeat(name_length))).unwrap();
-        UnixListener::bind(directory.get_socket_path("f".repeat(32).parse().unwrap())).unwrap();
+        let id = "f".repeat(32).parse().unwrap();
+        directory.create_user_directory(id).unwrap();
+        for has_user in [false, true] {
+            UnixListener::bind(directory.get_socket_path(id, has_user)).unwrap();
+        }
         assert!(SocketDirectory::open(&parent.path().join("x".repeat(name_length + 1))).is_err());
     }
 }

@@ -4,9 +4,27 @@ use std::path::Path;
 use std::sync::Arc;
 
 use async_trait::async_trait;
+use serde::{Deserialize, Serialize};
 use wakedisk_api::Protocol;
 use wakedisk_block::BlockDevice;
 use wakedisk_engine::{AttachmentId, Disk};
+use wakedisk_export::DetachedServer;
+
+/// How a disk is served. It does not change during an attachment.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SocketOptions {
+    pub protocol: Protocol,
+    /// The user who may connect, besides the daemon's own.
+    #[serde(default)]
+    pub user_id: Option<u32>,
+}
+
+/// A socket that has stopped serving, with its guest still connected.
+#[derive(Serialize, Deserialize)]
+pub enum DetachedSocket {
+    Nbd(DetachedServer<wakedisk_nbd::Session>),
+    Vhost(DetachedServer<wakedisk_vhost::Session>),
+}
 
 /// The sockets of one process, and the resume records that outlive it. Both are named by attachment id.
 #[async_trait]
@@ -14,12 +32,17 @@ pub trait Sockets: Send + Sync {
     /// Checks that [`Self::bind_socket`] would succeed.
     async fn check_usable(&self) -> anyhow::Result<()>;
 
+    /// Checks that this machine has `protocol` and `user`.
+    async fn resolve_options(&self, protocol: Protocol, user: Option<String>) -> anyhow::Result<SocketOptions>;
+
     /// Serves `device`, which is `disk` behind its rate limits, and reserves the space for a resume record.
+    /// Continues `predecessor` if it is given.
     async fn bind_socket(
         &self,
         disk: Arc<Disk>,
         device: Arc<dyn BlockDevice>,
-        protocol: Protocol,
+        options: SocketOptions,
+        predecessor: Option<DetachedSocket>,
     ) -> anyhow::Result<Arc<dyn GuestSocket>>;
 
     async fn list_records(&self) -> anyhow::Result<Vec<AttachmentId>>;
@@ -29,11 +52,11 @@ pub trait Sockets: Send + Sync {
     /// Removes a record, and keeps its space reserved for the next socket of `attachment_id`.
     async fn claim_record(&self, attachment_id: AttachmentId) -> anyhow::Result<()>;
 
-    /// Releases the space of a claimed record whose disk was not resumed.
+    /// Removes what was kept for an attachment that was not resumed, unless it still has its record.
     async fn release_record(&self, attachment_id: AttachmentId) -> anyhow::Result<()>;
 }
 
-/// The socket of one attachment, with its guest's connections.
+/// The socket or host block device of one attachment, with its guest's connections.
 #[async_trait]
 pub trait GuestSocket: Send + Sync {
     fn uri(&self) -> &str;
@@ -47,7 +70,19 @@ pub trait GuestSocket: Send + Sync {
     async fn remove_file(self: Arc<Self>) -> anyhow::Result<()>;
 
     /// Removes the socket and completes the requests in flight. Idempotent and cancel-safe.
-    async fn close(&self);
+    async fn close(self: Arc<Self>);
+
+    /// Like [`Self::close`], but keeps what the guest needs to reach the next process.
+    async fn suspend(self: Arc<Self>) -> anyhow::Result<()>;
+
+    /// Completes the requests in flight, and leaves the files and the guest's connection to another process.
+    async fn detach(&self) -> DetachedSocket;
+
+    /// Passes to the disk the writes that the guest saw complete, but that this machine's kernel still holds.
+    async fn flush_page_cache(self: Arc<Self>) -> anyhow::Result<()>;
+
+    /// Tells the guest the disk's size, if the protocol can.
+    async fn announce_size(self: Arc<Self>) -> anyhow::Result<()>;
 
     async fn save_record(self: Arc<Self>, text: String) -> anyhow::Result<()>;
 }

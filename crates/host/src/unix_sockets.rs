@@ -1,19 +1,23 @@
-//! The production [`Sockets`]: NBD and vhost-user servers in `--socket-dir`.
+//! The production [`Sockets`]: NBD and vhost-user servers in `--socket-dir`, and host block devices.
 
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
-use anyhow::Context;
+use anyhow::{Context, bail};
 use async_trait::async_trait;
 use tokio::sync::Semaphore;
 use wakedisk_api::Protocol;
 use wakedisk_block::BlockDevice;
 use wakedisk_engine::{AttachmentId, Disk};
+use wakedisk_export::DetachedServer;
 
+use crate::access::{grant_access, resolve_user};
+use crate::block_device::{HostDevice, flush_device_in_child};
 use crate::resume_record::{RECORD_EXTENSION, RESERVATION_EXTENSION, RecordReservation};
-use crate::socket_directory::SocketDirectory;
-use crate::sockets::{GuestSocket, Sockets};
+use crate::socket_directory::{DEVICE_EXTENSION, SocketDirectory};
+use crate::sockets::{DetachedSocket, GuestSocket, SocketOptions, Sockets};
 
 /// The most threads that a hung filesystem can block. The cache needs the same pool.
 const MAX_JOB_COUNT: usize = 8;
@@ -30,7 +34,7 @@ impl UnixSockets {
     }
 
     /// Runs `job` outside the runtime's threads, which serve guests.
-    async fn run_job<T: Send + 'static>(
+    pub async fn run_job<T: Send + 'static>(
         &self,
         job: impl FnOnce(&SocketDirectory) -> anyhow::Result<T> + Send + 'static,
     ) -> anyhow::Result<T> {
@@ -49,29 +53,39 @@ impl Sockets for UnixSockets {
         self.run_job(SocketDirectory::check_usable).await
     }
 
+    async fn resolve_options(&self, protocol: Protocol, user: Option<String>) -> anyhow::Result<SocketOptions> {
+        if protocol != Protocol::BlockDevice && user.is_none() {
+            return Ok(SocketOptions { protocol, user_id: None });
+        }
+        let job = self.run_job(move |_| {
+            if protocol == Protocol::BlockDevice {
+                HostDevice::check_support().context("protocol block-device is not available")?;
+            }
+            Ok(SocketOptions { protocol, user_id: user.as_deref().map(resolve_user).transpose()? })
+        });
+        job.await
+    }
+
     async fn bind_socket(
         &self,
         disk: Arc<Disk>,
         device: Arc<dyn BlockDevice>,
-        protocol: Protocol,
+        options: SocketOptions,
+        predecessor: Option<DetachedSocket>,
     ) -> anyhow::Result<Arc<dyn GuestSocket>> {
         let sockets = self.clone();
         let socket = self.run_job(move |directory| {
-            let (path, name) = (directory.get_socket_path(disk.attachment_id()), disk.name().as_str());
-            let reservation = RecordReservation::create(&path)?;
-            let server = match protocol {
-                Protocol::Nbd => Server::Nbd(wakedisk_nbd::Server::bind(&path, name, device)?),
-                Protocol::VhostUserBlk => Server::Vhost(wakedisk_vhost::Server::bind(&path, name, device)?),
-            };
-            Ok(UnixSocket { sockets, path, reservation, server })
+            let id = disk.attachment_id();
+            UnixSocket::bind(sockets, disk, device, options, predecessor).inspect_err(|_| {
+                // The next daemon removes what remains.
+                let _ = directory.remove_attachment_files(id);
+            })
         });
         Ok(Arc::new(socket.await?))
     }
 
     async fn list_records(&self) -> anyhow::Result<Vec<AttachmentId>> {
-        let files =
-            self.run_job(|directory| directory.list_files(RECORD_EXTENSION).context("cannot list --socket-dir"));
-        Ok(files.await?.into_iter().map(|(attachment_id, _)| attachment_id).collect())
+        self.run_job(|directory| directory.list_files(RECORD_EXTENSION).context("cannot list --socket-dir")).await
     }
 
     async fn read_record(&self, attachment_id: AttachmentId) -> anyhow::Result<String> {
@@ -86,8 +100,7 @@ impl Sockets for UnixSockets {
     }
 
     async fn release_record(&self, attachment_id: AttachmentId) -> anyhow::Result<()> {
-        let path = self.directory.get_file_path(attachment_id, RESERVATION_EXTENSION);
-        self.run_job(move |_| Ok(fs::remove_file(path)?)).await
+        self.run_job(move |directory| directory.remove_attachment_files(attachment_id)).await
     }
 }
 
@@ -98,15 +111,110 @@ enum Server {
 
 struct UnixSocket {
     sockets: UnixSockets,
+    disk: Arc<Disk>,
+    user_id: Option<u32>,
+    /// The socket, or the node of `host_device`.
     path: PathBuf,
     reservation: RecordReservation,
     server: Server,
+    host_device: Option<HostDevice>,
+    /// Whether the files are no longer this value's to remove: a later socket of the attachment may have the same ones.
+    are_files_released: AtomicBool,
+}
+
+impl UnixSocket {
+    fn bind(
+        sockets: UnixSockets,
+        disk: Arc<Disk>,
+        device: Arc<dyn BlockDevice>,
+        SocketOptions { protocol, user_id }: SocketOptions,
+        predecessor: Option<DetachedSocket>,
+    ) -> anyhow::Result<Self> {
+        let (directory, id, name) = (&sockets.directory, disk.attachment_id(), disk.name().as_str());
+        let reservation = RecordReservation::create(&directory.get_file_path(id, RESERVATION_EXTENSION))?;
+        let (host_device, predecessor) = match protocol {
+            Protocol::BlockDevice => open_host_device(directory, &disk, predecessor)
+                .map(|(host_device, predecessor)| (Some(host_device), Some(predecessor)))?,
+            Protocol::Nbd | Protocol::VhostUserBlk => (None, predecessor),
+        };
+        let path = host_device
+            .as_ref()
+            .map_or_else(|| directory.get_socket_path(id, user_id.is_some()), |device| device.node_path.clone());
+        if user_id.is_some() && host_device.is_none() {
+            directory.create_user_directory(id)?;
+        }
+        let server = match predecessor {
+            Some(DetachedSocket::Nbd(server)) => {
+                Server::Nbd(wakedisk_nbd::Server::start(&path, name, device, Some(server))?)
+            }
+            Some(DetachedSocket::Vhost(server)) => {
+                Server::Vhost(wakedisk_vhost::Server::start(&path, name, device, Some(server))?)
+            }
+            None if protocol == Protocol::Nbd => Server::Nbd(wakedisk_nbd::Server::bind(&path, name, device)?),
+            None => Server::Vhost(wakedisk_vhost::Server::bind(&path, name, device)?),
+        };
+        let socket =
+            Self { sockets, disk, user_id, path, reservation, server, host_device, are_files_released: false.into() };
+        socket.create_file().map(|()| socket)
+    }
+
+    /// Creates `path` unless it exists, and grants `user_id` access to it.
+    fn create_file(&self) -> anyhow::Result<()> {
+        if let Some(device) = &self.host_device {
+            return device.create_node(self.user_id);
+        } else if self.user_id.is_some() {
+            self.sockets.directory.create_user_directory(self.disk.attachment_id())?;
+        }
+        match &self.server {
+            Server::Nbd(server) => server.restore_socket()?,
+            Server::Vhost(server) => server.restore_socket()?,
+        }
+        self.user_id.map_or(Ok(()), |user_id| grant_access(&self.path, user_id))
+    }
+
+    async fn close_server(&self) {
+        match &self.server {
+            Server::Nbd(server) => server.close().await,
+            Server::Vhost(server) => server.close().await,
+        }
+    }
+
+    async fn run_device_job(
+        self: &Arc<Self>,
+        job: impl FnOnce(&HostDevice) -> anyhow::Result<()> + Send + 'static,
+    ) -> anyhow::Result<()> {
+        if self.host_device.is_none() {
+            return Ok(());
+        }
+        let socket = self.clone();
+        self.sockets.run_job(move |_| socket.host_device.as_ref().map_or(Ok(()), job)).await
+    }
+}
+
+/// Returns the host block device of `disk`, and its connection. The device is new unless an earlier process left one.
+fn open_host_device(
+    directory: &SocketDirectory,
+    disk: &Disk,
+    predecessor: Option<DetachedSocket>,
+) -> anyhow::Result<(HostDevice, DetachedSocket)> {
+    let (id, marker_path) = (disk.attachment_id(), directory.get_file_path(disk.attachment_id(), DEVICE_EXTENSION));
+    let existing = if predecessor.is_some() || marker_path.exists() { HostDevice::find(id)? } else { None };
+    fs::write(&marker_path, "").with_context(|| format!("cannot write {}", marker_path.display()))?;
+    let (device, stream) = match (existing, predecessor) {
+        (Some(device), Some(predecessor)) => return Ok((device, predecessor)),
+        (None, Some(_)) => bail!("its host block device has been disconnected"),
+        (Some(device), None) => device.resume().map(|stream| (device, stream))?,
+        (None, None) => HostDevice::connect(id, disk.size())?,
+    };
+    let session = Some(wakedisk_nbd::Session::from_stream(stream));
+    Ok((device, DetachedSocket::Nbd(DetachedServer { listener: None, session })))
 }
 
 #[async_trait]
 impl GuestSocket for UnixSocket {
     fn uri(&self) -> &str {
         match &self.server {
+            _ if self.host_device.is_some() => self.path.to_str().expect("the path of a node is ASCII"),
             Server::Nbd(server) => server.uri(),
             Server::Vhost(server) => server.uri(),
         }
@@ -117,26 +225,65 @@ impl GuestSocket for UnixSocket {
     }
 
     async fn restore_file(self: Arc<Self>) -> anyhow::Result<()> {
+        self.sockets.clone().run_job(move |directory| directory.restore().and_then(|()| self.create_file())).await
+    }
+
+    async fn remove_file(self: Arc<Self>) -> anyhow::Result<()> {
         let sockets = self.sockets.clone();
-        let job = sockets.run_job(move |directory| {
-            directory.restore()?;
-            match &self.server {
-                Server::Nbd(server) => Ok(server.restore_socket()?),
-                Server::Vhost(server) => Ok(server.restore_socket()?),
-            }
+        let job = sockets.run_job(move |_| match self.host_device {
+            Some(_) => HostDevice::remove_node(self.disk.attachment_id()),
+            None => Ok(fs::remove_file(&self.path)?),
         });
         job.await
     }
 
-    async fn remove_file(self: Arc<Self>) -> anyhow::Result<()> {
-        self.sockets.clone().run_job(move |_| Ok(fs::remove_file(&self.path)?)).await
+    async fn close(self: Arc<Self>) {
+        self.close_server().await;
+        let id = self.disk.attachment_id();
+        let has_more_files = self.user_id.is_some() || self.host_device.is_some();
+        if has_more_files && !self.are_files_released.swap(true, Ordering::Relaxed) {
+            let has_device = self.host_device.is_some();
+            // The marker of the device may have been deleted.
+            let removal = self.sockets.run_job(move |directory| {
+                if has_device { HostDevice::remove(id) } else { Ok(()) }
+                    .and_then(|()| directory.remove_attachment_files(id))
+            });
+            if let Err(error) = removal.await {
+                tracing::error!(path = %self.path.display(), error = format!("{error:#}"), "cannot remove the export");
+            }
+        }
     }
 
-    async fn close(&self) {
+    async fn suspend(self: Arc<Self>) -> anyhow::Result<()> {
+        let result = self.run_device_job(HostDevice::prepare_suspension).await;
+        self.close_server().await;
+        result
+    }
+
+    async fn detach(&self) -> DetachedSocket {
+        self.are_files_released.store(true, Ordering::Relaxed);
+        self.reservation.keep();
         match &self.server {
-            Server::Nbd(server) => server.close().await,
-            Server::Vhost(server) => server.close().await,
+            Server::Nbd(server) => DetachedSocket::Nbd(server.detach().await),
+            Server::Vhost(server) => DetachedSocket::Vhost(server.detach().await),
         }
+    }
+
+    async fn flush_page_cache(self: Arc<Self>) -> anyhow::Result<()> {
+        if self.host_device.is_none() {
+            return Ok(());
+        }
+        let user_id = self.user_id;
+        self.run_device_job(move |device| device.create_node(user_id)).await?;
+        flush_device_in_child(&self.path).await
+    }
+
+    async fn announce_size(self: Arc<Self>) -> anyhow::Result<()> {
+        if let Server::Vhost(server) = &self.server {
+            server.announce_size();
+        }
+        let size = self.disk.size();
+        self.run_device_job(move |device| device.set_size(size)).await
     }
 
     async fn save_record(self: Arc<Self>, text: String) -> anyhow::Result<()> {

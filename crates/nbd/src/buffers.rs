@@ -21,6 +21,10 @@ pub struct InputBuffer {
 }
 
 impl InputBuffer {
+    pub fn from_unread(buffer: Vec<u8>) -> Self {
+        Self { buffer, position: 0 }
+    }
+
     pub fn unread(&self) -> &[u8] {
         &self.buffer[self.position..]
     }
@@ -93,6 +97,11 @@ impl OutputQueue {
             self.segment_bytes += payload.len();
             self.segments.push_back(payload);
         }
+    }
+
+    /// Returns a copy of the bytes that have not been sent.
+    pub fn copy_unsent(&self) -> Vec<u8> {
+        Vec::from_iter(self.segments.iter().map(|segment| &segment[..]).chain([&self.tail[..]])).concat()
     }
 
     fn seal_tail(&mut self) {

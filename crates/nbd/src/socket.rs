@@ -11,6 +11,11 @@ use tokio::io::unix::AsyncFd;
 /// The requested `SO_SNDBUF`. The kernel caps it at `net.core.wmem_max`.
 const SEND_BUFFER_SIZE: usize = 2 << 20;
 
+/// Lets a Unix socket carry large payloads with fewer context switches. TCP tunes its buffer by itself.
+pub fn enlarge_send_buffer(socket: impl AsFd) -> io::Result<()> {
+    Ok(rustix::net::sockopt::set_socket_send_buffer_size(socket, SEND_BUFFER_SIZE)?)
+}
+
 pub struct Socket {
     descriptor: AsyncFd<OwnedFd>,
 }
@@ -20,11 +25,6 @@ impl Socket {
     pub fn new(descriptor: impl Into<OwnedFd>) -> io::Result<Self> {
         // SAFETY: an `OwnedFd` stays open and unchanged until it is dropped.
         Ok(Self { descriptor: unsafe { AsyncFd::register(descriptor.into()) }? })
-    }
-
-    /// Lets a Unix socket carry large payloads with fewer context switches. TCP tunes its buffer by itself.
-    pub fn enlarge_send_buffer(&self) -> io::Result<()> {
-        Ok(rustix::net::sockopt::set_socket_send_buffer_size(&self.descriptor, SEND_BUFFER_SIZE)?)
     }
 
     /// Appends at least one byte to `buffer`, growing it to at most `capacity`. It allocates only when the socket is

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use wakedisk_api::Protocol;
 use wakedisk_block::BlockDevice;
 use wakedisk_engine::{AttachmentId, Disk, DiskName};
-use wakedisk_host::{GuestSocket, Sockets};
+use wakedisk_host::{DetachedSocket, GuestSocket, SocketOptions, Sockets};
 
 use crate::Process;
 use crate::guest::Guest;
@@ -72,11 +72,16 @@ impl Sockets for MemorySockets {
         Ok(())
     }
 
+    async fn resolve_options(&self, protocol: Protocol, _: Option<String>) -> anyhow::Result<SocketOptions> {
+        Ok(SocketOptions { protocol, user_id: None })
+    }
+
     async fn bind_socket(
         &self,
         disk: Arc<Disk>,
         device: Arc<dyn BlockDevice>,
-        _: Protocol,
+        _: SocketOptions,
+        _: Option<DetachedSocket>,
     ) -> anyhow::Result<Arc<dyn GuestSocket>> {
         let world = self.world.upgrade().expect("the world outlives its tasks");
         let record = world.find_disk(disk.name()).expect("every disk has a record");
@@ -192,13 +197,30 @@ impl GuestSocket for MemorySocket {
         Ok(())
     }
 
-    async fn close(&self) {
+    async fn close(self: Arc<Self>) {
         let _guard = self.guest_lock.lock().await;
         self.guest.stop().await;
         if !self.is_lost.load(Relaxed) {
             self.closed_at.get_or_init(|| self.record.oracle.lock().open_cut_window(self.guest.get_session_index()));
             RequestTrace::get_current().inspect(|trace| trace.closed_sockets.lock().extend(self.this.upgrade()));
         }
+    }
+
+    async fn suspend(self: Arc<Self>) -> anyhow::Result<()> {
+        self.close().await;
+        Ok(())
+    }
+
+    async fn detach(&self) -> DetachedSocket {
+        unreachable!("a simulated host passes no socket to another process")
+    }
+
+    async fn flush_page_cache(self: Arc<Self>) -> anyhow::Result<()> {
+        Ok(())
+    }
+
+    async fn announce_size(self: Arc<Self>) -> anyhow::Result<()> {
+        Ok(())
     }
 
     /// A record states that every write that the guest saw complete is durable.

@@ -8,7 +8,9 @@ use wakedisk_api::{ApiError, ErrorKind, Protocol};
 use wakedisk_block::BlockDevice;
 use wakedisk_cache::{Cache, MemoryStorage};
 use wakedisk_engine::{AttachmentId, Disk, EngineConfig, WakeMode};
-use wakedisk_host::{Daemon, DaemonConfig, DaemonDependencies, GuestSocket, Sockets, resume_export};
+use wakedisk_host::{
+    Daemon, DaemonConfig, DaemonDependencies, DetachedSocket, GuestSocket, SocketOptions, Sockets, resume_export,
+};
 use wakedisk_sim::{MemoryStore, Process};
 
 /// Has a resume record of `disk`, which must stay for the next process.
@@ -20,11 +22,16 @@ impl Sockets for RecordOnlySockets {
         Ok(())
     }
 
+    async fn resolve_options(&self, protocol: Protocol, _: Option<String>) -> anyhow::Result<SocketOptions> {
+        Ok(SocketOptions { protocol, user_id: None })
+    }
+
     async fn bind_socket(
         &self,
         _: Arc<Disk>,
         _: Arc<dyn BlockDevice>,
-        _: Protocol,
+        _: SocketOptions,
+        _: Option<DetachedSocket>,
     ) -> anyhow::Result<Arc<dyn GuestSocket>> {
         anyhow::bail!("the disk was resumed")
     }

@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use az::StrictAs;
 use tokio::runtime::Handle;
@@ -18,11 +18,13 @@ use vhost::vhost_user::{Error, GpuBackend, Result, VhostUserBackendReqHandlerMut
 use virtio_bindings::virtio_blk::VIRTIO_BLK_F_FLUSH;
 use virtio_bindings::virtio_ring::VIRTIO_RING_F_EVENT_IDX;
 use virtio_queue::{Queue, QueueState};
+use wakedisk_export::Descriptor;
 
 use crate::config::{FEATURES, MAX_QUEUE_COUNT, MAX_QUEUE_SIZE, encode_config};
 use crate::memory::{MAX_REGION_COUNT, MemoryTable};
 use crate::queue::{QueueSetup, SharedBudget, serve_queue};
 use crate::request::Disk;
+use crate::session::{DeviceConfig, RingConfig};
 
 const UNSUPPORTED: Error = Error::InvalidOperation("the message is not supported");
 
@@ -34,20 +36,11 @@ pub struct Controller {
     queue_tasks: TaskTracker,
     budget: Arc<SharedBudget>,
     features: u64,
+    protocol_features: u64,
     memory: MemoryTable,
-    rings: BTreeMap<u32, Ring>,
-}
-
-#[derive(Default)]
-struct Ring {
-    size: u16,
-    /// The VMM's addresses of the descriptor table, the available ring and the used ring.
-    addresses: Option<[u64; 3]>,
-    next_available_index: u16,
-    kick: Option<Arc<File>>,
-    call: Option<Arc<File>>,
-    is_enabled: bool,
-    task: Option<(CancellationToken, JoinHandle<u16>)>,
+    rings: BTreeMap<u32, RingConfig>,
+    /// The running queues. Each returns the index of its next available request.
+    tasks: BTreeMap<u32, (CancellationToken, JoinHandle<u16>)>,
 }
 
 impl Controller {
@@ -67,12 +60,37 @@ impl Controller {
             queue_tasks,
             budget: Arc::default(),
             features: 0,
+            protocol_features: 0,
             memory: MemoryTable::default(),
             rings: BTreeMap::new(),
+            tasks: BTreeMap::new(),
         }
     }
 
-    fn update_ring<T>(&mut self, index: u32, update: impl FnOnce(&mut Ring) -> T) -> Result<T> {
+    /// Returns the configuration once the queues, which have been told to stop, have drained.
+    pub async fn export_config(controller: &Mutex<Self>) -> io::Result<DeviceConfig> {
+        let (mut config, tasks) = {
+            let mut this = controller.lock().expect("a panic aborts the process");
+            let Self { features, protocol_features, .. } = *this;
+            let (regions, rings) = (this.memory.regions().to_vec(), this.rings.clone());
+            (DeviceConfig { features, protocol_features, regions, rings }, std::mem::take(&mut this.tasks))
+        };
+        for (index, (_, task)) in tasks {
+            config.rings.entry(index).or_default().next_available_index = task.await?;
+        }
+        Ok(config)
+    }
+
+    /// Continues from the `config` of another controller. No queue may be running.
+    pub fn import_config(&mut self, config: DeviceConfig) -> Result<()> {
+        self.update_device(|controller| {
+            (controller.features, controller.protocol_features) = (config.features, config.protocol_features);
+            controller.rings = config.rings;
+            config.regions.iter().try_for_each(|region| controller.memory.restore_region(region))
+        })
+    }
+
+    fn update_ring<T>(&mut self, index: u32, update: impl FnOnce(&mut RingConfig) -> T) -> Result<T> {
         if index >= MAX_QUEUE_COUNT.into() {
             return Err(Error::InvalidParam);
         }
@@ -89,9 +107,9 @@ impl Controller {
         self.rings.keys().copied().collect::<Vec<_>>().into_iter().try_for_each(|index| self.start_ring(index))
     }
 
-    fn stop_ring(&mut self, index: u32) -> Result<&mut Ring> {
+    fn stop_ring(&mut self, index: u32) -> Result<&mut RingConfig> {
         let ring = self.rings.entry(index).or_default();
-        if let Some((stop, task)) = ring.task.take() {
+        if let Some((stop, task)) = self.tasks.remove(&index) {
             stop.cancel();
             ring.next_available_index =
                 self.runtime.block_on(task).map_err(|error| Error::ReqHandlerError(error.into()))?;
@@ -105,7 +123,7 @@ impl Controller {
         let needs_enabling = self.features & VhostUserVirtioFeatures::PROTOCOL_FEATURES.bits() != 0;
         let addresses = ring.addresses.map(|addresses| addresses.map(|address| self.memory.translate_address(address)));
         let (Some(kick), Some([Some(descriptors), Some(available), Some(used)]), true) =
-            (ring.kick.clone(), addresses, ring.is_enabled || !needs_enabling)
+            (ring.kick.clone().map(|kick| kick.0), addresses, ring.is_enabled || !needs_enabling)
         else {
             return Ok(());
         };
@@ -128,10 +146,10 @@ impl Controller {
             cancellation: self.cancellation.clone(),
             is_write_through: self.features & 1 << VIRTIO_BLK_F_FLUSH == 0,
             kick,
-            call: ring.call.clone(),
+            call: ring.call.clone().map(|call| call.0),
         };
         let stop = self.stop.child_token();
-        ring.task = Some((stop.clone(), self.queue_tasks.spawn_on(serve_queue(setup, stop), &self.runtime)));
+        self.tasks.insert(index, (stop.clone(), self.queue_tasks.spawn_on(serve_queue(setup, stop), &self.runtime)));
         Ok(())
     }
 }
@@ -170,10 +188,12 @@ impl VhostUserBackendReqHandlerMut for Controller {
     fn get_protocol_features(&mut self) -> Result<VhostUserProtocolFeatures> {
         Ok(VhostUserProtocolFeatures::MQ
             | VhostUserProtocolFeatures::CONFIG
+            | VhostUserProtocolFeatures::BACKEND_REQ
             | VhostUserProtocolFeatures::CONFIGURE_MEM_SLOTS)
     }
 
-    fn set_protocol_features(&mut self, _features: u64) -> Result<()> {
+    fn set_protocol_features(&mut self, features: u64) -> Result<()> {
+        self.protocol_features = features;
         Ok(())
     }
 
@@ -257,11 +277,11 @@ impl VhostUserBackendReqHandlerMut for Controller {
 
     fn set_vring_kick(&mut self, index: u8, file: Option<File>) -> Result<()> {
         let file = file.ok_or(Error::InvalidOperation("a queue needs a kick descriptor"))?;
-        self.update_ring(index.into(), |ring| ring.kick = Some(Arc::new(file)))
+        self.update_ring(index.into(), |ring| ring.kick = Some(Descriptor::new(file)))
     }
 
     fn set_vring_call(&mut self, index: u8, file: Option<File>) -> Result<()> {
-        self.update_ring(index.into(), |ring| ring.call = file.map(Arc::new))
+        self.update_ring(index.into(), |ring| ring.call = file.map(Descriptor::new))
     }
 
     fn set_vring_err(&mut self, _index: u8, _file: Option<File>) -> Result<()> {

@@ -10,8 +10,10 @@ mod memory;
 mod queue;
 mod request;
 mod server;
+mod session;
 
 pub use client::Client;
 pub use server::Server;
+pub use session::Session;
 
 pub const URI_SCHEME: &str = "vhost-user-blk+unix";

@@ -6,18 +6,31 @@ use std::sync::Arc;
 
 use vhost::vhost_user::message::VhostUserMemoryRegion;
 use vm_memory::{GuestAddress, GuestMemoryMmap, GuestRegionMmap};
+use wakedisk_export::Descriptor;
+
+use crate::session::Region;
 
 pub const MAX_REGION_COUNT: usize = 509;
 
 #[derive(Default)]
 pub struct MemoryTable {
     memory: GuestMemoryMmap,
-    regions: Vec<VhostUserMemoryRegion>,
+    regions: Vec<Region>,
 }
 
 impl MemoryTable {
     pub fn memory(&self) -> &GuestMemoryMmap {
         &self.memory
+    }
+
+    pub fn regions(&self) -> &[Region] {
+        &self.regions
+    }
+
+    pub fn restore_region(&mut self, region: &Region) -> io::Result<()> {
+        let message =
+            VhostUserMemoryRegion::new(region.guest_address, region.size, region.vmm_address, region.file_offset);
+        self.add_region(&message, region.file.duplicate()?)
     }
 
     pub fn add_region(&mut self, region: &VhostUserMemoryRegion, file: File) -> io::Result<()> {
@@ -33,25 +46,32 @@ impl MemoryTable {
             )));
         }
         let mapping = region.mmap_region(file).map_err(io::Error::other)?;
+        let file = Descriptor(mapping.file_offset().expect("the region maps a file").arc().clone());
         let mapping = GuestRegionMmap::new(mapping, GuestAddress(region.guest_phys_addr))
             .ok_or_else(|| io::Error::other("a memory region exceeds the guest address space"))?;
         self.memory = self.memory.insert_region(Arc::new(mapping)).map_err(io::Error::other)?;
-        self.regions.push(*region);
+        self.regions.push(Region {
+            guest_address: region.guest_phys_addr,
+            size: region.memory_size,
+            vmm_address: region.user_addr,
+            file_offset: region.mmap_offset,
+            file,
+        });
         Ok(())
     }
 
     pub fn remove_region(&mut self, region: &VhostUserMemoryRegion) -> io::Result<()> {
         let address = region.guest_phys_addr;
         self.memory = self.memory.remove_region(GuestAddress(address), region.memory_size).map_err(io::Error::other)?.0;
-        self.regions.retain(|region| region.guest_phys_addr != address);
+        self.regions.retain(|region| region.guest_address != address);
         Ok(())
     }
 
     /// Translates an address in the VMM's process, in which it states the location of rings.
     pub fn translate_address(&self, vmm_address: u64) -> Option<GuestAddress> {
         self.regions.iter().find_map(|region| {
-            let offset = vmm_address.checked_sub(region.user_addr).filter(|&offset| offset < region.memory_size)?;
-            Some(GuestAddress(region.guest_phys_addr + offset))
+            let offset = vmm_address.checked_sub(region.vmm_address).filter(|&offset| offset < region.size)?;
+            Some(GuestAddress(region.guest_address + offset))
         })
     }
 }

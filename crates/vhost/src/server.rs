@@ -1,25 +1,35 @@
 //! The server of one export.
 
-use std::io;
-use std::net::Shutdown;
+use std::io::{self, Write};
+use std::mem::ManuallyDrop;
+use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::sync::{Arc, Mutex};
 
+use az::StrictAs;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::io::retry_on_intr;
+use rustix::io::{DupFlags, retry_on_intr};
+use rustix::net::{RecvFlags, SendFlags};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
+use vhost::vhost_user::message::{BackendReq, FrontendReq, VhostUserVirtioFeatures};
 use vhost::vhost_user::{BackendReqHandler, Error};
 use wakedisk_block::BlockDevice;
-use wakedisk_export::{Listener, TransmissionLock, format_socket_uri, wait_for_hang_up};
+use wakedisk_export::{
+    Connection, Descriptor, DetachedServer, Listener, Shutdown, TransmissionLock, format_socket_uri,
+    receive_with_descriptors, wait_for_hang_up,
+};
 
 use crate::URI_SCHEME;
 use crate::control::Controller;
 use crate::request::Disk;
+use crate::session::{DeviceConfig, Session};
+
+type Handler = BackendReqHandler<Mutex<Controller>>;
 
 /// The control thread ends after this time without a message.
 const BURST_TIMEOUT: Timespec = Timespec { tv_sec: 0, tv_nsec: 20_000_000 };
@@ -29,12 +39,15 @@ const BURST_TIMEOUT: Timespec = Timespec { tv_sec: 0, tv_nsec: 20_000_000 };
 /// vhost-user has no export names, so the socket path alone tells a reconnecting VMM that it has the same disk.
 pub struct Server {
     uri: String,
-    listener: Listener,
+    export: Arc<Export>,
+    listener: Listener<Session>,
 }
 
 struct Export {
     disk: Arc<Disk>,
     transmission_lock: TransmissionLock<UnixStream>,
+    /// The socket on which the transmitting VMM receives notifications.
+    backend_channel: parking_lot::Mutex<Option<Descriptor>>,
 }
 
 impl Server {
@@ -42,11 +55,33 @@ impl Server {
     ///
     /// The guest sees the first 20 bytes of `serial` as the disk's serial number.
     pub fn bind(socket_path: &Path, serial: &str, device: Arc<dyn BlockDevice>) -> io::Result<Self> {
+        Self::start(socket_path, serial, device, None)
+    }
+
+    /// Like [`Self::bind`], but continues `predecessor` if it is given.
+    pub fn start(
+        socket_path: &Path,
+        serial: &str,
+        device: Arc<dyn BlockDevice>,
+        predecessor: Option<DetachedServer<Session>>,
+    ) -> io::Result<Self> {
         let disk = Arc::new(Disk::new(device, serial));
-        let export = Arc::new(Export { disk, transmission_lock: TransmissionLock::default() });
-        let listener =
-            Listener::bind(socket_path, move |stream, shutdown| serve_connection(export.clone(), stream, shutdown))?;
-        Ok(Self { uri: format_socket_uri(URI_SCHEME, serial, listener.path()), listener })
+        let export =
+            Arc::new(Export { disk, transmission_lock: Default::default(), backend_channel: Default::default() });
+        let served_export = export.clone();
+        let listener = Listener::start(socket_path, predecessor, move |connection, shutdown| {
+            serve_connection(served_export.clone(), connection, shutdown)
+        })?;
+        Ok(Self { uri: format_socket_uri(URI_SCHEME, serial, listener.path()), export, listener })
+    }
+
+    /// Tells the VMM to read the device's size again, if it receives notifications.
+    pub fn announce_size(&self) {
+        if let Some(channel) = &*self.export.backend_channel.lock() {
+            let message = encode_message(BackendReq::CONFIG_CHANGE_MSG.into(), &[]);
+            // A VMM that is gone, or that does not read its notifications, loses nothing else by missing this one.
+            let _ = rustix::net::send(&channel.0, &message, SendFlags::DONTWAIT | SendFlags::NOSIGNAL);
+        }
     }
 
     /// The URI of the export: `vhost-user-blk+unix:///SERIAL?socket=PATH`.
@@ -66,25 +101,52 @@ impl Server {
     pub async fn close(&self) {
         self.listener.close().await;
     }
+
+    /// Completes the requests in flight, and returns the sockets with the VMM still connected. Afterwards the device
+    /// gets no more calls.
+    pub async fn detach(&self) -> DetachedServer<Session> {
+        self.listener.detach().await
+    }
 }
 
-async fn serve_connection(export: Arc<Export>, stream: UnixStream, shutdown: CancellationToken) -> io::Result<()> {
-    let stream = Arc::new(stream);
-    let Some(guard) = shutdown.run_until_cancelled(export.transmission_lock.acquire(&stream)).await else {
-        return Ok(());
+async fn serve_connection(
+    export: Arc<Export>,
+    connection: Connection<Session>,
+    shutdown: Shutdown,
+) -> io::Result<Option<Session>> {
+    let (stream, backend_channel, config) = match connection {
+        Connection::Accepted(stream) => (Arc::new(stream), None, None),
+        Connection::Resumed(Session { socket, backend_channel, device }) => {
+            (Arc::new(socket.duplicate()?), backend_channel, Some(device))
+        }
     };
-    let _transmission_guard = guard.ok_or_else(|| io::Error::other("the export is in use by another VMM"))?;
+    let Some(guard) = shutdown.run_handshake(export.transmission_lock.acquire(&stream)).await else { return Ok(None) };
+    let guard = guard.ok_or_else(|| io::Error::other("the export is in use by another VMM"))?;
+    *export.backend_channel.lock() = backend_channel;
 
     stream.set_nonblocking(false)?;
     // SAFETY: the `Arc` keeps the socket open, and a `UnixStream` never changes its descriptor.
     let socket = unsafe { AsyncFd::register_with_interest(stream.clone(), Interest::READABLE) }?;
-    let (stop, cancellation, queue_tasks) = (shutdown.child_token(), CancellationToken::new(), TaskTracker::new());
+    let (stop, cancellation, queue_tasks) =
+        (shutdown.token.child_token(), CancellationToken::new(), TaskTracker::new());
     let controller = Controller::new(export.disk.clone(), stop.clone(), cancellation.clone(), queue_tasks.clone());
+    let controller = Arc::new(Mutex::new(controller));
+    let serve_control = async {
+        let handler = create_handler(&stream, &controller, config)?;
+        serve_control_messages(&export, &socket, handler, &shutdown).await
+    };
+    // A detachment waits for the current message, so that the successor starts at the next one.
+    let wait_for_close = async {
+        shutdown.token.cancelled().await;
+        if shutdown.is_detaching() {
+            std::future::pending().await
+        }
+    };
     let result = tokio::select! {
         biased;
-        () = shutdown.cancelled() => Ok(()),
-        result = serve_control_messages(&socket, controller) => result,
-        () = wait_for_hang_up(&socket) => Ok(()),
+        () = wait_for_close => Ok(()),
+        result = serve_control => result,
+        () = wait_for_hang_up(&socket) => Err(io::ErrorKind::UnexpectedEof.into()),
     };
 
     // A disconnected VMM may reuse the guest's buffers, so the queues drain first. None starts after `stop`.
@@ -95,35 +157,90 @@ async fn serve_connection(export: Arc<Export>, stream: UnixStream, shutdown: Can
         () = wait_for_hang_up(&socket) => cancellation.cancel(),
     }
     queue_tasks.wait().await;
-    stream.shutdown(Shutdown::Both)?;
-    result
+    let backend_channel = export.backend_channel.lock().take();
+    if result.is_ok() && shutdown.is_detaching() {
+        // The session keeps the export, so a VMM that waits for it must not start.
+        std::mem::forget(guard);
+        let device = Controller::export_config(&controller).await?;
+        return Ok(Some(Session { socket: Descriptor::new(stream.try_clone()?), backend_channel, device }));
+    }
+    stream.shutdown(std::net::Shutdown::Both)?;
+    result.map(|()| None)
 }
 
+fn encode_message(request: u32, payload: &[u8]) -> Vec<u8> {
+    const VERSION_FLAG: u32 = 1;
+    [[request, VERSION_FLAG, payload.len().strict_as::<u32>()].map(u32::to_ne_bytes).as_flattened(), payload].concat()
+}
+
+/// With `config`, continues where the handler of another process stopped.
+fn create_handler(
+    stream: &UnixStream,
+    controller: &Arc<Mutex<Controller>>,
+    config: Option<DeviceConfig>,
+) -> io::Result<Handler> {
+    let Some(config) = config else { return Ok(Handler::from_stream(stream.try_clone()?, controller.clone())) };
+    // A handler keeps the negotiated features private. It learns them from a replay on a temporary socket.
+    let (mut sender, receiver) = UnixStream::pair()?;
+    let descriptor = receiver.as_raw_fd();
+    let mut handler = Handler::from_stream(receiver, controller.clone());
+    let features = config.features | VhostUserVirtioFeatures::PROTOCOL_FEATURES.bits();
+    for (request, payload) in [
+        (FrontendReq::GET_FEATURES, &[][..]),
+        (FrontendReq::SET_FEATURES, &features.to_ne_bytes()),
+        (FrontendReq::SET_PROTOCOL_FEATURES, &config.protocol_features.to_ne_bytes()),
+    ] {
+        sender.write_all(&encode_message(request.into(), payload))?;
+        handler.handle_request()?;
+    }
+    // SAFETY: `handler` keeps `descriptor` open, and `ManuallyDrop` leaves it the only owner.
+    let mut descriptor = ManuallyDrop::new(unsafe { OwnedFd::from_raw_fd(descriptor) });
+    rustix::io::dup3(stream, &mut descriptor, DupFlags::CLOEXEC)?;
+    controller.lock().expect("a panic aborts the process").import_config(config)?;
+    Ok(handler)
+}
+
+/// Succeeds only between two messages, once `shutdown` is cancelled.
+///
 /// The vhost crate blocks on its socket, and a message can wait for a stalled request. Each burst of messages therefore
 /// gets a thread: not one of the blocking pool, which that request may need.
-async fn serve_control_messages(socket: &AsyncFd<Arc<UnixStream>>, controller: Controller) -> io::Result<()> {
-    let stream = socket.get_ref();
-    let mut handler = BackendReqHandler::from_stream(stream.try_clone()?, Arc::new(Mutex::new(controller)));
-    loop {
-        socket.readable().await?.clear_ready();
-        let (stream, (result_sender, result)) = (stream.clone(), oneshot::channel());
+async fn serve_control_messages(
+    export: &Arc<Export>,
+    socket: &AsyncFd<Arc<UnixStream>>,
+    mut handler: Handler,
+    shutdown: &Shutdown,
+) -> io::Result<()> {
+    while let Some(readiness) = shutdown.token.run_until_cancelled(socket.readable()).await {
+        readiness?.clear_ready();
+        let (export, stream, stop) = (export.clone(), socket.get_ref().clone(), shutdown.token.clone());
+        let (result_sender, result) = oneshot::channel();
         std::thread::Builder::new().name("vhost-control".into()).spawn(move || {
-            let result = handle_burst(&stream, &mut handler);
+            let result = handle_burst(&export, &stream, &mut handler, &stop);
             // An error means that the connection is closing.
             let _ = result_sender.send(result.map(|()| handler));
         })?;
-        handler = match result.await.map_err(io::Error::other)? {
-            Ok(handler) => handler,
-            Err(Error::Disconnected | Error::SocketBroken(_)) => return Ok(()),
-            Err(error) => return Err(io::Error::other(error)),
-        };
+        handler = result.await.map_err(io::Error::other)??;
     }
+    Ok(())
 }
 
-fn handle_burst(stream: &UnixStream, handler: &mut BackendReqHandler<Mutex<Controller>>) -> Result<(), Error> {
+fn handle_burst(
+    export: &Export,
+    stream: &UnixStream,
+    handler: &mut Handler,
+    stop: &CancellationToken,
+) -> io::Result<()> {
     let poll_stream = || poll(&mut [PollFd::new(stream, PollFlags::IN)], Some(&BURST_TIMEOUT));
-    while retry_on_intr(poll_stream).map_err(|error| Error::SocketError(error.into()))? > 0 {
-        handler.handle_request()?;
+    while retry_on_intr(poll_stream)? > 0 && !stop.is_cancelled() {
+        // The vhost crate neither sends configuration changes on this channel nor reveals its descriptor.
+        let (request, mut descriptors) = receive_with_descriptors(stream, RecvFlags::PEEK)?;
+        if u32::from_ne_bytes(request) == u32::from(FrontendReq::SET_BACKEND_REQ_FD) {
+            *export.backend_channel.lock() = descriptors.pop();
+        }
+        handler.handle_request().map_err(|error| match error {
+            Error::Disconnected | Error::SocketBroken(_) => io::ErrorKind::UnexpectedEof.into(),
+            error => io::Error::other(error),
+        })?;
     }
     Ok(())
 }

@@ -43,7 +43,7 @@ async fn resize_disk(
     origin: Origin,
     JsonBody(ResizeRequest { size }): JsonBody<ResizeRequest>,
 ) -> HostResult<Json<Disk>> {
-    let result = daemon.run_with_timeout(daemon.engine.resize_disk(&name, size)).await.map(describe_disk);
+    let result = daemon.run_with_timeout(daemon.exports.resize_disk(&name, size)).await.map(describe_disk);
     origin
         .forward_to_holder(&daemon, result, async |client| client.resize_disk(name.as_str(), size).await)
         .await
@@ -70,6 +70,7 @@ async fn create_snapshot(
     origin: Origin,
 ) -> HostResult<Json<Snapshot>> {
     let (disk, snapshot) = parse_snapshot_path(path)?;
+    daemon.run_with_timeout(daemon.exports.flush_page_cache(&disk)).await?;
     let result = daemon.run_with_timeout(daemon.engine.create_snapshot(&disk, &snapshot)).await;
     let send_request =
         async |client: wakedisk_api::Client| client.create_snapshot(disk.as_str(), snapshot.as_str()).await;

@@ -53,7 +53,7 @@ impl Client {
         match uri.address {
             Address::Unix(path) => {
                 let socket = Socket::new(UnixStream::connect(path).await?.into_std()?)?;
-                socket.enlarge_send_buffer()?;
+                crate::socket::enlarge_send_buffer(&socket)?;
                 Self::from_socket(socket, &uri.export_name).await
             }
             Address::Tcp(host, port) => {

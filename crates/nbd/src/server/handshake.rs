@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use az::StrictAs;
 use bytes::{Buf, BufMut, TryGetError};
+use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 use wakedisk_block::{BLOCK_SIZE, MAX_PAYLOAD_SIZE};
 use wakedisk_export::TransmissionGuard;
@@ -21,7 +22,7 @@ const EXPORT_NAME_PADDING: usize = 124;
 pub const ALLOCATION_CONTEXT_ID: u32 = 1;
 
 /// What the client negotiated.
-#[derive(Debug, Clone, Copy, Default)]
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Options {
     pub has_structured_replies: bool,
     pub has_allocation_context: bool,

@@ -6,21 +6,37 @@ mod request;
 mod transmission;
 
 use std::io;
+use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::sync::Arc;
 
-use tokio_util::sync::CancellationToken;
+use serde::{Deserialize, Serialize};
 use wakedisk_block::BlockDevice;
-use wakedisk_export::{Listener, TransmissionLock};
+use wakedisk_export::{Connection, Descriptor, DetachedServer, Listener, Shutdown, TransmissionLock};
 
-use crate::socket::Socket;
+use self::transmission::Transmission;
+use crate::socket::{Socket, enlarge_send_buffer};
 use crate::uri::format_unix_uri;
 
 /// Serves one device on one Unix socket, to one client at a time. Dropping it starts to close it.
 pub struct Server {
     uri: String,
-    listener: Listener,
+    listener: Listener<Session>,
+}
+
+/// A connection in the transmission phase, with no request in flight.
+#[derive(Serialize, Deserialize)]
+pub struct Session {
+    socket: Descriptor,
+    transmission: Transmission,
+}
+
+impl Session {
+    /// Starts without a handshake, with simple replies. `stream` must be non-blocking.
+    pub fn from_stream(stream: UnixStream) -> Self {
+        Self { socket: Descriptor::new(stream), transmission: Transmission::default() }
+    }
 }
 
 struct Export {
@@ -34,10 +50,21 @@ impl Server {
     ///
     /// Every other name is refused, including the empty default name.
     pub fn bind(socket_path: &Path, export_name: &str, device: Arc<dyn BlockDevice>) -> io::Result<Self> {
+        Self::start(socket_path, export_name, device, None)
+    }
+
+    /// Like [`Self::bind`], but continues `predecessor` if it is given.
+    pub fn start(
+        socket_path: &Path,
+        export_name: &str,
+        device: Arc<dyn BlockDevice>,
+        predecessor: Option<DetachedServer<Session>>,
+    ) -> io::Result<Self> {
         let export =
             Arc::new(Export { name: export_name.to_owned(), device, transmission_lock: TransmissionLock::default() });
-        let listener =
-            Listener::bind(socket_path, move |stream, shutdown| serve_connection(export.clone(), stream, shutdown))?;
+        let listener = Listener::start(socket_path, predecessor, move |connection, shutdown| {
+            serve_connection(export.clone(), connection, shutdown)
+        })?;
         Ok(Self { uri: format_unix_uri(export_name, listener.path()), listener })
     }
 
@@ -58,12 +85,38 @@ impl Server {
     pub async fn close(&self) {
         self.listener.close().await;
     }
+
+    /// Completes the requests in flight, and returns the sockets with the client still connected. Afterwards the device
+    /// gets no more calls.
+    pub async fn detach(&self) -> DetachedServer<Session> {
+        self.listener.detach().await
+    }
 }
 
-async fn serve_connection(export: Arc<Export>, stream: UnixStream, shutdown: CancellationToken) -> io::Result<()> {
+async fn serve_connection(
+    export: Arc<Export>,
+    connection: Connection<Session>,
+    shutdown: Shutdown,
+) -> io::Result<Option<Session>> {
+    let (stream, resumed): (OwnedFd, _) = match connection {
+        Connection::Accepted(stream) => (stream.into(), None),
+        Connection::Resumed(session) => ({ session.socket }.duplicate()?, Some(session.transmission)),
+    };
+    enlarge_send_buffer(&stream)?;
     let socket = Arc::new(Socket::new(stream)?);
-    socket.enlarge_send_buffer()?;
-    let negotiation = shutdown.run_until_cancelled(handshake::negotiate(&export, &socket)).await;
-    let Some((options, _transmission_guard)) = negotiation.transpose()?.flatten() else { return Ok(()) };
-    transmission::serve_requests(&socket, &export.device, options, &shutdown).await
+    let negotiation = match resumed {
+        Some(transmission) => export.transmission_lock.acquire(&socket).await.map(|guard| (transmission, guard)),
+        None => {
+            let negotiation = shutdown.run_handshake(handshake::negotiate(&export, &socket)).await;
+            negotiation.transpose()?.flatten().map(|(options, guard)| (Transmission::new(options), guard))
+        }
+    };
+    let Some((transmission, guard)) = negotiation else { return Ok(None) };
+    let Some(transmission) = transmission::serve_requests(&socket, &export.device, transmission, &shutdown).await?
+    else {
+        return Ok(None);
+    };
+    // The session keeps the export, so a client that waits for it must not start.
+    std::mem::forget(guard);
+    Ok(Some(Session { socket: Descriptor::new(socket.as_fd().try_clone_to_owned()?), transmission }))
 }

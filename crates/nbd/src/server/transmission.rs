@@ -13,9 +13,10 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use serde::{Deserialize, Serialize};
 use tokio_util::sync::CancellationToken;
 use wakedisk_block::{BlockDevice, MAX_PAYLOAD_SIZE};
-use wakedisk_export::{MAX_INLINE_SIZE, MemoryBudget};
+use wakedisk_export::{MAX_INLINE_SIZE, MemoryBudget, Shutdown};
 
 use super::handshake::Options;
 use super::reply::{Failure, Reply, put_reply, try_put_read};
@@ -30,20 +31,39 @@ const MAX_REQUESTS_PER_POLL: usize = 128;
 /// How long a closing connection waits for the client to read the last replies.
 const FINAL_SEND_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// Serves requests until the client disconnects or `shutdown` is cancelled, then completes those in flight.
+/// The state of a connection that has no request in flight.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Transmission {
+    options: Options,
+    /// Received bytes, from the start of the first request that has not started.
+    #[serde(with = "serde_bytes")]
+    input: Vec<u8>,
+    /// The unsent part of the replies.
+    #[serde(with = "serde_bytes")]
+    output: Vec<u8>,
+}
+
+impl Transmission {
+    pub fn new(options: Options) -> Self {
+        Self { options, ..Self::default() }
+    }
+}
+
+/// Serves requests until the client disconnects or `shutdown` is cancelled, then completes those in flight. Returns the
+/// state to continue from if `shutdown` detaches the connection.
 ///
 /// The requests of a client that hangs up are cancelled, unless it sent `NBD_CMD_DISC`, which asks for their completion.
 pub async fn serve_requests(
     socket: &Socket,
     device: &Arc<dyn BlockDevice>,
-    options: Options,
-    shutdown: &CancellationToken,
-) -> io::Result<()> {
+    Transmission { options, input, output }: Transmission,
+    shutdown: &Shutdown,
+) -> io::Result<Option<Transmission>> {
     let mut connection = Connection {
         socket,
         device,
         options,
-        input: InputBuffer::default(),
+        input: InputBuffer::from_unread(input),
         output: OutputQueue::default(),
         partial_write: None,
         in_flight: FuturesUnordered::new(),
@@ -51,9 +71,10 @@ pub async fn serve_requests(
         budget: MemoryBudget::default(),
         cancellation: CancellationToken::new(),
     };
+    connection.output.push_payload(output.into());
     let result = tokio::select! {
         biased;
-        () = shutdown.cancelled() => None,
+        () = shutdown.token.cancelled() => None,
         result = poll_fn(|context| connection.poll_serve(context)) => Some(result),
         () = socket.wait_for_hang_up() => None,
     };
@@ -65,9 +86,15 @@ pub async fn serve_requests(
             poll_fn(|context| connection.poll_drain(context)).await;
         }
     }
+    if result.is_none() && shutdown.is_detaching() {
+        let (header, payload) =
+            connection.partial_write.map(|(request, payload)| (request.encode().to_vec(), payload)).unwrap_or_default();
+        let input = [&header, &payload, connection.input.unread()].concat();
+        return Ok(Some(Transmission { options, input, output: connection.output.copy_unsent() }));
+    }
     let final_send = poll_fn(|context| connection.output.poll_send(context, socket));
     let send_result = tokio::time::timeout(FINAL_SEND_TIMEOUT, final_send).await;
-    result.unwrap_or(Ok(())).and(send_result?)
+    result.unwrap_or(Ok(())).and(send_result?).map(|()| None)
 }
 
 struct Connection<'a> {

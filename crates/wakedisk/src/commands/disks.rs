@@ -81,6 +81,9 @@ pub struct WakeArgs {
     /// Protocol of the export
     #[arg(long, value_enum, default_value_t)]
     protocol: Protocol,
+    /// Also let this user of the host open the socket or device, by name or id
+    #[arg(long)]
+    user: Option<String>,
     #[command(flatten)]
     limits: LimitFlags,
 }
@@ -94,6 +97,7 @@ impl Action for WakeArgs {
             force: self.force,
             on: self.on.clone(),
             protocol: self.protocol,
+            user: self.user.clone(),
             limits,
             if_content_version: self.if_content_version.clone(),
         };
@@ -106,7 +110,10 @@ impl Action for WakeArgs {
             ("host", attachment.host.clone()),
             ("epoch", attachment.epoch.to_string()),
             ("generation", attachment.generation.to_string()),
-            ("socket", attachment.socket_path.display().to_string()),
+            (
+                if attachment.device_path.is_some() { "device" } else { "socket" },
+                attachment.socket_path.display().to_string(),
+            ),
             ("uri", attachment.uri.clone()),
         ])
     }

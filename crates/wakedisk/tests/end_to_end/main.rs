@@ -22,6 +22,7 @@ mod local_faults;
 mod log_stores;
 mod memory_cap;
 mod operation;
+mod other_users;
 mod peer_binding;
 mod promises;
 mod read_memory;

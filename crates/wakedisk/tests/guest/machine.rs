@@ -1,5 +1,6 @@
 //! A QEMU process that runs one scenario of `image/` on a disk.
 
+use std::ffi::OsStr;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
@@ -8,6 +9,7 @@ use wakedisk_api::Attachment;
 use wakedisk_dev_cluster::Process;
 
 const BOOT_SCRIPT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../target/guest/boot");
+const PACK_SCRIPT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/guest/pack-programs.sh");
 /// Bounds a wait for something that must happen, under emulation on a loaded machine.
 const TIMEOUT: Duration = Duration::from_secs(300);
 
@@ -48,6 +50,25 @@ impl Machine {
                 .arg(format!("user,id=net,restrict=on,guestfwd=tcp:10.0.2.100:10809-cmd:socat - UNIX-CONNECT:{socket}"))
                 .args(["-device", "virtio-net-pci,netdev=net,romfile="]),
         };
+        Self::spawn(command)
+    }
+
+    /// Runs a scenario that starts its own wakedisk hosts, with `programs` from this machine, and checks that it passes.
+    pub async fn run_host_scenario(kernel_arguments: &str, programs: &[&OsStr]) {
+        let archive = NamedTempFile::new().unwrap();
+        let mut pack = Command::new(PACK_SCRIPT);
+        assert!(
+            pack.arg(archive.path()).arg(env!("CARGO_BIN_EXE_wakedisk")).args(programs).status().unwrap().success()
+        );
+        let mut command = Command::new(BOOT_SCRIPT);
+        command.args([&format!("{kernel_arguments} HOST_PROGRAMS=1"), "-m", "3G", "-cpu", "max", "-drive"]);
+        command.arg(format!("if=virtio,format=raw,file={}", archive.path().display()));
+        let machine = Self::spawn(command);
+        machine.wait_for_line("scenario passed").await;
+        println!("{}", machine.read_console());
+    }
+
+    fn spawn(command: Command) -> Self {
         let console = NamedTempFile::new().unwrap();
         Self { process: Process::spawn("guest", command, console.path()).unwrap(), console }
     }

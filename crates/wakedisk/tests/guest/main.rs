@@ -8,6 +8,7 @@ mod machine;
 use std::time::Duration;
 
 use wakedisk_api::{Attachment, Protocol, WakeRequest};
+use wakedisk_block::BlockDevice;
 use wakedisk_dev_cluster::{Cluster, ClusterConfig, Host};
 
 use crate::machine::{Machine, Transport};
@@ -101,4 +102,29 @@ async fn nbd_guest_continues_after_sigterm_but_not_after_sigkill() {
 #[ignore = "needs the guest that prepare.sh builds"]
 async fn vhost_guest_continues_after_sigterm_but_not_after_sigkill() {
     check_restarts(Transport::VhostUserBlk).await;
+}
+
+#[tokio::test]
+#[ignore = "needs the guest that prepare.sh builds"]
+async fn vhost_guest_sees_a_resize_and_frees_what_it_discards() {
+    let cluster = start_cluster().await;
+    let host = cluster.get_host(0);
+    let attachment = wake_disk(&host, Transport::VhostUserBlk, false).await;
+    let guest = Machine::boot(&attachment, Transport::VhostUserBlk, "SCENARIO=resize");
+    guest.wait_for_line("waiting for a resize").await;
+    let size = cluster.get_host(1).client().resize_disk(DISK_NAME, 9 << 30).await.unwrap().size;
+    guest.wait_for_line("scenario passed").await;
+
+    host.client().sleep_disk(DISK_NAME).await.unwrap();
+    let client = wakedisk_nbd::Client::connect(&wake_disk(&host, Transport::QemuNbd, false).await.uri).await.unwrap();
+    for (offset, is_allocated) in [(0, false), (size - (1 << 20), true)] {
+        let expected = wakedisk_block::Extent { length: 1 << 20, is_allocated };
+        assert_eq!(client.get_extents(offset, 1 << 20).await.unwrap(), [expected]);
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs the guest that prepare.sh builds"]
+async fn host_block_device_follows_the_life_cycle_of_its_disk() {
+    Machine::run_host_scenario("SCENARIO=block-device", &["setpriv".as_ref()]).await;
 }

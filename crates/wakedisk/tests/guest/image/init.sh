@@ -1,6 +1,7 @@
 #!/bin/busybox sh
 # shellcheck shell=dash
 # Runs the script /$SCENARIO.sh on /dev/vda, or on the kernel's NBD client if $NBD_EXPORT is set.
+# With $HOST_PROGRAMS, /dev/vda is instead an archive of programs, with which this machine runs wakedisk hosts.
 # $ORDERED loads the guest driver. The variables come from the kernel command line.
 /bin/busybox --install -s /bin
 mount -t devtmpfs dev /dev
@@ -9,6 +10,10 @@ mount -t sysfs sys /sys
 for module in /modules/*; do insmod "$module"; done
 
 export DEVICE=vda HOME=/tmp
+if [ -n "$HOST_PROGRAMS" ]; then
+  /bin/tar -x -f /dev/vda -C /
+  ip link set lo up
+fi
 if [ -n "$NBD_EXPORT" ]; then
   DEVICE=nbd0
   ip address add 10.0.2.15/24 dev eth0

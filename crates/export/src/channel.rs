@@ -1,0 +1,99 @@
+//! Messages with file descriptors between two processes.
+
+use std::io::{self, IoSlice, IoSliceMut};
+use std::mem::MaybeUninit;
+use std::os::fd::AsFd;
+
+use rustix::net::{
+    RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, ReturnFlags, SendAncillaryBuffer, SendAncillaryMessage,
+    SendFlags, recvmsg, sendmsg,
+};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::io::{AsyncReadExt, AsyncWriteExt, Interest};
+use tokio::net::UnixStream;
+
+use crate::descriptor::{Descriptor, decode_value, encode_value};
+
+/// The kernel's `SCM_MAX_FD`.
+const MAX_BATCH_SIZE: usize = 253;
+const CONTROL_SIZE: usize = rustix::cmsg_space!(ScmRights(MAX_BATCH_SIZE));
+const BATCH_MARKER: u8 = b'D';
+const VALUE_MARKER: u8 = b'V';
+
+/// Sends one `BATCH_MARKER` for each batch of descriptors, then `VALUE_MARKER`, a length and the encoded `message`.
+/// Not cancel-safe.
+pub async fn send_message(stream: &mut UnixStream, message: &impl Serialize) -> io::Result<()> {
+    let (bytes, descriptors) = encode_value(message)?;
+    for batch in descriptors.chunks(MAX_BATCH_SIZE) {
+        let batch: Vec<_> = batch.iter().map(|descriptor| descriptor.0.as_fd()).collect();
+        let send_batch = || {
+            let mut space = [MaybeUninit::uninit(); CONTROL_SIZE];
+            let mut control = SendAncillaryBuffer::new(&mut space);
+            control.push(SendAncillaryMessage::ScmRights(&batch));
+            Ok(sendmsg(&*stream, &[IoSlice::new(&[BATCH_MARKER])], &mut control, SendFlags::NOSIGNAL)?)
+        };
+        stream.async_io(Interest::WRITABLE, send_batch).await?;
+    }
+    stream.write_all(&[&[VALUE_MARKER][..], &(bytes.len() as u64).to_be_bytes(), &bytes].concat()).await
+}
+
+/// Not cancel-safe.
+pub async fn receive_message<T: DeserializeOwned>(stream: &mut UnixStream) -> io::Result<T> {
+    let mut descriptors = Vec::new();
+    loop {
+        let receive_marker = || receive_with_descriptors(&*stream, RecvFlags::empty());
+        match stream.async_io(Interest::READABLE, receive_marker).await? {
+            ([BATCH_MARKER], batch) => descriptors.extend(batch),
+            ([VALUE_MARKER], _) => break,
+            ([marker], _) => return Err(io::Error::other(format!("invalid message marker {marker:#x}"))),
+        }
+    }
+    let (length, mut bytes) = (stream.read_u64().await?, Vec::new());
+    stream.take(length).read_to_end(&mut bytes).await?;
+    decode_value(&bytes, descriptors)
+}
+
+/// Receives up to `SIZE` bytes, padded with zeros, and their descriptors. The end of the stream is an error.
+pub fn receive_with_descriptors<const SIZE: usize>(
+    socket: impl AsFd,
+    flags: RecvFlags,
+) -> io::Result<([u8; SIZE], Vec<Descriptor>)> {
+    let (mut bytes, mut space) = ([0; SIZE], [MaybeUninit::uninit(); CONTROL_SIZE]);
+    let mut control = RecvAncillaryBuffer::new(&mut space);
+    let received = recvmsg(socket, &mut [IoSliceMut::new(&mut bytes)], &mut control, flags | RecvFlags::CMSG_CLOEXEC)?;
+    if received.bytes == 0 {
+        return Err(io::Error::new(io::ErrorKind::UnexpectedEof, "the other process closed the connection"));
+    } else if received.flags.contains(ReturnFlags::CTRUNC) {
+        return Err(io::Error::other("cannot receive descriptors: the open-file limit is reached"));
+    }
+    let mut descriptors = Vec::new();
+    for message in control.drain() {
+        if let RecvAncillaryMessage::ScmRights(batch) = message {
+            descriptors.extend(batch.map(Descriptor::new));
+        }
+    }
+    Ok((bytes, descriptors))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn passes_more_descriptors_than_one_batch_in_order() {
+        let create_file = |length| {
+            let file = tempfile::tempfile().unwrap();
+            file.set_len(length).unwrap();
+            (length, Descriptor::new(file))
+        };
+        let files: Vec<_> = (0..MAX_BATCH_SIZE as u64 + 2).map(create_file).collect();
+        let (mut sender, mut receiver) = UnixStream::pair().unwrap();
+        send_message(&mut sender, &files).await.unwrap();
+        drop(sender);
+        let received: Vec<(u64, Descriptor)> = receive_message(&mut receiver).await.unwrap();
+        assert_eq!(received.len(), files.len());
+        assert!(received.iter().all(|(length, file)| file.0.metadata().unwrap().len() == *length));
+        assert_eq!(receive_message::<()>(&mut receiver).await.unwrap_err().kind(), io::ErrorKind::UnexpectedEof);
+    }
+}

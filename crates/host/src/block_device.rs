@@ -1,0 +1,140 @@
+//! Host block devices: a device of the kernel's NBD driver, and a node for it that is named by attachment id.
+//!
+//! The kernel gives `/dev/nbdN` to another disk after a sleep, so that path is never handed out.
+
+use std::fs::{self, DirBuilder, File, Permissions};
+use std::io;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
+use std::os::unix::net::UnixStream;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use rustix::fs::{CWD, FileType, Mode};
+use wakedisk_engine::AttachmentId;
+use wakedisk_nbd::KernelDevice;
+
+use crate::access::{allow_search, grant_access};
+
+/// `--socket-dir` is usually below `/run`, which is mounted with `nodev`.
+const NODE_DIRECTORY: &str = "/dev/wakedisk";
+/// How long the requests to a suspended disk wait for the next daemon before they fail.
+const RESTART_TIMEOUT: Duration = Duration::from_secs(600);
+const BLKFLSBUF: libc::Ioctl = 0x1261;
+/// The hidden flag of `wakedisk host` that only calls [`flush_device`].
+pub const FLUSH_DEVICE_FLAG: &str = "flush-device";
+
+/// Every method can block.
+pub struct HostDevice {
+    kernel_device: KernelDevice,
+    pub node_path: PathBuf,
+}
+
+fn get_node_path(attachment_id: AttachmentId) -> PathBuf {
+    Path::new(NODE_DIRECTORY).join(attachment_id.to_string())
+}
+
+fn format_identifier(attachment_id: AttachmentId) -> String {
+    format!("wakedisk:{attachment_id}")
+}
+
+fn create_node_directory() -> anyhow::Result<()> {
+    let result = DirBuilder::new().recursive(true).mode(0o700).create(NODE_DIRECTORY);
+    result.with_context(|| format!("cannot create {NODE_DIRECTORY}"))
+}
+
+impl HostDevice {
+    /// Checks that this process can create devices.
+    pub fn check_support() -> anyhow::Result<()> {
+        KernelDevice::check_driver()?;
+        let capabilities = rustix::thread::capabilities(None)?.effective;
+        let required = rustix::thread::CapabilitySet::SYS_ADMIN | rustix::thread::CapabilitySet::MKNOD;
+        ensure!(capabilities.contains(required), "the host daemon lacks CAP_SYS_ADMIN or CAP_MKNOD");
+        create_node_directory()
+    }
+
+    /// Returns a new device, which has no node yet, and the stream of its NBD requests.
+    pub fn connect(attachment_id: AttachmentId, size: u64) -> anyhow::Result<(Self, UnixStream)> {
+        let (kernel_device, stream) =
+            KernelDevice::connect(&format_identifier(attachment_id), size).context("cannot connect an NBD device")?;
+        Ok((Self { kernel_device, node_path: get_node_path(attachment_id) }, stream))
+    }
+
+    /// Returns the device that this or an earlier process has connected.
+    pub fn find(attachment_id: AttachmentId) -> io::Result<Option<Self>> {
+        let kernel_device = KernelDevice::find(&format_identifier(attachment_id))?;
+        Ok(kernel_device.map(|kernel_device| Self { kernel_device, node_path: get_node_path(attachment_id) }))
+    }
+
+    /// Idempotent.
+    pub fn create_node(&self, user_id: Option<u32>) -> anyhow::Result<()> {
+        create_node_directory()?;
+        let (path, number) = (&self.node_path, self.kernel_device.get_device_number()?);
+        match rustix::fs::mknodat(CWD, path, FileType::BlockDevice, Mode::RUSR | Mode::WUSR, number) {
+            Err(rustix::io::Errno::EXIST) => {}
+            result => result.with_context(|| format!("cannot create {}", path.display()))?,
+        }
+        let Some(user_id) = user_id else { return Ok(()) };
+        allow_search(Path::new(NODE_DIRECTORY)).and_then(|()| grant_access(path, user_id))
+    }
+
+    pub fn set_size(&self, size: u64) -> anyhow::Result<()> {
+        self.kernel_device.set_size(size).with_context(|| format!("cannot resize {}", self.node_path.display()))
+    }
+
+    /// Makes requests wait for [`Self::resume`] once the current stream is closed.
+    pub fn prepare_suspension(&self) -> anyhow::Result<()> {
+        let result = self.kernel_device.set_reconnection_timeout(RESTART_TIMEOUT);
+        result.with_context(|| format!("cannot suspend {}", self.node_path.display()))
+    }
+
+    pub fn resume(&self) -> anyhow::Result<UnixStream> {
+        self.kernel_device.reconnect().with_context(|| format!("cannot reconnect {}", self.node_path.display()))
+    }
+
+    /// Removes the node of `attachment_id`, if it has one, and revokes the access through its bind mounts.
+    pub fn remove_node(attachment_id: AttachmentId) -> anyhow::Result<()> {
+        let path = get_node_path(attachment_id);
+        match fs::set_permissions(&path, Permissions::from_mode(0o0)).and_then(|()| fs::remove_file(&path)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            result => result.with_context(|| format!("cannot remove {}", path.display())),
+        }
+    }
+
+    /// Removes whatever exists of the device of `attachment_id`. A VMM that has it open gets I/O errors.
+    pub fn remove(attachment_id: AttachmentId) -> anyhow::Result<()> {
+        // While the node exists, the kernel must not give its number to another disk.
+        Self::remove_node(attachment_id)?;
+        let Some(Self { kernel_device, .. }) = Self::find(attachment_id)? else { return Ok(()) };
+        kernel_device.disconnect().with_context(|| format!("cannot disconnect /dev/nbd{}", kernel_device.index))
+    }
+}
+
+/// Runs [`flush_device`] in a child process. A thread of the daemon would wait uninterruptibly for requests that only
+/// the daemon can answer, so after a SIGKILL the process would never exit.
+pub async fn flush_device_in_child(node_path: &Path) -> anyhow::Result<()> {
+    let mut command = tokio::process::Command::new("/proc/self/exe");
+    let output = command
+        .args(["host", &format!("--{FLUSH_DEVICE_FLAG}")])
+        .arg(node_path)
+        .output()
+        .await
+        .context("cannot start a process")?;
+    let message = String::from_utf8_lossy(&output.stderr);
+    ensure!(output.status.success(), "{} ({})", message.trim().trim_start_matches("error: "), output.status);
+    Ok(())
+}
+
+/// Makes durable what the page cache has for the block device at `path`, and for a filesystem that is mounted from it.
+pub fn flush_device(path: &Path) -> anyhow::Result<()> {
+    let flush = || {
+        let device = File::open(path)?;
+        // SAFETY: this ioctl has no argument. It reports no I/O errors, but `fsync` then does.
+        if unsafe { libc::ioctl(device.as_raw_fd(), BLKFLSBUF, 0) } != 0 {
+            return Err(io::Error::last_os_error());
+        }
+        device.sync_all()
+    };
+    flush().with_context(|| format!("cannot flush {}", path.display()))
+}

@@ -1,0 +1,43 @@
+//! What a VMM has configured on its connection, in the form in which it passes to another process.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use wakedisk_export::Descriptor;
+
+/// A connection between two control messages, with no request in flight.
+#[derive(Serialize, Deserialize)]
+pub struct Session {
+    pub(crate) socket: Descriptor,
+    /// The socket on which the VMM receives notifications.
+    pub(crate) backend_channel: Option<Descriptor>,
+    pub(crate) device: DeviceConfig,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct DeviceConfig {
+    pub features: u64,
+    pub protocol_features: u64,
+    pub regions: Vec<Region>,
+    pub rings: BTreeMap<u32, RingConfig>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Region {
+    pub guest_address: u64,
+    pub size: u64,
+    pub vmm_address: u64,
+    pub file_offset: u64,
+    pub file: Descriptor,
+}
+
+#[derive(Default, Clone, Serialize, Deserialize)]
+pub struct RingConfig {
+    pub size: u16,
+    /// The VMM's addresses of the descriptor table, the available ring and the used ring.
+    pub addresses: Option<[u64; 3]>,
+    pub next_available_index: u16,
+    pub kick: Option<Descriptor>,
+    pub call: Option<Descriptor>,
+    pub is_enabled: bool,
+}
