@@ -1,24 +1,19 @@
-//! Compaction: choosing sparse packs, and copying their live frames to new packs.
+//! Compaction: copying the live frames of the packs that `victims` has chosen to new packs.
+
+mod victims;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use az::StrictAs;
-use wakedisk_format::{Fragment, Head, Location, ManifestRef, PackId, PackUsage, RunRef, Snapshot, SnapshotId};
+use wakedisk_format::{Fragment, Location, ManifestRef, PackId, RunRef};
 
-use super::inheritance::choose_inherited_victims;
-use super::roots::{CombinedUsage, Roots};
-use super::{Collection, Collector};
+use super::Collection;
+use super::roots::Roots;
 use crate::error::Result;
 use crate::packs::index::RunScan;
-use crate::packs::inventory::Inventory;
 use crate::packs::reader::decode_entry;
 use crate::packs::rewrite::{FRAGMENT_OVERHEAD, Rewrite};
 
-/// Compaction starts when stored bytes exceed this multiple of live bytes, and aims for `TARGET_RATIO`.
-const TRIGGER_RATIO: f64 = 1.23;
-const TARGET_RATIO: f64 = 1.19;
-/// Bounds the memory of a plan.
-const MAX_VICTIM_COUNT: usize = 4096;
 /// The fragments of a plan take at most `memory_limit` divided by this.
 pub(super) const PLAN_SIZE_DIVISOR: u64 = 64;
 const MOVED_BYTES_PER_OPERATION: u64 = 256 << 10;
@@ -58,46 +53,6 @@ pub(super) fn is_any_in_snapshot(victims: &[Victim], roots: &Roots) -> bool {
 pub(super) fn sort_sparsest_first(victims: &mut [Victim]) {
     let get_utilization = |victim: &Victim| victim.live_bytes as f64 / victim.size as f64;
     victims.sort_by(|left, right| get_utilization(left).total_cmp(&get_utilization(right)));
-}
-
-/// Returns the referenced packs, except `immovable` ones, which stay anyway.
-fn list_candidates(roots: &Roots, inventory: &Inventory, immovable: &PackUsage) -> Vec<Victim> {
-    let movable = inventory.iter().filter(|(pack, _)| !immovable.contains_key(pack));
-    movable.filter_map(|(&pack, &size)| Some(Victim::new(pack, size, roots.get_live_bytes(pack)?))).collect()
-}
-
-/// Returns the `candidates` to empty for their space, best first. The disk's pages have `page_bytes`.
-fn choose_sparse_victims(
-    collector: &Collector,
-    head: &Head,
-    mut candidates: Vec<Victim>,
-    page_bytes: u64,
-) -> Vec<Victim> {
-    // Inherited packs are the oldest.
-    candidates.sort_by_key(|victim| victim.pack.disk_id == head.id);
-    let live_bytes = candidates.iter().map(|victim| victim.live_bytes).sum::<u64>() as f64;
-    let stored_bytes = candidates.iter().map(|victim| victim.size).sum::<u64>() as f64;
-    // Compaction must free more than it leaves behind. It writes pages again, which can make all of them garbage. As
-    // many bytes may only seem to be garbage, because a pack's live bytes count the pages of one manifest.
-    let min_freed_bytes = collector.config.gc.min_compaction_bytes.max(2 * page_bytes) as f64;
-    if stored_bytes <= live_bytes * TRIGGER_RATIO || stored_bytes - live_bytes <= min_freed_bytes {
-        return Vec::new();
-    }
-
-    // A young pack is still losing hot blocks, so at equal utilization an old one is the better victim.
-    let score_pack = |(age, victim): (usize, Victim)| {
-        let gain = (victim.size - victim.live_bytes) as f64 / victim.live_bytes.max(1) as f64;
-        (gain * (age + 1) as f64, victim)
-    };
-    let mut scored: Vec<(f64, Victim)> = candidates.into_iter().rev().enumerate().map(score_pack).collect();
-    scored.sort_by(|left, right| right.0.total_cmp(&left.0));
-    let mut remaining_bytes = (stored_bytes - live_bytes * TARGET_RATIO).max(min_freed_bytes);
-    let is_needed = |victim: &Victim| {
-        let is_needed = remaining_bytes > 0.0;
-        remaining_bytes -= (victim.size - victim.live_bytes) as f64;
-        is_needed
-    };
-    scored.into_iter().map(|(_, victim)| victim).take_while(is_needed).take(MAX_VICTIM_COUNT).collect()
 }
 
 /// The victims that remain to be emptied.
@@ -142,52 +97,6 @@ impl Plan {
 }
 
 impl Collection<'_> {
-    /// Returns the packs to empty, best first. `pinned_ids` are the snapshots that had a pin when they were last
-    /// checked. They are checked again if a snapshot would be compacted.
-    pub(super) async fn select_victims(
-        self,
-        head: &Head,
-        roots: &Roots,
-        inventory: &Inventory,
-        pinned_ids: &mut BTreeSet<SnapshotId>,
-    ) -> Result<Vec<Victim>> {
-        let choose_victims = |immovable: &PackUsage, page_bytes| {
-            let victims =
-                choose_sparse_victims(self.collector, head, list_candidates(roots, inventory, immovable), page_bytes);
-            if victims.is_empty() {
-                choose_inherited_victims(head, list_candidates(roots, inventory, immovable))
-            } else {
-                victims
-            }
-        };
-        let mut immovable = self.load_immovable_packs(head, roots, pinned_ids).await?;
-        let victims = choose_victims(&immovable, roots.current.page_bytes + roots.snapshots.page_bytes);
-        if victims.is_empty() {
-            return Ok(victims);
-        }
-        // With an estimate that is too low, compaction would never end.
-        let mut snapshot_page_bytes = roots.snapshots.page_bytes;
-        if is_any_in_snapshot(&victims, roots) {
-            *pinned_ids = self.find_pinned_snapshots(head.id, None).await?;
-            immovable = self.load_immovable_packs(head, roots, pinned_ids).await?;
-            snapshot_page_bytes = snapshot_page_bytes.max(self.measure_page_bytes(&roots.snapshots).await?);
-        }
-        let current_page_bytes = roots.current.page_bytes.max(self.measure_page_bytes(&roots.current).await?);
-        Ok(choose_victims(&immovable, current_page_bytes + snapshot_page_bytes))
-    }
-
-    /// Returns the packs that the owner of a pin can name.
-    async fn load_immovable_packs(
-        self,
-        head: &Head,
-        roots: &Roots,
-        pinned_ids: &BTreeSet<SnapshotId>,
-    ) -> Result<PackUsage> {
-        let is_immovable = |snapshot: &&Snapshot| snapshot.is_awaiting_release() || pinned_ids.contains(&snapshot.id);
-        let manifests = head.snapshots.iter().filter(is_immovable).flat_map(Snapshot::iter_manifests).collect();
-        Ok(self.add_usage(CombinedUsage::default(), &roots.disk_ids, manifests).await?.max_usage)
-    }
-
     /// Waits until the rate limit allows moving the live bytes of `victims`, and returns their number.
     pub(super) async fn charge_step(self, victims: &[Victim]) -> u64 {
         let live_bytes: u64 = victims.iter().map(|victim| victim.live_bytes).sum();

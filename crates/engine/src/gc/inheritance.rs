@@ -2,22 +2,14 @@
 //!
 //! It erases the data in them that it does not use, and keeps the number of ancestors that it has to read bounded.
 
-use std::collections::{BTreeMap, BTreeSet};
-
 use wakedisk_format::{DiskId, Head, ManifestRef, PackId, RunRef};
 
 use super::Collection;
-use super::compaction::{Victim, sort_sparsest_first};
 use super::roots::Roots;
 use crate::bucket::StoredHead;
 use crate::error::Result;
 use crate::packs::inventory::Inventory;
 use crate::protocol;
-
-/// If more ancestors than this have packs, the smallest are emptied until half as many remain.
-const MAX_ANCESTOR_COUNT: usize = 16;
-/// Bounds the time for which the disk's other compaction waits.
-const MAX_VICTIM_COUNT: usize = 256;
 
 pub(super) fn has_packs(inventory: &Inventory, disk_id: DiskId) -> bool {
     let first_pack = PackId { disk_id, position: Default::default() };
@@ -37,22 +29,6 @@ pub(super) fn get_inherited_runs<'a>(head: &Head, roots: &Roots, manifest: &'a M
 pub(super) fn find_unmerged_pack(head: &Head, roots: &Roots) -> Option<PackId> {
     let run = get_inherited_runs(head, roots, &head.manifest).first();
     run.filter(|run| head.manifest.runs.last() != Some(run)).map(|run| run.directory.pack)
-}
-
-/// Returns the inherited packs to empty, of the `candidates` of `head`.
-pub(super) fn choose_inherited_victims(head: &Head, mut candidates: Vec<Victim>) -> Vec<Victim> {
-    candidates.retain(|victim| victim.pack.disk_id != head.id);
-    let mut live_bytes = BTreeMap::<DiskId, u64>::new();
-    candidates.iter().for_each(|victim| *live_bytes.entry(victim.pack.disk_id).or_default() += victim.live_bytes);
-    let mut ancestor_ids: Vec<DiskId> = live_bytes.keys().copied().collect();
-    ancestor_ids.sort_by_key(|id| live_bytes[id]);
-    let emptied_count =
-        if ancestor_ids.len() > MAX_ANCESTOR_COUNT { ancestor_ids.len() - MAX_ANCESTOR_COUNT / 2 } else { 0 };
-    let emptied_ids = BTreeSet::from_iter(&ancestor_ids[..emptied_count]);
-    candidates.retain(|victim| victim.live_bytes < victim.size || emptied_ids.contains(&victim.pack.disk_id));
-    sort_sparsest_first(&mut candidates);
-    candidates.truncate(MAX_VICTIM_COUNT);
-    candidates
 }
 
 impl Collection<'_> {
