@@ -6,10 +6,30 @@ fn wakes_every_writer_when_memory_is_released() {
         let budget = Arc::new(MemoryBudget::new(4096));
         crate::run_threads(3, async |_| {
             let account = MemoryAccount::new(budget.clone());
-            account.wait_for_capacity().await;
+            let _admission = account.wait_for_capacity().await;
             drop(account.charge_buffer(vec![0; 8192]));
         });
         assert_eq!(budget.get_used_bytes(), 0);
+    });
+}
+
+#[test]
+fn wakes_the_writes_of_one_disk_after_partial_releases_and_cancellations() {
+    crate::check_schedules(|| {
+        let budget = Arc::new(MemoryBudget::new(4096));
+        let [account, other_account] = [(); 2].map(|()| MemoryAccount::new(budget.clone()));
+        // Neither release alone admits the disk, and the share never exceeds its initial size.
+        let _retained_buffer = account.charge_buffer(vec![0; 1024]);
+        let buffers = [&account, &other_account].map(|owner| Mutex::new(Some(owner.charge_buffer(vec![0; 2048]))));
+        crate::run_threads(4, async |index| match buffers.get(index) {
+            Some(buffer) => drop(buffer.lock().take()),
+            None => {
+                drop(crate::run_with_timeout(Default::default(), account.wait_for_capacity()).await);
+                drop(account.wait_for_capacity().await);
+            }
+        });
+        assert!(account.has_capacity() && budget.waiters.lock().is_empty());
+        assert_eq!(budget.get_wait_counts().0, 0);
     });
 }
 

@@ -109,11 +109,12 @@ impl Disk {
         self.lock_open_state().map(|mut state| self.apply_changes(&mut state, blocks, changes)).is_ok()
     }
 
-    async fn wait_for_memory(&self) -> Result<(), EngineError> {
+    /// The result must be kept until the write's memory is charged.
+    async fn wait_for_memory(&self) -> Result<Option<impl Send>, EngineError> {
         if self.memory.has_capacity() {
-            return Ok(());
+            return Ok(None);
         }
-        self.run_until_closed(self.memory.wait_for_capacity()).await
+        self.run_until_closed(self.memory.wait_for_capacity()).await.map(Some)
     }
 
     /// Writes `data`, or zeros for `None`, to `bytes`.
@@ -140,7 +141,7 @@ impl Disk {
             let watch = (!partial_blocks.is_empty()).then(|| BlockWatch::new(self, &partial_blocks));
             let reads = partial_blocks.iter().map(|block| self.read_bytes(block * BLOCK_BYTES, BLOCK_SIZE));
             let old_blocks = futures::future::try_join_all(reads).await?;
-            self.wait_for_memory().await?;
+            let _admission = self.wait_for_memory().await?;
             let mut changes = Changes::new();
             for (block, old_data) in partial_blocks.iter().zip(old_blocks) {
                 let block_start = block * BLOCK_BYTES;

@@ -13,10 +13,16 @@ impl Engine {
         let cache_stall = self.fetcher.detect_cache_stall().unwrap_or_default();
         let log_bytes = self.logs.get_newest().map_or(0, |log| log.get_retained_bytes());
         let window_bytes = self.window.get_limit() as f64;
+        let memory_share = self.memory.get_share() as f64;
+        let (waiting_write_count, delayed_write_count) = self.memory.get_wait_counts();
         let mut metrics = self.counters.get_metrics();
         metrics.extend([
             Metric::from_gauge("awake_disks", "Disks awake on this host", self.get_open_disks().len() as f64),
             Metric::from_gauge("dirty_bytes", "Written data in memory", self.memory.get_used_bytes() as f64),
+            Metric::from_gauge("reserved_bytes", "Working memory of tasks", self.memory.get_reserved_bytes() as f64),
+            Metric::from_gauge("memory_share_bytes", "The written data at which a disk's writes wait", memory_share),
+            Metric::from_gauge("memory_waiting_writes", "Writes that wait for memory", waiting_write_count as f64),
+            Metric::from_count("memory_delayed_writes", "Writes that have waited for memory", delayed_write_count),
             Metric::from_gauge("log_bytes", "Records that a takeover of this host would read", log_bytes as f64),
             Metric::from_count("cache_hits", "Reads served by the local cache", cache.hit_count),
             Metric::from_count("cache_misses", "Reads that the local cache did not have", cache.miss_count),

@@ -29,6 +29,45 @@ async fn unflushed_extents_have_no_limit_and_stay_within_the_memory_limit() {
     cluster.assert_content("disk", &image).await;
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_disk_below_its_share_writes_and_flushes_while_bulk_writers_wait_for_memory() {
+    const MEMORY_LIMIT: u64 = 32 << 20;
+    let cluster = Cluster::default();
+    let host = cluster.start_configured_host(|config| config.memory_limit = MEMORY_LIMIT).await;
+    let [small_disk, bulk_disks @ ..] =
+        &join_all(["small", "first", "second", "third"].map(|name| create_large_disk(&host, name))).await[..]
+    else {
+        unreachable!("there are four disks")
+    };
+    let gate = host.hold_requests(Method::Put, "packs/");
+    let mut bulk_writes = std::pin::pin!(join_all(bulk_disks.iter().map(async |disk| {
+        for index in 0..256 {
+            disk.write(index << 16, vec![1; 1 << 16].into()).await.unwrap();
+            tokio::task::yield_now().await;
+        }
+    })));
+    assert!(timeout(Duration::from_secs(1), &mut bulk_writes).await.is_err(), "the bulk writes did not wait");
+    let get_metric = |name| host.engine.get_metrics().iter().find(|metric| metric.name == name).unwrap().value;
+    assert_eq!(get_metric("memory_waiting_writes"), 3.0);
+    for disk in bulk_disks {
+        let dirty_bytes = disk.get_status().dirty_bytes;
+        assert!(dirty_bytes.abs_diff(MEMORY_LIMIT * 2 / 9) <= 1 << 17, "dirty_bytes={dirty_bytes}");
+    }
+
+    // A sixteenth of the limit is less than a third of what each bulk writer holds.
+    let mut image = Image::default();
+    for first_block in (0..MEMORY_LIMIT / 16 / BLOCK_BYTES).step_by(64) {
+        image.write_blocks(small_disk, first_block..first_block + 64).await;
+        small_disk.flush().await.unwrap();
+        assert_eq!(get_metric("memory_delayed_writes"), 3.0, "the write of block {first_block} waited");
+    }
+    gate.open();
+    timeout(Duration::from_secs(60), bulk_writes).await.expect("the bulk writes did not resume");
+    assert_eq!(get_metric("memory_waiting_writes"), 0.0);
+    host.process.crash();
+    cluster.assert_content("small", &image).await;
+}
+
 const BLOCK_STRIDE: u64 = 16384;
 
 async fn create_large_disk(host: &Host, name: &str) -> std::sync::Arc<Disk> {
