@@ -5,6 +5,8 @@ use std::ops::Range;
 use async_trait::async_trait;
 use bytes::Bytes;
 
+use crate::transport::uplink::UplinkStatus;
+
 /// The most keys in one listing page or one bulk delete.
 pub const MAX_KEYS_PER_REQUEST: usize = 1000;
 
@@ -111,4 +113,9 @@ pub trait Backend: Send + Sync + 'static {
 
     /// Ends the discovery of proofs: from now on, responses must have those that the store has given so far.
     fn freeze_proofs(&self) {}
+
+    /// Returns the state of the link that all backends of this host share, or `None` if this one cannot see it.
+    fn get_uplink_status(&self) -> Option<UplinkStatus> {
+        None
+    }
 }

@@ -2,7 +2,6 @@
 
 use std::future::poll_fn;
 use std::pin::{Pin, pin};
-use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use futures::FutureExt;
@@ -15,7 +14,7 @@ use hyper_util::rt::TokioIo;
 use object_store::client::{HttpRequest, HttpRequestBody};
 use tokio::io::{AsyncRead, AsyncWrite};
 
-use super::socket::SocketState;
+use super::socket::SharedSocketState;
 
 const AGENT: HeaderValue = HeaderValue::from_static(concat!("wakedisk/", env!("CARGO_PKG_VERSION")));
 
@@ -30,7 +29,7 @@ pub(super) struct Connection {
     sender: http1::SendRequest<HttpRequestBody>,
     /// Does the reads and writes. `None` once the connection is closed.
     driver: Option<Pin<Box<Driver>>>,
-    socket: Arc<SocketState>,
+    socket: SharedSocketState,
     /// The proxy that forwards each request, as opposed to one that tunnels the connection.
     forwarding_proxy: Option<Intercept>,
 }
@@ -38,7 +37,7 @@ pub(super) struct Connection {
 impl Connection {
     pub async fn start(
         stream: Box<dyn Stream>,
-        socket: Arc<SocketState>,
+        socket: SharedSocketState,
         forwarding_proxy: Option<Intercept>,
     ) -> hyper::Result<Self> {
         let (sender, driver) = http1::handshake(TokioIo::new(stream)).await?;
@@ -53,7 +52,7 @@ impl Connection {
     }
 
     pub fn is_writing(&self) -> bool {
-        self.socket.is_write_pending()
+        self.socket.lock().is_write_pending
     }
 
     /// Polls the connection, and then `poll_result`. An error of the connection appears in that result.
@@ -78,8 +77,10 @@ impl Connection {
             Some(proxy) => headers.extend(proxy.basic_auth().map(|value| (PROXY_AUTHORIZATION, value.clone()))),
             None => *request.uri_mut() = uri.path_and_query().cloned().map_or_else(Uri::default, Uri::from),
         }
-        self.socket.start_request();
+        self.socket.lock().start_request(request.body().content_length() as u64);
         let mut response = pin!(self.sender.send_request(request));
-        poll_fn(|context| self.drive(context, |context| response.as_mut().poll(context))).await
+        let response = poll_fn(|context| self.drive(context, |context| response.as_mut().poll(context))).await;
+        self.socket.lock().finish_upload();
+        response
     }
 }

@@ -1,6 +1,5 @@
 //! Opens connections: directly or through a proxy, with or without TLS. Each error names the step that failed.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use http::header::{HOST, PROXY_AUTHORIZATION};
@@ -17,7 +16,7 @@ use tower::Service;
 use super::BoxError;
 use super::connection::{Connection, Stream};
 use super::resolver::Resolver;
-use super::socket::{Socket, SocketState};
+use super::socket::{SharedSocketState, Socket};
 use super::tls::TlsClient;
 
 /// Allows for one retransmitted SYN.
@@ -60,7 +59,7 @@ impl Dialer {
     }
 
     pub async fn connect(&self, origin: &Uri) -> Result<Connection, BoxError> {
-        let socket = Arc::<SocketState>::default();
+        let socket = SharedSocketState::default();
         let Some(proxy) = self.proxies.intercept(origin) else {
             return Ok(Connection::start(self.open_stream(origin, &socket).await?, socket, None).await?);
         };
@@ -73,7 +72,7 @@ impl Dialer {
         Ok(Connection::start(self.tls.connect(get_host(origin), tunnel).await?, socket, None).await?)
     }
 
-    async fn open_stream(&self, server: &Uri, state: &Arc<SocketState>) -> Result<Box<dyn Stream>, BoxError> {
+    async fn open_stream(&self, server: &Uri, state: &SharedSocketState) -> Result<Box<dyn Stream>, BoxError> {
         if !matches!(server.scheme_str(), Some("http" | "https")) {
             return Err("its URL does not start with http:// or https://".into());
         }

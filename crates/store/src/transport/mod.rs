@@ -10,6 +10,7 @@ mod socket;
 #[cfg(test)]
 mod tests;
 mod tls;
+pub(crate) mod uplink;
 
 use std::collections::VecDeque;
 use std::pin::Pin;

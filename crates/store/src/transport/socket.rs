@@ -1,16 +1,18 @@
-//! A TCP socket that reports the progress of the current request.
+//! A TCP socket that reports the progress of the current request, and whose uploads pass the uplink's gate.
 
 use std::io::{self, IoSlice};
+use std::os::fd::{AsRawFd, RawFd};
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
 
+use parking_lot::Mutex;
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
-use crate::Progress;
+use super::uplink::GatedUpload;
+use crate::{Priority, Progress};
 
 /// The kernel accepts no write while this many bytes are unsent, so a write that succeeds shows progress on the wire.
 const MAX_UNSENT_BYTES: u32 = 128 << 10;
@@ -18,45 +20,73 @@ const MAX_UNSENT_BYTES: u32 = 128 << 10;
 /// What a connection shares with its socket, which is hidden below hyper and TLS.
 #[derive(Default)]
 pub(super) struct SocketState {
+    /// `None` once the socket is closed.
+    descriptor: Option<RawFd>,
+    written_bytes: u64,
     /// Sent and received by the current request.
-    transferred_bytes: AtomicU64,
-    is_write_pending: AtomicBool,
+    transferred_bytes: u64,
+    upload: Option<GatedUpload>,
+    pub is_write_pending: bool,
 }
 
+pub(super) type SharedSocketState = Arc<Mutex<SocketState>>;
+
 impl SocketState {
-    pub fn start_request(&self) {
-        self.transferred_bytes.store(0, Relaxed);
+    /// A request without a body or without a [`Priority`] bypasses the gate.
+    pub fn start_request(&mut self, body_size: u64) {
+        self.transferred_bytes = 0;
+        let gated = self.descriptor.zip(Priority::get_current()).filter(|_| body_size > 0);
+        self.upload =
+            gated.map(|(socket, priority)| GatedUpload::start(socket, self.written_bytes, priority, body_size));
     }
 
-    pub fn is_write_pending(&self) -> bool {
-        self.is_write_pending.load(Relaxed)
+    pub fn finish_upload(&mut self) {
+        self.upload = None;
     }
 
-    fn record_transfer(&self, byte_count: usize) {
-        let total_bytes = self.transferred_bytes.fetch_add(byte_count as u64, Relaxed) + byte_count as u64;
+    fn record_transfer(&mut self, byte_count: usize) {
+        self.transferred_bytes += byte_count as u64;
         if let Some(progress) = Progress::get_current() {
-            progress.record_transfer(total_bytes);
+            progress.record_transfer(self.transferred_bytes);
         }
     }
 }
 
 pub(super) struct Socket {
     stream: TcpStream,
-    state: Arc<SocketState>,
+    state: SharedSocketState,
 }
 
 impl Socket {
-    pub fn new(stream: TcpStream, state: Arc<SocketState>) -> io::Result<Self> {
+    pub fn new(stream: TcpStream, state: SharedSocketState) -> io::Result<Self> {
         SockRef::from(&stream).set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
+        state.lock().descriptor = Some(stream.as_raw_fd());
         Ok(Self { stream, state })
     }
+}
+
+impl Drop for Socket {
+    fn drop(&mut self) {
+        let mut state = self.state.lock();
+        (state.descriptor, state.upload) = (None, None);
+    }
+}
+
+/// Returns the first `byte_count` bytes of `buffers`.
+fn truncate_buffers<'a>(buffers: &'a [IoSlice<'_>], mut byte_count: usize) -> Vec<IoSlice<'a>> {
+    let take_prefix = |buffer: &'a IoSlice<'_>| {
+        let length = (byte_count > 0).then(|| buffer.len().min(byte_count))?;
+        byte_count -= length;
+        Some(IoSlice::new(&buffer[..length]))
+    };
+    buffers.iter().map_while(take_prefix).collect()
 }
 
 impl AsyncRead for Socket {
     fn poll_read(mut self: Pin<&mut Self>, context: &mut Context<'_>, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
         let previous_length = buffer.filled().len();
         ready!(Pin::new(&mut self.stream).poll_read(context, buffer))?;
-        self.state.record_transfer(buffer.filled().len() - previous_length);
+        self.state.lock().record_transfer(buffer.filled().len() - previous_length);
         Poll::Ready(Ok(()))
     }
 }
@@ -71,12 +101,22 @@ impl AsyncWrite for Socket {
         context: &mut Context<'_>,
         buffers: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        let result = Pin::new(&mut self.stream).poll_write_vectored(context, buffers);
-        self.state.is_write_pending.store(result.is_pending(), Relaxed);
-        result.map_ok(|byte_count| {
-            self.state.record_transfer(byte_count);
-            byte_count
-        })
+        let Self { stream, state } = &mut *self;
+        let mut state = state.lock();
+        state.is_write_pending = true;
+        // A socket that is full would leave its grant unused.
+        ready!(stream.poll_write_ready(context))?;
+        let byte_count = ready!(match &state.upload {
+            Some(upload) =>
+                upload.poll_write(context, buffers.iter().map(|buffer| buffer.len()).sum(), |context, limit| {
+                    Pin::new(stream).poll_write_vectored(context, &truncate_buffers(buffers, limit))
+                }),
+            None => Pin::new(stream).poll_write_vectored(context, buffers),
+        })?;
+        state.is_write_pending = false;
+        state.written_bytes += byte_count as u64;
+        state.record_transfer(byte_count);
+        Poll::Ready(Ok(byte_count))
     }
 
     fn is_write_vectored(&self) -> bool {

@@ -9,7 +9,7 @@ use tokio::net::{TcpSocket, TcpStream};
 use tokio::sync::mpsc;
 
 use super::*;
-use crate::Progress;
+use crate::{Priority, Progress};
 
 const CHUNK_SIZE: usize = 256 << 10;
 const EMPTY_RESPONSE: &[u8] = b"HTTP/1.1 200 OK\r\ncontent-length: 0\r\n\r\n";
@@ -150,6 +150,35 @@ async fn reports_progress_of_uploads_and_downloads_while_they_last() {
     let (client, url, size) = (create_direct_client(), format!("http://{address}/"), CHUNK_COUNT * 2 * CHUNK_SIZE);
     let request = tokio::time::timeout(Duration::from_secs(60), progress.scope(send_request(&client, &url, size)));
     assert_eq!(request.await.unwrap().unwrap().1.len(), size);
+}
+
+/// Together the uploads exceed the initial window, and their receivers acknowledge nothing until all have started.
+#[tokio::test]
+async fn gated_uploads_arrive_intact_and_leave_the_gate() {
+    const UPLOAD_COUNT: usize = 16;
+    let get_queued_bytes = || uplink::get_status().queued_bytes[Priority::Background as usize];
+    let body = Bytes::from_iter((0..=250).cycle().take(8 * CHUNK_SIZE));
+    let (expected_body, barrier) = (body.clone(), Arc::new(tokio::sync::Barrier::new(UPLOAD_COUNT)));
+    let (address, _) = start_server(move |mut stream| {
+        let (expected_body, barrier) = (expected_body.clone(), barrier.clone());
+        async move {
+            read_head(&mut stream).await;
+            assert!(get_queued_bytes() > 0);
+            barrier.wait().await;
+            let mut received_body = vec![0; expected_body.len()];
+            stream.read_exact(&mut received_body).await.unwrap();
+            assert!(received_body == expected_body);
+            stream.write_all(EMPTY_RESPONSE).await.unwrap();
+        }
+    });
+    let client = create_direct_client();
+    let upload = |_| {
+        let parts = object_store::PutPayload::from_iter(body.chunks(100_000).map(|part| body.slice_ref(part)));
+        let request = http::Request::put(format!("http://{address}/")).body(parts.into()).unwrap();
+        Priority::Background.scope(client.execute(request))
+    };
+    futures::future::try_join_all((0..UPLOAD_COUNT).map(upload)).await.unwrap();
+    assert_eq!(get_queued_bytes(), 0);
 }
 
 #[tokio::test]
