@@ -15,6 +15,7 @@ const REQUIRED_EVENTS: &[&str] = &[
     "fault.zone_destruction",
     "fault.zone_object_deleted",
     "fault.zone_outage",
+    "fault.zone_swap",
     "oracle.second_zone_destroyed",
     "log_store_fallback_records",
     "guest.deadline_exceeded",

@@ -47,7 +47,12 @@ impl<'a> ZonalRecovery<'a> {
     /// Seals the lane groups, and adds their records to `index`. Waits while too many stores are unreachable.
     pub async fn seal_groups(&self, index: &Mutex<LogIndex>) -> Result<Quorum<'_>> {
         let group_count = self.groups.lock().len();
-        let views = try_join_all((0..group_count).map(|group_index| self.seal_group(group_index, index))).await?;
+        let seal_group = async |group_index| loop {
+            if let Some(views) = self.seal_group(group_index, index).await? {
+                return Result::Ok(views);
+            }
+        };
+        let views = try_join_all((0..group_count).map(seal_group)).await?;
         Ok(Quorum { log: self, views: views.into_iter().flatten().collect(), verified: CancellationToken::new() })
     }
 
@@ -73,7 +78,8 @@ impl<'a> ZonalRecovery<'a> {
 
     /// Rule `ReadEveryAnsweringStore`: a store can lose the last slots of its lanes without a trace, so a quorum suffices
     /// only if the other members are silent. Every address is tried, since any of them may reach a member by now.
-    async fn seal_group(&self, group_index: usize, index: &Mutex<LogIndex>) -> Result<Vec<StoreView>> {
+    /// Returns `None` if too few are complete, but one has changed since it was read.
+    async fn seal_group(&self, group_index: usize, index: &Mutex<LogIndex>) -> Result<Option<Vec<StoreView>>> {
         let (log_id, group) = (self.log_id, &self.groups.lock()[group_index].clone());
         // Rule `SealZonalQuorum`: the other members are too few to have acknowledged a record.
         let required_count = group.members.len() - (WRITE_QUORUM - 1);
@@ -127,7 +133,7 @@ impl<'a> ZonalRecovery<'a> {
                     gaps = self.find_gaps(group_index, &views);
                     complete_count =
                         count_members(views.iter().zip(&gaps).filter(|(_, gap)| gap.is_none()).map(|(view, _)| view));
-                    if gaps.iter().any(Option::is_some) {
+                    if views.iter().zip(&gaps).any(|(view, gap)| gap.is_some() && view.member.is_ok()) {
                         self.publish_ends().await?;
                     }
                 }
@@ -140,6 +146,10 @@ impl<'a> ZonalRecovery<'a> {
         }
         let failures = Vec::from_iter(read_failures.into_iter().chain(gaps.iter().flatten().cloned())).join("; ");
         if complete_count < required_count {
+            let checks = timeout(SILENCE_TIMEOUT, join_all(views.iter().map(|view| view.check_slots(log_id)))).await;
+            if checks.is_ok_and(|checks| checks.iter().any(|check| matches!(check, Err(Change::Other)))) {
+                return Ok(None);
+            }
             return Err(EngineError::Damaged(format!(
                 "log {log_id} needs {required_count} of its log stores; {failures}"
             )));
@@ -154,7 +164,7 @@ impl<'a> ZonalRecovery<'a> {
             index.lock().merge(store_records);
             view
         };
-        Ok(complete.map(merge_index).collect())
+        Ok(Some(complete.map(merge_index).collect()))
     }
 
     /// Returns for each of `views` why it does not count. Such a store may lose more, so it fills no gap of another.
@@ -166,8 +176,8 @@ impl<'a> ZonalRecovery<'a> {
             let complete =
                 Vec::from_iter(views.iter().zip(&gaps).filter(|(_, gap)| gap.is_none()).map(|(view, _)| view));
             let describe_gap = |view: &StoreView| {
-                let lost_seal =
-                    lost_members.contains(&(group.number, view.member)).then(|| "it has lost a seal".to_owned());
+                let is_lost = view.member.as_ref().is_ok_and(|member| lost_members.contains(&(group.number, *member)));
+                let lost_seal = is_lost.then(|| "it has lost a seal".to_owned());
                 let cause = lost_seal.or_else(|| view.find_gap(self.log_id, group, &complete))?;
                 Some(format!("{}: {cause}", view.log_store.address))
             };
@@ -179,7 +189,7 @@ impl<'a> ZonalRecovery<'a> {
 
 /// Rule `CheckStoreIdentity`: two addresses of one store count once.
 fn count_members<'a>(views: impl Iterator<Item = &'a StoreView>) -> usize {
-    BTreeSet::from_iter(views.map(|view| view.member)).len()
+    BTreeSet::from_iter(views.filter_map(|view| view.member.as_ref().ok())).len()
 }
 
 /// What [`Quorum::check_stores`] verifies.
@@ -216,8 +226,8 @@ impl Quorum<'_> {
                 Depth::Marker => view.check_marker(self.log.log_id).await,
                 Depth::Slots => view.check_slots(self.log.log_id).await,
             };
-            if let Err(Change::LostSeal) = result {
-                self.log.lost_members.lock().insert((view.group.number, view.member));
+            if let (Err(Change::LostSeal), Ok(member)) = (&result, &view.member) {
+                self.log.lost_members.lock().insert((view.group.number, *member));
             }
             result.is_ok()
         };

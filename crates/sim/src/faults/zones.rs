@@ -44,7 +44,11 @@ pub async fn inject_zone_faults(world: &Arc<World>) {
                 world.zones.erase_zone(erasable_zone);
             }
             ZoneLoss::Gradual => empty_gradually(world, &world.zones.0[erasable_zone]).await,
-            ZoneLoss::Swap => {}
+            ZoneLoss::Swap => {
+                let other_zone = (erasable_zone + random.draw(1..LOG_STORE_COUNT)) % LOG_STORE_COUNT;
+                world.recorder.record_event("fault.zone_swap", (erasable_zone, other_zone));
+                world.zones.0[erasable_zone].exchange_objects(&world.zones.0[other_zone]);
+            }
             ZoneLoss::Permanent => {
                 world.recorder.record_event("fault.zone_destruction", erasable_zone);
                 world.zones.erase_zone(erasable_zone);

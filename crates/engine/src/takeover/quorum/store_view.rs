@@ -32,8 +32,9 @@ pub(super) enum Change {
 
 pub(super) struct StoreView {
     pub log_store: Arc<LogStore>,
-    /// The member that the store's marker names, whichever address reached it.
-    pub member: usize,
+    /// The member that the store's marker names, whichever address reached it. Without a marker, the store only has
+    /// evidence against others, and slots that were misrouted to it.
+    pub member: Result<usize, String>,
     /// With the ends that the store's slots prove.
     pub group: LaneGroup,
     slots: BTreeMap<SlotId, SlotContent>,
@@ -50,13 +51,15 @@ impl StoreView {
         index: &Mutex<LogIndex>,
         record_progress: impl Fn(),
     ) -> Result<Self> {
-        let member = log_store.read_marker(Class::Control, log_id, group.number).await?.unwrap_or(store_index);
-        if !group.iter_members().any(|other| other == member) {
-            return Err(EngineError::Damaged(format!("it is log store {member}, which is not in the lane group")));
-        }
+        let marker = log_store.read_marker(Class::Control, log_id, group.number).await;
+        let member = match marker.map(|member| member.unwrap_or(store_index)) {
+            Ok(member) if group.iter_members().any(|other| other == member) => Ok(member),
+            Ok(other) => Err(format!("it is log store {other}, which is not in the lane group")),
+            Err(error) => Err(error.to_string()),
+        };
         record_progress();
         let slots = log_store.slots.clone();
-        let view = Mutex::new(Self { log_store, member, group: group.clone(), slots: BTreeMap::new() });
+        let view = Mutex::new(Self { log_store, member: member.clone(), group: group.clone(), slots: BTreeMap::new() });
         let read_slot = async |slot| {
             let content = match slots.index_slot(Class::Control, log_id, slot).await {
                 Ok(Some(mut commit)) => {
@@ -76,7 +79,7 @@ impl StoreView {
             Ok(is_seal)
         };
         let read_lane = async |GroupLane { number: lane, member: lane_member, slots: known_slots }| {
-            if lane_member == member {
+            if member == Ok(lane_member) {
                 let slot = seal_and_read_lane(&slots, log_id, lane, known_slots, &read_slot).await?;
                 record_progress();
                 view.lock().slots.insert(SlotId { lane, slot }, SlotContent::Seal);
@@ -105,8 +108,13 @@ impl StoreView {
     }
 
     pub async fn check_marker(&self, log_id: LogId) -> Result<(), Change> {
-        let check = self.log_store.check_marker(Class::Heartbeat, log_id, self.group.number, self.member);
-        check.await.map_err(|_| Change::Other)
+        let (log_store, group_number) = (&self.log_store, self.group.number);
+        let Ok(member) = self.member else {
+            // This only shows that the store answers.
+            drop(log_store.read_marker(Class::Heartbeat, log_id, group_number).await);
+            return Ok(());
+        };
+        log_store.check_marker(Class::Heartbeat, log_id, group_number, member).await.map_err(|_| Change::Other)
     }
 
     /// Rules `CheckMarkers` and `CheckSealsAfterLease`. Fails unless the store has exactly the slots that were read.
@@ -132,9 +140,14 @@ impl StoreView {
     }
 
     /// Rules `RefuseMissingZonalSlot` and `CheckPublishedEnds`. Describes a slot of this member, below the ends of
-    /// `group`, that none of `views` has.
+    /// `group`, that none of `views` has. A store without a marker is of use only if it has a slot of one of `views`.
     pub fn find_gap(&self, log_id: LogId, group: &LaneGroup, views: &[&Self]) -> Option<String> {
-        let lanes = group.iter_lanes().filter(|lane| lane.member == self.member);
+        if let Err(cause) = &self.member {
+            let mut lanes = group.iter_lanes().filter(|lane| views.iter().any(|view| view.member == Ok(lane.member)));
+            let has_slot = lanes.any(|lane| self.slots.keys().any(|id| id.lane == lane.number));
+            return (!has_slot).then(|| cause.clone());
+        }
+        let lanes = group.iter_lanes().filter(|lane| self.member == Ok(lane.member));
         let mut expected = lanes.flat_map(|lane| lane.slots.map(move |slot| SlotId { lane: lane.number, slot }));
         let gap = expected.find(|id| !views.iter().any(|view| view.slots.get(id) == Some(&SlotContent::Records)))?;
         Some(match self.slots.get(&gap) {

@@ -233,3 +233,37 @@ async fn counts_every_flush_that_goes_to_the_main_bucket() {
     }
     assert_eq!(scenario.holder.get_metric("log_store_fallback_records"), 10.0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn takeover_that_was_cut_off_from_all_zones_waits_for_the_last() {
+    let mut scenario = start_without_heartbeats().await;
+    flush_to_first_zones(&mut scenario).await;
+    scenario.holder.process.crash();
+    delete_slots(&scenario, 0);
+    let gates = ALL_ZONES.map(|_| Gate::default());
+    for (connection, gate) in scenario.peer.zone_connections.0.iter().zip(&gates) {
+        connection.set_interceptor(hold_after(ANY_REQUEST, 0, gate));
+    }
+    let wake = start_forced_wake(&scenario.peer, "disk");
+    sleep_seconds(30).await;
+    [0, 2].into_iter().for_each(|zone| gates[zone].open());
+    sleep_seconds(2).await;
+    gates[1].open();
+    scenario.image.assert_equal(&*wake.await).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn recovers_flushes_that_went_to_a_bucket_without_a_marker() {
+    let mut scenario = start_without_heartbeats().await;
+    lose_zone_requests(&scenario.holder, &[2], RECORD_PUT);
+    lose_zone_requests(&scenario.holder, &[0, 1], |request| request.method == Method::Get);
+    scenario.cluster.zones.erase_zone(2);
+    for (block, zone) in [(0, 0), (1, 1)] {
+        swap_zones(&scenario, zone, 2);
+        scenario.write_and_flush([block]).await;
+        swap_zones(&scenario, zone, 2);
+    }
+    scenario.write_and_flush([2]).await;
+    // Zones 0 and 1 each lack a slot. All three are members, so two must count.
+    assert_recovered(&scenario).await;
+}
