@@ -7,6 +7,7 @@ use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
 use futures::future::try_join_all;
 use tokio::time::sleep;
+use wakedisk_api::{ApiError, ErrorKind};
 use wakedisk_dev_cluster::Host;
 use wakedisk_dev_store::{Fault, FaultKind};
 use wakedisk_workload::Recorder;
@@ -20,11 +21,14 @@ use crate::usage::BYTES_PER_MIB;
 const DISK_SIZE: u64 = 30 << 30;
 /// How long every guest may take to resume before the benchmark fails.
 const RESUME_TIMEOUT: Duration = Duration::from_secs(300);
+const WAKE_RETRY_DELAY: Duration = Duration::from_millis(500);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, ValueEnum)]
 enum Scenario {
     /// Kill the host, then wake all its disks by force
     Kill,
+    /// Kill the host, then repeat ordinary wakes of all its disks until its peers have detected that
+    Detect,
     /// Pause the host until one disk has been taken from it
     Pause,
     /// Take one disk from a host that reaches the store, but whose API does not answer other hosts
@@ -89,11 +93,21 @@ async fn wait_for_resumption(load: &Load, first_index: usize) -> Result<()> {
 }
 
 impl Experiment {
-    /// Wakes the first `count` disks by force on the other hosts, and reports the time from `start_time` to a read.
-    async fn take_over(&mut self, count: usize, start_time: Instant) -> Result<Vec<Guest>> {
+    /// Wakes the first `count` disks on the other hosts, and reports the time from `start_time` to a read.
+    async fn take_over(&mut self, count: usize, start_time: Instant, force: bool) -> Result<Vec<Guest>> {
         let take_over_disk = async |(index, guest): (usize, &Guest)| {
             let host_index = self.setup.choose_standby_host(index).unwrap_or(index % self.setup.get_host_count());
-            let disk = self.setup.wake_disk(&guest.disk.name, host_index, true).await?;
+            let is_held = |error: &anyhow::Error| {
+                error.downcast_ref::<ApiError>().is_some_and(|error| error.kind == ErrorKind::HeldElsewhere)
+            };
+            let disk = loop {
+                match self.setup.wake_disk(&guest.disk.name, host_index, force).await {
+                    Err(error) if !force && is_held(&error) && start_time.elapsed() < RESUME_TIMEOUT => {
+                        sleep(WAKE_RETRY_DELAY).await
+                    }
+                    result => break result?,
+                }
+            };
             let guest = Guest::connect(&self.recorder, &disk).await?;
             guest.session.read(0, 1).await?;
             anyhow::Ok((guest, start_time.elapsed()))
@@ -104,11 +118,11 @@ impl Experiment {
         Ok(guests)
     }
 
-    async fn kill_host(&mut self, host: &Host, load: Load) -> Result<()> {
+    async fn kill_host(&mut self, host: &Host, load: Load, force: bool) -> Result<()> {
         let start_time = Instant::now();
         host.kill();
         self.guests.iter().for_each(|guest| guest.session.mark_host_killed());
-        self.guests = self.take_over(self.guests.len(), start_time).await?;
+        self.guests = self.take_over(self.guests.len(), start_time, force).await?;
         load.cancel().await;
         Ok(())
     }
@@ -122,7 +136,7 @@ impl Experiment {
         // Requests to a lost machine never complete, so the load is not awaited.
         drop(load);
         self.guests.iter().for_each(|guest| guest.session.mark_host_killed());
-        self.guests = self.take_over(self.guests.len(), Instant::now()).await?;
+        self.guests = self.take_over(self.guests.len(), Instant::now(), true).await?;
         sleep(verify_after).await;
         verify_and_release(&self.setup, &self.recorder, &self.guests, &mut self.report).await
     }
@@ -137,7 +151,7 @@ impl Experiment {
             }
             _ => {}
         }
-        let new_guest = self.take_over(1, start_time).await?.remove(0);
+        let new_guest = self.take_over(1, start_time, true).await?.remove(0);
         host.resume()?;
         control.clear_faults().await?;
         wait_for_resumption(&load, 1).await?;
@@ -219,7 +233,7 @@ pub async fn run(args: TakeoverArgs) -> Result<Report> {
     sleep(args.warm_up).await;
     let start_sample = experiment.setup.take_sample().await?;
     match args.scenario {
-        Scenario::Kill => experiment.kill_host(&host, load).await?,
+        Scenario::Kill | Scenario::Detect => experiment.kill_host(&host, load, args.scenario == Scenario::Kill).await?,
         Scenario::Outage => experiment.interrupt_store(&host, load, args.outage_duration).await?,
         scenario => experiment.force_one_disk(&host, load, scenario).await?,
     }

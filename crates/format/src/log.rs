@@ -43,6 +43,8 @@ pub struct LogDescriptor {
     pub floors: Vec<u64>,
     /// How long a heartbeat lets the host acknowledge empty flushes; zero if it never does.
     pub lease_milliseconds: u64,
+    /// An empty flush also needs a commit or heartbeat that was sent this recently.
+    pub commit_lease_milliseconds: Option<u64>,
     /// The attachment that a forced wake sealed this log to end. Its holder must not re-attach it.
     pub evicted_attachment: Option<AttachmentId>,
     pub host_name: String,

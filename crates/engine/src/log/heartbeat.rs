@@ -14,7 +14,18 @@ pub(super) async fn run_heartbeats(writer: &LogWriter, log: &Log, stored: Stored
     tokio::select! {
         biased;
         () = send_heartbeats(writer, log, stored, floor_sender) => {}
+        () = renew_commit_lease(log) => {}
         () = writer.cleaner.delete_truncated_slots( log.id, floor_receiver) => {}
+    }
+}
+
+/// Keeps the commit lease from running out while empty flushes use it, so that only the first after a pause waits.
+async fn renew_commit_lease(log: &Log) {
+    loop {
+        log.needs_lease_renewal.notified().await;
+        if log.get_remaining_lease() < log.config.commit_lease_duration / 2 {
+            log.commit_barrier().await;
+        }
     }
 }
 

@@ -61,6 +61,8 @@ pub(crate) struct Log {
     has_work: Notify,
     zonal: ZonalLog,
     heartbeats: Mutex<Heartbeats>,
+    /// An empty flush has used the lease.
+    needs_lease_renewal: Notify,
     sealed: CancellationToken,
     evicted_attachment: OnceCell<Result<Option<AttachmentId>>>,
 }
@@ -160,9 +162,24 @@ impl Log {
         if self.is_sealed() {
             return false;
         }
-        if self.has_valid_lease() {
-            return true;
+        if self.get_remaining_lease().is_zero() {
+            return self.commit_barrier().await;
         }
+        self.needs_lease_renewal.notify_one();
+        true
+    }
+
+    fn get_remaining_lease(&self) -> Duration {
+        self.heartbeats.lock().lease.get_remaining_time(self.environment.get_boot_time())
+    }
+
+    /// Renews the commit lease with a durable commit, of which no request was sent before the boot time `first_sent_at`.
+    fn record_commit(&self, first_sent_at: Duration) {
+        self.heartbeats.lock().lease.record_commit(first_sent_at, &self.config);
+    }
+
+    /// Waits for a commit that is first sent after this call. Returns false if the log is sealed.
+    async fn commit_barrier(&self) -> bool {
         let (sender, receiver) = oneshot::channel();
         self.queue.lock().push_barrier(sender);
         self.has_work.notify_one();
@@ -176,7 +193,7 @@ impl Log {
             heartbeats.run_start = now;
         }
         heartbeats.run_end = now + config.heartbeat_interval * MAX_HEARTBEAT_GAP;
-        heartbeats.lease.record_heartbeat(first_sent_at, config.lease_duration);
+        heartbeats.lease.record_heartbeat(first_sent_at, config);
     }
 
     /// Returns the boot time since which this host's heartbeats have succeeded without a gap.
@@ -311,6 +328,7 @@ pub(crate) async fn run_logs(writer: Arc<LogWriter>) {
             has_work: Notify::new(),
             zonal: ZonalLog::default(),
             heartbeats: Mutex::default(),
+            needs_lease_renewal: Notify::new(),
             sealed: CancellationToken::new(),
             evicted_attachment: OnceCell::new(),
         });

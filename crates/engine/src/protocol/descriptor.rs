@@ -1,5 +1,7 @@
 //! The transitions of a log descriptor. Each returns the next version.
 
+use std::time::Duration;
+
 use wakedisk_format::{AttachmentId, Claim, FORMAT_VERSION, LaneGroup, LogDescriptor, LogState, RecoveryOutcome};
 
 use super::{Violation, check_rule};
@@ -26,10 +28,12 @@ pub(crate) fn prepare_swap(old: &LogDescriptor, new: &mut LogDescriptor, nonce: 
 
 /// Rule `WaitForLeaseExpiry`: recoverers learn `lease_duration` from the descriptor, so it is rounded up.
 pub(crate) fn open_log(config: &EngineConfig, nonce: u64, status: HostStatus) -> LogDescriptor {
+    let round_up = |duration: Duration| duration.as_nanos().div_ceil(1_000_000).try_into().unwrap_or(u64::MAX);
     LogDescriptor {
         nonce,
         floors: vec![0; config.lane_count],
-        lease_milliseconds: config.lease_duration.as_nanos().div_ceil(1_000_000).try_into().unwrap_or(u64::MAX),
+        lease_milliseconds: round_up(config.lease_duration),
+        commit_lease_milliseconds: Some(round_up(config.get_commit_lease_duration())),
         host_name: config.host_name.clone(),
         api_url: config.api_url.clone(),
         awake_disk_count: status.awake_disk_count,
@@ -128,8 +132,6 @@ pub(crate) fn check_transition(old: &LogDescriptor, new: &LogDescriptor) -> Resu
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
 
     #[test]

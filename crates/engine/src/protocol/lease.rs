@@ -1,37 +1,59 @@
-//! The lease, which lets a host acknowledge an empty flush without a request. All times are on the local boot clock.
+//! The leases, which let a host rely on its ownership without a request. All times are on the local boot clock.
+//!
+//! The *heartbeat lease* starts with a swap of the `Active` descriptor, and validates writes to log stores. The shorter
+//! *commit lease* also starts with each commit. An empty flush needs both, so a recoverer waits out either.
 
 use std::time::Duration;
 
 use wakedisk_format::LogDescriptor;
 
-/// A recoverer waits this much longer than the lease, to allow for clocks that run at different rates.
+use crate::config::EngineConfig;
+
+/// A recoverer waits this much longer than a lease, to allow for clocks that run at different rates.
 const LEASE_MARGIN: f64 = 1.1;
 
-/// The lease of one log, as its host sees it.
+/// The leases of one log, as its host sees them.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Lease {
-    ValidUntil(Duration),
+    Granted {
+        heartbeat_end: Duration,
+        commit_end: Duration,
+    },
     /// Rules `RevokeAbandonedLease` and `IgnoreAbandonedHeartbeats`: this state is final.
     Revoked,
 }
 
 impl Default for Lease {
     fn default() -> Self {
-        Self::ValidUntil(Duration::ZERO)
+        Self::Granted { heartbeat_end: Duration::ZERO, commit_end: Duration::ZERO }
     }
 }
 
 impl Lease {
     /// Records a successful swap of the `Active` descriptor. Rule `StartLeaseAtFirstSend`.
-    pub fn record_heartbeat(&mut self, first_sent_at: Duration, lease_duration: Duration) {
-        if let Self::ValidUntil(end) = self {
-            *end = first_sent_at + lease_duration;
+    pub fn record_heartbeat(&mut self, first_sent_at: Duration, config: &EngineConfig) {
+        if let Self::Granted { heartbeat_end, .. } = self {
+            *heartbeat_end = first_sent_at + config.lease_duration;
+        }
+        self.record_commit(first_sent_at, config);
+    }
+
+    /// Records a commit that is durable. Rule `StartCommitLeaseAtFirstSend`.
+    pub fn record_commit(&mut self, first_sent_at: Duration, config: &EngineConfig) {
+        if let Self::Granted { commit_end, .. } = self {
+            *commit_end = (*commit_end).max(first_sent_at + config.get_commit_lease_duration());
         }
     }
 
-    /// Returns true only if no recoverer can have released any of the log's disks by `now`.
+    /// Returns whether the heartbeat lease is valid.
     pub fn is_valid(self, now: Duration) -> bool {
-        matches!(self, Self::ValidUntil(end) if now < end)
+        matches!(self, Self::Granted { heartbeat_end, .. } if now < heartbeat_end)
+    }
+
+    /// Returns for how long after `now` no recoverer can have released any of the log's disks.
+    pub fn get_remaining_time(self, now: Duration) -> Duration {
+        let Self::Granted { heartbeat_end, commit_end } = self else { return Duration::ZERO };
+        heartbeat_end.min(commit_end).saturating_sub(now)
     }
 }
 
@@ -43,22 +65,39 @@ pub(crate) fn compute_lease_expiry(descriptor: &LogDescriptor, observed_at: Dura
     observed_at + lease_duration.mul_f64(LEASE_MARGIN)
 }
 
+/// Shortens `lease_end`, the result of [`compute_lease_expiry`], once the log is known at `sealed_at` to accept no
+/// further commit. Rule `WaitForCommitLeaseAfterSeals`. A host of an older release has no commit lease.
+pub(crate) fn shorten_lease_wait(descriptor: &LogDescriptor, lease_end: Duration, sealed_at: Duration) -> Duration {
+    let compute_end = |milliseconds| sealed_at + Duration::from_millis(milliseconds).mul_f64(LEASE_MARGIN);
+    descriptor.commit_lease_milliseconds.map_or(lease_end, compute_end).min(lease_end)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
 
     #[test]
     fn ends_before_a_recoverer_proceeds_and_stays_revoked() {
-        let (sent_at, lease_duration) = (Duration::from_secs(10), Duration::from_secs(2));
+        let (at, config) = (Duration::from_millis, &EngineConfig::default());
         let mut lease = Lease::default();
         assert!(!lease.is_valid(Duration::ZERO));
-        lease.record_heartbeat(sent_at, lease_duration);
-        assert!(lease.is_valid(Duration::from_millis(11_999)) && !lease.is_valid(Duration::from_secs(12)));
-        let descriptor = LogDescriptor { lease_milliseconds: 2000, ..LogDescriptor::default() };
-        assert_eq!(compute_lease_expiry(&descriptor, sent_at, false), Duration::from_millis(12_200));
+        lease.record_heartbeat(at(10_000), config);
+        assert!(lease.is_valid(at(12_499)) && !lease.is_valid(at(12_500)));
+        assert_eq!(lease.get_remaining_time(at(10_100)), at(400));
+        [11_000, 10_900].into_iter().for_each(|sent_at| lease.record_commit(at(sent_at), config));
+        assert_eq!(lease.get_remaining_time(at(11_100)), at(400));
+        lease.record_commit(at(12_400), config);
+        assert_eq!(lease.get_remaining_time(at(12_400)), at(100));
+
+        let mut descriptor = LogDescriptor { lease_milliseconds: 2000, ..LogDescriptor::default() };
+        let lease_end = compute_lease_expiry(&descriptor, at(10_000), false);
+        assert_eq!([lease_end, shorten_lease_wait(&descriptor, lease_end, at(10_300))], [at(12_200); 2]);
+        descriptor.commit_lease_milliseconds = Some(500);
+        assert_eq!(shorten_lease_wait(&descriptor, lease_end, at(10_300)), at(10_850));
+        assert_eq!(shorten_lease_wait(&descriptor, lease_end, at(12_000)), lease_end);
 
         lease = Lease::Revoked;
-        lease.record_heartbeat(sent_at, lease_duration);
-        assert!(!lease.is_valid(sent_at));
+        lease.record_heartbeat(at(10_000), config);
+        assert!(!lease.is_valid(at(10_000)) && lease.get_remaining_time(at(10_000)).is_zero());
     }
 }

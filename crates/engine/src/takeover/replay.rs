@@ -28,6 +28,7 @@ use crate::packs::layer::Layer;
 use crate::packs::page_cache::Page;
 use crate::packs::writer::PackWriter;
 use crate::protocol::head::{is_held_by, recover_disk};
+use crate::protocol::shorten_lease_wait;
 use crate::util::memory::Reservation;
 
 /// The memory of one fragment or zeroed range in a [`Layer`], at most.
@@ -59,6 +60,11 @@ pub(super) async fn release_disks(
     loop {
         takeover.set_phase(Phase::Sealing);
         let (quorum, sealed) = seal_log(recoverer, log_id, descriptor, &zonal).await?;
+        // A write that an address misroutes meets no seal, so only the heartbeat lease stops commits to log stores.
+        let lease_end = match descriptor.lane_groups.is_empty() {
+            true => shorten_lease_wait(descriptor, lease_end, recoverer.environment.get_boot_time()),
+            false => lease_end,
+        };
         tokio::select! {
             biased;
             () = quorum.watch_stores(lease_end, marker_timeout) => {}

@@ -1,82 +1,129 @@
-//! Detects dead hosts. Each host watches the logs whose ids follow its own.
+//! Detects dead hosts. Each host watches the logs whose ids follow its own, and probes their hosts.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
 
-use futures::future::join_all;
+use parking_lot::Mutex;
+use tokio::time::{MissedTickBehavior, interval, timeout};
+use tokio_util::sync::{CancellationToken, DropGuard};
 use wakedisk_format::{FORMAT_VERSION, LogId, LogState};
 use wakedisk_store::Class;
 
 use super::{Goal, Recoverer, TakeoverRequest};
 use crate::bucket::StoredDescriptor;
+use crate::config::EngineConfig;
 
-/// Logs whose hosts cannot recover a host of this release are watched on top of these.
+/// Passive logs are watched on top of these.
 const WATCHED_LOG_COUNT: usize = 3;
-const CHECKS_PER_FAILURE_TIMEOUT: u32 = 5;
-/// The list of logs is read again after this many checks, or as soon as a watched log turns out to be such a one.
+/// A host that has stopped answering probes too is taken over after the failure timeout divided by this.
+const SILENCE_TIMEOUT_DIVISOR: u32 = 5;
+const CHECKS_PER_SILENCE_TIMEOUT: u32 = 4;
+/// The list of logs is read again after this many checks, or as soon as an unknown host sends a request.
 const CHECKS_PER_LISTING: u32 = 8;
 /// A recoverer has this many failure timeouts to clean up a log before the log's watchers do.
 const CLEAN_UP_TIMEOUT_COUNT: u32 = 3;
 
+#[derive(Default)]
+struct WatchedLog {
+    /// The log is not `Active`, or its host cannot read this release's format, so that host watches nobody for us.
+    is_passive: AtomicBool,
+    /// The probes sent since the last answer. `None` until the first: a host that never answered may be behind a firewall.
+    unanswered_probe_count: Mutex<Option<u32>>,
+}
+
+fn get_silence_timeout(config: &EngineConfig) -> Duration {
+    (config.failure_timeout / SILENCE_TIMEOUT_DIVISOR).max(config.heartbeat_interval * 2).min(config.failure_timeout)
+}
+
 pub(crate) async fn run_watcher(recoverer: Arc<Recoverer>) {
-    let mut watched: BTreeMap<LogId, Option<StoredDescriptor>> = BTreeMap::new();
+    let listing_interval = get_silence_timeout(&recoverer.config) / CHECKS_PER_SILENCE_TIMEOUT * CHECKS_PER_LISTING;
+    let mut watched: BTreeMap<LogId, (Arc<WatchedLog>, DropGuard)> = BTreeMap::new();
     loop {
         let own_id = recoverer.logs.wait_for_active().await.id;
         let mut log_ids = recoverer.descriptors.list_logs(Class::Heartbeat).await;
         log_ids.retain(|log_id| *log_id != own_id);
         log_ids.sort_by_key(|log_id| u128::from(*log_id).wrapping_sub(own_id.into()));
-        let passive_count = count_passive_logs(&watched);
-        log_ids.truncate(WATCHED_LOG_COUNT + passive_count);
+        log_ids.truncate(WATCHED_LOG_COUNT + watched.values().filter(|(log, _)| log.is_passive.load(Relaxed)).count());
         for log_id in watched.keys().filter(|log_id| !log_ids.contains(log_id)) {
             // Its recoverer may be no witness of the log, or run an older release that keeps the slots if it cannot read
             // the head of a disk that has moved on.
             recoverer.start_clean_up(*log_id);
         }
-        watched = log_ids.into_iter().map(|log_id| (log_id, watched.remove(&log_id).flatten())).collect();
-        for _ in 0..CHECKS_PER_LISTING {
-            join_all(watched.iter_mut().map(|(log_id, observed)| check_log(&recoverer, *log_id, observed))).await;
-            tokio::time::sleep(recoverer.config.failure_timeout / CHECKS_PER_FAILURE_TIMEOUT).await;
-            if watched.values().flatten().any(StoredDescriptor::is_recovered)
-                || count_passive_logs(&watched) > passive_count
-            {
-                break;
+        let continue_watch =
+            |log_id| (log_id, watched.remove(&log_id).unwrap_or_else(|| start_watch(&recoverer, log_id)));
+        watched = log_ids.into_iter().map(continue_watch).collect();
+        _ = timeout(listing_interval, recoverer.recoveries.witnessed_logs.has_new_sender.notified()).await;
+    }
+}
+
+/// Checks the log periodically until the guard is dropped.
+fn start_watch(recoverer: &Arc<Recoverer>, log_id: LogId) -> (Arc<WatchedLog>, DropGuard) {
+    let (log, cancellation) = (Arc::new(WatchedLog::default()), CancellationToken::new());
+    let watch = cancellation.clone().run_until_cancelled_owned(watch_log(recoverer.clone(), log_id, log.clone()));
+    recoverer.supervisor.spawn_task("log watch", async { _ = watch.await });
+    (log, cancellation.drop_guard())
+}
+
+async fn watch_log(recoverer: Arc<Recoverer>, log_id: LogId, log: Arc<WatchedLog>) {
+    let mut checks = interval(get_silence_timeout(&recoverer.config) / CHECKS_PER_SILENCE_TIMEOUT);
+    // Probes are counted instead of timed, so a pause of this host does not count against the other.
+    checks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let mut observed = None;
+    loop {
+        checks.tick().await;
+        let started_at = recoverer.environment.get_boot_time();
+        let result = match observed.take() {
+            Some(previous) => recoverer.descriptors.refresh_descriptor(Class::Heartbeat, previous).await,
+            None => recoverer.descriptors.read_descriptor(Class::Heartbeat, log_id).await,
+        };
+        log.is_passive.store(!result.as_ref().is_ok_and(can_watch_this_release), Relaxed);
+        match result {
+            Ok(stored) => check_log(&recoverer, &log, observed.insert(stored), started_at),
+            Err(error) => {
+                tracing::error!(log = %log_id, %error, "cannot watch log");
+                tokio::time::sleep(recoverer.config.failure_timeout).await;
             }
         }
     }
 }
 
-/// Counts the logs that are not `Active`, or belong to a host that cannot read this release's format.
-fn count_passive_logs(watched: &BTreeMap<LogId, Option<StoredDescriptor>>) -> usize {
-    let descriptors = watched.values().flatten().map(|stored| &stored.descriptor);
-    descriptors.filter(|log| log.state != LogState::Active || log.host_format_version < FORMAT_VERSION).count()
+fn can_watch_this_release(stored: &StoredDescriptor) -> bool {
+    stored.descriptor.state == LogState::Active && stored.descriptor.host_format_version >= FORMAT_VERSION
 }
 
-/// Recovers or cleans up the log if its descriptor was unchanged while this host could reach the store.
-async fn check_log(recoverer: &Arc<Recoverer>, log_id: LogId, observed: &mut Option<StoredDescriptor>) {
-    let started_at = recoverer.environment.get_boot_time();
-    let result = match observed.take() {
-        Some(previous) => recoverer.descriptors.refresh_descriptor(Class::Heartbeat, previous).await,
-        None => recoverer.descriptors.read_descriptor(Class::Heartbeat, log_id).await,
+/// Recovers or cleans up the log if its descriptor was unchanged while this host could reach the store. The read of
+/// `stored` began at `started_at`.
+fn check_log(recoverer: &Arc<Recoverer>, log: &Arc<WatchedLog>, stored: &StoredDescriptor, started_at: Duration) {
+    let (config, log_id) = (&recoverer.config, stored.log_id);
+    let is_silent =
+        *log.unanswered_probe_count.lock() >= Some(CHECKS_PER_SILENCE_TIMEOUT) && recoverer.is_bound_to(log_id);
+    let timeout = match stored.descriptor.state {
+        LogState::Active => {
+            start_probe(recoverer, log, stored);
+            if is_silent { get_silence_timeout(config) } else { config.failure_timeout }
+        }
+        LogState::Sealing => config.failure_timeout,
+        LogState::Recovered(_) => config.failure_timeout * CLEAN_UP_TIMEOUT_COUNT,
     };
-    let stored = match result {
-        Ok(stored) => observed.insert(stored),
-        Err(error) => return tracing::error!(log = %log_id, %error, "cannot watch log"),
-    };
-    if stored.descriptor.state == LogState::Active {
-        let (witness, stored) = (recoverer.clone(), stored.clone());
-        recoverer.supervisor.spawn_task("peer probe", async move { witness.become_witness(&stored).await });
-    }
     let Some(healthy_since) = recoverer.logs.get_newest().and_then(|log| log.get_healthy_since()) else { return };
-    let timeout = recoverer.config.failure_timeout * if stored.is_recovered() { CLEAN_UP_TIMEOUT_COUNT } else { 1 };
     if started_at < stored.observed_at.max(healthy_since) + timeout {
-        return;
-    }
-    if stored.is_recovered() {
+    } else if stored.is_recovered() {
         recoverer.start_clean_up(log_id);
     } else {
-        recoverer.start_takeover(TakeoverRequest {
-            observed: Some(stored.clone()),
-            ..TakeoverRequest::new(log_id, Goal::Recover)
-        });
+        let observed = Some(stored.clone());
+        recoverer.start_takeover(TakeoverRequest { observed, ..TakeoverRequest::new(log_id, Goal::Recover) });
     }
+}
+
+fn start_probe(recoverer: &Arc<Recoverer>, log: &Arc<WatchedLog>, stored: &StoredDescriptor) {
+    log.unanswered_probe_count.lock().iter_mut().for_each(|count| *count = count.saturating_add(1));
+    let (prober, log, log_id, api_url) =
+        (recoverer.clone(), log.clone(), stored.log_id, stored.descriptor.api_url.clone());
+    recoverer.supervisor.spawn_task("peer probe", async move {
+        if prober.probe_host(log_id, &api_url).await {
+            *log.unanswered_probe_count.lock() = Some(0);
+        }
+    });
 }

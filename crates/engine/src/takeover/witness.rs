@@ -7,41 +7,57 @@
 use std::collections::BTreeMap;
 
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 use tokio::time::sleep;
 use wakedisk_format::{LogId, LogState};
 use wakedisk_store::Class;
 
 use super::Recoverer;
 use super::peers::{BindingError, Peer, PeerBinding};
-use crate::bucket::StoredDescriptor;
 
-/// Maps the log of another host to this host's log in their newest verified binding.
 #[derive(Default)]
-pub(super) struct WitnessedLogs(Mutex<BTreeMap<LogId, LogId>>);
+pub(super) struct WitnessedLogs {
+    /// Maps the log of another host to this host's log in their newest verified binding.
+    own_log_ids: Mutex<BTreeMap<LogId, LogId>>,
+    pub has_new_sender: Notify,
+}
 
 impl Recoverer {
     /// Checks a request from another host.
     pub async fn verify_binding(&self, binding: PeerBinding) -> Result<(), BindingError> {
-        binding.verify(&self.logs, &self.descriptors).await?;
-        self.recoveries.witnessed_logs.0.lock().insert(binding.sender_log_id, binding.receiver_log_id);
+        let WitnessedLogs { own_log_ids, has_new_sender } = &self.recoveries.witnessed_logs;
+        // A host whose store requests fail must still answer probes.
+        if own_log_ids.lock().get(&binding.sender_log_id) != Some(&binding.receiver_log_id) {
+            binding.verify(&self.logs, &self.descriptors).await?;
+            own_log_ids.lock().insert(binding.sender_log_id, binding.receiver_log_id);
+            has_new_sender.notify_one();
+        }
         Ok(())
     }
 
-    /// Tries to make this host and that of the `Active` descriptor `stored` witnesses of each other, unless they are.
-    pub(super) async fn become_witness(&self, stored: &StoredDescriptor) {
-        let Some(peer) = Peer::bind(&self.logs, &stored.descriptor.api_url, stored.log_id) else { return };
-        let (witnessed_logs, own_log_id) = (&self.recoveries.witnessed_logs.0, peer.binding.sender_log_id);
-        let is_witness = witnessed_logs.lock().get(&stored.log_id) == Some(&own_log_id);
-        if !is_witness && self.peers.probe_host(&peer).await {
-            witnessed_logs.lock().insert(stored.log_id, own_log_id);
+    /// Returns whether the host of `log_id` accepts a probe, which makes both hosts witnesses of each other.
+    pub(super) async fn probe_host(&self, log_id: LogId, api_url: &str) -> bool {
+        let Some(peer) = Peer::bind(&self.logs, api_url, log_id) else { return false };
+        let is_accepted = self.peers.probe_host(&peer).await;
+        if is_accepted {
+            self.recoveries.witnessed_logs.own_log_ids.lock().insert(log_id, peer.binding.sender_log_id);
         }
+        is_accepted
+    }
+
+    /// Returns whether the host of `log_id` has verified this host's newest log, and so answers without its store.
+    pub(super) fn is_bound_to(&self, log_id: LogId) -> bool {
+        let own_log_id = self.recoveries.witnessed_logs.own_log_ids.lock().get(&log_id).copied();
+        self.logs.get_newest().is_some_and(|log| Some(log.id) == own_log_id)
     }
 
     /// Returns true only if the host of `log_id` used the bucket that this host uses now.
     ///
     /// The bucket may have been replaced by a copy since the binding. This host's next heartbeat would then fail.
     pub(super) async fn confirm_same_bucket(&self, log_id: LogId) -> bool {
-        let Some(own_log_id) = self.recoveries.witnessed_logs.0.lock().get(&log_id).copied() else { return false };
+        let Some(own_log_id) = self.recoveries.witnessed_logs.own_log_ids.lock().get(&log_id).copied() else {
+            return false;
+        };
         let mut first_swap_count = None;
         while self.logs.get_newest().is_some_and(|log| log.id == own_log_id) {
             match self.descriptors.read_descriptor(Class::Gc, own_log_id).await.map(|stored| stored.descriptor) {

@@ -38,10 +38,20 @@ async fn flushes_of_many_disks_share_requests() {
     assert_eq!(cluster.count_objects("packs/"), 0);
 }
 
+/// Only its heartbeat lease runs out.
+async fn start_host_with_long_commit_lease(cluster: &Cluster) -> Host {
+    let commit_lease_duration = EngineConfig::default().lease_duration;
+    cluster
+        .start_configured_host(|config| {
+            (config.commit_lease_duration, config.gc.is_enabled) = (commit_lease_duration, false)
+        })
+        .await
+}
+
 #[tokio::test(start_paused = true)]
 async fn idle_host_truncates_its_log_and_then_writes_only_heartbeats() {
     let cluster = Cluster::default();
-    let host = cluster.start_host().await;
+    let host = start_host_with_long_commit_lease(&cluster).await;
     create_flushed_disk(&host, "disk").await;
     sleep_seconds(60).await;
     assert_eq!(list_slots(&cluster), [""; 0]);
@@ -57,15 +67,18 @@ async fn idle_host_truncates_its_log_and_then_writes_only_heartbeats() {
 
 #[tokio::test(start_paused = true)]
 async fn empty_flush_needs_the_store_only_without_a_lease() {
-    for (lease_seconds, idle_seconds, is_acknowledged) in [(3, 0, true), (3, 4, false), (0, 0, false)] {
+    let cases = [([3, 3], 0, true), ([3, 9], 4, false), ([9, 3], 4, false), ([0, 3], 0, false)];
+    for (lease_seconds, idle_seconds, is_acknowledged) in cases {
         let cluster = Cluster::default();
-        let host =
-            cluster.start_configured_host(|config| config.lease_duration = Duration::from_secs(lease_seconds)).await;
+        let durations = lease_seconds.map(Duration::from_secs);
+        let host = cluster
+            .start_configured_host(|config| [config.lease_duration, config.commit_lease_duration] = durations)
+            .await;
         let disk = host.create_awake_disk("disk").await;
         host.cut_off_store();
         sleep_seconds(idle_seconds).await;
         let result = timeout(Duration::from_secs(60), disk.flush()).await;
-        assert_eq!(result.is_ok(), is_acknowledged, "lease_seconds={lease_seconds} idle_seconds={idle_seconds}");
+        assert_eq!(result.is_ok(), is_acknowledged, "lease_seconds={lease_seconds:?} idle_seconds={idle_seconds}");
     }
 }
 
@@ -131,7 +144,7 @@ async fn forced_wake_does_not_wait_for_the_records_of_other_disks() {
 async fn lease_of_a_late_heartbeat_expires_during_the_sleep_request() {
     let cluster = Cluster::default();
     *cluster.registry.sleep_request_latency.lock() = Duration::from_secs(60);
-    let (old_host, new_host) = (cluster.start_host().await, cluster.start_host().await);
+    let (old_host, new_host) = (start_host_with_long_commit_lease(&cluster).await, cluster.start_host().await);
     let disk = old_host.create_awake_disk("disk").await;
     let heartbeat = old_host.hold_requests(Method::Put, "logs/");
     heartbeat.wait_until_reached().await;

@@ -2,10 +2,12 @@
 
 use std::time::Duration;
 
-use wakedisk_sim::Fault;
+use tokio::time::{Instant, sleep, timeout};
+use wakedisk_block::BlockDevice;
+use wakedisk_sim::{Fault, Zones};
 
 use super::script::*;
-use crate::fixture::{Gate, sleep_seconds};
+use crate::fixture::{BLOCK_BYTES, Gate, generate_block, sleep_seconds};
 
 #[tokio::test(start_paused = true)]
 async fn forced_wake_returns_only_after_the_lease_has_expired() {
@@ -46,4 +48,104 @@ async fn heartbeat_does_not_renew_the_lease_of_a_sealed_log() {
     let scenario = Scenario::start().await;
     start_forced_wake(&scenario.peer, "disk").await;
     assert_fenced(&scenario.disk).await;
+}
+
+/// Only the commit lease can end a takeover's wait.
+async fn start_with_long_heartbeat_lease() -> Scenario {
+    Scenario::start_configured(|config| config.lease_duration = Duration::from_secs(3600)).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn commit_just_before_the_seals_grants_no_lease_beyond_the_takeover() {
+    let (mut scenario, seals) = (start_with_long_heartbeat_lease().await, Gate::default());
+    set_script(&scenario.holder, [lose_requests(DESCRIPTOR_PUT)]);
+    set_script(&scenario.peer, [hold_after(SLOT_PUT, 0, &seals)]);
+    let wake = start_forced_wake(&scenario.peer, "disk");
+    sleep_seconds(2).await;
+    scenario.write_and_flush([0]).await;
+    set_script(&scenario.holder, [lose_requests(ANY_REQUEST)]);
+    seals.open();
+    wake.await;
+    assert!(!try_flush(&scenario.disk).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn late_commit_response_does_not_extend_the_lease() {
+    let (mut scenario, commit) = (start_with_long_heartbeat_lease().await, Gate::default());
+    let delay_response = inject_once(SLOT_PUT, Fault::DelayResponse(RESPONSE_DELAY), &commit);
+    set_script(&scenario.holder, [delay_response, lose_requests(ANY_REQUEST)]);
+    scenario.write_blocks([0]).await;
+    let wake = async {
+        commit.wait_until_reached().await;
+        timeout(RESPONSE_DELAY, start_forced_wake(&scenario.peer, "other")).await.unwrap()
+    };
+    assert!(tokio::join!(try_flush(&scenario.disk), wake).0);
+    assert!(!try_flush(&scenario.other_disk).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn steady_empty_flushes_renew_the_lease_before_it_ends() {
+    let scenario = Scenario::start().await;
+    scenario.holder.connection.set_latency(20..150);
+    for index in 0..500 {
+        sleep(Duration::from_millis(20)).await;
+        let started_at = Instant::now();
+        assert!(try_flush(&scenario.disk).await && (index < 25 || started_at.elapsed().is_zero()), "index={index}");
+    }
+}
+
+/// The holder runs until the recoverer sends its request number `step`, and is then paused or cut off from the main
+/// bucket. Returns false if the wake has fewer requests.
+async fn check_fencing_at_step(has_log_stores: bool, is_paused: bool, step: usize) -> bool {
+    let mut scenario = Scenario::start_configured(|config| {
+        (config.lane_count, config.flush_hedge_count) = (2, 1);
+        config.log_stores = if has_log_stores { Zones::list_addresses() } else { Vec::new() };
+    })
+    .await;
+    scenario.write_and_flush([0]).await;
+    let (holder, gate) = (&scenario.holder, Gate::default());
+    // A failed heartbeat would tell the holder about the takeover.
+    set_script(holder, [lose_requests(DESCRIPTOR_PUT)]);
+    set_script(&scenario.peer, [hold_after(ANY_REQUEST, step, &gate)]);
+    let mut wake = Box::pin(start_forced_wake(&scenario.peer, "disk"));
+    tokio::select! {
+        _ = &mut wake => return false,
+        () = gate.wait_until_reached() => {}
+    }
+    let mut image = scenario.image.clone();
+    image.write_blocks(&scenario.disk, [1]).await;
+    if let Ok(Ok(())) = timeout(Duration::from_millis(50), scenario.disk.flush()).await {
+        scenario.image = image;
+    }
+    if is_paused {
+        holder.process.pause()
+    } else {
+        set_script(holder, [lose_requests(ANY_REQUEST)])
+    }
+    gate.open();
+    let disk = wake.await;
+    holder.process.resume();
+    let description = format!("has_log_stores={has_log_stores} is_paused={is_paused} step={step}");
+    assert!(!try_flush(&scenario.disk).await, "{description}");
+    if scenario.disk.write(0, generate_block(1)).await.is_ok() {
+        assert!(!try_flush(&scenario.disk).await, "{description}");
+    }
+    // A flush that was not acknowledged may have been published.
+    let expected = scenario.image.get_block(1);
+    assert!(
+        expected == generate_block(0) || disk.read(BLOCK_BYTES, expected.len()).await.unwrap() == expected,
+        "{description}"
+    );
+    true
+}
+
+#[tokio::test(start_paused = true)]
+async fn holder_that_stops_at_any_step_of_a_takeover_completes_no_later_flush() {
+    for (has_log_stores, is_paused) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut step_count = 0;
+        while check_fencing_at_step(has_log_stores, is_paused, step_count).await {
+            step_count += 1;
+        }
+        assert!(step_count > 12, "step_count={step_count}");
+    }
 }

@@ -2,6 +2,7 @@
 //! `crates/model/tests/engine_tests.rs` maps every rule to its test.
 
 mod abandonment;
+mod detection;
 mod eviction;
 mod flushes;
 mod leases;

@@ -383,6 +383,7 @@ async fn running_host_keeps_the_records_after_its_bucket_was_replaced_by_a_backu
 async fn watcher_deletes_the_records_that_a_new_host_has_recovered() {
     let mut scenario = start_scenario(LEASE).await;
     let _watcher = scenario.cluster.start_host().await;
+    sleep_seconds(1).await;
     flush_to_first_zones(&mut scenario).await;
     scenario.holder.process.crash();
     scenario.peer.process.crash();
