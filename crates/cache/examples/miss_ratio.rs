@@ -59,6 +59,10 @@ fn insert_frame(cache: &Cache, key: FrameKey) {
     cache.insert(key.disk_id, &[(key, vec![Bytes::from_static(&FRAME)])]);
 }
 
+fn prefetch_frame(cache: &Cache, key: FrameKey) {
+    cache.insert_prefetched(key.disk_id, &[(key, vec![Bytes::from_static(&FRAME)])]);
+}
+
 /// Returns whether the read was a miss.
 fn read_through(cache: &Cache, key: FrameKey, block_index: usize) -> bool {
     let is_miss = !cache.read(&key, block_index, &mut [0; 4096]);
@@ -93,12 +97,12 @@ fn measure_miss_percentage(workload: Workload) -> f64 {
             record_read(is_miss);
         } else if step.is_multiple_of(WAKE_INTERVAL) {
             let keys = (0..PREFETCH_FRAME_COUNT).map(|index| make_key(DISK_COUNT + step, index));
-            keys.clone().for_each(|key| insert_frame(&cache, key));
+            keys.clone().for_each(|key| prefetch_frame(&cache, key));
             keys.for_each(|key| record_read(read_through(&cache, key, 0)));
             cache.release_owner((DISK_COUNT + step) as u128);
         }
         if workload == Workload::Scan {
-            insert_frame(&cache, make_key(DISK_COUNT, step + 64));
+            prefetch_frame(&cache, make_key(DISK_COUNT, step + 64));
             read_through(&cache, make_key(DISK_COUNT, step), 0);
         }
     }

@@ -3,9 +3,11 @@
 //! 1. If an owner has more than a quarter of the cache on probation, the victim is its oldest such segment. Data is on
 //!    probation until it is reread, or inserted again soon after its eviction. A scan therefore evicts its own data.
 //! 2. Otherwise the victim is the least recently used of a sample of all segments. Pages age more slowly than data.
+//! 3. If even that segment is in use, rule 1 applies instead to an owner that has more than a 16th of the cache. It
+//!    spares prefetched data that has not been read, so that a wake keeps its working set.
 
 use std::ops::Range;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 
 use rustc_hash::FxHashMap;
 
@@ -16,6 +18,10 @@ use crate::segment_state::SegmentState;
 
 /// One owner's probation is limited to the capacity divided by this, once the cache is full.
 pub(crate) const PROBATION_DIVISOR: u32 = 4;
+/// The same while all other data is in use.
+const CONTENDED_PROBATION_DIVISOR: u32 = 16;
+/// A segment is in use unless the number of segments divided by this were allocated since it was last used.
+const IDLE_AGE_DIVISOR: u64 = 2;
 /// Bounds the time for which rule 1 holds the lock, to about a millisecond.
 const MAX_PROMOTION_COUNT: usize = 4096;
 /// How many segments rule 2 compares.
@@ -39,6 +45,8 @@ pub(crate) struct Tables {
     states: Box<[SegmentState]>,
     /// Counts allocations of segments, except those under rule 1, so that a scan does not age other data.
     clock: AtomicU64,
+    /// By how many segments rule 3 has recently reduced the limit of rule 1.
+    pub probation_deficit: AtomicU32,
 }
 
 impl Tables {
@@ -48,6 +56,7 @@ impl Tables {
             index: Index::new(layout.segment_count * layout.segment_blocks),
             states: (0..layout.segment_count).map(|_| SegmentState::default()).collect(),
             clock: AtomicU64::new(0),
+            probation_deficit: AtomicU32::new(0),
         }
     }
 
@@ -68,6 +77,7 @@ struct Segment {
     probation_owner: Option<Owner>,
     sequence: u64,
     kind: EntryKind,
+    is_prefetched: bool,
     used_blocks: u8,
     /// A segment that is being written, or is waiting to be restored, is not evicted.
     pin_count: u32,
@@ -114,6 +124,7 @@ impl Allocator {
         tables: &Tables,
         owner: u128,
         kind: EntryKind,
+        is_prefetched: bool,
         entries: impl Iterator<Item = (u64, u8)>,
     ) -> Option<Reservation> {
         let layout = tables.layout;
@@ -137,6 +148,7 @@ impl Allocator {
             entry_count += 1;
         }
         segment.pin_count += 1;
+        segment.is_prefetched |= is_prefetched;
         state.record_use(tables.get_time());
         Some(Reservation { address, entry_count })
     }
@@ -192,11 +204,21 @@ impl Allocator {
             self.segments.push(Segment::default());
             self.used_count += 1;
             self.used_count - 1
-        } else if let Some(index) = self.find_probation_victim(tables) {
+        } else if let Some(index) = self.find_probation_victim(tables, false) {
             self.evict_segment(tables, index);
             return Some(index);
         } else {
-            let index = self.find_least_recently_used(tables)?;
+            let ((age, index), segment_count) = (self.find_least_recently_used(tables)?, tables.layout.segment_count);
+            let is_idle = age >= u64::from(segment_count) / IDLE_AGE_DIVISOR;
+            if !is_idle && let Some(index) = self.find_probation_victim(tables, true) {
+                let deficit = segment_count / PROBATION_DIVISOR - segment_count / CONTENDED_PROBATION_DIVISOR;
+                tables.probation_deficit.store(deficit, Relaxed);
+                self.evict_segment(tables, index);
+                return Some(index);
+            }
+            tables
+                .probation_deficit
+                .store(tables.probation_deficit.load(Relaxed).saturating_sub(is_idle.into()), Relaxed);
             self.evict_segment(tables, index);
             index
         };
@@ -204,12 +226,19 @@ impl Allocator {
         Some(index)
     }
 
-    /// Applies rule 1, and ends the probation of the reread segments that it passes.
-    fn find_probation_victim(&mut self, tables: &Tables) -> Option<u32> {
-        let max_length = (tables.layout.segment_count / PROBATION_DIVISOR) as usize;
-        for _ in 0..MAX_PROMOTION_COUNT {
-            let is_unpinned = |index: u32| self.segments[index as usize].pin_count == 0;
-            let index = self.probation.find_excess_segment(max_length, is_unpinned)?;
+    /// Applies rule 1, or rule 3 if `is_contended`, and ends the probation of the reread segments that it passes.
+    fn find_probation_victim(&mut self, tables: &Tables, is_contended: bool) -> Option<u32> {
+        let divisor = if is_contended { CONTENDED_PROBATION_DIVISOR } else { PROBATION_DIVISOR };
+        let max_length = (tables.layout.segment_count / divisor) as usize;
+        let mut remaining_count = MAX_PROMOTION_COUNT;
+        while remaining_count > 0 {
+            let is_eligible = |index: &u32| {
+                let (segment, state) = (&self.segments[*index as usize], &tables.states[*index as usize]);
+                let is_unread = !state.is_reread() && state.count_read_blocks() < segment.used_blocks.into();
+                segment.pin_count == 0 && !(is_contended && segment.is_prefetched && is_unread)
+            };
+            let queue = self.probation.iter_excess_queue(max_length)?.take(remaining_count);
+            let index = queue.inspect(|_| remaining_count -= 1).find(is_eligible)?;
             if !tables.states[index as usize].is_reread() {
                 return Some(index);
             }
@@ -218,20 +247,22 @@ impl Allocator {
         None
     }
 
-    /// Applies rule 2.
-    fn find_least_recently_used(&mut self, tables: &Tables) -> Option<u32> {
+    /// Applies rule 2. Returns the victim's age and index.
+    fn find_least_recently_used(&mut self, tables: &Tables) -> Option<(u64, u32)> {
         let segment_count = tables.layout.segment_count;
         let samples = std::iter::repeat_with(|| {
             self.sample_hash = self.sample_hash.wrapping_add(SAMPLE_STRIDE);
             scale_hash(self.sample_hash, segment_count)
         });
-        samples.take(SAMPLE_COUNT).filter(|index| self.segments[*index as usize].pin_count == 0).max_by_key(|index| {
-            let age = tables.get_time().saturating_sub(tables.states[*index as usize].get_last_use_time());
-            match self.segments[*index as usize].kind {
+        let get_age = |index: u32| {
+            let age = tables.get_time().saturating_sub(tables.states[index as usize].get_last_use_time());
+            match self.segments[index as usize].kind {
                 EntryKind::Data => age,
                 EntryKind::Page => age / PAGE_AGE_DIVISOR,
             }
-        })
+        };
+        let unpinned = samples.take(SAMPLE_COUNT).filter(|index| self.segments[*index as usize].pin_count == 0);
+        unpinned.map(|index| (get_age(index), index)).max_by_key(|(age, _)| *age)
     }
 
     fn end_probation(&mut self, segment_index: u32) {

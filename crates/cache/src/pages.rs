@@ -14,7 +14,7 @@ impl Cache {
             padded[..part.len()].copy_from_slice(part);
             self.prepare_entry(EntryKey::new(key, part_number), &[padded.into()])
         });
-        self.insert_entries(owner, EntryKind::Page, &entries.collect::<Vec<_>>());
+        self.insert_entries(owner, EntryKind::Page, false, &entries.collect::<Vec<_>>());
     }
 
     /// Whether the start of the page is indexed. A read can still miss.

@@ -19,10 +19,10 @@ pub(crate) struct ProbationQueues {
 }
 
 impl ProbationQueues {
-    /// Returns the oldest segment of the longest queue, if that has more than `max_length` segments.
-    pub fn find_excess_segment(&self, max_length: usize, is_eligible: impl Fn(u32) -> bool) -> Option<u32> {
+    /// Iterates over the longest queue from its oldest segment, if it has more than `max_length` segments.
+    pub fn iter_excess_queue(&self, max_length: usize) -> Option<impl Iterator<Item = u32>> {
         let (_, owner) = self.lengths.last().filter(|(length, _)| *length > max_length)?;
-        self.queues[owner].values().copied().find(|index| is_eligible(*index))
+        Some(self.queues[owner].values().copied())
     }
 
     pub fn update_queue<T>(&mut self, owner: Owner, update: impl FnOnce(&mut Queue) -> T) -> T {

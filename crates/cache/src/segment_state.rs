@@ -47,6 +47,10 @@ impl SegmentState {
         }
     }
 
+    pub fn count_read_blocks(&self) -> u32 {
+        self.read_mask.load(Relaxed).count_ones()
+    }
+
     pub fn is_reread(&self) -> bool {
         self.is_reread.load(Relaxed)
     }

@@ -14,6 +14,11 @@ fn read_through(cache: &Cache, owner: u128, sequences: Range<u64>) -> usize {
     sequences.map(read_frame).sum()
 }
 
+fn insert_frame(cache: &Cache, key: FrameKey, is_prefetched: bool) {
+    let frames = [(key, vec![make_frame(&key, 16)])];
+    if is_prefetched { cache.insert_prefetched(key.disk_id, &frames) } else { cache.insert(key.disk_id, &frames) }
+}
+
 fn fill_with_idle_owners(cache: &Cache, pass_count: usize) {
     for owner in 100..164 {
         (0..pass_count).for_each(|_| _ = read_through(cache, owner, 0..16));
@@ -47,6 +52,29 @@ fn keeps_a_working_set_during_a_scan() {
         scan_frames(&cache, scan_owner, read_count);
         assert_eq!(count_hits(&cache, 1, 0..700, 16), 700, "scan_owner={scan_owner} read_count={read_count}");
     }
+}
+
+#[test]
+fn limits_a_scan_to_a_16th_of_a_cache_that_is_all_in_use() {
+    for (is_prefetched, read_count) in [(false, 0), (false, 1), (true, 1)] {
+        let (cache, _) = create_memory_cache(CAPACITY);
+        (0..3).for_each(|_| _ = read_through(&cache, 1, 0..1024));
+        for sequence in 0..5000 {
+            insert_frame(&cache, make_key(2, sequence + 32), is_prefetched);
+            (0..read_count)
+                .for_each(|_| assert_eq!(count_hits(&cache, 2, sequence..sequence + 1, 16), (sequence >= 32).into()));
+        }
+        assert_eq!(count_hits(&cache, 1, 0..1024, 16), 1024 - 64 - 4, "is_prefetched={is_prefetched}");
+        assert_eq!(cache.get_probation_capacity(), CAPACITY / 16);
+    }
+}
+
+#[test]
+fn keeps_the_prefetch_of_a_wake_in_a_cache_that_is_all_in_use() {
+    let (cache, _) = create_memory_cache(CAPACITY);
+    (0..3).for_each(|_| _ = read_through(&cache, 1, 0..1024));
+    (0..256).for_each(|sequence| insert_frame(&cache, make_key(2, sequence), true));
+    assert_eq!(count_hits(&cache, 2, 0..256, 16), 256);
 }
 
 #[test]

@@ -395,10 +395,10 @@ impl Fetcher {
         }
     }
 
-    /// Writes `frames`, whose memory the caller accounts for, to the cache. Waits for at most `STALL_THRESHOLD`.
+    /// Writes prefetched `frames`, whose memory the caller accounts for, to the cache. Waits for at most `STALL_THRESHOLD`.
     pub async fn insert_reserved_frames(&self, owner: u128, frames: Frames) {
         if !frames.is_empty() {
-            self.update_cache(move |cache| cache.insert(owner, &frames)).await;
+            self.update_cache(move |cache| cache.insert_prefetched(owner, &frames)).await;
         }
     }
 
