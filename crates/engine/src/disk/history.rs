@@ -59,8 +59,13 @@ impl Disk {
 
     /// Returns the number of rewritten chunks. An ancestor's frames stay where its other forks find them cached.
     async fn rewrite_scattered_chunks(&self) -> Result<usize> {
-        let history = self.state.lock().tracker.history.merge_histories();
+        let (history, has_locality) = {
+            let tracker = &self.state.lock().tracker;
+            (tracker.history.merge_histories(), tracker.has_locality())
+        };
+        // Random reads are worth a copy only once another wake has repeated them.
         let entries = history.entries.iter().take(self.services.prefetcher.limits.replayed_chunk_count);
+        let entries = entries.filter(|entry| has_locality || entry.heat.count_ones() > 1);
         let mut views = self.resolve_chunks(entries.map(|entry| entry.chunk).collect()).await?;
         views.retain(|view| view.fragments.iter().all(|fragment| fragment.location.pack.disk_id == self.id));
         let frames =

@@ -45,7 +45,9 @@ impl Disk {
     }
 
     pub(super) fn record_read(&self, blocks: &Range<u64>) {
-        let hints = self.state.lock().tracker.record_read(blocks, self.services.prefetcher.get_congestion());
+        let prefetcher = &self.services.prefetcher;
+        let (congestion, readahead_chunk_count) = (prefetcher.get_congestion(), prefetcher.get_readahead_chunk_count());
+        let hints = self.state.lock().tracker.record_read(blocks, congestion, readahead_chunk_count);
         hints.into_iter().for_each(|hint| self.apply_hint(hint));
     }
 
@@ -105,7 +107,7 @@ impl Disk {
             Hint::ReadAround(regions) => self.spawn_until_closed(async move |disk| {
                 let chunks = regions.iter().flat_map(|region| region * REGION_CHUNKS..(region + 1) * REGION_CHUNKS);
                 if let Ok(plan) = disk.plan_read_around(chunks.collect()).await {
-                    disk.state.lock().tracker.refund_credit(regions.len(), plan.get_byte_count());
+                    disk.state.lock().tracker.refund_credit(regions.len(), plan.get_cost());
                     plan.send_requests().await;
                 }
             }),
@@ -122,7 +124,7 @@ impl Disk {
                     fragments.into_iter(),
                     Purpose::ReadAround,
                 );
-                disk.state.lock().tracker.refund_credit(region_count, plan.get_byte_count());
+                disk.state.lock().tracker.refund_credit(region_count, plan.get_cost());
                 plan.send_requests().await;
             }),
             Hint::SaveHistory => self.spawn_until_closed(async |disk| disk.save_stale_history().await),
@@ -178,7 +180,7 @@ impl Disk {
             self.apply_hint(Hint::PageGroup(get_page_group(chunk)));
         }
         let claim_frames = move || {
-            let extensions = select_extensions(&pages, following_chunks, &packs, prefetcher.limits.extension_size);
+            let extensions = select_extensions(&pages, following_chunks, &packs, prefetcher.get_extension_size());
             Plan::claim_extended_frames(&prefetcher, owner, fragments.into_iter(), extensions, Purpose::Readahead)
         };
         Ok(self.services.environment.run_blocking(claim_frames).await)

@@ -64,9 +64,8 @@ pub(crate) struct PrefetchLimits {
     pub read_around_radius: Option<u32>,
     /// The most bytes that a disk may read around without reading any of them.
     pub read_around_credit: u64,
-    pub readahead_chunk_count: u32,
-    /// The most bytes of small fragments that a stream may have cached beyond its readahead.
-    pub extension_size: u64,
+    /// [`Prefetcher::get_readahead_chunk_count`] reduces it to what the cache can hold at the time.
+    readahead_size: u64,
 }
 
 impl PrefetchLimits {
@@ -80,10 +79,7 @@ impl PrefetchLimits {
             replayed_chunk_count: (config.history_size.min(cache_capacity / 4 * 3) / CHUNK_SIZE) as usize,
             read_around_radius: has_read_around.then_some(radius.saturating_as::<u32>()),
             read_around_credit: (2 * cache_capacity).min(MAX_READ_AROUND_CREDIT),
-            readahead_chunk_count: (config.readahead_size.min(cache.get_probation_capacity()) / CHUNK_SIZE)
-                .saturating_as::<u32>(),
-            // The GETs of all packs are repeated at about the same time, while their previous frames are still needed.
-            extension_size: config.readahead_size.min(cache.get_probation_capacity() / 2),
+            readahead_size: config.readahead_size,
         }
     }
 }
@@ -139,6 +135,17 @@ impl Prefetcher {
         while let Err(wait) = saves.try_take(1.0) {
             tokio::time::sleep(wait).await;
         }
+    }
+
+    pub fn get_readahead_chunk_count(&self) -> u32 {
+        let size = self.limits.readahead_size.min(self.packs.fetcher.cache().get_probation_capacity());
+        (size / CHUNK_SIZE).saturating_as()
+    }
+
+    /// Returns the most bytes of small fragments that a stream may have cached beyond its readahead.
+    pub fn get_extension_size(&self) -> u64 {
+        // The GETs of all packs are repeated at about the same time, while their previous frames are still needed.
+        self.limits.readahead_size.min(self.packs.fetcher.cache().get_probation_capacity() / 2)
     }
 
     pub fn is_idle(&self) -> bool {
@@ -251,9 +258,9 @@ impl Plan {
         Self { prefetcher: prefetcher.clone(), owner, form, ranges }
     }
 
-    /// Returns the uncompressed size of the claimed frames.
-    pub fn get_byte_count(&self) -> u64 {
-        self.ranges.iter().map(|range| range.decoded_size).sum()
+    /// Returns the read-around credit that the plan uses. A region of an aged disk takes over 100 GETs of one block.
+    pub fn get_cost(&self) -> u64 {
+        self.ranges.iter().map(|range| range.decoded_size.max(CHUNK_SIZE)).sum()
     }
 
     /// Returns once every request has been sent. Cancelling it releases the ranges that are still queued.

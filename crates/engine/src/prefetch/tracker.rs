@@ -103,11 +103,11 @@ impl ReadTracker {
     }
 
     /// Records a read of `blocks`. `congestion` is the number of regions by which to narrow read-around.
-    pub fn record_read(&mut self, blocks: &Range<u64>, congestion: u32) -> Hints {
+    pub fn record_read(&mut self, blocks: &Range<u64>, congestion: u32, readahead_chunk_count: u32) -> Hints {
         let mut hints = Hints::new();
-        let (stream_length, readahead) = self.streams.record_read(blocks, self.limits.readahead_chunk_count);
+        let (stream_length, readahead) = self.streams.record_read(blocks, readahead_chunk_count);
         if !readahead.is_empty() {
-            self.visit_page_group(readahead.end + self.limits.readahead_chunk_count, &mut hints);
+            self.visit_page_group(readahead.end + readahead_chunk_count, &mut hints);
             hints.push(Hint::Readahead(readahead));
         }
         if self.regions.len() > MAX_REGION_COUNT {
@@ -208,9 +208,14 @@ impl ReadTracker {
         }
     }
 
-    /// Returns the credit for the part of `region_count` regions that did not have to be fetched.
-    pub fn refund_credit(&mut self, region_count: usize, fetched_bytes: u64) {
-        self.credit += (region_count as u64 * REGION_BYTES).strict_as::<i64>() - fetched_bytes.strict_as::<i64>();
+    /// Returns whether reads have paid for their read-around, which random reads do not.
+    pub fn has_locality(&self) -> bool {
+        self.credit >= REGION_BYTES.cast_signed() || self.limits.read_around_radius.is_none()
+    }
+
+    /// Replaces the charge for `region_count` regions by their actual `cost`.
+    pub fn refund_credit(&mut self, region_count: usize, cost: u64) {
+        self.credit += (region_count as u64 * REGION_BYTES).strict_as::<i64>() - cost.strict_as::<i64>();
     }
 
     /// Ends the saving that [`Hint::SaveHistory`] started, unless the history is stale again.
