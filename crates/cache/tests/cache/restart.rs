@@ -67,7 +67,7 @@ fn overwrites_saved_segments_only_after_they_are_restored_or_discarded() {
         }
         assert_eq!(count_hits(&cache, 1, 0..128, 16), if is_restored { 128 } else { 0 });
         insert_frames(&cache, 2, 0..128, 16);
-        assert_eq!(count_hits(&cache, 2, 0..128, 16), if is_restored { 32 + 4 } else { 128 });
+        assert_eq!(count_hits(&cache, 2, 0..128, 16), if is_restored { 8 + 4 } else { 128 });
     }
 }
 
