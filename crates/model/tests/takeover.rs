@@ -123,6 +123,19 @@ const RESTART: TakeoverModel = TakeoverModel {
     ..BASE
 };
 
+const HANDOVER: TakeoverModel = TakeoverModel {
+    host_count: 2,
+    log_count: 3,
+    sealable_log_count: 2,
+    lane_count: 1,
+    commit_count: 1,
+    max_epoch: 2,
+    waking_hosts: &[0],
+    features: &[Handover, EmptyFlushes, ForcedWake, Reattachment, LogSwitch],
+    witnesses: &[Witness::AdoptedAfterAnotherWake],
+    ..BASE
+};
+
 const TWO_DISK_REATTACHMENT: TakeoverModel = TakeoverModel { disk_count: 2, recoverer_count: 1, ..REATTACHMENT };
 
 const LOG_SWITCH: TakeoverModel = TakeoverModel {
@@ -182,6 +195,11 @@ fn verifies_all_features_together() {
 #[test]
 fn verifies_lanes_copies_and_truncation() {
     assert_properties(LANES);
+}
+
+#[test]
+fn verifies_handover() {
+    assert_properties(HANDOVER);
 }
 
 #[test]

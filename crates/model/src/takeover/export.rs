@@ -16,6 +16,7 @@ pub enum ExportStep {
     SendSleep,
     /// The checkpoint that leaves an abandoned log.
     SendLogSwitch,
+    SendHandover,
     /// The store applies the head swap, after any delay.
     ApplyCheckpoint,
     /// The host learns the outcome of the head swap, after any delay, from the response or a read-back.
@@ -40,6 +41,13 @@ impl TakeoverModel {
                 let has_changes = export.content != head.content || export.needs_checkpoint;
                 add_if(self.has_feature(Feature::Checkpoints) && has_changes, ExportStep::SendCheckpoint);
                 add_if(self.has_feature(Feature::Sleep) && export.empty_flush.is_none(), ExportStep::SendSleep);
+                add_if(
+                    self.has_feature(Feature::Handover)
+                        && host == 0
+                        && export.empty_flush.is_none()
+                        && export.epoch < self.max_epoch,
+                    ExportStep::SendHandover,
+                );
                 add_if(
                     self.has_feature(Feature::LogSwitch)
                         && state.get_log(export.log).is_abandoned
@@ -128,6 +136,10 @@ impl TakeoverModel {
                 let content = if self.has_rule(Rule::PublishAllOnLogSwitch) { export.content } else { head.content };
                 export.checkpoint = Some(Checkpoint { content, kind, is_applied: false });
             }
+            ExportStep::SendHandover => {
+                let kind = CheckpointKind::Handover(state.host_logs[1]);
+                export.checkpoint = Some(Checkpoint { content: export.content, kind, is_applied: false });
+            }
             ExportStep::ApplyCheckpoint => {
                 let checkpoint = export.checkpoint.as_mut()?;
                 checkpoint.is_applied = true;
@@ -136,10 +148,14 @@ impl TakeoverModel {
                 head.is_resumable = checkpoint.kind == CheckpointKind::Sleep;
                 head.holder_log = match checkpoint.kind {
                     CheckpointKind::Ordinary => Some(export.log),
-                    CheckpointKind::LogSwitch(log) => Some(log),
+                    CheckpointKind::LogSwitch(log) | CheckpointKind::Handover(log) => Some(log),
                     CheckpointKind::Sleep | CheckpointKind::Eviction => None,
                 };
-                head.epoch += u8::from(matches!(checkpoint.kind, CheckpointKind::LogSwitch(_)));
+                head.epoch +=
+                    u8::from(matches!(checkpoint.kind, CheckpointKind::LogSwitch(_) | CheckpointKind::Handover(_)));
+                if matches!(checkpoint.kind, CheckpointKind::Handover(_)) {
+                    head.wake_nonce = head.epoch;
+                }
                 if checkpoint.kind == CheckpointKind::Eviction && self.has_rule(Rule::ReplaceEvictedOnLogSwitch) {
                     head.attachment_id = UNUSED_ATTACHMENT_ID;
                 }
@@ -154,6 +170,23 @@ impl TakeoverModel {
                     CheckpointKind::Sleep | CheckpointKind::Eviction => export.disconnect(),
                     CheckpointKind::LogSwitch(log) => {
                         self.begin_epoch(export, export.epoch + 1, log, checkpoint.content)
+                    }
+                    // The successor trusts the head that it is sent, however much has happened since.
+                    CheckpointKind::Handover(log) => {
+                        let Export { epoch, attachment_id, content, .. } = std::mem::take(export);
+                        state.history.has_resume_changed_content |= content != checkpoint.content;
+                        if !state.exports[1][disk].is_open() {
+                            state.exports[1][disk] = Export {
+                                status: ExportStatus::Open,
+                                epoch: epoch + 1,
+                                log,
+                                attachment_id,
+                                wake_nonce: epoch + 1,
+                                content,
+                                durable_writes: content,
+                                ..Export::default()
+                            };
+                        }
                     }
                 }
             }

@@ -39,6 +39,8 @@ pub enum Feature {
     OwnRecovery,
     /// The daemon of host 0 crashes or restarts, and guests resume.
     Restart,
+    /// Host 0 hands its disks and their guests to host 1, which is a later process on the same machine.
+    Handover,
 }
 
 /// The bounds of one scenario. Initially host 0 holds every disk in epoch 0, and host `n` writes log `n`.

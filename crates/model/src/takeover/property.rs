@@ -78,6 +78,7 @@ pub enum Witness {
     ReattachedAfterUndecidedSwitch,
     WokenBeforeSeal,
     RecoveredDuringLease,
+    AdoptedAfterAnotherWake,
 }
 
 impl Witness {
@@ -148,6 +149,12 @@ impl Witness {
                     export.checkpoint.is_some_and(|checkpoint| checkpoint.is_applied)
                         && (export.epoch, head.epoch, head.wake_nonce) == (0, 1, 0)
                         && state.is_released(0)
+                })
+            }
+            Self::AdoptedAfterAnotherWake => {
+                Property::sometimes("a successor serves a disk that was woken since", |_, state: &State| {
+                    let export = &state.exports[1][0];
+                    export.is_open() && export.attachment_id == 0 && state.heads[0].attachment_id == 2
                 })
             }
             Self::WokenBeforeSeal => {

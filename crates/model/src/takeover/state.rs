@@ -129,6 +129,8 @@ pub(super) enum CheckpointKind {
     LogSwitch(u8),
     /// Clears the holder and replaces the attachment id.
     Eviction,
+    /// A sleep and a resume in one swap, which names the log with this index of the successor, host 1.
+    Handover(u8),
 }
 
 #[derive(Clone, Copy, Debug, Hash, PartialEq)]
@@ -292,7 +294,10 @@ impl Export {
     }
 
     pub(super) fn accepts_requests(&self) -> bool {
-        self.is_open() && !self.checkpoint.is_some_and(|checkpoint| checkpoint.kind == CheckpointKind::Sleep)
+        self.is_open()
+            && !self.checkpoint.is_some_and(|checkpoint| {
+                matches!(checkpoint.kind, CheckpointKind::Sleep | CheckpointKind::Handover(_))
+            })
     }
 
     pub(super) fn disconnect(&mut self) {
