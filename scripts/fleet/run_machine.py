@@ -79,6 +79,7 @@ class Machine:
             name,
             f"host --store s3://wakedisk/dev --listen 0.0.0.0:{port} --gc-interval 10s"
             f" --advertise-url http://{self.args.machine}:{port} --cache-size {self.args.cache_size}"
+            " --allow-cleartext-tokens"
             f" --cache-dir {name}-cache --socket-dir {name}-sockets {options}",
         )
 

@@ -1,5 +1,6 @@
 //! The HTTP client. A new call is one method built on `build_request` and `send_request`.
 
+use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,7 +16,7 @@ use crate::probe::{ProbeResult, SharedProbe};
 use crate::transport::{Transport, TransportError, get_root_cause};
 use crate::{
     ApiError, Attachment, CLOCK_HEADER, CreateRequest, Creation, DEADLINE_HEADER, Disk, DiskPage, DiskStatus,
-    DrainReport, ErrorKind, Host, HostList, HostTime, Limits, ListQuery, SleepQuery, WakeRequest,
+    ErrorKind, Host, HostList, HostTime, Labels, Limits, ListQuery, SleepQuery, WakeRequest,
 };
 
 /// Marks a request that one host sends to another, which must not forward it again. It has the log ids of both.
@@ -31,6 +32,8 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 pub struct ClientOptions {
     /// A PEM file of certificates to trust instead of the system's.
     pub tls_ca: Option<PathBuf>,
+    /// What [`Self::with_loaded_tls_ca`] read from `tls_ca`. Without it, each new client reads the file.
+    pub loaded_tls_ca: Option<Vec<Certificate>>,
     /// The time limit of one call. The default exceeds a host's own limit, whose error names the cause.
     pub timeout: Duration,
     /// Replaces HTTP.
@@ -39,7 +42,14 @@ pub struct ClientOptions {
 
 impl Default for ClientOptions {
     fn default() -> Self {
-        Self { tls_ca: None, timeout: Duration::from_secs(90), transport: None }
+        Self { tls_ca: None, loaded_tls_ca: None, timeout: Duration::from_secs(90), transport: None }
+    }
+}
+
+impl ClientOptions {
+    /// Reads `tls_ca` now, so that later changes of the file affect no client with the returned options.
+    pub fn with_loaded_tls_ca(&self) -> Result<Self, ApiError> {
+        Ok(Self { loaded_tls_ca: self.tls_ca.as_deref().map(load_certificates).transpose()?, ..self.clone() })
     }
 }
 
@@ -77,6 +87,15 @@ pub fn parse_api_url(text: &str) -> Result<String, ApiError> {
     Ok(url.as_str().trim_end_matches('/').to_owned())
 }
 
+/// Returns whether a request to `api_url`, a result of [`parse_api_url`], leaves the machine without TLS.
+pub fn is_cleartext_network_url(api_url: &str) -> bool {
+    let is_loopback = |host: &str| {
+        let address = host.trim_matches(['[', ']']).parse::<IpAddr>();
+        host == "localhost" || address.is_ok_and(|address| address.to_canonical().is_loopback())
+    };
+    !Url::parse(api_url).is_ok_and(|url| url.scheme() == "https" || url.host_str().is_some_and(is_loopback))
+}
+
 /// Checks that `token` can be sent in an `Authorization` header. The error does not contain the token.
 pub fn validate_token(token: &str) -> Result<(), ApiError> {
     if (1..=1024).contains(&token.len()) && token.bytes().all(|byte| byte.is_ascii_graphic()) {
@@ -101,7 +120,9 @@ impl Client {
             .pool_idle_timeout(IDLE_TIMEOUT / 2)
             .redirect(reqwest::redirect::Policy::none())
             .connect_timeout(CONNECT_TIMEOUT);
-        if let Some(path) = &options.tls_ca {
+        if let Some(certificates) = &options.loaded_tls_ca {
+            builder = builder.tls_certs_only(certificates.clone());
+        } else if let Some(path) = &options.tls_ca {
             builder = builder.tls_certs_only(load_certificates(path)?);
         } else if api_url.starts_with("http:") {
             // Loading the system's certificates is slow, and fails where there are none.
@@ -158,7 +179,11 @@ impl Client {
 
     /// Succeeds too if the disk exists with the same size.
     pub async fn create_disk(&self, name: &str, size: u64) -> Result<Creation, ApiError> {
-        self.send_request(self.build_disk_request(Method::PUT, name, "")?.json(&CreateRequest { size })).await
+        self.create_labelled_disk(name, size, Labels::new()).await
+    }
+
+    pub async fn create_labelled_disk(&self, name: &str, size: u64, labels: Labels) -> Result<Creation, ApiError> {
+        self.send_request(self.build_disk_request(Method::PUT, name, "")?.json(&CreateRequest { size, labels })).await
     }
 
     /// Returns the existing attachment if the disk is already awake on the selected host.
@@ -186,13 +211,17 @@ impl Client {
     }
 
     pub async fn list_disks(&self, query: &ListQuery) -> Result<DiskPage, ApiError> {
-        self.send_request(self.build_request(Method::GET, "/v1/disks").query(query)).await
+        let labels: Vec<_> = query.labels.iter().map(|(key, value)| ("label", format!("{key}={value}"))).collect();
+        self.send_request(self.build_request(Method::GET, "/v1/disks").query(query).query(&labels)).await
+    }
+
+    pub async fn list_all_disks(&self) -> Result<Vec<Disk>, ApiError> {
+        self.find_all_disks(ListQuery::default()).await
     }
 
     /// Reads every page of [`Self::list_disks`].
-    pub async fn list_all_disks(&self) -> Result<Vec<Disk>, ApiError> {
+    pub async fn find_all_disks(&self, mut query: ListQuery) -> Result<Vec<Disk>, ApiError> {
         let mut disks = Vec::new();
-        let mut query = ListQuery::default();
         loop {
             let page = self.list_disks(&query).await?;
             disks.extend(page.disks);
@@ -210,16 +239,6 @@ impl Client {
     /// Describes the host that this client addresses, without a request to the object store.
     pub async fn get_host(&self) -> Result<Host, ApiError> {
         self.send_request(self.build_request(Method::GET, "/v1/host")).await
-    }
-
-    /// Makes the host refuse wakes, and puts all its disks to sleep.
-    pub async fn drain_host(&self) -> Result<DrainReport, ApiError> {
-        self.send_request(self.build_request(Method::POST, "/v1/host/drain")).await
-    }
-
-    /// Makes a drained host accept wakes again.
-    pub async fn cancel_drain(&self) -> Result<Host, ApiError> {
-        self.send_request(self.build_request(Method::DELETE, "/v1/host/drain")).await
     }
 
     /// Makes the host do a share of another host's takeover. The engine encodes `request` and the result.
@@ -321,9 +340,7 @@ impl Client {
         // Releases before 0.3.0 report an unknown path as `not_found`, which a caller would take for an absent disk.
         if status == StatusCode::METHOD_NOT_ALLOWED || error.message.starts_with("no route has the path") {
             let message = format!(
-                "the host at {api_url} does not know this request, and did nothing: \
-                 upgrade it, or use a host of release {} ({error})",
-                env!("CARGO_PKG_VERSION")
+                "the host at {api_url} does not know this request, and did nothing: upgrade it, or use another ({error})"
             );
             return ApiError::new(ErrorKind::UnknownRoute, message);
         }
@@ -334,6 +351,7 @@ impl Client {
     fn check_peer_response(&self, response: &Response) -> Result<(), ApiError> {
         let cause = match response.status() {
             StatusCode::UNAUTHORIZED => "is running, but refuses this host's API token: give all hosts the same token",
+            StatusCode::FORBIDDEN => "is running, but does not give this host's API token the scope `host`",
             status if status.is_success() && !response.headers().contains_key(CHECKS_PEERS_HEADER) => {
                 "runs an older release, which cannot verify another host's store: upgrade it, or address it with --api"
             }
@@ -410,6 +428,16 @@ mod tests {
             let error = parse_api_url(text).unwrap_err();
             assert_eq!(error.kind, ErrorKind::InvalidArgument, "{text:?}");
             assert!(!error.message.contains("secret"), "{error}");
+        }
+    }
+
+    #[test]
+    fn only_https_and_loopback_urls_protect_the_token() {
+        for url in ["https://host.invalid", "http://localhost:1", "http://127.0.0.2:1", "http://[::1]:1"] {
+            assert!(!is_cleartext_network_url(url), "{url}");
+        }
+        for url in ["http://host.invalid", "http://192.0.2.1:1", "http://localhost.invalid", "http://[2001:db8::1]"] {
+            assert!(is_cleartext_network_url(url), "{url}");
         }
     }
 

@@ -46,7 +46,11 @@ impl ClientArgs {
             (api_url, token) => complete_from_dev_file(api_url, token, load_dev_file()?)?,
         };
         let timeout = self.timeout.unwrap_or(ClientOptions::default().timeout);
-        Client::with_options(&api_url, &token, &ClientOptions { tls_ca: self.tls_ca.clone(), timeout, transport: None })
+        Client::with_options(
+            &api_url,
+            &token,
+            &ClientOptions { tls_ca: self.tls_ca.clone(), timeout, ..ClientOptions::default() },
+        )
     }
 }
 

@@ -11,6 +11,8 @@ pub enum ErrorKind {
     InvalidArgument,
     /// The bearer token is missing or wrong.
     Unauthorized,
+    /// The token's scope does not include the request.
+    Forbidden,
     NotFound,
     /// The host has no such route, so it did nothing. It may run an older release.
     UnknownRoute,
@@ -47,6 +49,7 @@ impl ErrorKind {
         match self {
             Self::InvalidArgument => 400,
             Self::Unauthorized => 401,
+            Self::Forbidden => 403,
             Self::NotFound | Self::UnknownRoute => 404,
             Self::AlreadyExists | Self::HeldElsewhere | Self::Conflict | Self::ContentChanged | Self::Fenced => 409,
             Self::Damaged | Self::Internal => 500,

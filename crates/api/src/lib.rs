@@ -4,8 +4,10 @@ mod client;
 mod client_args;
 mod deadline;
 mod deletion;
+mod details;
 mod dev_file;
 mod error;
+mod hosts;
 mod lifecycle;
 mod lost_log;
 mod maintenance;
@@ -17,11 +19,13 @@ mod types;
 mod usage;
 
 pub use client::{
-    CHECKS_PEERS_HEADER, Client, ClientOptions, FORWARDED_HEADER, IDLE_TIMEOUT, parse_api_url, validate_token,
+    CHECKS_PEERS_HEADER, Client, ClientOptions, FORWARDED_HEADER, IDLE_TIMEOUT, is_cleartext_network_url,
+    parse_api_url, validate_token,
 };
 pub use client_args::{ClientArgs, TOKEN_VARIABLE, read_token_variable, trim_setting};
 pub use deadline::{CLOCK_HEADER, DEADLINE_HEADER, HostTime};
 pub use deletion::*;
+pub use details::*;
 pub use dev_file::DevFile;
 pub use error::{ApiError, ErrorKind};
 pub use lifecycle::*;

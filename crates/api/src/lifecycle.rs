@@ -1,11 +1,13 @@
 //! Resizing, snapshots and forks: their bodies and client calls.
 
+use std::num::NonZeroU32;
+
 use reqwest::{Method, RequestBuilder};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::client::encode_name;
-use crate::{ApiError, Client, Creation, Disk};
+use crate::{ApiError, Client, Creation, Disk, Labels};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Snapshot {
@@ -15,6 +17,20 @@ pub struct Snapshot {
     pub generation: u64,
     /// In seconds since the Unix epoch.
     pub created_at: u64,
+    /// When garbage collection deletes the snapshot, in seconds since the Unix epoch. Null means never.
+    pub expires_at: Option<u64>,
+    /// For the `if_content_version` of a fork or restore. Null if a release before 0.3.0 created the snapshot.
+    pub content_version: Option<String>,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SnapshotRequest {
+    /// The name of the snapshot.
+    pub name: String,
+    /// Null means never.
+    #[schema(value_type = Option<u32>, minimum = 1)]
+    pub expires_in_seconds: Option<NonZeroU32>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -34,6 +50,10 @@ pub struct ResizeRequest {
 pub struct ForkRequest {
     /// The name of the new disk.
     pub name: String,
+    /// A fork inherits no label. A disk that already exists keeps its own.
+    #[serde(default, skip_serializing_if = "Labels::is_empty")]
+    #[schema(value_type = std::collections::BTreeMap<String, String>)]
+    pub labels: Labels,
 }
 
 impl Client {
@@ -43,6 +63,15 @@ impl Client {
 
     pub async fn create_snapshot(&self, disk: &str, snapshot: &str) -> Result<Snapshot, ApiError> {
         self.send_request(self.build_snapshot_request(Method::PUT, disk, snapshot, "")?).await
+    }
+
+    pub async fn create_expiring_snapshot(&self, disk: &str, request: &SnapshotRequest) -> Result<Snapshot, ApiError> {
+        match request.expires_in_seconds {
+            Some(_) => {
+                self.send_request(self.build_disk_request(Method::POST, disk, "/snapshots")?.json(request)).await
+            }
+            None => self.create_snapshot(disk, &request.name).await,
+        }
     }
 
     pub async fn list_snapshots(&self, disk: &str) -> Result<SnapshotList, ApiError> {
@@ -59,8 +88,21 @@ impl Client {
 
     /// Creates the disk `name` from `disk@snapshot`. Succeeds too if it is already a fork of that snapshot.
     pub async fn create_fork(&self, name: &str, disk: &str, snapshot: &str) -> Result<Creation, ApiError> {
-        let request = self.build_snapshot_request(Method::POST, disk, snapshot, "/forks")?;
-        self.send_request(request.json(&ForkRequest { name: name.to_owned() })).await
+        self.fork_disk(disk, Some(snapshot), &ForkRequest { name: name.to_owned(), labels: Labels::new() }).await
+    }
+
+    /// Forks `disk@snapshot`, or else the current content of `disk`.
+    pub async fn fork_disk(
+        &self,
+        disk: &str,
+        snapshot: Option<&str>,
+        request: &ForkRequest,
+    ) -> Result<Creation, ApiError> {
+        let builder = match snapshot {
+            Some(snapshot) => self.build_snapshot_request(Method::POST, disk, snapshot, "/forks")?,
+            None => self.build_disk_request(Method::POST, disk, "/forks")?,
+        };
+        self.send_request(builder.json(request)).await
     }
 
     fn build_snapshot_request(

@@ -7,13 +7,15 @@ use std::path::PathBuf;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
+use crate::{Activity, Labels, LastHolder, Parent};
+
 /// The most disks in one page of a list.
 pub const MAX_PAGE_SIZE: usize = 1000;
 
 /// The value of [`WakeRequest::on`] that selects a healthy, lightly loaded host.
 pub const AUTO_HOST: &str = "auto";
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema, clap::ValueEnum)]
 #[serde(rename_all = "snake_case")]
 pub enum DiskState {
     Awake,
@@ -52,6 +54,13 @@ pub struct Disk {
     pub content_version: Option<String>,
     /// In seconds since the Unix epoch.
     pub created_at: u64,
+    #[serde(default)]
+    #[schema(value_type = std::collections::BTreeMap<String, String>)]
+    pub labels: Labels,
+    /// Null unless the disk is a fork.
+    pub parent: Option<Parent>,
+    /// The last host to have released the disk. Null if there is none, or if it ran a release before 0.3.0.
+    pub last_holder: Option<LastHolder>,
 }
 
 /// The result of a request that creates a disk unless it exists.
@@ -73,13 +82,21 @@ pub struct DiskPage {
 }
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize, IntoParams)]
-#[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub struct ListQuery {
     /// The `next_after` of the previous page.
     pub after: Option<String>,
     /// From 1 to 1000, which is the default.
     pub limit: Option<usize>,
+    /// Selects the disks that this host holds or has suspended, and the sleeping ones that were taken over from it.
+    pub host: Option<String>,
+    #[param(inline)]
+    pub state: Option<DiskState>,
+    /// Selects the names that start with this text.
+    pub prefix: Option<String>,
+    /// Selects the disks that have all of these. Each is sent as one `label=KEY=VALUE`.
+    #[serde(skip)]
+    pub labels: Vec<(String, String)>,
 }
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize, IntoParams)]
@@ -107,6 +124,9 @@ pub struct DiskStatus {
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ExportStatus {
+    /// The `id` that the wake returned. Empty if the holder runs a release before 0.3.0.
+    #[serde(default)]
+    pub attachment: String,
     pub protocol: Protocol,
     pub uri: String,
     pub limits: Limits,
@@ -118,12 +138,18 @@ pub struct ExportStatus {
     /// The guest has written since its last flush.
     #[serde(default)]
     pub has_unflushed_writes: bool,
+    /// Null if the holder runs a release before 0.3.0.
+    pub activity: Option<Activity>,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct CreateRequest {
     pub size: u64,
+    /// A disk that already exists keeps its own.
+    #[serde(default, skip_serializing_if = "Labels::is_empty")]
+    #[schema(value_type = std::collections::BTreeMap<String, String>)]
+    pub labels: Labels,
 }
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema, clap::ValueEnum)]
@@ -175,7 +201,7 @@ pub struct WakeRequest {
     /// Replaces the host's default limits. If the disk is already awake, a limit given here replaces the current one.
     #[serde(default)]
     pub limits: Limits,
-    /// Fails with `content_changed` unless the disk has exactly the content for which a sleep returned this version.
+    /// Fails with `content_changed` unless the disk has exactly the content for which a sleep or a snapshot returned this version.
     // A `default` on the struct would give this field the default null in its schema, which it does not accept.
     #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "deserialize_non_null")]
     #[schema(nullable = false)]
@@ -219,7 +245,9 @@ pub struct Attachment {
 #[serde(rename_all = "snake_case")]
 pub enum HostState {
     Healthy,
-    /// The host refuses wakes.
+    /// The host refuses wakes, and its guests continue.
+    Cordoned,
+    /// The host refuses wakes, and puts its disks to sleep.
     Draining,
     /// The host answers, but its requests to the object store fail, or it cannot create sockets.
     Stalled,
@@ -227,12 +255,16 @@ pub enum HostState {
     Incompatible,
     /// The host is registered in the object store but does not answer.
     Unreachable,
+    /// The host was taken over within the last hour, which released its disks, and has not registered again.
+    Dead,
 }
 
 impl fmt::Display for HostState {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str(match self {
             Self::Healthy => "healthy",
+            Self::Cordoned => "cordoned",
+            Self::Dead => "dead",
             Self::Draining => "draining",
             Self::Stalled => "stalled",
             Self::Incompatible => "incompatible",
@@ -250,7 +282,7 @@ pub struct Host {
     pub version: String,
     pub state: HostState,
     pub awake_disk_count: u64,
-    /// Why the host is stalled, incompatible or unreachable, bypasses its cache, or cannot delete garbage.
+    /// Why the host is stalled, incompatible or unreachable, bypasses its cache, cannot delete garbage, or cannot reload a file.
     pub error: Option<String>,
 }
 

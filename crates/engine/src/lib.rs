@@ -22,19 +22,20 @@ mod util;
 
 pub use bucket::{ContentVersion, ExportId, LogStoreConnector};
 pub use config::{EngineConfig, GcConfig, IndexConfig};
-pub use disk::{Disk, DiskInfo, DiskStatus};
+pub use disk::{Disk, DiskDetails, DiskInfo, DiskStatus, ParentInfo};
 pub use engine::{Dependencies, Engine};
 pub use error::{EngineError, HolderInfo};
 pub use fsck::{FsckOptions, FsckReport};
 pub use gc::{GcOptions, GcReport};
 pub use lifecycle::{
-    ContentUsage, Creation, DeletedDiskInfo, DeletedDiskPage, DiskManager, DiskPage, DiskUsage, FlushLoss, HostInfo,
-    ImageExport, Import, MAX_TRANSFER_SIZE, SnapshotInfo, TakeoverState, WakeMode,
+    ContentUsage, Creation, DeletedDiskInfo, DeletedDiskPage, DiskFilter, DiskManager, DiskPage, DiskUsage, FlushLoss,
+    HostInfo, ImageExport, Import, MAX_TRANSFER_SIZE, SnapshotInfo, TakeoverInfo, TakeoverState, WakeMode,
+    check_labels,
 };
 pub use metrics::{Metric, MetricKind};
 pub use takeover::{BindingError, Peer, PeerBinding, Peers};
 pub use util::request_scope::RequestScope;
 pub use wakedisk_format::{
-    AttachmentId, Claim, Codec, DiskId, DiskKey, DiskName, LOG_STORE_COUNT, LogId, LogStoreAddress, MAX_DISK_SIZE,
-    SnapshotName,
+    AttachmentId, Claim, Codec, DiskId, DiskKey, DiskName, LOG_STORE_COUNT, Labels, LastHolder, LogId, LogStoreAddress,
+    MAX_DISK_SIZE, ReleaseReason, SnapshotName,
 };

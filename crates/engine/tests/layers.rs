@@ -24,10 +24,22 @@ const ENGINE_LAYERS: Layers = &[
 ];
 
 const HOST_LAYERS: Layers = &[
-    &["access", "api_server", "error", "host_directory", "limiter", "log_stores", "metrics", "signals", "sockets"],
+    &[
+        "access",
+        "activity",
+        "api_server",
+        "cordon",
+        "error",
+        "host_directory",
+        "limiter",
+        "log_stores",
+        "metrics",
+        "signals",
+        "sockets",
+    ],
     &["block_device", "resume_record"],
     &["config", "metered_device", "settings", "socket_directory", "transfers"],
-    &["config_file", "export", "peers", "unix_sockets"],
+    &["config_file", "tls", "tokens", "export", "peers", "unix_sockets"],
     &["exports"],
     &["daemon", "restart"],
     &["credentials", "placement"],

@@ -232,6 +232,8 @@ fn convert_snapshot((snapshot, sequence): (Snapshot, u64)) -> Result<crate::Snap
     Ok(crate::Snapshot {
         sequence,
         previous_manifest: None,
+        content_id: None,
+        expires_at: None,
         id: convert_id(snapshot.id),
         name: snapshot.name.map(convert_name).transpose()?,
         created_at: snapshot.created_at,

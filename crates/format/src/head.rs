@@ -1,5 +1,7 @@
 //! Heads: the one mutable object of each disk.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 
 use crate::{
@@ -41,6 +43,10 @@ pub struct Snapshot {
     pub manifest: ManifestRef,
     /// The manifest that compaction replaced by `manifest`. It stays a GC root until no pin claims the snapshot.
     pub previous_manifest: Option<ManifestRef>,
+    /// `None` if a release before 0.3.0 created the snapshot.
+    pub content_id: Option<ContentId>,
+    /// The Unix second from which GC deletes the snapshot.
+    pub expires_at: Option<u64>,
 }
 
 impl Snapshot {
@@ -88,6 +94,52 @@ pub struct Holder {
     pub api_url: String,
 }
 
+/// How a holder stopped holding a disk.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum ReleaseReason {
+    Sleep,
+    Suspension,
+    /// Its log was sealed. Unlike the others, this may have discarded writes that were not flushed.
+    Takeover,
+}
+
+/// The last holder to have released a disk. It is only displayed.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct LastHolder {
+    pub holder: Holder,
+    pub attachment_id: AttachmentId,
+    pub reason: ReleaseReason,
+}
+
+/// Identifies the bytes of a disk. A head's `generation` never decreases, and every published write and every restore
+/// raises it, so two heads of one bucket with equal `disk_id`, `generation` and `size` have equal content.
+/// `content_nonce` extends that to copies of the bucket.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct ContentId {
+    pub disk_id: DiskId,
+    pub generation: u64,
+    pub size: u64,
+    pub content_nonce: u64,
+}
+
+/// The content of the snapshot that a fork or restore gave to a disk in `generation`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct InheritedContent {
+    pub generation: u64,
+    pub id: ContentId,
+}
+
+impl ContentId {
+    /// Returns the id in `inherited` while the disk that `self` describes is neither written nor resized, else `self`.
+    pub fn resolve(self, inherited: Option<InheritedContent>) -> Self {
+        let inherited =
+            inherited.filter(|content| (content.generation, content.id.size) == (self.generation, self.size));
+        inherited.map_or(self, |content| content.id)
+    }
+}
+
+pub type Labels = BTreeMap<String, String>;
+
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Head {
     /// With `nonce`, makes each body and therefore each ETag unique.
@@ -132,6 +184,13 @@ pub struct Head {
     pub retention_millis: u64,
     /// The key that an undelete is moving this head to, or has moved it to.
     pub destination: Option<DiskKey>,
+    pub labels: Labels,
+    pub last_holder: Option<LastHolder>,
+    /// The name that the snapshot in `parent` had; only displayed.
+    pub parent_snapshot_name: Option<SnapshotName>,
+    pub inherited_content: Option<InheritedContent>,
+    /// No version of this head was a disk: it is an import, a cancelled one, or a tombstone that was created as such.
+    pub was_never_live: bool,
 }
 
 impl Head {
@@ -163,6 +222,11 @@ impl Head {
             deleted_at: 0,
             retention_millis: 0,
             destination: None,
+            labels: Labels::new(),
+            last_holder: None,
+            parent_snapshot_name: None,
+            inherited_content: None,
+            was_never_live: false,
         }
     }
 
@@ -178,6 +242,15 @@ impl Head {
     /// Returns whether this disk or one of its descendants can name packs of its ancestors.
     pub fn is_pin_needed(&self) -> bool {
         self.state != DiskState::Deleted || self.count_snapshots() > 0 || self.successor.is_some()
+    }
+
+    /// Returns the id that the content has unless it is `inherited_content`.
+    pub fn get_own_content_id(&self) -> ContentId {
+        ContentId { disk_id: self.id, generation: self.generation, size: self.size, content_nonce: self.content_nonce }
+    }
+
+    pub fn get_content_id(&self) -> ContentId {
+        self.get_own_content_id().resolve(self.inherited_content)
     }
 
     pub fn get_parent_pin(&self) -> Option<PinId> {

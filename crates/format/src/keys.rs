@@ -8,6 +8,8 @@ use crate::{DiskId, DiskKey, DiskName, LogId, PackId, PackPosition, PinId, Snaps
 pub const HEADS_PREFIX: &str = "heads/";
 /// Holds one marker for each log that has not been recovered and cleaned up.
 pub const LOG_MARKERS_PREFIX: &str = "hosts/";
+/// Holds one marker for each log that another host has sealed, in the order of time.
+pub const TAKEOVER_MARKERS_PREFIX: &str = "takeovers/";
 /// Follows the name in the result of [`format_final_marker_key`].
 pub const FINAL_MARKER_INFIX: &str = "/-final-";
 
@@ -94,6 +96,21 @@ pub fn format_log_marker_key(log_id: LogId) -> String {
 
 pub fn parse_log_marker_key(key: &str) -> Option<LogId> {
     key.strip_prefix(LOG_MARKERS_PREFIX)?.parse().ok().filter(|log_id| format_log_marker_key(*log_id) == key)
+}
+
+pub fn format_takeover_marker_key(unix_seconds: u64, log_id: LogId) -> String {
+    format!("{TAKEOVER_MARKERS_PREFIX}{unix_seconds:016x}-{log_id}")
+}
+
+pub fn parse_takeover_marker_key(key: &str) -> Option<(u64, LogId)> {
+    let (unix_seconds, log_id) = key.strip_prefix(TAKEOVER_MARKERS_PREFIX)?.split_once('-')?;
+    let (unix_seconds, log_id) = (u64::from_str_radix(unix_seconds, 16).ok()?, log_id.parse().ok()?);
+    (format_takeover_marker_key(unix_seconds, log_id) == key).then_some((unix_seconds, log_id))
+}
+
+/// The fixed start of the last segment keeps a `host_name` such as `..` from being read as a path.
+pub fn format_cordon_marker_key(host_name: &str) -> String {
+    format!("cordons/host-{host_name}")
 }
 
 pub fn format_log_prefix(log_id: LogId) -> String {

@@ -23,7 +23,10 @@ mod section;
 mod snapshot_pages;
 
 pub use format1::FORMAT_1_FINAL_TOMBSTONE_SIZE;
-pub use head::{DiskState, Head, Holder, Parent, Pin, Snapshot, Successor};
+pub use head::{
+    ContentId, DiskState, Head, Holder, InheritedContent, Labels, LastHolder, Parent, Pin, ReleaseReason, Snapshot,
+    Successor,
+};
 pub use history::{AccessHistory, HistoryEntry};
 pub use ids::{
     AttachmentId, DiskId, DiskKey, DiskName, LogId, NameError, PackId, PackPosition, PinId, SnapshotId, SnapshotName,

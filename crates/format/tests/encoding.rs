@@ -61,7 +61,10 @@ fn heads_and_pins_round_trip_and_refuse_newer_versions() {
     let layouts = [RunLayout::Format1Tree, RunLayout::Format1Delta, RunLayout::Paged];
     let runs = layouts.map(|layout| RunRef { layout, directory, usage, extent_count: 4, block_count: 5 });
     let manifest = ManifestRef { runs: runs.into(), history: Some(history) };
+    let content_id = wakedisk_format::ContentId { disk_id: 14.into(), generation: 15, size: 512, content_nonce: 16 };
     let create_snapshot = |id: u128, name| Snapshot {
+        content_id: id.is_multiple_of(2).then_some(content_id),
+        expires_at: id.is_multiple_of(2).then_some(17),
         previous_manifest: id.is_multiple_of(2).then(ManifestRef::default),
         id: id.into(),
         sequence: 13,
@@ -87,6 +90,15 @@ fn heads_and_pins_round_trip_and_refuse_newer_versions() {
         parent: Some(Parent { key: create_disk_key(), disk_id: 10.into(), snapshot_id: 11.into() }),
         successor: None,
         restore_nonce: 12,
+        labels: [("key".to_owned(), "clé".to_owned()), ("empty".to_owned(), String::new())].into(),
+        last_holder: holder.clone().map(|holder| wakedisk_format::LastHolder {
+            holder,
+            attachment_id: 18.into(),
+            reason: wakedisk_format::ReleaseReason::Takeover,
+        }),
+        parent_snapshot_name: "base".parse().ok(),
+        inherited_content: Some(wakedisk_format::InheritedContent { generation: 9, id: content_id }),
+        was_never_live: true,
         ..Head::new(1.into(), MAX_DISK_SIZE)
     };
     let id = wakedisk_format::SnapshotObjectId { swap_count: 1, nonce: u64::MAX };

@@ -17,6 +17,8 @@ pub struct DaemonConfig {
     pub store_name: String,
     pub api_timeout: Duration,
     pub tls_ca: Option<PathBuf>,
+    /// Whether the token may be sent to other machines without TLS.
+    pub is_cleartext_allowed: bool,
     pub max_awake_disks: usize,
     pub default_limits: Limits,
 }

@@ -1,95 +1,119 @@
 //! The API's tokens and TLS files, which a running host reads again when they change.
 
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, anyhow, bail};
 use axum_server::tls_rustls::RustlsConfig;
-use futures::future::join_all;
-use parking_lot::RwLock;
-use subtle::ConstantTimeEq;
 use tokio::signal::unix::Signal;
+use wakedisk_api::{TOKEN_VARIABLE, read_token_variable, validate_token};
 
 use crate::daemon::Daemon;
 use crate::settings::Settings;
+use crate::tls::{Problems, TlsFiles, read_text_file};
+use crate::tokens::{AcceptedTokens, Principal, TokenTable, parse_token_file};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
-
-/// The tokens that this host accepts. There is at least one.
-pub struct AcceptedTokens(RwLock<Vec<String>>);
-
-impl AcceptedTokens {
-    pub fn new(tokens: Vec<String>) -> Arc<Self> {
-        Arc::new(Self(RwLock::new(tokens)))
-    }
-
-    pub fn contains(&self, token: &str) -> bool {
-        self.0.read().iter().any(|expected| token.as_bytes().ct_eq(expected.as_bytes()).into())
-    }
-
-    /// Returns the token that this host sends to other hosts.
-    pub fn get_first(&self) -> String {
-        self.0.read()[0].clone()
-    }
-}
 
 #[derive(Clone)]
 pub struct Credentials {
     pub tokens: Arc<AcceptedTokens>,
     pub tls_config: Option<RustlsConfig>,
-    /// The files' contents from just before they were last loaded, so that a change during a load is seen later.
-    file_contents: Vec<Option<Vec<u8>>>,
+    /// The contents that are in use.
+    token_file: Option<Result<String, String>>,
+    tls_files: TlsFiles,
 }
 
 impl Credentials {
     pub async fn load(settings: &Settings) -> anyhow::Result<Self> {
-        let file_contents = read_files(settings).await;
-        let tokens = AcceptedTokens::new(settings.load_tokens().await?);
-        Ok(Self { tokens, tls_config: load_tls_config(settings).await?, file_contents })
+        let (token_file, tls_files) = (read_text_file(&settings.token_file).await, TlsFiles::read(settings).await);
+        let tokens = AcceptedTokens::from_table(load_tokens(settings, &token_file)?);
+        Ok(Self { tokens, tls_config: tls_files.create_config(settings).await?, token_file, tls_files })
     }
 
-    /// Reloads on `hangup`, and whenever a file differs from the one in use. Never returns.
+    /// Replaces the tokens and the TLS files, each on its own, whenever they differ from those in use and are valid.
+    /// `hangup` starts a check at once. Never returns.
     pub async fn reload_on_change(mut self, daemon: Arc<Daemon>, settings: Settings, mut hangup: Signal) {
+        // A host that refused to start would leave its suspended guests waiting.
+        if let Some(problem) = find_problems(&self.tls_files, &daemon).await.into_iter().flatten().next() {
+            tracing::warn!(problem, daemon.api_url, "a host with the same --tls-ca would refuse --tls-cert");
+        }
         loop {
             let is_requested = tokio::time::timeout(POLL_INTERVAL, hangup.recv()).await.is_ok();
-            if is_requested || read_files(&settings).await != self.file_contents {
-                match self.reload(&daemon, &settings).await {
-                    Ok(()) => tracing::info!("reloaded the API tokens and TLS files"),
-                    Err(error) => {
-                        tracing::error!(error = format!("{error:#}"), "keeping the previous API tokens and TLS files");
-                    }
-                }
+            let results = [
+                self.reload_tokens(&daemon, &settings).await.context("keeping the previous API tokens"),
+                self.reload_tls_files(&daemon, &settings).await.context("keeping the previous TLS files"),
+            ];
+            let errors: Vec<_> =
+                results.into_iter().filter_map(|result| Some(format!("{:#}", result.err()?))).collect();
+            let error = (!errors.is_empty()).then(|| errors.join("; "));
+            match &error {
+                Some(error) => report_error(error, daemon.credential_error.lock().as_deref(), is_requested),
+                None if is_requested => tracing::info!("reloaded the API tokens and TLS files"),
+                None => {}
             }
+            *daemon.credential_error.lock() = error;
         }
     }
 
-    /// Changes nothing unless every file is valid.
-    async fn reload(&mut self, daemon: &Daemon, settings: &Settings) -> anyhow::Result<()> {
-        let loaded = Self::load(settings).await?;
-        daemon.peers.replace_credentials(&loaded.tokens.get_first())?;
-        if let (Some(current), Some(loaded)) = (&self.tls_config, loaded.tls_config) {
-            current.reload_from_config(loaded.get_inner());
+    async fn reload_tokens(&mut self, daemon: &Daemon, settings: &Settings) -> anyhow::Result<()> {
+        let token_file = read_text_file(&settings.token_file).await;
+        if token_file != self.token_file {
+            self.tokens.replace_table(load_tokens(settings, &token_file)?);
+            daemon.peers.replace_token(self.tokens.get_host_token());
+            self.token_file = token_file;
+            tracing::info!("reloaded the API tokens");
         }
-        self.tokens.0.write().clone_from(&loaded.tokens.0.read());
-        self.file_contents = loaded.file_contents;
+        Ok(())
+    }
+
+    /// Refuses files that fail a check which those in use pass. Where both fail it, the check does not apply to this
+    /// cluster, or the new files are no worse.
+    async fn reload_tls_files(&mut self, daemon: &Daemon, settings: &Settings) -> anyhow::Result<()> {
+        let files = TlsFiles::read(settings).await;
+        if files == self.tls_files {
+            return Ok(());
+        }
+        let config = files.create_config(settings).await?;
+        let (old_problems, new_problems) =
+            (find_problems(&self.tls_files, daemon).await, find_problems(&files, daemon).await);
+        if let Some(problem) =
+            old_problems.into_iter().zip(new_problems).find_map(|(old, new)| new.filter(|_| old.is_none()))
+        {
+            bail!("other hosts would refuse --tls-cert: {problem}");
+        }
+        daemon.peers.reload_tls_ca()?;
+        if let Some((current, config)) = self.tls_config.as_ref().zip(config) {
+            current.reload_from_config(config.get_inner());
+        }
+        self.tls_files = files;
+        tracing::info!("reloaded the TLS files");
         Ok(())
     }
 }
 
-async fn read_files(settings: &Settings) -> Vec<Option<Vec<u8>>> {
-    let paths = [&settings.token_file, &settings.tls_cert, &settings.tls_key, &settings.tls_ca].map(Clone::clone);
-    join_all(paths.map(async |path: Option<PathBuf>| tokio::fs::read(path?).await.ok())).await
+/// Logs `error` unless it repeats `previous`. The text for an expired certificate contains the current time.
+fn report_error(error: &str, previous: Option<&str>, is_requested: bool) {
+    let remove_time = |text: &str| text.split("verification time").next().map(str::to_owned);
+    if is_requested || previous.and_then(remove_time) != remove_time(error) {
+        tracing::error!("{error}");
+    }
 }
 
-async fn load_tls_config(settings: &Settings) -> anyhow::Result<Option<RustlsConfig>> {
-    let (Some(certificate), Some(key)) = (&settings.tls_cert, &settings.tls_key) else { return Ok(None) };
-    let config = async { RustlsConfig::from_pem(read_pem(certificate).await?, read_pem(key).await?).await }.await;
-    config
-        .map(Some)
-        .with_context(|| format!("cannot use --tls-cert {} with --tls-key {}", certificate.display(), key.display()))
+async fn find_problems(files: &TlsFiles, daemon: &Daemon) -> Problems {
+    let (files, api_url) = (files.clone(), daemon.api_url.clone());
+    daemon.environment.run_blocking(move || files.find_problems(&api_url)).await
 }
 
-async fn read_pem(path: &std::path::Path) -> std::io::Result<Vec<u8>> {
-    Ok(wakedisk_api::trim_setting(&String::from_utf8_lossy(&tokio::fs::read(path).await?)).into())
+/// `token_file` is the content of `settings.token_file`.
+fn load_tokens(settings: &Settings, token_file: &Option<Result<String, String>>) -> anyhow::Result<TokenTable> {
+    let Some((path, text)) = settings.token_file.as_ref().zip(token_file.clone()) else {
+        let token = read_token_variable()?.with_context(|| {
+            format!("no API token: set {TOKEN_VARIABLE} or pass --token-file, with the same token on every host")
+        })?;
+        validate_token(&token).context(TOKEN_VARIABLE)?;
+        return Ok(vec![(token, Principal::Host)]);
+    };
+    let table = text.map_err(|cause| anyhow!(cause)).and_then(|text| parse_token_file(&text));
+    table.with_context(|| format!("cannot use --token-file {}", path.display()))
 }

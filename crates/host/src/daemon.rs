@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use az::SaturatingAs;
+use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use wakedisk_api::{ApiError, Client, ErrorKind, Host, HostState, HostTime};
 use wakedisk_engine::{Dependencies, Engine, LogId};
@@ -38,6 +39,8 @@ pub struct Daemon {
     pub metrics: Arc<Metrics>,
     pub transfers: Arc<Transfers>,
     pub maintenance_permits: Arc<Semaphore>,
+    /// Why the token file or the TLS files are not in use.
+    pub credential_error: Mutex<Option<String>>,
 }
 
 impl Daemon {
@@ -59,8 +62,10 @@ impl Daemon {
         let engine = Engine::start(config.engine.clone(), dependencies).await;
         let engine = engine.with_context(|| format!("cannot use {}", config.store_name))?;
         let (config, metrics) = (Arc::new(config), Arc::new(Metrics::new()));
+        let exports = Exports::new(config.clone(), engine.clone(), sockets, environment.clone(), metrics.clone());
+        exports.cordon.load(&engine).await;
         Ok(Arc::new(Self {
-            exports: Exports::new(config.clone(), engine.clone(), sockets, environment.clone(), metrics.clone()),
+            exports,
             engine,
             name: config.engine.host_name.clone(),
             api_url: config.engine.api_url.clone(),
@@ -72,6 +77,7 @@ impl Daemon {
             metrics,
             transfers: Arc::default(),
             maintenance_permits: Arc::new(Semaphore::new(MAX_MAINTENANCE_JOB_COUNT)),
+            credential_error: Mutex::default(),
         }))
     }
 
@@ -83,11 +89,15 @@ impl Daemon {
             version: env!("CARGO_PKG_VERSION").to_owned(),
             state: match error {
                 _ if self.engine.is_draining() => HostState::Draining,
+                _ if self.exports.cordon.is_set() => HostState::Cordoned,
                 Some(_) => HostState::Stalled,
                 None => HostState::Healthy,
             },
             awake_disk_count: self.exports.get_awake_count() as u64,
-            error: error.or_else(|| self.engine.get_cache_error()).or_else(|| self.engine.get_deletion_error()),
+            error: error
+                .or_else(|| self.engine.get_cache_error())
+                .or_else(|| self.engine.get_deletion_error())
+                .or_else(|| self.credential_error.lock().clone()),
         }
     }
 

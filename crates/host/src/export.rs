@@ -151,6 +151,7 @@ impl Export {
     pub fn get_status(&self) -> ExportStatus {
         let status = self.disk().get_status();
         ExportStatus {
+            attachment: self.disk().attachment_id().to_string(),
             protocol: self.options.protocol,
             uri: self.socket.uri().to_owned(),
             limits: self.device.limiter.get_limits(),
@@ -158,6 +159,7 @@ impl Export {
             checkpoint_generation: status.checkpoint_generation,
             dirty_bytes: status.dirty_bytes,
             has_unflushed_writes: self.disk().get_content_version().is_none(),
+            activity: Some(self.device.get_activity()),
         }
     }
 

@@ -12,6 +12,7 @@ use wakedisk_engine::{AttachmentId, Disk, DiskInfo, DiskName, Engine, EngineErro
 use wakedisk_store::Environment;
 
 use crate::config::DaemonConfig;
+use crate::cordon::Cordon;
 use crate::error::{HostError, HostResult};
 use crate::export::{Export, Phase, merge_limits};
 use crate::metered_device::MeteredDevice;
@@ -26,6 +27,7 @@ pub struct Exports {
     pub config: Arc<DaemonConfig>,
     pub engine: Arc<Engine>,
     pub sockets: Arc<dyn Sockets>,
+    pub cordon: Cordon,
     environment: Arc<dyn Environment>,
     metrics: Arc<Metrics>,
     state: Mutex<State>,
@@ -60,7 +62,15 @@ impl Exports {
         environment: Arc<dyn Environment>,
         metrics: Arc<Metrics>,
     ) -> Arc<Self> {
-        Arc::new(Self { config, engine, sockets, environment, metrics, state: Mutex::default() })
+        Arc::new(Self {
+            config,
+            engine,
+            sockets,
+            environment,
+            metrics,
+            cordon: Cordon::default(),
+            state: Mutex::default(),
+        })
     }
 
     /// Checks that a new export would work, and keeps the result for [`Self::get_socket_error`].
@@ -171,6 +181,8 @@ impl Exports {
             "is shutting down".to_owned()
         } else if self.engine.is_draining() {
             "is draining; `wakedisk drain --undo` makes it accept wakes".to_owned()
+        } else if added_count > 0 && self.cordon.is_set() {
+            "is cordoned; `wakedisk uncordon` makes it accept wakes".to_owned()
         } else if added_count > 0 && state.exports.len() + state.pending_wake_count >= max_count {
             format!("has reached its --max-awake-disks of {max_count}")
         } else {

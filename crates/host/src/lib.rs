@@ -1,10 +1,12 @@
 //! The host daemon: one engine, the sockets that serve its disks, and the HTTP API.
 
 mod access;
+mod activity;
 mod api_server;
 mod block_device;
 mod config;
 mod config_file;
+mod cordon;
 mod credentials;
 mod daemon;
 mod error;
@@ -25,15 +27,17 @@ mod settings;
 mod signals;
 mod socket_directory;
 mod sockets;
+mod tls;
+mod tokens;
 mod transfers;
 mod unix_sockets;
 
 pub use config::{DaemonConfig, DaemonDependencies};
 pub use config_file::HostArgs;
-pub use credentials::AcceptedTokens;
 pub use daemon::Daemon;
 pub use process::run;
 pub use restart::{resume_export, shut_down};
 pub use routes::build_router;
 pub use signals::TerminationSignals;
 pub use sockets::{DetachedSocket, GuestSocket, SocketOptions, Sockets};
+pub use tokens::AcceptedTokens;

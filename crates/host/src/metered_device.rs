@@ -5,11 +5,13 @@ use std::time::Instant;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use parking_lot::Mutex;
 use prometheus_client::metrics::histogram::Histogram;
-use wakedisk_api::Limits;
+use wakedisk_api::{Activity, Limits};
 use wakedisk_block::{BlockDevice, BlockError, Extent};
 use wakedisk_engine::Disk;
 
+use crate::activity::ActivityWindow;
 use crate::limiter::Limiter;
 use crate::metrics::{GuestCounter, GuestCounters, Metrics};
 
@@ -18,12 +20,25 @@ pub struct MeteredDevice {
     pub limiter: Limiter,
     counters: Arc<GuestCounters>,
     flush_duration: Histogram,
+    opened_at: Instant,
+    activity: Mutex<ActivityWindow>,
 }
 
 impl MeteredDevice {
     pub fn new(disk: Arc<Disk>, limits: Limits, metrics: &Metrics) -> Self {
         let (counters, flush_duration) = (metrics.select_counters(), metrics.flush_duration.clone());
-        Self { disk, limiter: Limiter::new(limits), counters, flush_duration }
+        Self {
+            disk,
+            limiter: Limiter::new(limits),
+            counters,
+            flush_duration,
+            opened_at: Instant::now(),
+            activity: Mutex::default(),
+        }
+    }
+
+    pub fn get_activity(&self) -> Activity {
+        self.activity.lock().summarize(self.opened_at.elapsed())
     }
 
     /// Waits for the limiter, then runs the request that `start_request` returns.
@@ -41,11 +56,19 @@ impl MeteredDevice {
     fn count_read(&self, byte_count: usize) {
         self.counters.add(GuestCounter::Reads, 1);
         self.counters.add(GuestCounter::ReadBytes, byte_count as u64);
+        let (now, mut activity) = (self.opened_at.elapsed(), self.activity.lock());
+        let counts = activity.record_request(now);
+        counts.read_count += 1;
+        counts.read_bytes += byte_count as u64;
     }
 
     fn count_write(&self, byte_count: usize) {
         self.counters.add(GuestCounter::Writes, 1);
         self.counters.add(GuestCounter::WrittenBytes, byte_count as u64);
+        let (now, mut activity) = (self.opened_at.elapsed(), self.activity.lock());
+        let counts = activity.record_request(now);
+        counts.write_count += 1;
+        counts.written_bytes += byte_count as u64;
     }
 }
 
@@ -91,7 +114,9 @@ impl BlockDevice for MeteredDevice {
     async fn flush(&self) -> Result<(), BlockError> {
         let start = Instant::now();
         let result = self.run_request(0, || self.disk.flush()).await;
-        self.flush_duration.observe(start.elapsed().as_secs_f64());
+        let latency = start.elapsed();
+        self.flush_duration.observe(latency.as_secs_f64());
+        self.activity.lock().record_flush(start + latency - self.opened_at, latency);
         result
     }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use axum::body::Bytes;
 use parking_lot::Mutex;
-use wakedisk_api::{ApiError, Client, ClientOptions, ErrorKind, SleepQuery, Transport};
+use wakedisk_api::{ApiError, Client, ClientOptions, ErrorKind, SleepQuery, Transport, is_cleartext_network_url};
 use wakedisk_engine::{AttachmentId, DiskName, Peer, Peers};
 
 use crate::config::DaemonConfig;
@@ -29,30 +29,40 @@ pub fn describe_replaced_process(api_url: &str) -> ApiError {
 
 pub struct PeerClients {
     own_url: String,
-    token: Mutex<String>,
+    is_cleartext_allowed: bool,
+    state: Mutex<State>,
+}
+
+struct State {
+    token: String,
     options: ClientOptions,
-    clients: Mutex<HashMap<String, Client>>,
+    /// Each has the current `token` and `options`.
+    clients: HashMap<String, Client>,
 }
 
 impl PeerClients {
     pub fn new(config: &DaemonConfig, token: &str, transport: Option<Arc<dyn Transport>>) -> Result<Self, ApiError> {
-        let (own_url, timeout) = (&config.engine.api_url, config.api_timeout + FORWARDING_MARGIN);
-        let options = ClientOptions { tls_ca: config.tls_ca.clone(), timeout, transport };
+        let (own_url, timeout) = (config.engine.api_url.clone(), config.api_timeout + FORWARDING_MARGIN);
+        let options = ClientOptions { tls_ca: config.tls_ca.clone(), timeout, transport, ..ClientOptions::default() };
+        let options = options.with_loaded_tls_ca()?;
         // Reports an unusable `tls_ca` at start.
-        Client::with_options(own_url, token, &options)?;
-        Ok(Self {
-            own_url: own_url.to_owned(),
-            token: Mutex::new(token.to_owned()),
-            options,
-            clients: Mutex::default(),
-        })
+        Client::with_options(&own_url, token, &options)?;
+        let state = State { token: token.to_owned(), options, clients: HashMap::new() };
+        Ok(Self { own_url, is_cleartext_allowed: config.is_cleartext_allowed, state: Mutex::new(state) })
     }
 
-    /// Makes later requests use `token` and the current contents of `tls_ca`. Changes nothing if either is invalid.
-    pub fn replace_credentials(&self, token: &str) -> Result<(), ApiError> {
-        Client::with_options(&self.own_url, token, &self.options)?;
-        *self.token.lock() = token.to_owned();
-        self.clients.lock().clear();
+    pub fn replace_token(&self, token: String) {
+        let mut state = self.state.lock();
+        (state.token, state.clients) = (token, HashMap::new());
+    }
+
+    /// Makes later requests trust the current contents of `tls_ca`. Changes nothing if they are invalid.
+    pub fn reload_tls_ca(&self) -> Result<(), ApiError> {
+        let options = self.state.lock().options.clone();
+        let options = options.with_loaded_tls_ca()?;
+        let mut state = self.state.lock();
+        Client::with_options(&self.own_url, &state.token, &options)?;
+        (state.options, state.clients) = (options, HashMap::new());
         Ok(())
     }
 
@@ -61,14 +71,18 @@ impl PeerClients {
         if *api_url == self.own_url {
             return Err(describe_replaced_process(api_url));
         }
-        let mut clients = self.clients.lock();
+        if !self.is_cleartext_allowed && is_cleartext_network_url(api_url) {
+            let message = format!("the host at {api_url} has no TLS, and this host has no --allow-cleartext-tokens");
+            return Err(ApiError::new(ErrorKind::PeerRefused, message));
+        }
+        let State { token, options, clients } = &mut *self.state.lock();
         if let Some(client) = clients.get(api_url) {
             return Ok(client.with_peer_binding(binding.to_string()));
         }
         if clients.len() == MAX_PEER_COUNT {
             clients.clear();
         }
-        let client = Client::with_options(api_url, &self.token.lock(), &self.options)?;
+        let client = Client::with_options(api_url, token, options)?;
         clients.insert(api_url.to_owned(), client.clone());
         Ok(client.with_peer_binding(binding.to_string()))
     }

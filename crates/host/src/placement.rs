@@ -1,7 +1,7 @@
 //! The health of the other hosts, and the choice of a host for `wake --on`.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use futures::future::join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
@@ -10,7 +10,7 @@ use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use tokio::time::Instant;
 use wakedisk_api::{ApiError, Attachment, ErrorKind, Host, HostState, WakeRequest};
-use wakedisk_engine::{DiskName, HostInfo, LogId};
+use wakedisk_engine::{DiskName, HostInfo, LogId, TakeoverInfo};
 
 use crate::daemon::Daemon;
 use crate::error::{HostError, HostResult};
@@ -18,6 +18,8 @@ use crate::peers::PROBE_TIMEOUT;
 
 /// A burst of wakes shares one listing of this age at most.
 const MAX_LISTING_AGE: Duration = Duration::from_secs(2);
+/// For how long after its takeover a host is listed.
+const DEAD_HOST_RETENTION: Duration = Duration::from_secs(3600);
 /// `auto` compares this many random hosts, so its cost does not grow with the cluster.
 const SAMPLE_SIZE: usize = 4;
 /// Once one sampled host accepts wakes, the others have this long to answer.
@@ -25,6 +27,16 @@ const PROBE_GRACE: Duration = Duration::from_millis(250);
 
 fn group_logs_by_host(hosts: &[HostInfo]) -> Vec<&[HostInfo]> {
     hosts.chunk_by(|left, right| left.name == right.name && left.api_url == right.api_url).collect()
+}
+
+fn describe_takeover(TakeoverInfo { host, began_at, is_complete }: TakeoverInfo) -> Host {
+    let HostInfo { name, api_url, version, awake_disk_count, .. } = host;
+    let time = humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(began_at));
+    let (state, awake_disk_count, error) = match is_complete {
+        true => (HostState::Dead, 0, format!("taken over at {time}; `wakedisk list --host {name}` shows its disks")),
+        false => (HostState::Unreachable, awake_disk_count, format!("its takeover began at {time}")),
+    };
+    Host { name, api_url, version, state, awake_disk_count, error: Some(error) }
 }
 
 impl Daemon {
@@ -73,9 +85,18 @@ impl Daemon {
     }
 
     pub async fn list_hosts(&self) -> HostResult<Vec<Host>> {
-        let hosts = self.list_registered_hosts(Duration::ZERO).await?;
-        let answers = join_all(group_logs_by_host(&hosts).into_iter().map(|logs| self.probe_logs(logs))).await;
-        Ok(answers.into_iter().map(|(host, _)| host).collect())
+        let infos = self.list_registered_hosts(Duration::ZERO).await?;
+        let probes = join_all(group_logs_by_host(&infos).into_iter().map(|logs| self.probe_logs(logs)));
+        let (answers, takeovers) =
+            tokio::join!(biased; probes, self.run_query(self.engine.list_takeovers(DEAD_HOST_RETENTION)));
+        let mut hosts: Vec<_> = answers.into_iter().map(|(host, _)| host).collect();
+        for takeover in takeovers?.into_iter().rev() {
+            if hosts.iter().all(|host| host.name != takeover.host.name) {
+                hosts.push(describe_takeover(takeover));
+            }
+        }
+        hosts.sort_by(|left, right| left.name.cmp(&right.name));
+        Ok(hosts)
     }
 
     /// Probes `sample`, and returns the hosts that accept wakes: healthy before stalled, then by disk count.
@@ -114,6 +135,12 @@ impl Daemon {
         name: &DiskName,
         request: &WakeRequest,
     ) -> HostResult<Attachment> {
+        let (host, log_id) = self.find_named_host(host_name).await?;
+        self.wake_at_url(&host.api_url, log_id, name, request).await
+    }
+
+    /// Returns the only reachable host with `host_name`, and the log of its running process.
+    pub async fn find_named_host(&self, host_name: &str) -> HostResult<(Host, LogId)> {
         let mut error = None;
         // The second pass finds a host that has started or moved since the last listing.
         for max_age in [MAX_LISTING_AGE, Duration::ZERO] {
@@ -123,14 +150,14 @@ impl Daemon {
             let (unreachable, reachable): (Vec<_>, Vec<_>) =
                 matches.await.into_iter().partition(|(host, _)| host.state == HostState::Unreachable);
             error = Some(match (&reachable[..], unreachable.first()) {
-                ([(host, log_id)], _) => return self.wake_at_url(&host.api_url, *log_id, name, request).await,
+                ([found], _) => return Ok(found.clone()),
                 ([], Some((host, _))) => HostError::new(
                     ErrorKind::HostUnreachable,
                     format!("host {host_name} is unreachable: {}", host.error.as_deref().unwrap_or_default()),
                 ),
                 ([], None) => HostError::new(
                     ErrorKind::NotFound,
-                    format!("no host is named {host_name:?}; `wakedisk hosts` lists the hosts"),
+                    format!("no running host is named {host_name:?}; `wakedisk hosts` lists the hosts"),
                 ),
                 _ => HostError::new(ErrorKind::Conflict, format!("several hosts are named {host_name}: use --api")),
             });
@@ -144,11 +171,20 @@ impl Daemon {
             Ok(attachment) => return Ok(attachment),
             Err(error) => error.into_api_error(),
         };
-        if error.kind == ErrorKind::HeldElsewhere
-            && let Some(holder) = self.run_query(self.engine.get_disk_info(name)).await?.holder
-            && self.is_host_reachable(&holder.api_url, holder.log_id).await
-        {
-            return self.wake_at_url(&holder.api_url, holder.log_id, name, request).await;
+        // A cordoned host still answers for the disks that it holds.
+        if error.kind == ErrorKind::HeldElsewhere || error.kind == ErrorKind::HostUnavailable && !request.force {
+            let info = self.run_query(self.engine.get_disk_info(name)).await?;
+            if let Some(holder) = info.holder
+                && self.is_host_reachable(&holder.api_url, holder.log_id).await
+            {
+                return self.wake_at_url(&holder.api_url, holder.log_id, name, request).await;
+            }
+            // Only the host that suspended the disk knows whether its guest still runs.
+            if let Some(suspender) = info.suspended_by
+                && let Ok((host, log_id)) = self.find_named_host(&suspender.host_name).await
+            {
+                return self.wake_at_url(&host.api_url, log_id, name, request).await;
+            }
         }
         Err(error.into())
     }

@@ -49,11 +49,9 @@ pub async fn run(args: HostArgs) -> anyhow::Result<()> {
     let listener = bind_listener(&settings.listen).await;
     let listener = listener.with_context(|| format!("cannot listen on {:?}", settings.listen))?;
     let address = listener.local_addr()?;
-    if tls_config.is_none() && !address.ip().is_loopback() {
-        tracing::warn!(%address, "the API token crosses the network in clear text: pass --tls-cert and --tls-key");
-    }
+    settings.check_token_protection(address)?;
 
-    let token = tokens.get_first();
+    let token = tokens.get_host_token();
     let daemon = tokio::select! {
         result = start_daemon(&settings, address, &token) => result?,
         name = signals.receive() => bail!("interrupted by {name} during start-up"),
@@ -109,6 +107,7 @@ async fn start_daemon(settings: &Settings, address: SocketAddr, token: &str) -> 
         store_name: settings.describe_store(),
         api_timeout: settings.api_timeout,
         tls_ca: settings.tls_ca.clone(),
+        is_cleartext_allowed: settings.allow_cleartext_tokens,
         max_awake_disks: settings.max_awake_disks,
         default_limits: settings.get_default_limits(),
     };

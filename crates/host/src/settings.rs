@@ -9,8 +9,8 @@ use std::time::Duration;
 use anyhow::Context;
 use clap::builder::{BoolishValueParser, RangedU64ValueParser};
 use wakedisk_api::{
-    AUTO_HOST, Limits, TOKEN_VARIABLE, format_size, parse_api_url, parse_bandwidth, parse_iops, parse_size,
-    read_token_variable, trim_setting, validate_token,
+    AUTO_HOST, Limits, format_size, is_cleartext_network_url, parse_api_url, parse_bandwidth, parse_iops, parse_size,
+    trim_setting,
 };
 use wakedisk_engine::{Codec, EngineConfig, GcConfig};
 use wakedisk_store::S3Options;
@@ -49,11 +49,9 @@ pub struct Settings {
     #[arg(long, env = "WAKEDISK_INSTANCE_CREDENTIALS", value_parser = BoolishValueParser::new())]
     pub instance_credentials: bool,
 
-    /// File of accepted API tokens, one per line. The first is sent to other hosts [default: the value of WAKEDISK_TOKEN]
+    /// File of accepted API tokens, one `TOKEN [SCOPE]` per line [default: WAKEDISK_TOKEN, with every permission]
     #[arg(long, env = "WAKEDISK_TOKEN_FILE", value_name = "FILE", help_heading = "API")]
     pub token_file: Option<PathBuf>,
-    // Protects the token. Off, because it needs a certificate; turn it on unless the network is trusted. See
-    // journal/safe-defaults.md.
     /// PEM certificate chain. With --tls-key, the API is served over https
     #[arg(long, env = "WAKEDISK_TLS_CERT", value_name = "FILE", requires = "tls_key", help_heading = "API")]
     pub tls_cert: Option<PathBuf>,
@@ -63,6 +61,12 @@ pub struct Settings {
     /// PEM certificates to trust in other hosts, instead of the system's
     #[arg(long, env = "WAKEDISK_TLS_CA", value_name = "FILE", help_heading = "API")]
     pub tls_ca: Option<PathBuf>,
+    // Saves the certificates. Off, because whoever reads a token on the network can delete every disk. Turn it on where
+    // the network is encrypted or trusted, and while a cluster moves to TLS. See journal/access-control.md.
+    /// Accept and send tokens without TLS on addresses other than loopback
+    #[arg(long, env = "WAKEDISK_ALLOW_CLEARTEXT_TOKENS", value_parser = BoolishValueParser::new())]
+    #[arg(help_heading = "API")]
+    pub allow_cleartext_tokens: bool,
     /// Time after which an API request is answered with a timeout error
     #[arg(long, env = "WAKEDISK_API_TIMEOUT", value_name = "DURATION", value_parser = parse_duration)]
     #[arg(default_value = "60s", help_heading = "API")]
@@ -276,17 +280,21 @@ impl Settings {
         parse_api_url(&self.format_url(format!("{host}:{}", bound_address.port()))).context("pass --advertise-url")
     }
 
-    /// Returns at least one token.
-    pub async fn load_tokens(&self) -> anyhow::Result<Vec<String>> {
-        let Some(path) = &self.token_file else {
-            let token = read_token_variable()?.with_context(|| {
-                format!("no API token: set {TOKEN_VARIABLE} or pass --token-file, with the same token on every host")
-            })?;
-            validate_token(&token).context(TOKEN_VARIABLE)?;
-            return Ok(vec![token]);
+    /// Fails if tokens would reach the API at `bound_address` over the network without TLS, unless that is allowed.
+    pub fn check_token_protection(&self, bound_address: SocketAddr) -> anyhow::Result<()> {
+        let url = match &self.advertise_url {
+            _ if self.tls_cert.is_none() && !bound_address.ip().to_canonical().is_loopback() => {
+                self.format_url(bound_address)
+            }
+            Some(url) if is_cleartext_network_url(url) => url.clone(),
+            _ => return Ok(()),
         };
-        let tokens = async { parse_tokens(&tokio::fs::read_to_string(path).await?) }.await;
-        tokens.with_context(|| format!("cannot use --token-file {}", path.display()))
+        anyhow::ensure!(
+            self.allow_cleartext_tokens,
+            "API tokens would cross the network to {url} in clear text: pass --tls-cert and --tls-key, \
+             or --allow-cleartext-tokens if the network is trusted"
+        );
+        Ok(())
     }
 
     /// Identifies the store by `store` and the endpoint. Its contents cannot, since a copy of the bucket has the same.
@@ -295,18 +303,6 @@ impl Settings {
         let endpoint = S3Options::from_environment().get_endpoint().map(normalize);
         format!("{} at {}", normalize(&self.store), endpoint.as_deref().unwrap_or("the default endpoint"))
     }
-}
-
-fn parse_tokens(text: &str) -> anyhow::Result<Vec<String>> {
-    let lines: Vec<_> = (1..).zip(text.lines().map(trim_setting)).filter(|(_, line)| !line.is_empty()).collect();
-    anyhow::ensure!(!lines.is_empty(), "the file has no token");
-    for (line_number, token) in &lines {
-        // A token that was commented out must not become the valid token `#TOKEN`.
-        let is_comment = lines.len() > 1 && token.starts_with('#');
-        anyhow::ensure!(!is_comment, "line {line_number} starts with '#', but the file cannot have comments");
-        validate_token(token).with_context(|| format!("line {line_number}"))?;
-    }
-    Ok(lines.into_iter().map(|(_, token)| token.to_owned()).collect())
 }
 
 fn get_hostname() -> String {

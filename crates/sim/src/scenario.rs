@@ -100,6 +100,7 @@ pub fn generate_daemon_config(random: &Random, scenario: &Scenario, host_name: &
         store_name: "memory".to_owned(),
         api_timeout: Duration::from_secs(60),
         tls_ca: None,
+        is_cleartext_allowed: true,
         max_awake_disks: usize::MAX,
         default_limits: Limits { iops: NonZeroU64::new(random.choose(&[0, 0, 0, 200])), bandwidth: None },
     }

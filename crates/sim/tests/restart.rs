@@ -61,6 +61,7 @@ async fn keeps_a_disk_suspended_once_a_drain_or_shutdown_has_begun() {
             store_name: "memory".to_owned(),
             api_timeout: Duration::from_secs(60),
             tls_ca: None,
+            is_cleartext_allowed: true,
             max_awake_disks: 1,
             default_limits: Default::default(),
         };

@@ -31,7 +31,7 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
-    /// Create a thin disk: an empty one, or a fork of a snapshot
+    /// Create a thin disk: an empty one, or a fork of a disk or snapshot
     Create(ClientCommand<disks::CreateArgs>),
     /// Open a disk on a host and print the URI that serves it
     Wake(ClientCommand<disks::WakeArgs>),
@@ -40,7 +40,9 @@ enum Command {
     /// List the disks
     List(ClientCommand<disks::ListArgs>),
     /// Show the state of a disk, and why it is stalled
-    Status(ClientCommand<disks::StatusArgs>),
+    Status(ClientCommand<commands::status::StatusArgs>),
+    /// Set and remove the labels of a disk
+    Label(ClientCommand<disks::LabelArgs>),
     /// Replace the IOPS and bandwidth limits of an awake disk
     Limit(ClientCommand<disks::LimitArgs>),
     /// Delete a sleeping disk and its snapshots. It can be undeleted for 24 hours by default
@@ -68,6 +70,10 @@ enum Command {
     AcceptCheckpoint(ClientCommand<commands::lost_log::AcceptCheckpointArgs>),
     /// List the hosts and their health
     Hosts(ClientCommand<hosts::HostsArgs>),
+    /// Make a host refuse wakes. Its guests continue
+    Cordon(ClientCommand<hosts::CordonArgs<true>>),
+    /// Make a cordoned or drained host accept wakes
+    Uncordon(ClientCommand<hosts::CordonArgs<false>>),
     /// Put all of a host's disks to sleep and make it refuse wakes
     Drain(ClientCommand<hosts::DrainArgs>),
     /// Print a host's Prometheus metrics
@@ -95,6 +101,7 @@ async fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Sleep(command) => command.run().await,
         Command::List(command) => command.run().await,
         Command::Status(command) => command.run().await,
+        Command::Label(command) => command.run().await,
         Command::Limit(command) => command.run().await,
         Command::Delete(command) => command.run().await,
         Command::Undelete(command) => command.run().await,
@@ -108,6 +115,8 @@ async fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Fsck(command) => command.run().await,
         Command::AcceptCheckpoint(command) => command.run().await,
         Command::Hosts(command) => command.run().await,
+        Command::Cordon(command) => command.run().await,
+        Command::Uncordon(command) => command.run().await,
         Command::Drain(command) => command.run().await,
         Command::Metrics(command) => command.run().await,
         Command::Host(args) => match args.get_tuning_help() {

@@ -207,7 +207,8 @@ impl Machine {
             StoreAccess { endpoint: format!("http://{}", store_listener.local_addr()?), ..store.clone() };
         let run_host = async {
             let config = ClusterConfig { store: StoreConfig::External(relayed_store), ..cluster };
-            let host = SupervisedHost::start(config, &["--advertise-url", &advertise_url]).await?;
+            let host =
+                SupervisedHost::start(config, &["--advertise-url", &advertise_url, "--allow-cleartext-tokens"]).await?;
             let guests = Arc::new(Guests::new(host.clone(), stream.clone()));
             let stop_guests = CancellationToken::new();
             let tasks: JoinSet<()> = (0..load.guests)

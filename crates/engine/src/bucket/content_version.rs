@@ -3,30 +3,24 @@
 use std::fmt;
 use std::str::FromStr;
 
-use wakedisk_format::{DiskId, DiskName, Head};
+use wakedisk_format::{ContentId, DiskName, Head};
 
 use crate::error::{EngineError, Result};
 
-/// Identifies the bytes of a disk. A head's `generation` never decreases, and every published write and every restore
-/// raises it, so two heads of one bucket with equal `disk_id`, `generation` and `size` have equal content.
-/// `content_nonce` extends that to copies of the bucket.
+/// Identifies the bytes of a disk. An unwritten fork or restore has the version of its snapshot.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct ContentVersion {
-    pub(crate) disk_id: DiskId,
-    pub(crate) generation: u64,
-    pub(crate) size: u64,
-    pub(crate) content_nonce: u64,
-}
+pub struct ContentVersion(pub(crate) ContentId);
 
 impl From<&Head> for ContentVersion {
     fn from(head: &Head) -> Self {
-        Self { disk_id: head.id, generation: head.generation, size: head.size, content_nonce: head.content_nonce }
+        Self(head.get_content_id())
     }
 }
 
 impl fmt::Display for ContentVersion {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{}-{}-{}-{:016x}", self.disk_id, self.generation, self.size, self.content_nonce)
+        let ContentId { disk_id, generation, size, content_nonce } = self.0;
+        write!(formatter, "{disk_id}-{generation}-{size}-{content_nonce:016x}")
     }
 }
 
@@ -38,16 +32,16 @@ impl FromStr for ContentVersion {
             let (disk_id, rest) = text.trim().split_once('-')?;
             let (generation, rest) = rest.split_once('-')?;
             let (size, content_nonce) = rest.split_once('-')?;
-            Some(Self {
+            Some(ContentId {
                 disk_id: disk_id.parse().ok()?,
                 generation: generation.parse().ok()?,
                 size: size.parse().ok()?,
                 content_nonce: u64::from_str_radix(content_nonce, 16).ok()?,
             })
         };
-        parse_fields().ok_or_else(|| {
+        parse_fields().map(Self).ok_or_else(|| {
             EngineError::InvalidArgument(format!(
-                "invalid content version {text:?}: expected the `content_version` that a sleep returned"
+                "invalid content version {text:?}: expected the `content_version` of a sleep or a snapshot"
             ))
         })
     }
@@ -60,16 +54,15 @@ pub(crate) fn check_content_version(
     current: Option<ContentVersion>,
 ) -> Result<()> {
     let Some(expected) = expected.filter(|expected| Some(*expected) != current) else { return Ok(()) };
-    let cause = match current {
-        Some(current) if current.disk_id != expected.disk_id => {
-            "that version belongs to another disk, or a deleted one"
+    let ContentId { disk_id, generation, content_nonce, .. } = expected.0;
+    let cause = match current.map(|current| current.0) {
+        Some(current) if current.disk_id != disk_id => {
+            "that version belongs to another disk or a deleted one, or this fork of it was changed since"
         }
-        Some(current)
-            if current.generation == expected.generation && current.content_nonce != expected.content_nonce =>
-        {
+        Some(current) if current.generation == generation && current.content_nonce != content_nonce => {
             "that version belongs to another copy of the bucket"
         }
-        Some(current) if current.generation == expected.generation => "it was resized since",
+        Some(current) if current.generation == generation => "it was resized since",
         _ => "it was written or restored since",
     };
     Err(EngineError::ContentChanged(format!("disk {name} does not have content version {expected}: {cause}")))

@@ -1,8 +1,10 @@
-//! Reads and swaps log descriptors.
+//! Reads and swaps log descriptors, and the markers that list them.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use wakedisk_format::{LogDescriptor, LogId, LogState, Marker, decode_object, encode_object, keys};
 use wakedisk_store::{Class, ETag, Environment, Object, Store, WriteOutcome};
 
@@ -43,11 +45,12 @@ pub(crate) struct DescriptorStore {
     store: Arc<Store>,
     hedges: Arc<HedgeBudget>,
     environment: Arc<dyn Environment>,
+    created_log_ids: Mutex<BTreeSet<LogId>>,
 }
 
 impl DescriptorStore {
     pub fn new(store: Arc<Store>, hedges: Arc<HedgeBudget>, environment: Arc<dyn Environment>) -> Arc<Self> {
-        Arc::new(Self { store, hedges, environment })
+        Arc::new(Self { store, hedges, environment, created_log_ids: Mutex::default() })
     }
 
     fn observe_descriptor(&self, log_id: LogId, descriptor: LogDescriptor, etag: ETag) -> StoredDescriptor {
@@ -80,6 +83,7 @@ impl DescriptorStore {
             let key = keys::format_descriptor_key(log_id);
             let body = vec![encode_object(&key, &descriptor)];
             if let WriteOutcome::Written(etag) = self.store.create(Class::Control.into(), &key, body).await {
+                self.created_log_ids.lock().insert(log_id);
                 let marker_key = keys::format_log_marker_key(log_id);
                 self.store.put_immutable(Class::Control.into(), &marker_key, encode_object(&marker_key, &Marker)).await;
                 return self.observe_descriptor(log_id, descriptor, etag);
@@ -98,10 +102,45 @@ impl DescriptorStore {
         let (log_id, key) = (current.log_id, keys::format_descriptor_key(current.log_id));
         match self.store.swap(class.into(), &key, &current.etag, encode_object(&key, &descriptor)).await {
             WriteOutcome::Written(etag) => {
+                if (&current.descriptor.state, &descriptor.state) == (&LogState::Active, &LogState::Sealing) {
+                    self.record_takeover(log_id);
+                }
                 Ok(DescriptorWrite::Written(self.observe_descriptor(log_id, descriptor, etag)))
             }
             WriteOutcome::Conflict(object) => Ok(DescriptorWrite::Conflict(self.decode_descriptor(log_id, object)?)),
             WriteOutcome::Missing => Err(EngineError::from_missing_object(&key)),
+        }
+    }
+
+    /// Adds another process's `log_id` to [`Self::list_takeovers`]. That is only displayed, so no takeover waits for it.
+    fn record_takeover(&self, log_id: LogId) {
+        if !self.created_log_ids.lock().contains(&log_id) {
+            let key = keys::format_takeover_marker_key(self.environment.get_unix_time().as_secs(), log_id);
+            let store = self.store.clone();
+            self.environment.spawn(async move {
+                store.put_immutable(Class::Control.into(), &key, encode_object(&key, &Marker)).await;
+            });
+        }
+    }
+
+    /// Returns the Unix second and the log of each takeover that began within `max_age`, oldest first.
+    pub async fn list_takeovers(&self, max_age: Duration) -> Vec<(u64, LogId)> {
+        let start = self.environment.get_unix_time().saturating_sub(max_age).as_secs();
+        let after = keys::format_takeover_marker_key(start, 0.into());
+        let markers = self.store.list_all(Class::Control.into(), keys::TAKEOVER_MARKERS_PREFIX, Some(&after)).await;
+        markers.iter().filter_map(|marker| keys::parse_takeover_marker_key(&marker.key)).collect()
+    }
+
+    pub async fn has_cordon_marker(&self, host_name: &str) -> bool {
+        self.store.get(Class::Control.into(), &keys::format_cordon_marker_key(host_name), None).await.is_some()
+    }
+
+    pub async fn set_cordon_marker(&self, host_name: &str, is_present: bool) {
+        let key = keys::format_cordon_marker_key(host_name);
+        if is_present {
+            self.store.put_immutable(Class::Control.into(), &key, encode_object(&key, &Marker)).await;
+        } else {
+            self.store.delete(Class::Control.into(), &[key]).await;
         }
     }
 

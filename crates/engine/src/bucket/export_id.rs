@@ -3,7 +3,7 @@
 use std::fmt;
 use std::str::FromStr;
 
-use wakedisk_format::{DiskKey, PinId, keys};
+use wakedisk_format::{DiskKey, DiskName, PinId, keys};
 
 use crate::error::{EngineError, Result};
 
@@ -12,6 +12,13 @@ use crate::error::{EngineError, Result};
 pub struct ExportId {
     pub(crate) key: DiskKey,
     pub(crate) pin: PinId,
+}
+
+impl ExportId {
+    /// Returns the name that the disk had when the export began.
+    pub fn get_disk_name(&self) -> &DiskName {
+        &self.key.name
+    }
 }
 
 impl fmt::Display for ExportId {

@@ -68,6 +68,8 @@ pub(crate) struct ListedHead {
 /// A position in the listing of all heads. The default is its start.
 #[derive(Default)]
 pub(crate) struct HeadCursor {
+    /// Only the names that start with it are listed.
+    name_prefix: String,
     last_key: Option<String>,
     /// The listed markers of final tombstones whose heads are still to come.
     marker_keys: BTreeSet<String>,
@@ -81,6 +83,10 @@ impl HeadCursor {
 
     pub fn from_last_key(key: &DiskKey) -> Self {
         Self { last_key: Some(keys::format_head_key(key)), ..Self::default() }
+    }
+
+    pub fn with_name_prefix(self, name_prefix: &str) -> Self {
+        Self { name_prefix: name_prefix.to_owned(), ..self }
     }
 }
 
@@ -278,8 +284,9 @@ impl HeadStore {
 
     /// Sends one LIST. Returns the heads after `cursor`, and the next page's cursor unless this page is the last.
     pub async fn list_page(&self, requester: Requester, cursor: HeadCursor) -> (Vec<ListedHead>, Option<HeadCursor>) {
-        let HeadCursor { last_key, mut marker_keys } = cursor;
-        let page = self.store.list_page(requester, keys::HEADS_PREFIX, last_key.as_deref(), MAX_KEYS_PER_REQUEST).await;
+        let HeadCursor { name_prefix, last_key, mut marker_keys } = cursor;
+        let prefix = format!("{}{name_prefix}", keys::HEADS_PREFIX);
+        let page = self.store.list_page(requester, &prefix, last_key.as_deref(), MAX_KEYS_PER_REQUEST).await;
         let last_key = page.objects.last().map(|object| object.key.clone()).or(last_key);
         let mut heads = Vec::new();
         for ListedObject { key: object_key, size, etag, .. } in page.objects {
@@ -291,7 +298,7 @@ impl HeadStore {
                 marker_keys.insert(object_key);
             }
         }
-        (heads, page.is_truncated.then_some(HeadCursor { last_key, marker_keys }))
+        (heads, page.is_truncated.then_some(HeadCursor { name_prefix, last_key, marker_keys }))
     }
 
     /// If the head at `key` is a final tombstone or `Moved`, makes sure that listings show it as a final tombstone.
@@ -331,7 +338,8 @@ impl HeadStore {
         stream::unfold(Some(HeadCursor::default()), list_page).flatten()
     }
 
-    pub async fn create_head(&self, requester: Requester, key: DiskKey, head: Head) -> Result<HeadWrite> {
+    pub async fn create_head(&self, requester: Requester, key: DiskKey, mut head: Head) -> Result<HeadWrite> {
+        head.was_never_live = head.state != DiskState::Live;
         let object_key = keys::format_head_key(&key);
         let outcome = self.store.create(requester, &object_key, vec![head.encode(&object_key)]).await;
         interpret_outcome(key, head, outcome)

@@ -1,6 +1,6 @@
 //! The description of a disk, awake or asleep.
 
-use wakedisk_format::DiskName;
+use wakedisk_format::{AttachmentId, DiskId, DiskName, Head, Labels, LastHolder, SnapshotName};
 
 use crate::bucket::{ContentVersion, StoredHead};
 use crate::error::HolderInfo;
@@ -14,12 +14,42 @@ pub struct DiskInfo {
     /// The checkpointed generation. The holder may have acknowledged later ones.
     pub generation: u64,
     pub holder: Option<HolderInfo>,
+    /// The attachment of `holder` or `suspended_by`.
+    pub attachment_id: Option<AttachmentId>,
     /// The host whose restart the disk's guest waits for.
     pub suspended_by: Option<HolderInfo>,
     /// `None` while the disk is awake or suspended.
     pub content_version: Option<ContentVersion>,
     /// Unix seconds.
     pub created_at: u64,
+    pub details: DiskDetails,
+}
+
+/// The parts of a head that only describe the disk.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct DiskDetails {
+    pub labels: Labels,
+    pub last_holder: Option<LastHolder>,
+    pub parent: Option<ParentInfo>,
+}
+
+/// The source of a fork, under the names that it had then.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct ParentInfo {
+    pub name: DiskName,
+    pub id: DiskId,
+    pub snapshot_name: Option<SnapshotName>,
+}
+
+impl From<&Head> for DiskDetails {
+    fn from(head: &Head) -> Self {
+        let parent = head.parent.as_ref().map(|parent| ParentInfo {
+            name: parent.key.name.clone(),
+            id: parent.disk_id,
+            snapshot_name: head.parent_snapshot_name.clone(),
+        });
+        Self { labels: head.labels.clone(), last_holder: head.last_holder.clone(), parent }
+    }
 }
 
 impl From<&StoredHead> for DiskInfo {
@@ -31,9 +61,11 @@ impl From<&StoredHead> for DiskInfo {
             epoch: head.epoch,
             generation: head.generation,
             holder: head.holder.clone().map(HolderInfo::from),
+            attachment_id: (head.holder.is_some() || head.suspended_by.is_some()).then_some(head.attachment_id),
             suspended_by: head.suspended_by.clone().map(HolderInfo::from),
             content_version: (head.holder.is_none() && head.suspended_by.is_none()).then(|| head.into()),
             created_at: head.created_at,
+            details: head.into(),
         }
     }
 }

@@ -29,14 +29,16 @@ use tokio::sync::{Notify, mpsc};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use wakedisk_block::{BlockDevice, BlockError, Extent, MAX_PAYLOAD_SIZE, check_range};
-use wakedisk_format::{AttachmentId, DiskId, DiskKey, DiskName, PackId, PackPosition, RecordId};
+use wakedisk_format::{
+    AttachmentId, ContentId, DiskId, DiskKey, DiskName, InheritedContent, PackId, PackPosition, RecordId,
+};
 use wakedisk_store::{Class, Environment, Requester, Store};
 
 use self::checkpointer::Checkpointer;
 pub(crate) use self::checkpointer::CheckpointerServices;
 pub(crate) use self::compaction::PendingRewrite;
 pub(crate) use self::head_edit::HeadEdit;
-pub use self::info::DiskInfo;
+pub use self::info::{DiskDetails, DiskInfo, ParentInfo};
 use self::layers::Layers;
 pub(crate) use self::registry::OpenDisks;
 use self::state::{CloseCause, Phase, State};
@@ -87,7 +89,10 @@ pub struct Disk {
     attachment_id: AttachmentId,
     created_at: u64,
     opened_at: Instant,
-    opened_version: ContentVersion,
+    opened_content_id: ContentId,
+    inherited_content: Option<InheritedContent>,
+    /// From the newest head that this host knows.
+    details: Mutex<DiskDetails>,
     wake_nonce: u64,
     size: AtomicU64,
     state: Mutex<State>,
@@ -122,7 +127,9 @@ impl Disk {
             attachment_id: head.attachment_id,
             created_at: head.created_at,
             opened_at: Instant::now(),
-            opened_version: head.into(),
+            opened_content_id: head.get_own_content_id(),
+            inherited_content: head.inherited_content,
+            details: Mutex::new(head.into()),
             wake_nonce: head.wake_nonce,
             size: AtomicU64::new(head.size),
             state: Mutex::new(State {
@@ -176,20 +183,22 @@ impl Disk {
             epoch: state.epoch(),
             generation: state.checkpoint_generation,
             holder: Some(state.log.get_holder().into()),
+            attachment_id: Some(self.attachment_id),
             suspended_by: None,
             content_version: None,
             created_at: self.created_at,
+            details: self.details.lock().clone(),
         }
     }
 
     /// Returns `None` while the disk has unflushed writes.
     pub fn get_content_version(&self) -> Option<ContentVersion> {
         let layers = &self.state.lock().layers;
-        let mut version = ContentVersion { size: self.size(), ..self.opened_version };
-        if layers.generation != version.generation {
-            version = ContentVersion { generation: layers.generation, content_nonce: self.wake_nonce, ..version };
+        let mut id = ContentId { size: self.size(), ..self.opened_content_id };
+        if layers.generation != id.generation {
+            id = ContentId { generation: layers.generation, content_nonce: self.wake_nonce, ..id };
         }
-        (!layers.has_unflushed_changes()).then_some(version)
+        (!layers.has_unflushed_changes()).then_some(ContentVersion(id.resolve(self.inherited_content)))
     }
 
     pub fn get_status(&self) -> DiskStatus {

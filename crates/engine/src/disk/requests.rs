@@ -100,25 +100,36 @@ impl Disk {
 
     /// Checkpoints every completed write, and applies `edit`, which sees the snapshots of `query`, in the same swap.
     pub(crate) async fn edit_head(&self, query: SnapshotQuery, edit: impl HeadEdit) -> Result<StoredHead> {
+        let edit = self.check_edit(&query, edit).await?;
+        self.commit_completed_writes().await?;
+        self.call_checkpointer(|reply| Request::EditHead(Class::Control, query, Box::new(edit), reply)).await
+    }
+
+    /// Like [`Self::edit_head`] for an edit that does not depend on the content, so it cuts no generation.
+    pub(crate) async fn edit_details(&self, edit: impl HeadEdit) -> Result<StoredHead> {
+        let edit = Box::new(self.check_edit(&SnapshotQuery::NONE, edit).await?);
+        self.call_checkpointer(|reply| Request::EditHead(Class::Control, SnapshotQuery::NONE, edit, reply)).await
+    }
+
+    /// Tries `edit` on the current head, and returns it bound to the deadline of the current request.
+    async fn check_edit<E: HeadEdit>(&self, query: &SnapshotQuery, edit: E) -> Result<impl HeadEdit + use<E>> {
         drop(self.lock_open_state()?);
         let stored = self.get_head().await?;
         let epoch = stored.head.epoch;
-        let load = self.services.heads.try_load_snapshots(self.get_requester(Class::Control), stored, &query).await?;
+        let load = self.services.heads.try_load_snapshots(self.get_requester(Class::Control), stored, query).await?;
         let (scope, environment) = (RequestScope::get_current(), self.services.environment.clone());
         scope.check_deadline(&*environment)?;
         // An edit that is refused from the start publishes nothing.
         if let SnapshotLoad::Loaded(mut loaded) = load {
             edit(&mut loaded.head)?;
         }
-        let edit = move |head: &mut Head| {
+        Ok(move |head: &mut Head| {
             // Before a re-attachment, other hosts may have changed the snapshots.
             if head.epoch != epoch {
                 scope.check_deadline(&*environment)?;
             }
             edit(head)
-        };
-        self.commit_completed_writes().await?;
-        self.call_checkpointer(|reply| Request::EditHead(Class::Control, query, Box::new(edit), reply)).await
+        })
     }
 
     /// Applies an edit of GC, which changes no content. Unlike [`Self::edit_head`], it cuts no generation.

@@ -176,6 +176,10 @@ impl<'a> AwakeCollection<'a> {
     async fn collect_head(&mut self, head: &mut Head) -> Result<()> {
         let (collection, collector) = (self.collection, self.collection.collector);
         *head = self.load_head().await?;
+        if let Some(now) = collection.find_due_expiry(head) {
+            self.disk.edit_roots(move |head| protocol::head::mark_expired_snapshots(head, now)).await?;
+            *head = self.load_head().await?;
+        }
         self.drop_released_snapshots(head).await?;
         self.refresh_inventory(head).await?;
         self.queue_garbage(head).await?;

@@ -62,6 +62,8 @@ struct Outcome {
     version: Option<ETag>,
     /// Whether there is nothing more to do for as long as `version` stays.
     is_settled: bool,
+    /// The Unix second at which a snapshot expires, and `is_settled` stops to hold.
+    next_expiry: Option<u64>,
     /// Ancestors and descendants on which this collection may have left garbage.
     affected_disks: Vec<DiskKey>,
     /// The fork that already owned the disk's packs, or the destination of its undelete.
@@ -96,8 +98,8 @@ impl GcReport {
 pub(crate) struct GcState {
     limiter: RateLimiter,
     totals: Mutex<GcReport>,
-    /// The hashes of head versions that have no garbage.
-    settled: BoundedMap<u64, ()>,
+    /// The hashes of head versions that have no garbage, and the Unix second until which that holds.
+    settled: BoundedMap<u64, u64>,
     /// When each object version that waits for a timeout was first seen, by its hash.
     observations: BoundedMap<u64, Instant>,
     requests: Mutex<BTreeSet<DiskKey>>,

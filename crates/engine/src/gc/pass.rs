@@ -71,8 +71,16 @@ async fn run_passes(collector: Arc<Collector>) {
         let select_head = |ListedHead { key, etag, is_final_tombstone }| {
             let own_score = compute_rendezvous_score(&key.name, own_log_id);
             let is_own = log_ids.iter().all(|log_id| compute_rendezvous_score(&key.name, *log_id) <= own_score);
-            let is_settled =
-                || is_final_tombstone || collector.state.settled.lock().get(&compute_hash((&key, &etag))).is_some();
+            let is_settled = || {
+                let now = collector.environment.get_unix_time().as_secs();
+                is_final_tombstone
+                    || collector
+                        .state
+                        .settled
+                        .lock()
+                        .get(&compute_hash((&key, &etag)))
+                        .is_some_and(|until| now < *until)
+            };
             let is_audited = || collector.environment.generate_random() as f64 / (u64::MAX as f64) < audit_probability;
             std::future::ready((is_own && (!is_settled() || is_audited())).then_some(key))
         };
@@ -106,7 +114,11 @@ impl<'a> Collection<'a> {
                     affected_disks
                         .extend(outcome.successor.filter(|key| round > 0 && followed_successors.insert(key.clone())));
                     if let Some(etag) = outcome.version.filter(|_| outcome.is_settled) {
-                        self.collector.state.settled.lock().insert(compute_hash((&key, &etag)), ());
+                        self.collector
+                            .state
+                            .settled
+                            .lock()
+                            .insert(compute_hash((&key, &etag)), outcome.next_expiry.unwrap_or(u64::MAX));
                     }
                 }
             }

@@ -1,6 +1,6 @@
-//! Purging soft-deleted disks once their retention has passed.
+//! Purging soft-deleted disks once their retention has passed, and finding expired snapshots.
 //!
-//! No wall clock is read. A collector measures how long one version of the head stays current, and deducts that time
+//! No wall clock decides a purge. A collector measures how long one version of the head stays current, and deducts that time
 //! by swapping that version, so no interval counts twice.
 
 use std::time::Duration;
@@ -16,6 +16,13 @@ use crate::protocol;
 const DEDUCTION_INTERVAL: Duration = Duration::from_secs(3600);
 
 impl Collection<'_> {
+    /// Returns the current Unix second if a snapshot of `head` has expired. A soft-deleted disk keeps all of its own.
+    pub(super) fn find_due_expiry(self, head: &Head) -> Option<u64> {
+        let now = self.collector.environment.get_unix_time().as_secs();
+        let is_due = protocol::head::find_next_expiry(head).is_some_and(|expires_at| expires_at <= now);
+        (is_due && head.state == DiskState::Live).then_some(now)
+    }
+
     /// Advances a head that is `SoftDeleted` or `Moved`. Returns whether its packs are to be collected: those of a
     /// tombstone, and of a retained disk that has inherited the packs of a purged one.
     pub(super) async fn expire_disk(self, stored: &mut StoredHead, outcome: &mut Outcome) -> Result<bool> {

@@ -86,6 +86,13 @@ impl<'a> Collection<'a> {
             }
         }
         stored = self.load_all_snapshots(stored).await?;
+        if let Some(now) = self.find_due_expiry(&stored.head) {
+            let mut head = stored.head.clone();
+            protocol::head::mark_expired_snapshots(&mut head, now);
+            if !self.swap_head(&mut stored, head).await? {
+                return Ok(());
+            }
+        }
 
         for _ in 0..MAX_ROUND_COUNT {
             let releases =
@@ -126,6 +133,7 @@ impl<'a> Collection<'a> {
                 // A later pass has to measure the retention of a soft-deleted disk.
                 outcome.is_settled =
                     head.state == DiskState::Live && !head.snapshots.iter().any(Snapshot::is_awaiting_release);
+                outcome.next_expiry = protocol::head::find_next_expiry(head);
                 break;
             }
             if self.is_dry_run {
@@ -190,12 +198,13 @@ impl<'a> Collection<'a> {
             return Ok(true);
         }
         self.charge_operations(PUT_COST).await;
-        match self.collector.heads.swap_head(self.get_requester(), stored, head).await? {
-            // A page of a tombstone may be damaged, and need never be read.
-            HeadWrite::Written(written) if written.head.state == DiskState::Deleted => *stored = written,
-            HeadWrite::Written(written) => *stored = self.load_all_snapshots(written).await?,
-            HeadWrite::Conflict(_) => return Ok(false),
-        }
+        let HeadWrite::Written(written) = self.collector.heads.swap_head(self.get_requester(), stored, head).await?
+        else {
+            return Ok(false);
+        };
+        // A page of a tombstone may be damaged, and need never be read.
+        *stored =
+            if written.head.state == DiskState::Deleted { written } else { self.load_all_snapshots(written).await? };
         Ok(true)
     }
 

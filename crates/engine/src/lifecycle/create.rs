@@ -1,10 +1,10 @@
 //! Creating disks.
 
 use wakedisk_block::SECTOR_SIZE;
-use wakedisk_format::{DiskKey, DiskName, DiskState, Head, MAX_DISK_SIZE};
+use wakedisk_format::{DiskKey, DiskName, DiskState, Head, Labels, MAX_DISK_SIZE};
 use wakedisk_store::Class;
 
-use super::DiskManager;
+use super::{DiskManager, check_labels};
 use crate::bucket::StoredHead;
 use crate::disk::DiskInfo;
 use crate::error::{EngineError, Result};
@@ -36,8 +36,14 @@ pub(super) enum NameState {
 impl DiskManager {
     /// Creates an empty disk, or returns the existing one if it has the same size.
     pub async fn create_disk(&self, name: &DiskName, size: u64) -> Result<Creation> {
+        self.create_labelled_disk(name, size, Labels::new()).await
+    }
+
+    /// Like [`Self::create_disk`]. An existing disk keeps its labels.
+    pub async fn create_labelled_disk(&self, name: &DiskName, size: u64, labels: Labels) -> Result<Creation> {
         check_disk_size(size)?;
-        let head = self.build_empty_head(size);
+        check_labels(&labels)?;
+        let head = Head { labels, ..self.build_empty_head(size) };
         let id = head.id;
         let stored = self.claim_name(name, head).await?;
         if stored.head.size != size || stored.head.state != DiskState::Live {

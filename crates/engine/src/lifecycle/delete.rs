@@ -22,14 +22,20 @@ impl DiskManager {
 
     /// Irreversibly deletes a sleeping disk and its snapshots, or cancels an import. Forks keep the data that they need.
     pub async fn delete_disk(&self, name: &DiskName) -> Result<()> {
+        match self.delete_live_disk(name).await {
+            Err(EngineError::NotFound(_)) => self.delete_import(name).await,
+            result => result,
+        }
+    }
+
+    pub(super) async fn delete_live_disk(&self, name: &DiskName) -> Result<()> {
         let delete = |head: &mut Head| {
             protocol::head::delete_disk(head);
             Ok(())
         };
-        match self.replace_content(name, "delete", SnapshotQuery::NONE, delete).await {
-            Err(EngineError::NotFound(_)) => self.delete_import(name).await,
-            result => result.map(|stored| self.collector.request_collection(&stored.key)),
-        }
+        let stored = self.replace_content(name, "delete", SnapshotQuery::NONE, delete).await?;
+        self.collector.request_collection(&stored.key);
+        Ok(())
     }
 
     pub(super) async fn delete_import(&self, name: &DiskName) -> Result<()> {

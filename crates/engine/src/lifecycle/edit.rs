@@ -124,7 +124,7 @@ impl DiskManager {
         }
     }
 
-    async fn edit_released_head(
+    pub(super) async fn edit_released_head(
         &self,
         name: &DiskName,
         options: ReleaseOptions,

@@ -43,7 +43,7 @@ impl DiskManager {
                 // The snapshot is marked from the start, so it ends with its pin, however the export ends.
                 let pin = PinId { disk_id: source.head.id, snapshot_id: environment.generate_id(), owner_id };
                 self.get_pin_store().write_pin(pin, &body).await;
-                if let Err(error) = self.add_snapshot(name, pin.snapshot_id, None).await {
+                if let Err(error) = self.add_snapshot(name, pin.snapshot_id, None, None).await {
                     self.get_pin_store().delete_pin(pin).await;
                     return Err(error);
                 }

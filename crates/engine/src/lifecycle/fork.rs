@@ -3,15 +3,29 @@
 //! A fork creates its pin and then confirms that the snapshot is not marked. GC sees the mark and then lists the
 //! pins. One of the two therefore sees the other, and a fork never writes its parent's head.
 
-use wakedisk_format::{DiskId, DiskKey, DiskName, DiskState, Parent, Pin, PinId, Snapshot, SnapshotName};
+use std::time::Duration;
+
+use wakedisk_format::{DiskId, DiskKey, DiskName, DiskState, Head, Labels, Parent, Pin, PinId, Snapshot, SnapshotName};
 use wakedisk_store::Class;
 
-use super::DiskManager;
 use super::create::{Creation, NameState};
 use super::snapshots::{get_snapshot, refuse_missing_snapshot};
+use super::{DiskManager, check_labels};
 use crate::bucket::{PinStore, StoredHead};
 use crate::error::{EngineError, Result};
 use crate::protocol;
+
+/// GC deletes the snapshot of an interrupted [`DiskManager::fork_current_content`] after this long. It exceeds the
+/// difference between clocks that the store accepts.
+const TEMPORARY_SNAPSHOT_LIFETIME: Duration = Duration::from_secs(3600);
+
+#[derive(Clone)]
+struct ForkSpecification {
+    parent_name: DiskName,
+    snapshot_name: SnapshotName,
+    is_snapshot_temporary: bool,
+    labels: Labels,
+}
 
 impl DiskManager {
     /// Creates the disk `name` from a snapshot, or returns it if it is already a fork of that snapshot.
@@ -21,10 +35,48 @@ impl DiskManager {
         parent_name: &DiskName,
         snapshot_name: &SnapshotName,
     ) -> Result<Creation> {
+        self.create_labelled_fork(name, parent_name, snapshot_name, Labels::new()).await
+    }
+
+    /// Like [`Self::create_fork`]. An existing disk keeps its labels.
+    pub async fn create_labelled_fork(
+        &self,
+        name: &DiskName,
+        parent_name: &DiskName,
+        snapshot_name: &SnapshotName,
+        labels: Labels,
+    ) -> Result<Creation> {
+        check_labels(&labels)?;
         let (parent_name, snapshot_name) = (parent_name.clone(), snapshot_name.clone());
+        self.run_fork(name, ForkSpecification { parent_name, snapshot_name, is_snapshot_temporary: false, labels })
+            .await
+    }
+
+    /// Creates the disk `name` with every completed write of a disk that sleeps or is awake on this host. Returns `name`
+    /// unchanged if it already is such a fork of that disk.
+    pub async fn fork_current_content(
+        &self,
+        name: &DiskName,
+        parent_name: &DiskName,
+        labels: Labels,
+    ) -> Result<Creation> {
+        check_labels(&labels)?;
+        let snapshot_name = format!("fork-{:016x}", self.environment.generate_random());
+        let snapshot_name: SnapshotName = snapshot_name.parse().expect("letters, digits and '-' are a valid name");
+        self.create_expiring_snapshot(parent_name, &snapshot_name, Some(TEMPORARY_SNAPSHOT_LIFETIME)).await?;
+        let fork =
+            ForkSpecification { parent_name: parent_name.clone(), snapshot_name, is_snapshot_temporary: true, labels };
+        let result = self.run_fork(name, fork.clone()).await;
+        if let Err(error) = self.delete_snapshot(parent_name, &fork.snapshot_name).await {
+            tracing::warn!(disk = %parent_name, snapshot = %fork.snapshot_name, %error, "the snapshot is left to expire");
+        }
+        result
+    }
+
+    async fn run_fork(&self, name: &DiskName, fork: ForkSpecification) -> Result<Creation> {
         let result = self.run_exclusively(name, async move |manager, name| {
             loop {
-                if let Some(result) = manager.try_create_fork(&name, &parent_name, &snapshot_name).await? {
+                if let Some(result) = manager.try_create_fork(&name, &fork).await? {
                     return Ok::<_, EngineError>(result);
                 }
             }
@@ -35,12 +87,8 @@ impl DiskManager {
 
     /// Returns the fork's head and whether it already existed, or `None` if another head took the chosen incarnation
     /// of `name` first.
-    async fn try_create_fork(
-        &self,
-        name: &DiskName,
-        parent_name: &DiskName,
-        snapshot_name: &SnapshotName,
-    ) -> Result<Option<(StoredHead, bool)>> {
+    async fn try_create_fork(&self, name: &DiskName, fork: &ForkSpecification) -> Result<Option<(StoredHead, bool)>> {
+        let ForkSpecification { parent_name, snapshot_name, is_snapshot_temporary, labels } = fork;
         let requester = Class::Control.into();
         let (source, existing) = futures::try_join!(
             self.read_snapshot_source(parent_name, Some(snapshot_name)),
@@ -48,18 +96,23 @@ impl DiskManager {
         )?;
         let snapshot = get_snapshot(parent_name, &source.head, snapshot_name)?;
         let parent = Parent { key: source.key.clone(), disk_id: source.head.id, snapshot_id: snapshot.id };
+        let parent_snapshot_name = (!is_snapshot_temporary).then(|| snapshot_name.clone());
+        let is_same_fork = |head: &Head| match &head.parent {
+            // Each attempt has its own temporary snapshot.
+            Some(other) if *is_snapshot_temporary => {
+                other.disk_id == parent.disk_id && head.parent_snapshot_name.is_none()
+            }
+            Some(other) => other.snapshot_id == parent.snapshot_id,
+            None => false,
+        };
         let incarnation = match self.free_name(existing).await? {
             NameState::Free { incarnation } => incarnation,
-            NameState::Taken(existing)
-                if existing.head.get_parent_pin().is_some_and(|pin| pin.snapshot_id == snapshot.id) =>
-            {
-                return Ok(Some((*existing, true)));
-            }
+            NameState::Taken(existing) if is_same_fork(&existing.head) => return Ok(Some((*existing, true))),
             NameState::Taken(_) => return Err(EngineError::AlreadyExists(format!("disk {name} already exists"))),
         };
 
         let key = DiskKey { name: name.clone(), incarnation };
-        let empty = self.build_empty_head(snapshot.size);
+        let empty = Head { labels: labels.clone(), parent_snapshot_name, ..self.build_empty_head(snapshot.size) };
         let (pin, confirmed) = self.pin_snapshot(&source, snapshot_name, empty.id, &Pin::Fork(key.clone())).await?;
         let head = protocol::head::create_fork(empty, parent, &confirmed);
         let stored = self.heads.create_head(requester, key, head).await?.into_current();

@@ -1,6 +1,7 @@
-//! Listing hosts.
+//! Listing hosts, and cordoning this one.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use futures::future::try_join_all;
 use wakedisk_format::{LogDescriptor, LogId, LogState};
@@ -19,7 +20,44 @@ pub struct HostInfo {
     pub awake_disk_count: u64,
 }
 
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct TakeoverInfo {
+    pub host: HostInfo,
+    /// Unix seconds.
+    pub began_at: u64,
+    pub is_complete: bool,
+}
+
+impl HostInfo {
+    fn new(log_id: LogId, descriptor: LogDescriptor) -> Self {
+        let LogDescriptor { host_name: name, api_url, host_version: version, awake_disk_count, .. } = descriptor;
+        Self { name, api_url, log_id, version, awake_disk_count }
+    }
+}
+
 impl DiskManager {
+    /// Returns the takeovers that began within `max_age`, oldest first.
+    pub async fn list_takeovers(&self, max_age: Duration) -> Result<Vec<TakeoverInfo>> {
+        let describe_takeover = async |(began_at, log_id)| {
+            let stored = self.descriptors.read_descriptor(Class::Control, log_id).await?;
+            Ok(TakeoverInfo {
+                began_at,
+                is_complete: stored.is_recovered(),
+                host: HostInfo::new(log_id, stored.descriptor),
+            })
+        };
+        try_join_all(self.descriptors.list_takeovers(max_age).await.into_iter().map(describe_takeover)).await
+    }
+
+    /// Returns what [`Self::write_cordon`] last stored under this host's name.
+    pub async fn read_cordon(&self) -> bool {
+        self.descriptors.has_cordon_marker(&self.config.host_name).await
+    }
+
+    pub async fn write_cordon(&self, is_cordoned: bool) {
+        self.descriptors.set_cordon_marker(&self.config.host_name, is_cordoned).await;
+    }
+
     /// Lists the registered hosts. One that was killed stays listed until it is taken over.
     ///
     /// A host in `known_hosts` costs no GET: it is returned unchanged for as long as its log is listed.
@@ -29,9 +67,8 @@ impl DiskManager {
             if let Some(&host) = known_by_id.get(&log_id) {
                 return Ok(Some(host.clone()));
             }
-            let LogDescriptor { state, host_name: name, api_url, host_version: version, awake_disk_count, .. } =
-                self.descriptors.read_descriptor(Class::Control, log_id).await?.descriptor;
-            Ok((state == LogState::Active).then_some(HostInfo { name, api_url, log_id, version, awake_disk_count }))
+            let descriptor = self.descriptors.read_descriptor(Class::Control, log_id).await?.descriptor;
+            Ok((descriptor.state == LogState::Active).then(|| HostInfo::new(log_id, descriptor)))
         };
         let log_ids = self.descriptors.list_logs(Class::Control).await;
         try_join_all(log_ids.into_iter().map(describe_host)).await.map(|hosts| hosts.into_iter().flatten().collect())

@@ -1,12 +1,13 @@
 //! Snapshots: named manifests of a disk.
 
 use std::sync::OnceLock;
+use std::time::Duration;
 
 use wakedisk_format::{DiskName, DiskState, Head, Snapshot, SnapshotId, SnapshotName};
 use wakedisk_store::Class;
 
 use super::DiskManager;
-use crate::bucket::{SnapshotQuery, StoredHead};
+use crate::bucket::{ContentVersion, SnapshotQuery, StoredHead};
 use crate::disk::DiskInfo;
 use crate::error::{EngineError, Result};
 use crate::protocol;
@@ -22,11 +23,16 @@ pub struct SnapshotInfo {
     pub generation: u64,
     /// Unix seconds.
     pub created_at: u64,
+    /// Unix seconds.
+    pub expires_at: Option<u64>,
+    /// `None` if a release before 0.3.0 created the snapshot.
+    pub content_version: Option<ContentVersion>,
 }
 
 fn describe_snapshot(snapshot: &Snapshot) -> Option<SnapshotInfo> {
-    let Snapshot { size, generation, created_at, .. } = *snapshot;
-    Some(SnapshotInfo { name: snapshot.name.clone()?, size, generation, created_at })
+    let Snapshot { size, generation, created_at, expires_at, .. } = *snapshot;
+    let content_version = snapshot.content_id.map(ContentVersion);
+    Some(SnapshotInfo { name: snapshot.name.clone()?, size, generation, created_at, expires_at, content_version })
 }
 
 pub(super) fn refuse_missing_snapshot(disk_name: &DiskName, name: &SnapshotName) -> EngineError {
@@ -41,8 +47,18 @@ pub(super) fn get_snapshot<'a>(disk_name: &DiskName, head: &'a Head, name: &Snap
 impl DiskManager {
     /// Snapshots a disk that sleeps or is awake on this host, with every write that completed before the call.
     pub async fn create_snapshot(&self, disk_name: &DiskName, name: &SnapshotName) -> Result<SnapshotInfo> {
+        self.create_expiring_snapshot(disk_name, name, None).await
+    }
+
+    /// Like [`Self::create_snapshot`], but GC deletes the snapshot once `lifetime` has passed.
+    pub async fn create_expiring_snapshot(
+        &self,
+        disk_name: &DiskName,
+        name: &SnapshotName,
+        lifetime: Option<Duration>,
+    ) -> Result<SnapshotInfo> {
         let id = self.environment.generate_id();
-        let stored = self.add_snapshot(disk_name, id, Some(name.clone())).await?;
+        let stored = self.add_snapshot(disk_name, id, Some(name.clone()), lifetime).await?;
         let stored = self.heads.load_snapshot_by_id(Class::Control.into(), stored, id).await?;
         let info = stored.head.find_snapshot(id).and_then(describe_snapshot);
         info.ok_or_else(|| EngineError::Conflict(format!("snapshot {disk_name}@{name} was deleted as it was created")))
@@ -53,8 +69,11 @@ impl DiskManager {
         disk_name: &DiskName,
         id: SnapshotId,
         name: Option<SnapshotName>,
+        lifetime: Option<Duration>,
     ) -> Result<StoredHead> {
         let (disk, created_at) = (disk_name.clone(), self.environment.get_unix_time().as_secs());
+        // `created_at` is rounded down, and a snapshot must not expire early.
+        let expires_at = lifetime.map(|lifetime| lifetime.as_secs().saturating_add(created_at + 1));
         let query = SnapshotQuery::new(&[id], name.as_ref());
         let add = move |head: &mut Head| {
             if head.find_snapshot(id).is_some() {
@@ -75,6 +94,7 @@ impl DiskManager {
                 )));
             }
             protocol::head::add_snapshot(head, id, name.clone(), created_at);
+            head.snapshots.last_mut().expect("a snapshot was added").expires_at = expires_at;
             Ok(())
         };
         self.edit_disk(disk_name, query, add).await

@@ -67,17 +67,30 @@ impl DiskManager {
     /// Irreversibly deletes the soft-deleted disk with `name` and `id`. Without `id`, deletes the last disk to have had
     /// `name`, whether it is live or soft-deleted. A repetition therefore never reaches an older disk.
     pub async fn purge_disk(&self, name: &DiskName, id: Option<DiskId>) -> Result<()> {
-        let stored = match id {
-            Some(_) => self.find_deleted_disk(name, id, None).await?,
-            None => match self.delete_disk(name).await {
-                Err(error @ EngineError::NotFound(_)) => {
-                    let newest = self.heads.list_newest_head(Class::Control.into(), name).await?;
-                    newest.filter(|stored| stored.head.state == DiskState::SoftDeleted).ok_or(error)?
-                }
-                result => return result,
-            },
+        if id.is_some() {
+            return self.purge_head(self.find_deleted_disk(name, id, None).await?).await;
+        }
+        let import_result = match self.delete_live_disk(name).await {
+            Err(EngineError::NotFound(_)) => self.delete_import(name).await,
+            result => return result,
         };
-        self.purge_head(stored).await
+        match self.find_last_disk(name).await? {
+            Some(stored) if stored.head.state == DiskState::SoftDeleted => self.purge_head(stored).await,
+            _ => import_result,
+        }
+    }
+
+    /// Returns the newest incarnation of `name` that is or was a disk.
+    async fn find_last_disk(&self, name: &DiskName) -> Result<Option<StoredHead>> {
+        let requester = Class::Control.into();
+        for key in self.heads.list_incarnations(requester, name).await.iter().rev() {
+            let stored = self.heads.read_existing_head(requester, key).await?;
+            check_request_scope(&*self.environment)?;
+            if !stored.head.was_never_live {
+                return Ok(Some(stored));
+            }
+        }
+        Ok(None)
     }
 
     async fn purge_head(&self, mut stored: StoredHead) -> Result<()> {
@@ -181,8 +194,14 @@ impl DiskManager {
 
     /// Lists the soft-deleted disks among the heads of one LIST. A page can be empty without being the last.
     pub async fn list_deleted_disks(&self, after: Option<&DiskKey>) -> Result<DeletedDiskPage> {
+        self.find_deleted_disks("", after).await
+    }
+
+    /// Like [`Self::list_deleted_disks`] for the names that start with `name_prefix`.
+    pub async fn find_deleted_disks(&self, name_prefix: &str, after: Option<&DiskKey>) -> Result<DeletedDiskPage> {
         let requester = Class::Control.into();
-        let (mut page, mut next_cursor) = (Vec::new(), Some(after.map(HeadCursor::from_last_key).unwrap_or_default()));
+        let cursor = after.map(HeadCursor::from_last_key).unwrap_or_default().with_name_prefix(name_prefix);
+        let (mut page, mut next_cursor) = (Vec::new(), Some(cursor));
         while let Some(cursor) = next_cursor.take_if(|_| page.is_empty()) {
             (page, next_cursor) = self.heads.list_page(requester, cursor).await;
         }

@@ -90,8 +90,9 @@ impl DiskManager {
                 } else if !is_forced {
                     return Err(EngineError::Conflict(format!("disk {name} is awake on this host")));
                 }
-                if let Some(version) = expected_version.filter(|_| !is_own)
-                    && self.recoverer.has_holder_written(holder, name, version.generation).await
+                if expected_version.is_some()
+                    && !is_own
+                    && self.recoverer.has_holder_written(holder, name, stored.head.generation).await
                 {
                     check_content_version(name, expected_version, None)?;
                 }

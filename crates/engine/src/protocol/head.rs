@@ -5,8 +5,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use wakedisk_format::{
-    AttachmentId, DiskId, DiskState, Head, Holder, Location, LogId, ManifestRef, PackPosition, Parent, RunRef,
-    Snapshot, SnapshotId, SnapshotName, Successor,
+    AttachmentId, DiskId, DiskState, Head, Holder, InheritedContent, LastHolder, Location, LogId, ManifestRef,
+    PackPosition, Parent, ReleaseReason, RunRef, Snapshot, SnapshotId, SnapshotName, Successor,
 };
 
 use super::head_check::check_transition;
@@ -34,9 +34,36 @@ pub(crate) fn prepare_swap(old: &Head, new: &mut Head, nonce: u64) {
     if new.generation != old.generation {
         new.content_nonce = new.wake_nonce;
     }
+    new.was_never_live = (old.was_never_live || old.state == DiskState::Importing) && new.state != DiskState::Live;
+    if let Some(reason) = find_release_reason(old, new) {
+        new.last_holder = describe_release(old, reason);
+    }
+    let content_id = new.get_content_id();
+    for snapshot in new.snapshots.iter_mut().filter(|snapshot| snapshot.sequence == old.swap_count + 1) {
+        if old.find_snapshot(snapshot.id).is_none() {
+            snapshot.content_id = Some(content_id);
+        }
+    }
     if let Err(violation) = check_transition(old, new) {
         panic!("illegal head transition ({violation}) from {old:?} to {new:?}");
     }
+}
+
+/// Returns `None` if `old` has no holder, or if that one continues in `new`, perhaps with another log.
+fn find_release_reason(old: &Head, new: &Head) -> Option<ReleaseReason> {
+    if old.holder.is_none() || new.holder.is_some() && new.wake_nonce == old.wake_nonce {
+        return None;
+    }
+    Some(match (new.is_resumable, &new.suspended_by) {
+        (true, None) => ReleaseReason::Sleep,
+        (true, Some(_)) => ReleaseReason::Suspension,
+        (false, _) => ReleaseReason::Takeover,
+    })
+}
+
+/// Returns the `last_holder` that results if the holder of `head` releases it for `reason`.
+pub(crate) fn describe_release(head: &Head, reason: ReleaseReason) -> Option<LastHolder> {
+    Some(LastHolder { holder: head.holder.clone()?, attachment_id: head.attachment_id, reason })
 }
 
 /// Rule `RecheckHolder`.
@@ -67,7 +94,8 @@ pub(crate) fn create_disk(nonce: u64, id: DiskId, attachment_id: AttachmentId, s
 /// The caller pins `snapshot` before it stores the head. Rule `PinEachAttempt`: `empty` has a new disk id.
 pub(crate) fn create_fork(empty: Head, parent: Parent, snapshot: &Snapshot) -> Head {
     assert_eq!((parent.snapshot_id, empty.size), (snapshot.id, snapshot.size), "the fork is of another snapshot");
-    Head { manifest: snapshot.manifest.clone(), parent: Some(parent), ..empty }
+    let inherited_content = snapshot.content_id.map(|id| InheritedContent { generation: empty.generation, id });
+    Head { manifest: snapshot.manifest.clone(), parent: Some(parent), inherited_content, ..empty }
 }
 
 pub(crate) fn begin_import(empty: Head) -> Head {
@@ -199,9 +227,10 @@ pub(crate) fn grow_sleeping_disk(head: &mut Head, size: u64, replacement: Attach
 /// Leaves `replacement.wake_nonce` in `restore_nonce`. Rules `RestoreOnlyUnmarked` and `ReplaceAttachmentOnRestore`.
 pub(crate) fn restore_snapshot(head: &mut Head, id: SnapshotId, replacement: Attachment) {
     let snapshot = head.find_snapshot(id).filter(|snapshot| snapshot.name.is_some());
-    let Snapshot { size, manifest, .. } = snapshot.expect("only a named snapshot is restored").clone();
+    let Snapshot { size, manifest, content_id, .. } = snapshot.expect("only a named snapshot is restored").clone();
     (head.size, head.manifest, head.restore_nonce) = (size, manifest, replacement.wake_nonce);
     head.generation += 1;
+    head.inherited_content = content_id.map(|id| InheritedContent { generation: head.generation, id });
     replace_attachment(head, replacement);
 }
 
@@ -229,6 +258,7 @@ pub(crate) fn delete_disk(head: &mut Head) {
     (head.state, head.manifest, head.watermark) = (DiskState::Deleted, ManifestRef::default(), PackPosition::MAX);
     replace_attachment(head, Attachment { id: 0.into(), wake_nonce: 0 });
     head.snapshots.iter_mut().for_each(|snapshot| snapshot.name = None);
+    head.labels.clear();
     head.paged_snapshots.iter_mut().for_each(|paged| paged.named_count = 0);
 }
 
@@ -277,12 +307,25 @@ pub(crate) fn add_snapshot(head: &mut Head, id: SnapshotId, name: Option<Snapsho
         generation,
         manifest,
         previous_manifest: None,
+        content_id: None,
+        expires_at: None,
     });
 }
 
 /// Rule `RetainPinnedSnapshots`: a deleted snapshot stays in the head.
 pub(crate) fn mark_snapshot(head: &mut Head, id: SnapshotId) {
     head.snapshots.iter_mut().filter(|snapshot| snapshot.id == id).for_each(|snapshot| snapshot.name = None);
+}
+
+/// Returns the Unix second at which the first of the named snapshots in `head` expires.
+pub(crate) fn find_next_expiry(head: &Head) -> Option<u64> {
+    head.snapshots.iter().filter(|snapshot| snapshot.name.is_some()).filter_map(|snapshot| snapshot.expires_at).min()
+}
+
+/// Applies [`mark_snapshot`] to each snapshot that has expired by `unix_seconds`.
+pub(crate) fn mark_expired_snapshots(head: &mut Head, unix_seconds: u64) {
+    let expired = head.snapshots.iter_mut().filter(|snapshot| snapshot.expires_at.is_some_and(|at| at <= unix_seconds));
+    expired.for_each(|snapshot| snapshot.name = None);
 }
 
 /// Replacements of runs and history pages by others with the same content.

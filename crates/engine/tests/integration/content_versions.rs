@@ -42,6 +42,8 @@ async fn refuses_after_a_write_restore_resize_or_recreation() {
     let (host, name) = (cluster.start_host().await, parse_name("disk"));
     let image = host.create_filled_disk("disk", 1).await;
     host.create_snapshot("disk", "snapshot").await;
+    // The snapshot's own version returns with a restore.
+    let image = host.update_disk("disk", &image, [0]).await;
     let mut versions = Vec::new();
     for operation in ["write", "restore", "write", "resize", "recreate"] {
         versions.push(sleep_disk(&host).await);
@@ -123,4 +125,38 @@ async fn separately_written_copies_of_a_bucket_have_different_versions() {
     assert_refused(&copy_host, version, WakeMode::Normal).await;
     assert_ne!(sleep_disk(&copy_host).await, version);
     assert_refused(&copy_host, version, WakeMode::Normal).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn fork_or_restore_has_the_version_of_its_snapshot_until_it_changes() {
+    let cluster = Cluster::default();
+    let (host, name, base) = (cluster.start_host().await, parse_name("disk"), parse_name("base"));
+    let (disk, mut image) = (host.create_awake_disk("base").await, Image::default());
+    image.write_blocks(&disk, [0, 1]).await;
+    let version = host.engine.create_snapshot(&base, &parse_name("v1")).await.unwrap().content_version.unwrap();
+    assert_eq!(host.engine.sleep_disk(&base).await.unwrap().content_version, Some(version));
+    host.update_disk("base", &image, [0]).await;
+    host.create_fork("middle", "base", "v1").await;
+    host.engine.fork_current_content(&name, &parse_name("middle"), Default::default()).await.unwrap();
+    host.create_snapshot("disk", "unwritten").await;
+    for operation in ["write", "resize"] {
+        // The second wake finds the disk awake.
+        for _ in 0..2 {
+            assert_accepted(&host, version, WakeMode::Normal, &image).await;
+        }
+        let disk = host.wake_disk("disk").await;
+        match operation {
+            "write" => Image::default().write_blocks(&disk, [0]).await,
+            _ => drop(host.engine.resize_disk(&name, 2 * DISK_SIZE).await.unwrap()),
+        }
+        disk.flush().await.unwrap();
+        assert_refused(&host, version, WakeMode::Normal).await;
+        host.create_snapshot("disk", operation).await;
+        let changed_version = sleep_disk(&host).await;
+        assert_refused(&host, version, WakeMode::Normal).await;
+        let restore = async |snapshot| host.engine.restore_snapshot(&name, &parse_name(snapshot)).await.unwrap();
+        assert_eq!(restore(operation).await.content_version, Some(changed_version));
+        assert_eq!(restore("unwritten").await.content_version, Some(version));
+        assert_refused(&host, changed_version, WakeMode::Normal).await;
+    }
 }

@@ -334,3 +334,23 @@ async fn collection_does_not_report_the_absent_destination_of_an_undelete_as_dam
     interrupt_undelete(&host, Method::Put, "heads/new/", collect).await.unwrap();
     cluster.assert_content("new", &image).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn purge_skips_the_imports_that_followed_a_deleted_disk() {
+    for is_import_collected in [false, true] {
+        let (cluster, name) = (Cluster::default(), parse_name("disk"));
+        let (host, ..) = create_deleted_disk(&cluster).await;
+        host.create_filled_disk("disk", 1).await;
+        soft_delete_disk(&host, "disk").await;
+        let import = host.engine.begin_import(&name, DISK_SIZE).await.unwrap();
+        if is_import_collected {
+            import.cancel().await.unwrap();
+            host.collect_garbage().await;
+        }
+        host.engine.purge_disk(&name, None).await.unwrap();
+        assert_eq!(count_deleted_disks(&host).await, 1);
+        host.collect_garbage().await;
+        assert!(matches!(host.engine.purge_disk(&name, None).await, Err(EngineError::NotFound(_))));
+        assert_eq!(count_deleted_disks(&host).await, 1, "the repeated purge reached an older disk");
+    }
+}

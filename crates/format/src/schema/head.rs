@@ -2,8 +2,9 @@
 
 use super::{DiskKeyMessage, LocationMessage, PackPositionMessage, Wire, convert_field, require_field};
 use crate::{
-    DiskState, FormatError, Head, Holder, ManifestRef, PagedSnapshots, Parent, Pin, RunLayout, RunRef, Snapshot,
-    SnapshotDirectory, SnapshotObjectId, SnapshotPage, SnapshotPageEntry, Successor,
+    ContentId, DiskState, FormatError, Head, Holder, InheritedContent, Labels, LastHolder, ManifestRef, PagedSnapshots,
+    Parent, Pin, ReleaseReason, RunLayout, RunRef, Snapshot, SnapshotDirectory, SnapshotObjectId, SnapshotPage,
+    SnapshotPageEntry, Successor,
 };
 
 define_message!(Head => HeadMessage {
@@ -31,6 +32,11 @@ define_message!(Head => HeadMessage {
     #[prost(fixed64, tag = "17")] restore_nonce: u64,
     #[prost(message, optional, tag = "18")] suspended_by: Option<HolderMessage>,
     #[prost(message, optional, tag = "24")] successor: Option<SuccessorMessage>,
+    #[prost(message, repeated, tag = "50")] labels: Vec<LabelMessage>,
+    #[prost(message, optional, tag = "51")] last_holder: Option<LastHolderMessage>,
+    #[prost(string, optional, tag = "52")] parent_snapshot_name: Option<String>,
+    #[prost(message, optional, tag = "53")] inherited_content: Option<InheritedContentMessage>,
+    #[prost(bool, tag = "54")] was_never_live: bool,
     #[prost(message, optional, tag = "25")] shortcut: Option<ParentMessage>,
 });
 
@@ -62,7 +68,61 @@ define_message!(Snapshot => SnapshotMessage {
     #[prost(message, optional, tag = "6")] manifest: Option<ManifestMessage>,
     #[prost(message, optional, tag = "7")] previous_manifest: Option<ManifestMessage>,
     #[prost(uint64, tag = "8")] sequence: u64,
+    #[prost(message, optional, tag = "9")] content_id: Option<ContentIdMessage>,
+    #[prost(uint64, optional, tag = "10")] expires_at: Option<u64>,
 });
+
+define_message!(ContentId => ContentIdMessage {
+    #[prost(bytes = "vec", tag = "1")] disk_id: Vec<u8>,
+    #[prost(uint64, tag = "2")] generation: u64,
+    #[prost(uint64, tag = "3")] size: u64,
+    #[prost(fixed64, tag = "4")] content_nonce: u64,
+});
+
+define_message!(InheritedContent => InheritedContentMessage {
+    #[prost(uint64, tag = "1")] generation: u64,
+    #[prost(message, optional, tag = "2")] id: Option<ContentIdMessage>,
+});
+
+define_message!(LastHolder => LastHolderMessage {
+    #[prost(message, optional, tag = "1")] holder: Option<HolderMessage>,
+    #[prost(bytes = "vec", tag = "2")] attachment_id: Vec<u8>,
+    #[prost(uint32, tag = "3")] reason: u32,
+});
+
+impl Wire<u32> for ReleaseReason {
+    fn to_wire(&self) -> u32 {
+        match self {
+            Self::Sleep => 1,
+            Self::Suspension => 2,
+            Self::Takeover => 3,
+        }
+    }
+
+    fn from_wire(wire: u32) -> Result<Self, FormatError> {
+        let reason =
+            [Self::Sleep, Self::Suspension, Self::Takeover].into_iter().find(|reason| reason.to_wire() == wire);
+        reason.ok_or_else(|| FormatError::from_cause(format!("unknown reason {wire}")))
+    }
+}
+
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct LabelMessage {
+    #[prost(string, tag = "1")]
+    key: String,
+    #[prost(string, tag = "2")]
+    value: String,
+}
+
+impl Wire<Vec<LabelMessage>> for Labels {
+    fn to_wire(&self) -> Vec<LabelMessage> {
+        self.iter().map(|(key, value)| LabelMessage { key: key.clone(), value: value.clone() }).collect()
+    }
+
+    fn from_wire(messages: Vec<LabelMessage>) -> Result<Self, FormatError> {
+        Ok(messages.into_iter().map(|LabelMessage { key, value }| (key, value)).collect())
+    }
+}
 
 define_message!(Successor => SuccessorMessage {
     #[prost(message, optional, tag = "1")] key: Option<DiskKeyMessage>,

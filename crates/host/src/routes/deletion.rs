@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
+use axum::{Extension, Json};
 use utoipa_axum::routes;
 use wakedisk_api::{
     ApiError, Creation, DeleteQuery, DeletedDisk, DeletedDiskPage, DeletedDiskQuery, PurgeRequest, UndeleteRequest,
@@ -16,6 +16,7 @@ use super::disks::describe_creation;
 use super::extract::{JsonBody, NamePath, QueryParameters, parse_name};
 use crate::daemon::Daemon;
 use crate::error::{HostError, HostResult};
+use crate::tokens::Principal;
 
 pub fn build_routes() -> Routes {
     Routes::new()
@@ -91,9 +92,11 @@ async fn delete_or_purge_disk(
 async fn undelete_disk(
     State(daemon): State<Arc<Daemon>>,
     NamePath(name): NamePath,
+    Extension(principal): Extension<Principal>,
     JsonBody(request): JsonBody<UndeleteRequest>,
 ) -> HostResult<Json<Creation>> {
     let new_name = parse_name(request.name.as_deref().unwrap_or(name.as_str()))?;
+    principal.check_disk_name(&new_name)?;
     let id = request.id.map(parse_disk_id).transpose()?;
     let creation = daemon.run_with_timeout(daemon.engine.undelete_disk(&name, id, &new_name)).await?;
     tracing::info!(disk = %new_name, previous_name = %name, "disk was undeleted");
@@ -105,10 +108,11 @@ async fn undelete_disk(
     responses((status = OK, body = DeletedDiskPage), (status = "default", body = ApiError)))]
 async fn list_deleted_disks(
     State(daemon): State<Arc<Daemon>>,
+    Extension(principal): Extension<Principal>,
     QueryParameters(query): QueryParameters<DeletedDiskQuery>,
 ) -> HostResult<Json<DeletedDiskPage>> {
     let after = query.after.filter(|after| !after.is_empty()).map(parse_cursor).transpose()?;
-    let page = daemon.run_query(daemon.engine.list_deleted_disks(after.as_ref())).await?;
+    let page = daemon.run_query(daemon.engine.find_deleted_disks(principal.get_name_prefix(), after.as_ref())).await?;
     let describe_disk = |DeletedDiskInfo { name, id, size, snapshot_count, deleted_at }| DeletedDisk {
         name: name.to_string(),
         id: id.to_string(),

@@ -1,4 +1,4 @@
-//! `/v1/disks`: create, wake, sleep, list, status and limits.
+//! `/v1/disks`: create, wake, sleep, status, labels and limits.
 
 use std::sync::Arc;
 
@@ -6,32 +6,49 @@ use axum::Json;
 use axum::extract::State;
 use utoipa_axum::routes;
 use wakedisk_api::{
-    AUTO_HOST, ApiError, Attachment, CreateRequest, Creation, Disk, DiskPage, DiskState, DiskStatus, ErrorKind, Limits,
-    ListQuery, MAX_PAGE_SIZE, SleepQuery, WakeRequest,
+    AUTO_HOST, ApiError, Attachment, CreateRequest, Creation, Disk, DiskState, DiskStatus, ErrorKind, LabelUpdate,
+    LastHolder, Limits, Parent, ReleaseReason, SleepQuery, WakeRequest,
 };
-use wakedisk_engine::{AttachmentId, Claim, DiskInfo, DiskName, TakeoverState};
+use wakedisk_engine::{self as engine, AttachmentId, Claim, DiskInfo, ParentInfo, TakeoverState};
 
 use super::Routes;
-use super::extract::{JsonBody, NamePath, Origin, QueryParameters, parse_name};
+use super::extract::{JsonBody, NamePath, Origin, QueryParameters};
 use crate::daemon::Daemon;
 use crate::error::{HostError, HostResult};
 use crate::export::Phase;
 
 pub fn build_routes() -> Routes {
     Routes::new()
-        .routes(routes!(list_disks))
+        .routes(routes!(update_labels))
         .routes(routes!(create_disk, get_disk_status))
         .routes(routes!(wake_disk))
         .routes(routes!(sleep_disk))
         .routes(routes!(set_limits))
 }
 
-pub fn describe_disk(info: DiskInfo) -> Disk {
-    let state = match (&info.holder, &info.suspended_by) {
+pub fn get_disk_state(info: &DiskInfo) -> DiskState {
+    match (&info.holder, &info.suspended_by) {
         (Some(_), _) => DiskState::Awake,
         (None, Some(_)) => DiskState::Suspended,
         (None, None) => DiskState::Asleep,
+    }
+}
+
+fn describe_last_holder(last: engine::LastHolder) -> LastHolder {
+    let reason = match last.reason {
+        engine::ReleaseReason::Sleep => ReleaseReason::Sleep,
+        engine::ReleaseReason::Suspension => ReleaseReason::Suspension,
+        engine::ReleaseReason::Takeover => ReleaseReason::Takeover,
     };
+    LastHolder { host: last.holder.host_name, attachment: last.attachment_id.to_string(), reason }
+}
+
+fn describe_parent(ParentInfo { name, id, snapshot_name }: ParentInfo) -> Parent {
+    Parent { disk: name.to_string(), id: id.to_string(), snapshot: snapshot_name.map(|name| name.to_string()) }
+}
+
+pub fn describe_disk(info: DiskInfo) -> Disk {
+    let state = get_disk_state(&info);
     let (host, api_url) = info.holder.or(info.suspended_by).map(|holder| (holder.host_name, holder.api_url)).unzip();
     Disk {
         name: info.name.to_string(),
@@ -44,6 +61,9 @@ pub fn describe_disk(info: DiskInfo) -> Disk {
         generation: info.generation,
         content_version: info.content_version.map(|version| version.to_string()),
         created_at: info.created_at,
+        labels: info.details.labels,
+        parent: info.details.parent.map(describe_parent),
+        last_holder: info.details.last_holder.map(describe_last_holder),
     }
 }
 
@@ -60,27 +80,8 @@ fn describe_takeover(claim: Option<&Claim>) -> String {
 fn describe_missing_export(info: &DiskInfo) -> HostError {
     match info.holder.clone() {
         Some(holder) => HostError::HeldElsewhere { name: info.name.clone(), holder },
-        None => {
-            HostError::new(ErrorKind::Conflict, format!("disk {} is {}", info.name, describe_disk(info.clone()).state))
-        }
+        None => HostError::new(ErrorKind::Conflict, format!("disk {} is {}", info.name, get_disk_state(info))),
     }
-}
-
-/// List one page of disks
-#[utoipa::path(get, path = "/v1/disks", tag = "disks", params(ListQuery),
-    responses((status = OK, body = DiskPage), (status = "default", body = ApiError)))]
-async fn list_disks(
-    State(daemon): State<Arc<Daemon>>,
-    QueryParameters(query): QueryParameters<ListQuery>,
-) -> HostResult<Json<DiskPage>> {
-    let limit = query.limit.unwrap_or(MAX_PAGE_SIZE);
-    if !(1..=MAX_PAGE_SIZE).contains(&limit) {
-        return Err(HostError::invalid_argument(format!("limit is {limit}: expected 1 to {MAX_PAGE_SIZE}")));
-    }
-    let after = query.after.as_deref().filter(|after| !after.is_empty()).map(parse_name).transpose()?;
-    let page = daemon.run_query(daemon.engine.list_disks(after.as_ref(), limit)).await?;
-    let next_after = page.next_after.as_ref().map(DiskName::to_string);
-    Ok(Json(DiskPage { disks: page.disks.into_iter().map(describe_disk).collect(), next_after }))
 }
 
 /// Create an empty disk
@@ -93,7 +94,22 @@ async fn create_disk(
     NamePath(name): NamePath,
     JsonBody(request): JsonBody<CreateRequest>,
 ) -> HostResult<Json<Creation>> {
-    Ok(Json(describe_creation(daemon.run_with_timeout(daemon.engine.create_disk(&name, request.size)).await?)))
+    let creation = daemon.engine.create_labelled_disk(&name, request.size, request.labels);
+    Ok(Json(describe_creation(daemon.run_with_timeout(creation).await?)))
+}
+
+/// Set and remove labels of an awake or sleeping disk
+#[utoipa::path(patch, path = "/v1/disks/{name}/labels", tag = "disks", params(("name" = String, Path)),
+    request_body = LabelUpdate, responses((status = OK, body = Disk), (status = "default", body = ApiError)))]
+async fn update_labels(
+    State(daemon): State<Arc<Daemon>>,
+    NamePath(name): NamePath,
+    origin: Origin,
+    JsonBody(update): JsonBody<LabelUpdate>,
+) -> HostResult<Json<Disk>> {
+    let result = daemon.run_with_timeout(daemon.engine.update_labels(&name, update.labels.clone())).await;
+    let send_request = async |client: wakedisk_api::Client| client.update_labels(name.as_str(), &update).await;
+    origin.forward_to_holder(&daemon, result.map(describe_disk), send_request).await.map(Json)
 }
 
 /// Get the state of a disk

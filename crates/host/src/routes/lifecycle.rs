@@ -1,12 +1,13 @@
 //! `/v1/disks`: resize, snapshots and forks.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
+use axum::{Extension, Json};
 use utoipa_axum::routes;
-use wakedisk_api::{ApiError, Creation, Disk, ForkRequest, ResizeRequest, Snapshot, SnapshotList};
+use wakedisk_api::{ApiError, Creation, Disk, ForkRequest, ResizeRequest, Snapshot, SnapshotList, SnapshotRequest};
 use wakedisk_engine::{DiskName, SnapshotInfo};
 
 use super::Routes;
@@ -14,24 +15,36 @@ use super::disks::{describe_creation, describe_disk};
 use super::extract::{JsonBody, NamePath, Origin, PathSegments, parse_name};
 use crate::daemon::Daemon;
 use crate::error::HostResult;
+use crate::tokens::Principal;
 
 type SnapshotPath = PathSegments<(String, String)>;
 
 pub fn build_routes() -> Routes {
     Routes::new()
         .routes(routes!(resize_disk))
-        .routes(routes!(list_snapshots))
+        .routes(routes!(list_snapshots, create_expiring_snapshot))
         .routes(routes!(create_snapshot, delete_snapshot))
         .routes(routes!(restore_snapshot))
         .routes(routes!(create_fork))
+        .routes(routes!(fork_current_content))
 }
 
 fn parse_snapshot_path(PathSegments((disk, snapshot)): SnapshotPath) -> HostResult<(DiskName, DiskName)> {
     Ok((parse_name(&disk)?, parse_name(&snapshot)?))
 }
 
-fn describe_snapshot(disk: &DiskName, SnapshotInfo { name, size, generation, created_at }: SnapshotInfo) -> Snapshot {
-    Snapshot { disk: disk.to_string(), name: name.to_string(), size, generation, created_at }
+fn describe_snapshot(disk: &DiskName, info: SnapshotInfo) -> Snapshot {
+    let SnapshotInfo { name, size, generation, created_at, expires_at, content_version } = info;
+    let content_version = content_version.map(|version| version.to_string());
+    Snapshot {
+        disk: disk.to_string(),
+        name: name.to_string(),
+        size,
+        generation,
+        created_at,
+        expires_at,
+        content_version,
+    }
 }
 
 /// Grow a disk
@@ -70,10 +83,27 @@ async fn create_snapshot(
     origin: Origin,
 ) -> HostResult<Json<Snapshot>> {
     let (disk, snapshot) = parse_snapshot_path(path)?;
+    let request = SnapshotRequest { name: snapshot.to_string(), expires_in_seconds: None };
+    create_expiring_snapshot(State(daemon), NamePath(disk), origin, JsonBody(request)).await
+}
+
+/// Snapshot an awake or sleeping disk, with an optional expiry
+///
+/// The snapshot has every write that completed before the request. Its forks outlive it.
+#[utoipa::path(post, path = "/v1/disks/{name}/snapshots", tag = "snapshots", params(("name" = String, Path)),
+    request_body = SnapshotRequest, responses((status = OK, body = Snapshot), (status = "default", body = ApiError)))]
+async fn create_expiring_snapshot(
+    State(daemon): State<Arc<Daemon>>,
+    NamePath(disk): NamePath,
+    origin: Origin,
+    JsonBody(request): JsonBody<SnapshotRequest>,
+) -> HostResult<Json<Snapshot>> {
+    let name = parse_name(&request.name)?;
     daemon.run_with_timeout(daemon.exports.flush_page_cache(&disk)).await?;
-    let result = daemon.run_with_timeout(daemon.engine.create_snapshot(&disk, &snapshot)).await;
+    let lifetime = request.expires_in_seconds.map(|seconds| Duration::from_secs(seconds.get().into()));
+    let result = daemon.run_with_timeout(daemon.engine.create_expiring_snapshot(&disk, &name, lifetime)).await;
     let send_request =
-        async |client: wakedisk_api::Client| client.create_snapshot(disk.as_str(), snapshot.as_str()).await;
+        async |client: wakedisk_api::Client| client.create_expiring_snapshot(disk.as_str(), &request).await;
     origin.forward_to_holder(&daemon, result.map(|info| describe_snapshot(&disk, info)), send_request).await.map(Json)
 }
 
@@ -115,8 +145,33 @@ async fn restore_snapshot(State(daemon): State<Arc<Daemon>>, path: SnapshotPath)
 async fn create_fork(
     State(daemon): State<Arc<Daemon>>,
     path: SnapshotPath,
+    Extension(principal): Extension<Principal>,
     JsonBody(request): JsonBody<ForkRequest>,
 ) -> HostResult<Json<Creation>> {
     let ((disk, snapshot), name) = (parse_snapshot_path(path)?, parse_name(&request.name)?);
-    Ok(Json(describe_creation(daemon.run_with_timeout(daemon.engine.create_fork(&name, &disk, &snapshot)).await?)))
+    principal.check_disk_name(&name)?;
+    let creation = daemon.engine.create_labelled_fork(&name, &disk, &snapshot, request.labels);
+    Ok(Json(describe_creation(daemon.run_with_timeout(creation).await?)))
+}
+
+/// Create a disk from the current content of an awake or sleeping disk
+///
+/// The fork has every write that completed before the request. If the name already is such a fork of that disk, the
+/// request succeeds and leaves it unchanged.
+#[utoipa::path(post, path = "/v1/disks/{name}/forks", tag = "snapshots", params(("name" = String, Path)),
+    request_body = ForkRequest, responses((status = OK, body = Creation), (status = "default", body = ApiError)))]
+async fn fork_current_content(
+    State(daemon): State<Arc<Daemon>>,
+    NamePath(disk): NamePath,
+    origin: Origin,
+    Extension(principal): Extension<Principal>,
+    JsonBody(request): JsonBody<ForkRequest>,
+) -> HostResult<Json<Creation>> {
+    let name = parse_name(&request.name)?;
+    principal.check_disk_name(&name)?;
+    daemon.run_with_timeout(daemon.exports.flush_page_cache(&disk)).await?;
+    let result =
+        daemon.run_with_timeout(daemon.engine.fork_current_content(&name, &disk, request.labels.clone())).await;
+    let send_request = async |client: wakedisk_api::Client| client.fork_disk(disk.as_str(), None, &request).await;
+    origin.forward_to_holder(&daemon, result.map(describe_creation), send_request).await.map(Json)
 }

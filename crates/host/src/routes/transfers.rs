@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
-use axum::Json;
 use axum::body::{Body, Bytes};
-use axum::extract::State;
+use axum::extract::{FromRequestParts, State};
 use axum::http::StatusCode;
+use axum::http::request::Parts;
+use axum::{Extension, Json};
 use az::StrictAs;
 use utoipa_axum::routes;
 use wakedisk_api::{
@@ -18,8 +19,23 @@ use super::disks::describe_disk;
 use super::extract::{JsonBody, Origin, PathSegments, QueryParameters, parse_name};
 use crate::daemon::Daemon;
 use crate::error::{HostError, HostResult};
+use crate::tokens::Principal;
 
+/// The id of an import is random, and only the caller that began the import learns it.
 type IdPath = PathSegments<String>;
+
+/// The `{id}` of an export whose disk is within the principal's scope.
+struct ExportPath(ExportId);
+
+impl<S: Send + Sync> FromRequestParts<S> for ExportPath {
+    type Rejection = HostError;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> HostResult<Self> {
+        let id: ExportId = IdPath::from_request_parts(parts, state).await?.0.parse()?;
+        let principal: &Principal = parts.extensions.get().expect("every request with a token has a principal");
+        principal.check_disk_name(id.get_disk_name()).map(|()| Self(id))
+    }
+}
 
 pub fn build_routes() -> Routes {
     Routes::new()
@@ -41,10 +57,13 @@ pub fn build_routes() -> Routes {
     responses((status = OK, body = ImageImport), (status = "default", body = ApiError)))]
 async fn begin_import(
     State(daemon): State<Arc<Daemon>>,
+    Extension(principal): Extension<Principal>,
     JsonBody(request): JsonBody<ImportRequest>,
 ) -> HostResult<Json<ImageImport>> {
+    let name = parse_name(&request.name)?;
+    principal.check_disk_name(&name)?;
     daemon.transfers.check_import_count()?;
-    let import = daemon.run_with_timeout(daemon.engine.begin_import(&parse_name(&request.name)?, request.size)).await?;
+    let import = daemon.run_with_timeout(daemon.engine.begin_import(&name, request.size)).await?;
     Ok(Json(ImageImport { id: daemon.transfers.register_import(import, &daemon.environment) }))
 }
 
@@ -98,12 +117,14 @@ async fn cancel_import(State(daemon): State<Arc<Daemon>>, PathSegments(id): IdPa
 async fn begin_export(
     State(daemon): State<Arc<Daemon>>,
     origin: Origin,
+    Extension(principal): Extension<Principal>,
     JsonBody(request): JsonBody<ExportRequest>,
 ) -> HostResult<Json<ImageExport>> {
     let (name, snapshot) = (parse_name(&request.name)?, request.snapshot.as_deref().map(parse_name).transpose()?);
     if snapshot.is_none() {
         daemon.run_with_timeout(daemon.exports.flush_page_cache(&name)).await?;
     }
+    principal.check_disk_name(&name)?;
     let result = daemon.run_with_timeout(daemon.engine.begin_export(&name, snapshot.as_ref())).await.map(|export| {
         let ranges =
             export.ranges.iter().map(|range| ByteRange { offset: range.start, length: range.end - range.start });
@@ -119,10 +140,9 @@ async fn begin_export(
     responses((status = OK, content_type = "application/octet-stream"), (status = "default", body = ApiError)))]
 async fn read_export(
     State(daemon): State<Arc<Daemon>>,
-    PathSegments(id): IdPath,
+    ExportPath(id): ExportPath,
     QueryParameters(ByteRange { offset, length }): QueryParameters<ByteRange>,
 ) -> HostResult<Bytes> {
-    let id: ExportId = id.parse()?;
     let read = async {
         let _permit = daemon.transfers.admit_data_request().await;
         let extents = daemon.engine.read_export(&id, offset..offset.saturating_add(length)).await?;
@@ -134,16 +154,16 @@ async fn read_export(
 /// Keep an export from expiring
 #[utoipa::path(post, path = "/v1/exports/{id}/renew", tag = "images", params(("id" = String, Path)),
     responses((status = NO_CONTENT), (status = "default", body = ApiError)))]
-async fn renew_export(State(daemon): State<Arc<Daemon>>, PathSegments(id): IdPath) -> HostResult<StatusCode> {
-    daemon.run_with_timeout(daemon.engine.renew_export(&id.parse()?)).await.map(|()| StatusCode::NO_CONTENT)
+async fn renew_export(State(daemon): State<Arc<Daemon>>, ExportPath(id): ExportPath) -> HostResult<StatusCode> {
+    daemon.run_with_timeout(daemon.engine.renew_export(&id)).await.map(|()| StatusCode::NO_CONTENT)
 }
 
 /// End an export
 #[utoipa::path(delete, path = "/v1/exports/{id}", tag = "images", params(("id" = String, Path)),
     responses((status = NO_CONTENT), (status = "default", body = ApiError)))]
-async fn end_export(State(daemon): State<Arc<Daemon>>, PathSegments(id): IdPath) -> HostResult<StatusCode> {
+async fn end_export(State(daemon): State<Arc<Daemon>>, ExportPath(id): ExportPath) -> HostResult<StatusCode> {
     let end = async {
-        daemon.engine.end_export(&id.parse()?).await;
+        daemon.engine.end_export(&id).await;
         Ok::<_, HostError>(StatusCode::NO_CONTENT)
     };
     daemon.run_with_timeout(end).await

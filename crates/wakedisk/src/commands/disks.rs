@@ -1,14 +1,13 @@
-//! `create`, `wake`, `sleep`, `list`, `status` and `limit`.
+//! `create`, `wake`, `sleep`, `list`, `label` and `limit`.
 
 use std::num::NonZeroU64;
 
 use wakedisk_api::{
-    Attachment, Client, Creation, Disk, DiskPage, DiskStatus, Limits, ListQuery, Protocol, WakeRequest, format_size,
-    parse_bandwidth, parse_iops, parse_size,
+    Attachment, Client, Creation, Disk, DiskPage, DiskState, ForkRequest, LabelUpdate, Labels, Limits, ListQuery,
+    Protocol, WakeRequest, format_size, parse_bandwidth, parse_iops, parse_label, parse_size,
 };
 
 use super::Action;
-use super::lifecycle::SnapshotPath;
 use crate::output::{format_fields, format_table, format_timestamp};
 
 #[derive(clap::Args)]
@@ -18,19 +17,25 @@ pub struct CreateArgs {
     /// Size in binary units, such as 30G or 1.5T
     #[arg(long, value_parser = parse_size, allow_hyphen_values = true, required_unless_present = "from")]
     size: Option<u64>,
-    /// Start with the content and size of this snapshot, and share its data
-    #[arg(long, value_name = "DISK@SNAPSHOT", conflicts_with = "size")]
-    from: Option<SnapshotPath>,
+    /// Start with the content and size of this snapshot, or of this disk as it is now, and share its data
+    #[arg(long, value_name = "DISK[@SNAPSHOT]", conflicts_with = "size")]
+    from: Option<String>,
+    /// Give the disk this label. May be repeated
+    #[arg(long = "label", value_name = "KEY=VALUE", value_parser = parse_label)]
+    labels: Vec<(String, String)>,
 }
 
 impl Action for CreateArgs {
     type Output = Creation;
 
     async fn execute(&self, client: &Client) -> anyhow::Result<Creation> {
-        Ok(match &self.from {
-            Some(path) => client.create_fork(&self.name, &path.disk, &path.snapshot).await?,
-            None => client.create_disk(&self.name, self.size.expect("clap requires --size or --from")).await?,
-        })
+        let labels = self.labels.iter().cloned().collect();
+        let Some(source) = &self.from else {
+            let size = self.size.expect("clap requires --size or --from");
+            return Ok(client.create_labelled_disk(&self.name, size, labels).await?);
+        };
+        let (disk, snapshot) = source.split_once('@').map_or((&**source, None), |(disk, name)| (disk, Some(name)));
+        Ok(client.fork_disk(disk, snapshot, &ForkRequest { name: self.name.clone(), labels }).await?)
     }
 
     fn format_output(&self, Creation { disk, already_existed }: &Creation) -> String {
@@ -59,7 +64,7 @@ impl LimitFlags {
     }
 }
 
-fn format_limits(limits: &Limits) -> String {
+pub fn format_limits(limits: &Limits) -> String {
     let iops = limits.iops.map_or("unlimited".into(), |iops| iops.to_string());
     let bandwidth = limits.bandwidth.map_or("unlimited".into(), |rate| format!("{}/s", format_size(rate.get())));
     format!("IOPS {iops}, bandwidth {bandwidth}")
@@ -75,7 +80,7 @@ pub struct WakeArgs {
     /// Name of a host, or `auto` for a healthy, lightly loaded one [default: the host at --api]
     #[arg(long, value_name = "HOST|auto")]
     on: Option<String>,
-    /// Refuse unless the content is exactly that for which `sleep --json` returned this `content_version`
+    /// Refuse unless the content is exactly that for which `sleep` or `snapshot` returned this `content_version`
     #[arg(long, value_name = "VERSION")]
     if_content_version: Option<String>,
     /// Protocol of the export
@@ -145,16 +150,36 @@ pub struct ListArgs {
     /// Print the one page that follows this disk
     #[arg(long, value_name = "NAME")]
     after: Option<String>,
+    /// Only the disks that this host holds or has suspended, and the sleeping ones that were taken over from it
+    #[arg(long)]
+    host: Option<String>,
+    /// Only the disks in this state
+    #[arg(long, value_enum, ignore_case = true)]
+    state: Option<DiskState>,
+    /// Only the disks whose names start with this text
+    #[arg(long, value_name = "TEXT")]
+    prefix: Option<String>,
+    /// Only the disks with this label. May be repeated
+    #[arg(long = "label", value_name = "KEY=VALUE", value_parser = parse_label)]
+    labels: Vec<(String, String)>,
 }
 
 impl Action for ListArgs {
     type Output = DiskPage;
 
     async fn execute(&self, client: &Client) -> anyhow::Result<DiskPage> {
+        let query = ListQuery {
+            after: self.after.clone(),
+            limit: self.limit,
+            host: self.host.clone(),
+            state: self.state,
+            prefix: self.prefix.clone(),
+            labels: self.labels.clone(),
+        };
         if self.limit.is_none() && self.after.is_none() {
-            return Ok(DiskPage { disks: client.list_all_disks().await?, next_after: None });
+            return Ok(DiskPage { disks: client.find_all_disks(query).await?, next_after: None });
         }
-        Ok(client.list_disks(&ListQuery { after: self.after.clone(), limit: self.limit }).await?)
+        Ok(client.list_disks(&query).await?)
     }
 
     fn format_output(&self, page: &DiskPage) -> String {
@@ -166,9 +191,10 @@ impl Action for ListArgs {
                 disk.host.clone().unwrap_or("-".into()),
                 disk.epoch.to_string(),
                 format_timestamp(disk.created_at),
+                format_labels(&disk.labels),
             ]
         });
-        let table = format_table(["NAME", "SIZE", "STATE", "HOST", "EPOCH", "CREATED"], rows);
+        let table = format_table(["NAME", "SIZE", "STATE", "HOST", "EPOCH", "CREATED", "LABELS"], rows);
         match &page.next_after {
             Some(name) => format!("{table}next page: --after {name}"),
             None => table,
@@ -176,43 +202,37 @@ impl Action for ListArgs {
     }
 }
 
-#[derive(clap::Args)]
-pub struct StatusArgs {
-    /// Name of the disk
-    name: String,
+pub fn format_labels(labels: &Labels) -> String {
+    labels.iter().map(|(key, value)| format!("{key}={value}")).collect::<Vec<_>>().join(",")
 }
 
-impl Action for StatusArgs {
-    type Output = DiskStatus;
+#[derive(clap::Args)]
+pub struct LabelArgs {
+    /// Name of the disk
+    name: String,
+    /// Labels to set. The others stay
+    #[arg(value_name = "KEY=VALUE", value_parser = parse_label, required_unless_present = "removed_keys")]
+    labels: Vec<(String, String)>,
+    /// Remove the label with this key. May be repeated
+    #[arg(long = "remove", value_name = "KEY")]
+    removed_keys: Vec<String>,
+}
 
-    async fn execute(&self, client: &Client) -> anyhow::Result<DiskStatus> {
-        Ok(client.get_disk_status(&self.name).await?)
+impl Action for LabelArgs {
+    type Output = Disk;
+
+    async fn execute(&self, client: &Client) -> anyhow::Result<Disk> {
+        let removals = self.removed_keys.iter().map(|key| (key.clone(), None));
+        let labels = removals.chain(self.labels.iter().cloned().map(|(key, value)| (key, Some(value)))).collect();
+        Ok(client.update_labels(&self.name, &LabelUpdate { labels }).await?)
     }
 
-    fn format_output(&self, status: &DiskStatus) -> String {
-        let disk = &status.disk;
-        let mut fields = vec![
-            ("name", disk.name.clone()),
-            ("id", disk.id.clone()),
-            ("size", format_size(disk.size)),
-            ("created", format_timestamp(disk.created_at)),
-            ("state", disk.state.to_string()),
-        ];
-        fields.extend(disk.host.clone().map(|host| ("host", host)));
-        fields.extend([("epoch", disk.epoch.to_string()), ("generation", disk.generation.to_string())]);
-        if let Some(export) = &status.export {
-            fields.extend([
-                ("durable generation", export.durable_generation.to_string()),
-                ("checkpoint generation", export.checkpoint_generation.to_string()),
-                ("dirty", format_size(export.dirty_bytes)),
-                ("limits", format_limits(&export.limits)),
-                ("uri", export.uri.clone()),
-            ]);
-        }
-        fields.extend(status.stall_reason.clone().map(|reason| ("stalled", reason)));
-        fields.extend(status.failure.clone().map(|failure| ("failed", failure)));
-        fields.extend(status.cache_error.clone().map(|error| ("cache", error)));
-        format_fields(fields)
+    fn format_output(&self, disk: &Disk) -> String {
+        format!(
+            "{}: {}",
+            disk.name,
+            if disk.labels.is_empty() { "no labels".into() } else { format_labels(&disk.labels) }
+        )
     }
 }
 

@@ -1,9 +1,13 @@
-//! `hosts`, `drain` and `metrics`.
+//! `hosts`, `cordon`, `uncordon`, `drain` and `metrics`.
 
-use wakedisk_api::{Client, DrainReport, HostList};
+use wakedisk_api::{Client, DrainReport, Host, HostList};
 
 use super::Action;
 use crate::output::format_table;
+
+fn format_state(host: &Host) -> String {
+    host.error.as_ref().map_or(host.state.to_string(), |error| format!("{}: {error}", host.state))
+}
 
 #[derive(clap::Args)]
 pub struct HostsArgs {}
@@ -17,37 +21,72 @@ impl Action for HostsArgs {
 
     fn format_output(&self, list: &HostList) -> String {
         let rows = list.hosts.iter().map(|host| {
-            let state = host.error.as_ref().map_or(host.state.to_string(), |error| format!("{}: {error}", host.state));
+            let state = format_state(host);
             [host.name.clone(), host.api_url.clone(), host.version.clone(), host.awake_disk_count.to_string(), state]
         });
         format_table(["NAME", "API", "VERSION", "AWAKE", "STATE"], rows)
     }
 }
 
+/// The arguments of `cordon` if `IS_CORDONED`, and else those of `uncordon`.
 #[derive(clap::Args)]
-#[command(after_help = "Acts on the host at --api.")]
+pub struct CordonArgs<const IS_CORDONED: bool> {
+    /// Name of the host
+    host: String,
+}
+
+impl<const IS_CORDONED: bool> Action for CordonArgs<IS_CORDONED> {
+    type Output = Host;
+
+    async fn execute(&self, client: &Client) -> anyhow::Result<Host> {
+        Ok(if IS_CORDONED { client.cordon_host(&self.host).await? } else { client.uncordon_host(&self.host).await? })
+    }
+
+    fn format_output(&self, host: &Host) -> String {
+        format!("{} is {}", host.name, format_state(host))
+    }
+}
+
+#[derive(clap::Args)]
 pub struct DrainArgs {
-    /// Accept wakes again. No disk is woken
+    /// Name of the host [default: the host at --api]
+    host: Option<String>,
+    /// Accept wakes again, unless the host is cordoned. No disk is woken
     #[arg(long)]
     undo: bool,
 }
 
-impl Action for DrainArgs {
-    type Output = DrainReport;
+#[derive(serde::Serialize)]
+pub struct DrainOutput {
+    #[serde(flatten)]
+    report: DrainReport,
+    /// The state after `--undo`.
+    #[serde(skip)]
+    state: Option<String>,
+}
 
-    async fn execute(&self, client: &Client) -> anyhow::Result<DrainReport> {
-        if self.undo {
-            return Ok(DrainReport { host: client.cancel_drain().await?.name, slept_disks: Vec::new() });
-        }
-        Ok(client.drain_host().await?)
+impl Action for DrainArgs {
+    type Output = DrainOutput;
+
+    async fn execute(&self, client: &Client) -> anyhow::Result<DrainOutput> {
+        let host = match (&self.host, self.undo) {
+            (Some(name), false) => {
+                return Ok(DrainOutput { report: client.drain_named_host(name).await?, state: None });
+            }
+            (None, false) => return Ok(DrainOutput { report: client.drain_host().await?, state: None }),
+            (Some(name), true) => client.cancel_named_drain(name).await?,
+            (None, true) => client.cancel_drain().await?,
+        };
+        let state = Some(format_state(&host));
+        Ok(DrainOutput { report: DrainReport { host: host.name, slept_disks: Vec::new() }, state })
     }
 
-    fn format_output(&self, report: &DrainReport) -> String {
-        if self.undo {
-            return format!("{} accepts wakes", report.host);
+    fn format_output(&self, DrainOutput { report: DrainReport { host, slept_disks }, state }: &DrainOutput) -> String {
+        if let Some(state) = state {
+            return format!("{host} is {state}");
         }
-        let slept_lines: String = report.slept_disks.iter().map(|name| format!("{name} is asleep\n")).collect();
-        format!("{slept_lines}{} is drained and refuses wakes until `wakedisk drain --undo`", report.host)
+        let slept_lines: String = slept_disks.iter().map(|name| format!("{name} is asleep\n")).collect();
+        format!("{slept_lines}{host} is drained, and refuses wakes until `wakedisk uncordon {host}` or a restart")
     }
 }
 

@@ -1,9 +1,10 @@
 //! `resize` and `snapshot`.
 
 use std::fmt;
+use std::num::NonZeroU32;
 use std::str::FromStr;
 
-use wakedisk_api::{Client, Disk, DiskState, Snapshot, SnapshotList, format_size, parse_size};
+use wakedisk_api::{Client, Disk, DiskState, Snapshot, SnapshotList, SnapshotRequest, format_size, parse_size};
 
 use super::deletion::Deletion;
 use super::{Action, ClientCommand};
@@ -80,17 +81,28 @@ pub struct CreateSnapshotArgs {
     /// The snapshot's name follows the rules of disk names
     #[arg(value_name = "DISK@SNAPSHOT")]
     path: SnapshotPath,
+    /// Let garbage collection delete the snapshot after this long, such as 12h or 7days. Its forks are not affected
+    #[arg(long, value_name = "DURATION", value_parser = parse_lifetime)]
+    expires_in: Option<NonZeroU32>,
+}
+
+/// Returns whole seconds.
+fn parse_lifetime(text: &str) -> Result<NonZeroU32, String> {
+    let seconds = humantime::parse_duration(text).map_err(|error| error.to_string())?.as_secs();
+    u32::try_from(seconds).ok().and_then(NonZeroU32::new).ok_or("expected 1s to 136years".into())
 }
 
 impl Action for CreateSnapshotArgs {
     type Output = Snapshot;
 
     async fn execute(&self, client: &Client) -> anyhow::Result<Snapshot> {
-        Ok(client.create_snapshot(&self.path.disk, &self.path.snapshot).await?)
+        let request = SnapshotRequest { name: self.path.snapshot.clone(), expires_in_seconds: self.expires_in };
+        Ok(client.create_expiring_snapshot(&self.path.disk, &request).await?)
     }
 
     fn format_output(&self, snapshot: &Snapshot) -> String {
-        format!("created {} at generation {}", self.path, snapshot.generation)
+        let expiry = snapshot.expires_at.map(|time| format!("; it expires at {}", format_timestamp(time)));
+        format!("created {} at generation {}{}", self.path, snapshot.generation, expiry.unwrap_or_default())
     }
 }
 
@@ -108,10 +120,18 @@ impl Action for ListSnapshotsArgs {
     }
 
     fn format_output(&self, list: &SnapshotList) -> String {
-        let rows = list.snapshots.iter().map(|Snapshot { disk, name, size, generation, created_at }| {
-            [format!("{disk}@{name}"), format_size(*size), generation.to_string(), format_timestamp(*created_at)]
-        });
-        format_table(["SNAPSHOT", "SIZE", "GENERATION", "CREATED"], rows)
+        let rows =
+            list.snapshots.iter().map(|Snapshot { disk, name, size, generation, created_at, expires_at, .. }| {
+                let expiry = expires_at.map_or("-".into(), format_timestamp);
+                [
+                    format!("{disk}@{name}"),
+                    format_size(*size),
+                    generation.to_string(),
+                    format_timestamp(*created_at),
+                    expiry,
+                ]
+            });
+        format_table(["SNAPSHOT", "SIZE", "GENERATION", "CREATED", "EXPIRES"], rows)
     }
 }
 

@@ -6,6 +6,7 @@ pub mod hosts;
 pub mod lifecycle;
 pub mod lost_log;
 pub mod maintenance;
+pub mod status;
 pub mod trace;
 pub mod transfers;
 pub mod usage;

@@ -3,6 +3,7 @@
 use std::fs;
 use std::path::Path;
 
+use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair, date_time_ymd};
 use wakedisk_api::{Client, ClientOptions, ErrorKind, HostState, TOKEN_VARIABLE};
 
 use crate::configuration::{build_host_command, start_host};
@@ -47,10 +48,64 @@ async fn running_hosts_use_new_tokens_and_certificates() {
     wait_until("the reload on both hosts", async || count_healthy_hosts("third").await == Ok(2)).await;
     assert_eq!(count_healthy_hosts("first").await, Err(ErrorKind::Unauthorized));
 
-    replace_file(&tokens, "fourth\n#third");
+    replace_file(&tokens, "fourth\nthird unknown-scope");
     wait_until("the report of the invalid file", async || process.read_log_tail().contains("line 2")).await;
     count_healthy_hosts("third").await.unwrap();
-    assert_eq!(count_healthy_hosts("#third").await, Err(ErrorKind::Unauthorized));
+    assert_eq!(count_healthy_hosts("fourth").await, Err(ErrorKind::Unauthorized));
+}
+
+#[tokio::test]
+async fn certificate_that_clients_would_refuse_is_not_loaded() {
+    let fixture = Fixture::start(StoreKind::DevStore, 0).await;
+    let directory = fixture.cluster.directory();
+    let [tokens, certificate, authority] = ["tokens", "certificate", "authority"].map(|name| directory.join(name));
+    let create_issuer = || {
+        let mut parameters = CertificateParams::default();
+        parameters.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+        parameters.distinguished_name.push(DnType::CommonName, "authority");
+        CertifiedIssuer::self_signed(parameters, KeyPair::generate().unwrap()).unwrap()
+    };
+    let (issuer, other_issuer) = (create_issuer(), create_issuer());
+    // One file has the certificate and its key, so that both change at once.
+    let replace_certificate = |issuer: &CertifiedIssuer<'_, KeyPair>, name: &str, [first_year, last_year]: [i32; 2]| {
+        let (mut parameters, key) = (CertificateParams::new([name.to_owned()]).unwrap(), KeyPair::generate().unwrap());
+        (parameters.not_before, parameters.not_after) =
+            (date_time_ymd(first_year, 1, 1), date_time_ymd(last_year, 1, 1));
+        replace_file(&certificate, &(parameters.signed_by(&key, issuer).unwrap().pem() + &key.serialize_pem()));
+    };
+    replace_file(&authority, &issuer.pem());
+    replace_file(&tokens, "initial");
+    replace_certificate(&issuer, "127.0.0.1", [2000, 4000]);
+    let mut command = build_host_command(&fixture, "host");
+    command.arg("--tls-cert").arg(&certificate).arg("--tls-key").arg(&certificate).arg("--tls-ca").arg(&authority);
+    command.arg("--token-file").arg(&tokens);
+    let (_process, url) = start_host(command, &directory.join("host.log")).await;
+    let options = ClientOptions { tls_ca: Some(authority.clone()), ..Default::default() };
+    // Each client makes a new handshake. The token shows that an invalid certificate does not delay its rotation.
+    let wait_for_error = async |token: &str, expected: Option<&str>| {
+        replace_file(&tokens, token);
+        let has_error = async || match Client::with_options(&url, token, &options).unwrap().get_host().await {
+            Ok(host) => {
+                expected.map_or(host.error.is_none(), |text| host.error.is_some_and(|error| error.contains(text)))
+            }
+            Err(error) if error.kind == ErrorKind::Unauthorized => false,
+            Err(error) => panic!("token={token}: {error}"),
+        };
+        wait_until("the result of the reload", has_error).await;
+    };
+    for (index, (issuer, name, years, expected)) in [
+        (&issuer, "127.0.0.1", [2000, 2001], Some("expired")),
+        (&issuer, "127.0.0.1", [3000, 4000], Some("not valid yet")),
+        (&issuer, "other.invalid", [2000, 4000], Some("not valid for name")),
+        (&other_issuer, "127.0.0.1", [2000, 4000], Some("BadSignature")),
+        (&issuer, "127.0.0.1", [2001, 4000], None),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        replace_certificate(issuer, name, years);
+        wait_for_error(&format!("token-{index}"), expected).await;
+    }
 }
 
 #[tokio::test]

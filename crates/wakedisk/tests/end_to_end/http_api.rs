@@ -137,7 +137,8 @@ async fn pages_list_every_disk_once() {
     for limit in [1, 2, 7] {
         let (mut names, mut after) = (Vec::new(), None);
         loop {
-            let page = client.list_disks(&ListQuery { after, limit: Some(limit) }).await.unwrap();
+            let page =
+                client.list_disks(&ListQuery { after, limit: Some(limit), ..ListQuery::default() }).await.unwrap();
             assert!(page.disks.len() <= limit);
             names.extend(page.disks.into_iter().map(|disk| disk.name));
             after = page.next_after;

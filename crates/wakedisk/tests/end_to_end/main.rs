@@ -2,11 +2,13 @@
 //!
 //! They need the programs that `scripts/test.sh` installs. Tests in a module named `privileged` need root.
 
+mod access_control;
 mod aged_disks;
 mod api_schema;
 mod bad_input;
 mod cache;
 mod configuration;
+mod control_plane;
 mod credential_reload;
 mod disk_commands;
 mod fault_campaign;

@@ -26,10 +26,17 @@ async fn start_load(guests: &[Guest]) -> Load {
     load
 }
 
-/// Waits until the host with `observer_index` no longer lists host 0, which means that its log is recovered.
+/// Waits until the host with `observer_index` lists host 0 as dead, which means that its log is recovered.
 async fn wait_for_recovery(fixture: &Fixture, observer_index: usize) {
     let client = fixture.get_host(observer_index).client().clone();
-    let is_recovered = async || client.list_hosts().await.unwrap().iter().all(|host| host.name != "host-0");
+    let is_recovered = async || {
+        client
+            .list_hosts()
+            .await
+            .unwrap()
+            .iter()
+            .any(|host| host.name == "host-0" && host.state == wakedisk_api::HostState::Dead)
+    };
     wait_until("the recovery of host-0", is_recovered).await;
 }
 

@@ -73,3 +73,31 @@ async fn host_that_lost_its_resume_records_wakes_its_suspended_disks_without_for
     assert_has_data(&host.client().wake_disk(&attachment.disk, &WakeRequest::default()).await.unwrap()).await;
     assert_refused(&attachment);
 }
+
+#[tokio::test]
+async fn drain_ends_the_attachments_of_earlier_processes() {
+    let (fixture, attachment) = start_with_suspended_disk().await;
+    fs::remove_file(&read_resume_records(&attachment)[0].0).unwrap();
+    let host = fixture.get_host(0);
+    host.restart().await.unwrap();
+    let _guests = [fixture.create_guest("crashed", 0).await, fixture.create_guest("other", 1).await];
+    host.restart().await.unwrap();
+
+    let report = fixture.get_host(1).client().drain_named_host(host.name()).await.unwrap();
+    assert!(report.slept_disks.contains(&attachment.disk), "{report:?}");
+    for disk in host.client().list_all_disks().await.unwrap() {
+        assert_eq!(disk.state, if disk.name == "other" { DiskState::Awake } else { DiskState::Asleep }, "{disk:?}");
+    }
+}
+
+#[tokio::test]
+async fn automatic_placement_leaves_a_suspended_disk_to_its_host() {
+    let (fixture, attachment) = start_with_suspended_disk().await;
+    fs::remove_file(&read_resume_records(&attachment)[0].0).unwrap();
+    let (peer, request) = (fixture.get_host(1), WakeRequest { on: Some("auto".into()), ..WakeRequest::default() });
+    assert_eq!(peer.client().wake_disk(&attachment.disk, &request).await.unwrap_err().kind, ErrorKind::HeldElsewhere);
+    fixture.get_host(0).restart().await.unwrap();
+    // The other host now has fewer disks.
+    let _guest = fixture.create_guest("other", 0).await;
+    assert_eq!(peer.client().wake_disk(&attachment.disk, &request).await.unwrap().host, "host-0");
+}

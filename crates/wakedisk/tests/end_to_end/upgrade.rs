@@ -171,6 +171,7 @@ impl MixedCluster {
 
     async fn list_versions(&self, host_index: usize) -> Vec<String> {
         let mut hosts = self.get_client(host_index).list_hosts().await.unwrap();
+        hosts.retain(|host| host.state != wakedisk_api::HostState::Dead);
         hosts.sort_by(|left, right| left.name.cmp(&right.name));
         hosts.into_iter().map(|host| host.version).collect()
     }

@@ -141,7 +141,9 @@ impl Checkpointer {
             Request::SaveHistory(reply) => drop(reply.send(self.save_history().await)),
             Request::GetHead(reply) => drop(reply.send(Ok(self.stored.clone()))),
             Request::EditHead(class, query, edit, reply) => {
-                drop(reply.send(self.edit_head(class, &query, &edit).await))
+                let result = self.edit_head(class, &query, &edit).await;
+                *self.disk.details.lock() = (&self.stored.head).into();
+                drop(reply.send(result));
             }
             Request::RefreshManifest(manifest, reply) => drop(reply.send(self.refresh_manifest(&manifest).await)),
             Request::Release(transition, reply) => drop(reply.send(self.release_head(transition).await)),

@@ -94,6 +94,7 @@ impl Checkpointer {
             self.disk.progress.begin_epoch(head.epoch, head.generation);
         }
         self.disk.size.store(head.size, Relaxed);
+        *self.disk.details.lock() = head.into();
         self.services.counters.reattachment_count.fetch_add(1, Relaxed);
         // Generations that missed the old log are in no log now, so only a checkpoint can make them durable.
         self.disk.request_checkpoint();

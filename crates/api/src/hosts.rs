@@ -1,0 +1,40 @@
+//! The client calls that cordon and drain hosts.
+
+use reqwest::{Method, RequestBuilder};
+
+use crate::client::encode_name;
+use crate::{ApiError, Client, DrainReport, Host};
+
+impl Client {
+    /// Makes the host that this client addresses refuse wakes, and puts all its disks to sleep.
+    pub async fn drain_host(&self) -> Result<DrainReport, ApiError> {
+        self.send_request(self.build_request(Method::POST, "/v1/host/drain")).await
+    }
+
+    /// Undoes [`Self::drain_host`], but not a cordon.
+    pub async fn cancel_drain(&self) -> Result<Host, ApiError> {
+        self.send_request(self.build_request(Method::DELETE, "/v1/host/drain")).await
+    }
+
+    pub async fn drain_named_host(&self, host_name: &str) -> Result<DrainReport, ApiError> {
+        self.send_request(self.build_host_request(Method::POST, host_name, "drain")?).await
+    }
+
+    pub async fn cancel_named_drain(&self, host_name: &str) -> Result<Host, ApiError> {
+        self.send_request(self.build_host_request(Method::DELETE, host_name, "drain")?).await
+    }
+
+    /// Makes a host refuse wakes of further disks, also after a restart.
+    pub async fn cordon_host(&self, host_name: &str) -> Result<Host, ApiError> {
+        self.send_request(self.build_host_request(Method::PUT, host_name, "cordon")?).await
+    }
+
+    /// Undoes both a cordon and a drain.
+    pub async fn uncordon_host(&self, host_name: &str) -> Result<Host, ApiError> {
+        self.send_request(self.build_host_request(Method::DELETE, host_name, "cordon")?).await
+    }
+
+    fn build_host_request(&self, method: Method, host_name: &str, action: &str) -> Result<RequestBuilder, ApiError> {
+        Ok(self.build_request(method, &format!("/v1/hosts/{}/{action}", encode_name(host_name)?)))
+    }
+}

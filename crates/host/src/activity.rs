@@ -1,0 +1,98 @@
+//! The recent requests of one guest, from which `status` tells idle disks and noisy ones.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use az::SaturatingAs;
+use wakedisk_api::{Activity, Latency};
+
+const INTERVAL_SECONDS: u64 = 10;
+/// The window is the current interval and this many before it.
+const PAST_INTERVAL_COUNT: u64 = 6;
+const MAX_FLUSH_SAMPLE_COUNT: usize = 1000;
+
+#[derive(Default)]
+pub struct Counts {
+    pub read_count: u64,
+    pub read_bytes: u64,
+    pub write_count: u64,
+    pub written_bytes: u64,
+    pub flush_count: u64,
+}
+
+/// Each `now` is the time since the export was opened.
+#[derive(Default)]
+pub struct ActivityWindow {
+    last_request_at: Duration,
+    /// The counts of the latest intervals that had requests, by interval number.
+    intervals: VecDeque<(u64, Counts)>,
+    /// The interval number and the microseconds of the latest flushes.
+    flush_samples: VecDeque<(u32, u32)>,
+}
+
+fn get_first_interval(now: Duration) -> u64 {
+    (now.as_secs() / INTERVAL_SECONDS).saturating_sub(PAST_INTERVAL_COUNT)
+}
+
+impl ActivityWindow {
+    /// Returns the counts to which the caller adds its request.
+    pub fn record_request(&mut self, now: Duration) -> &mut Counts {
+        self.last_request_at = self.last_request_at.max(now);
+        let interval = now.as_secs() / INTERVAL_SECONDS;
+        if self.intervals.back().is_none_or(|(newest, _)| *newest < interval) {
+            self.intervals.retain(|(number, _)| *number >= get_first_interval(now));
+            self.intervals.push_back((interval, Counts::default()));
+        }
+        &mut self.intervals.back_mut().expect("an interval was added").1
+    }
+
+    pub fn record_flush(&mut self, now: Duration, latency: Duration) {
+        self.record_request(now).flush_count += 1;
+        if self.flush_samples.len() == MAX_FLUSH_SAMPLE_COUNT {
+            self.flush_samples.pop_front();
+        }
+        self.flush_samples
+            .push_back(((now.as_secs() / INTERVAL_SECONDS).saturating_as(), latency.as_micros().saturating_as()));
+    }
+
+    pub fn summarize(&self, now: Duration) -> Activity {
+        let first_interval = get_first_interval(now);
+        let intervals = self.intervals.iter().filter(|(number, _)| *number >= first_interval);
+        let sum = |get_count: fn(&Counts) -> u64| intervals.clone().map(|(_, counts)| get_count(counts)).sum();
+        let samples = self.flush_samples.iter().filter(|(number, _)| u64::from(*number) >= first_interval);
+        let mut latencies: Vec<u64> = samples.map(|(_, microseconds)| (*microseconds).into()).collect();
+        latencies.sort_unstable();
+        let get_percentile = |percent: usize| latencies[(latencies.len() * percent).div_ceil(100) - 1];
+        Activity {
+            idle_seconds: now.saturating_sub(self.last_request_at).as_secs(),
+            window_seconds: (now.as_secs() - first_interval * INTERVAL_SECONDS).max(1),
+            read_count: sum(|counts| counts.read_count),
+            read_bytes: sum(|counts| counts.read_bytes),
+            write_count: sum(|counts| counts.write_count),
+            written_bytes: sum(|counts| counts.written_bytes),
+            flush_count: sum(|counts| counts.flush_count),
+            flush_latency: (!latencies.is_empty()).then(|| Latency {
+                p50_microseconds: get_percentile(50),
+                p99_microseconds: get_percentile(99),
+                max_microseconds: get_percentile(100),
+            }),
+        }
+    }
+}
+
+#[test]
+fn reports_only_the_requests_of_the_last_minute() {
+    let (mut window, seconds) = (ActivityWindow::default(), Duration::from_secs);
+    window.record_request(seconds(5)).read_count += 1;
+    window.record_flush(seconds(5), seconds(3));
+    (1..=200).for_each(|latency| window.record_flush(seconds(15), Duration::from_micros(latency)));
+    assert_eq!(window.summarize(seconds(69)).read_count, 1);
+    let flush_latency = Some(Latency { p50_microseconds: 100, p99_microseconds: 198, max_microseconds: 200 });
+    let expected =
+        Activity { idle_seconds: 60, window_seconds: 65, flush_count: 200, flush_latency, ..Activity::default() };
+    assert_eq!(window.summarize(seconds(75)), expected);
+    assert_eq!(
+        window.summarize(seconds(600)),
+        Activity { idle_seconds: 585, window_seconds: 60, ..Activity::default() }
+    );
+}

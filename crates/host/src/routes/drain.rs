@@ -1,0 +1,185 @@
+//! Cordoning and draining this host or a named one.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::State;
+use futures::future::try_join_all;
+use utoipa_axum::routes;
+use wakedisk_api::{ApiError, Client, DrainReport, ErrorKind, Host, HostState, MAX_PAGE_SIZE};
+use wakedisk_engine::{DiskFilter, DiskInfo, DiskName, HolderInfo};
+
+use super::Routes;
+use super::extract::{Origin, PathSegments};
+use crate::daemon::Daemon;
+use crate::error::{HostError, HostResult};
+use crate::export::Export;
+use crate::exports::Exports;
+
+/// How often a drain checks whether a crashed process of this host has been taken over.
+const TAKEOVER_POLL_INTERVAL: Duration = Duration::from_secs(1);
+
+type HostPath = PathSegments<String>;
+
+pub fn build_routes() -> Routes {
+    Routes::new()
+        .routes(routes!(drain_host, cancel_drain))
+        .routes(routes!(drain_named_host, cancel_named_drain))
+        .routes(routes!(cordon_host, uncordon_host))
+}
+
+/// Returns a client of the host `host_name`, or `None` if that is this host.
+async fn connect_to_host(daemon: &Daemon, origin: Origin, host_name: &str) -> HostResult<Option<Client>> {
+    // The binding of a forwarded request has identified this process.
+    if host_name == daemon.name || origin.is_forwarded {
+        return Ok(None);
+    }
+    let (host, log_id) = daemon.find_named_host(host_name).await?;
+    Ok(Some(daemon.get_forwarding_client(&host.api_url, log_id)?))
+}
+
+/// Make this host refuse wakes, and put all its disks to sleep
+///
+/// That includes the disks that an earlier process of this host has suspended or held.
+#[utoipa::path(post, path = "/v1/host/drain", tag = "hosts",
+    responses((status = OK, body = DrainReport), (status = "default", body = ApiError)))]
+async fn drain_host(State(daemon): State<Arc<Daemon>>) -> HostResult<Json<DrainReport>> {
+    daemon.exports.set_draining(true);
+    let exports = daemon.exports.clone();
+    let results = daemon.environment.run_detached(async move { exports.run_on_exports(drain_export).await });
+    let drain = async {
+        let mut slept_disks = Vec::new();
+        for (name, result) in results.await {
+            slept_disks.extend(result.map_err(|error| describe_failure(&name, error))?.then(|| name.to_string()));
+        }
+        slept_disks.extend(drain_earlier_processes(&daemon).await?.iter().map(DiskName::to_string));
+        HostResult::Ok(Json(DrainReport { host: daemon.name.clone(), slept_disks }))
+    };
+    daemon.run_with_timeout(drain).await
+}
+
+fn describe_failure(name: &DiskName, error: HostError) -> HostError {
+    let ApiError { kind, message } = error.into_api_error();
+    HostError::new(kind, format!("cannot put disk {name} to sleep: {message}"))
+}
+
+/// A drain may have waited since it began.
+fn check_draining(exports: &Exports) -> HostResult<()> {
+    if exports.engine.is_draining() { Ok(()) } else { Err(HostError::new(ErrorKind::Conflict, "the drain was undone")) }
+}
+
+/// Returns false if another host has taken the disk, which leaves nothing to drain.
+async fn drain_export(exports: Arc<Exports>, export: Arc<Export>) -> HostResult<bool> {
+    check_draining(&exports)?;
+    match exports.sleep_export(&export).await {
+        Err(_) if export.disk().is_fenced() => Ok(false),
+        result => result.map(|info| info.holder.is_none()),
+    }
+}
+
+/// Ends each attachment that a head still assigns to this host, although it has no export. Returns their disks.
+async fn drain_earlier_processes(daemon: &Daemon) -> HostResult<Vec<DiskName>> {
+    let is_own_host = |host: &HolderInfo| host.host_name == daemon.name && host.api_url == daemon.api_url;
+    let is_own_disk = |info: &DiskInfo| info.holder.iter().chain(&info.suspended_by).any(is_own_host);
+    let end_attachment = async |info: DiskInfo| loop {
+        check_draining(&daemon.exports)?;
+        match daemon.engine.end_attachment(&info.name, info.attachment_id).await.map_err(HostError::from) {
+            Ok(_) => return Ok(Some(info.name)),
+            Err(HostError::HeldElsewhere { holder, .. }) if is_own_host(&holder) => {}
+            Err(HostError::HeldElsewhere { .. } | HostError::Other(ApiError { kind: ErrorKind::NotFound, .. })) => {
+                return Ok(None);
+            }
+            Err(error) => return Err(describe_failure(&info.name, error)),
+        }
+        tokio::time::sleep(TAKEOVER_POLL_INTERVAL).await;
+    };
+    let (mut names, mut after) = (Vec::new(), None);
+    loop {
+        let filter = DiskFilter { predicate: Some(&is_own_disk), ..DiskFilter::default() };
+        let page = daemon.engine.find_disks(filter, after.as_ref(), MAX_PAGE_SIZE).await?;
+        names.extend(try_join_all(page.disks.into_iter().map(&end_attachment)).await?.into_iter().flatten());
+        after = page.next_after;
+        if after.is_none() {
+            return Ok(names);
+        }
+    }
+}
+
+/// Undo the drain of this host
+///
+/// A cordon stays.
+#[utoipa::path(delete, path = "/v1/host/drain", tag = "hosts",
+    responses((status = OK, body = Host), (status = "default", body = ApiError)))]
+async fn cancel_drain(State(daemon): State<Arc<Daemon>>) -> HostResult<Json<Host>> {
+    daemon.exports.set_draining(false);
+    match daemon.get_host() {
+        Host { state: HostState::Draining, name, .. } => Err(HostError::new(
+            ErrorKind::HostUnavailable,
+            format!("host {name} is shutting down or was drained again"),
+        )),
+        host => Ok(Json(host)),
+    }
+}
+
+/// Make a host refuse wakes, and put all its disks to sleep
+#[utoipa::path(post, path = "/v1/hosts/{host}/drain", tag = "hosts", params(("host" = String, Path)),
+    responses((status = OK, body = DrainReport), (status = "default", body = ApiError)))]
+async fn drain_named_host(
+    State(daemon): State<Arc<Daemon>>,
+    PathSegments(host_name): HostPath,
+    origin: Origin,
+) -> HostResult<Json<DrainReport>> {
+    match connect_to_host(&daemon, origin, &host_name).await? {
+        Some(client) => Ok(Json(client.drain_host().await?)),
+        None => drain_host(State(daemon)).await,
+    }
+}
+
+/// Undo the drain of a host
+///
+/// A cordon stays.
+#[utoipa::path(delete, path = "/v1/hosts/{host}/drain", tag = "hosts", params(("host" = String, Path)),
+    responses((status = OK, body = Host), (status = "default", body = ApiError)))]
+async fn cancel_named_drain(
+    State(daemon): State<Arc<Daemon>>,
+    PathSegments(host_name): HostPath,
+    origin: Origin,
+) -> HostResult<Json<Host>> {
+    match connect_to_host(&daemon, origin, &host_name).await? {
+        Some(client) => Ok(Json(client.cancel_drain().await?)),
+        None => cancel_drain(State(daemon)).await,
+    }
+}
+
+/// Make a host refuse wakes of further disks
+///
+/// Its guests continue. The cordon survives restarts of the host.
+#[utoipa::path(put, path = "/v1/hosts/{host}/cordon", tag = "hosts", params(("host" = String, Path)),
+    responses((status = OK, body = Host), (status = "default", body = ApiError)))]
+async fn cordon_host(
+    State(daemon): State<Arc<Daemon>>,
+    PathSegments(host_name): HostPath,
+    origin: Origin,
+) -> HostResult<Json<Host>> {
+    if let Some(client) = connect_to_host(&daemon, origin, &host_name).await? {
+        return Ok(Json(client.cordon_host(&host_name).await?));
+    }
+    daemon.run_with_timeout(daemon.exports.cordon.store(&daemon.engine, true)).await?;
+    Ok(Json(daemon.get_host()))
+}
+
+/// Make a cordoned or drained host accept wakes
+#[utoipa::path(delete, path = "/v1/hosts/{host}/cordon", tag = "hosts", params(("host" = String, Path)),
+    responses((status = OK, body = Host), (status = "default", body = ApiError)))]
+async fn uncordon_host(
+    State(daemon): State<Arc<Daemon>>,
+    PathSegments(host_name): HostPath,
+    origin: Origin,
+) -> HostResult<Json<Host>> {
+    if let Some(client) = connect_to_host(&daemon, origin, &host_name).await? {
+        return Ok(Json(client.uncordon_host(&host_name).await?));
+    }
+    daemon.run_with_timeout(daemon.exports.cordon.store(&daemon.engine, false)).await?;
+    cancel_drain(State(daemon)).await
+}

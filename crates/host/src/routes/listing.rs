@@ -1,0 +1,71 @@
+//! `GET /v1/disks` and its filters.
+
+use std::sync::Arc;
+
+use axum::extract::State;
+use axum::{Extension, Json};
+use utoipa_axum::routes;
+use wakedisk_api::{ApiError, DiskPage, DiskState, ListQuery, MAX_PAGE_SIZE, parse_label};
+use wakedisk_engine::{DiskFilter, DiskInfo, DiskName, ReleaseReason};
+
+use super::Routes;
+use super::disks::{describe_disk, get_disk_state};
+use super::extract::{QueryParameters, parse_name};
+use crate::daemon::Daemon;
+use crate::error::{HostError, HostResult};
+use crate::tokens::Principal;
+
+pub fn build_routes() -> Routes {
+    Routes::new().routes(routes!(list_disks))
+}
+
+/// Returns the host that holds the disk or has suspended it, or else the one from which it was taken over.
+fn get_responsible_host(info: &DiskInfo) -> Option<&str> {
+    let current = info.holder.as_ref().or(info.suspended_by.as_ref());
+    let last = info.details.last_holder.as_ref().filter(|last| last.reason == ReleaseReason::Takeover);
+    current.map(|holder| holder.host_name.as_str()).or(last.map(|last| last.holder.host_name.as_str()))
+}
+
+fn matches_query(info: &DiskInfo, query: &ListQuery) -> bool {
+    query.host.as_deref().is_none_or(|host| get_responsible_host(info) == Some(host))
+        && query.state.is_none_or(|state: DiskState| get_disk_state(info) == state)
+        && query.labels.iter().all(|(key, value)| info.details.labels.get(key) == Some(value))
+}
+
+/// List one page of disks
+///
+/// A disk must match every filter, and be within the token's scope.
+#[utoipa::path(get, path = "/v1/disks", tag = "disks",
+    params(ListQuery, ("label" = Option<Vec<String>>, Query, description = "Selects the disks with this `KEY=VALUE`.")),
+    responses((status = OK, body = DiskPage), (status = "default", body = ApiError)))]
+async fn list_disks(
+    State(daemon): State<Arc<Daemon>>,
+    Extension(principal): Extension<Principal>,
+    QueryParameters(mut query): QueryParameters<ListQuery>,
+    QueryParameters(pairs): QueryParameters<Vec<(String, String)>>,
+) -> HostResult<Json<DiskPage>> {
+    let labels = pairs.iter().filter(|(name, _)| name == "label");
+    query.labels = labels.map(|(_, label)| parse_label(label)).collect::<Result<_, _>>()?;
+    let limit = query.limit.unwrap_or(MAX_PAGE_SIZE);
+    if !(1..=MAX_PAGE_SIZE).contains(&limit) {
+        return Err(HostError::invalid_argument(format!("limit is {limit}: expected 1 to {MAX_PAGE_SIZE}")));
+    }
+    let after = query.after.as_deref().filter(|after| !after.is_empty()).map(parse_name).transpose()?;
+    let name_prefix = match query.prefix.as_deref() {
+        Some(prefix) if !principal.get_name_prefix().starts_with(prefix) => {
+            let shortest_name = prefix.parse().map_err(|_| {
+                HostError::invalid_argument(format!(
+                    "prefix is {prefix:?}: expected the start of a disk name, without wildcards"
+                ))
+            })?;
+            principal.check_disk_name(&shortest_name).map(|()| prefix)?
+        }
+        _ => principal.get_name_prefix(),
+    };
+    let predicate = |info: &DiskInfo| matches_query(info, &query);
+    let has_predicate = query.host.is_some() || query.state.is_some() || !query.labels.is_empty();
+    let filter = DiskFilter { name_prefix, predicate: has_predicate.then_some(&predicate) };
+    let page = daemon.run_query(daemon.engine.find_disks(filter, after.as_ref(), limit)).await?;
+    let next_after = page.next_after.as_ref().map(DiskName::to_string);
+    Ok(Json(DiskPage { disks: page.disks.into_iter().map(describe_disk).collect(), next_after }))
+}

@@ -1,0 +1,90 @@
+//! The API's TLS files, and the checks that another host would apply to them.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, anyhow};
+use axum::http::Uri;
+use axum_server::tls_rustls::RustlsConfig;
+use rustls::client::{verify_server_cert_signed_by_trust_anchor, verify_server_name};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
+use rustls::server::ParsedCertificate;
+use rustls::{CertificateError, RootCertStore};
+
+use crate::settings::Settings;
+
+/// The contents of `--tls-cert`, `--tls-key` and `--tls-ca` at one time. The error is why a file cannot be read.
+#[derive(Clone, PartialEq, Eq)]
+pub struct TlsFiles {
+    certificate: Option<Result<String, String>>,
+    key: Option<Result<String, String>>,
+    authorities: Option<Result<String, String>>,
+}
+
+/// Why a client would refuse a certificate: its validity period, its issuer and its names.
+pub type Problems = [Option<String>; 3];
+
+/// Returns `None` without a `path`.
+pub async fn read_text_file(path: &Option<PathBuf>) -> Option<Result<String, String>> {
+    let text = tokio::fs::read_to_string(path.as_ref()?).await;
+    Some(text.map(|text| text.trim_start_matches('\u{feff}').to_owned()).map_err(|error| error.to_string()))
+}
+
+fn parse_certificates(pem: &Result<String, String>) -> Vec<CertificateDer<'static>> {
+    CertificateDer::pem_slice_iter(pem.as_deref().unwrap_or_default().trim().as_bytes()).flatten().collect()
+}
+
+impl TlsFiles {
+    pub async fn read(settings: &Settings) -> Self {
+        Self {
+            certificate: read_text_file(&settings.tls_cert).await,
+            key: read_text_file(&settings.tls_key).await,
+            authorities: read_text_file(&settings.tls_ca).await,
+        }
+    }
+
+    /// Returns `None` if the API is served without TLS.
+    pub async fn create_config(&self, settings: &Settings) -> anyhow::Result<Option<RustlsConfig>> {
+        let (Some(certificate_path), Some(key_path)) = (&settings.tls_cert, &settings.tls_key) else { return Ok(None) };
+        let get_pem = |file: &Option<Result<String, String>>| {
+            file.clone().unwrap_or(Ok(String::new())).map(|text| text.trim().into()).map_err(|cause| anyhow!(cause))
+        };
+        let config =
+            async { anyhow::Ok(RustlsConfig::from_pem(get_pem(&self.certificate)?, get_pem(&self.key)?).await?) };
+        config.await.map(Some).with_context(|| {
+            format!("cannot use --tls-cert {} with --tls-key {}", certificate_path.display(), key_path.display())
+        })
+    }
+
+    /// Verifies the certificate as a host with the same `--tls-ca` that connects to `api_url` would. Blocks while it
+    /// reads the system's authorities.
+    pub fn find_problems(&self, api_url: &str) -> Problems {
+        let chain = self.certificate.as_ref().map(parse_certificates).unwrap_or_default();
+        let Some((leaf, intermediates)) = chain.split_first() else { return Problems::default() };
+        let leaf = match ParsedCertificate::try_from(leaf) {
+            Ok(leaf) => leaf,
+            Err(error) => return std::array::from_fn(|_| Some(error.to_string())),
+        };
+        let mut roots = RootCertStore::empty();
+        let load_system_authorities = || rustls_native_certs::load_native_certs().certs;
+        roots.add_parsable_certificates(
+            self.authorities.as_ref().map_or_else(load_system_authorities, parse_certificates),
+        );
+        let algorithms = rustls::crypto::aws_lc_rs::default_provider().signature_verification_algorithms.all;
+        let chain_error =
+            verify_server_cert_signed_by_trust_anchor(&leaf, &roots, intermediates, UnixTime::now(), algorithms).err();
+        let period_error = chain_error.clone().filter(|error| {
+            use CertificateError::{Expired, ExpiredContext, NotValidYet, NotValidYetContext};
+            matches!(
+                error,
+                rustls::Error::InvalidCertificate(
+                    Expired | ExpiredContext { .. } | NotValidYet | NotValidYetContext { .. }
+                )
+            )
+        });
+        let uri = api_url.parse::<Uri>().ok();
+        let name = uri.as_ref().and_then(|uri| ServerName::try_from(uri.host()?.trim_matches(['[', ']'])).ok());
+        let name_error = name.and_then(|name| verify_server_name(&leaf, &name).err());
+        [period_error, chain_error, name_error].map(|error| error.map(|error| error.to_string()))
+    }
+}

@@ -1,0 +1,190 @@
+//! API tokens, the principals that they stand for, and the syntax of the token file.
+
+use std::sync::Arc;
+
+use anyhow::{Context, bail, ensure};
+use parking_lot::RwLock;
+use subtle::ConstantTimeEq;
+use wakedisk_api::{ErrorKind, trim_setting, validate_token};
+use wakedisk_engine::DiskName;
+
+use crate::error::{HostError, HostResult};
+
+const SCOPE_SYNTAX: &str = "host, admin, read-only, metrics, or prefix=TEXT with any number of fork-from=TEXT";
+
+/// The sender of a request, as far as its token tells.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Principal {
+    /// May do everything. Hosts forward other principals' requests with this scope.
+    Host,
+    /// May do everything but act as a host.
+    Admin,
+    /// May read everything but the content of disks.
+    ReadOnly,
+    Metrics,
+    /// May do everything to the disks whose names start with `prefix`, and fork the snapshots of those whose names start
+    /// with one of `source_prefixes`.
+    Disks {
+        prefix: String,
+        source_prefixes: Vec<String>,
+    },
+}
+
+impl Principal {
+    /// Returns the start of every name that this principal may see or change.
+    pub fn get_name_prefix(&self) -> &str {
+        match self {
+            Self::Disks { prefix, .. } => prefix,
+            _ => "",
+        }
+    }
+
+    pub fn check_disk_name(&self, name: &DiskName) -> HostResult<()> {
+        if name.as_str().starts_with(self.get_name_prefix()) {
+            return Ok(());
+        }
+        Err(self.refuse_request(&format!("disk {name}")))
+    }
+
+    pub fn refuse_request(&self, description: &str) -> HostError {
+        let scope = match self {
+            Self::Host => "host",
+            Self::Admin => "admin",
+            Self::ReadOnly => "read-only",
+            Self::Metrics => "metrics",
+            Self::Disks { prefix, .. } => &format!("prefix={prefix}"),
+        };
+        HostError::new(ErrorKind::Forbidden, format!("the token's scope `{scope}` does not include {description}"))
+    }
+
+    /// The error contains none of `words`, since one may be a token.
+    fn parse_scope(words: &[&str]) -> anyhow::Result<Self> {
+        let parse_prefixes = |key: &str| -> anyhow::Result<Vec<String>> {
+            let prefixes: Vec<_> = words.iter().filter_map(|word| word.strip_prefix(key)).map(String::from).collect();
+            let is_valid = prefixes.iter().all(|prefix| prefix.parse::<DiskName>().is_ok());
+            ensure!(is_valid, "{key} must be followed by the start of a disk name, without quotes or wildcards");
+            Ok(prefixes)
+        };
+        let (prefixes, source_prefixes) = (parse_prefixes("prefix=")?, parse_prefixes("fork-from=")?);
+        Ok(match (words, &prefixes[..]) {
+            ([] | ["host"], _) => Self::Host,
+            (["admin"], _) => Self::Admin,
+            (["read-only"], _) => Self::ReadOnly,
+            (["metrics"], _) => Self::Metrics,
+            (_, [prefix]) if words.len() == 1 + source_prefixes.len() => {
+                Self::Disks { prefix: prefix.clone(), source_prefixes }
+            }
+            _ => bail!("expected a token, a space and one scope: {SCOPE_SYNTAX}"),
+        })
+    }
+}
+
+pub type TokenTable = Vec<(String, Principal)>;
+
+/// Parses lines of `TOKEN [SCOPE] [# COMMENT]`. The result has a token of [`Principal::Host`].
+pub fn parse_token_file(text: &str) -> anyhow::Result<TokenTable> {
+    let lines: Vec<_> = (1..).zip(text.lines().map(trim_setting)).filter(|(_, line)| !line.is_empty()).collect();
+    // A file of one word is one token, whichever characters it has.
+    if let [(_, token)] = lines[..]
+        && validate_token(token).is_ok()
+    {
+        return Ok(vec![(token.to_owned(), Principal::Host)]);
+    }
+    let mut table = TokenTable::new();
+    for (line_number, line) in lines {
+        let words: Vec<_> = line.split_whitespace().take_while(|word| !word.starts_with('#')).collect();
+        let Some((&token, scope)) = words.split_first() else { continue };
+        let parse_line = || {
+            validate_token(token)?;
+            // An unset variable in a template leaves the scope alone on its line.
+            let is_scope = Principal::parse_scope(&[token]).is_ok();
+            ensure!(!is_scope, "it starts with a scope: expected the token first");
+            let principal = Principal::parse_scope(scope)?;
+            let is_consistent = table.iter().all(|entry| entry.0 != token || entry.1 == principal);
+            ensure!(is_consistent, "an earlier line gives its token another scope");
+            Ok(principal)
+        };
+        let principal = parse_line().with_context(|| format!("line {line_number}"))?;
+        table.push((token.to_owned(), principal));
+    }
+    ensure!(!table.is_empty(), "the file has no token");
+    ensure!(find_host_token(&table).is_some(), "no token has the scope `host`, which requests between hosts need");
+    Ok(table)
+}
+
+fn find_host_token(table: &TokenTable) -> Option<&str> {
+    table.iter().find(|(_, principal)| *principal == Principal::Host).map(|(token, _)| token.as_str())
+}
+
+/// The tokens that this host accepts. At least one is of [`Principal::Host`].
+pub struct AcceptedTokens(RwLock<TokenTable>);
+
+impl AcceptedTokens {
+    /// Gives each of `host_tokens` the scope `host`.
+    pub fn new(host_tokens: Vec<String>) -> Arc<Self> {
+        Self::from_table(host_tokens.into_iter().map(|token| (token, Principal::Host)).collect())
+    }
+
+    pub(crate) fn from_table(table: TokenTable) -> Arc<Self> {
+        Arc::new(Self(RwLock::new(table)))
+    }
+
+    pub(crate) fn replace_table(&self, table: TokenTable) {
+        *self.0.write() = table;
+    }
+
+    pub(crate) fn find_principal(&self, token: &str) -> Option<Principal> {
+        let table = self.0.read();
+        let entry = table.iter().find(|(expected, _)| token.as_bytes().ct_eq(expected.as_bytes()).into());
+        entry.map(|(_, principal)| principal.clone())
+    }
+
+    /// Returns the token that this host sends to other hosts.
+    pub fn get_host_token(&self) -> String {
+        find_host_token(&self.0.read()).expect("every table has a host token").to_owned()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn parses_scopes_and_comments() {
+        let text = "\u{feff}# Tokens\r\n\r\na metrics # Prometheus\r\n#old\r\n b \r\nc\tread-only\nd  admin\ne host\n\
+                    f fork-from=base- prefix=team.a-";
+        let disks = Principal::Disks { prefix: "team.a-".into(), source_prefixes: vec!["base-".into()] };
+        let principals =
+            [Principal::Metrics, Principal::Host, Principal::ReadOnly, Principal::Admin, Principal::Host, disks];
+        let table = parse_token_file(text).unwrap();
+        assert_eq!(
+            table,
+            ["a", "b", "c", "d", "e", "f"].map(String::from).into_iter().zip(principals).collect::<Vec<_>>()
+        );
+        assert_eq!(find_host_token(&table), Some("b"));
+        assert_eq!(parse_token_file("#a\n").unwrap(), [("#a".to_owned(), Principal::Host)]);
+    }
+
+    #[test]
+    fn errors_name_the_line_but_not_the_token() {
+        for line in [
+            "admin secret",
+            "metrics",
+            "prefix=a",
+            "secret readonly",
+            "secret secret",
+            "secret admin metrics",
+            "secret prefix=",
+            "secret prefix=a*",
+            "secret prefix=a prefix=b",
+            "secret prefix=a admin",
+            "secret fork-from=a",
+            "first metrics",
+        ] {
+            let message = format!("{:#}", parse_token_file(&format!("first\n{line}")).unwrap_err());
+            assert!(message.contains("line 2") && !message.contains("secret"), "{line}: {message}");
+        }
+        assert!(parse_token_file("secret admin").unwrap_err().to_string().contains("`host`"));
+        assert!(parse_token_file("# secret").unwrap_err().to_string().contains("no token"));
+    }
+}

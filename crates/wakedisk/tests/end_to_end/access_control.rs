@@ -1,0 +1,150 @@
+//! The scopes of tokens, and tokens in clear text.
+
+use std::fs;
+use std::process::Command;
+
+use wakedisk_api::{
+    ApiError, ByteRange, Client, ErrorKind, ExportRequest, ForkRequest, HostState, ListQuery, UndeleteRequest,
+    WakeRequest,
+};
+
+use crate::configuration::{build_host_command, start_host};
+use crate::fixture::*;
+use crate::http_api::send_request;
+
+/// Starts two hosts that accept the tokens `admin-token`, `reader`, `scraper` and `tenant` besides their own.
+pub async fn start_with_scoped_tokens() -> Fixture {
+    let fixture = Fixture::start(StoreKind::DevStore, 0).await;
+    let path = fixture.cluster.directory().join("tokens");
+    let scoped_tokens = "admin-token admin\nreader read-only\nscraper metrics\ntenant prefix=agent- fork-from=base";
+    fs::write(&path, format!("{scoped_tokens}\n{} host\n", fixture.cluster.token())).unwrap();
+    for _ in 0..2 {
+        fixture.cluster.add_host(&["--token-file", path.to_str().unwrap()]).await.unwrap();
+    }
+    fixture
+}
+
+#[track_caller]
+fn assert_forbidden<T: std::fmt::Debug>(result: Result<T, ApiError>) {
+    assert_eq!(result.unwrap_err().kind, ErrorKind::Forbidden);
+}
+
+#[tokio::test]
+async fn each_scope_reaches_only_its_routes() {
+    let fixture = start_with_scoped_tokens().await;
+    let client = fixture.get_host(0).client().clone();
+    let document = client.get_openapi_document().await.unwrap();
+    let list_allowed_routes = async |token| {
+        let mut routes = Vec::new();
+        for (template, operations) in document["paths"].as_object().unwrap() {
+            for method in operations.as_object().unwrap().keys().map(|method| method.to_uppercase()) {
+                // The scope is checked first, and the unknown parameter then stops an allowed request.
+                let path = template.replace(['{', '}'], "") + "?unknown";
+                let (status, text) = send_request(&fixture, Some(token), &method, &path, "").await;
+                assert!(matches!(status, 400 | 403), "{method} {path}: {status} {text}");
+                routes.extend((status == 400 && template != "/healthz").then(|| format!("{method} {template}")));
+            }
+        }
+        routes
+    };
+    let all_routes = list_allowed_routes(fixture.cluster.token()).await;
+    let select_routes = |is_selected: fn(&str) -> bool| {
+        all_routes.iter().filter(|route| is_selected(route)).cloned().collect::<Vec<_>>()
+    };
+    assert!(all_routes.len() > 30 && all_routes.contains(&"POST /v1/host/repack".to_owned()));
+    assert_eq!(list_allowed_routes("admin-token").await, select_routes(|route| route != "POST /v1/host/repack"));
+    let is_read_only = |route: &str| route.starts_with("GET ") && route != "GET /v1/exports/{id}/data";
+    assert_eq!(list_allowed_routes("reader").await, select_routes(is_read_only));
+    assert_eq!(list_allowed_routes("scraper").await, ["GET /metrics"]);
+    let is_without_disk_name = |route: &str| {
+        let queries = ["deleted-disks", "disks", "host", "hosts", "openapi.json"];
+        route.contains("/v1/imports")
+            || route.contains("/v1/exports")
+            || route.strip_prefix("GET /v1/").is_some_and(|path| queries.contains(&path))
+    };
+    assert_eq!(list_allowed_routes("tenant").await, select_routes(is_without_disk_name));
+
+    let admin = Client::new(client.api_url(), "admin-token").unwrap();
+    let error = admin.with_peer_binding("1:1".into()).get_host().await.unwrap_err();
+    assert!(error.kind == ErrorKind::PeerRefused && error.message.contains("scope `host`"), "{error}");
+}
+
+#[tokio::test]
+async fn prefix_token_affects_and_sees_only_its_disks() {
+    let fixture = start_with_scoped_tokens().await;
+    let admin = fixture.get_host(0).client().clone();
+    let tenant = Client::new(admin.api_url(), "tenant").unwrap();
+    for name in ["agent", "base", "deleted", "other"] {
+        admin.create_disk(name, DISK_SIZE).await.unwrap();
+        admin.create_snapshot(name, "v1").await.unwrap();
+    }
+    admin.delete_disk("deleted").await.unwrap();
+    let build_export = |name: &str| ExportRequest { name: name.to_owned(), snapshot: None };
+    let other_export = admin.begin_export(&build_export("other")).await.unwrap();
+    let expected_disks = admin.list_all_disks().await.unwrap();
+
+    for name in ["agent-1", "agent-2"] {
+        tenant.create_fork(name, "base", "v1").await.unwrap();
+    }
+    tenant.wake_disk("agent-1", &WakeRequest { on: Some("host-1".into()), ..WakeRequest::default() }).await.unwrap();
+    tenant.create_snapshot("agent-1", "v1").await.unwrap();
+    tenant.end_export(&tenant.begin_export(&build_export("agent-1")).await.unwrap().id).await.unwrap();
+    tenant.delete_disk("agent-2").await.unwrap();
+
+    let fork = ForkRequest { name: "outside".into(), labels: Default::default() };
+    assert_forbidden(tenant.fork_disk("agent-1", None, &fork).await);
+    assert_forbidden(tenant.fork_disk("agent-1", Some("v1"), &fork).await);
+    assert_forbidden(tenant.fork_disk("base", None, &ForkRequest { name: "agent-3".into(), ..fork }).await);
+    assert_forbidden(tenant.create_fork("agent-3", "other", "v1").await);
+    assert_forbidden(tenant.delete_snapshot("base", "v1").await);
+    assert_forbidden(tenant.purge_disk("agent", None).await);
+    assert_forbidden(
+        tenant.undelete_disk("agent-2", &UndeleteRequest { name: Some("outside".into()), id: None }).await,
+    );
+    assert_forbidden(
+        tenant.undelete_disk("deleted", &UndeleteRequest { name: Some("agent-3".into()), id: None }).await,
+    );
+    assert_forbidden(tenant.begin_import("outside", DISK_SIZE).await);
+    assert_forbidden(tenant.begin_export(&build_export("base")).await);
+    assert_forbidden(tenant.read_export(&other_export.id, ByteRange { offset: 0, length: 4096 }).await);
+    assert_forbidden(tenant.renew_export(&other_export.id).await);
+    assert_forbidden(tenant.end_export(&other_export.id).await);
+    let build_query = |prefix: &str| ListQuery { prefix: Some(prefix.to_owned()), ..ListQuery::default() };
+    assert_forbidden(tenant.list_disks(&build_query("other")).await);
+    for query in [ListQuery::default(), build_query(""), build_query("ag"), build_query("agent-1")] {
+        let disks = tenant.find_all_disks(query).await.unwrap();
+        assert_eq!(disks.iter().map(|disk| &disk.name).collect::<Vec<_>>(), ["agent-1"]);
+    }
+    assert_eq!(
+        tenant.list_deleted_disks().await.unwrap().iter().map(|disk| &disk.name).collect::<Vec<_>>(),
+        ["agent-2"]
+    );
+    let mut disks = admin.list_all_disks().await.unwrap();
+    disks.retain(|disk| disk.name != "agent-1");
+    assert_eq!(disks, expected_disks);
+}
+
+#[tokio::test]
+async fn tokens_cross_the_network_in_clear_text_only_if_allowed() {
+    let fixture = Fixture::start(StoreKind::DevStore, 0).await;
+    let build_command = |name: &str, args: &[&str]| -> Command {
+        let mut command = build_host_command(&fixture, name);
+        command.args(args);
+        command
+    };
+    // This machine's own wildcard address, which is not a loopback address.
+    let advertise_flag = "--advertise-url=http://0.0.0.0:1";
+    for args in [&["--listen=0.0.0.0:0"], &[advertise_flag]] {
+        assert_fails_with(&mut build_command("refused", args), "--allow-cleartext-tokens");
+    }
+
+    let mut hosts = Vec::new();
+    for (name, args) in [("allowed", &[advertise_flag, "--allow-cleartext-tokens"][..]), ("strict", &[])] {
+        hosts.push(
+            start_host(build_command(name, args), &fixture.cluster.directory().join(name).with_extension("log")).await,
+        );
+    }
+    let listed = Client::new(&hosts[1].1, fixture.cluster.token()).unwrap().list_hosts().await.unwrap().remove(0);
+    assert_eq!(listed.state, HostState::Incompatible);
+    assert!(listed.error.unwrap().contains("--allow-cleartext-tokens"));
+}

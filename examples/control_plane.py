@@ -1,0 +1,199 @@
+#!/usr/bin/env python3
+"""A control plane for a fleet of agents, on wakedisk's HTTP API alone.
+
+    export WAKEDISK_TOKEN=...   # scope: prefix=agent- fork-from=base
+    control_plane.py --api URL1,URL2 start agent-1 --base base@v1
+    control_plane.py --api URL1,URL2 supervise --idle-seconds 600
+
+It keeps no state: a label marks the fleet's disks, and each disk records why it was
+released. Every step can be repeated, so the process may be killed at any time.
+`--vmm PROGRAM` is run as `PROGRAM start|stop DISK`, with the API's description of the
+disk on standard input. Both actions must be idempotent.
+"""
+
+import argparse
+import http.client
+import json
+import os
+import subprocess
+import sys
+import time
+import urllib.error
+import urllib.parse
+import urllib.request
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any
+
+Json = dict[str, Any]
+
+TIMEOUT_SECONDS = 30
+CONCURRENT_DISK_COUNT = 32
+# Another host may succeed after these errors.
+RETRYABLE_KINDS = {"host_unreachable", "host_unavailable", "timeout"}
+
+
+class ApiError(Exception):
+    def __init__(self, kind: str, message: str) -> None:
+        super().__init__(f"{kind}: {message}")
+        self.kind = kind
+
+
+class Api:
+    """Sends each request to one host after another, until one completes it."""
+
+    def __init__(self, urls: list[str], token: str) -> None:
+        self.urls = urls
+        self.token = token
+        self.opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+
+    def send_request(self, method: str, path: str, body: Json | None = None) -> Json:
+        urls = self.urls
+        for index, url in enumerate(urls):
+            try:
+                result = self.send_to_host(url, method, path, body)
+                self.urls = urls[index:] + urls[:index]
+                return result
+            except ApiError as error:
+                if error.kind not in RETRYABLE_KINDS or index == len(urls) - 1:
+                    raise
+        raise ValueError("--api has no URL")
+
+    def send_to_host(self, url: str, method: str, path: str, body: Json | None) -> Json:
+        headers = {"Authorization": f"Bearer {self.token}"}
+        try:
+            if method != "GET":
+                # The deadline keeps a delayed request from running after its retry.
+                probe = urllib.request.Request(f"{url}/v1/host", headers=headers)
+                with self.opener.open(probe, timeout=TIMEOUT_SECONDS) as response:
+                    clock_id, now = response.headers["wakedisk-clock"].split(":")
+                deadline = int(now) + TIMEOUT_SECONDS * 900
+                headers["wakedisk-deadline"] = f"{clock_id}:{deadline}"
+            data = None if body is None else json.dumps(body).encode()
+            request = urllib.request.Request(url + path, data, headers, method=method)
+            with self.opener.open(request, timeout=TIMEOUT_SECONDS) as response:
+                return dict(json.load(response))
+        except urllib.error.HTTPError as error:
+            failure = json.load(error)
+            raise ApiError(failure["kind"], failure["message"]) from error
+        except (OSError, http.client.HTTPException) as error:
+            raise ApiError("host_unreachable", f"{url}: {error}") from error
+
+    def list_disks(self, **filters: str) -> Iterator[Json]:
+        while True:
+            query = urllib.parse.urlencode(filters)
+            page = self.send_request("GET", f"/v1/disks?{query}")
+            yield from page["disks"]
+            if page["next_after"] is None:
+                return
+            filters["after"] = page["next_after"]
+
+
+def quote(name: str) -> str:
+    return urllib.parse.quote(name, safe="")
+
+
+def log_event(event: str, disk: str, **fields: object) -> None:
+    sys.stdout.write(json.dumps({"event": event, "disk": disk, **fields}) + "\n")
+    sys.stdout.flush()
+
+
+class Fleet:
+    def __init__(self, api: Api, name: str, vmm: str | None) -> None:
+        self.api = api
+        self.name = name
+        self.vmm = vmm
+
+    def run_vmm(self, action: str, disk: str, description: Json) -> None:
+        if self.vmm is not None:
+            text = json.dumps(description)
+            subprocess.run([self.vmm, action, disk], input=text, text=True, check=True)
+
+    def start_agent(self, name: str, base: str) -> None:
+        """Forks `name` from `base` unless it exists, and starts its guest."""
+        disk, _, snapshot = base.partition("@")
+        path = f"/v1/disks/{quote(disk)}/snapshots/{quote(snapshot)}/forks"
+        body = {"name": name, "labels": {"fleet": self.name}}
+        self.api.send_request("POST", path, body)
+        self.wake_agent(name, "started")
+
+    def wake_agent(self, name: str, event: str) -> None:
+        path = f"/v1/disks/{quote(name)}/wake"
+        attachment = self.api.send_request("POST", path, {"on": "auto"})
+        self.run_vmm("start", name, attachment)
+        log_event(event, name, host=attachment["host"], uri=attachment["uri"])
+
+    def sleep_if_idle(self, name: str, idle_seconds: int) -> None:
+        status = self.api.send_request("GET", f"/v1/disks/{quote(name)}")
+        export = status["export"]
+        # Without an export, the holder did not answer. A stalled guest is not idle.
+        if export is None or status["stall_reason"] is not None:
+            return
+        if export["activity"]["idle_seconds"] >= idle_seconds:
+            self.run_vmm("stop", name, status)
+            # With the attachment's id, a guest that was started since is left alone.
+            path = f"/v1/disks/{quote(name)}/sleep?attachment={export['attachment']}"
+            disk = self.api.send_request("POST", path)
+            log_event("slept", name, content_version=disk["content_version"])
+
+    def reconcile_disk(self, disk: Json, idle_seconds: int) -> None:
+        last_holder = disk["last_holder"] or {}
+        try:
+            if disk["state"] == "awake":
+                self.sleep_if_idle(disk["name"], idle_seconds)
+            elif disk["state"] == "asleep" and last_holder.get("reason") == "takeover":
+                # Its host died, and the other hosts have recovered every flushed write.
+                self.wake_agent(disk["name"], "recovered")
+        except (ApiError, subprocess.CalledProcessError) as error:
+            log_event("failed", disk["name"], error=str(error))
+
+    def reconcile_disks(self, idle_seconds: int) -> None:
+        with ThreadPoolExecutor(CONCURRENT_DISK_COUNT) as pool:
+            disks = self.api.list_disks(label=f"fleet={self.name}")
+            list(pool.map(lambda disk: self.reconcile_disk(disk, idle_seconds), disks))
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    parser.add_argument("--api", required=True, help="comma-separated URLs of hosts")
+    parser.add_argument("--fleet", default="agents", help="value of the label `fleet`")
+    parser.add_argument("--vmm", help="program that starts and stops a guest")
+    commands = parser.add_subparsers(dest="command", required=True)
+    start = commands.add_parser("start", help="start new or sleeping agents")
+    start.add_argument("names", nargs="+")
+    start.add_argument("--base", required=True, metavar="DISK@SNAPSHOT")
+    supervise = commands.add_parser("supervise", help="sleep and recover agents")
+    supervise.add_argument("--idle-seconds", type=int, default=600)
+    supervise.add_argument("--interval-seconds", type=float, default=5)
+    arguments = parser.parse_args()
+    if arguments.command == "start" and "@" not in arguments.base:
+        parser.error("--base: expected DISK@SNAPSHOT")
+    if "WAKEDISK_TOKEN" not in os.environ:
+        parser.error("WAKEDISK_TOKEN is not set")
+    return arguments
+
+
+def main() -> None:
+    arguments = parse_arguments()
+    urls = [url.strip().rstrip("/") for url in arguments.api.split(",")]
+    api = Api(urls, os.environ["WAKEDISK_TOKEN"].strip())
+    fleet = Fleet(api, arguments.fleet, arguments.vmm)
+    if arguments.command == "start":
+        for name in arguments.names:
+            fleet.start_agent(name, arguments.base)
+        return
+    while True:
+        try:
+            fleet.reconcile_disks(arguments.idle_seconds)
+        except ApiError as error:
+            print(f"cannot list the disks: {error}", file=sys.stderr)
+        time.sleep(arguments.interval_seconds)
+
+
+if __name__ == "__main__":
+    try:
+        main()
+    except ApiError as error:
+        sys.exit(f"error: {error}")
