@@ -174,8 +174,8 @@ impl Bucket {
         Ok(())
     }
 
-    pub fn delete_all_objects(&self) -> io::Result<()> {
-        let keys: Vec<_> = self.index.read().keys().cloned().collect();
+    pub fn delete_objects(&self, is_selected: impl Fn(&str) -> bool) -> io::Result<()> {
+        let keys: Vec<_> = self.index.read().keys().filter(|key| is_selected(key)).cloned().collect();
         keys.iter().try_for_each(|key| self.delete_object(key))
     }
 

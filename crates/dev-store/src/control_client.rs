@@ -9,6 +9,7 @@ use hyper::{Method, Request};
 use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::TokioExecutor;
+use serde::{Deserialize, Serialize};
 
 use crate::operations::parse_bucket_name;
 use crate::{Counters, Fault, FaultId, Settings};
@@ -16,6 +17,23 @@ use crate::{Counters, Fault, FaultId, Settings};
 /// No bucket name starts with an underscore.
 pub(crate) const CONTROL_PREFIX: &str = "/_control/";
 const CONTROL_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Selects the objects that a bucket loses. The default selects all.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Deletion {
+    /// The probability for each object; 1 if `None`.
+    pub probability: Option<f64>,
+    /// Spares the keys that contain this substring.
+    pub unless_key_contains: Option<String>,
+}
+
+impl Deletion {
+    pub(crate) fn selects_key(&self, key: &str) -> bool {
+        self.unless_key_contains.as_ref().is_none_or(|substring| !key.contains(substring))
+            && self.probability.is_none_or(rand::random_bool)
+    }
+}
 
 /// Controls one store, or every shard behind a router. Faults and latency do not apply to its requests.
 #[derive(Debug, Clone)]
@@ -56,8 +74,20 @@ impl ControlClient {
 
     /// Deletes every object of `bucket`, as the loss of its zone would.
     pub async fn empty_bucket(&self, bucket: &str) -> Result<()> {
-        let bucket = parse_bucket_name(bucket).map_err(anyhow::Error::msg)?;
-        self.send_request(Method::DELETE, &format!("buckets/{bucket}/objects"), Bytes::new()).await.map(drop)
+        self.delete_objects(bucket, &Deletion::default()).await
+    }
+
+    pub async fn delete_objects(&self, bucket: &str, deletion: &Deletion) -> Result<()> {
+        let path = format!("buckets/{}/objects", parse_bucket_name(bucket).map_err(anyhow::Error::msg)?);
+        self.send_request(Method::DELETE, &path, serde_json::to_vec(deletion)?.into()).await.map(drop)
+    }
+
+    /// Makes each bucket answer under the other's name, until the store restarts.
+    pub async fn exchange_buckets(&self, bucket: &str, other: &str) -> Result<()> {
+        let [bucket, other] = [bucket, other].map(|name| parse_bucket_name(name).map_err(anyhow::Error::msg));
+        self.send_request(Method::POST, &format!("buckets/{}/exchange/{}", bucket?, other?), Bytes::new())
+            .await
+            .map(drop)
     }
 
     pub async fn get_counters(&self) -> Result<Counters> {

@@ -22,7 +22,7 @@ mod throttle;
 mod timer;
 mod zonal;
 
-pub use control_client::ControlClient;
+pub use control_client::{ControlClient, Deletion};
 pub use counters::{CounterRow, Counters, RequestKind, STATUS_NO_RESPONSE, Totals};
 pub use fault::{Fault, FaultId, FaultKind};
 pub use server::{DevStore, DevStoreArgs, reserve_descriptor_table, run};

@@ -15,6 +15,7 @@ use parking_lot::RwLock;
 
 use crate::bucket::{Bucket, StagedObject};
 use crate::checksum::{CRC_HEADERS, compute_etag, matches_etag, verify_upload};
+use crate::control_client::Deletion;
 use crate::error::S3Error;
 use crate::listing::ListQuery;
 use crate::multipart::Uploads;
@@ -78,9 +79,19 @@ impl Store {
         buckets.values().map(|bucket| bucket.get_usage()).fold((0, 0), |sum, usage| (sum.0 + usage.0, sum.1 + usage.1))
     }
 
-    pub fn empty_bucket(&self, name: &str) -> anyhow::Result<()> {
-        let bucket = self.buckets.read().get(name).cloned();
-        Ok(bucket.with_context(|| format!("bucket {name:?} does not exist"))?.delete_all_objects()?)
+    fn find_bucket(&self, name: &str) -> anyhow::Result<Arc<Bucket>> {
+        self.buckets.read().get(name).cloned().with_context(|| format!("bucket {name:?} does not exist"))
+    }
+
+    pub fn delete_objects(&self, name: &str, deletion: &Deletion) -> anyhow::Result<()> {
+        Ok(self.find_bucket(name)?.delete_objects(|key| deletion.selects_key(key))?)
+    }
+
+    pub fn exchange_buckets(&self, name: &str, other_name: &str) -> anyhow::Result<()> {
+        let exchanged =
+            [(name.to_owned(), self.find_bucket(other_name)?), (other_name.to_owned(), self.find_bucket(name)?)];
+        self.buckets.write().extend(exchanged);
+        Ok(())
     }
 
     /// Whether `prepare` and `apply` can block a thread for long.

@@ -17,11 +17,13 @@ use tokio_util::sync::CancellationToken;
 use wakedisk_store_model::{Link, RequestContext};
 
 use crate::control_client::CONTROL_PREFIX;
+use crate::control_client::Deletion;
 use crate::error::S3Error;
 use crate::fault::FaultTable;
 use crate::operations::{Prepared, Store};
 use crate::request::{Operation, S3Request, get_header, receive_body};
 use crate::response::{Body, add_request_id, create_body, create_control_response};
+use crate::settings::validate_fraction;
 use crate::shard::{SECONDARY_HEADER, SHARD_HEADER, Shard};
 use crate::throttle::{Demand, Throttle};
 use crate::timer::sleep_until;
@@ -358,7 +360,15 @@ impl Service {
             }
             (&Method::DELETE, ["faults", id]) => self.faults.remove(parse_fault_id(id)?),
             (&Method::DELETE, ["faults"]) => self.faults.clear(),
-            (&Method::DELETE, ["buckets", name, "objects"]) => self.store.empty_bucket(name)?,
+            (&Method::DELETE, ["buckets", name, "objects"]) => {
+                let deletion: Deletion =
+                    if body.is_empty() { Deletion::default() } else { serde_json::from_slice(body)? };
+                validate_fraction(deletion.probability.unwrap_or(1.0))?;
+                self.store.delete_objects(name, &deletion)?;
+            }
+            (&Method::POST, ["buckets", name, "exchange", other_name]) => {
+                self.store.exchange_buckets(name, other_name)?
+            }
             (&Method::GET, ["counters"]) => {
                 let mut counters = self.counters.lock().clone();
                 (counters.object_count, counters.stored_bytes) = self.store.get_usage();

@@ -86,6 +86,9 @@ struct ScheduleArgs {
     /// Mean time between faults of the store
     #[arg(long, value_name = "DURATION", default_value = "5s", value_parser = humantime::parse_duration)]
     store_fault_interval: Duration,
+    /// What happens to one of the --log-stores
+    #[arg(long, value_enum, default_value_t = zone_faults::ZoneLoss::Erasure)]
+    zone_loss: zone_faults::ZoneLoss,
 }
 
 #[derive(Debug, clap::Subcommand)]
@@ -232,7 +235,10 @@ impl Campaign {
             let zone_faults = async {
                 match self.args.log_stores {
                     0 => Ok(()),
-                    _ => zone_faults::inject_zone_faults(&control, &stream, interval, seed, &stop).await,
+                    _ => {
+                        zone_faults::inject_zone_faults(&control, &stream, schedule.zone_loss, interval, seed, &stop)
+                            .await
+                    }
                 }
             };
             let store_faults =

@@ -8,7 +8,7 @@ use object_store::client::{
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::path::Path;
 use object_store::{ClientOptions, ObjectStore, ObjectStoreExt, RetryConfig};
-use wakedisk_dev_store::{DevStore, DevStoreArgs, Fault, FaultKind, RequestKind, SECRET_ACCESS_KEY};
+use wakedisk_dev_store::{Deletion, DevStore, DevStoreArgs, Fault, FaultKind, RequestKind, SECRET_ACCESS_KEY};
 
 use crate::start_router;
 
@@ -126,4 +126,24 @@ async fn fault_and_erasure_affect_one_bucket() {
     clients[0].put(&key, "body".into()).await.unwrap_err();
     assert_eq!(clients[1].get(&key).await.unwrap().bytes().await.unwrap(), "body");
     assert!(format!("{:#}", control.empty_bucket("absent").await.unwrap_err()).contains("does not exist"));
+}
+
+#[tokio::test]
+async fn deletes_selected_objects_and_exchanges_buckets() {
+    let store = start_store().await;
+    let (control, clients) = (store.create_control_client(), BUCKETS.map(|bucket| create_client(&store, bucket)));
+    let list_keys = async |index: usize| -> Vec<String> {
+        clients[index].list(None).map_ok(|object| object.location.to_string()).try_collect().await.unwrap()
+    };
+    for key in ["marker", "slot"] {
+        clients[0].put(&Path::from(key), "body".into()).await.unwrap();
+    }
+    for (probability, expected_count) in [(0.0, 2), (1.0, 1)] {
+        let deletion = Deletion { probability: Some(probability), unless_key_contains: Some("mark".to_owned()) };
+        control.delete_objects(BUCKETS[0], &deletion).await.unwrap();
+        assert_eq!(list_keys(0).await.len(), expected_count);
+    }
+    control.delete_objects(BUCKETS[0], &Deletion { probability: Some(2.0), ..Deletion::default() }).await.unwrap_err();
+    control.exchange_buckets(BUCKETS[0], BUCKETS[1]).await.unwrap();
+    assert_eq!((list_keys(0).await, list_keys(1).await), (vec![], vec!["marker".to_owned()]));
 }

@@ -67,6 +67,17 @@ async fn copy_of_the_main_bucket_does_not_seal_the_original_log() {
     assert_eq!(read_metric(fixture.get_host(0).client(), "sealed_logs_total").await, 0.0);
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn host_refuses_one_bucket_under_two_spellings() {
+    let cluster = Cluster::start(ClusterConfig::new(BINARY)).await.unwrap();
+    let StoreAccess { url, endpoint, .. } = cluster.store_access();
+    let endpoints =
+        [endpoint.clone(), endpoint.replace("127.0.0.1", "localhost"), endpoint.replace("127.0.0.1", "LOCALHOST")];
+    let arguments = [format!("--log-store={url},{url},{url}"), format!("--log-store-endpoint={}", endpoints.join(","))];
+    let error = cluster.add_host(&arguments.each_ref().map(String::as_str)).await.err().unwrap();
+    assert!(format!("{error:#}").contains("are one bucket"), "{error:#}");
+}
+
 #[test]
 fn fault_campaign_with_zone_faults_finds_no_broken_promise() {
     let directory = tempfile::tempdir().unwrap();
