@@ -53,6 +53,7 @@ define_counters! {
     commit_count => "commit_objects", "Commit objects sent";
     commit_record_count => "commit_object_records", "Records in commit objects, copies included";
     fallback_record_count => "log_store_fallback_records", "Records that missed their quorum of log stores, and went to the main bucket";
+    spilled_record_count => "log_store_spilled_records", "Records that went to the main bucket because the log stores' budget was spent, or a large one found the link full";
     sealed_log_count => "sealed_logs", "Times that another host sealed this host's log";
     recovery_count => "recoveries", "Logs that this host recovered";
     peer_share_count => "repacked_shares", "Shares of sealed logs that this host repacked for other hosts";

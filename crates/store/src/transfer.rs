@@ -11,8 +11,6 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::Class;
 
-/// A larger commit object delays a small one by more than a few milliseconds at 1 Gbit/s.
-const MAX_SMALL_COMMIT_BYTES: u64 = 2 << 20;
 /// Fewer bytes are no progress, so a peer that trickles bytes cannot hold a request forever.
 const PROGRESS_STEP_BYTES: u64 = 16 << 10;
 
@@ -22,7 +20,7 @@ pub enum Priority {
     SmallCommit,
     LargeCommit,
     Pack,
-    /// Copies of records, compaction, and whatever else no guest waits for.
+    /// Compaction, and whatever else no guest waits for.
     Background,
 }
 
@@ -33,11 +31,10 @@ impl Priority {
         ["small_commit", "large_commit", "pack", "background"][self as usize]
     }
 
-    pub fn for_class(class: Class, upload_bytes: u64) -> Self {
+    pub fn for_class(class: Class) -> Self {
         match class {
-            Class::Heartbeat => Self::SmallCommit,
-            Class::Commit if upload_bytes <= MAX_SMALL_COMMIT_BYTES => Self::SmallCommit,
-            Class::Commit | Class::Control | Class::DemandRead => Self::LargeCommit,
+            Class::Heartbeat | Class::Commit => Self::SmallCommit,
+            Class::Control | Class::DemandRead => Self::LargeCommit,
             Class::Stream | Class::Checkpoint => Self::Pack,
             Class::Prefetch | Class::Gc => Self::Background,
         }

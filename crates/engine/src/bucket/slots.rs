@@ -86,6 +86,10 @@ impl SlotStore {
         Arc::new(Self { store, deleter, memory })
     }
 
+    pub fn get_store(&self) -> &Store {
+        &self.store
+    }
+
     /// Writes a commit object, in which `entries` describe `records`. Returns false if `slot` has another object.
     pub async fn create_commit(
         &self,

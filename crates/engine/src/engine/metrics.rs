@@ -1,5 +1,7 @@
 //! Collects the metrics of all components.
 
+mod uploads;
+
 use std::sync::atomic::Ordering::Relaxed;
 
 use wakedisk_store::{Class, Direction, Method, StoreError};
@@ -38,6 +40,7 @@ impl Engine {
         ]);
         metrics.extend(self.collector.get_metrics());
         metrics.extend(self.get_log_store_metrics());
+        metrics.extend(self.get_upload_metrics());
         for (direction, label) in [(Direction::Read, "read"), (Direction::Write, "write")] {
             let factor = self.store.get_throttle_factor(direction);
             let metric = Metric::from_gauge("store_throttle_factor", "Slowdown in response to throttling", factor);

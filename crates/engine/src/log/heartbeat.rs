@@ -1,21 +1,23 @@
 //! Heartbeats, which renew the lease and truncate the log.
 
-use tokio::sync::watch;
+use std::time::Duration;
+
 use tokio::time::Instant;
+use wakedisk_format::LogDescriptor;
 use wakedisk_store::Class;
 
 use super::{Log, LogWriter};
 use crate::bucket::{DescriptorWrite, StoredDescriptor};
 use crate::protocol;
 
+const BUDGET_WARNING_INTERVAL: Duration = Duration::from_secs(600);
+
 /// Returns when the log has been sealed.
 pub(super) async fn run_heartbeats(writer: &LogWriter, log: &Log, stored: StoredDescriptor) {
-    let (floor_sender, floor_receiver) = watch::channel(stored.descriptor.floors.clone());
     tokio::select! {
         biased;
-        () = send_heartbeats(writer, log, stored, floor_sender) => {}
+        () = send_heartbeats(writer, log, stored) => {}
         () = renew_commit_lease(log) => {}
-        () = writer.cleaner.delete_truncated_slots( log.id, floor_receiver) => {}
     }
 }
 
@@ -29,17 +31,13 @@ async fn renew_commit_lease(log: &Log) {
     }
 }
 
-async fn send_heartbeats(writer: &LogWriter, log: &Log, mut stored: StoredDescriptor, floors: watch::Sender<Vec<u64>>) {
+async fn send_heartbeats(writer: &LogWriter, log: &Log, mut stored: StoredDescriptor) {
     let interval = writer.config.heartbeat_interval;
-    let mut delay = interval / 2;
+    let (mut delay, mut next_warning_at) = (interval / 2, Instant::now());
     loop {
         _ = tokio::time::timeout(delay, log.zonal.needs_heartbeat.notified()).await;
-        let raised_floors = log.queue.lock().raise_floors();
-        let descriptor = protocol::descriptor::renew_lease(&stored.descriptor, raised_floors, writer.get_host_status());
-        let oldest_needed = log.queue.lock().get_oldest_needed();
-        let lane_groups = log.zonal.state.lock().prepare_heartbeat(oldest_needed);
-        let descriptor = protocol::descriptor::publish_lane_groups(descriptor, lane_groups);
-        log.has_work.notify_one();
+        let descriptor = prepare_descriptor(writer, log, &stored.descriptor);
+        log.notify_committers();
         let (started_at, first_sent_at) = (Instant::now(), writer.environment.get_boot_time());
         match writer.descriptors.swap_descriptor(Class::Heartbeat, &stored, descriptor).await {
             Ok(DescriptorWrite::Written(written)) => stored = written,
@@ -47,9 +45,33 @@ async fn send_heartbeats(writer: &LogWriter, log: &Log, mut stored: StoredDescri
             Err(error) => return tracing::error!(%error, "heartbeat failed"),
         }
         log.record_heartbeat(first_sent_at, &writer.config);
-        floors.send_replace(stored.descriptor.floors.clone());
-        log.zonal.record_heartbeat(&stored.descriptor.lane_groups);
+        publish_lanes(log, &stored.descriptor);
+        if log.controller.lock().is_budget_exceeded() && started_at >= next_warning_at {
+            next_warning_at = started_at + BUDGET_WARNING_INTERVAL;
+            tracing::warn!(
+                put_budget = writer.config.put_budget,
+                "checkpoints alone exceed --put-budget; a larger --log-size-target and --memory-limit make them rarer"
+            );
+        }
         // Even on a slow store there is a gap in which another host can swap the descriptor.
         delay = interval.saturating_sub(started_at.elapsed()).max(interval / 2);
     }
+}
+
+/// Returns the next version of `current`. No batch is planned meanwhile, so none goes to a group that it drops.
+fn prepare_descriptor(writer: &LogWriter, log: &Log, current: &LogDescriptor) -> LogDescriptor {
+    let status = writer.get_host_status();
+    let (mut queue, mut lanes) = (log.queue.lock(), log.main_lanes.lock());
+    let oldest_needed = queue.release_checkpointed();
+    lanes.replace_stuck_lanes();
+    let descriptor = protocol::descriptor::renew_lease(current, lanes.raise_floors(oldest_needed), status);
+    protocol::descriptor::publish_lane_groups(descriptor, log.zonal.state.lock().prepare_heartbeat(oldest_needed))
+}
+
+/// Rule `UseOnlyPublishedGroups`, for the main bucket's lanes too. Truncation learns of a lane before it gets a slot.
+fn publish_lanes(log: &Log, descriptor: &LogDescriptor) {
+    log.published.send_replace(descriptor.clone());
+    log.main_lanes.lock().record_heartbeat(descriptor.floors.len());
+    log.zonal.state.lock().activate_proposal(&descriptor.lane_groups);
+    log.notify_committers();
 }

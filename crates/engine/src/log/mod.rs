@@ -2,6 +2,7 @@
 
 mod committer;
 mod heartbeat;
+mod lanes;
 mod progress;
 mod queue;
 mod truncation;
@@ -18,25 +19,29 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, OnceCell, oneshot, watch};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
-use wakedisk_format::{AttachmentId, DiskId, DiskKey, Holder, LogId, LogState, RecordId};
-use wakedisk_store::{Class, Environment, Store};
+use wakedisk_format::{AttachmentId, DiskId, DiskKey, Holder, LogDescriptor, LogId, LogState, RecordId};
+use wakedisk_store::{Class, Environment, Store, UploadScheduler};
 
+use self::lanes::Lanes;
 pub(crate) use self::progress::Progress;
-use self::queue::{LogQueue, RegisteredRecord};
+use self::queue::{Destination, LogQueue, Route};
 pub(crate) use self::truncation::LogCleaner;
 use self::zonal::state::ZonalLog;
-use crate::bucket::{DescriptorStore, LogStore, SlotStore};
+use crate::bucket::{DescriptorStore, LogStore, SlotStore, StoredDescriptor};
 use crate::config::EngineConfig;
 use crate::error::Result;
 use crate::metrics::Counters;
-use crate::pacing::commit::CommitController;
+use crate::pacing::commit::{CommitController, LARGE_RECORD_BYTES};
 use crate::pacing::window::Window;
 use crate::protocol::Lease;
 use crate::protocol::descriptor::{HostStatus, open_log};
 use crate::util::supervisor::Supervisor;
+use crate::util::token_bucket::TokenBucket;
 
 /// New records wait while the log holds this many times its size target.
 const MAX_LOG_SIZE_FACTOR: u64 = 4;
+/// The most bytes that can be saved for records that could go to a pack instead.
+const MAX_SPARE_BYTES: f64 = (96 << 20) as f64;
 /// Heartbeats that are further apart than this many intervals do not count as an unbroken run.
 const MAX_HEARTBEAT_GAP: u32 = 4;
 
@@ -55,10 +60,17 @@ pub(crate) struct Log {
     environment: Arc<dyn Environment>,
     counters: Arc<Counters>,
     descriptors: Arc<DescriptorStore>,
+    uploads: Arc<UploadScheduler>,
+    /// Locked before any other field.
     queue: Mutex<LogQueue>,
-    /// Locked after `queue`.
+    main_lanes: Mutex<Lanes>,
     controller: Mutex<CommitController>,
-    has_work: Notify,
+    /// Fills at the rate of commit objects that have their target size.
+    spare_bytes: Mutex<TokenBucket>,
+    /// By [`Destination`].
+    has_work: [Notify; 2],
+    /// The newest version of the descriptor that this host is known to have written.
+    published: watch::Sender<LogDescriptor>,
     zonal: ZonalLog,
     heartbeats: Mutex<Heartbeats>,
     /// An empty flush has used the lease.
@@ -90,31 +102,57 @@ impl Log {
     pub fn append_record(&self, id: RecordId, bytes: Bytes) {
         self.counters.record_count.fetch_add(1, Relaxed);
         self.counters.record_bytes.fetch_add(bytes.len() as u64, Relaxed);
-        let Some(record) = self.queue.lock().register_record(id, bytes) else { return };
+        let (byte_count, now) = (bytes.len(), Instant::now());
+        let choose_route = |disk_bytes| self.choose_route(byte_count, disk_bytes);
+        let route = self.queue.lock().append_record(id, bytes, now, choose_route);
+        route.inspect(|route| self.has_work[route.destination as usize].notify_one());
+    }
+
+    /// `disk_bytes` are the recent bytes of the record's disk.
+    fn choose_route(&self, byte_count: usize, disk_bytes: f64) -> Route {
+        let route = Route { destination: Destination::MainBucket, is_large: byte_count > LARGE_RECORD_BYTES };
         if self.config.log_stores.is_empty() {
-            return self.send_to_main_bucket(record);
+            return route;
         }
-        self.zonal.state.lock().waiting.push_back(record);
-        self.zonal.has_work.notify_one();
+        if self.zonal.state.lock().active.is_none() {
+            self.record_fallback(1);
+            return route;
+        }
+        // A record crosses the link twice on its way to the log stores.
+        if !(route.is_large && self.uploads.is_link_full())
+            && self.zonal.pacer.lock().try_admit_record(byte_count, route.is_large, disk_bytes, Instant::now())
+        {
+            return Route { destination: Destination::LogStores, ..route };
+        }
+        self.counters.spilled_record_count.fetch_add(1, Relaxed);
+        Route { is_large: true, ..route }
     }
 
-    fn send_to_main_bucket(&self, record: RegisteredRecord) {
-        self.queue.lock().enqueue_record(record, Instant::now());
-        self.has_work.notify_one();
+    fn record_fallback(&self, record_count: usize) {
+        self.counters.fallback_record_count.fetch_add(record_count as u64, Relaxed);
+        self.has_work[Destination::MainBucket as usize].notify_one();
     }
 
-    /// Charges the spare bandwidth for a large record, unless too little would remain to hedge it.
+    fn notify_committers(&self) {
+        self.has_work.iter().for_each(Notify::notify_one);
+    }
+
+    /// Returns whether `byte_count` bytes may go into a record, although a checkpoint uploads them again.
     pub fn try_admit_large_record(&self, byte_count: u64) -> bool {
-        self.controller.lock().try_admit_large_record(byte_count, Instant::now())
+        let mut spare_bytes = self.spare_bytes.lock();
+        !self.uploads.is_link_full()
+            && spare_bytes.get_token_count() >= MAX_SPARE_BYTES / 2.0
+            && spare_bytes.try_take(byte_count as f64).is_ok()
     }
 
     pub fn get_retained_bytes(&self) -> u64 {
-        let zonal_bytes = self.zonal.state.lock().retained_bytes;
-        zonal_bytes + self.queue.lock().retained_bytes()
+        self.queue.lock().get_retained_bytes()
     }
 
-    fn get_max_retained_bytes(&self) -> u64 {
-        self.config.log_size_target * MAX_LOG_SIZE_FACTOR
+    /// Returns the records that are not durable yet, and the requests that the PUT budget has saved.
+    pub fn get_backlog(&self) -> (usize, f64) {
+        let pending_count = self.queue.lock().get_pending_count();
+        (pending_count, self.controller.lock().get_saved_requests())
     }
 
     /// Returns the indices of the log stores that new records can go to.
@@ -124,13 +162,14 @@ impl Log {
 
     /// Returns whether a takeover would need lanes that the host has stopped using because log stores failed.
     pub fn has_retired_lanes(&self) -> bool {
-        self.zonal.state.lock().needs_checkpoints()
+        self.zonal.state.lock().get_retirement_time().is_some()
     }
 
     /// Waits until the descriptor has a lane group, if `is_expected`, or else until it has none.
     pub async fn wait_for_lane_groups(&self, is_expected: bool) {
-        let mut groups = self.zonal.published_groups.subscribe();
-        self.sealed.run_until_cancelled(groups.wait_for(|groups| groups.is_empty() != is_expected)).await;
+        let mut published = self.published.subscribe();
+        let is_reached = |descriptor: &LogDescriptor| descriptor.lane_groups.is_empty() != is_expected;
+        self.sealed.run_until_cancelled(published.wait_for(is_reached)).await;
     }
 
     /// Stops using the log stores. Returns once the log can be recovered without them.
@@ -181,8 +220,11 @@ impl Log {
     /// Waits for a commit that is first sent after this call. Returns false if the log is sealed.
     async fn commit_barrier(&self) -> bool {
         let (sender, receiver) = oneshot::channel();
-        self.queue.lock().push_barrier(sender);
-        self.has_work.notify_one();
+        // A write to a log store counts only while the heartbeat lease is valid.
+        let is_zonal = self.has_valid_lease() && self.zonal.state.lock().active.is_some();
+        let destination = if is_zonal { Destination::LogStores } else { Destination::MainBucket };
+        self.queue.lock().push_barrier(destination, sender);
+        self.has_work[destination as usize].notify_one();
         matches!(self.sealed.run_until_cancelled(receiver).await, Some(Ok(())))
     }
 
@@ -298,21 +340,31 @@ impl LogWriter {
     }
 }
 
-async fn run_lane_groups(writer: &Arc<LogWriter>, log: &Arc<Log>) {
-    let sweeps = writer.log_stores.iter().map(|log_store| {
-        zonal::sweep::delete_truncated_slots(log_store, log.id, log.zonal.published_groups.subscribe())
+/// Runs until the log is sealed. Parsing a listing must not delay commits, so each committer has a task of its own.
+async fn serve_log(writer: &Arc<LogWriter>, log: &Arc<Log>, stored: StoredDescriptor) {
+    for destination in [Destination::MainBucket, Destination::LogStores] {
+        let (task_writer, log) = (writer.clone(), log.clone());
+        writer.supervisor.spawn_task("committer", async move {
+            log.sealed.run_until_cancelled(committer::run_committer(&task_writer, &log, destination)).await;
+        });
+    }
+    let zonal_slots = writer.log_stores.iter().enumerate().map(|(index, log_store)| (&log_store.slots, Some(index)));
+    let truncations = [(&writer.slots, None)].into_iter().chain(zonal_slots).map(|(slots, store_index)| {
+        writer.cleaner.delete_truncated_slots(log.id, slots, store_index, log.published.subscribe())
     });
-    // Parsing a listing must not delay commits, so they have a task of their own.
-    let (task_writer, task_log) = (writer.clone(), log.clone());
-    writer.supervisor.spawn_task("zonal committer", async move {
-        task_log.sealed.run_until_cancelled(zonal::committer::run_committer(&task_writer, &task_log)).await;
-    });
-    futures::join!(zonal::membership::maintain_groups(writer, log), futures::future::join_all(sweeps));
+    tokio::select! {
+        biased;
+        () = log.wait_until_sealed() => {}
+        () = heartbeat::run_heartbeats(writer, log, stored) => {}
+        () = zonal::membership::maintain_groups(writer, log), if !writer.log_stores.is_empty() => {}
+        _ = futures::future::join_all(truncations) => {}
+    }
 }
 
 /// Keeps this host supplied with an active log: whenever one is sealed, opens another.
 pub(crate) async fn run_logs(writer: Arc<LogWriter>) {
     let config = &writer.config;
+    let spare_bytes_per_second = config.put_budget as f64 * config.commit_size_target as f64;
     while !writer.logs.is_retiring.load(Relaxed) {
         let descriptor = open_log(config, writer.environment.generate_random(), writer.get_host_status());
         let first_sent_at = writer.environment.get_boot_time();
@@ -323,10 +375,14 @@ pub(crate) async fn run_logs(writer: Arc<LogWriter>) {
             environment: writer.environment.clone(),
             counters: writer.counters.clone(),
             descriptors: writer.descriptors.clone(),
-            queue: Mutex::new(LogQueue::new(config.lane_count, config.log_size_target * MAX_LOG_SIZE_FACTOR)),
+            uploads: writer.store.uploads().clone(),
+            main_lanes: Mutex::new(Lanes::new(0, config.lane_count)),
+            spare_bytes: Mutex::new(TokenBucket::new(spare_bytes_per_second, MAX_SPARE_BYTES)),
+            published: watch::Sender::new(stored.descriptor.clone()),
+            queue: Mutex::new(LogQueue::new(config.log_size_target * MAX_LOG_SIZE_FACTOR)),
             controller: Mutex::new(CommitController::new(config, Instant::now())),
-            has_work: Notify::new(),
-            zonal: ZonalLog::default(),
+            has_work: Default::default(),
+            zonal: ZonalLog::new(config.log_store_put_budget),
             heartbeats: Mutex::default(),
             needs_lease_renewal: Notify::new(),
             sealed: CancellationToken::new(),
@@ -335,13 +391,7 @@ pub(crate) async fn run_logs(writer: Arc<LogWriter>) {
         log.record_heartbeat(first_sent_at, config);
         writer.logs.ids.lock().insert(log.id);
         writer.logs.newest.send_replace(Some(log.clone()));
-        tokio::select! {
-            biased;
-            () = log.wait_until_sealed() => {}
-            () = committer::run_committer(&writer, &log) => {}
-            () = run_lane_groups(&writer, &log), if !writer.log_stores.is_empty() => {}
-            () = heartbeat::run_heartbeats(&writer, &log, stored) => {}
-        }
+        serve_log(&writer, &log, stored).await;
         log.mark_sealed();
         if !writer.logs.is_retiring.load(Relaxed) {
             tracing::warn!(log = %log.id, "this host's log was sealed; opening another");

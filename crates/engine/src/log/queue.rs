@@ -1,6 +1,6 @@
-//! The commit log's bookkeeping, free of I/O: which records wait for a slot, and which slots are no longer needed.
+//! The records of a log, free of I/O: which wait for a slot, and which no checkpoint covers yet.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -8,33 +8,39 @@ use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 use wakedisk_format::{CommitEntry, DiskId, DiskKey, RecordId};
+use wakedisk_store::{FairQueue, Priority};
 
 use super::progress::Progress;
-use crate::pacing::commit::{Candidate, Sends};
+use crate::pacing::commit::{Candidate, MAX_NEW_BYTES, Sends};
+use crate::pacing::zonal::RecentBytes;
 
 /// A record counts as at least this many retained bytes, which bounds the index that a recoverer builds in memory.
-pub(super) const MIN_RETAINED_SIZE: u64 = 1 << 10;
+const MIN_RETAINED_SIZE: u64 = 1 << 10;
 
 /// Numbers the records of a log in order of submission.
 pub(super) type Sequence = u64;
 
-/// A record that holds the floors of all buckets down until it is checkpointed.
-#[derive(Clone)]
-pub(super) struct RegisteredRecord {
-    pub sequence: Sequence,
-    pub disk_key: DiskKey,
-    pub id: RecordId,
-    pub bytes: Bytes,
-    pub progress: Arc<Progress>,
+/// Where a batch becomes durable.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Destination {
+    /// In one slot. Copies in further slots shorten the wait.
+    MainBucket,
+    /// In a slot in each of two log stores.
+    LogStores,
 }
 
-/// A record that is not yet in any confirmed slot.
+/// Large records share no object with small ones, and yield the link to them.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Route {
+    pub destination: Destination,
+    pub is_large: bool,
+}
+
+/// A record that is not yet known to be durable.
 struct PendingRecord {
-    disk_key: DiskKey,
-    id: RecordId,
+    entry: CommitEntry,
     bytes: Bytes,
     progress: Arc<Progress>,
-    sends: Sends,
 }
 
 /// A disk in one epoch.
@@ -44,77 +50,85 @@ struct Member {
     checkpoint_generation: u64,
     /// The records above `checkpoint_generation`.
     sequence_by_generation: BTreeMap<u64, Sequence>,
+    recent_bytes: RecentBytes,
 }
 
-struct LandedSlot {
-    /// One more than the highest sequence in the slot.
-    sequence_end: Sequence,
-    new_bytes: u64,
-}
-
-#[derive(Default)]
-struct Lane {
-    /// The slot of `landed[0]`.
-    floor: u64,
-    landed: VecDeque<LandedSlot>,
-}
-
-/// The content of one slot.
+/// The content of one commit object.
 pub(super) struct Batch {
-    pub lane: usize,
-    pub slot: u64,
+    pub route: Route,
     pub entries: Vec<CommitEntry>,
     pub records: Vec<Bytes>,
-    pub new_bytes: u64,
+    pub byte_count: usize,
+    /// One more than the highest of `sequences`.
+    pub sequence_end: Sequence,
     sequences: Vec<Sequence>,
     barriers: Vec<oneshot::Sender<()>>,
 }
 
+impl Batch {
+    pub fn get_priority(&self) -> Priority {
+        if self.route.is_large { Priority::LargeCommit } else { Priority::SmallCommit }
+    }
+}
+
+/// What waits for a batch to one destination.
+#[derive(Default)]
+struct Waiters {
+    /// The small and the large records. They include some that are no longer pending.
+    records: [FairQueue<Candidate>; 2],
+    /// Callers that wait for a batch that is first sent after they arrived.
+    barriers: Vec<oneshot::Sender<()>>,
+}
+
+#[derive(Default)]
 pub(super) struct LogQueue {
     next_sequence: Sequence,
-    pending: BTreeMap<Sequence, PendingRecord>,
-    /// Records that no checkpoint covers yet, landed or not. They hold the floors down.
+    pending: FxHashMap<Sequence, PendingRecord>,
+    waiters: [Waiters; 2],
+    /// The pending records that were sent to the main bucket.
+    copyable: BTreeMap<Sequence, Candidate>,
+    /// Records that no checkpoint covers yet, durable or not. They hold the floors of all buckets down.
     uncheckpointed: BTreeSet<Sequence>,
     members: FxHashMap<(DiskId, u64), Member>,
-    /// Callers that wait for a slot first issued after they arrived.
-    barriers: Vec<oneshot::Sender<()>>,
-    lanes: Vec<Lane>,
-    free_lanes: VecDeque<usize>,
-    /// The bytes of distinct records at or above the floors: the most that a recovery would read.
+    /// The bytes of new records in the batches at or above the floors, by `sequence_end`.
+    retained_batches: BTreeMap<Sequence, u64>,
+    /// Their sum: the most that a recovery would read.
     retained_bytes: u64,
     max_retained_bytes: u64,
 }
 
 impl LogQueue {
-    pub fn new(lane_count: usize, max_retained_bytes: u64) -> Self {
-        Self {
-            next_sequence: 0,
-            pending: BTreeMap::new(),
-            uncheckpointed: BTreeSet::new(),
-            members: FxHashMap::default(),
-            barriers: Vec::new(),
-            lanes: (0..lane_count).map(|_| Lane::default()).collect(),
-            free_lanes: (0..lane_count).collect(),
-            retained_bytes: 0,
-            max_retained_bytes,
-        }
+    pub fn new(max_retained_bytes: u64) -> Self {
+        Self { max_retained_bytes, ..Self::default() }
     }
 
-    pub fn retained_bytes(&self) -> u64 {
+    pub fn get_retained_bytes(&self) -> u64 {
         self.retained_bytes
+    }
+
+    /// Returns whether new records wait for checkpoints.
+    pub fn is_full(&self) -> bool {
+        self.retained_bytes > self.max_retained_bytes
     }
 
     pub fn get_pending_count(&self) -> usize {
         self.pending.len()
     }
 
+    pub fn count_waiting_records(&self, destination: Destination, is_large: bool) -> usize {
+        self.waiters[destination as usize].records[usize::from(is_large)].len()
+    }
+
+    pub fn count_barriers(&self, destination: Destination) -> usize {
+        self.waiters[destination as usize].barriers.len()
+    }
+
     /// `id` names the generation that the disk's head has.
     pub fn add_member(&mut self, disk_key: DiskKey, id: RecordId, progress: Arc<Progress>) {
-        let (checkpoint_generation, sequence_by_generation) = (id.generation, BTreeMap::new());
-        self.members.insert(
-            (id.disk_id, id.epoch),
-            Member { disk_key, progress, checkpoint_generation, sequence_by_generation },
-        );
+        let (sequence_by_generation, recent_bytes) = Default::default();
+        let member =
+            Member { disk_key, progress, checkpoint_generation: id.generation, sequence_by_generation, recent_bytes };
+        self.members.insert((id.disk_id, id.epoch), member);
     }
 
     /// Forgets a disk whose head no longer names this log in `epoch`.
@@ -129,134 +143,193 @@ impl LogQueue {
         member.checkpoint_generation = id.generation;
         for (_, sequence) in member.sequence_by_generation.extract_if(..=id.generation, |_, _| true) {
             self.uncheckpointed.remove(&sequence);
-            self.pending.remove(&sequence);
+            if self.pending.remove(&sequence).is_some() {
+                self.copyable.remove(&sequence);
+            }
         }
     }
 
-    /// Records may arrive in any order. Returns `None` for one that the log does not need.
-    pub fn register_record(&mut self, id: RecordId, bytes: Bytes) -> Option<RegisteredRecord> {
+    /// Queues a record, unless the log does not need it. Records may arrive in any order. `choose_route` gets the
+    /// bytes of the disk's recent records.
+    pub fn append_record(
+        &mut self,
+        id: RecordId,
+        bytes: Bytes,
+        now: Instant,
+        choose_route: impl FnOnce(f64) -> Route,
+    ) -> Option<Route> {
         let member = self.members.get_mut(&(id.disk_id, id.epoch));
         let member = member.filter(|member| id.generation > member.checkpoint_generation)?;
-        let sequence = self.next_sequence;
+        let (sequence, byte_count) = (self.next_sequence, bytes.len());
         self.next_sequence += 1;
         member.sequence_by_generation.insert(id.generation, sequence);
         self.uncheckpointed.insert(sequence);
-        Some(RegisteredRecord {
-            sequence,
-            disk_key: member.disk_key.clone(),
-            id,
-            bytes,
-            progress: member.progress.clone(),
-        })
+        let route = choose_route(member.recent_bytes.get_sum(now));
+        member.recent_bytes.add_bytes(byte_count as f64, now);
+        let entry = CommitEntry::new(member.disk_key.clone(), id, &bytes, false);
+        self.pending.insert(sequence, PendingRecord { entry, bytes, progress: member.progress.clone() });
+        self.enqueue_record(sequence, route, now);
+        Some(route)
     }
 
-    /// Returns false once the record is checkpointed, its disk has left the log, or the log is abandoned.
-    pub fn is_needed(&self, record: &RegisteredRecord) -> bool {
-        self.uncheckpointed.contains(&record.sequence)
-            && self.members.contains_key(&(record.id.disk_id, record.id.epoch))
+    /// Returns false if the record is no longer pending.
+    fn enqueue_record(&mut self, sequence: Sequence, Route { destination, is_large }: Route, now: Instant) -> bool {
+        let Some(record) = self.pending.get(&sequence) else { return false };
+        let candidate = Candidate { sequence, byte_count: record.bytes.len(), is_large, sends: Sends::new(now) };
+        let queue = &mut self.waiters[destination as usize].records[usize::from(is_large)];
+        queue.push(record.entry.id.disk_id.into(), candidate.byte_count as u64, candidate);
+        true
     }
 
-    /// Checkpoints cover all records before the result.
-    pub fn get_oldest_needed(&self) -> Sequence {
-        self.uncheckpointed.first().copied().unwrap_or(self.next_sequence)
-    }
-
-    /// Queues the record for the lanes of the main bucket.
-    pub fn enqueue_record(&mut self, record: RegisteredRecord, now: Instant) {
-        if !self.is_needed(&record) {
-            return;
+    pub fn push_barrier(&mut self, destination: Destination, barrier: oneshot::Sender<()>) {
+        let barriers = &mut self.waiters[destination as usize].barriers;
+        if barriers.len() == barriers.capacity() {
+            barriers.retain(|barrier| !barrier.is_closed());
         }
-        let RegisteredRecord { sequence, disk_key, id, bytes, progress } = record;
-        self.pending.insert(sequence, PendingRecord { disk_key, id, bytes, progress, sends: Sends::new(now) });
+        barriers.push(barrier);
     }
 
-    pub fn push_barrier(&mut self, barrier: oneshot::Sender<()>) {
-        if self.barriers.len() == self.barriers.capacity() {
-            self.barriers.retain(|barrier| !barrier.is_closed());
-        }
-        self.barriers.push(barrier);
+    /// Queues the content of a batch for the log stores for the main bucket too. Returns the number of records.
+    pub fn redirect_batch(&mut self, batch: &mut Batch, now: Instant) -> usize {
+        let route = Route { destination: Destination::MainBucket, ..batch.route };
+        self.waiters[route.destination as usize].barriers.append(&mut batch.barriers);
+        batch.sequences.iter().filter(|sequence| self.enqueue_record(**sequence, route, now)).count()
+    }
+
+    /// Queues all that waits for the log stores for the main bucket instead. Returns the number of records.
+    pub fn redirect_waiters(&mut self, now: Instant) -> usize {
+        let destination = Destination::MainBucket;
+        let Waiters { records, mut barriers } = std::mem::take(&mut self.waiters[Destination::LogStores as usize]);
+        self.waiters[destination as usize].barriers.append(&mut barriers);
+        let redirect = |record: &&Candidate| {
+            self.enqueue_record(record.sequence, Route { destination, is_large: record.is_large }, now)
+        };
+        records.iter().flat_map(FairQueue::iter).filter(redirect).count()
     }
 
     /// Drops everything that waits for a slot. With no members left, no floor rises any more.
     pub fn abandon_waiters(&mut self) {
-        self.members.clear();
-        self.pending.clear();
-        self.barriers.clear();
+        (self.members, self.pending, self.waiters, self.copyable) = Default::default();
     }
 
-    /// Returns the records and the number of barriers that the next object may carry: none unless a lane is free.
-    pub fn list_candidates(&self) -> (Vec<Candidate>, usize) {
-        if self.free_lanes.is_empty() {
-            return (Vec::new(), 0);
+    /// Lists the next records of `route` in a fair order, until they have `max_bytes`. The last may exceed that.
+    pub fn list_new_records(&mut self, route: Route, max_bytes: usize) -> Vec<Candidate> {
+        let mut free_bytes = if self.is_full() { 0 } else { max_bytes.min(MAX_NEW_BYTES) };
+        let queue = &mut self.waiters[route.destination as usize].records[usize::from(route.is_large)];
+        let is_pending = |record: &Candidate| self.pending.contains_key(&record.sequence);
+        while queue.iter().next().is_some_and(|record| !is_pending(record)) {
+            queue.pop();
         }
-        let accepts_new_records = self.retained_bytes <= self.max_retained_bytes;
-        let records = self.pending.iter().filter(|(_, record)| accepts_new_records || record.sends.count > 0);
-        let candidates = records.map(|(&sequence, record)| Candidate {
-            sequence,
-            byte_count: record.bytes.len(),
-            sends: record.sends,
-        });
-        (candidates.collect(), self.barriers.len())
+        let fits = |record: &Candidate| {
+            let has_room = free_bytes > 0;
+            free_bytes = free_bytes.saturating_sub(record.byte_count);
+            has_room
+        };
+        queue.iter().copied().filter(is_pending).take_while(fits).collect()
     }
 
-    /// Assigns a free lane to `sequences`. The queue must not have changed since [`Self::list_candidates`].
-    pub fn take_batch(&mut self, sequences: Vec<Sequence>, now: Instant) -> Batch {
-        let lane = self.free_lanes.pop_front().expect("list_candidates found a free lane");
-        let (mut entries, mut records, mut new_bytes) = (Vec::new(), Vec::new(), 0);
+    /// Iterates over the pending records that were sent to the main bucket, in order of arrival.
+    pub fn iter_sent_records(&self) -> impl Iterator<Item = Candidate> {
+        self.copyable.values().copied()
+    }
+
+    /// `sequences` are the first new records of `route`, in the order of [`Self::list_new_records`], and then sent
+    /// records. The queue must not have changed since they were listed.
+    pub fn take_batch(&mut self, route: Route, sequences: Vec<Sequence>, now: Instant) -> Batch {
+        let waiters = &mut self.waiters[route.destination as usize];
+        let (mut entries, mut records) = (Vec::with_capacity(sequences.len()), Vec::with_capacity(sequences.len()));
+        let mut new_bytes = 0;
         for sequence in &sequences {
-            let record = self.pending.get_mut(sequence).expect("selected records are pending");
-            let is_copy = record.sends.count > 0;
-            entries.push(CommitEntry::new(record.disk_key.clone(), record.id, &record.bytes, is_copy));
-            records.push(record.bytes.clone());
-            new_bytes += if is_copy { 0 } else { (record.bytes.len() as u64).max(MIN_RETAINED_SIZE) };
-            record.sends.record_send(now);
-        }
-        self.retained_bytes += new_bytes;
-        let slot = self.lanes[lane].floor + self.lanes[lane].landed.len() as u64;
-        Batch { lane, slot, entries, records, new_bytes, sequences, barriers: std::mem::take(&mut self.barriers) }
-    }
-
-    /// Notes that this host owns the batch's slot. Returns the records that are in a confirmed slot for the first time.
-    pub fn complete_batch(&mut self, batch: Batch) -> Vec<(Arc<Progress>, RecordId)> {
-        let sequence_end = batch.sequences.iter().max().map_or(0, |sequence| sequence + 1);
-        self.lanes[batch.lane].landed.push_back(LandedSlot { sequence_end, new_bytes: batch.new_bytes });
-        self.free_lanes.push_back(batch.lane);
-        batch.barriers.into_iter().for_each(|barrier| _ = barrier.send(()));
-        let landed = batch.sequences.iter().filter_map(|sequence| self.pending.remove(sequence));
-        landed.map(|record| (record.progress, record.id)).collect()
-    }
-
-    /// Raises each lane's floor over the slots whose records are all checkpointed, and returns the floors.
-    pub fn raise_floors(&mut self) -> Vec<u64> {
-        let oldest_needed = self.get_oldest_needed();
-        for lane in &mut self.lanes {
-            while let Some(slot) = lane.landed.pop_front_if(|slot| slot.sequence_end <= oldest_needed) {
-                lane.floor += 1;
-                self.retained_bytes -= slot.new_bytes;
+            let record = &self.pending[sequence];
+            let sent = self.copyable.get_mut(sequence).map(|sent| sent.sends.record_send(now));
+            if sent.is_none() {
+                let queue = &mut waiters.records[usize::from(route.is_large)];
+                let candidate = std::iter::from_fn(|| queue.pop()).find(|record| record.sequence == *sequence);
+                let mut candidate = candidate.expect("a new record waits in its route");
+                new_bytes += (candidate.byte_count as u64).max(MIN_RETAINED_SIZE);
+                if route.destination == Destination::MainBucket {
+                    candidate.sends.record_send(now);
+                    self.copyable.insert(*sequence, candidate);
+                }
             }
+            entries.push(CommitEntry { is_copy: sent.is_some(), ..record.entry.clone() });
+            records.push(record.bytes.clone());
         }
-        self.lanes.iter().map(|lane| lane.floor).collect()
+        let sequence_end = sequences.iter().max().map_or(0, |sequence| sequence + 1);
+        *self.retained_batches.entry(sequence_end).or_default() += new_bytes;
+        self.retained_bytes += new_bytes;
+        let (byte_count, barriers) = (records.iter().map(Bytes::len).sum(), std::mem::take(&mut waiters.barriers));
+        Batch { route, entries, records, byte_count, sequence_end, sequences, barriers }
+    }
+
+    /// Notes that the batch is durable. Returns the records that are durable for the first time.
+    pub fn complete_batch(&mut self, batch: Batch) -> Vec<(Arc<Progress>, RecordId)> {
+        batch.barriers.into_iter().for_each(|barrier| _ = barrier.send(()));
+        let complete_record = |sequence: &Sequence| {
+            let record = self.pending.remove(sequence)?;
+            self.copyable.remove(sequence);
+            Some((record.progress, record.entry.id))
+        };
+        batch.sequences.iter().filter_map(complete_record).collect()
+    }
+
+    /// Forgets what checkpoints cover, and returns the sequence before which they cover all records.
+    pub fn release_checkpointed(&mut self) -> Sequence {
+        let oldest_needed = self.uncheckpointed.first().copied().unwrap_or(self.next_sequence);
+        let released = self.retained_batches.extract_if(..=oldest_needed, |_, _| true);
+        self.retained_bytes -= released.map(|(_, byte_count)| byte_count).sum::<u64>();
+        for queue in self.waiters.iter_mut().flat_map(|waiters| &mut waiters.records) {
+            queue.retain(|record| self.pending.contains_key(&record.sequence));
+        }
+        oldest_needed
     }
 }
 
-#[test]
-fn raises_floors_only_over_checkpointed_slots() {
-    let get_record_id = |generation| RecordId { disk_id: 7.into(), epoch: 1, generation };
-    let (mut queue, now) = (LogQueue::new(4, 10 * MIN_RETAINED_SIZE), Instant::now());
-    let disk_key = DiskKey { name: "disk".parse().unwrap(), incarnation: 0 };
-    queue.add_member(disk_key, get_record_id(0), Arc::new(Progress::new(1, 0)));
-    // The second object also carries a copy of the first record.
-    let [first, second] = [(1, 3000), (2, 100)].map(|(generation, length)| {
-        let record = queue.register_record(get_record_id(generation), vec![0; length].into()).unwrap();
-        queue.enqueue_record(record, now);
-        queue.take_batch((0..generation).collect(), now)
-    });
-    assert_eq!(queue.retained_bytes(), 3000 + MIN_RETAINED_SIZE);
-    assert_eq!(queue.complete_batch(second).len(), 2);
-    assert!(queue.complete_batch(first).is_empty());
-    assert_eq!(queue.raise_floors(), [0, 0, 0, 0]);
-    queue.record_checkpoint(get_record_id(1));
-    assert_eq!((queue.raise_floors(), queue.retained_bytes()), (vec![1, 0, 0, 0], MIN_RETAINED_SIZE));
-    queue.record_checkpoint(get_record_id(2));
-    assert_eq!((queue.raise_floors(), queue.retained_bytes()), (vec![1, 1, 0, 0], 0));
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MAIN: Route = Route { destination: Destination::MainBucket, is_large: false };
+
+    fn get_record_id(disk: u128, generation: u64) -> RecordId {
+        RecordId { disk_id: disk.into(), epoch: 1, generation }
+    }
+
+    fn create_queue() -> LogQueue {
+        let mut queue = LogQueue::new(10 * MIN_RETAINED_SIZE);
+        for disk in 0..2 {
+            let disk_key = DiskKey { name: "disk".parse().unwrap(), incarnation: 0 };
+            queue.add_member(disk_key, get_record_id(disk, 0), Arc::new(Progress::new(1, 0)));
+        }
+        queue
+    }
+
+    #[test]
+    fn retains_each_record_once_until_it_is_checkpointed() {
+        let (mut queue, now) = (create_queue(), Instant::now());
+        // The second object also carries a copy of the first record.
+        let [first, second] = [(1, 3000), (2, 100)].map(|(generation, length)| {
+            queue.append_record(get_record_id(0, generation), vec![0; length].into(), now, |_| MAIN);
+            queue.take_batch(MAIN, (0..generation).rev().collect(), now)
+        });
+        assert_eq!(queue.get_retained_bytes(), 3000 + MIN_RETAINED_SIZE);
+        assert_eq!(queue.complete_batch(second).len(), 2);
+        assert!(queue.complete_batch(first).is_empty());
+        assert_eq!(queue.release_checkpointed(), 0);
+        queue.record_checkpoint(get_record_id(0, 1));
+        assert_eq!((queue.release_checkpointed(), queue.get_retained_bytes()), (1, MIN_RETAINED_SIZE));
+        queue.record_checkpoint(get_record_id(0, 2));
+        assert_eq!((queue.release_checkpointed(), queue.get_retained_bytes()), (2, 0));
+    }
+
+    #[test]
+    fn lists_the_record_of_a_light_disk_before_the_backlog_of_a_heavy_one() {
+        let (mut queue, now) = (create_queue(), Instant::now());
+        for (disk, generation) in [(0, 1), (0, 2), (0, 3), (0, 4), (1, 1)] {
+            queue.append_record(get_record_id(disk, generation), vec![0; 100].into(), now, |_| MAIN);
+        }
+        queue.record_checkpoint(get_record_id(0, 1));
+        let sequences: Vec<_> = queue.list_new_records(MAIN, 150).iter().map(|record| record.sequence).collect();
+        assert_eq!(sequences, [4, 1]);
+    }
 }

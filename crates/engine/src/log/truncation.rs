@@ -1,14 +1,15 @@
 //! Deletes slots: those below the floors that this host's `Active` descriptor has published, and those of `Recovered`
 //! logs. Thousands become garbage at once, and deleting them at once would get the commits of all hosts throttled.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use az::{SaturatingAs, StrictAs};
 use futures::{StreamExt, stream};
 use tokio::sync::watch;
-use tokio::time::sleep;
-use wakedisk_format::LogId;
+use tokio::time::{sleep, timeout};
+use wakedisk_format::{LaneGroup, LogDescriptor, LogId};
 use wakedisk_store::{Class, Environment};
 
 use crate::bucket::{SlotId, SlotStore};
@@ -25,6 +26,11 @@ const MAX_BUDGET_MULTIPLE: f64 = 1.5;
 const CONCURRENT_ROUND_COUNT: usize = 8;
 const SWEEP_INTERVAL: Duration = Duration::from_secs(600);
 
+/// The newest version of a descriptor that its host is known to have written.
+pub(super) type PublishedDescriptor = watch::Receiver<LogDescriptor>;
+/// By lane number.
+type Floors = BTreeMap<usize, u64>;
+
 pub(crate) struct LogCleaner {
     pub config: Arc<EngineConfig>,
     pub environment: Arc<dyn Environment>,
@@ -34,50 +40,49 @@ pub(crate) struct LogCleaner {
 impl LogCleaner {
     /// Deletes `slots` from the main bucket, at an even rate if `class` is `Gc`.
     pub async fn delete_in_rounds(&self, class: Class, log_id: LogId, mut slots: &[SlotId]) {
-        let round_size = if class == Class::Gc { self.get_max_round_size().strict_as::<usize>() } else { usize::MAX };
+        let round_size = if class == Class::Gc {
+            get_max_round_size(self.config.put_budget).strict_as::<usize>()
+        } else {
+            usize::MAX
+        };
         while let Some(round) = slots.split_off(..round_size) {
             tokio::join!(self.slots.delete_slots(class, log_id, round), self.wait_for_round());
         }
         self.slots.delete_slots(class, log_id, slots).await;
     }
 
-    pub async fn delete_truncated_slots(&self, log_id: LogId, floors: watch::Receiver<Vec<u64>>) {
-        tokio::join!(self.follow_floors(log_id, &floors), self.sweep_recreated_slots(log_id, &floors));
+    /// Deletes the released slots in `slots`: the log store `store_index`, or else the main bucket. Rules
+    /// `TruncateOnlyActive` and `RaiseZonalFloorsOnlyWhileActive`.
+    pub(super) async fn delete_truncated_slots(
+        &self,
+        log_id: LogId,
+        slots: &SlotStore,
+        store_index: Option<usize>,
+        published: PublishedDescriptor,
+    ) {
+        let sweeps = sweep_leftover_slots(log_id, slots, published.clone());
+        tokio::join!(self.follow_floors(log_id, slots, store_index, &published), sweeps);
     }
 
-    /// A duplicate of a commit's PUT can land after the slot was deleted. Nothing reads it there, but it takes space.
-    async fn sweep_recreated_slots(&self, log_id: LogId, floors: &watch::Receiver<Vec<u64>>) {
-        let mut previous_floors = floors.borrow().clone();
-        let mut swept_floors = previous_floors.clone();
-        loop {
-            sleep(SWEEP_INTERVAL).await;
-            let current_floors = floors.borrow().clone();
-            if previous_floors != swept_floors {
-                let mut slots = self.slots.list_slots(Class::Gc, log_id, previous_floors.len()).await;
-                slots.retain(|id| id.slot < previous_floors[id.lane]);
-                self.slots.delete_slots(Class::Gc, log_id, &slots).await;
-            }
-            swept_floors = std::mem::replace(&mut previous_floors, current_floors);
-        }
-    }
-
-    async fn follow_floors(&self, log_id: LogId, floors: &watch::Receiver<Vec<u64>>) {
-        let select_round = |mut next_slots: Vec<u64>| async move {
+    async fn follow_floors(
+        &self,
+        log_id: LogId,
+        slots: &SlotStore,
+        store_index: Option<usize>,
+        published: &PublishedDescriptor,
+    ) {
+        let put_budget = if store_index.is_some() { self.config.log_store_put_budget } else { self.config.put_budget };
+        let select_round = |mut next_slots: Floors| async move {
             self.wait_for_round().await;
-            let slots = select_slots(&mut next_slots, &floors.borrow(), self.get_max_round_size());
-            Some((slots, next_slots))
+            let floors = collect_floors(&published.borrow(), |index| index == store_index);
+            let round = select_slots(&mut next_slots, &floors, get_max_round_size(put_budget));
+            Some((round, next_slots))
         };
-        let first_slots = floors.borrow().clone();
-        stream::unfold(first_slots, select_round)
-            .for_each_concurrent(CONCURRENT_ROUND_COUNT, |slots| async move {
-                self.slots.delete_slots(Class::Gc, log_id, &slots).await;
+        stream::unfold(Floors::new(), select_round)
+            .for_each_concurrent(CONCURRENT_ROUND_COUNT, |round| async move {
+                slots.delete_slots(Class::Gc, log_id, &round).await;
             })
             .await;
-    }
-
-    fn get_max_round_size(&self) -> u64 {
-        let slots_per_second = MAX_BUDGET_MULTIPLE * self.config.put_budget as f64;
-        (slots_per_second * ROUND_INTERVAL.as_secs_f64()).saturating_as::<u64>().max(MIN_ROUND_SIZE)
     }
 
     async fn wait_for_round(&self) {
@@ -85,14 +90,54 @@ impl LogCleaner {
     }
 }
 
+fn get_max_round_size(put_budget: usize) -> u64 {
+    let slots_per_second = MAX_BUDGET_MULTIPLE * put_budget as f64;
+    (slots_per_second * ROUND_INTERVAL.as_secs_f64()).saturating_as::<u64>().max(MIN_ROUND_SIZE)
+}
+
+/// Returns the floors of the lanes in the buckets that `is_selected` accepts. The main bucket has no index.
+fn collect_floors(descriptor: &LogDescriptor, is_selected: impl Fn(Option<usize>) -> bool) -> Floors {
+    let main_lanes = descriptor.floors.iter().copied().enumerate().filter(|_| is_selected(None));
+    let group_lanes = descriptor.lane_groups.iter().flat_map(LaneGroup::iter_lanes);
+    let group_lanes = group_lanes.filter(|lane| is_selected(Some(lane.member)));
+    main_lanes.chain(group_lanes.map(|lane| (lane.number, lane.slots.start))).collect()
+}
+
+/// Lists and deletes the slots of dropped lane groups, and the duplicates of PUTs that arrived after their slot was
+/// deleted. It keeps the lanes of all buckets, because two addresses can reach the same one.
+async fn sweep_leftover_slots(log_id: LogId, slots: &SlotStore, mut published: PublishedDescriptor) {
+    let (mut previous_floors, mut swept_floors) = (Floors::new(), Floors::new());
+    loop {
+        let mut group_numbers = Vec::new();
+        let is_group_dropped = |descriptor: &LogDescriptor| {
+            let current = descriptor.lane_groups.iter().map(|group| group.number).collect();
+            std::mem::replace(&mut group_numbers, current).iter().any(|number| !group_numbers.contains(number))
+        };
+        let is_dropped = matches!(timeout(SWEEP_INTERVAL, published.wait_for(is_group_dropped)).await, Ok(Ok(_)));
+        let floors = collect_floors(&published.borrow(), |_| true);
+        if is_dropped || previous_floors != swept_floors {
+            let mut garbage = slots.list_slots(Class::Gc, log_id, usize::MAX).await;
+            // A lane is published before it has slots, so one that is absent after the listing has been dropped.
+            let current_floors = collect_floors(&published.borrow(), |_| true);
+            garbage.retain(|id| {
+                !current_floors.contains_key(&id.lane)
+                    || previous_floors.get(&id.lane).is_some_and(|floor| id.slot < *floor)
+            });
+            slots.delete_slots(Class::Gc, log_id, &garbage).await;
+        }
+        swept_floors = std::mem::replace(&mut previous_floors, floors);
+    }
+}
+
 /// Returns the slots that this round deletes, and advances `next_slots` over them.
-fn select_slots(next_slots: &mut [u64], floors: &[u64], max_round_size: u64) -> Vec<SlotId> {
-    let backlog = floors.iter().sum::<u64>() - next_slots.iter().sum::<u64>();
+fn select_slots(next_slots: &mut Floors, floors: &Floors, max_round_size: u64) -> Vec<SlotId> {
+    *next_slots = floors.keys().map(|lane| (*lane, next_slots.get(lane).copied().unwrap_or(0))).collect();
+    let backlog = floors.values().sum::<u64>() - next_slots.values().sum::<u64>();
     let round_size = (backlog / BACKLOG_DIVISOR).clamp(MIN_ROUND_SIZE, max_round_size);
     let take_slot = |_| {
-        let lane = (0..floors.len()).max_by_key(|lane| floors[*lane] - next_slots[*lane])?;
-        next_slots[lane] += 1;
-        Some(SlotId { lane, slot: next_slots[lane] - 1 })
+        let (lane, next_slot) = next_slots.iter_mut().max_by_key(|(lane, next_slot)| floors[lane] - **next_slot)?;
+        *next_slot += 1;
+        Some(SlotId { lane: *lane, slot: *next_slot - 1 })
     };
     (0..round_size.min(backlog)).filter_map(take_slot).collect()
 }

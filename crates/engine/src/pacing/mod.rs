@@ -5,4 +5,5 @@ pub mod commit;
 pub mod deletion;
 pub mod gc_rate;
 pub mod hedging;
-pub mod window;
+pub(crate) mod window;
+pub(crate) mod zonal;

@@ -97,7 +97,7 @@ pub(crate) fn check_transition(old: &LogDescriptor, new: &LogDescriptor) -> Resu
     };
     match (&old.state, &new.state) {
         (LogState::Active, LogState::Active) => {
-            check_rule(new.floors.len() == old.floors.len(), "the lane count is constant")?;
+            check_rule(new.floors.len() >= old.floors.len(), "the lane count never falls")?;
             check_rule(old.floors.iter().zip(&new.floors).all(|(old, new)| old <= new), "floors never fall")?;
             allowed.floors.clone_from(&new.floors);
             for group in &new.lane_groups {

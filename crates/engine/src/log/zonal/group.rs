@@ -1,32 +1,19 @@
 //! The host's side of one lane group, free of I/O.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use az::StrictAs;
 use tokio_util::sync::CancellationToken;
-use wakedisk_format::{LaneGroup, get_first_lane};
+use wakedisk_format::{LaneGroup, WRITE_QUORUM, get_first_lane};
 
-use crate::bucket::SlotId;
+use crate::log::lanes::Lanes;
 use crate::log::queue::Sequence;
 
 /// The commit objects that may be in flight to one log store.
 const LANE_COUNT: usize = 12;
-/// Latencies count as at most this, so that one slow request does not demote a store for long.
-const MAX_LATENCY_SAMPLE: Duration = Duration::from_millis(25);
-
-#[derive(Default)]
-struct Lane {
-    floor: u64,
-    /// One more than the highest sequence in each slot from `floor` on.
-    sequence_ends: VecDeque<Sequence>,
-}
-
-impl Lane {
-    fn get_end(&self) -> u64 {
-        self.floor + self.sequence_ends.len() as u64
-    }
-}
+const INITIAL_LATENCY: Duration = Duration::from_millis(8);
+/// A latency counts as at most this multiple of the mean, so that one slow request does not demote a store for long.
+const MAX_LATENCY_RATIO: u32 = 3;
 
 /// The lanes of one log store.
 pub(in crate::log) struct Member {
@@ -38,26 +25,13 @@ pub(in crate::log) struct Member {
     pub mean_latency: Duration,
     /// The writes in flight that have outlasted their hedge delay.
     pub overdue_count: usize,
-    lanes: [Lane; LANE_COUNT],
-    free_lanes: VecDeque<usize>,
-    first_lane: usize,
+    pub lanes: Lanes,
 }
 
 impl Member {
     pub fn record_latency(&mut self, latency: Duration) {
-        self.mean_latency = (self.mean_latency * 7 + latency.min(MAX_LATENCY_SAMPLE)) / 8;
-    }
-
-    /// The lane stays busy until [`Self::complete_slot`], so it never skips a slot.
-    pub fn take_slot(&mut self) -> SlotId {
-        let index = self.free_lanes.pop_front().expect("choose_member found a free lane");
-        SlotId { lane: self.first_lane + index, slot: self.lanes[index].get_end() }
-    }
-
-    pub fn complete_slot(&mut self, slot: SlotId, sequence_end: Sequence) {
-        let index = slot.lane - self.first_lane;
-        self.lanes[index].sequence_ends.push_back(sequence_end);
-        self.free_lanes.push_back(index);
+        let max_latency = self.mean_latency.max(INITIAL_LATENCY) * MAX_LATENCY_RATIO;
+        self.mean_latency = (self.mean_latency * 7 + latency.min(max_latency)) / 8;
     }
 }
 
@@ -75,11 +49,9 @@ impl Group {
             store_index,
             excluded: sealed.child_token(),
             is_lost: false,
-            mean_latency: MAX_LATENCY_SAMPLE / 3,
+            mean_latency: INITIAL_LATENCY,
             overdue_count: 0,
-            lanes: Default::default(),
-            free_lanes: (0..LANE_COUNT).collect(),
-            first_lane: get_first_lane(number, store_index),
+            lanes: Lanes::new(get_first_lane(number, store_index), LANE_COUNT),
         };
         Self { number, sequence_end: 0, members: store_indices.map(create_member).collect() }
     }
@@ -108,31 +80,33 @@ impl Group {
         self.members.iter_mut().find(|member| member.store_index == store_index).expect("the store is a member")
     }
 
+    pub fn has_free_quorum(&mut self, is_large: bool) -> bool {
+        self.iter_usable_members().filter(|member| member.lanes.has_free_lane(is_large)).count() >= WRITE_QUORUM
+    }
+
+    pub fn record_batch(&mut self, sequence_end: Sequence) {
+        self.sequence_end = self.sequence_end.max(sequence_end);
+    }
+
     /// Returns the fastest member that has a free lane. Rule `CountDistinctBuckets`: it is none of `used_stores`.
     pub fn choose_member(&mut self, used_stores: &[usize]) -> Option<&mut Member> {
         self.iter_usable_members()
-            .filter(|member| !member.free_lanes.is_empty() && !used_stores.contains(&member.store_index))
+            .filter(|member| member.lanes.has_free_lane(false) && !used_stores.contains(&member.store_index))
             .min_by_key(|member| (member.overdue_count, member.mean_latency))
     }
 
     /// Returns the slot below which each lane is known to have records. Rules `CheckPublishedEnds` and
     /// `CheckWitnessedEnds`: a store that later lacks one of them has lost it.
     pub fn list_ends(&self) -> Vec<u64> {
-        self.members.iter().flat_map(|member| &member.lanes).map(Lane::get_end).collect()
+        self.members.iter().flat_map(|member| member.lanes.iter_ends()).collect()
     }
 
     /// Raises each lane's floor over the slots whose records are all before `oldest_needed`.
     pub fn raise_floors(&mut self, oldest_needed: Sequence) -> LaneGroup {
-        let raise_floor = |lane: &mut Lane| {
-            while lane.sequence_ends.pop_front_if(|end| *end <= oldest_needed).is_some() {
-                lane.floor += 1;
-            }
-            lane.floor
-        };
         LaneGroup {
             number: self.number,
             members: self.members.iter().map(|member| member.store_index.strict_as()).collect(),
-            floors: self.members.iter_mut().flat_map(|member| &mut member.lanes).map(raise_floor).collect(),
+            floors: self.members.iter_mut().flat_map(|member| member.lanes.raise_floors(oldest_needed)).collect(),
             ends: self.list_ends(),
         }
     }

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join_all, select_all};
 use tokio::time::{Instant, sleep, timeout};
 use wakedisk_format::{LOG_STORE_COUNT, WRITE_QUORUM};
 use wakedisk_store::Class;
@@ -18,6 +18,7 @@ use crate::log::{Log, LogWriter};
 /// A store that leaves a request undecided for this long is excluded from its group.
 pub(super) const FAILURE_TIMEOUT: Duration = Duration::from_secs(2);
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+const CHECK_ATTEMPT_COUNT: u32 = 8;
 /// Bounds the lanes that a recoverer seals while retired groups wait for checkpoints.
 const MAX_GROUP_COUNT: usize = 3;
 /// A store's failures are forgotten once it has worked for this long after its quarantine.
@@ -53,7 +54,7 @@ pub(in crate::log) async fn maintain_groups(writer: &LogWriter, log: &Log) {
             let mut state = log.zonal.state.lock();
             if usable_stores.len() < WRITE_QUORUM && state.retire_failed_group() {
                 tracing::warn!(?usable_stores, "too few log stores work, so flushes go to the main bucket");
-                log.zonal.has_work.notify_one();
+                log.notify_committers();
             }
             let free_group_count = if state.has_proposal() { 0 } else { MAX_GROUP_COUNT - state.list_groups().len() };
             (free_group_count, state.active.as_ref().map(|group| group.lock().get_member_count()))
@@ -91,17 +92,24 @@ async fn mark_store(writer: &LogWriter, log: &Log, group_number: u32, store_inde
 /// Checks the marker of every member of every group, and excludes the members that fail.
 async fn check_groups(writer: &LogWriter, log: &Log) {
     let check_member = async |group: &SharedGroup, store_index: usize| {
-        let (log_store, number, started_at) = (&writer.log_stores[store_index], group.lock().number, Instant::now());
-        let result =
-            match timeout(FAILURE_TIMEOUT, log_store.check_marker(Class::Heartbeat, log.id, number, store_index)).await
-            {
-                Ok(result) => result.map_err(|error| error.to_string()),
-                Err(_) => Err(log_store.describe_stall()),
-            };
+        let (log_store, number) = (&writer.log_stores[store_index], group.lock().number);
+        // Further attempts keep a store that drops only some requests from counting as lost.
+        let attempts = (0..CHECK_ATTEMPT_COUNT).map(|attempt| {
+            Box::pin(async move {
+                sleep(FAILURE_TIMEOUT * attempt / CHECK_ATTEMPT_COUNT).await;
+                let started_at = Instant::now();
+                let result = log_store.check_marker(Class::Heartbeat, log.id, number, store_index).await;
+                result.map(|()| started_at.elapsed()).map_err(|error| error.to_string())
+            })
+        });
+        let result = match timeout(FAILURE_TIMEOUT, select_all(attempts)).await {
+            Ok((result, ..)) => result,
+            Err(_) => Err(log_store.describe_stall()),
+        };
         group.lock().get_member(store_index).is_lost = result.is_err();
         match result {
             // The store that gets no commits has no other samples.
-            Ok(()) => group.lock().get_member(store_index).record_latency(started_at.elapsed()),
+            Ok(latency) => group.lock().get_member(store_index).record_latency(latency),
             Err(cause) => exclude_store(writer, log, group, store_index, &cause),
         }
     };

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+use wakedisk_store::{IdleLatency, Priority, UploadId, Windows};
 use wakedisk_store_model::{Latency, RequestContext};
 
 use super::*;
@@ -36,6 +37,7 @@ const SERIAL: Scenario = Scenario { flushes_per_second: None, ..OPEN_LOOP };
 
 struct Put {
     class: Class,
+    id: UploadId,
     selection: Selection,
     sent_at: Instant,
     untransferred_bytes: f64,
@@ -60,6 +62,8 @@ struct Model {
     origin: Instant,
     now: Instant,
     controller: CommitController,
+    windows: Windows,
+    idle_latency: IdleLatency,
     pending: Vec<Candidate>,
     /// The sequence and arrival time of each disk's unacknowledged flushes.
     flushes: Vec<VecDeque<(u64, Instant)>>,
@@ -72,14 +76,27 @@ struct Model {
     outcome: Outcome,
 }
 
+fn get_priority(class: Class, selection: &Selection) -> Priority {
+    if selection.is_large { Priority::LargeCommit } else { Priority::for_class(class) }
+}
+
+fn get_conditions(windows: &Windows) -> Conditions {
+    Conditions { allowance: windows.get_allowance(), throttle_factor: 1.0, is_secondary: false }
+}
+
+fn create_record(sequence: u64, byte_count: usize, now: Instant) -> Candidate {
+    Candidate { sequence, byte_count, is_large: byte_count > LARGE_RECORD_BYTES, sends: Sends::new(now) }
+}
+
 impl Model {
     fn send_put(&mut self, class: Class, selection: Selection) {
         let untransferred_bytes = selection.byte_count as f64;
-        self.puts.push(Put { class, selection, sent_at: self.now, untransferred_bytes, completes_at: None });
+        let id = self.windows.start_upload(get_priority(class, &selection), selection.byte_count as u64, self.now);
+        self.puts.push(Put { class, id, selection, sent_at: self.now, untransferred_bytes, completes_at: None });
     }
 
     fn send_object(&mut self, class: Class, byte_count: usize) {
-        self.send_put(class, Selection { sequences: Vec::new(), byte_count });
+        self.send_put(class, Selection { byte_count, ..Selection::default() });
     }
 
     fn start_flush(&mut self, disk_index: usize) {
@@ -87,7 +104,7 @@ impl Model {
         // The memory limit blocks guests.
         if self.pending.len() * byte_count + self.waiting_packs.iter().sum::<usize>() < 256 << 20 {
             self.next_sequence += 1;
-            self.pending.push(Candidate { sequence, byte_count, sends: Sends::new(self.now) });
+            self.pending.push(create_record(sequence, byte_count, self.now));
             self.flushes[disk_index].push_back((sequence, self.now));
         }
     }
@@ -116,10 +133,7 @@ impl Model {
             // Overwritten blocks are left out of the pack.
             self.waiting_packs.push_back(std::mem::take(&mut self.uncheckpointed_bytes) * 85 / 100);
         }
-        let packs = self.puts.iter().filter(|put| put.class == Class::Checkpoint);
-        let bytes: usize = packs.clone().map(|put| put.selection.byte_count).sum();
-        let (count, window) = (packs.count(), self.controller.get_upload_window());
-        if let Some(size) = self.waiting_packs.pop_front_if(|size| count < 2 || (bytes + *size) as u64 <= window) {
+        if let Some(size) = self.waiting_packs.pop_front_if(|_| self.windows.may_start(Priority::Pack)) {
             self.send_object(Class::Checkpoint, size);
             self.send_object(Class::Heartbeat, HEAD_SIZE);
         }
@@ -145,8 +159,12 @@ impl Model {
     fn complete_puts(&mut self) {
         let (now, seconds, mut samples) = (self.now, self.scenario.duration.as_secs_f64(), Vec::new());
         let completed = self.puts.extract_if(.., |put| put.completes_at.is_some_and(|time| time <= now));
-        for Put { class, selection: Selection { mut sequences, byte_count }, sent_at, .. } in completed {
-            samples.push(PutSample { class, byte_count: byte_count as u64, sent_at, latency: now - sent_at });
+        for Put { class, id, selection, sent_at, .. } in completed {
+            let (priority, Selection { mut sequences, byte_count, .. }) = (get_priority(class, &selection), selection);
+            let sample = PutSample { class, priority, byte_count: byte_count as u64, sent_at, latency: now - sent_at };
+            self.windows.record_put(&mut self.idle_latency, &sample);
+            self.windows.finish_upload(id);
+            samples.push(sample);
             self.outcome.puts_per_second += 1.0 / seconds;
             self.outcome.bytes_per_second += byte_count as f64 / seconds;
             self.outcome.max_put_latency = self.outcome.max_put_latency.max(now - sent_at);
@@ -157,7 +175,7 @@ impl Model {
             let is_landed = |record: &mut Candidate| sequences.binary_search(&record.sequence).is_ok();
             let landed_count = self.pending.extract_if(.., is_landed).count();
             self.uncheckpointed_bytes += landed_count * self.scenario.record_size;
-            self.controller.record_completion(byte_count, landed_count, self.pending.len(), sent_at, now);
+            self.controller.record_completion(landed_count, self.pending.len(), sent_at, now);
             let is_durable = |sequence| self.pending.binary_search_by_key(&sequence, |record| record.sequence).is_err();
             for flushes in &mut self.flushes {
                 while let Some((_, arrived_at)) = flushes.pop_front_if(|(sequence, _)| is_durable(*sequence)) {
@@ -165,13 +183,26 @@ impl Model {
                 }
             }
         }
-        self.controller.advance_time(now, &samples, 1.0);
+        self.controller.advance_time(now, &samples, get_conditions(&self.windows));
+    }
+
+    /// Plans with the new records that fit into the allowance, and all sent ones.
+    fn plan_commit(&mut self) -> Plan {
+        let conditions = get_conditions(&self.windows);
+        self.controller.advance_time(self.now, &[], conditions);
+        let mut free_bytes = conditions.allowance.small_bytes.min(MAX_NEW_BYTES);
+        let is_listed = |record: &Candidate| {
+            let has_room = free_bytes > 0;
+            free_bytes = free_bytes.saturating_sub(if record.sends.count == 0 { record.byte_count } else { 0 });
+            has_room || record.sends.count > 0
+        };
+        self.controller.plan_commit(&self.pending.iter().copied().filter(is_listed).collect::<Vec<_>>(), 0)
     }
 
     fn send_commits(&mut self, lane_count: usize) {
         while self.puts.iter().filter(|put| put.class == Class::Commit).count() < lane_count
             && self.controller.get_request_time(1.0) <= self.now
-            && let Plan::Send(selection) = self.controller.plan_commit(&self.pending, 0)
+            && let Plan::Send(selection) = self.plan_commit()
         {
             for sequence in &selection.sequences {
                 let index = self.pending.binary_search_by_key(sequence, |record| record.sequence).unwrap();
@@ -193,6 +224,8 @@ fn simulate_host(scenario: Scenario) -> Outcome {
         origin,
         now: origin,
         controller: CommitController::new(&config, origin),
+        windows: Windows::new(origin),
+        idle_latency: IdleLatency::default(),
         pending: Vec::new(),
         flushes: vec![VecDeque::new(); scenario.disk_count],
         next_sequence: 0,
@@ -279,10 +312,11 @@ fn list_objects(sizes: &[usize], flush_hedge_count: usize, delay: Duration) -> V
     let config = EngineConfig { commit_size_target: 250, flush_hedge_count, ..EngineConfig::default() };
     let mut controller = CommitController::new(&config, Instant::now());
     let (start, mut objects) = (controller.now + Duration::from_secs(1), Vec::new());
-    let create_record = |(sequence, &byte_count)| Candidate { sequence, byte_count, sends: Sends::new(start) };
-    let mut records: Vec<_> = (0..).zip(sizes).map(create_record).collect();
+    let mut records: Vec<_> = (0..).zip(sizes).map(|(sequence, size)| create_record(sequence, *size, start)).collect();
+    let mut conditions = get_conditions(&Windows::new(start));
+    conditions.allowance.copy_bytes = 20_000;
     for now in [start, start + delay] {
-        controller.advance_time(now, &[], 1.0);
+        controller.advance_time(now, &[], conditions);
         while let Plan::Send(Selection { sequences, .. }) = controller.plan_commit(&records, 0) {
             let selected = records.iter_mut().filter(|record| sequences.contains(&record.sequence));
             selected.for_each(|record| record.sends.record_send(now));
@@ -306,4 +340,10 @@ fn hedges_a_large_record_after_the_small_ones_and_only_with_spare_bytes() {
 #[test]
 fn resends_an_overdue_record_whatever_the_limits_on_copies() {
     assert_eq!([MIN_RESEND_DELAY / 2, 2 * MIN_RESEND_DELAY].map(|delay| list_objects(&[500], 1, delay).len()), [1, 2]);
+}
+
+#[test]
+fn gives_large_records_an_object_of_their_own() {
+    let size = LARGE_RECORD_BYTES + 1;
+    assert_eq!(list_objects(&[10, size, 10, size], 1, Duration::ZERO)[..2], [vec![1, 3], vec![0, 2]]);
 }

@@ -1,0 +1,79 @@
+//! What a PUT to one store takes when nothing is queued on the link. All times are in seconds.
+
+use az::SaturatingAs;
+
+/// A PUT up to this size hardly waits for a full link: it is admitted at once, and fits into one round of fair sharing.
+pub const SMALL_PUT_BYTES: u64 = 32 << 10;
+/// The assumed transfer rate of one request. Size classes learn what a store takes beyond it.
+pub const CONNECTION_BYTES_PER_SECOND: f64 = 100e6;
+/// Class 0 ends at twice `SMALL_PUT_BYTES`, and each further class doubles that.
+const SIZE_CLASS_COUNT: usize = 10;
+const LONG_SAMPLE_COUNT: f64 = 64.0;
+const SHORT_SAMPLE_COUNT: f64 = 8.0;
+/// No sample counts as more than this multiple of the expected latency, so that a hanging request distorts nothing.
+pub(super) const MAX_LATENCY_RATIO: f64 = 4.0;
+
+/// The mean of the first samples, which then becomes exponentially weighted.
+#[derive(Clone, Copy, Default)]
+struct Mean {
+    value: f64,
+    weight: f64,
+}
+
+impl Mean {
+    fn add_sample(&mut self, sample: f64, max_weight: f64) {
+        self.weight = (self.weight + 1.0).min(max_weight);
+        self.value += (sample - self.value) / self.weight;
+    }
+}
+
+/// The latency of a size class beyond that of a small PUT and the assumed transfer time.
+#[derive(Clone, Copy, Default)]
+struct SizeClass {
+    idle_excess: Mean,
+    recent_excess: Mean,
+}
+
+#[derive(Default)]
+pub struct IdleLatency {
+    small: Mean,
+    recent_small: Mean,
+    classes: [SizeClass; SIZE_CLASS_COUNT],
+}
+
+fn get_class_index(byte_count: u64) -> usize {
+    (byte_count / SMALL_PUT_BYTES).max(1).ilog2().saturating_as::<usize>().min(SIZE_CLASS_COUNT - 1)
+}
+
+impl IdleLatency {
+    /// Returns `None` until a small PUT has been measured. A class without samples has the excess of the one below.
+    pub(crate) fn estimate_latency(&self, byte_count: u64) -> Option<f64> {
+        let classes = self.classes[..=get_class_index(byte_count)].iter().rev();
+        let measured = classes.map(|class| class.idle_excess).find(|excess| excess.weight > 0.0);
+        let excess = measured.filter(|_| byte_count > SMALL_PUT_BYTES).map_or(0.0, |excess| excess.value.max(0.0));
+        (self.small.weight > 0.0).then(|| self.small.value + byte_count as f64 / CONNECTION_BYTES_PER_SECOND + excess)
+    }
+
+    /// `is_link_idle` says that the scheduler has cut all that it can, so the remaining delay is the store's own.
+    pub(super) fn record_put(&mut self, byte_count: u64, latency: f64, is_link_idle: bool) {
+        let expected = self.estimate_latency(byte_count);
+        let latency = expected.map_or(latency, |expected| latency.min(expected * MAX_LATENCY_RATIO));
+        let store_time = (latency - byte_count as f64 / CONNECTION_BYTES_PER_SECOND).max(1e-4);
+        if byte_count <= SMALL_PUT_BYTES {
+            self.small.add_sample(store_time, LONG_SAMPLE_COUNT);
+            self.recent_small.add_sample(store_time, SHORT_SAMPLE_COUNT);
+            // The store has changed, so the older samples are useless.
+            if !(0.5..1.75).contains(&(self.recent_small.value / self.small.value)) {
+                self.small = self.recent_small;
+            }
+            return;
+        }
+        let (class, excess) = (&mut self.classes[get_class_index(byte_count)], store_time - self.small.value);
+        class.recent_excess.add_sample(excess, LONG_SAMPLE_COUNT);
+        if is_link_idle {
+            class.idle_excess.add_sample(excess, LONG_SAMPLE_COUNT);
+        } else if class.idle_excess.weight > 0.0 && class.recent_excess.value < class.idle_excess.value {
+            class.idle_excess.add_sample(class.recent_excess.value, LONG_SAMPLE_COUNT);
+        }
+    }
+}

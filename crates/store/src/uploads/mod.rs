@@ -1,0 +1,140 @@
+//! The scheduler of the host's link. The uploads to all its stores pass through it.
+//!
+//! Commits ask for an [`Allowance`] before they choose their records. All other uploads wait for a window of their
+//! priority, in a queue that is fair between disks.
+
+mod idle_latency;
+mod windows;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+use tokio::time::Instant;
+
+pub use self::idle_latency::{CONNECTION_BYTES_PER_SECOND, IdleLatency, SMALL_PUT_BYTES};
+pub use self::windows::{Allowance, UploadId, Windows};
+use crate::{Class, FairQueue, Priority};
+
+/// One successful PUT request. Earlier attempts and waits for admission are not part of `latency`.
+#[derive(Debug, Clone, Copy)]
+pub struct PutSample {
+    pub class: Class,
+    pub priority: Priority,
+    pub byte_count: u64,
+    pub sent_at: Instant,
+    pub latency: Duration,
+}
+
+/// The state of one priority, for metrics.
+pub struct QueueStatus {
+    pub unanswered_bytes: u64,
+    pub window_bytes: f64,
+    pub waiting_bytes: u64,
+    pub queueing_seconds: f64,
+}
+
+struct Waiter {
+    byte_count: u64,
+    sender: oneshot::Sender<UploadPermit>,
+}
+
+struct State {
+    windows: Windows,
+    waiters: [FairQueue<Waiter>; Priority::ALL.len()],
+}
+
+pub struct UploadScheduler(Mutex<State>);
+
+/// Counts an upload as unanswered until it is dropped.
+pub struct UploadPermit {
+    /// `None` if the permit never reached its waiter.
+    scheduler: Option<Arc<UploadScheduler>>,
+    id: UploadId,
+}
+
+impl Drop for UploadPermit {
+    fn drop(&mut self) {
+        if let Some(scheduler) = &self.scheduler {
+            scheduler.update_state(|state| state.windows.finish_upload(self.id));
+        }
+    }
+}
+
+impl UploadScheduler {
+    pub(crate) fn new() -> Arc<Self> {
+        Arc::new(Self(Mutex::new(State { windows: Windows::new(Instant::now()), waiters: Default::default() })))
+    }
+
+    /// Runs `update`, and then admits the waiters that the windows have room for.
+    fn update_state(self: &Arc<Self>, update: impl FnOnce(&mut State)) {
+        let mut state = self.0.lock();
+        update(&mut state);
+        for priority in Priority::ALL {
+            while state.windows.may_start(priority)
+                && let Some(Waiter { byte_count, sender }) = state.waiters[priority as usize].pop()
+            {
+                let id = state.windows.start_upload(priority, byte_count, Instant::now());
+                if let Err(mut permit) = sender.send(UploadPermit { scheduler: Some(self.clone()), id }) {
+                    permit.scheduler = None;
+                    state.windows.finish_upload(id);
+                }
+            }
+        }
+    }
+
+    /// Waits until `owner` may upload `byte_count` bytes. A small upload needs no permit.
+    pub(crate) async fn acquire_permit(
+        self: &Arc<Self>,
+        priority: Priority,
+        owner: u128,
+        byte_count: u64,
+    ) -> Option<UploadPermit> {
+        if byte_count <= SMALL_PUT_BYTES {
+            return None;
+        }
+        let (sender, receiver) = oneshot::channel();
+        let waiter = Waiter { byte_count, sender };
+        self.update_state(|state| state.waiters[priority as usize].push(owner, byte_count, waiter));
+        receiver.await.ok()
+    }
+
+    pub fn get_allowance(&self) -> Allowance {
+        self.0.lock().windows.get_allowance()
+    }
+
+    /// Starts a commit object that was planned within an [`Allowance`].
+    pub fn start_commit(self: &Arc<Self>, priority: Priority, byte_count: u64) -> UploadPermit {
+        let id = self.0.lock().windows.start_upload(priority, byte_count, Instant::now());
+        UploadPermit { scheduler: Some(self.clone()), id }
+    }
+
+    /// See [`Windows::try_admit_hedge`].
+    pub fn try_admit_hedge(&self, byte_count: u64) -> bool {
+        self.0.lock().windows.try_admit_hedge(byte_count)
+    }
+
+    pub(crate) fn record_put(self: &Arc<Self>, store: &mut IdleLatency, sample: &PutSample) {
+        self.update_state(|state| state.windows.record_put(store, sample));
+    }
+
+    /// Returns whether work that no guest waits for should be postponed.
+    pub fn is_link_full(&self) -> bool {
+        self.0.lock().windows.is_link_full()
+    }
+
+    pub fn get_copy_window(&self) -> f64 {
+        self.0.lock().windows.get_copy_window()
+    }
+
+    pub fn get_queue_status(&self, priority: Priority) -> QueueStatus {
+        let State { windows, waiters } = &*self.0.lock();
+        QueueStatus {
+            unanswered_bytes: windows.get_unanswered_bytes(priority),
+            window_bytes: windows.get_window(priority),
+            waiting_bytes: waiters[priority as usize].iter().map(|waiter| waiter.byte_count).sum(),
+            queueing_seconds: windows.get_queueing_delay(priority),
+        }
+    }
+}

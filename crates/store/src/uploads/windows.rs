@@ -1,0 +1,274 @@
+//! Decides how many bytes each kind of upload may have unanswered. It performs no I/O and reads no clock.
+//!
+//! By Little's law, the recent uploads need `sum(bytes * idle_latency) / time` bytes in flight on an idle link. Any more
+//! are queued somewhere, be it in this host, a router or a proxy. See `journal/upload-scheduler.md`.
+
+use std::collections::BTreeMap;
+
+use az::SaturatingAs;
+use tokio::time::Instant;
+
+use super::PutSample;
+use super::idle_latency::{IdleLatency, MAX_LATENCY_RATIO};
+use crate::Priority;
+
+const MIB: f64 = (1 << 20) as f64;
+/// The time constant of `Flow`, in seconds.
+const FLOW_SECONDS: f64 = 0.5;
+/// PUTs that take this multiple of their idle latency have waited in a queue. Copies fill the link up to it.
+const QUEUE_RATIO: f64 = 1.2;
+/// Above this multiple, copies alone cannot explain the queue, so the link is full.
+const FULL_RATIO: f64 = 1.5;
+/// A smaller queue is noise.
+const QUEUE_SLACK_BYTES: f64 = MIB;
+/// The window of a priority that has not queued is this multiple of what it needs.
+const OPEN_WINDOW_GAIN: f64 = 4.0;
+/// The relative change of the copy window per round trip and unit of latency ratio.
+const COPY_WINDOW_GAIN: f64 = 0.5;
+const MIN_COPY_WINDOW: f64 = MIB;
+/// The copy window grows beyond this only while it is used.
+const INITIAL_COPY_WINDOW: f64 = 16.0 * MIB;
+/// On a full link, small records and their copies may still take this share of it.
+const COPY_SHARE: f64 = 0.25;
+/// The share of a full link that each of background uploads and hedges in log stores still gets.
+const MIN_SHARE: f64 = 0.05;
+/// An upload is stuck in the store, not queued on the link, once one that was sent this many latencies later has completed.
+const OVERTAKING_RATIO: f64 = 2.0;
+
+/// Returns the multiple of its needed bytes that `priority` may have in flight once it has queued, and the bytes that
+/// it may have in any case until then.
+fn get_limits(priority: Priority) -> (f64, f64) {
+    match priority {
+        Priority::SmallCommit => (1.5, 32.0 * MIB),
+        Priority::LargeCommit | Priority::Background => (2.0, 64.0 * MIB),
+        Priority::Pack => (2.0, 256.0 * MIB),
+    }
+}
+
+/// The exponentially weighted means of completed uploads.
+#[derive(Clone, Copy, Default)]
+struct Flow {
+    bytes_per_second: f64,
+    /// The bytes that they had in flight, and those that they would have had on an idle link.
+    actual_bytes: f64,
+    needed_bytes: f64,
+    /// As of the latest sample. Silence does not show that a queue has gone.
+    is_queued: bool,
+}
+
+impl Flow {
+    fn exceeds_ratio(&self, ratio: f64) -> bool {
+        self.actual_bytes > ratio * self.needed_bytes + QUEUE_SLACK_BYTES
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Upload {
+    priority: Priority,
+    byte_count: u64,
+    started_at: Instant,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct UploadId(u64);
+
+/// The bytes that the next commit objects may have. The last record may exceed them.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Allowance {
+    pub small_bytes: usize,
+    pub large_bytes: usize,
+    /// The size up to which copies may fill an object.
+    pub copy_bytes: usize,
+    /// The seconds by which small commits exceed their idle latency.
+    pub queueing_delay: f64,
+    pub is_link_full: bool,
+}
+
+pub struct Windows {
+    /// Those that are unanswered and not overtaken.
+    uploads: BTreeMap<UploadId, Upload>,
+    next_id: u64,
+    unanswered_bytes: [u64; Priority::ALL.len()],
+    flows: [Flow; Priority::ALL.len()],
+    updated_at: Instant,
+    /// Copies are sent while commit objects have fewer unanswered bytes than this.
+    copy_window: f64,
+    /// The bytes that the guaranteed shares have earned.
+    copy_credit: f64,
+    hedge_credit: f64,
+    background_credit: f64,
+    is_link_full: bool,
+}
+
+impl Windows {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            uploads: BTreeMap::new(),
+            next_id: 0,
+            unanswered_bytes: Default::default(),
+            flows: Default::default(),
+            updated_at: now,
+            copy_window: INITIAL_COPY_WINDOW,
+            copy_credit: 0.0,
+            hedge_credit: 0.0,
+            background_credit: 0.0,
+            is_link_full: false,
+        }
+    }
+
+    /// Returns whether the uploads that guests need fill the link, as of the latest PUT.
+    pub fn is_link_full(&self) -> bool {
+        self.is_link_full
+    }
+
+    pub fn get_unanswered_bytes(&self, priority: Priority) -> u64 {
+        self.unanswered_bytes[priority as usize]
+    }
+
+    pub fn get_copy_window(&self) -> f64 {
+        self.copy_window
+    }
+
+    pub fn get_window(&self, priority: Priority) -> f64 {
+        let (flow, (gain, open_bytes)) = (self.flows[priority as usize], get_limits(priority));
+        let window = if flow.is_queued {
+            gain * flow.needed_bytes + QUEUE_SLACK_BYTES
+        } else {
+            open_bytes.max(OPEN_WINDOW_GAIN * flow.needed_bytes)
+        };
+        // Copies share their objects with new records, and must not keep those waiting.
+        if priority == Priority::SmallCommit { window.max(1.25 * self.copy_window) } else { window }
+    }
+
+    /// Returns the mean seconds by which recent uploads of `priority` exceeded their idle latency.
+    pub fn get_queueing_delay(&self, priority: Priority) -> f64 {
+        let flow = self.flows[priority as usize];
+        if flow.is_queued { (flow.actual_bytes - flow.needed_bytes) / flow.bytes_per_second.max(1.0) } else { 0.0 }
+    }
+
+    fn get_free_bytes(&self, priority: Priority) -> f64 {
+        self.get_window(priority) - self.get_unanswered_bytes(priority) as f64
+    }
+
+    fn get_commit_bytes(&self) -> f64 {
+        (self.get_unanswered_bytes(Priority::SmallCommit) + self.get_unanswered_bytes(Priority::LargeCommit)) as f64
+    }
+
+    pub fn get_allowance(&self) -> Allowance {
+        Allowance {
+            small_bytes: self.get_free_bytes(Priority::SmallCommit).saturating_as(),
+            large_bytes: self.get_free_bytes(Priority::LargeCommit).saturating_as(),
+            copy_bytes: (self.copy_window - self.get_commit_bytes()).max(self.copy_credit).saturating_as(),
+            queueing_delay: self.get_queueing_delay(Priority::SmallCommit),
+            is_link_full: self.is_link_full,
+        }
+    }
+
+    /// Returns whether another upload of `priority` may start, whatever its size.
+    pub fn may_start(&self, priority: Priority) -> bool {
+        let yields = priority == Priority::Background && self.is_link_full && !self.uploads.is_empty();
+        self.get_free_bytes(priority) > 0.0 && (!yields || self.background_credit > 0.0)
+    }
+
+    /// Returns whether an overdue write may be sent to a further store. On a full link every write is overdue.
+    pub fn try_admit_hedge(&mut self, byte_count: u64) -> bool {
+        let is_queued = self.is_link_full || self.flows[Priority::SmallCommit as usize].is_queued;
+        if is_queued && self.hedge_credit < 0.0 {
+            return false;
+        }
+        self.hedge_credit -= if is_queued { byte_count as f64 } else { 0.0 };
+        true
+    }
+
+    pub fn start_upload(&mut self, priority: Priority, byte_count: u64, now: Instant) -> UploadId {
+        match priority {
+            Priority::SmallCommit => self.copy_credit = (self.copy_credit - byte_count as f64).max(0.0),
+            Priority::Background if self.is_link_full => self.background_credit -= byte_count as f64,
+            _ => {}
+        }
+        self.next_id += 1;
+        self.unanswered_bytes[priority as usize] += byte_count;
+        self.uploads.insert(UploadId(self.next_id), Upload { priority, byte_count, started_at: now });
+        UploadId(self.next_id)
+    }
+
+    pub fn finish_upload(&mut self, id: UploadId) {
+        if let Some(upload) = self.uploads.remove(&id) {
+            self.unanswered_bytes[upload.priority as usize] -= upload.byte_count;
+        }
+    }
+
+    /// Learns from a successful PUT to the store that `store` describes, before its upload is finished.
+    pub fn record_put(&mut self, store: &mut IdleLatency, sample: &PutSample) {
+        let (size, latency) = (sample.byte_count as f64, sample.latency.as_secs_f64());
+        let idle_latency = store.estimate_latency(sample.byte_count).unwrap_or(latency).max(1e-4);
+        store.record_put(sample.byte_count, latency, self.is_at_minimum());
+        self.release_overtaken_uploads(sample, latency.max(idle_latency));
+        let ratio = (latency / idle_latency).min(MAX_LATENCY_RATIO);
+        self.update_flows(sample, idle_latency, ratio);
+        self.update_copy_window(size, ratio);
+
+        // Packs complete in steps, so the credit must last from one to the next.
+        let max_copy_credit = COPY_SHARE * self.get_total_flow().needed_bytes;
+        self.copy_credit = (self.copy_credit + COPY_SHARE * size).min(max_copy_credit);
+        for credit in [&mut self.hedge_credit, &mut self.background_credit] {
+            *credit = (*credit + MIN_SHARE * size).min(QUEUE_SLACK_BYTES);
+        }
+    }
+
+    /// Returns whether there are no copies and at most one pack, and yet no new records wait.
+    fn is_at_minimum(&self) -> bool {
+        self.copy_window < 2.0 * MIN_COPY_WINDOW
+            && self.get_free_bytes(Priority::SmallCommit) > self.get_window(Priority::SmallCommit) / 4.0
+            && self.uploads.values().filter(|upload| upload.priority != Priority::SmallCommit).count() <= 1
+    }
+
+    fn release_overtaken_uploads(&mut self, sample: &PutSample, latency: f64) {
+        let is_overtaken = |_: &UploadId, upload: &mut Upload| {
+            upload.priority == sample.priority
+                && upload.byte_count <= 2 * sample.byte_count
+                && sample.sent_at.saturating_duration_since(upload.started_at).as_secs_f64()
+                    > OVERTAKING_RATIO * latency
+        };
+        for (_, upload) in self.uploads.extract_if(.., is_overtaken) {
+            self.unanswered_bytes[upload.priority as usize] -= upload.byte_count;
+        }
+    }
+
+    fn update_flows(&mut self, sample: &PutSample, idle_latency: f64, ratio: f64) {
+        let now = sample.sent_at + sample.latency;
+        let decay = (-now.saturating_duration_since(self.updated_at).as_secs_f64() / FLOW_SECONDS).exp();
+        self.updated_at = self.updated_at.max(now);
+        for Flow { bytes_per_second, actual_bytes, needed_bytes, .. } in &mut self.flows {
+            [bytes_per_second, actual_bytes, needed_bytes].into_iter().for_each(|value| *value *= decay);
+        }
+        let (flow, rate) = (&mut self.flows[sample.priority as usize], sample.byte_count as f64 / FLOW_SECONDS);
+        flow.bytes_per_second += rate;
+        flow.needed_bytes += rate * idle_latency;
+        flow.actual_bytes += rate * idle_latency * ratio;
+        // The small PUTs between two large ones say nothing about their queue.
+        if sample.byte_count > super::SMALL_PUT_BYTES {
+            flow.is_queued = flow.exceeds_ratio(QUEUE_RATIO);
+        }
+        let has_full_window = [Priority::SmallCommit, Priority::LargeCommit, Priority::Pack]
+            .into_iter()
+            .any(|priority| self.flows[priority as usize].is_queued && self.get_free_bytes(priority) <= 0.0);
+        self.is_link_full = has_full_window || self.get_total_flow().exceeds_ratio(FULL_RATIO);
+    }
+
+    fn get_total_flow(&self) -> Flow {
+        self.flows.iter().fold(Flow::default(), |total, flow| Flow {
+            actual_bytes: total.actual_bytes + flow.actual_bytes,
+            needed_bytes: total.needed_bytes + flow.needed_bytes,
+            ..total
+        })
+    }
+
+    /// Integrates the difference between `QUEUE_RATIO` and the latency ratio of all uploads, weighted by their bytes.
+    fn update_copy_window(&mut self, size: f64, ratio: f64) {
+        let total_bytes = self.unanswered_bytes.iter().sum::<u64>() as f64;
+        let change = COPY_WINDOW_GAIN * size / total_bytes.max(self.copy_window).max(size) * (QUEUE_RATIO - ratio);
+        let max_window = self.copy_window.max(INITIAL_COPY_WINDOW).max(2.0 * self.get_commit_bytes());
+        self.copy_window = (self.copy_window * change.exp()).clamp(MIN_COPY_WINDOW, max_window);
+    }
+}
