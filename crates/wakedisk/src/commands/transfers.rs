@@ -1,5 +1,7 @@
 //! `import` and `export`.
 
+mod batch_window;
+
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -7,11 +9,12 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use az::StrictAs;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde::Serialize;
 use wakedisk_api::{ApiError, ByteRange, Client, Disk, ExportRequest, ImageExport, encode_extents, format_size};
 
+use self::batch_window::BatchWindow;
 use super::Action;
 use crate::dev::run_until_interrupted;
 use crate::raw_image::RawImage;
@@ -77,9 +80,11 @@ async fn upload_image(client: &Client, id: &str, image: RawImage) -> Result<()> 
         };
         tokio::task::spawn_blocking(read).await?
     };
+    let window = BatchWindow::default();
     let upload_batch = async |(body, byte_count): (bytes::Bytes, u64)| {
         if !body.is_empty() {
-            client.write_import(id, body).await?;
+            let size = body.len() as u64;
+            window.run_batch(size, client.write_import(id, body).map_ok(|()| size)).await?;
         }
         progress_bar.inc(byte_count);
         Ok(())
@@ -167,7 +172,9 @@ async fn download_image(
         progress_bar.inc(range.length);
         anyhow::Ok(byte_count)
     };
-    let mut downloads = stream::iter(batches).map(download_batch).buffer_unordered(CONCURRENT_BATCH_COUNT);
+    let window = BatchWindow::default();
+    let downloads = stream::iter(batches).map(|range| window.run_batch(range.length, download_batch(range)));
+    let mut downloads = downloads.buffer_unordered(CONCURRENT_BATCH_COUNT);
     while let Some(byte_count) = downloads.try_next().await? {
         *data_bytes += byte_count;
     }
