@@ -1,6 +1,6 @@
 //! The metrics of the upload pipeline, which tell a slow store from a full link and a spent budget.
 
-use wakedisk_store::{Priority, QueueStatus};
+use wakedisk_store::{Priority, QueueStatus, UplinkStatus};
 
 use crate::engine::Engine;
 use crate::metrics::Metric;
@@ -35,6 +35,22 @@ impl Engine {
                 ..Metric::from_gauge(name, help, select_value(status))
             }));
         }
+        metrics.extend(self.store.get_uplink_status().into_iter().flat_map(get_uplink_metrics));
         metrics
     }
+}
+
+fn get_uplink_metrics(status: UplinkStatus) -> Vec<Metric> {
+    let full_time = Metric::from_count("uplink_full_seconds", "Time in which socket writes waited for a full link", 0);
+    let delivery_rate = status.delivery_rate.unwrap_or(0.0);
+    let mut metrics = vec![
+        Metric { value: status.full_time.as_secs_f64(), ..full_time },
+        Metric::from_gauge("uplink_bytes_per_second", "The link's rate when it was last full, or 0", delivery_rate),
+        Metric::from_gauge("uplink_window_bytes", "The limit on unacknowledged TCP bytes", status.window_bytes as f64),
+    ];
+    metrics.extend(Priority::ALL.into_iter().zip(status.queued_bytes).map(|(priority, byte_count)| Metric {
+        labels: vec![("priority", priority.as_str())],
+        ..Metric::from_gauge("uplink_queued_bytes", "What started uploads have yet to write", byte_count as f64)
+    }));
+    metrics
 }
