@@ -20,6 +20,7 @@ pub mod report;
 mod run;
 pub mod setup;
 mod takeover;
+mod upgrade;
 pub mod usage;
 mod wake;
 
@@ -55,6 +56,8 @@ enum Benchmark {
     Index(Box<index::IndexArgs>),
     /// Recovery from the failure of a host or the store, under load
     Takeover(Box<takeover::TakeoverArgs>),
+    /// The pause of busy guests while their host's process is replaced
+    Upgrade(Box<upgrade::UpgradeArgs>),
     /// Collection of a backlog of dead objects, beside flushes, forks, wakes and host kills
     Gc(Box<gc::GcArgs>),
     /// Stored bytes and write amplification under sustained overwrites
@@ -92,6 +95,7 @@ pub async fn run(args: BenchArgs) -> Result<()> {
         Benchmark::Io(args) => io::run(*args).await?,
         Benchmark::Index(args) => index::run(*args).await?,
         Benchmark::Takeover(args) => takeover::run(*args).await?,
+        Benchmark::Upgrade(args) => upgrade::run(*args).await?,
         Benchmark::Gc(args) => gc::run(*args).await?,
         Benchmark::Compaction(args) => compaction::run(*args).await?,
         Benchmark::Fork(args) => fork::run(*args).await?,

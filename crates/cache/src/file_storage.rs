@@ -4,6 +4,7 @@ use std::fs::{DirBuilder, File, TryLockError};
 use std::io::{self, ErrorKind, IoSlice, IoSliceMut};
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::RwLock;
 use rustix::fs::{Advice, AtFlags, FileType, Mode, OFlags};
@@ -12,7 +13,7 @@ use rustix::io::{Errno, ReadWriteFlags};
 use crate::index::RECORD_SIZE;
 use crate::layout::Layout;
 use crate::persistence::HEADER_SIZE;
-use crate::{Area, BLOCK_SIZE, CacheStorage, Position};
+use crate::{Area, BLOCK_SIZE, CacheStorage, Position, StoreVersion};
 
 /// Buffered writes to one file hold its inode lock, so concurrent inserts need several files.
 const FILE_COUNT: u32 = 16;
@@ -21,8 +22,11 @@ const TMPFS_MAGIC: rustix::fs::FsWord = 0x0102_1994;
 pub struct FileStorage {
     path: PathBuf,
     layout: Layout,
+    inherited_version: Option<StoreVersion>,
     /// `None` until the filesystem has had space for the files. Write-locked only to open the directory.
     directory: RwLock<Option<Directory>>,
+    /// Whether another process may be writing to the files.
+    is_released: AtomicBool,
 }
 
 /// A locked directory and the cache files in it.
@@ -93,7 +97,17 @@ fn open_private_file(directory: &File, name: &str, max_length: u64) -> io::Resul
 impl FileStorage {
     /// Returns the storage for a cache of `capacity` bytes in the directory `path`, without accessing it.
     pub fn new(path: &Path, capacity: u64) -> Self {
-        Self { path: path.to_owned(), layout: Layout::new(capacity), directory: RwLock::new(None) }
+        Self {
+            path: path.to_owned(),
+            layout: Layout::new(capacity),
+            inherited_version: None,
+            directory: RwLock::new(None),
+            is_released: false.into(),
+        }
+    }
+
+    pub fn with_inherited_version(self, inherited_version: Option<StoreVersion>) -> Self {
+        Self { inherited_version, ..self }
     }
 
     /// Creates the directory if necessary, and fails if another cache is open there. On a full filesystem it
@@ -107,6 +121,22 @@ impl FileStorage {
             tracing::warn!(%error, %path, "nothing is cached until the cache's filesystem has space");
             Ok(())
         })
+    }
+
+    /// Lets another cache open the directory. Writes fail from now on. Reads continue, and miss what it overwrites.
+    pub fn release_directory(&self) -> io::Result<()> {
+        // The lock waits for the writes in progress.
+        let directory = self.directory.write();
+        self.is_released.store(true, Ordering::Relaxed);
+        directory.as_ref().map_or(Ok(()), |directory| directory.handle.unlock())
+    }
+
+    /// Undoes [`Self::release_directory`], once no other cache has the directory open. Blocks until then.
+    pub fn reclaim_directory(&self) -> io::Result<()> {
+        let handle = self.directory.read().as_ref().map(|directory| directory.handle.try_clone()).transpose()?;
+        handle.map_or(Ok(()), |handle| handle.lock())?;
+        self.is_released.store(false, Ordering::Relaxed);
+        Ok(())
     }
 
     fn locate<'a>(&self, directory: Option<&'a Directory>, position: Position) -> io::Result<(&'a File, u64)> {
@@ -131,7 +161,7 @@ impl FileStorage {
             return Ok(());
         }
         let mut directory = self.directory.write();
-        if is_missing(&directory) {
+        if is_missing(&directory) && !self.is_released.load(Ordering::Relaxed) {
             let deleted = directory.replace(Directory::open(&self.path, self.layout)?);
             // Closing large files is slow, so it happens after the lock is released.
             drop((directory, deleted));
@@ -141,6 +171,10 @@ impl FileStorage {
 }
 
 impl CacheStorage for FileStorage {
+    fn get_inherited_version(&self) -> Option<StoreVersion> {
+        self.inherited_version
+    }
+
     fn read(&self, position: Position, buffer: &mut [u8]) -> io::Result<()> {
         let directory = self.directory.read();
         let (file, offset) = self.locate(directory.as_ref(), position)?;
@@ -163,6 +197,9 @@ impl CacheStorage for FileStorage {
         // After a failure, the deleted files remain in use.
         let _ = self.replace_missing_directory();
         let directory = self.directory.read();
+        if self.is_released.load(Ordering::Relaxed) {
+            return Err(io::Error::new(ErrorKind::ResourceBusy, "the next process has the cache directory"));
+        }
         let (file, mut offset) = self.locate(directory.as_ref(), position)?;
         while !data.is_empty() {
             let length = rustix::io::retry_on_intr(|| rustix::io::pwritev(file, data, offset))?;

@@ -75,7 +75,10 @@ impl Cache {
             header.secret_count += 1;
         }
         header.checksum = header.compute_checksum(&self.store_name);
-        if let Err(error) = self.storage.write(HEADER_POSITION, &mut [IoSlice::new(bytes_of(&header))]) {
+        if let Err(error) = self.storage.write(HEADER_POSITION, &mut [IoSlice::new(bytes_of(&header))])
+            // A storage that was released was saved then.
+            && error.kind() != std::io::ErrorKind::ResourceBusy
+        {
             self.write_error_count.fetch_add(1, Relaxed);
             tracing::warn!(%error, "cannot save the cache");
         }
@@ -98,6 +101,11 @@ impl Cache {
 }
 
 impl SavedCache {
+    /// Whether a process that is still running has saved the cache, and vouches for it.
+    pub fn is_inherited(&self) -> bool {
+        self.cache.storage.get_inherited_version() == Some(self.store_version)
+    }
+
     /// Restores the next segments, and returns whether any remain. May block. The caller has verified that
     /// its store has `store_version`.
     pub fn restore_batch(&mut self) -> bool {

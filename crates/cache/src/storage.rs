@@ -2,6 +2,8 @@
 
 use std::io::{self, IoSlice};
 
+use crate::StoreVersion;
+
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Area {
     /// A segment's blocks, at most 256 KiB.
@@ -30,4 +32,9 @@ pub trait CacheStorage: Send + Sync + 'static {
     fn try_read(&self, position: Position, buffer: &mut [u8]) -> io::Result<()>;
 
     fn write(&self, position: Position, data: &mut [IoSlice<'_>]) -> io::Result<()>;
+
+    /// Returns the version with which a process that is still running has saved this storage.
+    fn get_inherited_version(&self) -> Option<StoreVersion> {
+        None
+    }
 }

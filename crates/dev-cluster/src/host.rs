@@ -26,9 +26,17 @@ struct HostCommand {
 }
 
 impl HostCommand {
-    fn spawn(&self) -> Result<Arc<Process>> {
+    fn spawn(&self, extra_args: &[&str]) -> Result<Arc<Process>> {
         let mut command = Command::new(&self.binary);
-        command.args(&self.args).env(TOKEN_VARIABLE, &self.token);
+        // A flag of `extra_args`, written as `--NAME=VALUE`, replaces the same one of `args`.
+        let is_replaced =
+            |flag: &OsString| extra_args.iter().any(|arg| arg.split_once('=').is_some_and(|(name, _)| flag == name));
+        let args = self
+            .args
+            .iter()
+            .enumerate()
+            .filter(|&(index, arg)| !is_replaced(arg) && !is_replaced(&self.args[index.saturating_sub(1)]));
+        command.args(args.map(|(_, arg)| arg)).args(extra_args).env(TOKEN_VARIABLE, &self.token);
         self.store.configure_command(&mut command);
         Ok(Arc::new(Process::spawn(&self.name, command, &self.directory.join("host.log"))?))
     }
@@ -60,7 +68,7 @@ impl Host {
         let binary = cluster.config.host_binary.clone();
         let command = HostCommand { name, binary, args, token: cluster.token().to_owned(), store, directory };
         let client = Client::new(&port.get_url(), cluster.token())?;
-        Ok(Self { process: Mutex::new(command.spawn()?), command, client, _port: port })
+        Ok(Self { process: Mutex::new(command.spawn(&[])?), command, client, _port: port })
     }
 
     pub(crate) async fn wait_until_ready(&self) -> Result<()> {
@@ -122,8 +130,27 @@ impl Host {
     /// Kills the process if it still runs, starts a new one and waits until it is ready.
     pub async fn restart(&self) -> Result<()> {
         self.kill();
-        *self.process.lock() = self.command.spawn()?;
+        *self.process.lock() = self.command.spawn(&[])?;
         self.wait_until_ready().await
+    }
+
+    /// Starts a process with `--replace`, to which the running one hands its guests. Returns it at once.
+    pub fn spawn_successor(&self, extra_args: &[&str]) -> Result<Arc<Process>> {
+        self.command.spawn(&[&["--replace"], extra_args].concat())
+    }
+
+    /// Waits until the running process has exited, and makes `successor` this host's process.
+    pub async fn switch_to(&self, successor: Arc<Process>) -> Result<ExitStatus> {
+        let status = self.get_process().wait_for_exit(SHUTDOWN_TIMEOUT).await?;
+        *self.process.lock() = successor;
+        self.wait_until_ready().await.map(|()| status)
+    }
+
+    /// Replaces the process while its guests stay connected.
+    pub async fn upgrade(&self) -> Result<()> {
+        let status = self.switch_to(self.spawn_successor(&[])?).await?;
+        anyhow::ensure!(status.success(), "the previous process of {} ended with {status}", self.name());
+        Ok(())
     }
 
     /// Opens the cache's non-empty files for reading and writing, so that a caller can damage them.

@@ -41,7 +41,7 @@ const HOST_LAYERS: Layers = &[
     &["config", "metered_device", "settings", "socket_directory", "transfers"],
     &["config_file", "tls", "tokens", "export", "peers", "unix_sockets"],
     &["exports"],
-    &["daemon", "restart"],
+    &["daemon", "handover", "restart"],
     &["credentials", "placement"],
     &["routes"],
     &["process"],

@@ -50,7 +50,9 @@ pub async fn receive_message<T: DeserializeOwned>(stream: &mut UnixStream) -> io
         }
     }
     let (length, mut bytes) = (stream.read_u64().await?, Vec::new());
-    stream.take(length).read_to_end(&mut bytes).await?;
+    if stream.take(length).read_to_end(&mut bytes).await? as u64 != length {
+        return Err(io::ErrorKind::UnexpectedEof.into());
+    }
     decode_value(&bytes, descriptors)
 }
 

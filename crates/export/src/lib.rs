@@ -15,7 +15,7 @@ pub use descriptor::Descriptor;
 pub use hang_up::wait_for_hang_up;
 pub use listener::{Connection, DetachedServer, Listener, Shutdown};
 pub use socket_file::SocketFile;
-pub use transmission_lock::{TransmissionGuard, TransmissionLock};
+pub use transmission_lock::{TransmissionGuard, TransmissionLock, is_peer_closed};
 pub use uri::{format_socket_uri, parse_socket_path};
 
 /// Larger requests run as tasks of their own, so that one connection can use several cores.

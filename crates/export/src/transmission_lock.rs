@@ -43,7 +43,7 @@ impl<S: AsFd> TransmissionLock<S> {
 }
 
 /// Returns whether the peer has closed both directions, even if some of its data is unread.
-pub(crate) fn is_peer_closed(socket: &impl AsFd) -> bool {
+pub fn is_peer_closed(socket: &impl AsFd) -> bool {
     let mut descriptors = [PollFd::new(socket, PollFlags::empty())];
     rustix::event::poll(&mut descriptors, Some(&Timespec::default())).is_ok_and(|ready_count| ready_count > 0)
 }

@@ -14,6 +14,7 @@ use clap::{Arg, ArgAction, ArgMatches, Args, Command, FromArgMatches};
 use crate::block_device::FLUSH_DEVICE_FLAG;
 use crate::settings::{Settings, TUNING_HEADING};
 
+pub const REPLACE_FLAG: &str = "replace";
 const HELP_TUNING_FLAG: &str = "help-tuning";
 
 /// The arguments of `wakedisk host`, before the configuration file is read.
@@ -34,9 +35,14 @@ impl Args for HostArgs {
             .long(HELP_TUNING_FLAG)
             .action(ArgAction::SetTrue)
             .help("Print the engine's tuning options, which a host does not normally need");
+        let replace = Arg::new(REPLACE_FLAG)
+            .long(REPLACE_FLAG)
+            .action(ArgAction::SetTrue)
+            .help("If a host is running with this --socket-dir, take its guests over without disconnecting them");
         let flush_device =
             Arg::new(FLUSH_DEVICE_FLAG).long(FLUSH_DEVICE_FLAG).value_parser(clap::value_parser!(PathBuf));
-        let command = command.arg(config).arg(help_tuning.display_order(usize::MAX)).arg(flush_device.hide(true));
+        let command =
+            command.arg(config).arg(replace).arg(help_tuning.display_order(usize::MAX)).arg(flush_device.hide(true));
         // The file can supply a required setting, so `load_settings` checks those.
         Settings::augment_args(command).mut_args(|arg| {
             let is_hidden = arg.is_hide_set() || is_tuning_option(&arg);
@@ -73,6 +79,10 @@ impl HostArgs {
                 .render_help()
                 .to_string()
         })
+    }
+
+    pub(crate) fn is_replacement(&self) -> bool {
+        self.0.get_flag(REPLACE_FLAG)
     }
 
     pub(crate) fn get_device_to_flush(&self) -> Option<&PathBuf> {

@@ -23,6 +23,8 @@ pub enum Phase {
     Lost,
     /// No further request is accepted, and the disk is about to be released.
     Closing,
+    /// No further request is accepted, and the guest is about to continue with another process.
+    Detached,
 }
 
 pub struct Export {
@@ -52,21 +54,27 @@ impl Export {
         *self.phase.lock()
     }
 
-    fn begin_closing(&self) {
-        *self.phase.lock() = Phase::Closing;
+    fn begin_draining(&self, phase: Phase) {
+        *self.phase.lock() = phase;
         self.device.limiter.set_limits(Limits::default());
     }
 
     /// Removes the socket and completes the requests in flight. Afterwards the guest cannot change the disk.
     pub async fn close(&self) {
-        self.begin_closing();
+        self.begin_draining(Phase::Closing);
         self.socket.clone().close().await;
     }
 
     /// Like [`Self::close`], but the guest can continue once the next process has resumed the disk.
     pub async fn suspend(&self) -> anyhow::Result<()> {
-        self.begin_closing();
+        self.begin_draining(Phase::Closing);
         self.socket.clone().suspend().await
+    }
+
+    /// Completes the requests in flight. The guest waits until another process serves the result.
+    pub async fn detach(&self) -> DetachedSocket {
+        self.begin_draining(Phase::Detached);
+        self.socket.detach().await
     }
 
     /// Passes to the disk what the host's page cache holds for it. Succeeds too if the disk takes no more writes.
@@ -165,8 +173,10 @@ impl Export {
 
     /// Returns why requests wait, if the cause is this layer's and not the engine's.
     pub fn get_stall_reason(&self) -> Option<String> {
-        if self.get_phase() == Phase::Closing {
-            return Some("the disk is going to sleep".into());
+        match self.get_phase() {
+            Phase::Closing => return Some("the disk is going to sleep".into()),
+            Phase::Detached => return Some("the disk is moving to the host's next process".into()),
+            Phase::Serving | Phase::Lost => {}
         }
         self.device.limiter.is_throttling().then(|| "the disk has reached its IOPS or bandwidth limit".into())
     }

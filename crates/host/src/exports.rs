@@ -121,6 +121,10 @@ impl Exports {
         self.state.lock().exports.get(name).cloned()
     }
 
+    pub fn list_attachments(&self) -> BTreeSet<AttachmentId> {
+        self.state.lock().exports.values().map(|export| export.disk().attachment_id()).collect()
+    }
+
     /// Includes the wakes that were admitted and have no export yet.
     pub fn get_awake_count(&self) -> usize {
         let state = self.state.lock();
@@ -230,7 +234,7 @@ impl Exports {
         }
     }
 
-    fn remove_export(&self, export: &Arc<Export>) {
+    pub fn remove_export(&self, export: &Arc<Export>) {
         let (exports, name) = (&mut self.state.lock().exports, export.disk().name());
         if exports.get(name).is_some_and(|current| Arc::ptr_eq(current, export)) {
             exports.remove(name);
@@ -322,7 +326,7 @@ impl Exports {
     /// Runs `operation` concurrently on every export, including those of wakes that have already been admitted.
     pub async fn run_on_exports<T, F>(
         self: &Arc<Self>,
-        operation: impl Fn(Arc<Self>, Arc<Export>) -> F + Copy + Send + 'static,
+        operation: impl Fn(Arc<Self>, Arc<Export>) -> F + Clone + Send + 'static,
     ) -> Vec<(DiskName, HostResult<T>)>
     where
         T: Send + 'static,
@@ -333,6 +337,7 @@ impl Exports {
             state.exports.keys().chain(state.disk_locks.keys()).cloned().collect()
         };
         let results = join_all(names.iter().map(|name| {
+            let operation = operation.clone();
             self.run_exclusively(name, async move |this, name| match this.get_export(&name) {
                 Some(export) => operation(this, export).await.map(Some),
                 None => Ok(None),

@@ -1,15 +1,19 @@
 //! Start-up, signals and exit.
 
+use std::convert::Infallible;
 use std::io::Write;
-use std::net::SocketAddr;
+use std::net::TcpListener;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail};
+use futures::FutureExt;
+use futures::future::OptionFuture;
 use tokio::net::TcpSocket;
 use tokio::signal::unix::{SignalKind, signal};
-use wakedisk_cache::{Cache, FileStorage};
+use wakedisk_cache::{Cache, FileStorage, StoreVersion};
 use wakedisk_engine::EngineConfig;
+use wakedisk_export::Descriptor;
 use wakedisk_store::{S3Backend, S3Options, SystemEnvironment};
 
 use crate::api_server::serve_api;
@@ -18,6 +22,7 @@ use crate::config::{DaemonConfig, DaemonDependencies};
 use crate::config_file::HostArgs;
 use crate::credentials::Credentials;
 use crate::daemon::Daemon;
+use crate::handover::{ControlSocket, Predecessor, Resources, SharedResources};
 use crate::log_stores::{create_connector, normalize_url};
 use crate::settings::Settings;
 use crate::signals::TerminationSignals;
@@ -35,8 +40,10 @@ const SOCKET_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const SHUTDOWN_REPORT_INTERVAL: Duration = Duration::from_secs(5);
 /// How long responses in flight may take once every disk is asleep.
 const RESPONSE_GRACE: Duration = Duration::from_secs(1);
+/// How long API requests in flight may take before a hand-over. Meanwhile new requests wait.
+const HANDOVER_RESPONSE_GRACE: Duration = Duration::from_secs(5);
 
-/// Runs the daemon until a termination signal. Once it is ready, it prints `listening on URL` on standard output.
+/// Runs the daemon until a termination signal or a hand-over. Once it is ready, it prints `listening on URL` on standard output.
 pub async fn run(args: HostArgs) -> anyhow::Result<()> {
     if let Some(path) = args.get_device_to_flush() {
         return flush_device(path);
@@ -46,39 +53,98 @@ pub async fn run(args: HostArgs) -> anyhow::Result<()> {
     let settings = args.load_settings()?;
     let credentials = Credentials::load(&settings).await?;
     let Credentials { tokens, tls_config, .. } = credentials.clone();
-    let listener = bind_listener(&settings.listen).await;
-    let listener = listener.with_context(|| format!("cannot listen on {:?}", settings.listen))?;
+    let predecessor = tokio::select! {
+        result = Predecessor::connect(&settings), if args.is_replacement() => result.context("cannot replace the running host")?,
+        name = signals.receive(), if args.is_replacement() => bail!("interrupted by {name} during start-up"),
+        else => None,
+    };
+    let inherited = predecessor.as_ref().map(|predecessor| &predecessor.resources);
+    let listener = match inherited.filter(|resources| resources.api_address == settings.listen) {
+        Some(resources) => resources.api_listener.duplicate()?,
+        None => {
+            bind_listener(&settings.listen).await.with_context(|| format!("cannot listen on {:?}", settings.listen))?
+        }
+    };
     let address = listener.local_addr()?;
     settings.check_token_protection(address)?;
 
     let token = tokens.get_host_token();
-    let daemon = tokio::select! {
-        result = start_daemon(&settings, address, &token) => result?,
+    let (daemon, shared) = tokio::select! {
+        result = start_daemon(&settings, &listener, &token, inherited) => result?,
         name = signals.receive() => bail!("interrupted by {name} during start-up"),
     };
     tokio::spawn(credentials.reload_on_change(daemon.clone(), settings.clone(), hangup));
-    tokio::spawn(monitor_socket_directory(daemon.clone()));
-    if let Ok(result) =
-        tokio::time::timeout(RESUME_WAIT, tokio::spawn(restart::resume_exports(daemon.exports.clone()))).await
-    {
+    let (sockets, control_listener) =
+        (shared.sockets.clone(), inherited.map(|resources| resources.control_listener.clone()));
+    let mut control = ControlSocket::open(&settings.socket_dir, control_listener, daemon.exports.clone(), shared)?;
+    let transfer = match predecessor {
+        Some(predecessor) => Some(predecessor.begin_transfer(daemon.exports.clone(), sockets).await?),
+        None => None,
+    };
+    // Until this completes, disks can arrive that a shutdown or another hand-over would miss.
+    let transfer = tokio::spawn(OptionFuture::from(transfer));
+    let transfer = transfer
+        .map(|result| {
+            result
+                .unwrap_or_else(|error| Some(Err(error.into())))
+                .unwrap_or(Ok(()))
+                .map_err(|error| format!("{error:#}"))
+        })
+        .shared();
+    let (exports, transfer_end) = (daemon.exports.clone(), transfer.clone());
+    let resumption = tokio::spawn(async move {
+        transfer_end.await.map_err(anyhow::Error::msg)?;
+        restart::resume_exports(exports).await
+    });
+    if let Ok(result) = tokio::time::timeout(RESUME_WAIT, resumption).await {
         result??;
     }
-    let handle = axum_server::Handle::new();
     let router = routes::build_router(daemon.clone(), tokens);
-    let mut server = tokio::spawn(serve_api(listener, tls_config, router, handle.clone(), wakedisk_api::IDLE_TIMEOUT));
     tracing::info!(host = daemon.name, api_url = daemon.api_url, version = env!("CARGO_PKG_VERSION"), "host is ready");
     // Nobody may be reading standard output, so the write can fail or block.
     let line = format!("listening on {}\n", settings.format_url(address));
     tokio::task::spawn_blocking(move || std::io::stdout().write_all(line.as_bytes()));
 
-    let server_result = tokio::select! {
-        _ = signals.receive() => None,
-        result = &mut server => Some(result),
-        failure = daemon.engine.wait_for_failure() => bail!("the engine stopped: {failure}"),
+    let (handle, server, server_result) = loop {
+        let handle = axum_server::Handle::new();
+        let server = serve_api(
+            listener.try_clone()?,
+            tls_config.clone(),
+            router.clone(),
+            handle.clone(),
+            wakedisk_api::IDLE_TIMEOUT,
+        );
+        let mut server = tokio::spawn(server);
+        let wait_for_successor = async {
+            transfer.clone().await.map_err(anyhow::Error::msg)?;
+            tokio::select! {
+                successor = control.wait_for_successor() => anyhow::Ok(successor),
+                never = monitor_socket_directory(&daemon) => match never {},
+            }
+        };
+        let successor = tokio::select! {
+            _ = signals.receive() => break (handle, server, None),
+            result = &mut server => break (handle, server, Some(result)),
+            failure = daemon.engine.wait_for_failure() => bail!("the engine stopped: {failure}"),
+            successor = wait_for_successor => successor?,
+        };
+        // New connections wait in the backlog of `listener`, which the successor shares.
+        handle.graceful_shutdown(Some(HANDOVER_RESPONSE_GRACE));
+        let hand_over = async {
+            drop(server.await);
+            control.hand_over(successor).await
+        };
+        tokio::select! {
+            is_complete = hand_over => if is_complete {
+                break (handle, tokio::spawn(async { Ok(()) }), None);
+            },
+            failure = daemon.engine.wait_for_failure() => bail!("the engine stopped: {failure}"),
+        }
     };
+    drop((control, listener));
     tracing::info!("shutting down: making every completed write durable");
     tokio::select! {
-        result = restart::shut_down(&daemon.exports) => result?,
+        result = transfer.then(|_| restart::shut_down(&daemon.exports)) => result?,
         () = report_shutdown_progress(&daemon) => {}
         failure = daemon.engine.wait_for_failure() => bail!("the engine stopped: {failure}"),
         _ = signals.receive() => bail!("stopped by a second signal; writes that were not flushed may be lost"),
@@ -91,7 +157,13 @@ pub async fn run(args: HostArgs) -> anyhow::Result<()> {
     .context("the API server failed")
 }
 
-async fn start_daemon(settings: &Settings, address: SocketAddr, token: &str) -> anyhow::Result<Arc<Daemon>> {
+async fn start_daemon(
+    settings: &Settings,
+    listener: &TcpListener,
+    token: &str,
+    inherited: Option<&Resources>,
+) -> anyhow::Result<(Arc<Daemon>, SharedResources)> {
+    let address = listener.local_addr()?;
     let (name, api_url) = (settings.get_host_name(address), settings.get_advertised_url(address)?);
     let mut store_options = S3Options::from_environment();
     store_options.use_instance_credentials = settings.instance_credentials;
@@ -99,8 +171,22 @@ async fn start_daemon(settings: &Settings, address: SocketAddr, token: &str) -> 
     let store_endpoint = normalize_url(store_options.get_endpoint().unwrap_or_default()).to_owned();
     let log_store_connector = Some(create_connector(&settings.store, store_options));
     let log_stores = settings.log_stores.get_addresses()?;
-    let sockets = Arc::new(UnixSockets::new(SocketDirectory::open(&settings.socket_dir)?));
-    let cache = Arc::new(open_cache(settings).await?);
+    let sockets = Arc::new(UnixSockets::new(match inherited {
+        Some(resources) => SocketDirectory::inherit(&settings.socket_dir, &resources.directory_lock)?,
+        None => SocketDirectory::open(&settings.socket_dir)?,
+    }));
+    let cache_version =
+        inherited.map(|resources| resources.cache_version).map(|(log_id, nonce)| StoreVersion { log_id, nonce });
+    let cache_storage =
+        Arc::new(FileStorage::new(&settings.cache_dir, settings.cache_size).with_inherited_version(cache_version));
+    let cache = Arc::new(open_cache(settings, cache_storage.clone()).await?);
+    let shared = SharedResources {
+        sockets: sockets.clone(),
+        api_listener: Descriptor::new(listener.try_clone()?),
+        api_address: settings.listen.clone(),
+        cache: cache.clone(),
+        cache_storage,
+    };
 
     let config = DaemonConfig {
         engine: EngineConfig { log_stores, store_endpoint, ..settings.engine.to_config(name, api_url) },
@@ -118,10 +204,10 @@ async fn start_daemon(settings: &Settings, address: SocketAddr, token: &str) -> 
         DaemonDependencies { backend, log_store_connector, cache, environment, sockets, transport: None },
     )
     .await
+    .map(|daemon| (daemon, shared))
 }
 
-async fn open_cache(settings: &Settings) -> anyhow::Result<Cache> {
-    let storage = Arc::new(FileStorage::new(&settings.cache_dir, settings.cache_size));
+async fn open_cache(settings: &Settings, storage: Arc<FileStorage>) -> anyhow::Result<Cache> {
     let cache = Cache::with_storage(storage.clone(), settings.cache_size).with_store_name(settings.describe_store());
     match tokio::time::timeout(CACHE_OPEN_TIMEOUT, tokio::task::spawn_blocking(move || storage.open_directory())).await
     {
@@ -132,14 +218,14 @@ async fn open_cache(settings: &Settings) -> anyhow::Result<Cache> {
 }
 
 /// Keeps the host's state current while no wake arrives.
-async fn monitor_socket_directory(daemon: Arc<Daemon>) {
+async fn monitor_socket_directory(daemon: &Daemon) -> Infallible {
     loop {
         let _ = daemon.exports.check_sockets().await;
         tokio::time::sleep(SOCKET_CHECK_INTERVAL).await;
     }
 }
 
-async fn bind_listener(address: &str) -> anyhow::Result<std::net::TcpListener> {
+async fn bind_listener(address: &str) -> anyhow::Result<TcpListener> {
     let mut addresses = tokio::net::lookup_host(address).await.context("expected HOST:PORT, such as 0.0.0.0:7070")?;
     let address = addresses.next().context("the name has no address")?;
     let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };

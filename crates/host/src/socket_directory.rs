@@ -17,6 +17,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, bail, ensure};
 use parking_lot::Mutex;
 use wakedisk_engine::AttachmentId;
+use wakedisk_export::Descriptor;
 
 use crate::access::allow_search;
 use crate::block_device::HostDevice;
@@ -51,17 +52,27 @@ impl SocketDirectory {
             "its absolute path has {length} bytes, and the length limit of Unix sockets allows {MAX_DIRECTORY_LENGTH}"
         );
         let directory = Self { lock_file: Mutex::new(lock_directory(&path)?), path };
-        directory.remove_stale_files(&BTreeSet::new())?;
+        directory.list_attachments()?.into_iter().try_for_each(|id| directory.remove_attachment_files(id))?;
         Ok(directory)
     }
 
-    /// Applies [`Self::remove_attachment_files`] to every attachment but those of `served_ids`.
-    pub fn remove_stale_files(&self, served_ids: &BTreeSet<AttachmentId>) -> anyhow::Result<()> {
+    /// Continues to use the directory `path` of a running daemon, which has shared its `lock`.
+    pub fn inherit(path: &Path, lock: &Descriptor) -> anyhow::Result<Self> {
+        Ok(Self { path: std::path::absolute(path)?.components().collect(), lock_file: Mutex::new(lock.duplicate()?) })
+    }
+
+    pub fn share_lock(&self) -> anyhow::Result<Descriptor> {
+        self.restore()?;
+        Ok(Descriptor::new(self.lock_file.lock().try_clone()?))
+    }
+
+    /// Lists the attachments that have any file but a resume record.
+    pub fn list_attachments(&self) -> anyhow::Result<BTreeSet<AttachmentId>> {
         let mut ids = BTreeSet::new();
         for extension in ["", SOCKET_EXTENSION, RESERVATION_EXTENSION, DEVICE_EXTENSION] {
             ids.extend(self.list_files(extension)?);
         }
-        ids.difference(served_ids).try_for_each(|&id| self.remove_attachment_files(id))
+        Ok(ids)
     }
 
     /// Removes the files of an attachment that nothing serves. Keeps what its resumption needs if it has a record.

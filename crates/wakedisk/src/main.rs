@@ -80,6 +80,8 @@ enum Command {
     Metrics(ClientCommand<hosts::MetricsArgs>),
     /// Run the daemon that serves this machine's disks
     Host(wakedisk_host::HostArgs),
+    /// Replace this machine's daemon with this executable, while its guests stay connected
+    Upgrade(commands::upgrade::UpgradeArgs),
     /// Show the durability promises and the flush figures on a temporary cluster
     Demo,
     /// Run a local cluster: a development store and hosts, each its own process
@@ -123,6 +125,7 @@ async fn run_command(command: Command) -> anyhow::Result<()> {
             Some(help) => output::print_text(&help),
             None => wakedisk_host::run(args).await,
         },
+        Command::Upgrade(args) => commands::upgrade::run(args).await,
         Command::Demo => dev::run_until_interrupted(demo::run()).await?,
         Command::Dev(args) => dev::run(args).await,
         Command::Bench(args) => dev::run_until_interrupted(wakedisk_bench::run(args)).await?,

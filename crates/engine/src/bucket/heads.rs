@@ -49,7 +49,7 @@ impl HeadWrite {
 }
 
 impl StoredHead {
-    fn decode(key: &DiskKey, object: Object) -> Result<Self> {
+    pub fn decode(key: &DiskKey, object: Object) -> Result<Self> {
         let object_key = keys::format_head_key(key);
         let head = Head::decode(&object_key, &object.bytes)
             .map_err(|error| EngineError::from_format_error(&object_key, error))?;

@@ -20,6 +20,9 @@ use crate::packs::manifest::Manifest;
 use crate::packs::rewrite::UnflushedExtents;
 use crate::util::request_scope::RequestScope;
 
+/// Unflushed data up to this size adds little time to the last checkpoint before a hand-over.
+const MAX_UNPREPARED_BYTES: u64 = 1 << 20;
+
 impl Disk {
     async fn call_checkpointer<T>(&self, create_request: impl FnOnce(Reply<T>) -> Request) -> Result<T> {
         let (reply, response) = oneshot::channel();
@@ -142,11 +145,30 @@ impl Disk {
             .await
     }
 
+    /// Uploads what is in memory while the guest continues, so that a hand-over has little left to wait for. Cuts no
+    /// generation, and ignores a failure, which closes the disk.
+    pub async fn prepare_handover(&self) {
+        let generation = {
+            let mut state = self.state.lock();
+            if state.phase == Phase::Open && state.layers.open.get_memory_bytes() > MAX_UNPREPARED_BYTES {
+                self.start_upload(&mut state);
+            }
+            state.layers.generation
+        };
+        if generation > self.state.lock().checkpoint_generation {
+            let edit = Box::new(|_: &mut Head| Ok(()));
+            drop(
+                self.call_checkpointer(|reply| Request::EditHead(Class::Control, SnapshotQuery::NONE, edit, reply))
+                    .await,
+            );
+        }
+    }
+
     /// Makes every completed write durable and applies the transition `release`. Must not be cancelled.
-    pub(crate) async fn sleep(&self, release: fn(&mut Head)) -> Result<StoredHead> {
+    pub(crate) async fn sleep(&self, release: impl Fn(&mut Head) + Send + Sync + 'static) -> Result<StoredHead> {
         self.lock_open_state()?.phase = Phase::Closing;
         let generation = self.commit_completed_writes().await?;
-        match self.call_checkpointer(|reply| Request::Release(release, reply)).await {
+        match self.call_checkpointer(|reply| Request::Release(Box::new(release), reply)).await {
             // Another host has the disk already, with every write in it.
             Err(_) if self.progress.get_durable_generation() >= generation => {
                 self.services.heads.read_existing_head(self.get_requester(Class::Control), &self.key).await

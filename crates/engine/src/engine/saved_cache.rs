@@ -2,6 +2,7 @@
 //!
 //! A pack id names one content only within one history of a bucket: a copy or a restored backup assigns the same ids
 //! again. A saved cache is therefore restored only if the store has the final descriptor of the process that saved it.
+//! A process that still runs, and has passed the cache on itself, needs only a log in the store.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -25,8 +26,13 @@ pub(super) async fn save_cache(fetcher: &Fetcher, log_id: LogId, descriptor: &Lo
 pub(super) async fn restore_cache(fetcher: Arc<Fetcher>, descriptors: Arc<DescriptorStore>) {
     let Some(saved) = fetcher.update_cache(|cache| cache.find_saved()).await.flatten() else { return };
     let StoreVersion { log_id, nonce } = saved.store_version;
+    let is_inherited = saved.is_inherited();
     let log_id = LogId::from(log_id);
-    if !descriptors.read_descriptor(Class::Control, log_id).await.is_ok_and(|stored| stored.descriptor.nonce == nonce) {
+    if !descriptors
+        .read_descriptor(Class::Control, log_id)
+        .await
+        .is_ok_and(|stored| is_inherited || stored.descriptor.nonce == nonce)
+    {
         tracing::warn!(log = %log_id, "discarding the saved cache: the store lacks the final descriptor of its log");
         return;
     }

@@ -10,6 +10,7 @@ use crate::bucket::{ContentVersion, HeadWrite, StoredHead, check_content_version
 use crate::disk::{Disk, DiskInfo};
 use crate::error::{EngineError, Result};
 use crate::gc::run_awake_collection;
+use crate::log::Log;
 use crate::packs::manifest::Manifest;
 use crate::prefetch::WakePrefetch;
 use crate::protocol;
@@ -109,6 +110,21 @@ impl DiskManager {
         }
     }
 
+    /// `stored` names `log` as the holder, and `manifest` is its manifest.
+    pub(super) fn start_disk(
+        &self,
+        stored: StoredHead,
+        manifest: Arc<Manifest>,
+        log: Arc<Log>,
+        prefetch: WakePrefetch,
+    ) -> Arc<Disk> {
+        let disk = Disk::open(self.disk_services.clone(), self.checkpointer_services.clone(), stored, manifest, log);
+        self.supervisor.spawn_task("awake GC", run_awake_collection(self.collector.clone(), disk.clone()));
+        disk.adopt_prefetch(prefetch);
+        self.disks.insert(disk.clone());
+        disk
+    }
+
     async fn open_disk(
         &self,
         name: &DiskName,
@@ -158,17 +174,7 @@ impl DiskManager {
             let (epoch, wake_nonce) = (head.epoch, head.wake_nonce);
             match self.heads.swap_head(Class::Control.into(), &stored, head).await? {
                 HeadWrite::Written(stored) => {
-                    let disk = Disk::open(
-                        self.disk_services.clone(),
-                        self.checkpointer_services.clone(),
-                        stored,
-                        manifest,
-                        log,
-                    );
-                    self.supervisor.spawn_task("awake GC", run_awake_collection(self.collector.clone(), disk.clone()));
-                    disk.adopt_prefetch(prefetch);
-                    self.disks.insert(disk.clone());
-                    return Ok(disk);
+                    return Ok(self.start_disk(stored, manifest, log, prefetch));
                 }
                 HeadWrite::Conflict(StoredHead { head, .. }) => {
                     may_have_landed |= head.epoch > epoch || head.wake_nonce == wake_nonce;

@@ -49,9 +49,9 @@ pub(crate) fn prepare_swap(old: &Head, new: &mut Head, nonce: u64) {
     }
 }
 
-/// Returns `None` if `old` has no holder, or if that one continues in `new`, perhaps with another log.
+/// Returns `None` if `old` has no holder, or if that one continues in `new`, perhaps with another log or process.
 fn find_release_reason(old: &Head, new: &Head) -> Option<ReleaseReason> {
-    if old.holder.is_none() || new.holder.is_some() && new.wake_nonce == old.wake_nonce {
+    if old.holder.is_none() || new.holder.is_some() && new.attachment_id == old.attachment_id {
         return None;
     }
     Some(match (new.is_resumable, &new.suspended_by) {
@@ -173,6 +173,12 @@ pub(crate) fn sleep_disk(head: &mut Head) {
 pub(crate) fn suspend_disk(head: &mut Head) {
     head.suspended_by = head.holder.clone();
     sleep_disk(head);
+}
+
+/// A sleep, and a resume by `holder`, in one swap. With `wake_nonce`, the previous holder cannot re-attach the disk.
+pub(crate) fn hand_over_disk(head: &mut Head, holder: Holder, wake_nonce: u64) {
+    sleep_disk(head);
+    wake_disk(head, holder, Attachment { id: head.attachment_id, wake_nonce });
 }
 
 /// Moves the disk from its holder's sealed log to a new one. Rules `PublishAllOnLogSwitch` and

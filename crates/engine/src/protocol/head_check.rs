@@ -48,7 +48,12 @@ fn check_fencing(old: &Head, new: &Head) -> Result<(), Violation> {
             check_rule(has_same_id, "CompareAttachmentOnReattach")?;
             check_rule(!old.is_resumable, "SkipSleepingDiskOnReattach")?;
         }
-        (Some(_), true) => check_rule(!has_same_id || old.is_resumable, "ResumeOnlyAfterSleep")?,
+        (Some(_), true) => {
+            // Only the holder's own sleep raises the watermark to the next epoch.
+            let is_handover =
+                old.holder.is_some() && old.watermark.epoch < new.epoch && new.watermark.epoch == new.epoch;
+            check_rule(!has_same_id || old.is_resumable || is_handover, "ResumeOnlyAfterSleep")?;
+        }
         (None, true) => check_rule(!has_same_nonce, "ReplaceWakeNonceInMaintenance")?,
         (None, false) => {}
     }

@@ -9,6 +9,7 @@ pub mod maintenance;
 pub mod status;
 pub mod trace;
 pub mod transfers;
+pub mod upgrade;
 pub mod usage;
 
 use serde::Serialize;

@@ -14,6 +14,7 @@ mod disk_commands;
 mod fault_campaign;
 mod fixture;
 mod guest_memory;
+mod handover;
 mod host_options;
 mod http_api;
 mod import_formats;

@@ -12,6 +12,8 @@ const BOOT_SCRIPT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../target/gue
 const PACK_SCRIPT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/guest/pack-programs.sh");
 /// Bounds a wait for something that must happen, under emulation on a loaded machine.
 const TIMEOUT: Duration = Duration::from_secs(300);
+/// A host scenario can boot several guests of its own, under two levels of emulation.
+const HOST_SCENARIO_TIMEOUT: Duration = Duration::from_secs(570);
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Transport {
@@ -30,6 +32,16 @@ pub struct Machine {
 impl Machine {
     /// The disk options are those of docs/guests.md.
     pub fn boot(attachment: &Attachment, transport: Transport, kernel_arguments: &str) -> Self {
+        Self::boot_with_reconnection(attachment, transport, kernel_arguments, 600)
+    }
+
+    /// With a `reconnection_delay` of 0, QEMU never reconnects.
+    pub fn boot_with_reconnection(
+        attachment: &Attachment,
+        transport: Transport,
+        kernel_arguments: &str,
+        reconnection_delay: u32,
+    ) -> Self {
         let (socket, name) = (attachment.socket_path.display(), &attachment.disk);
         let mut command = Command::new(BOOT_SCRIPT);
         match transport {
@@ -37,13 +49,13 @@ impl Machine {
                 .args([kernel_arguments, "-blockdev"])
                 .arg(format!(
                     "nbd,node-name=disk,server.type=unix,server.path={socket},export={name},\
-                     reconnect-delay=600,discard=unmap"
+                     reconnect-delay={reconnection_delay},discard=unmap"
                 ))
                 .args(["-device", "virtio-blk-pci,drive=disk"]),
             Transport::VhostUserBlk => command
                 .args([kernel_arguments, "-object", "memory-backend-memfd,id=memory,size=512M,share=on"])
                 .args(["-machine", "memory-backend=memory", "-chardev"])
-                .arg(format!("socket,id=disk,path={socket},reconnect=1"))
+                .arg(format!("socket,id=disk,path={socket},reconnect={}", reconnection_delay.min(1)))
                 .args(["-device", "vhost-user-blk-pci,chardev=disk"]),
             Transport::KernelNbd => command
                 .args([&format!("{kernel_arguments} NBD_EXPORT={name}"), "-netdev"])
@@ -53,8 +65,9 @@ impl Machine {
         Self::spawn(command)
     }
 
-    /// Runs a scenario that starts its own wakedisk hosts, with `programs` from this machine, and checks that it passes.
-    pub async fn run_host_scenario(kernel_arguments: &str, programs: &[&OsStr]) {
+    /// Runs a scenario that starts its own wakedisk hosts, and checks that it passes. `programs` are further
+    /// arguments of `pack-programs.sh`.
+    pub async fn run_host_scenario(kernel_arguments: &str, programs: &[&OsStr], qemu_args: &[&str]) {
         let archive = NamedTempFile::new().unwrap();
         let mut pack = Command::new(PACK_SCRIPT);
         assert!(
@@ -62,10 +75,13 @@ impl Machine {
         );
         let mut command = Command::new(BOOT_SCRIPT);
         command.args([&format!("{kernel_arguments} HOST_PROGRAMS=1"), "-m", "3G", "-cpu", "max", "-drive"]);
-        command.arg(format!("if=virtio,format=raw,file={}", archive.path().display()));
+        command.arg(format!("if=virtio,format=raw,file={}", archive.path().display())).args(qemu_args);
         let machine = Self::spawn(command);
-        machine.wait_for_line("scenario passed").await;
-        println!("{}", machine.read_console());
+        machine.process.wait_for_exit(HOST_SCENARIO_TIMEOUT).await.unwrap();
+        // The output of a failed scenario can include that of an inner guest that passed.
+        let console = machine.read_console();
+        println!("{console}");
+        assert_eq!(console.lines().rfind(|line| line.starts_with("scenario ")), Some("scenario passed"));
     }
 
     fn spawn(command: Command) -> Self {

@@ -4,6 +4,7 @@
 
 mod driver;
 mod machine;
+mod vmms;
 
 use std::time::Duration;
 
@@ -74,6 +75,36 @@ async fn check_restarts(transport: Transport) {
     assert!(guest.get_commit_count() <= max_commit_count, "{}", guest.read_console());
 }
 
+async fn check_upgrades(transport: Transport) {
+    let cluster = start_cluster().await;
+    let host = cluster.get_host(0);
+    let attachment = wake_disk(&host, transport, false).await;
+    let guest = Machine::boot_with_reconnection(&attachment, transport, "SCENARIO=commit", 0);
+    // The first upgrade precedes the guest's driver, which then configures the device in the successor.
+    tokio::time::sleep(Duration::from_millis(300)).await;
+    for _ in 0..3 {
+        host.upgrade().await.unwrap();
+        guest.wait_for_commit(guest.get_commit_count() + 1).await;
+    }
+    assert!(!guest.read_console().contains("error"), "{}", guest.read_console());
+    host.destroy().unwrap();
+    let attachment = wake_disk(&cluster.get_host(1), transport, true).await;
+    guest.kill();
+    verify_commits(&attachment, transport, "", guest.get_commit_count()).await;
+}
+
+#[tokio::test]
+#[ignore = "needs the guest that prepare.sh builds"]
+async fn nbd_guest_continues_through_upgrades_without_reconnecting() {
+    check_upgrades(Transport::QemuNbd).await;
+}
+
+#[tokio::test]
+#[ignore = "needs the guest that prepare.sh builds"]
+async fn vhost_guest_continues_through_upgrades_without_reconnecting() {
+    check_upgrades(Transport::VhostUserBlk).await;
+}
+
 #[tokio::test]
 #[ignore = "needs the guest that prepare.sh builds"]
 async fn nbd_guest_keeps_its_commits_after_host_loss() {
@@ -112,6 +143,8 @@ async fn vhost_guest_sees_a_resize_and_frees_what_it_discards() {
     let attachment = wake_disk(&host, Transport::VhostUserBlk, false).await;
     let guest = Machine::boot(&attachment, Transport::VhostUserBlk, "SCENARIO=resize");
     guest.wait_for_line("waiting for a resize").await;
+    // The channel for notifications must reach the successor too.
+    host.upgrade().await.unwrap();
     let size = cluster.get_host(1).client().resize_disk(DISK_NAME, 9 << 30).await.unwrap().size;
     guest.wait_for_line("scenario passed").await;
 
@@ -126,5 +159,5 @@ async fn vhost_guest_sees_a_resize_and_frees_what_it_discards() {
 #[tokio::test]
 #[ignore = "needs the guest that prepare.sh builds"]
 async fn host_block_device_follows_the_life_cycle_of_its_disk() {
-    Machine::run_host_scenario("SCENARIO=block-device", &["setpriv".as_ref()]).await;
+    Machine::run_host_scenario("SCENARIO=block-device", &["setpriv".as_ref()], &[]).await;
 }

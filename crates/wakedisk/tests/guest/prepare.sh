@@ -8,7 +8,7 @@ output_directory=$(realpath -m "$source_directory/../../../../target/guest")
 packages=(qemu-system-x86 qemu-system-common qemu-system-data seabios socat
   busybox-static dpkg e2fsprogs git nbd-client sparse sqlite3 tar xfsprogs)
 programs=(bin/tar usr/bin/{dpkg,dpkg-deb,dpkg-split,git,sqlite3} sbin/{e2fsck,mke2fs,mkfs.xfs,nbd-client,xfs_repair})
-modules=(virtio_ring virtio virtio_pci_modern_dev virtio_pci_legacy_dev virtio_pci virtio_blk
+modules=(virtio_ring virtio virtio_pci_modern_dev virtio_pci_legacy_dev virtio_pci virtio_mmio virtio_blk
   failover net_failover virtio_net nbd libcrc32c xfs)
 
 mkdir -p "$output_directory"

@@ -67,7 +67,7 @@ pub(super) enum Request {
     /// Re-attaches the disk if its head has changed. Replies whether the disk's manifest differs from the given one.
     RefreshManifest(Arc<Manifest>, Reply<bool>),
     /// Publishes the last checkpoint of a disk in [`Phase::Closing`], and closes it.
-    Release(fn(&mut Head), Reply<StoredHead>),
+    Release(Box<dyn Fn(&mut Head) + Send + Sync>, Reply<StoredHead>),
 }
 
 /// The components that [`Checkpointer`] uses.
@@ -212,7 +212,7 @@ impl Checkpointer {
         self.write_checkpoint(Class::Checkpoint, extras, &|_| Ok(())).await
     }
 
-    async fn release_head(&mut self, transition: fn(&mut Head)) -> Result<StoredHead> {
+    async fn release_head(&mut self, transition: impl Fn(&mut Head) + Sync) -> Result<StoredHead> {
         {
             let state = self.disk.state.lock();
             assert_eq!(state.phase, Phase::Closing, "a disk must refuse writes before its head is released");

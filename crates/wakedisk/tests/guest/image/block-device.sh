@@ -73,6 +73,26 @@ blkdiscard -l 262144 "$device"
 dd if=/dev/zero of=/tmp/expected bs=64k count=4 status=none
 check_content "$device"
 
+echo '# A busy filesystem continues through an upgrade'
+wakedisk create busy --size 1G
+DEVICE_PATH=$(wake_device busy)
+/bin/mke2fs -q -F -t ext4 "$DEVICE_PATH"
+mount "$DEVICE_PATH" /mnt
+(until [ -e /tmp/stop ]; do
+  dd if=/dev/urandom of=/tmp/data bs=256k count=1 status=none
+  dd if=/tmp/data of=/mnt/data bs=256k conv=fsync status=none
+  dd if=/mnt/data bs=256k iflag=direct status=none | cmp - /tmp/data
+done) &
+writer_pid=$! previous_pid=$host_pid
+write_cached "$device"
+start_host 1 --replace
+wait "$previous_pid"
+touch /tmp/stop
+wait "$writer_pid"
+umount /mnt
+wakedisk sleep busy
+check_content "$device"
+
 echo '# Requests wait during a graceful restart'
 write_cached "$device"
 kill "$host_pid"

@@ -7,7 +7,7 @@
 mount -t devtmpfs dev /dev
 mount -t proc proc /proc
 mount -t sysfs sys /sys
-for module in /modules/*; do insmod "$module"; done
+for module in "/${MODULES:-modules}"/*; do insmod "$module"; done
 
 export DEVICE=vda HOME=/tmp
 if [ -n "$HOST_PROGRAMS" ]; then

@@ -1,0 +1,95 @@
+//! Moves an awake disk to the next process on this machine, with one swap of its head. See `journal/handover.md`.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use wakedisk_format::{DiskKey, DiskName, Head, Holder, LogDescriptor, LogId};
+use wakedisk_store::{Class, ETag, Object};
+
+use super::DiskManager;
+use crate::bucket::{HeadStore, StoredHead};
+use crate::disk::Disk;
+use crate::error::{EngineError, Result};
+use crate::log::Log;
+use crate::packs::manifest::Manifest;
+use crate::prefetch::WakePrefetch;
+use crate::protocol;
+use crate::protocol::head::Attachment;
+
+/// The log that the heads of the disks name on their arrival, even if it has been sealed by then.
+#[derive(Clone)]
+pub struct ReceivingLog(Arc<Log>);
+
+impl ReceivingLog {
+    pub fn id(&self) -> LogId {
+        self.0.id
+    }
+}
+
+/// The [`ReceivingLog`] of another process, known to be in this engine's store.
+#[derive(Clone)]
+pub struct HandoverTarget(Holder);
+
+/// The version of a head that a hand-over wrote, which saves the successor a read.
+#[derive(Serialize, Deserialize)]
+pub struct MovedHead {
+    pub name: String,
+    incarnation: u32,
+    etag: String,
+    object: Vec<u8>,
+}
+
+impl DiskManager {
+    pub async fn get_receiving_log(&self) -> ReceivingLog {
+        ReceivingLog(self.logs.wait_for_active().await)
+    }
+
+    pub async fn resolve_handover_target(&self, log_id: LogId) -> Result<HandoverTarget> {
+        let LogDescriptor { host_name, api_url, .. } =
+            self.descriptors.read_descriptor(Class::Control, log_id).await?.descriptor;
+        Ok(HandoverTarget(Holder { log_id, host_name, api_url }))
+    }
+
+    /// Makes every completed write durable, and `target` the holder of the same attachment. The caller drains the
+    /// disk's export first, and passes the result to [`Self::adopt_disk`] of that process.
+    pub async fn hand_over_disk(&self, name: &DiskName, HandoverTarget(holder): HandoverTarget) -> Result<MovedHead> {
+        let handover = self.run_exclusively(name, async move |manager, name| {
+            let lost = EngineError::Fenced(format!("disk {name} is no longer held by this host"));
+            let Some(disk) = manager.get_open_disk(&name) else { return Err(lost) };
+            let (log_id, attachment) =
+                (holder.log_id, Attachment { id: disk.attachment_id(), ..manager.generate_attachment() });
+            let transition =
+                move |head: &mut Head| protocol::head::hand_over_disk(head, holder.clone(), attachment.wake_nonce);
+            let StoredHead { key, head, etag, .. } = disk.sleep(transition).await?;
+            if Attachment::from(&head) != attachment || !protocol::head::is_held_by(&head, log_id) {
+                return Err(lost);
+            }
+            let object = head.encode(&HeadStore::format_key(&key)).into();
+            Ok(MovedHead { name: name.to_string(), incarnation: key.incarnation, etag: etag.0, object })
+        });
+        handover.await
+    }
+
+    /// Opens a disk that another process has handed to `log`, without a request to the store.
+    pub async fn adopt_disk(
+        &self,
+        name: &DiskName,
+        ReceivingLog(log): ReceivingLog,
+        moved: MovedHead,
+    ) -> Result<Arc<Disk>> {
+        let adoption = self.run_exclusively(name, async move |manager, name| {
+            let key = DiskKey { name: name.clone(), incarnation: moved.incarnation };
+            let stored = StoredHead::decode(&key, Object { bytes: moved.object.into(), etag: ETag(moved.etag) })?;
+            if !protocol::head::is_held_by(&stored.head, log.id) || manager.get_open_disk(&name).is_some() {
+                return Err(EngineError::Conflict(format!(
+                    "disk {name} was not handed to log {}, or was woken since",
+                    log.id
+                )));
+            }
+            let manifest = Manifest::new(stored.head.manifest.clone());
+            let prefetch = WakePrefetch::start(&manager.prefetcher, stored.head.id, manifest.clone());
+            Ok(manager.start_disk(stored, manifest, log, prefetch))
+        });
+        adoption.await
+    }
+}

@@ -1,0 +1,61 @@
+//! The messages on the control socket. They cross releases: a new field needs `#[serde(default)]`.
+
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+use wakedisk_api::Limits;
+use wakedisk_export::Descriptor;
+
+use crate::sockets::{DetachedSocket, SocketOptions};
+
+/// Increment this when an earlier release could not decode what this one sends.
+pub const PROTOCOL_VERSION: u32 = 1;
+
+pub fn get_control_path(socket_directory: &Path) -> PathBuf {
+    socket_directory.join("wakedisk.control")
+}
+
+/// The first message on a connection.
+#[derive(Serialize, Deserialize)]
+pub enum Request {
+    /// Asks the daemon to start `binary` as its successor. The reply is a `Reply<UpgradeReport>`.
+    Upgrade { binary: PathBuf },
+    /// The reply is a `Reply<Resources>`.
+    Replace { max_protocol_version: u32, store_name: String },
+}
+
+/// An error is text for the operator.
+pub type Reply<T> = Result<T, String>;
+
+#[derive(Serialize, Deserialize)]
+pub struct Resources {
+    pub directory_lock: Descriptor,
+    pub control_listener: Descriptor,
+    pub api_listener: Descriptor,
+    /// The `--listen` value of `api_listener`.
+    pub api_address: String,
+    /// The log id and nonce with which the cache was saved.
+    pub cache_version: (u128, u64),
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Ready {
+    pub log_id: u128,
+    pub version: String,
+}
+
+/// What the predecessor sends after `Ready`.
+#[derive(Serialize, Deserialize)]
+pub enum Transfer {
+    Begin { is_draining: bool },
+    Disk(Box<MovedDisk>),
+    Done,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct MovedDisk {
+    pub head: wakedisk_engine::MovedHead,
+    pub options: SocketOptions,
+    pub limits: Limits,
+    pub socket: DetachedSocket,
+}

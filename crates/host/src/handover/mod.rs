@@ -1,0 +1,22 @@
+//! Replaces the daemon's process while its guests stay connected. See `journal/handover.md`.
+//!
+//! Both processes run at once, each with a log of its own, and talk on the control socket in `--socket-dir`:
+//!
+//! | Successor | Predecessor |
+//! |---|---|
+//! | `Replace` | Checkpoints every disk, stops writing to the cache, and sends `Resources` |
+//! | Starts its engine, and sends `Ready` | Stops accepting API requests, and sends `Begin` |
+//! | Serves each disk as it arrives | Pauses each guest, swaps its head to the successor's log, and sends `Disk` |
+//! | Accepts API requests | Sends `Done`, retires its log and exits |
+//!
+//! If either process fails, the other keeps the disks that it has. The others are lost as in a crash.
+
+mod command;
+mod messages;
+mod receiver;
+mod sender;
+
+pub use self::command::{UpgradeReport, request_upgrade};
+pub use self::messages::Resources;
+pub use self::receiver::Predecessor;
+pub use self::sender::{ControlSocket, SharedResources};

@@ -1,0 +1,96 @@
+//! The successor's side of a hand-over.
+
+use std::io::ErrorKind;
+use std::sync::Arc;
+
+use anyhow::{Context, bail};
+use tokio::net::UnixStream;
+use tokio::task::JoinSet;
+use wakedisk_engine::{DiskName, ReceivingLog};
+use wakedisk_export::{receive_message, send_message};
+
+use super::messages::{MovedDisk, PROTOCOL_VERSION, Ready, Reply, Request, Resources, Transfer, get_control_path};
+use crate::error::HostError;
+use crate::exports::Exports;
+use crate::settings::Settings;
+use crate::unix_sockets::UnixSockets;
+
+/// The daemon that this process replaces.
+pub struct Predecessor {
+    stream: UnixStream,
+    pub resources: Resources,
+}
+
+impl Predecessor {
+    /// Returns `None` if no daemon listens in `settings.socket_dir`.
+    pub async fn connect(settings: &Settings) -> anyhow::Result<Option<Self>> {
+        let path = get_control_path(&settings.socket_dir);
+        let mut stream = match UnixStream::connect(&path).await {
+            Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::ConnectionRefused) => {
+                return Ok(None);
+            }
+            result => result.with_context(|| format!("cannot connect to {}", path.display()))?,
+        };
+        let request =
+            Request::Replace { max_protocol_version: PROTOCOL_VERSION, store_name: settings.describe_store() };
+        send_message(&mut stream, &request).await?;
+        let reply: Reply<Resources> = receive_message(&mut stream).await.context("the running host did not answer")?;
+        Ok(Some(Self { stream, resources: reply.map_err(anyhow::Error::msg)? }))
+    }
+
+    /// Waits until the predecessor has stopped accepting requests. The returned future then serves each disk that
+    /// arrives, until the predecessor has no more or has died.
+    pub async fn begin_transfer(
+        self,
+        exports: Arc<Exports>,
+        sockets: Arc<UnixSockets>,
+    ) -> anyhow::Result<impl Future<Output = anyhow::Result<()>>> {
+        let (mut stream, log) = (self.stream, exports.engine.get_receiving_log().await);
+        let ready = Ready { log_id: log.id().into(), version: env!("CARGO_PKG_VERSION").to_owned() };
+        let reply = async { send_message(&mut stream, &ready).await.and(receive_message(&mut stream).await) }.await;
+        let Transfer::Begin { is_draining } = reply.context("the running host gave up the hand-over")? else {
+            bail!("the running host sent a disk before it began the hand-over");
+        };
+        exports.set_draining(is_draining);
+        let previous_ids = sockets.run_job(|directory| directory.list_attachments()).await.unwrap_or_default();
+        Ok(async move {
+            let mut adoptions = JoinSet::new();
+            loop {
+                match receive_message(&mut stream).await {
+                    Ok(Transfer::Disk(disk)) => drop(adoptions.spawn(adopt_disk(exports.clone(), log.clone(), disk))),
+                    Ok(Transfer::Begin { .. } | Transfer::Done) => break,
+                    Err(error) if matches!(error.kind(), ErrorKind::UnexpectedEof | ErrorKind::ConnectionReset) => {
+                        tracing::error!("the previous process died during the hand-over, with its remaining disks");
+                        break;
+                    }
+                    Err(error) => return Err(error).context("cannot receive a disk from the previous process"),
+                }
+            }
+            adoptions.join_all().await;
+            // The predecessor may have changed it after this process started.
+            exports.cordon.load(&exports.engine).await;
+            for &id in previous_ids.difference(&exports.list_attachments()) {
+                if let Err(error) = exports.sockets.release_record(id).await {
+                    tracing::warn!(attachment_id = %id, error = format!("{error:#}"), "cannot remove a lost export");
+                }
+            }
+            Ok(())
+        })
+    }
+}
+
+async fn adopt_disk(exports: Arc<Exports>, log: ReceivingLog, disk: Box<MovedDisk>) {
+    let MovedDisk { head, options, limits, socket } = *disk;
+    let name = head.name.clone();
+    let adoption = async {
+        let name: DiskName = name.parse().map_err(|error| HostError::invalid_argument(format!("{error}")))?;
+        let adoption = exports.run_exclusively(&name, async move |exports, name| {
+            let disk = exports.engine.adopt_disk(&name, log, head).await?;
+            exports.open_export(disk, options, limits, Some(socket)).await
+        });
+        adoption.await
+    };
+    if let Err(error) = adoption.await {
+        tracing::error!(disk = name, error = %error.into_api_error(), "cannot serve a disk of the previous process");
+    }
+}

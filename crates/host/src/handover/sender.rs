@@ -1,0 +1,292 @@
+//! The predecessor's side of a hand-over.
+
+use std::ffi::OsString;
+use std::mem::ManuallyDrop;
+use std::os::fd::AsFd;
+use std::os::unix::net::UnixListener;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, anyhow, bail, ensure};
+use tokio::io::AsyncReadExt;
+use tokio::net::UnixStream;
+use tokio::process::{Child, Command};
+use tokio::sync::{Mutex, Semaphore};
+use tokio::time::timeout;
+use wakedisk_api::ErrorKind;
+use wakedisk_cache::{Cache, FileStorage, StoreVersion};
+use wakedisk_engine::{Disk, HandoverTarget, LogId};
+use wakedisk_export::{Descriptor, SocketFile, is_peer_closed, receive_message, send_message};
+
+use super::command::UpgradeReport;
+use super::messages::{MovedDisk, PROTOCOL_VERSION, Ready, Reply, Request, Resources, Transfer, get_control_path};
+use crate::config_file::REPLACE_FLAG;
+use crate::error::{HostError, HostResult};
+use crate::export::{Export, Phase};
+use crate::exports::Exports;
+use crate::unix_sockets::UnixSockets;
+
+/// Bounds the uploads that compete with those for which a paused guest waits.
+const MAX_CONCURRENT_MOVES: usize = 64;
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+/// The hand-over continues after this long even if the cache device has not responded.
+const CACHE_TIMEOUT: Duration = Duration::from_secs(5);
+/// How often the control socket is created again if it has been deleted.
+const RESTORE_INTERVAL: Duration = Duration::from_secs(1);
+
+/// What a daemon passes to its successor besides the disks.
+pub struct SharedResources {
+    pub sockets: Arc<UnixSockets>,
+    pub api_listener: Descriptor,
+    pub api_address: String,
+    pub cache: Arc<Cache>,
+    pub cache_storage: Arc<FileStorage>,
+}
+
+pub struct ControlSocket {
+    path: PathBuf,
+    listener: tokio::net::UnixListener,
+    exports: Arc<Exports>,
+    resources: SharedResources,
+}
+
+/// A process that is ready to receive the disks.
+pub struct Successor {
+    stream: UnixStream,
+    target: HandoverTarget,
+    version: String,
+    /// The connection of `wakedisk upgrade`, and the process that was started for it. Dropping that kills it.
+    upgrade: Option<(UnixStream, ManuallyDrop<Child>)>,
+}
+
+/// Leaves the file at exit: a successor shares it, and a later daemon replaces it.
+fn bind_listener(path: &Path) -> std::io::Result<UnixListener> {
+    let (file, listener) = SocketFile::bind(path)?;
+    file.keep();
+    Ok(listener)
+}
+
+impl ControlSocket {
+    /// Continues `inherited_listener` if it is given.
+    pub fn open(
+        socket_directory: &Path,
+        inherited_listener: Option<Descriptor>,
+        exports: Arc<Exports>,
+        resources: SharedResources,
+    ) -> anyhow::Result<Self> {
+        let path = get_control_path(socket_directory);
+        let listener = inherited_listener.map_or_else(|| bind_listener(&path), |listener| listener.duplicate())?;
+        Ok(Self { path, listener: tokio::net::UnixListener::from_std(listener)?, exports, resources })
+    }
+
+    /// Nothing that happens before this returns affects a guest.
+    pub async fn wait_for_successor(&mut self) -> Successor {
+        loop {
+            let result = match self.accept_request().await {
+                (stream, Request::Upgrade { binary }) => self.start_successor(stream, &binary).await,
+                (stream, request) => self.prepare_successor(stream, request).await,
+            };
+            match result {
+                Ok(successor) => return successor,
+                Err(error) => self.abandon_handover(&error),
+            }
+        }
+    }
+
+    async fn accept_request(&mut self) -> (UnixStream, Request) {
+        loop {
+            match timeout(RESTORE_INTERVAL, self.listener.accept()).await {
+                Ok(Ok((mut stream, _))) => {
+                    if let Ok(Ok(request)) = timeout(REQUEST_TIMEOUT, receive_message(&mut stream)).await {
+                        return (stream, request);
+                    }
+                }
+                Ok(Err(_)) => tokio::time::sleep(RESTORE_INTERVAL).await,
+                Err(_) => {
+                    let path = self.path.clone();
+                    let restore = move |_: &_| Ok(if path.exists() { None } else { Some(bind_listener(&path)?) });
+                    let listener = self.resources.sockets.run_job(restore).await.ok().flatten();
+                    if let Some(Ok(listener)) = listener.map(tokio::net::UnixListener::from_std) {
+                        self.listener = listener;
+                    }
+                }
+            }
+        }
+    }
+
+    async fn start_successor(&mut self, mut client: UnixStream, binary: &Path) -> anyhow::Result<Successor> {
+        let flag = OsString::from(format!("--{REPLACE_FLAG}"));
+        let args = std::env::args_os().skip(1).filter(|arg| *arg != flag).chain([flag.clone()]).collect::<Vec<_>>();
+        let start = async {
+            let child = Command::new(binary).args(args).kill_on_drop(true).spawn();
+            let mut child = child.with_context(|| format!("cannot run {}", binary.display()))?;
+            let prepare = async {
+                let (stream, request) = self.accept_request().await;
+                self.prepare_successor(stream, request).await
+            };
+            tokio::select! {
+                successor = prepare => Ok((successor?, child)),
+                status = child.wait() => bail!("{} failed to start ({}); the host's log says why", binary.display(), status?),
+                _ = client.read_u8() => bail!("`wakedisk upgrade` was interrupted"),
+            }
+        };
+        match start.await {
+            Ok((successor, child)) => Ok(Successor { upgrade: Some((client, ManuallyDrop::new(child))), ..successor }),
+            Err(error) => Err(refuse_request(&mut client, error).await),
+        }
+    }
+
+    async fn prepare_successor(&self, mut stream: UnixStream, request: Request) -> anyhow::Result<Successor> {
+        if let Err(error) = self.check_request(request) {
+            return Err(refuse_request(&mut stream, error).await);
+        }
+        tracing::info!("preparing a hand-over");
+        // While the cache is still writable, this puts most of the recently written data in it.
+        let permits = Semaphore::new(MAX_CONCURRENT_MOVES);
+        let prepare_disk = async |disk: Arc<Disk>| {
+            let _permit = permits.acquire().await;
+            disk.prepare_handover().await;
+        };
+        tokio::select! {
+            _ = futures::future::join_all(self.exports.engine.get_open_disks().into_iter().map(prepare_disk)) => {}
+            _ = stream.read_u8() => bail!("the new process ended"),
+        }
+        send_message(&mut stream, &Reply::Ok(self.share_resources().await?)).await?;
+        let ready = receive_message(&mut stream).await;
+        let Ready { log_id, version } = ready.context("the new process failed to start; its log says why")?;
+        let target = self.exports.engine.resolve_handover_target(LogId::from(log_id)).await;
+        Ok(Successor {
+            stream,
+            target: target.context("cannot find the new process in the store")?,
+            version,
+            upgrade: None,
+        })
+    }
+
+    fn check_request(&self, request: Request) -> anyhow::Result<()> {
+        let Request::Replace { max_protocol_version, store_name } = request else {
+            bail!("another upgrade is running")
+        };
+        let expected = &self.exports.config.store_name;
+        ensure!(store_name == *expected, "the running host uses {expected}, not {store_name}");
+        ensure!(
+            max_protocol_version >= PROTOCOL_VERSION,
+            "the running host has hand-over protocol {PROTOCOL_VERSION}, and the new one only {max_protocol_version}"
+        );
+        Ok(())
+    }
+
+    async fn share_resources(&self) -> anyhow::Result<Resources> {
+        let SharedResources { sockets, api_listener, api_address, cache, cache_storage } = &self.resources;
+        // No descriptor has this nonce, so only the process that is told it restores the cache.
+        let log_id = self.exports.engine.get_receiving_log().await.id().into();
+        let (version, cache, storage) =
+            (StoreVersion { log_id, nonce: rand::random() }, cache.clone(), cache_storage.clone());
+        let release_cache = tokio::task::spawn_blocking(move || {
+            cache.save(version);
+            storage.release_directory()
+        });
+        timeout(CACHE_TIMEOUT, release_cache).await.unwrap_or(Ok(Ok(())))??;
+        Ok(Resources {
+            directory_lock: sockets.run_job(|directory| directory.share_lock()).await?,
+            control_listener: Descriptor::new(self.listener.as_fd().try_clone_to_owned()?),
+            api_listener: api_listener.clone(),
+            api_address: api_address.clone(),
+            cache_version: (version.log_id, version.nonce),
+        })
+    }
+
+    fn abandon_handover(&self, error: &anyhow::Error) {
+        tracing::error!(error = format!("{error:#}"), "the hand-over failed, and this process continues");
+        let storage = self.resources.cache_storage.clone();
+        std::thread::spawn(move || storage.reclaim_directory());
+    }
+
+    /// Moves every disk to `successor`. The API must have stopped. Returns false if the successor died, and this
+    /// process must continue with the disks that it still has.
+    pub async fn hand_over(&self, successor: Successor) -> bool {
+        let Successor { stream, target, version, upgrade } = successor;
+        let is_draining = self.exports.engine.is_draining();
+        // Refuses the wakes of API requests that outlast the server.
+        self.exports.set_draining(true);
+        let result = self.move_exports(stream, target, version, is_draining).await;
+        if let Err(error) = &result {
+            self.exports.set_draining(is_draining);
+            self.abandon_handover(error);
+        }
+        let is_complete = result.is_ok();
+        if let Some((mut client, child)) = upgrade {
+            match &result {
+                // systemd stops a service whose main process exits.
+                Ok(report) => {
+                    drop(sd_notify::notify(false, &[sd_notify::NotifyState::MainPid(report.pid.unsigned_abs())]))
+                }
+                Err(_) => drop(ManuallyDrop::into_inner(child)),
+            }
+            drop(send_message(&mut client, &result.map_err(|error| format!("{error:#}"))).await);
+        }
+        is_complete
+    }
+
+    async fn move_exports(
+        &self,
+        mut stream: UnixStream,
+        target: HandoverTarget,
+        version: String,
+        is_draining: bool,
+    ) -> anyhow::Result<UpgradeReport> {
+        let pid = stream.peer_cred()?.pid().unwrap_or_default();
+        send_message(&mut stream, &Transfer::Begin { is_draining }).await.context("the new process died")?;
+        let mover =
+            Arc::new(Mover { stream: Mutex::new(stream), target, permits: Semaphore::new(MAX_CONCURRENT_MOVES) });
+        let shared_mover = mover.clone();
+        let results =
+            self.exports.run_on_exports(move |exports, export| shared_mover.clone().move_export(exports, export));
+        let mut report = UpgradeReport { pid, version, moved_disk_count: 0, lost_disks: Vec::new() };
+        for (name, result) in results.await {
+            match result {
+                Ok(is_moved) => report.moved_disk_count += usize::from(is_moved),
+                Err(error) => {
+                    tracing::error!(disk = %name, error = %error.into_api_error(), "cannot hand the disk over");
+                    report.lost_disks.push(name.to_string());
+                }
+            }
+        }
+        let lost_count = report.moved_disk_count + report.lost_disks.len();
+        send_message(&mut *mover.stream.lock().await, &Transfer::Done).await.map_err(|_| {
+            anyhow!("the new process died with {lost_count} disks; the previous one keeps serving the others")
+        })?;
+        tracing::info!(pid, report.moved_disk_count, "handed over");
+        Ok(report)
+    }
+}
+
+/// Sends `error` as the reply, and returns it.
+async fn refuse_request(stream: &mut UnixStream, error: anyhow::Error) -> anyhow::Error {
+    drop(send_message(stream, &Reply::<()>::Err(format!("{error:#}"))).await);
+    error
+}
+
+struct Mover {
+    stream: Mutex<UnixStream>,
+    target: HandoverTarget,
+    permits: Semaphore,
+}
+
+impl Mover {
+    /// Returns false if the guest was not touched. After an error it is disconnected.
+    async fn move_export(self: Arc<Self>, exports: Arc<Exports>, export: Arc<Export>) -> HostResult<bool> {
+        let _permit = self.permits.acquire().await;
+        export.disk().prepare_handover().await;
+        if export.get_phase() != Phase::Serving || is_peer_closed(&*self.stream.lock().await) {
+            return Ok(false);
+        }
+        let (limits, socket) = (export.device.limiter.get_limits(), export.detach().await);
+        let head = exports.engine.hand_over_disk(export.disk().name(), self.target.clone()).await;
+        exports.remove_export(&export);
+        let message = Transfer::Disk(Box::new(MovedDisk { head: head?, options: export.options, limits, socket }));
+        let result = send_message(&mut *self.stream.lock().await, &message).await;
+        result.map(|()| true).map_err(|error| HostError::new(ErrorKind::Internal, format!("cannot send it: {error}")))
+    }
+}

@@ -1,0 +1,64 @@
+#!/bin/sh
+# shellcheck shell=dash
+# Firecracker in its jailer, on a host block device. Run it as root, with wakedisk, firecracker, jailer, curl and jq on PATH.
+set -eu
+PROTOCOL=block-device
+VMM_USER_ID=1000
+WAKE_FLAGS="--user $VMM_USER_ID"
+# shellcheck source=examples/microvms/scenarios.sh
+. "$(dirname "$0")/scenarios.sh"
+jail=$directory/jails/firecracker/agent/root
+
+call_api() {
+  curl --silent --show-error --fail-with-body --unix-socket "$jail/run/firecracker.socket" -X "$1" "http://localhost$2" -d "$3"
+}
+
+start_vmm() {
+  mkdir -p "$jail/snapshot" "$directory/snapshot"
+  chown "$VMM_USER_ID" "$directory/snapshot"
+  cp "$GUEST_KERNEL" "$jail/kernel"
+  cp "$GUEST_INITRD" "$jail/initrd"
+  mount --bind "$directory/snapshot" "$jail/snapshot"
+  # A memory snapshot records the drive's path, which is /drive on every host. A sleep revokes a bind mount of the
+  # device, but not a copy made with mknod.
+  touch "$jail/drive"
+  mount --bind "$disk_path" "$jail/drive"
+  jailer --id agent --exec-file "$(command -v firecracker)" --uid "$VMM_USER_ID" --gid "$VMM_USER_ID" \
+    --chroot-base-dir "$directory/jails" </dev/null >>"$console" 2>&1 &
+  vmm_pid=$!
+  wait_until test -S "$jail/run/firecracker.socket"
+}
+
+release_vmm() {
+  umount "$jail/drive" "$jail/snapshot"
+  rm -rf "$directory/jails"
+}
+
+boot_guest() {
+  : >"$console"
+  start_vmm
+  call_api PUT /machine-config '{"vcpu_count": 1, "mem_size_mib": 384}'
+  call_api PUT /boot-source "{\"kernel_image_path\": \"/kernel\", \"initrd_path\": \"/initrd\",
+    \"boot_args\": \"$KERNEL_ARGUMENTS $1\"}"
+  # Without Writeback, the guest's fsync makes nothing durable. `discard` needs Firecracker 1.17.
+  call_api PUT /drives/data '{"drive_id": "data", "path_on_host": "/drive", "is_root_device": false,
+    "cache_type": "Writeback", "discard": true}'
+  call_api PUT /actions '{"action_type": "InstanceStart"}'
+}
+
+save_guest() {
+  call_api PATCH /vm '{"state": "Paused"}'
+  call_api PUT /snapshot/create '{"snapshot_path": "/snapshot/state", "mem_file_path": "/snapshot/memory"}'
+}
+
+restore_guest() {
+  start_vmm
+  call_api PUT /snapshot/load '{"snapshot_path": "/snapshot/state", "resume_vm": true,
+    "mem_backend": {"backend_type": "File", "backend_path": "/snapshot/memory"}}'
+}
+
+announce_size() {
+  call_api PATCH /drives/data '{"drive_id": "data", "path_on_host": "/drive"}'
+}
+
+run_scenario "$@"
