@@ -1,8 +1,9 @@
 //! Tracks which generations of a disk are durable.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use tokio::sync::watch;
+use tokio::sync::{SetOnce, watch};
 
 struct ProgressState {
     epoch: u64,
@@ -10,6 +11,8 @@ struct ProgressState {
     durable_generation: u64,
     /// Later generations of `epoch` that have landed ahead of an ancestor.
     landed_generations: BTreeSet<u64>,
+    /// Set once their generation is durable. A busy disk has hundreds of waiting flushes, and a record wakes only its own.
+    awaited_generations: BTreeMap<u64, Arc<SetOnce<()>>>,
 }
 
 impl ProgressState {
@@ -18,6 +21,9 @@ impl ProgressState {
         while let Some(first) = self.landed_generations.first().filter(|first| **first <= self.durable_generation + 1) {
             self.durable_generation = self.durable_generation.max(*first);
             self.landed_generations.pop_first();
+        }
+        for (_, is_durable) in self.awaited_generations.extract_if(..=self.durable_generation, |_, _| true) {
+            is_durable.set(()).expect("only this sets it, and removes it too");
         }
     }
 }
@@ -28,8 +34,8 @@ pub(crate) struct Progress {
 
 impl Progress {
     pub fn new(epoch: u64, durable_generation: u64) -> Self {
-        let landed_generations = BTreeSet::new();
-        let state = ProgressState { epoch, durable_generation, landed_generations };
+        let (landed_generations, awaited_generations) = Default::default();
+        let state = ProgressState { epoch, durable_generation, landed_generations, awaited_generations };
         Self { state: watch::Sender::new(state) }
     }
 
@@ -64,15 +70,20 @@ impl Progress {
         });
     }
 
-    async fn wait_until(&self, is_reached: impl Fn(&ProgressState) -> bool) {
-        drop(self.state.subscribe().wait_for(is_reached).await.expect("self holds the sender"));
-    }
-
     pub async fn wait_until_durable(&self, generation: u64) {
-        self.wait_until(|state| state.durable_generation >= generation).await;
+        let mut is_durable = None;
+        self.state.send_if_modified(|state| {
+            if generation > state.durable_generation {
+                is_durable = Some(state.awaited_generations.entry(generation).or_default().clone());
+            }
+            false
+        });
+        if let Some(is_durable) = is_durable {
+            is_durable.wait().await;
+        }
     }
 
     pub async fn wait_for_epoch_after(&self, epoch: u64) {
-        self.wait_until(|state| state.epoch > epoch).await;
+        drop(self.state.subscribe().wait_for(|state| state.epoch > epoch).await.expect("self holds the sender"));
     }
 }
