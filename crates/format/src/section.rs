@@ -74,12 +74,18 @@ fn compute_checksum(context: &[u8], bytes: &[u8]) -> [u8; CHECKSUM_SIZE] {
     digest.finalize().to_le_bytes()
 }
 
+pub(crate) fn compress_zstd_frame(raw: &[u8]) -> Vec<u8> {
+    COMPRESSOR
+        .with_borrow_mut(|compressor| compressor.compress(raw))
+        .expect("the output has the size of compress_bound")
+}
+
 fn compress_payload(codec: Codec, raw: &[u8]) -> Option<Vec<u8>> {
     let compressed = match codec {
         _ if raw.len() < MIN_COMPRESSED_SIZE => return None,
         Codec::None => return None,
         Codec::Lz4 => lz4_flex::block::compress(raw),
-        Codec::Zstd => COMPRESSOR.with_borrow_mut(|compressor| compressor.compress(raw)).ok()?,
+        Codec::Zstd => compress_zstd_frame(raw),
     };
     (compressed.len() < raw.len()).then_some(compressed)
 }
@@ -96,7 +102,18 @@ fn decompress_frame(frame: &[u8], dictionary: &[u8], raw_length: usize) -> Resul
 pub(crate) fn append_section(output: &mut Vec<u8>, context: &[u8], version: u8, codec: Codec, raw: &[u8]) {
     let compressed = compress_payload(codec, raw);
     let (codec, payload) = compressed.as_deref().map_or((Codec::None, raw), |payload| (codec, payload));
-    append_envelope(output, context, [version, codec as u8], raw, payload);
+    append_envelope(output, context, [version, codec as u8], raw.len(), &[payload]);
+}
+
+/// Appends a section whose payload is `frames`, which together decompress to `raw_length` bytes.
+pub(crate) fn append_zstd_section(
+    output: &mut Vec<u8>,
+    context: &[u8],
+    version: u8,
+    raw_length: usize,
+    frames: &[&[u8]],
+) {
+    append_envelope(output, context, [version, Codec::Zstd as u8], raw_length, frames);
 }
 
 /// Appends a section that is compressed against `dictionary`, which a reader finds by `name`. `dictionary` must not
@@ -117,18 +134,23 @@ pub(crate) fn append_section_with_dictionary(
         .expect("frame has the capacity of compress_bound");
     prost::encoding::encode_varint(name.len() as u64, &mut payload);
     payload.extend_from_slice(name);
-    payload.extend(frame);
-    append_envelope(output, context, [version, DICTIONARY_CODEC], raw, &payload);
+    append_envelope(output, context, [version, DICTIONARY_CODEC], raw.len(), &[&payload, &frame]);
 }
 
-fn append_envelope(output: &mut Vec<u8>, context: &[u8], version_and_codec: [u8; 2], raw: &[u8], payload: &[u8]) {
-    assert!(raw.len() <= MAX_RAW_SIZE, "section of {} bytes exceeds MAX_RAW_SIZE", raw.len());
-    let start = output.len();
-    output.reserve(HEADER_SIZE + payload.len() + CHECKSUM_SIZE);
+fn append_envelope(
+    output: &mut Vec<u8>,
+    context: &[u8],
+    version_and_codec: [u8; 2],
+    raw_length: usize,
+    payload: &[&[u8]],
+) {
+    assert!(raw_length <= MAX_RAW_SIZE, "section of {raw_length} bytes exceeds MAX_RAW_SIZE");
+    let (start, payload_length) = (output.len(), payload.iter().map(|part| part.len()).sum::<usize>());
+    output.reserve(HEADER_SIZE + payload_length + CHECKSUM_SIZE);
     output.extend(version_and_codec);
-    output.extend(raw.len().strict_as::<u32>().to_le_bytes());
-    output.extend(payload.len().strict_as::<u32>().to_le_bytes());
-    output.extend_from_slice(payload);
+    output.extend(raw_length.strict_as::<u32>().to_le_bytes());
+    output.extend(payload_length.strict_as::<u32>().to_le_bytes());
+    payload.iter().for_each(|part| output.extend_from_slice(part));
     output.extend(compute_checksum(context, &output[start..]));
 }
 

@@ -1,5 +1,6 @@
 //! Guest flushes.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::MutexGuard;
@@ -12,6 +13,7 @@ use super::Disk;
 use super::layers::Layers;
 use super::state::State;
 use crate::error::Result;
+use crate::log::Log;
 
 /// Records with more blocks and extents than this are encoded on a blocking thread.
 const MAX_INLINE_ENCODE_COUNT: usize = 64;
@@ -71,16 +73,28 @@ impl Disk {
         }
         self.generation_committed.notify_waiters();
         for (id, record, dictionary) in records {
-            let is_small = record.get_entry_count() <= MAX_INLINE_ENCODE_COUNT;
-            let (log, memory, codec) = (log.clone(), self.memory.clone(), self.services.config.log_codec);
-            let append_record = move || {
-                log.append_record(id, memory.charge_buffer(record.encode_with_dictionary(id, codec, &dictionary)))
-            };
-            if is_small {
-                append_record()
-            } else {
-                self.services.environment.spawn_job(Pool::Compute, Box::new(append_record))
-            }
+            self.append_record(log.clone(), id, record, dictionary);
+        }
+    }
+
+    /// Encodes a small record on this thread, and a large one on as many threads as it has parts.
+    fn append_record(&self, log: Arc<Log>, id: RecordId, record: Record, dictionary: Dictionary) {
+        let (memory, codec, environment) =
+            (self.memory.clone(), self.services.config.log_codec, &self.services.environment);
+        let append_encoded = move |encoded| log.append_record(id, memory.charge_buffer(encoded));
+        if record.get_entry_count() <= MAX_INLINE_ENCODE_COUNT {
+            append_encoded(record.encode_with_dictionary(id, codec, &dictionary));
+        } else if codec != Codec::Zstd || !dictionary.is_empty() {
+            let job = move || append_encoded(record.encode_with_dictionary(id, codec, &dictionary));
+            environment.spawn_job(Pool::Compute, Box::new(job));
+        } else {
+            let environment = environment.clone();
+            self.services.supervisor.spawn_task("record encoding", async move {
+                let jobs =
+                    record.into_parts().into_iter().map(|part| environment.run_job(Pool::Compute, || part.compress()));
+                let parts = futures::future::join_all(jobs).await;
+                environment.run_blocking(move || append_encoded(Record::join_parts(id, &parts))).await;
+            });
         }
     }
 

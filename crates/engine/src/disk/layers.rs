@@ -17,6 +17,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::mem::{replace, take};
 use std::sync::Arc;
 
+use tokio::time::Instant;
 use wakedisk_format::{Fragment, PackPosition, RecordWindow, RunRef};
 
 use crate::packs::layer::{ChunkView, Layer};
@@ -42,6 +43,8 @@ enum QueueEntry {
 pub(super) struct Layers {
     /// Takes new writes.
     pub open: Layer,
+    /// When `open` came to fill a pack, if its upload waits for a flush that could make it needless.
+    pub upload_deferred_since: Option<Instant>,
     /// Changes and cuts that wait for an earlier upload, oldest first.
     queue: VecDeque<QueueEntry>,
     /// The uploaded part of the next generation.
@@ -201,9 +204,10 @@ impl Layers {
         [pending, spilled, self.staged.lowest_pack(), self.committed.lowest_pack()].into_iter().flatten().min()
     }
 
-    /// Queues the open layer for upload to `pack`, and returns it.
-    pub fn begin_upload(&mut self, pack: PackPosition) -> Arc<Layer> {
-        let layer = Arc::new(take(&mut self.open));
+    /// Queues the open layer for upload to `pack`, and returns it. `next_open` replaces it.
+    pub fn begin_upload(&mut self, pack: PackPosition, next_open: Layer) -> Arc<Layer> {
+        let layer = Arc::new(replace(&mut self.open, next_open));
+        self.upload_deferred_since = None;
         self.queue.push_back(QueueEntry::Uploading(pack, layer.clone()));
         self.update_totals();
         layer
@@ -219,6 +223,7 @@ impl Layers {
     /// Ends the current generation after the last completed write.
     pub fn cut_generation(&mut self) {
         self.queue.extend([QueueEntry::Ready(take(&mut self.open)), QueueEntry::Cut]);
+        self.upload_deferred_since = None;
         self.generation += 1;
         self.update_totals();
     }

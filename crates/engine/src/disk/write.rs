@@ -2,10 +2,12 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use az::StrictAs;
 use bytes::Bytes;
 use smallvec::SmallVec;
+use tokio::time::Instant;
 use wakedisk_block::{BLOCK_BYTES, BlockError};
 use wakedisk_format::{BLOCK_SIZE, CHUNK_SIZE, PackPosition};
 use wakedisk_store::Class;
@@ -93,8 +95,31 @@ impl Disk {
         });
         state.watched_blocks.range_mut(blocks).for_each(|(_, watched)| watched.write_count += 1);
         let (open, config) = (&state.layers.open, &self.services.config);
-        if open.get_memory_bytes() >= config.pack_size || open.get_metadata_count() >= config.index.spill_extent_count {
+        let has_full_pack = open.get_memory_bytes() >= config.pack_size;
+        if open.get_metadata_count() >= config.index.spill_extent_count
+            || has_full_pack && !self.may_defer_upload(state)
+        {
             self.start_upload(state);
+        } else if has_full_pack {
+            state.layers.upload_deferred_since.get_or_insert_with(Instant::now);
+        }
+    }
+
+    /// Returns whether a flush that ends this burst of writes could still put them in its record. That takes one round
+    /// trip, whereas a record that names a pack takes two.
+    fn may_defer_upload(&self, state: &State) -> bool {
+        state.layers.open.get_memory_bytes() <= self.services.config.inline_limit
+            && state.layers.get_uploading_bytes() == 0
+            && state.layers.get_staged_extent_count() == 0
+            && !self.memory.is_near_limit()
+    }
+
+    /// Starts an upload that has been deferred for `max_delay`.
+    pub(super) fn start_overdue_upload(&self, max_delay: Duration) {
+        let mut state = self.state.lock();
+        let is_overdue = state.layers.upload_deferred_since.take_if(|since| since.elapsed() >= max_delay).is_some();
+        if is_overdue && state.layers.open.get_memory_bytes() >= self.services.config.pack_size {
+            self.start_upload(&mut state);
         }
     }
 
@@ -169,11 +194,15 @@ impl Disk {
         }
     }
 
-    /// Starts uploading the open layer as a pack. Nothing references the pack until a flush.
+    /// Starts uploading the open layer, as many packs as it fills or else one. Nothing references them until a flush.
     pub(super) fn start_upload(&self, state: &mut State) {
-        let pack = state.allocate_pack();
-        let layer = state.layers.begin_upload(pack);
-        self.services.supervisor.spawn_task("pack upload", self.to_arc().upload_layer(pack, layer));
+        let pack_count = (state.layers.open.get_memory_bytes() / self.services.config.pack_size).max(1);
+        for remaining_count in (1..=pack_count).rev() {
+            let later_blocks = state.layers.open.split_off_blocks(remaining_count.strict_as());
+            let pack = state.allocate_pack();
+            let layer = state.layers.begin_upload(pack, later_blocks);
+            self.services.supervisor.spawn_task("pack upload", self.to_arc().upload_layer(pack, layer));
+        }
     }
 
     async fn upload_layer(self: Arc<Self>, pack: PackPosition, layer: Arc<Layer>) {

@@ -37,6 +37,7 @@ pub(crate) async fn run_writeback(services: Arc<WritebackServices>, open_disks: 
         let disks = open_disks.get_all();
         pacer.request_due_checkpoints(&services, &disks);
         expire_record_windows(&services, &disks);
+        disks.iter().for_each(|disk| disk.start_overdue_upload(TICK));
         relieve_memory_pressure(&services, &disks);
     }
 }

@@ -182,6 +182,12 @@ impl Layer {
         self.zeroed.insert(blocks);
     }
 
+    /// Keeps the first of `part_count` equal parts of the blocks in memory. Returns the others, as a layer on top of this.
+    pub fn split_off_blocks(&mut self, part_count: usize) -> Layer {
+        let first_block = self.blocks.keys().nth(self.blocks.len() / part_count).copied();
+        Layer { blocks: first_block.map(|block| self.blocks.split_off(&block)).unwrap_or_default(), ..Layer::default() }
+    }
+
     /// Applies `newer` on top of this layer.
     pub fn apply_layer(&mut self, newer: Layer) {
         if self.is_empty() && self.lowest_pack.is_none() {

@@ -1,5 +1,6 @@
 //! Records, which may be compressed against blocks of the records before them.
 
+mod parts;
 mod window;
 
 use std::collections::VecDeque;
@@ -52,6 +53,16 @@ impl Record {
         self.blocks.len() + self.changes.zeroed.len() + self.changes.fragments.len()
     }
 
+    /// Returns the part of the payload that precedes the blocks.
+    fn encode_message(&self) -> Vec<u8> {
+        self.assert_invariants();
+        let message = RecordMessage {
+            changes: (self.changes != ChangeSet::default()).then(|| self.changes.to_wire()),
+            block_indices: self.blocks.iter().map(|(index, _)| *index).collect(),
+        };
+        message.encode_length_delimited_to_vec()
+    }
+
     /// The encoding does not depend on the slot, so every copy of a record shares one buffer.
     pub fn encode(&self, id: RecordId, codec: Codec) -> Vec<u8> {
         self.encode_with_dictionary(id, codec, &Dictionary::default())
@@ -59,14 +70,9 @@ impl Record {
 
     /// Only [`Codec::Zstd`] uses `dictionary`.
     pub fn encode_with_dictionary(&self, id: RecordId, codec: Codec, dictionary: &Dictionary) -> Vec<u8> {
-        self.assert_invariants();
-        let message = RecordMessage {
-            changes: (self.changes != ChangeSet::default()).then(|| self.changes.to_wire()),
-            block_indices: self.blocks.iter().map(|(index, _)| *index).collect(),
-        };
         // zstd is fastest if the payload directly follows the dictionary in memory.
         let dictionary_size = 1 + dictionary.blocks.len() * BLOCK_SIZE;
-        let message = message.encode_length_delimited_to_vec();
+        let message = self.encode_message();
         let mut buffer = Vec::with_capacity(dictionary_size + message.len() + self.blocks.len() * BLOCK_SIZE);
         buffer.push(DICTIONARY_PREFIX);
         dictionary.blocks.iter().for_each(|(_, data)| buffer.extend_from_slice(data));
