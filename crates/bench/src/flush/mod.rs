@@ -116,7 +116,7 @@ impl Report {
     }
 
     /// Adds the latencies of a `group` of guests in each `interval` of `window`, named by its offset in seconds.
-    fn add_flush_intervals(
+    pub(crate) fn add_flush_intervals(
         &mut self,
         group: &str,
         samples: &[FlushSample],

@@ -41,6 +41,9 @@ pub struct StormArgs {
     /// How long the flushes are measured before the wakes
     #[arg(long, value_name = "DURATION", default_value = "8s", value_parser = humantime::parse_duration)]
     baseline: Duration,
+    /// Also report the flushes in each interval of this many seconds after the first wake
+    #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u64).range(1..=3600))]
+    interval: Option<u64>,
     /// Dead objects for GC to delete meanwhile, rounded up to a multiple of 500
     #[arg(long, value_name = "COUNT", default_value_t = 0)]
     dead_objects: u32,
@@ -149,6 +152,14 @@ pub async fn measure_storm(args: &WakeArgs, trace: &NamedTrace, previous: Previo
         phase_report.add_usage(start, end, "flush");
         let names = ["flush_latency_ms", "host_cores", "generator_cores", "put_count", "get_count", "downloaded_kib"];
         report.add_selection(&format!("{prefix}{phase}"), phase_report, &names);
+    }
+    if let Some(interval) = storm.interval.map(Duration::from_secs) {
+        report.add_flush_intervals(
+            &format!("{prefix}flush"),
+            &samples,
+            &(start_sample.time..end_sample.time),
+            interval,
+        );
     }
     if storm.dead_objects > 0 {
         let seconds = (end_sample.time - baseline_sample.time).as_secs_f64();
