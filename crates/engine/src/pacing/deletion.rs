@@ -2,7 +2,7 @@
 //!
 //! Every deleted key counts against the store's write limit. While the store throttles, deletions follow the rate at
 //! which this host creates objects: any slower and garbage grows without bound, any faster and flushes lose requests
-//! that they need. A backlog uses only the *spare rate*, which grows while the store does not throttle.
+//! that they need. A backlog gets a small share, and the *spare rate*, which grows while the store does not throttle.
 
 use std::time::Duration;
 
@@ -18,6 +18,8 @@ use crate::util::token_bucket::TokenBucket;
 
 /// The excess over one lets deletions catch up.
 const KEYS_PER_CREATED_OBJECT: f64 = 1.02;
+/// The garbage of sleeping disks gets this many more, which is about a tenth of the host's writes.
+const RESERVED_KEYS_PER_CREATED_OBJECT: f64 = 0.2;
 const MIN_SPARE_RATE: f64 = 2.0;
 const MAX_SPARE_RATE: f64 = 100_000.0;
 /// The spare rate drops to this as soon as the store throttles.
@@ -35,6 +37,8 @@ struct DeletionRate {
     updated_at: Instant,
     /// Counts requests, whose size follows the rate.
     batches: TokenBucket,
+    /// The keys that only sleeping disks may delete.
+    reserved_keys: TokenBucket,
 }
 
 impl DeletionRate {
@@ -48,8 +52,9 @@ impl DeletionRate {
             self.spare_rate * (seconds / SPARE_RATE_DOUBLING_SECONDS).exp2()
         };
         self.spare_rate = spare_rate.clamp(MIN_SPARE_RATE, MAX_SPARE_RATE);
-        let rate =
-            KEYS_PER_CREATED_OBJECT * self.creations.update_rate(store.get_created_object_count()) + self.spare_rate;
+        let creation_rate = self.creations.update_rate(store.get_created_object_count());
+        self.reserved_keys.set_rate((RESERVED_KEYS_PER_CREATED_OBJECT * creation_rate).max(MIN_SPARE_RATE));
+        let rate = KEYS_PER_CREATED_OBJECT * creation_rate + self.spare_rate;
         let batch_size = (rate * BATCH_INTERVAL.as_secs_f64()).saturating_as::<usize>().clamp(1, MAX_KEYS_PER_REQUEST);
         self.batches.set_rate(rate / batch_size as f64);
         batch_size
@@ -68,13 +73,14 @@ impl DeletionPacer {
             spare_rate: MAX_SPARE_RATE,
             updated_at: Instant::now(),
             batches: TokenBucket::new(1.0, 2.0),
+            reserved_keys: TokenBucket::new(MIN_SPARE_RATE, 2.0),
         };
         Self { rate: Mutex::new(rate), queues: Default::default() }
     }
 
     /// Waits until some of `key_count` keys may be deleted, and returns how many.
     pub async fn admit_batch(&self, store: &Store, priority: GcPriority, key_count: usize) -> usize {
-        // Sleeping disks wait for a fuller bucket, so they get only what the garbage of awake disks leaves unused.
+        // Sleeping disks wait for a fuller bucket, so beyond their reserve they get only what the garbage of awake disks leaves unused.
         let required_tokens = if priority == GcPriority::Sleeping { 1.5 } else { 1.0 };
         let _turn = self.queues[priority as usize].lock().await;
         loop {
@@ -86,7 +92,13 @@ impl DeletionPacer {
                     rate.batches.take(admitted_count as f64 / batch_size as f64);
                     return admitted_count;
                 };
-                wait
+                match priority {
+                    GcPriority::Awake => wait,
+                    GcPriority::Sleeping => match rate.reserved_keys.try_take(1.0) {
+                        Ok(()) => return 1,
+                        Err(reserve_wait) => wait.min(reserve_wait),
+                    },
+                }
             };
             tokio::time::sleep(wait).await;
         }

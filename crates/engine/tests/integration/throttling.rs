@@ -4,10 +4,12 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use wakedisk_block::BlockDevice;
+use wakedisk_engine::GcOptions;
+use wakedisk_format::{PackId, PackPosition, keys};
 use wakedisk_sim::{Fault, FaultRates, Method};
 use wakedisk_store::StoreError;
 
-use crate::fixture::{Cluster, Image, sleep_seconds};
+use crate::fixture::{Cluster, Image, parse_name, sleep_seconds};
 use crate::loaded_fleet::{Activity, Conditions, LoadedFleet};
 
 /// A host's share of one partition's 3,500 writes/s in a fleet of 30.
@@ -38,6 +40,29 @@ async fn throttled_hosts_share_the_limit_and_delete_as_fast_as_they_create() {
     // The hosts created about 11,000 objects meanwhile.
     let growth = fleet.cluster.count_objects("").saturating_sub(object_count);
     assert!(growth < 1000, "growth={growth}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn garbage_of_sleeping_disks_shrinks_while_the_store_throttles() {
+    let fleet = start_loaded_host(Conditions { write_rate: Some(WRITE_RATE_PER_HOST), ..Conditions::default() }).await;
+    let (cluster, host) = (&fleet.cluster, &fleet.hosts[0]);
+    host.create_filled_disk("sleeping", 1).await;
+    let disk_id = host.engine.get_disk_info(&parse_name("sleeping")).await.unwrap().id.parse().unwrap();
+    let format_key =
+        |sequence| keys::format_pack_key(PackId { disk_id, position: PackPosition { epoch: 0, sequence } });
+    let count_dead = || (0..5000).filter(|sequence| cluster.store.get_object(&format_key(*sequence)).is_some()).count();
+    sleep_seconds(60).await;
+    (0..5000).for_each(|sequence| cluster.store.set_object(&format_key(sequence), Some("dead".into())));
+    let _collection = tokio::spawn(host.run_collection(GcOptions::default()));
+    sleep_seconds(60).await;
+    let (dead_count, slot_count) = (count_dead(), cluster.count_objects("logs/"));
+    let p99 = fleet.measure_activity(100).await[0].get_latency_milliseconds(0.99);
+    let (deleted_count, slot_growth) =
+        (dead_count - count_dead(), cluster.count_objects("logs/").saturating_sub(slot_count));
+    assert!(
+        deleted_count >= 600 && slot_growth < 400 && p99 <= 400,
+        "deleted_count={deleted_count} slot_growth={slot_growth} p99={p99}"
+    );
 }
 
 #[tokio::test(start_paused = true)]
