@@ -1,8 +1,10 @@
 //! The health of the other hosts, and the choice of a host for `wake --on`.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
+use az::SaturatingAs;
 use futures::future::join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
 use rand::SeedableRng;
@@ -24,6 +26,12 @@ const DEAD_HOST_RETENTION: Duration = Duration::from_secs(3600);
 const SAMPLE_SIZE: usize = 4;
 /// Once one sampled host accepts wakes, the others have this long to answer.
 const PROBE_GRACE: Duration = Duration::from_millis(250);
+/// Placement does not wait longer than this for the heads of a disk and its parent.
+const PARENT_TIMEOUT: Duration = Duration::from_millis(500);
+/// How many awake disks a recent wake counts as, besides itself. Probes do not show it at first, and then it starts cold.
+const RECENT_WAKE_WEIGHT: f64 = 2.0;
+/// A fork goes to the host that probably caches its data, unless that host has this many more disks than another.
+const CACHE_PREFERENCE: f64 = 16.0;
 
 fn group_logs_by_host(hosts: &[HostInfo]) -> Vec<&[HostInfo]> {
     hosts.chunk_by(|left, right| left.name == right.name && left.api_url == right.api_url).collect()
@@ -39,12 +47,19 @@ fn describe_takeover(TakeoverInfo { host, began_at, is_complete }: TakeoverInfo)
     Host { name, api_url, version, state, awake_disk_count, error: Some(error) }
 }
 
+/// Returns the host that probably caches the data of a fork: the one on which its parent is awake, or else the one that
+/// every host chooses for the forks of `parent_id`.
+fn find_warm_host<'a>(hosts: &'a [HostInfo], parent_id: u128, holder_url: Option<&str>) -> Option<&'a HostInfo> {
+    let compute_score = |host: &HostInfo| BuildHasherDefault::<DefaultHasher>::new().hash_one((parent_id, &host.name));
+    hosts.iter().max_by_key(|host| (holder_url == Some(&host.api_url), compute_score(host)))
+}
+
 impl Daemon {
     /// Returns the registered hosts by name. A restarted host appears once for each log that is still registered.
     async fn list_registered_hosts(&self, max_age: Duration) -> HostResult<Vec<HostInfo>> {
         let request_time = Instant::now();
         self.run_query(async {
-            let mut listing = self.hosts.0.lock().await;
+            let mut listing = self.hosts.listing.lock().await;
             if let Some((_, hosts)) = listing.as_ref().filter(|(start, _)| *start + max_age >= request_time) {
                 return HostResult::Ok(hosts.clone());
             }
@@ -99,8 +114,8 @@ impl Daemon {
         Ok(hosts)
     }
 
-    /// Probes `sample`, and returns the hosts that accept wakes: healthy before stalled, then by disk count.
-    async fn rank_hosts(&self, sample: &[&[HostInfo]]) -> Vec<(Host, LogId)> {
+    /// Probes `sample`, and returns the hosts that accept wakes, in a random order.
+    async fn find_candidates(&self, sample: &[&[HostInfo]]) -> Vec<(Host, LogId)> {
         let probes: FuturesUnordered<_> = sample.iter().map(|logs| self.probe_logs(logs)).collect();
         let mut candidates = probes
             .filter(|(host, _)| std::future::ready(matches!(host.state, HostState::Healthy | HostState::Stalled)));
@@ -109,8 +124,24 @@ impl Daemon {
         hosts.push(first);
         // Concurrent wakes see the same counts, and must not all choose the same one of several equal hosts.
         hosts.shuffle(&mut SmallRng::seed_from_u64(self.environment.generate_random()));
-        hosts.sort_by_key(|(host, _)| (host.state != HostState::Healthy, host.awake_disk_count));
         hosts
+    }
+
+    /// Removes the best of `candidates`, healthy before stalled and then by load, and counts a wake on it.
+    fn take_best_candidate(
+        &self,
+        candidates: &mut Vec<(Host, LogId)>,
+        warm_url: Option<&str>,
+    ) -> Option<(Host, LogId)> {
+        let mut placements = self.hosts.placements.lock();
+        let compute_rank = |host: &Host| {
+            let preference = if warm_url == Some(&host.api_url) { CACHE_PREFERENCE } else { 0.0 };
+            let load = host.awake_disk_count as f64 + RECENT_WAKE_WEIGHT * placements.get_count(&host.api_url);
+            (host.state != HostState::Healthy, (load - preference).round().saturating_as::<i64>())
+        };
+        let index = (0..candidates.len()).min_by_key(|&index| compute_rank(&candidates[index].0))?;
+        placements.record_placement(&candidates[index].0.api_url);
+        Some(candidates.remove(index))
     }
 
     async fn wake_at_url(
@@ -199,13 +230,22 @@ impl Daemon {
         name: &DiskName,
         request: &WakeRequest,
     ) -> HostResult<Attachment> {
+        // The wake itself reports any error.
+        let parent = tokio::time::timeout(PARENT_TIMEOUT, self.run_query(self.engine.locate_parent(name)));
+        let (parent, _) = tokio::join!(parent, self.list_registered_hosts(MAX_LISTING_AGE));
+        let parent = parent.ok().and_then(Result::ok).flatten();
         // The second pass finds a host that has started or restarted since the last listing.
         for max_age in [MAX_LISTING_AGE, Duration::ZERO] {
             let hosts = self.list_registered_hosts(max_age).await?;
+            let warm_host =
+                parent.as_ref().and_then(|(id, holder_url)| find_warm_host(&hosts, *id, holder_url.as_deref()));
+            let warm_url = warm_host.map(|host| host.api_url.as_str());
             let mut hosts = group_logs_by_host(&hosts);
             hosts.shuffle(&mut SmallRng::seed_from_u64(self.environment.generate_random()));
+            hosts.sort_by_key(|logs| warm_url != Some(&logs[0].api_url));
             for sample in hosts.chunks(SAMPLE_SIZE) {
-                for (host, log_id) in self.rank_hosts(sample).await {
+                let mut candidates = self.find_candidates(sample).await;
+                while let Some((host, log_id)) = self.take_best_candidate(&mut candidates, warm_url) {
                     match self.wake_at_url(&host.api_url, log_id, name, request).await {
                         Err(HostError::Other(error)) if error.kind == ErrorKind::HostUnavailable => {}
                         result => return result,

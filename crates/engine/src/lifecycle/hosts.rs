@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use wakedisk_format::{LogDescriptor, LogId, LogState};
+use wakedisk_format::{DiskName, LogDescriptor, LogId, LogState};
 use wakedisk_store::Class;
 
 use super::DiskManager;
@@ -36,6 +36,14 @@ impl HostInfo {
 }
 
 impl DiskManager {
+    /// If `name` is a fork, returns its parent's id, and the API URL of the host on which the parent is awake.
+    pub async fn locate_parent(&self, name: &DiskName) -> Result<Option<(u128, Option<String>)>> {
+        let requester = Class::Control.into();
+        let Some(parent) = self.heads.read_live_head(requester, name).await?.head.parent else { return Ok(None) };
+        let holder = self.heads.read_head(requester, &parent.key).await?.and_then(|stored| stored.head.holder);
+        Ok(Some((parent.disk_id.into(), holder.map(|holder| holder.api_url))))
+    }
+
     /// Returns the takeovers that began within `max_age`, oldest first.
     pub async fn list_takeovers(&self, max_age: Duration) -> Result<Vec<TakeoverInfo>> {
         let describe_takeover = async |(began_at, log_id)| {
