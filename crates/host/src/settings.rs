@@ -135,7 +135,7 @@ pub struct EngineSettings {
     #[arg(default_value = format_exact_size(EngineConfig::default().history_size))]
     history_size: u64,
     /// Maximum of data prefetched on each side of a read that the history did not predict. 0 disables read-around
-    #[arg(long, env = "WAKEDISK_READ_AROUND_SIZE", value_name = "SIZE", value_parser = parse_size_in(0..=32 << 20))]
+    #[arg(long, env = "WAKEDISK_READ_AROUND_SIZE", value_name = "SIZE", value_parser = parse_size_in(0..=256 << 20))]
     #[arg(default_value = format_exact_size(EngineConfig::default().read_around_size))]
     read_around_size: u64,
     /// Maximum of data prefetched ahead of a sequential reader. 0 disables readahead

@@ -12,7 +12,7 @@ use super::Disk;
 use crate::error::Result;
 use crate::packs::layer::ChunkView;
 use crate::prefetch::{
-    EXTENSION_CHUNK_COUNT, Hint, Plan, Purpose, REGION_BYTES, REGION_CHUNKS, WakePrefetch, get_group_chunks,
+    Distance, EXTENSION_CHUNK_COUNT, Hint, Plan, Purpose, REGION_BYTES, REGION_CHUNKS, WakePrefetch, get_group_chunks,
     get_page_group, is_small_fragment, select_extensions, select_small_fragments,
 };
 
@@ -46,8 +46,9 @@ impl Disk {
 
     pub(super) fn record_read(&self, blocks: &Range<u64>) {
         let prefetcher = &self.services.prefetcher;
-        let (congestion, readahead_chunk_count) = (prefetcher.get_congestion(), prefetcher.get_readahead_chunk_count());
-        let hints = self.state.lock().tracker.record_read(blocks, congestion, readahead_chunk_count);
+        let (get_spare_size, readahead_chunk_count) =
+            (|| prefetcher.get_spare_size(), prefetcher.get_readahead_chunk_count());
+        let hints = self.state.lock().tracker.record_read(blocks, get_spare_size, readahead_chunk_count);
         hints.into_iter().for_each(|hint| self.apply_hint(hint));
     }
 
@@ -70,17 +71,17 @@ impl Disk {
 
     /// Records whether the read of `views` misses. Returns uncached frames nearby that its GETs may include.
     pub(super) fn record_resolved_read(&self, views: &[ChunkView]) -> Vec<Location> {
-        let (fetcher, congestion) = (&self.services.packs.fetcher, self.services.prefetcher.get_congestion());
+        let (fetcher, get_spare_size) = (&self.services.packs.fetcher, || self.services.prefetcher.get_spare_size());
         let mut missing = views.iter().filter(|view| self.has_missing_frame(view));
         if let Some(first) = missing.next() {
             let chunk_count = 1 + missing.count();
-            let hints = self.state.lock().tracker.record_miss(first.chunk, chunk_count, congestion);
+            let hints = self.state.lock().tracker.record_miss(first.chunk, chunk_count, get_spare_size());
             hints.into_iter().for_each(|hint| self.apply_hint(hint));
         }
         let is_uncached =
             |view: &&ChunkView| view.fragments.iter().any(|fragment| !fetcher.is_cached(fragment.location));
         match views.iter().find(is_uncached) {
-            Some(view) if self.state.lock().tracker.choose_radius(congestion) > Some(0) => {
+            Some(view) if self.state.lock().tracker.should_fetch_neighbors(get_spare_size()) => {
                 self.find_neighbors(view.chunk)
             }
             _ => Vec::new(),
@@ -104,9 +105,9 @@ impl Disk {
                     plan.send_requests().await;
                 }
             }),
-            Hint::ReadAround(regions) => self.spawn_until_closed(async move |disk| {
+            Hint::ReadAround(regions, distance) => self.spawn_until_closed(async move |disk| {
                 let chunks = regions.iter().flat_map(|region| region * REGION_CHUNKS..(region + 1) * REGION_CHUNKS);
-                if let Ok(plan) = disk.plan_read_around(chunks.collect()).await {
+                if let Ok(plan) = disk.plan_read_around(chunks.collect(), distance).await {
                     disk.state.lock().tracker.refund_credit(regions.len(), plan.get_cost());
                     plan.send_requests().await;
                 }
@@ -154,8 +155,9 @@ impl Disk {
         Ok(views)
     }
 
-    async fn plan_read_around(&self, chunks: Vec<u32>) -> Result<Plan> {
+    async fn plan_read_around(&self, chunks: Vec<u32>, distance: Distance) -> Result<Plan> {
         let fragments = self.resolve_chunks(chunks).await?.into_iter().flat_map(|view| view.fragments);
+        let fragments = fragments.filter(|fragment| distance == Distance::Near || !is_small_fragment(fragment));
         Ok(Plan::claim_frames(&self.services.prefetcher, self.id.into(), fragments, Purpose::ReadAround))
     }
 

@@ -18,7 +18,7 @@ use wakedisk_store::{Class, Direction, Environment, Requester, Store};
 
 use self::fragments::get_frame_size;
 pub(crate) use self::fragments::{EXTENSION_CHUNK_COUNT, is_small_fragment, select_extensions, select_small_fragments};
-pub(crate) use self::tracker::{Hint, ReadTracker};
+pub(crate) use self::tracker::{Distance, Hint, ReadTracker};
 pub(crate) use self::wake::WakePrefetch;
 use crate::config::EngineConfig;
 use crate::pacing::backlog::{Backlog, BacklogCharge};
@@ -45,7 +45,7 @@ const MAX_EXTENDED_RANGE_BYTES: u64 = 1 << 20;
 const EXTENSION_OWNER: u128 = u128::MAX - 1;
 /// The memory that tracks one claimed frame.
 const CLAIM_SIZE: u64 = 384;
-const MAX_READ_AROUND_CREDIT: u64 = 1 << 30;
+const MAX_READ_AROUND_CREDIT: u64 = 3 << 30;
 /// A request counts as at least this much backlog, since the store limits requests as well as bytes.
 const MIN_REQUEST_BACKLOG: u64 = 256 << 10;
 /// A history is cached encoded if the backlog with it exceeds this fraction of the cache.
@@ -72,7 +72,8 @@ impl PrefetchLimits {
     fn new(config: &EngineConfig, cache: &Cache) -> Self {
         let cache_capacity = cache.capacity();
         // In a smaller cache, a wider window evicts the data of earlier windows before it is read.
-        let radius = config.read_around_size.min(cache_capacity / 32) / REGION_BYTES;
+        let max_size = (cache_capacity / 32).min(4 * REGION_BYTES).max(cache_capacity / 80);
+        let radius = config.read_around_size.min(max_size) / REGION_BYTES;
         let has_read_around = config.read_around_size > 0 && cache_capacity >= 4 * REGION_BYTES;
         Self {
             recorded_chunk_count: (config.history_size / CHUNK_SIZE) as usize,
@@ -152,9 +153,9 @@ impl Prefetcher {
         self.backlog.is_idle()
     }
 
-    /// See [`Backlog::get_congestion`].
-    pub fn get_congestion(&self) -> u32 {
-        self.backlog.get_congestion()
+    /// See [`Backlog::get_spare_size`].
+    pub fn get_spare_size(&self) -> i64 {
+        self.backlog.get_spare_size()
     }
 }
 

@@ -209,6 +209,22 @@ async fn reads_around_misses_and_ahead_of_streams() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn read_around_widens_quickly_in_a_large_cache() {
+    const REGION_BLOCK_COUNT: u64 = 1024;
+    let cluster = Cluster::with_cache(4 << 30);
+    // One whole chunk in each region, of which the guest reads every sixth.
+    let list_blocks = |region| region * REGION_BLOCK_COUNT..region * REGION_BLOCK_COUNT + 16;
+    let host = start_host(&cluster, |_| {}).await;
+    host.create_filled_disk("disk", 1).await;
+    let image = host.update_disk("disk", &Image::default(), (0..180).flat_map(list_blocks)).await;
+    let host = start_host(&cluster, |_| {}).await;
+    let blocks = (1..30).map(|index| index * 6 * REGION_BLOCK_COUNT);
+    // With a radius of four regions, each of these 29 reads misses.
+    let duration = read_blocks(&*host.wake_disk("disk").await, &image, blocks).await;
+    assert!(duration < LATENCY * 20, "duration={duration:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn bounds_amplification_of_random_reads() {
     let (cluster, block_count, read_count) = (Cluster::with_cache(16 << 20), 65_536, 4000);
     let image = start_host(&cluster, |_| {}).await.create_filled_disk("disk", block_count).await;
