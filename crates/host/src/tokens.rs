@@ -83,6 +83,7 @@ pub type TokenTable = Vec<(String, Principal)>;
 
 /// Parses lines of `TOKEN [SCOPE] [# COMMENT]`. The result has a token of [`Principal::Host`].
 pub fn parse_token_file(text: &str) -> anyhow::Result<TokenTable> {
+    let text = text.replace("\r\n", "\n").replace('\r', "\n");
     let lines: Vec<_> = (1..).zip(text.lines().map(trim_setting)).filter(|(_, line)| !line.is_empty()).collect();
     // A file of one word is one token, whichever characters it has.
     if let [(_, token)] = lines[..]
@@ -151,7 +152,7 @@ mod tests {
 
     #[test]
     fn parses_scopes_and_comments() {
-        let text = "\u{feff}# Tokens\r\n\r\na metrics # Prometheus\r\n#old\r\n b \r\nc\tread-only\nd  admin\ne host\n\
+        let text = "\u{feff}# Tokens\r\n\r\na metrics # Prometheus\r\n#old\r\n b \r\nc\tread-only\rd  admin\ne host\n\
                     f fork-from=base- prefix=team.a-";
         let disks = Principal::Disks { prefix: "team.a-".into(), source_prefixes: vec!["base-".into()] };
         let principals =
