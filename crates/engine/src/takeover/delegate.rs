@@ -69,7 +69,7 @@ pub(super) fn fits_in_one_share<'a>(recoverer: &Recoverer, records: impl Iterato
 /// `get_age` estimates the order in which the slots were written. Slots of similar age share a host, so that blocks
 /// which were written together stay together.
 pub(super) async fn repack_records(
-    Repacker { recoverer, log_id, log_stores }: Repacker<'_>,
+    Repacker { recoverer, log_id, log_stores, uploads }: Repacker<'_>,
     records: &[&LoggedRecord],
     peers: &[Peer],
     get_age: impl Fn(SlotId) -> u64,
@@ -96,7 +96,8 @@ pub(super) async fn repack_records(
     shares.retain(|share| !share.records.is_empty());
 
     let repack_share = async |(index, share): (usize, &RepackShare)| {
-        let repack_locally = || async { share.repack(recoverer).await.into_iter().flatten().flatten().collect() };
+        let repack_locally =
+            || async { share.repack(recoverer, uploads).await.into_iter().flatten().flatten().collect() };
         if index >= delegated_count || shares.len() == 1 {
             return repack_locally().await;
         }
@@ -154,7 +155,7 @@ impl Recoverer {
                 return Err(EngineError::InvalidArgument(message));
             }
         }
-        let repacked = share.repack(self).await.into_iter().collect::<Result<Vec<_>>>()?.concat();
+        let repacked = share.repack(self, None).await.into_iter().collect::<Result<Vec<_>>>()?.concat();
         self.counters.peer_share_count.fetch_add(1, Relaxed);
         Ok(encode_peer_message(RESPONSE_CONTEXT, &repacked))
     }

@@ -7,12 +7,13 @@ use std::time::Duration;
 
 use tokio::time::{sleep, timeout};
 use wakedisk_format::{AttachmentId, DiskName, FORMAT_VERSION, Holder, LogDescriptor, LogId};
-use wakedisk_store::Class;
+use wakedisk_store::{Class, Requester};
 
 use super::peers::Peer;
 use super::{Goal, Recoverer, TakeoverRequest};
 use crate::bucket::{HeadWrite, StoredDescriptor, StoredHead};
 use crate::error::{EngineError, Result};
+use crate::packs::manifest::Manifest;
 use crate::protocol::head::is_held_by;
 
 /// How long a forced wake waits for the holder to report its writes, and to put the disk to sleep.
@@ -49,6 +50,11 @@ impl Recoverer {
         policy: DamagePolicy,
     ) -> Result<Release> {
         let log_id = stored.head.holder.as_ref().expect("the disk has a holder").log_id;
+        // The caller's first read or checkpoint needs the directories of these runs too.
+        let (packs, manifest) = (self.packs.clone(), Manifest::new(stored.head.manifest.clone()));
+        let requester = Requester { class: Class::Prefetch, owner: stored.head.id.into() };
+        self.supervisor
+            .spawn_task("disk", async move { drop(manifest.load_directories(&packs.pages, requester).await) });
         let mut request = TakeoverRequest { log_id, goal: Goal::Recover, observed, evicted_attachment };
         loop {
             let (goal, takeover) = (request.goal, self.start_takeover(request));

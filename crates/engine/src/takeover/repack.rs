@@ -17,6 +17,7 @@ use wakedisk_format::{
 use wakedisk_store::{Class, Requester};
 
 use super::Recoverer;
+use super::uploads::PackUploads;
 use crate::bucket::{RecordLocation, SlotId, estimate_decoding_size};
 use crate::error::{EngineError, Result};
 use crate::packs::layer::{ChunkView, Layer, get_block_bit, get_chunk_index};
@@ -54,8 +55,8 @@ pub(super) struct RepackShare {
 impl RepackShare {
     /// Returns a result for each disk of each batch. The recoverer holds the results of all shares at once, so a disk
     /// whose change sets are too large gets an error, and is left to [`Repacker::stream_chain`].
-    pub async fn repack(&self, recoverer: &Recoverer) -> Vec<Result<RepackedRecords>> {
-        let repacker = Repacker { recoverer, log_id: self.log_id, log_stores: &self.log_stores };
+    pub async fn repack(&self, recoverer: &Recoverer, uploads: Option<&PackUploads>) -> Vec<Result<RepackedRecords>> {
+        let repacker = Repacker { recoverer, log_id: self.log_id, log_stores: &self.log_stores, uploads };
         let spare_bytes = &AtomicU64::new(recoverer.config.memory_limit / SPARE_RESULT_DIVISOR);
         let batches = repacker.split_into_batches(&self.records);
         let results = batches.into_iter().map(|batch| async move {
@@ -105,6 +106,8 @@ pub(super) struct Repacker<'a> {
     pub recoverer: &'a Recoverer,
     pub log_id: LogId,
     pub log_stores: &'a [LogStoreAddress],
+    /// If given, results are returned before their packs are stored.
+    pub uploads: Option<&'a PackUploads>,
 }
 
 impl<'a> Repacker<'a> {
@@ -223,6 +226,11 @@ impl<'a> Repacker<'a> {
         drop(blocks);
         let repacked = outlines.into_iter().map(|outline| (outline.id, outline.locate_blocks(&stored))).collect();
         reservation.resize(builder.get_size() + compute_result_size(&repacked));
+        if let Some(uploads) = self.uploads {
+            uploads.start_upload(recoverer, requester, builder, reservation);
+            let result_reservation = recoverer.memory.charge(compute_result_size(&repacked));
+            return Ok((repacked, result_reservation));
+        }
         writer.upload_pack(builder).await;
         Ok((repacked, reservation))
     }

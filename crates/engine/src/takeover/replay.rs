@@ -1,11 +1,12 @@
 //! Turns the records of a sealed log into runs, and releases the log's disks.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::TryStreamExt;
 use futures::future::{join_all, try_join_all};
+use futures::stream::FuturesUnordered;
+use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use wakedisk_format::{
     AttachmentId, ChangeSet, DiskKey, Head, LogDescriptor, LogId, LogStoreAddress, ManifestRef, RecordId,
@@ -21,6 +22,7 @@ use super::progress::{Phase, Takeover};
 use super::quorum::{Depth, Quorum, ZonalRecovery};
 use super::repack::{LoggedRecord, Repacker, allocate_pack};
 use super::seal::seal_lane;
+use super::uploads::PackUploads;
 use crate::bucket::{SlotId, StoredHead};
 use crate::error::{EngineError, Result};
 use crate::packs::index::{PackSink, append_run};
@@ -37,6 +39,8 @@ const EXTENT_SIZE: u64 = 192;
 /// Doubles with each attempt, so that a recovery also finishes on slow log stores.
 const FIRST_MARKER_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_MARKER_TIMEOUT: Duration = Duration::from_secs(60);
+
+const INDEX_SCAN_INTERVAL: Duration = Duration::from_millis(40);
 
 type ChangesByRecord = BTreeMap<RecordId, ChangeSet>;
 
@@ -88,7 +92,31 @@ struct SealedLog {
     /// Of the main bucket's lanes.
     seals: Vec<u64>,
     index: Mutex<LogIndex>,
+    /// Some heads, which may be older than the seals.
+    early_heads: BTreeMap<DiskKey, StoredHead>,
     peers: Vec<Peer>,
+}
+
+/// Reads the head of each disk soon after `index` has its first record.
+async fn read_early_heads(
+    recoverer: &Recoverer,
+    index: &Mutex<LogIndex>,
+    heads: &Mutex<BTreeMap<DiskKey, StoredHead>>,
+) -> ! {
+    let (mut requested_keys, mut reads) = (BTreeSet::new(), FuturesUnordered::new());
+    let mut scans = tokio::time::interval(INDEX_SCAN_INTERVAL);
+    let read_head = |key: DiskKey| async move { recoverer.heads.read_existing_head(Class::Control.into(), &key).await };
+    loop {
+        tokio::select! {
+            biased;
+            Some(result) = reads.next() => heads.lock().extend(Result::<StoredHead>::ok(result).map(|stored| (stored.key.clone(), stored))),
+            _ = scans.tick() => {
+                let new_keys = BTreeSet::from_iter(index.lock().disks.keys().filter(|key| !requested_keys.contains(*key)).cloned());
+                reads.extend(new_keys.iter().cloned().map(read_head));
+                requested_keys.extend(new_keys);
+            }
+        }
+    }
 }
 
 async fn seal_log<'a>(
@@ -107,9 +135,14 @@ async fn seal_log<'a>(
     let peers =
         async { if recoverer.logs.contains(log_id) { Vec::new() } else { find_peers(recoverer, log_id).await } };
     let quorum = zonal.seal_groups(&index);
-    let (seals, quorum, peers) = futures::join!(try_join_all(lanes), quorum, peers);
+    let early_heads = Mutex::default();
+    let (seals, quorum, peers) = tokio::select! {
+        biased;
+        sealed = futures::future::join3(try_join_all(lanes), quorum, peers) => sealed,
+        never = read_early_heads(recoverer, &index, &early_heads) => never,
+    };
     tracing::debug!(log = %log_id, "sealed and indexed the lanes");
-    Ok((quorum?, SealedLog { seals: seals?, index, peers }))
+    Ok((quorum?, SealedLog { seals: seals?, index, early_heads: early_heads.into_inner(), peers }))
 }
 
 async fn replay_log(
@@ -118,15 +151,21 @@ async fn replay_log(
     descriptor: &LogDescriptor,
     lease_end: Duration,
     quorum: &Quorum<'_>,
-    SealedLog { seals, index, peers }: SealedLog,
+    SealedLog { seals, index, early_heads, peers }: SealedLog,
 ) -> Result<RecoveryOutcome> {
     let log_id = takeover.log_id;
     takeover.set_phase(Phase::Copying);
     let records_by_disk = BTreeMap::from_iter(std::mem::take(&mut index.lock().disks));
 
-    // Heads are read only now that no record can be added, so each has the newest epoch that the log knows.
+    // Rule `SealBeforeReadingHeads`. An earlier read will do if it leads to a swap, which then shows that it is current.
     let read_disk = async |(key, records): (DiskKey, DiskRecords)| {
-        let stored = recoverer.heads.read_existing_head(Class::Control.into(), &key).await;
+        let is_usable = |StoredHead { head, .. }: &&StoredHead| {
+            is_held_by(head, log_id) && records.keys().all(|id| id.disk_id == head.id && id.epoch <= head.epoch)
+        };
+        let stored = match early_heads.get(&key).filter(is_usable) {
+            Some(stored) => Ok(stored.clone()),
+            None => recoverer.heads.read_existing_head(Class::Control.into(), &key).await,
+        };
         LoggedDisk { key, stored, records }
     };
     let disks = join_all(records_by_disk.into_iter().map(read_disk)).await;
@@ -144,6 +183,7 @@ async fn replay_log(
         lease_end,
         quorum,
         seals: all_seals,
+        uploads: PackUploads::default(),
         peers,
     };
     let (urgent, others): (Vec<_>, Vec<_>) = disks.into_iter().partition(|disk| replay.is_urgent(disk));
@@ -182,12 +222,13 @@ struct Replay<'a> {
     quorum: &'a Quorum<'a>,
     /// By lane.
     seals: BTreeMap<usize, u64>,
+    uploads: PackUploads,
     peers: Vec<Peer>,
 }
 
 impl Replay<'_> {
     fn get_repacker(&self) -> Repacker<'_> {
-        Repacker { recoverer: self.recoverer, log_id: self.log_id, log_stores: self.log_stores }
+        Repacker { recoverer: self.recoverer, log_id: self.log_id, log_stores: self.log_stores, uploads: None }
     }
 
     /// Iterates over the records that releasing `disk` publishes.
@@ -207,7 +248,13 @@ impl Replay<'_> {
         let (log_id, disk_count) = (self.log_id, disks.len());
         let records: Vec<_> = disks.iter().flat_map(|disk| self.iter_needed_records(disk)).collect();
         let get_age = |SlotId { lane, slot }| self.seals[&lane].saturating_sub(slot);
-        let repacked = repack_records(self.get_repacker(), &records, &self.peers, get_age).await;
+        let repacked = repack_records(
+            Repacker { uploads: Some(&self.uploads), ..self.get_repacker() },
+            &records,
+            &self.peers,
+            get_age,
+        )
+        .await;
         tracing::debug!(log = %log_id, disk_count, record_count = records.len(), "repacked the records");
         let _reservation =
             self.recoverer.memory.charge(repacked.values().map(|changes| changes.get_memory_size() as u64).sum());
@@ -243,6 +290,7 @@ impl Replay<'_> {
             let is_evicted = self.evicted_attachment == Some(head.attachment_id);
             let replacement_id = is_evicted.then(|| self.recoverer.environment.generate_id());
             recover_disk(&mut head, self.log_id, generation, manifest, replacement_id);
+            self.uploads.wait_for_disk(head.id).await;
             self.wait_for_lease_end().await;
             stored = self.recoverer.heads.swap_head(requester, &stored, head).await?.into_current();
         }
@@ -307,7 +355,7 @@ impl Replay<'_> {
         reservation.resize(changes.get_memory_size() as u64);
         let allocate_pack = || allocate_pack(recoverer, head.id, head.epoch);
         let mut sink =
-            PackSink::new(PackWriter { packs: &recoverer.packs, requester, is_cached: false }, &allocate_pack);
+            PackSink::new(PackWriter { packs: &recoverer.packs, requester, is_cached: true }, &allocate_pack);
         let runs = append_run(&mut sink, &head.manifest.runs, changes.into()).await;
         sink.finish().await;
         let manifest = ManifestRef { runs, history: head.manifest.history };

@@ -12,7 +12,7 @@ use super::index::LogIndex;
 use crate::bucket::{SlotId, SlotStore};
 use crate::error::Result;
 
-pub(super) const HEADER_READS_PER_LANE: usize = 24;
+pub(super) const HEADER_READS_PER_LANE: usize = 32;
 
 /// Puts a seal in the lane's first free slot, unless it has one. Returns the slot of its first seal, and adds the records
 /// from `floor` on to `index`.
