@@ -113,6 +113,7 @@ define_rule_tests! {
     requires_check_store_identity: CheckStoreIdentity, ERASURE, DURABILITY;
     requires_read_every_answering_store: ReadEveryAnsweringStore, GRADUAL_LOSS, DURABILITY;
     requires_read_misrouted_slots: ReadMisroutedSlots, MISROUTING, DURABILITY;
+    requires_seal_lanes_in_every_store: SealLanesInEveryStore, MISROUTING, DURABILITY;
     requires_check_published_ends: CheckPublishedEnds, SILENT_ZONE_WITH_LEASE, DURABILITY;
     requires_check_witnessed_ends: CheckWitnessedEnds, SILENT_ZONE, DURABILITY;
     requires_check_seals_after_lease: CheckSealsAfterLease, SILENT_ZONE_WITH_LEASE, DURABILITY;

@@ -219,6 +219,26 @@ impl Quorum<'_> {
             .collect()
     }
 
+    /// Rule `SealLanesInEveryStore`. Returns true if no write to a log store can count any more, whichever store its
+    /// address reaches. Otherwise only the end of the heartbeat lease ensures that.
+    pub async fn fence_writer(&mut self, seal_timeout: Duration) -> bool {
+        let (log_id, groups) = (self.log.log_id, self.log.groups.lock().clone());
+        let is_complete = |group: &LaneGroup| {
+            count_members(self.views.iter().filter(|view| view.group.number == group.number))
+                == self.log.addresses.len()
+        };
+        if !groups.iter().all(is_complete) {
+            return false;
+        }
+        let seal_view = async |view: &mut StoreView| {
+            let group = groups.iter().find(|group| group.number == view.group.number).expect("a view has a group");
+            view.seal_ends(log_id, group).await
+        };
+        timeout(seal_timeout, join_all(self.views.iter_mut().map(seal_view)))
+            .await
+            .is_ok_and(|seals| !seals.contains(&false))
+    }
+
     /// Returns false if a store has changed, or does not answer within `check_timeout`.
     pub async fn check_stores(&self, depth: Depth, check_timeout: Duration) -> bool {
         let check_view = async |view: &StoreView| {

@@ -63,9 +63,8 @@ pub(super) async fn release_disks(
     let (zonal, mut marker_timeout) = (ZonalRecovery::new(recoverer, takeover, descriptor), FIRST_MARKER_TIMEOUT);
     loop {
         takeover.set_phase(Phase::Sealing);
-        let (quorum, sealed) = seal_log(recoverer, log_id, descriptor, &zonal).await?;
-        // A write that an address misroutes meets no seal, so only the heartbeat lease stops commits to log stores.
-        let lease_end = match descriptor.lane_groups.is_empty() {
+        let (mut quorum, sealed) = seal_log(recoverer, log_id, descriptor, &zonal).await?;
+        let lease_end = match quorum.fence_writer(marker_timeout).await {
             true => shorten_lease_wait(descriptor, lease_end, recoverer.environment.get_boot_time()),
             false => lease_end,
         };

@@ -44,6 +44,8 @@ impl QuorumModel {
                 lane.request = Request::Undecided(record);
             }
             (LaneStep::MisroutePut { zone }, Request::Undecided(record)) if zone != bucket => {
+                (lane.foreign_seals[zone] & 1 << lane.next_slot == 0).then_some(())?;
+                lane.misrouted_slots[zone] |= 1 << lane.next_slot;
                 state.misrouted_records[zone] |= 1 << record;
                 (lane.request, lane.next_slot) = (Request::Written(record), lane.next_slot + 1);
             }

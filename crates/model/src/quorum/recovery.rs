@@ -15,6 +15,11 @@ pub enum RecoveryStep {
     Read {
         lane: usize,
     },
+    /// Copies the seal of `lane` to the bucket of another zone.
+    CopySeal {
+        lane: usize,
+        zone: usize,
+    },
     WaitForLease,
     CheckMarker {
         zone: usize,
@@ -33,7 +38,9 @@ impl QuorumModel {
         let is_answering = |lane: &usize| !self.has_silent_zone || self.lane_buckets[*lane] != SILENT_ZONE;
         let lane_steps =
             (0..self.lane_buckets.len()).filter(is_answering).flat_map(|lane| [Seal { lane }, Read { lane }]);
+        let misrouted_lanes = 0..if self.has_misrouting { self.lane_buckets.len() } else { 0 };
         lane_steps
+            .chain(misrouted_lanes.flat_map(|lane| (0..ZONE_COUNT).map(move |zone| CopySeal { lane, zone })))
             .chain((0..ZONE_COUNT).map(|zone| CheckMarker { zone }))
             .chain((0..RECORD_COUNT).map(|record| Release { record }))
             .chain([Begin, WaitForLease, CopyRecords, Finish])
@@ -96,8 +103,13 @@ impl QuorumModel {
     fn apply_sealing_step(&self, state: &mut State, mut sealing: Sealing, step: RecoveryStep) -> Option<Recoverer> {
         let sealed_buckets = self.select_buckets(|lane| sealing.seals[lane].is_some());
         let read_buckets = self.select_buckets(|lane| sealing.read_lanes & 1 << lane != 0);
-        // A misrouted PUT meets no seal.
-        let is_fenced = read_buckets & ALL_ZONES == ALL_ZONES && !self.has_misrouting;
+        let has_foreign_seals = self
+            .lane_buckets
+            .iter()
+            .zip(&state.lanes)
+            .all(|(bucket, lane)| (0..ZONE_COUNT).all(|zone| zone == *bucket || lane.foreign_seals[zone] != 0));
+        let is_fenced = read_buckets & ALL_ZONES == ALL_ZONES
+            && (!self.has_misrouting || has_foreign_seals || !self.has_rule(Rule::SealLanesInEveryStore));
         let is_lease_irrelevant = sealing.has_waited || is_fenced || !self.has_rule(Rule::WaitForHeartbeatLease);
         match step {
             RecoveryStep::Seal { lane } if sealing.seals[lane].is_none() => {
@@ -121,6 +133,12 @@ impl QuorumModel {
                 if !self.has_gradual_loss || self.lane_buckets[lane] != FAULTY_ZONE {
                     (sealing.floors[lane], sealing.seals[lane]) = (0, Some(0));
                 }
+            }
+            RecoveryStep::CopySeal { lane, zone } if zone != self.lane_buckets[lane] => {
+                let lane = &mut state.lanes[lane];
+                let seal = lane.slots.iter().position(|slot| *slot == Slot::Seal)?;
+                (lane.misrouted_slots[zone] & 1 << seal == 0).then_some(())?;
+                lane.foreign_seals[zone] |= 1 << seal;
             }
             RecoveryStep::WaitForLease => (sealing.has_waited, state.has_valid_lease) = (true, false),
             RecoveryStep::CheckMarker { zone } if sealed_buckets & !state.unmarked_zones & 1 << zone != 0 => {

@@ -27,6 +27,8 @@ pub enum Rule {
     ReadEveryAnsweringStore,
     /// Recovery reads a group's slots from whichever bucket has them.
     ReadMisroutedSlots,
+    /// Recovery skips the heartbeat lease only if every zonal bucket has the seals of all lanes.
+    SealLanesInEveryStore,
     /// A bucket counts only if it has every slot below the ends that the descriptor has for its lanes.
     CheckPublishedEnds,
     /// A bucket counts only if it has every slot below the ends that any commit object has for its lanes.

@@ -66,6 +66,10 @@ pub struct Lane {
     /// The content that an old copy of the bucket has.
     pub backup: [Slot; SLOT_COUNT],
     pub request: Request,
+    /// For each other zone, one bit for each slot of this lane that has records there.
+    pub misrouted_slots: [u8; ZONE_COUNT],
+    /// The same for seals.
+    pub foreign_seals: [u8; ZONE_COUNT],
 }
 
 #[derive(Clone, Copy, Debug, Default, Hash, PartialEq, Eq, PartialOrd, Ord)]

@@ -107,6 +107,16 @@ impl StoreView {
         record_end.max(first_seal).unwrap_or(0)
     }
 
+    /// Seals the lanes of all members at their ends in `group`. Returns false if one of those slots has records.
+    pub async fn seal_ends(&mut self, log_id: LogId, group: &LaneGroup) -> bool {
+        let ends = group.iter_lanes().map(|lane| SlotId { lane: lane.number, slot: lane.slots.end });
+        let unsealed = Vec::from_iter(ends.filter(|id| self.slots.get(id) != Some(&SlotContent::Seal)));
+        let are_sealed = join_all(unsealed.iter().map(|id| self.log_store.slots.create_seal(log_id, *id))).await;
+        let seals = unsealed.into_iter().zip(&are_sealed).filter(|(_, is_sealed)| **is_sealed);
+        self.slots.extend(seals.map(|(id, _)| (id, SlotContent::Seal)));
+        !are_sealed.contains(&false)
+    }
+
     pub async fn check_marker(&self, log_id: LogId) -> Result<(), Change> {
         let (log_store, group_number) = (&self.log_store, self.group.number);
         let Ok(member) = self.member else {
