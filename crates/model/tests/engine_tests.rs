@@ -50,6 +50,8 @@ fn maps_each_rule_of_takeover_to_an_engine_test() {
         OpenOnlyAfterRecovery: "rules::leases::forced_wake_returns_only_after_the_lease_has_expired",
         WaitForLeaseExpiry: "rules::leases::forced_wake_returns_only_after_the_lease_has_expired",
         StartLeaseAtFirstSend: "rules::leases::late_heartbeat_response_does_not_extend_the_lease",
+        WaitForCommitLeaseAfterSeals: "rules::leases::commit_just_before_the_seals_grants_no_lease_beyond_the_takeover",
+        StartCommitLeaseAtFirstSend: "rules::leases::late_commit_response_does_not_extend_the_lease",
         UseUniqueSwapBodies: "rules::leases::heartbeats_invalidate_a_delayed_swap_to_sealing",
         RenewLeaseOnlyActive: "rules::leases::heartbeat_does_not_renew_the_lease_of_a_sealed_log",
         WaitForNewSlot: "rules::flushes::empty_flush_ignores_a_slot_that_was_issued_before_it",

@@ -85,6 +85,15 @@ const LEASE: TakeoverModel = TakeoverModel {
     ..BASE
 };
 
+const COMMIT_LEASE: TakeoverModel =
+    TakeoverModel { recoverer_count: 1, features: &[EmptyFlushes, CommitLease], ..LEASE };
+
+const COMMIT_LEASE_WITH_LOG_SWITCH: TakeoverModel = TakeoverModel {
+    leased_logs: &[0],
+    features: &[Checkpoints, EmptyFlushes, CommitLease, Reattachment, LogSwitch, ForcedWake],
+    ..LOG_SWITCH_RACES_WAKE
+};
+
 const REATTACHMENT: TakeoverModel = TakeoverModel {
     log_count: 2,
     sealable_log_count: 2,
@@ -223,6 +232,12 @@ fn verifies_repeated_wakes_on_one_log() {
 }
 
 #[test]
+fn verifies_commit_lease() {
+    assert_properties(COMMIT_LEASE);
+    assert_properties(COMMIT_LEASE_WITH_LOG_SWITCH);
+}
+
+#[test]
 fn verifies_empty_flush_lease() {
     assert_properties(LEASE);
 }
@@ -283,6 +298,8 @@ define_rule_tests! {
     requires_open_only_after_recovery: OpenOnlyAfterRecovery, TWO_HOLDERS, FLUSHED_WRITES_SURVIVE;
     requires_wait_for_lease_expiry: WaitForLeaseExpiry, LEASE, OLD_HOLDER_IS_FENCED;
     requires_start_lease_at_first_send: StartLeaseAtFirstSend, LEASE, OLD_HOLDER_IS_FENCED;
+    requires_wait_for_commit_lease_after_seals: WaitForCommitLeaseAfterSeals, COMMIT_LEASE, OLD_HOLDER_IS_FENCED;
+    requires_start_commit_lease_at_first_send: StartCommitLeaseAtFirstSend, COMMIT_LEASE, OLD_HOLDER_IS_FENCED;
     requires_use_unique_swap_bodies: UseUniqueSwapBodies, LEASE, OLD_HOLDER_IS_FENCED;
     requires_renew_lease_only_active: RenewLeaseOnlyActive, LEASE, OLD_HOLDER_IS_FENCED;
     requires_wait_for_new_slot: WaitForNewSlot, LEASE, OLD_HOLDER_IS_FENCED;

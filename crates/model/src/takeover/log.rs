@@ -107,13 +107,15 @@ impl TakeoverModel {
         lane_index: usize,
         step: LaneStep,
     ) -> Option<()> {
-        let Log { lanes, is_abandoned, .. } = &mut state.logs[log_index];
+        let Log { lanes, is_abandoned, lease_timer, .. } = &mut state.logs[log_index];
         let lane = &mut lanes[lane_index];
         let log_id = log_index.strict_as::<u8>();
+        let has_commit_lease = self.has_feature(Feature::CommitLease) && self.leased_logs.contains(&log_index);
         let exports = state.exports.iter_mut().flatten().filter(|export| export.is_open());
         match step {
             LaneStep::SendCommit(records) => {
-                lane.pending_records = Some(records);
+                (lane.pending_records, lane.commit_timer) =
+                    (Some(records), if has_commit_lease { NEW_TIMER } else { 0 });
                 for flush in exports.filter_map(|export| export.empty_flush.as_mut()) {
                     flush.eligible_lanes |= u8::from(flush.barrier_log == Some(log_id)) << lane_index;
                 }
@@ -122,6 +124,14 @@ impl TakeoverModel {
             LaneStep::ConfirmCommit => {
                 let records = lane.pending_records.take()?;
                 lane.next_index += 1;
+                let timer = std::mem::take(&mut lane.commit_timer);
+                if has_commit_lease && !*is_abandoned {
+                    *lease_timer = if self.has_rule(Rule::StartCommitLeaseAtFirstSend) {
+                        timer.max(*lease_timer)
+                    } else {
+                        NEW_TIMER
+                    };
+                }
                 for export in exports {
                     if export.log == log_id && !(*is_abandoned && self.has_rule(Rule::IgnoreAbandonedRecords)) {
                         export.landed_writes |= records.get_writes(export.epoch) & export.content;
@@ -173,8 +183,9 @@ impl TakeoverModel {
             }
             HeartbeatStep::Confirm => {
                 if !log.is_abandoned || !self.has_rule(Rule::IgnoreAbandonedHeartbeats) {
-                    log.lease_timer =
+                    let timer =
                         if self.has_rule(Rule::StartLeaseAtFirstSend) { log.heartbeat_timer } else { NEW_TIMER };
+                    log.lease_timer = log.lease_timer.max(timer);
                 }
                 (log.heartbeat, log.heartbeat_timer) = (Heartbeat::Idle, 0);
             }

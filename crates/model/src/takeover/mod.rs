@@ -31,6 +31,9 @@ pub enum Feature {
     Truncation,
     Sleep,
     EmptyFlushes,
+    /// The lease is the commit lease, which commits renew too. An empty flush needs both leases and a recoverer waits
+    /// out either, so each must suffice alone.
+    CommitLease,
     ForcedWake,
     Reattachment,
     /// Host 0 abandons its log at any time, and moves or releases each disk with one checkpoint.

@@ -103,6 +103,9 @@ impl TakeoverModel {
                 } else {
                     *slot = Slot::Seal;
                     recoverer.is_lane_sealed[lane] = true;
+                    if self.has_feature(Feature::CommitLease) && self.has_rule(Rule::WaitForCommitLeaseAfterSeals) {
+                        recoverer.timer = NEW_TIMER;
+                    }
                 }
             }
             RecoveryStep::ReadHead => {

@@ -41,6 +41,10 @@ pub enum Rule {
     WaitForLeaseExpiry,
     /// A lease is measured from when its heartbeat was first sent.
     StartLeaseAtFirstSend,
+    /// A recoverer measures the commit lease from when it has sealed every lane.
+    WaitForCommitLeaseAfterSeals,
+    /// The commit lease is measured from when its commit was first sent.
+    StartCommitLeaseAtFirstSend,
     /// Every swap has a unique body, so that each heartbeat changes the descriptor's ETag.
     UseUniqueSwapBodies,
     /// A heartbeat succeeds only on an `Active` descriptor.

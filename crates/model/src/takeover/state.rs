@@ -79,6 +79,8 @@ pub(super) struct Lane {
     /// Writer memory: the first undecided slot, and the body of the PUT in flight for it.
     pub next_index: u8,
     pub pending_records: Option<RecordSet>,
+    /// Started when that PUT was first sent.
+    pub commit_timer: Timer,
 }
 
 #[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
@@ -267,7 +269,10 @@ impl State {
     }
 
     pub(super) fn get_timers(&mut self) -> impl Iterator<Item = &mut Timer> {
-        let log_timers = self.logs.iter_mut().flat_map(|log| [&mut log.heartbeat_timer, &mut log.lease_timer]);
+        let log_timers = self.logs.iter_mut().flat_map(|log| {
+            let commit_timers = log.lanes.iter_mut().map(|lane| &mut lane.commit_timer);
+            commit_timers.chain([&mut log.heartbeat_timer, &mut log.lease_timer])
+        });
         log_timers.chain(self.recoverers.iter_mut().map(|recoverer| &mut recoverer.timer))
     }
 

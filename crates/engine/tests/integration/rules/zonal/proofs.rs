@@ -273,7 +273,9 @@ async fn swapped_zones_do_not_acknowledge_a_flush_after_an_early_release() {
     let mut scenario = start_without_heartbeats().await;
     flush_to_first_zones(&mut scenario).await;
     lose_zone_requests(&scenario.holder, &[0, 1], |request| request.method == Method::Get);
-    timeout(Duration::from_secs(1), start_forced_wake(&scenario.peer, "disk")).await.expect("the wake waited for the lease");
+    timeout(Duration::from_secs(1), start_forced_wake(&scenario.peer, "disk"))
+        .await
+        .expect("the wake waited for the lease");
     swap_zones(&scenario, 0, 1);
     scenario.write_blocks([30]).await;
     assert!(!try_flush(&scenario.disk).await);
