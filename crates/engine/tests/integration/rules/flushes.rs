@@ -79,13 +79,13 @@ async fn sleep_repeats_a_head_swap_whose_request_was_lost() {
 
 #[tokio::test(start_paused = true)]
 async fn checkpoint_does_not_replace_the_head_of_a_new_holder() {
-    let mut scenario = Scenario::start().await;
+    // The checkpoint starts under the lease.
+    let mut scenario = Scenario::start_configured(|config| config.commit_lease_duration = config.lease_duration).await;
     let head_swap = Gate::default();
-    set_script(&scenario.holder, [hold_after(HEAD_PUT, 0, &head_swap)]);
+    set_script(&scenario.holder, [hold_after(HEAD_PUT, 0, &head_swap), lose_requests(LOG_PUT)]);
     scenario.write_blocks([0]).await;
     let checkpoint = scenario.start_checkpoint();
     head_swap.wait_until_reached().await;
-    set_script(&scenario.holder, [hold_after(HEAD_PUT, 0, &head_swap), lose_requests(LOG_PUT)]);
     start_forced_wake(&scenario.peer, "disk").await;
     scenario.image = scenario.peer.update_disk("disk", &Image::default(), [1]).await;
     head_swap.open();
