@@ -25,14 +25,14 @@ pub(super) async fn seal_lane(
 ) -> Result<u64> {
     let read_slot = |slot| async move {
         let commit = slots.index_slot(Class::Control, log_id, slot).await?;
-        Ok(commit.map(|commit| index.lock().insert_copies(commit.copies)).is_none())
+        Ok(Some(commit.map(|commit| index.lock().insert_copies(commit.copies)).is_none()))
     };
     seal_and_read_lane(slots, log_id, lane, floor..floor, read_slot).await
 }
 
-/// Like [`seal_lane`], but passes the slots to `read_slot`, which returns whether one is a seal. `known_slots` start at
-/// the floor and are known to have got records, so no seal fills the gap of a lost one.
-pub(super) async fn seal_and_read_lane<F: Future<Output = Result<bool>>>(
+/// Like [`seal_lane`], but passes the slots to `read_slot`, which returns whether one is a seal, or `None` if it is
+/// unreadable. `known_slots` start at the floor and are known to have got records, so no seal fills the gap of a lost one.
+pub(super) async fn seal_and_read_lane<F: Future<Output = Result<Option<bool>>>>(
     slots: &SlotStore,
     log_id: LogId,
     lane: usize,
@@ -41,23 +41,25 @@ pub(super) async fn seal_and_read_lane<F: Future<Output = Result<bool>>>(
 ) -> Result<u64> {
     let (floor, first_seal) = (known_slots.start, AtomicU64::new(u64::MAX));
     let index_slot = async |slot| {
-        if read_slot(SlotId { lane, slot }).await? {
+        let is_seal = read_slot(SlotId { lane, slot }).await?;
+        if is_seal == Some(true) {
             first_seal.fetch_min(slot, Relaxed);
         }
-        Result::Ok(())
+        Result::Ok(is_seal.is_some())
     };
     let index_slots = |range: Range<u64>| {
-        stream::iter(range).map(&index_slot).buffer_unordered(HEADER_READS_PER_LANE).try_collect::<()>()
+        stream::iter(range).map(&index_slot).buffer_unordered(HEADER_READS_PER_LANE).map_ok(drop).try_collect::<()>()
     };
     // A lane never skips a slot, so the listing tells where to start.
     let last_listed = slots.list_lane(Class::Control, log_id, lane, floor).await.pop();
     let tail = last_listed.map_or(floor..floor, |slot| slot..slot + 1);
     let seal_tail = async {
-        index_slots(tail.clone()).await?;
+        let is_readable = tail.is_empty() || index_slot(tail.start).await?;
         if first_seal.load(Relaxed) < tail.end {
             return Ok(());
         }
-        let start = tail.end.max(known_slots.end);
+        // A seal counts as proof of the records below it, and a slot that has vanished may itself have been a seal.
+        let start = known_slots.end.max(if is_readable { tail.end } else { tail.start });
         let mut slot = start;
         while !slots.create_seal(log_id, SlotId { lane, slot }).await {
             slot += 1;

@@ -74,7 +74,7 @@ impl StoreView {
                 Err(error) => SlotContent::Unreadable(error.to_string()),
             };
             record_progress();
-            let is_seal = content == SlotContent::Seal;
+            let is_seal = (!matches!(content, SlotContent::Unreadable(_))).then_some(content == SlotContent::Seal);
             view.lock().slots.insert(slot, content);
             Ok(is_seal)
         };
@@ -93,18 +93,18 @@ impl StoreView {
         };
         try_join_all(group.iter_lanes().map(read_lane)).await?;
         let mut view = view.into_inner();
-        let ends = Vec::from_iter(group.iter_lanes().map(|lane| view.find_end(lane.number)));
+        let ends = Vec::from_iter(group.iter_lanes().map(|lane| view.find_end(lane)));
         raise_ends(&mut view.group, &ends);
         Ok(view)
     }
 
-    /// A lane never skips a slot, so it got records up to its last one, and below its first seal.
-    fn find_end(&self, lane: usize) -> u64 {
+    /// A lane never skips a slot, so it got records up to its last one, and below its first seal in its own store.
+    fn find_end(&self, GroupLane { number: lane, member, .. }: GroupLane) -> u64 {
         let slots = self.slots.range(SlotId { lane, slot: 0 }..=SlotId { lane, slot: u64::MAX });
         let record_end =
             slots.clone().rfind(|(_, content)| **content == SlotContent::Records).map(|(id, _)| id.slot + 1);
         let first_seal = slots.clone().find(|(_, content)| **content == SlotContent::Seal).map(|(id, _)| id.slot);
-        record_end.max(first_seal).unwrap_or(0)
+        record_end.max(first_seal.filter(|_| member == self.member)).unwrap_or(0)
     }
 
     /// Seals the lanes of all members at their ends in `group`. Returns false if one of those slots has records.
