@@ -133,10 +133,15 @@ impl SlotStore {
 
     /// Lists the slots from `floor` on, in order. The result may lack a slot that is created meanwhile.
     pub async fn list_lane(&self, class: Class, log_id: LogId, lane: usize, floor: u64) -> Vec<u64> {
+        self.list_lane_sizes(class, log_id, lane, floor).await.into_iter().map(|(slot, _)| slot).collect()
+    }
+
+    /// Like [`Self::list_lane`], with the size of each object.
+    pub async fn list_lane_sizes(&self, class: Class, log_id: LogId, lane: usize, floor: u64) -> Vec<(u64, u64)> {
         let below_floor = floor.checked_sub(1).map(|slot| keys::format_slot_key(log_id, lane, slot));
         let prefix = keys::format_lane_prefix(log_id, lane);
         let objects = self.store.list_all(class.into(), &prefix, below_floor.as_deref()).await;
-        objects.iter().filter_map(|object| keys::parse_slot_key(&object.key)).collect()
+        objects.iter().filter_map(|object| Some((keys::parse_slot_key(&object.key)?, object.size))).collect()
     }
 
     /// Reads the header of `slot`. Returns `None` for a seal.

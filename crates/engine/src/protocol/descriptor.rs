@@ -33,7 +33,7 @@ pub(crate) fn open_log(config: &EngineConfig, nonce: u64, status: HostStatus) ->
         nonce,
         floors: vec![0; config.lane_count],
         lease_milliseconds: round_up(config.lease_duration),
-        commit_lease_milliseconds: Some(round_up(config.commit_lease_duration)),
+        commit_lease_milliseconds: Some(round_up(config.get_commit_lease_duration())),
         host_name: config.host_name.clone(),
         api_url: config.api_url.clone(),
         awake_disk_count: status.awake_disk_count,

@@ -41,7 +41,7 @@ impl Lease {
     /// Records a commit that is durable. Rule `StartCommitLeaseAtFirstSend`.
     pub fn record_commit(&mut self, first_sent_at: Duration, config: &EngineConfig) {
         if let Self::Granted { commit_end, .. } = self {
-            *commit_end = (*commit_end).max(first_sent_at + config.commit_lease_duration);
+            *commit_end = (*commit_end).max(first_sent_at + config.get_commit_lease_duration());
         }
     }
 

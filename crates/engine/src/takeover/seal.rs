@@ -13,6 +13,8 @@ use crate::bucket::{SlotId, SlotStore};
 use crate::error::Result;
 
 pub(super) const HEADER_READS_PER_LANE: usize = 32;
+/// In any format.
+const MAX_SEAL_SIZE: u64 = 256;
 
 /// Puts a seal in the lane's first free slot, unless it has one. Returns the slot of its first seal, and adds the records
 /// from `floor` on to `index`.
@@ -51,8 +53,11 @@ pub(super) async fn seal_and_read_lane<F: Future<Output = Result<Option<bool>>>>
         stream::iter(range).map(&index_slot).buffer_unordered(HEADER_READS_PER_LANE).map_ok(drop).try_collect::<()>()
     };
     // A lane never skips a slot, so the listing tells where to start.
-    let last_listed = slots.list_lane(Class::Control, log_id, lane, floor).await.pop();
-    let tail = last_listed.map_or(floor..floor, |slot| slot..slot + 1);
+    let tail = match slots.list_lane_sizes(Class::Control, log_id, lane, floor).await.pop() {
+        None => floor..floor,
+        // The seal waits for the read of the last slot only if that may be a seal itself.
+        Some((slot, size)) => slot + u64::from(size > MAX_SEAL_SIZE)..slot + 1,
+    };
     let seal_tail = async {
         let is_readable = tail.is_empty() || index_slot(tail.start).await?;
         if first_seal.load(Relaxed) < tail.end {

@@ -104,7 +104,7 @@ impl StoreView {
         let record_end =
             slots.clone().rfind(|(_, content)| **content == SlotContent::Records).map(|(id, _)| id.slot + 1);
         let first_seal = slots.clone().find(|(_, content)| **content == SlotContent::Seal).map(|(id, _)| id.slot);
-        record_end.max(first_seal.filter(|_| member == self.member)).unwrap_or(0)
+        record_end.max(first_seal.filter(|_| self.member == Ok(member))).unwrap_or(0)
     }
 
     /// Seals the lanes of all members at their ends in `group`. Returns false if one of those slots has records.
