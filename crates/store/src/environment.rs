@@ -11,6 +11,8 @@ use tokio::sync::oneshot;
 pub enum Pool {
     /// CPU-bound work.
     Compute,
+    /// CPU-bound work that no flush waits for. It has its own queue, and a lower priority than all other threads.
+    Background,
     /// File I/O, which may hang for any length of time, and so must not hold up CPU-bound work.
     Io,
 }
@@ -80,11 +82,15 @@ async fn receive_result<T>(receiver: oneshot::Receiver<T>) -> T {
     }
 }
 
+/// Added to the nice value of background threads. On a busy core, each gets a quarter of the time.
+const BACKGROUND_NICE_INCREMENT: i32 = 5;
+
 /// The production environment: the system's clocks and the current tokio runtime.
 pub struct SystemEnvironment {
     runtime: tokio::runtime::Handle,
     /// A fixed pool: every thread keeps an allocator heap, so threads beyond the cores only cost memory.
     workers: rayon_core::ThreadPool,
+    background_workers: rayon_core::ThreadPool,
 }
 
 impl SystemEnvironment {
@@ -92,8 +98,17 @@ impl SystemEnvironment {
     #[expect(clippy::new_without_default, reason = "it depends on the ambient runtime")]
     pub fn new() -> Self {
         let thread_count = std::thread::available_parallelism().map_or(1, usize::from).clamp(4, 16);
-        let workers = rayon_core::ThreadPoolBuilder::new().num_threads(thread_count).build();
-        Self { runtime: tokio::runtime::Handle::current(), workers: workers.expect("threads can be created at start") }
+        let start_workers = |nice_increment| {
+            // On Linux, the nice value belongs to the thread.
+            let builder =
+                rayon_core::ThreadPoolBuilder::new().start_handler(move |_| _ = rustix::process::nice(nice_increment));
+            builder.num_threads(thread_count).build().expect("threads can be created at start")
+        };
+        Self {
+            runtime: tokio::runtime::Handle::current(),
+            workers: start_workers(0),
+            background_workers: start_workers(BACKGROUND_NICE_INCREMENT),
+        }
     }
 }
 
@@ -117,12 +132,32 @@ impl Environment for SystemEnvironment {
 
     fn spawn_job(&self, pool: Pool, job: Box<dyn FnOnce() + Send>) {
         let runtime = self.runtime.clone();
-        match pool {
-            Pool::Compute => self.workers.spawn_fifo(move || {
-                let _context = runtime.enter();
-                job();
-            }),
-            Pool::Io => drop(runtime.spawn_blocking(job)),
-        }
+        let workers = match pool {
+            Pool::Compute => &self.workers,
+            Pool::Background => &self.background_workers,
+            Pool::Io => return drop(runtime.spawn_blocking(job)),
+        };
+        workers.spawn_fifo(move || {
+            let _context = runtime.enter();
+            job();
+        });
     }
+}
+
+#[tokio::test]
+async fn background_jobs_have_a_lower_priority_and_delay_no_compute_job() {
+    let environment: &dyn Environment = &SystemEnvironment::new();
+    let get_nice_value = || rustix::process::getpriority_process(None).unwrap();
+    let lock = std::sync::Arc::new(tokio::sync::RwLock::new(()));
+    let guard = lock.write().await;
+    let start_blocked_job = |lock: std::sync::Arc<tokio::sync::RwLock<()>>| {
+        environment.run_job(Pool::Background, move || {
+            drop(lock.blocking_read());
+            get_nice_value()
+        })
+    };
+    let mut jobs: Vec<_> = std::iter::repeat_n(lock.clone(), 32).map(start_blocked_job).collect();
+    assert_eq!(environment.run_blocking(get_nice_value).await, get_nice_value());
+    drop(guard);
+    assert_eq!(jobs.pop().unwrap().await, (get_nice_value() + BACKGROUND_NICE_INCREMENT).min(19));
 }

@@ -14,11 +14,11 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use wakedisk_cache::{Cache, FrameKey, Lookup};
 use wakedisk_format::{BLOCK_SIZE, BlockMask, CHUNK_SIZE, Location, keys};
-use wakedisk_store::{Environment, Requester};
+use wakedisk_store::{Environment, Pool, Requester};
 
 use self::cache_jobs::{CacheJobs, STALL_THRESHOLD};
 use super::in_flight::{ClaimedRange, EntryData, InFlight, Source};
-use super::reader::{MAX_GAP_BYTES, PackReader, coalesce_ranges, decode_entry};
+use super::reader::{MAX_GAP_BYTES, PackReader, coalesce_ranges, decode_entry, has_intact_entries};
 use crate::config::EngineConfig;
 use crate::error::{EngineError, Result};
 use crate::pacing::hedging::{MAX_HEDGED_BYTES, is_urgent};
@@ -104,6 +104,41 @@ fn read_page(location: Location, read: impl FnOnce(&FrameKey, &mut [u8]) -> bool
 
 fn count_frame_bytes(frames: &Frames) -> usize {
     frames.iter().flat_map(|(_, parts)| parts).map(Bytes::len).sum()
+}
+
+/// Hands the entries in `bytes`, which start at the first entry of `range`, to their waiters. Returns them for the cache,
+/// in `form`, together with `range`, which the caller keeps until they are there.
+fn complete_range(range: ClaimedRange, bytes: Option<Bytes>, form: Form) -> (Frames, ClaimedRange) {
+    let (key, start) = (keys::format_pack_key(range.get_pack()), range.entries[0].0.offset);
+    let mut frames = Frames::new();
+    // A request that has overtaken this one also caches its entries.
+    for (location, cell) in range.entries.iter().filter(|(_, cell)| !matches!(cell.get(), Some(Some(Ok(_))))) {
+        let offset = (location.offset - start) as usize;
+        let entry = match bytes.as_ref().filter(|bytes| offset <= bytes.len()).map(|bytes| bytes.slice(offset..)) {
+            None => Err(EngineError::from_missing_object(&key)),
+            Some(encoded)
+                if form == Form::Encoded && get_padded_length(*location) < CHUNK_SIZE.strict_as::<usize>() =>
+            {
+                let encoded = pad_entry(*location, &encoded);
+                frames.push((get_encoded_key(*location), vec![encoded.clone()]));
+                Ok(EntryData::Encoded(encoded))
+            }
+            Some(encoded) if form == Form::Page => {
+                // A slice would keep the gaps between the entries in memory.
+                let entry = Bytes::copy_from_slice(&encoded[..encoded.len().min(location.length as usize)]);
+                decode_entry(*location, &entry).map(|_| {
+                    frames.push((get_frame_key(*location), vec![entry.clone()]));
+                    EntryData::Encoded(entry)
+                })
+            }
+            Some(encoded) => decode_entry(*location, &encoded).map(|data| {
+                frames.push((get_frame_key(*location), vec![data.clone()]));
+                EntryData::Decoded(data)
+            }),
+        };
+        drop(cell.set(Some(entry)));
+    }
+    (frames, range)
 }
 
 pub(crate) struct Fetcher {
@@ -281,57 +316,26 @@ impl Fetcher {
         };
         let copy_count = if is_hedged { self.reader.hedges.choose_copy_count(requester.class, byte_count) } else { 1 };
         let bytes = self.reader.read_span(requester, &range.entries, copy_count).await;
-        let (frames, _range) = self.complete_range(range, bytes, form).await;
+        let (frames, _range) = match form {
+            Form::Decoded | Form::Page => {
+                self.environment.run_blocking(move || complete_range(range, bytes, form)).await
+            }
+            Form::Encoded => complete_range(range, bytes, form),
+        };
         drop(reservation);
         self.insert_entries(requester.owner, kind, frames).await;
     }
 
-    /// Hands the entries in `bytes`, which start at the first entry of `range`, to their waiters. Returns them for the
-    /// cache, in `form`, together with `range`, which the caller keeps until they are there.
-    pub async fn complete_range(
+    /// [`complete_range`] for the unverified `bytes` of a prefetch, at a lower priority than flushes. Returns `None` if
+    /// any entry is damaged.
+    pub async fn complete_prefetch(
         &self,
         range: ClaimedRange,
-        bytes: Option<Bytes>,
+        bytes: Bytes,
         form: Form,
-    ) -> (Frames, ClaimedRange) {
-        let complete_entries = move || {
-            let (key, start) = (keys::format_pack_key(range.get_pack()), range.entries[0].0.offset);
-            let mut frames = Frames::new();
-            // A request that has overtaken this one also caches its entries.
-            for (location, cell) in range.entries.iter().filter(|(_, cell)| !matches!(cell.get(), Some(Some(Ok(_))))) {
-                let offset = (location.offset - start) as usize;
-                let entry =
-                    match bytes.as_ref().filter(|bytes| offset <= bytes.len()).map(|bytes| bytes.slice(offset..)) {
-                        None => Err(EngineError::from_missing_object(&key)),
-                        Some(encoded)
-                            if form == Form::Encoded
-                                && get_padded_length(*location) < CHUNK_SIZE.strict_as::<usize>() =>
-                        {
-                            let encoded = pad_entry(*location, &encoded);
-                            frames.push((get_encoded_key(*location), vec![encoded.clone()]));
-                            Ok(EntryData::Encoded(encoded))
-                        }
-                        Some(encoded) if form == Form::Page => {
-                            // A slice would keep the gaps between the entries in memory.
-                            let entry = Bytes::copy_from_slice(&encoded[..encoded.len().min(location.length as usize)]);
-                            decode_entry(*location, &entry).map(|_| {
-                                frames.push((get_frame_key(*location), vec![entry.clone()]));
-                                EntryData::Encoded(entry)
-                            })
-                        }
-                        Some(encoded) => decode_entry(*location, &encoded).map(|data| {
-                            frames.push((get_frame_key(*location), vec![data.clone()]));
-                            EntryData::Decoded(data)
-                        }),
-                    };
-                drop(cell.set(Some(entry)));
-            }
-            (frames, range)
-        };
-        match form {
-            Form::Decoded | Form::Page => self.environment.run_blocking(complete_entries).await,
-            Form::Encoded => complete_entries(),
-        }
+    ) -> Option<(Frames, ClaimedRange)> {
+        let job = move || has_intact_entries(&range.entries, &bytes).then(|| complete_range(range, Some(bytes), form));
+        self.environment.run_job(Pool::Background, job).await
     }
 
     /// Returns those of the frames at `locations` that the cache has in encoded form.

@@ -51,7 +51,7 @@ fn get_span<T>(entries: &[(Location, T)]) -> Range<u64> {
 }
 
 /// Whether `bytes`, which start at the first of `entries`, have all of them intact.
-fn has_intact_entries<T>(entries: &[(Location, T)], bytes: &[u8]) -> bool {
+pub(super) fn has_intact_entries<T>(entries: &[(Location, T)], bytes: &[u8]) -> bool {
     entries.iter().all(|(location, _)| {
         bytes
             .get((location.offset - entries[0].0.offset) as usize..)
@@ -74,12 +74,12 @@ impl PackReader {
         read_until_confirmed(read, |bytes| bytes.as_ref().is_none_or(|bytes| has_intact_entries(entries, bytes))).await
     }
 
-    /// Like [`Self::read_span`], but makes a single attempt, under a `permit` that the caller has waited for, and returns
-    /// `None` if any entry is damaged.
+    /// Like [`Self::read_span`], but makes a single attempt, under a `permit` that the caller has waited for. The
+    /// entries are not verified.
     pub async fn try_read_span<T>(&self, permit: wakedisk_store::Permit, entries: &[(Location, T)]) -> Option<Bytes> {
         let bytes =
             self.store.try_get_range(permit, &keys::format_pack_key(entries[0].0.pack), get_span(entries)).await;
-        bytes.ok().filter(|bytes| has_intact_entries(entries, bytes))
+        bytes.ok()
     }
 
     /// Fails unless `pack` exists and has at least `min_size` bytes. `min_size` must be positive.

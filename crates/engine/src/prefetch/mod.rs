@@ -309,7 +309,7 @@ impl Plan {
             // After a failure, the reads that wait for the range send their own requests.
             let Some(bytes) = reader.try_read_span(permit, &range.entries).await else { return };
             drop(window);
-            let (frames, _range) = fetcher.complete_range(range, Some(bytes), form).await;
+            let Some((frames, _range)) = fetcher.complete_prefetch(range, bytes, form).await else { return };
             drop(reservation);
             match memory {
                 Some(_memory) => fetcher.insert_reserved_frames(cache_owner, frames).await,
