@@ -137,6 +137,10 @@ impl Scheduler {
         self.throttles[direction as usize].lock().update_factor()
     }
 
+    pub fn get_commit_throttle_factor(&self) -> f64 {
+        self.throttles[Direction::Write as usize].lock().update_commit_factor()
+    }
+
     pub fn record_response(&self, direction: Direction, is_throttled: bool) {
         self.throttles[direction as usize].lock().record_response(is_throttled);
         if is_throttled && direction == Direction::Write {

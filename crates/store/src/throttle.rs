@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-const MAX_FACTOR: f64 = 16.0;
+const MAX_FACTOR: f64 = 10.0;
 /// A 503 raises the factor by this times the squared fraction of recent responses that were 503 too. A store at its
 /// limit refuses requests in runs, so sporadic 503s count for little.
 const INCREASE_GAIN: f64 = 0.75;
@@ -13,7 +13,7 @@ const MAX_INCREASE: f64 = 0.08;
 const RESPONSE_WEIGHT: f64 = 0.25;
 /// A store's burst allowance hides an excess for seconds, so a factor that decays faster overshoots the limit further.
 const HALF_LIFE_SECONDS: f64 = 30.0;
-/// An increase goes to `lasting_factor` only if accepted requests have earned the credit for it. A long run of 503s,
+/// An increase goes to `lasting_factor` only if requests accepted outside a run of 503s have earned the credit for it. A long run of 503s,
 /// as after a bulk delete, does not indicate the store's limit, so the remainder goes to `transient_factor`.
 const CREDIT_PER_ACCEPTED_REQUEST: f64 = 0.01;
 const MAX_CREDIT: f64 = 0.4;
@@ -71,6 +71,12 @@ impl Throttle {
         self.lasting_factor * self.transient_factor
     }
 
+    /// Returns the factor for commits, which a transient overload slows less than the writes that no guest waits for.
+    pub fn update_commit_factor(&mut self) -> f64 {
+        self.update_factor();
+        self.lasting_factor * self.transient_factor.sqrt()
+    }
+
     pub fn record_response(&mut self, is_throttled: bool) {
         if is_throttled {
             let increase = (INCREASE_GAIN * self.throttled_fraction.powi(2)).min(MAX_INCREASE);
@@ -79,7 +85,7 @@ impl Throttle {
             self.increase_credit -= lasting_increase;
             self.lasting_factor = (self.lasting_factor * (1.0 + lasting_increase)).min(factor);
             self.transient_factor = factor / self.lasting_factor;
-        } else {
+        } else if self.throttled_fraction < MIN_RUN_FRACTION {
             self.increase_credit = (self.increase_credit + CREDIT_PER_ACCEPTED_REQUEST).min(MAX_CREDIT);
         }
         if is_throttled && self.throttled_fraction > MIN_RUN_FRACTION {

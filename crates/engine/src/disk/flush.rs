@@ -19,6 +19,8 @@ use crate::log::Log;
 const MAX_INLINE_ENCODE_COUNT: usize = 64;
 /// A larger flush goes into its record only while the log has bandwidth to spare: a checkpoint uploads it again.
 const LARGE_FLUSH_SIZE: u64 = 4 << 20;
+/// On a full link, a larger flush saves more by crossing it once, in a pack, than the pack's round trip costs.
+const MEDIUM_FLUSH_SIZE: u64 = 2 << 20;
 
 impl Disk {
     /// Returns whether the open layer's blocks go into the record. A pack of their own adds a round trip, except
@@ -26,6 +28,7 @@ impl Disk {
     fn try_admit_inline(&self, state: &State) -> bool {
         let byte_count = state.layers.open.get_memory_bytes();
         byte_count <= self.services.config.inline_limit
+            && (byte_count <= MEDIUM_FLUSH_SIZE || !self.services.store.uploads().is_link_full())
             && (byte_count <= LARGE_FLUSH_SIZE
                 || state.layers.get_uploading_bytes() == 0 && state.log.try_admit_large_record(byte_count))
     }

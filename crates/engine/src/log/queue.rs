@@ -16,6 +16,8 @@ use crate::pacing::zonal::RecentBytes;
 
 /// A record counts as at least this many retained bytes, which bounds the index that a recoverer builds in memory.
 const MIN_RETAINED_SIZE: u64 = 1 << 10;
+/// In a log that is nearly full, a batch has room only for the lightest disks. The others wait for checkpoints.
+const NEARLY_FULL_BATCH_BYTES: usize = 64 << 10;
 
 /// Numbers the records of a log in order of submission.
 pub(super) type Sequence = u64;
@@ -214,7 +216,9 @@ impl LogQueue {
 
     /// Lists the next records of `route` in a fair order, until they have `max_bytes`. The last may exceed that.
     pub fn list_new_records(&mut self, route: Route, max_bytes: usize) -> Vec<Candidate> {
-        let mut free_bytes = if self.is_full() { 0 } else { max_bytes.min(MAX_NEW_BYTES) };
+        let is_nearly_full = self.retained_bytes > self.max_retained_bytes / 8 * 7;
+        let limit = if is_nearly_full { NEARLY_FULL_BATCH_BYTES } else { MAX_NEW_BYTES };
+        let mut free_bytes = if self.is_full() || is_nearly_full && route.is_large { 0 } else { max_bytes.min(limit) };
         let queue = &mut self.waiters[route.destination as usize].records[usize::from(route.is_large)];
         let is_pending = |record: &Candidate| self.pending.contains_key(&record.sequence);
         while queue.iter().next().is_some_and(|record| !is_pending(record)) {

@@ -28,6 +28,12 @@ const FLUSHES_PER_SECOND: f64 = 400.0;
 const SIZE_DIVISOR: u64 = 50;
 const BLOCKS_PER_DISK: u64 = 256;
 const SHARD_COUNT: u64 = 30;
+const MAX_HOST_COUNT: u64 = 100;
+
+/// Selects the load and the store's latencies.
+fn get_seed() -> u64 {
+    std::env::var("WAKEDISK_LOAD_SEED").map_or(0, |text| text.parse().expect("WAKEDISK_LOAD_SEED is a number"))
+}
 
 /// The behaviour of the store, which a test may change at any time.
 #[derive(Clone, Copy, Default)]
@@ -203,7 +209,8 @@ impl LoadedFleet {
     }
 
     pub async fn add_loaded_host(&mut self) {
-        let (index, activity) = (self.hosts.len() as u64, Arc::<Mutex<Activity>>::default());
+        let (index, activity) =
+            (get_seed() * MAX_HOST_COUNT + self.hosts.len() as u64, Arc::<Mutex<Activity>>::default());
         let wrap_connection = |connection: Arc<Connection>| -> Arc<dyn Backend> {
             connection.set_latency(0..1);
             let (random, limit) = (Random::new(2 * index), self.limit.clone());

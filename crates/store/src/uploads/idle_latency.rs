@@ -8,6 +8,13 @@ pub const SMALL_PUT_BYTES: u64 = 32 << 10;
 pub const CONNECTION_BYTES_PER_SECOND: f64 = 100e6;
 /// Class 0 ends at twice `SMALL_PUT_BYTES`, and each further class doubles that.
 const SIZE_CLASS_COUNT: usize = 10;
+/// The weight, in samples, of the next lower class in the estimate of a class.
+const PRIOR_WEIGHT: f64 = 4.0;
+/// An excess below this share of the latency is noise.
+const NOISE_FRACTION: f64 = 0.1;
+/// An underestimate looks like a queue and costs copies for good, so a store whose latency grows with size gets a margin.
+const EXCESS_MARGIN: f64 = 1.75;
+const SMALL_SAMPLE_COUNT: f64 = 256.0;
 const LONG_SAMPLE_COUNT: f64 = 64.0;
 const SHORT_SAMPLE_COUNT: f64 = 8.0;
 /// No sample counts as more than this multiple of the expected latency, so that a hanging request distorts nothing.
@@ -46,21 +53,28 @@ fn get_class_index(byte_count: u64) -> usize {
 }
 
 impl IdleLatency {
-    /// Returns `None` until a small PUT has been measured. A class without samples has the excess of the one below.
+    /// Returns `None` until a small PUT has been measured. A class with few samples has about the excess of the one below.
     pub(crate) fn estimate_latency(&self, byte_count: u64) -> Option<f64> {
-        let classes = self.classes[..=get_class_index(byte_count)].iter().rev();
-        let measured = classes.map(|class| class.idle_excess).find(|excess| excess.weight > 0.0);
-        let excess = measured.filter(|_| byte_count > SMALL_PUT_BYTES).map_or(0.0, |excess| excess.value.max(0.0));
+        let class_count = if byte_count > SMALL_PUT_BYTES { get_class_index(byte_count) + 1 } else { 0 };
+        let excess = self.classes[..class_count].iter().fold(0.0, |lower_excess, class| {
+            let Mean { value, weight } = class.idle_excess;
+            ((value * weight + lower_excess * PRIOR_WEIGHT) / (weight + PRIOR_WEIGHT)).max(lower_excess)
+        });
+        let excess = EXCESS_MARGIN * (excess - NOISE_FRACTION * self.small.value).max(0.0);
         (self.small.weight > 0.0).then(|| self.small.value + byte_count as f64 / CONNECTION_BYTES_PER_SECOND + excess)
     }
 
-    /// `is_link_idle` says that the scheduler has cut all that it can, so the remaining delay is the store's own.
+    pub(super) fn is_measured(&self, byte_count: u64) -> bool {
+        self.classes[get_class_index(byte_count)].idle_excess.weight >= LONG_SAMPLE_COUNT / 2.0
+    }
+
+    /// `is_link_idle` says that the delay of this PUT is the store's own.
     pub(super) fn record_put(&mut self, byte_count: u64, latency: f64, is_link_idle: bool) {
         let expected = self.estimate_latency(byte_count);
         let latency = expected.map_or(latency, |expected| latency.min(expected * MAX_LATENCY_RATIO));
         let store_time = (latency - byte_count as f64 / CONNECTION_BYTES_PER_SECOND).max(1e-4);
         if byte_count <= SMALL_PUT_BYTES {
-            self.small.add_sample(store_time, LONG_SAMPLE_COUNT);
+            self.small.add_sample(store_time, SMALL_SAMPLE_COUNT);
             self.recent_small.add_sample(store_time, SHORT_SAMPLE_COUNT);
             // The store has changed, so the older samples are useless.
             if !(0.5..1.75).contains(&(self.recent_small.value / self.small.value)) {
@@ -69,10 +83,11 @@ impl IdleLatency {
             return;
         }
         let (class, excess) = (&mut self.classes[get_class_index(byte_count)], store_time - self.small.value);
+        let margin = NOISE_FRACTION * (self.small.value + class.idle_excess.value);
         class.recent_excess.add_sample(excess, LONG_SAMPLE_COUNT);
         if is_link_idle {
             class.idle_excess.add_sample(excess, LONG_SAMPLE_COUNT);
-        } else if class.idle_excess.weight > 0.0 && class.recent_excess.value < class.idle_excess.value {
+        } else if class.idle_excess.weight > 0.0 && class.recent_excess.value + margin < class.idle_excess.value {
             class.idle_excess.add_sample(class.recent_excess.value, LONG_SAMPLE_COUNT);
         }
     }

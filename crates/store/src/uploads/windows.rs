@@ -15,8 +15,18 @@ use crate::Priority;
 const MIB: f64 = (1 << 20) as f64;
 /// The time constant of `Flow`, in seconds.
 const FLOW_SECONDS: f64 = 0.5;
-/// PUTs that take this multiple of their idle latency have waited in a queue. Copies fill the link up to it.
+/// PUTs that take this multiple of their idle latency have waited in a queue.
 const QUEUE_RATIO: f64 = 1.2;
+/// Copies fill the link up to this multiple.
+const COPY_RATIO: f64 = 1.1;
+/// Their target while the link is full. No PUT reaches it, so they give way to packs that wait behind them.
+const FULL_COPY_RATIO: f64 = 0.5;
+/// Once a priority has queued, its window is this multiple of what it needs.
+const WINDOW_GAIN: f64 = 1.5;
+/// Background work resumes once the link has not been full for this long.
+const FULL_SECONDS: f64 = 2.0;
+/// For this long after that, delays are not attributed to the store unless nothing is left to cut.
+const LEARNING_PAUSE_SECONDS: f64 = 30.0;
 /// Above this multiple, copies alone cannot explain the queue, so the link is full.
 const FULL_RATIO: f64 = 1.5;
 /// A smaller queue is noise.
@@ -35,13 +45,12 @@ const MIN_SHARE: f64 = 0.05;
 /// An upload is stuck in the store, not queued on the link, once one that was sent this many latencies later has completed.
 const OVERTAKING_RATIO: f64 = 2.0;
 
-/// Returns the multiple of its needed bytes that `priority` may have in flight once it has queued, and the bytes that
-/// it may have in any case until then.
-fn get_limits(priority: Priority) -> (f64, f64) {
+/// Returns the bytes that `priority` may have in flight in any case until it has queued.
+fn get_initial_window(priority: Priority) -> f64 {
     match priority {
-        Priority::SmallCommit => (1.5, 32.0 * MIB),
-        Priority::LargeCommit | Priority::Background => (2.0, 64.0 * MIB),
-        Priority::Pack => (2.0, 256.0 * MIB),
+        Priority::SmallCommit => 32.0 * MIB,
+        Priority::LargeCommit | Priority::Background => 64.0 * MIB,
+        Priority::Pack => 128.0 * MIB,
     }
 }
 
@@ -94,10 +103,10 @@ pub struct Windows {
     /// Copies are sent while commit objects have fewer unanswered bytes than this.
     copy_window: f64,
     /// The bytes that the guaranteed shares have earned.
-    copy_credit: f64,
     hedge_credit: f64,
     background_credit: f64,
     is_link_full: bool,
+    full_at: Option<Instant>,
 }
 
 impl Windows {
@@ -109,16 +118,20 @@ impl Windows {
             flows: Default::default(),
             updated_at: now,
             copy_window: INITIAL_COPY_WINDOW,
-            copy_credit: 0.0,
             hedge_credit: 0.0,
             background_credit: 0.0,
             is_link_full: false,
+            full_at: None,
         }
     }
 
-    /// Returns whether the uploads that guests need fill the link, as of the latest PUT.
+    /// Returns whether the uploads that guests need have recently filled the link, as of the latest PUT.
     pub fn is_link_full(&self) -> bool {
-        self.is_link_full
+        self.was_link_full_within(FULL_SECONDS)
+    }
+
+    fn was_link_full_within(&self, seconds: f64) -> bool {
+        self.full_at.is_some_and(|time| (self.updated_at - time).as_secs_f64() < seconds)
     }
 
     pub fn get_unanswered_bytes(&self, priority: Priority) -> u64 {
@@ -130,11 +143,11 @@ impl Windows {
     }
 
     pub fn get_window(&self, priority: Priority) -> f64 {
-        let (flow, (gain, open_bytes)) = (self.flows[priority as usize], get_limits(priority));
+        let flow = self.flows[priority as usize];
         let window = if flow.is_queued {
-            gain * flow.needed_bytes + QUEUE_SLACK_BYTES
+            WINDOW_GAIN * flow.needed_bytes + QUEUE_SLACK_BYTES
         } else {
-            open_bytes.max(OPEN_WINDOW_GAIN * flow.needed_bytes)
+            get_initial_window(priority).max(OPEN_WINDOW_GAIN * flow.needed_bytes)
         };
         // Copies share their objects with new records, and must not keep those waiting.
         if priority == Priority::SmallCommit { window.max(1.25 * self.copy_window) } else { window }
@@ -155,10 +168,14 @@ impl Windows {
     }
 
     pub fn get_allowance(&self) -> Allowance {
+        let small = self.flows[Priority::SmallCommit as usize];
+        let small_latency = small.actual_bytes / small.bytes_per_second.max(1.0);
+        let guaranteed_bytes = COPY_SHARE * self.get_total_flow().bytes_per_second * small_latency;
+        let guaranteed_bytes = guaranteed_bytes - self.get_unanswered_bytes(Priority::SmallCommit) as f64;
         Allowance {
             small_bytes: self.get_free_bytes(Priority::SmallCommit).saturating_as(),
             large_bytes: self.get_free_bytes(Priority::LargeCommit).saturating_as(),
-            copy_bytes: (self.copy_window - self.get_commit_bytes()).max(self.copy_credit).saturating_as(),
+            copy_bytes: (self.copy_window - self.get_commit_bytes()).max(guaranteed_bytes).saturating_as(),
             queueing_delay: self.get_queueing_delay(Priority::SmallCommit),
             is_link_full: self.is_link_full,
         }
@@ -166,7 +183,7 @@ impl Windows {
 
     /// Returns whether another upload of `priority` may start, whatever its size.
     pub fn may_start(&self, priority: Priority) -> bool {
-        let yields = priority == Priority::Background && self.is_link_full && !self.uploads.is_empty();
+        let yields = priority == Priority::Background && self.is_link_full() && !self.uploads.is_empty();
         self.get_free_bytes(priority) > 0.0 && (!yields || self.background_credit > 0.0)
     }
 
@@ -181,10 +198,8 @@ impl Windows {
     }
 
     pub fn start_upload(&mut self, priority: Priority, byte_count: u64, now: Instant) -> UploadId {
-        match priority {
-            Priority::SmallCommit => self.copy_credit = (self.copy_credit - byte_count as f64).max(0.0),
-            Priority::Background if self.is_link_full => self.background_credit -= byte_count as f64,
-            _ => {}
+        if priority == Priority::Background && self.is_link_full() {
+            self.background_credit -= byte_count as f64;
         }
         self.next_id += 1;
         self.unanswered_bytes[priority as usize] += byte_count;
@@ -202,18 +217,30 @@ impl Windows {
     pub fn record_put(&mut self, store: &mut IdleLatency, sample: &PutSample) {
         let (size, latency) = (sample.byte_count as f64, sample.latency.as_secs_f64());
         let idle_latency = store.estimate_latency(sample.byte_count).unwrap_or(latency).max(1e-4);
-        store.record_put(sample.byte_count, latency, self.is_at_minimum());
+        // The copy window bounds the queue in front of the first commits of each size.
+        let is_first = sample.priority == Priority::SmallCommit
+            && !store.is_measured(sample.byte_count)
+            && self.get_free_bytes(Priority::SmallCommit) > 0.0
+            && self.get_free_bytes(Priority::Pack) > 0.0;
+        store.record_put(sample.byte_count, latency, is_first || self.is_at_minimum() || self.is_window_unused());
         self.release_overtaken_uploads(sample, latency.max(idle_latency));
         let ratio = (latency / idle_latency).min(MAX_LATENCY_RATIO);
         self.update_flows(sample, idle_latency, ratio);
         self.update_copy_window(size, ratio);
 
-        // Packs complete in steps, so the credit must last from one to the next.
-        let max_copy_credit = COPY_SHARE * self.get_total_flow().needed_bytes;
-        self.copy_credit = (self.copy_credit + COPY_SHARE * size).min(max_copy_credit);
         for credit in [&mut self.hedge_credit, &mut self.background_credit] {
             *credit = (*credit + MIN_SHARE * size).min(QUEUE_SLACK_BYTES);
         }
+    }
+
+    /// Returns whether far fewer bytes are in flight than the link is taken to carry.
+    fn is_window_unused(&self) -> bool {
+        WINDOW_GAIN * self.get_total_bytes().max(self.get_total_flow().actual_bytes) < self.copy_window
+            && !self.was_link_full_within(LEARNING_PAUSE_SECONDS)
+    }
+
+    fn get_total_bytes(&self) -> f64 {
+        self.unanswered_bytes.iter().sum::<u64>() as f64
     }
 
     /// Returns whether there are no copies and at most one pack, and yet no new records wait.
@@ -242,33 +269,39 @@ impl Windows {
         for Flow { bytes_per_second, actual_bytes, needed_bytes, .. } in &mut self.flows {
             [bytes_per_second, actual_bytes, needed_bytes].into_iter().for_each(|value| *value *= decay);
         }
+        let is_window_full = self.get_free_bytes(sample.priority) <= 0.0;
         let (flow, rate) = (&mut self.flows[sample.priority as usize], sample.byte_count as f64 / FLOW_SECONDS);
         flow.bytes_per_second += rate;
         flow.needed_bytes += rate * idle_latency;
         flow.actual_bytes += rate * idle_latency * ratio;
-        // The small PUTs between two large ones say nothing about their queue.
+        // The smaller PUTs between two large ones say nothing about their queue.
         if sample.byte_count > super::SMALL_PUT_BYTES {
-            flow.is_queued = flow.exceeds_ratio(QUEUE_RATIO);
+            flow.is_queued = flow.exceeds_ratio(QUEUE_RATIO) || flow.is_queued && is_window_full;
         }
         let has_full_window = [Priority::SmallCommit, Priority::LargeCommit, Priority::Pack]
             .into_iter()
             .any(|priority| self.flows[priority as usize].is_queued && self.get_free_bytes(priority) <= 0.0);
         self.is_link_full = has_full_window || self.get_total_flow().exceeds_ratio(FULL_RATIO);
+        if self.is_link_full {
+            self.full_at = Some(now);
+        }
     }
 
     fn get_total_flow(&self) -> Flow {
         self.flows.iter().fold(Flow::default(), |total, flow| Flow {
             actual_bytes: total.actual_bytes + flow.actual_bytes,
             needed_bytes: total.needed_bytes + flow.needed_bytes,
+            bytes_per_second: total.bytes_per_second + flow.bytes_per_second,
             ..total
         })
     }
 
     /// Integrates the difference between `QUEUE_RATIO` and the latency ratio of all uploads, weighted by their bytes.
     fn update_copy_window(&mut self, size: f64, ratio: f64) {
-        let total_bytes = self.unanswered_bytes.iter().sum::<u64>() as f64;
-        let change = COPY_WINDOW_GAIN * size / total_bytes.max(self.copy_window).max(size) * (QUEUE_RATIO - ratio);
-        let max_window = self.copy_window.max(INITIAL_COPY_WINDOW).max(2.0 * self.get_commit_bytes());
+        let total_bytes = self.get_total_bytes();
+        let target_ratio = if self.is_link_full { FULL_COPY_RATIO } else { COPY_RATIO };
+        let change = COPY_WINDOW_GAIN * size / total_bytes.max(self.copy_window).max(size) * (target_ratio - ratio);
+        let max_window = self.copy_window.max(INITIAL_COPY_WINDOW).max(2.0 * total_bytes);
         self.copy_window = (self.copy_window * change.exp()).clamp(MIN_COPY_WINDOW, max_window);
     }
 }
