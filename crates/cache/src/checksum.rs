@@ -9,8 +9,8 @@ use crate::FrameKey;
 const KEY_SIZE: usize = 40;
 
 /// Names a frame of data or one part of a page.
-#[derive(Clone, Copy)]
-pub(crate) struct EntryKey([u8; KEY_SIZE]);
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) struct EntryKey(pub [u8; KEY_SIZE]);
 
 impl EntryKey {
     /// `part_number` is 0 for data, and counts from 1 in a page.

@@ -24,7 +24,7 @@ const MAX_SECRET_COUNT: usize = 63;
 const RESTORE_BATCH_SEGMENTS: usize = 1024;
 const HEADER_POSITION: Position = Position { area: Area::Header, segment_index: 0, offset: 0 };
 /// Increment this when the files' layout, or the content that a key names, changes.
-const FORMAT_VERSION: u32 = 1;
+pub(crate) const FORMAT_VERSION: u32 = 1;
 pub(crate) const HEADER_SIZE: usize = size_of::<Header>();
 
 /// Identifies a process's last write to the store: the final descriptor of its log. In a store that has this write,

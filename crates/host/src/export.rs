@@ -73,8 +73,10 @@ impl Export {
 
     /// Completes the requests in flight. The guest waits until another process serves the result.
     pub async fn detach(&self) -> DetachedSocket {
+        // Other requests would wait for a running flush on top of the move, so the drain starts between two flushes.
+        let flush_guard = self.device.hold_flushes().await;
         self.begin_draining(Phase::Detached);
-        self.socket.detach().await
+        futures::join!(self.socket.detach(), async { drop(flush_guard) }).0
     }
 
     /// Passes to the disk what the host's page cache holds for it. Succeeds too if the disk takes no more writes.

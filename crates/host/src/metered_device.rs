@@ -20,6 +20,8 @@ pub struct MeteredDevice {
     pub limiter: Limiter,
     counters: Arc<GuestCounters>,
     flush_duration: Histogram,
+    /// Each running flush shares it.
+    flush_lock: tokio::sync::RwLock<()>,
     opened_at: Instant,
     activity: Mutex<ActivityWindow>,
 }
@@ -32,6 +34,7 @@ impl MeteredDevice {
             limiter: Limiter::new(limits),
             counters,
             flush_duration,
+            flush_lock: tokio::sync::RwLock::default(),
             opened_at: Instant::now(),
             activity: Mutex::default(),
         }
@@ -39,6 +42,11 @@ impl MeteredDevice {
 
     pub fn get_activity(&self) -> Activity {
         self.activity.lock().summarize(self.opened_at.elapsed())
+    }
+
+    /// Waits until no flush is running. Until the result is dropped, none starts or is answered.
+    pub async fn hold_flushes(&self) -> impl Sized + use<'_> {
+        self.flush_lock.write().await
     }
 
     /// Waits for the limiter, then runs the request that `start_request` returns.
@@ -113,7 +121,15 @@ impl BlockDevice for MeteredDevice {
 
     async fn flush(&self) -> Result<(), BlockError> {
         let start = Instant::now();
-        let result = self.run_request(0, || self.disk.flush()).await;
+        let flush = async || {
+            let guard = self.flush_lock.read().await;
+            let result = self.disk.flush().await;
+            drop(guard);
+            // The reply waits for `hold_flushes`, so that the guest cannot send its next flush before that has returned.
+            drop(self.flush_lock.read().await);
+            result
+        };
+        let result = self.run_request(0, flush).await;
         let latency = start.elapsed();
         self.flush_duration.observe(latency.as_secs_f64());
         self.activity.lock().record_flush(start + latency - self.opened_at, latency);

@@ -76,9 +76,10 @@ pub async fn run(args: HostArgs) -> anyhow::Result<()> {
     tokio::spawn(credentials.reload_on_change(daemon.clone(), settings.clone(), hangup));
     let (sockets, control_listener) =
         (shared.sockets.clone(), inherited.map(|resources| resources.control_listener.clone()));
+    let cache = shared.cache.clone();
     let mut control = ControlSocket::open(&settings.socket_dir, control_listener, daemon.exports.clone(), shared)?;
     let transfer = match predecessor {
-        Some(predecessor) => Some(predecessor.begin_transfer(daemon.exports.clone(), sockets).await?),
+        Some(predecessor) => Some(predecessor.begin_transfer(daemon.exports.clone(), sockets, cache).await?),
         None => None,
     };
     // Until this completes, disks can arrive that a shutdown or another hand-over would miss.

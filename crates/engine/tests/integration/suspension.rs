@@ -1,5 +1,6 @@
-//! Suspensions beside compaction and takeovers.
+//! Suspensions and hand-overs beside compaction and takeovers.
 
+use wakedisk_block::BlockDevice;
 use wakedisk_engine::{EngineError, WakeMode};
 
 use crate::fixture::{Cluster, parse_name};
@@ -30,4 +31,42 @@ async fn refuses_to_suspend_a_disk_that_was_taken_over_and_released() {
     host.process.resume();
     assert!(matches!(host.engine.suspend_disk(&name).await, Err(EngineError::Fenced(_))));
     assert_eq!(peer.engine.get_disk_info(&name).await.unwrap().suspended_by, None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn handover_keeps_the_attachment_and_moves_flushes_to_the_successors_log() {
+    let cluster = Cluster::default();
+    let (host, successor, name) = (cluster.start_host().await, cluster.start_host().await, parse_name("disk"));
+    let mut image = host.create_filled_disk("disk", 200).await;
+    let disk = host.wake_disk("disk").await;
+    image.write_blocks(&disk, 0..10).await;
+    let log = successor.engine.get_receiving_log().await;
+    let target = host.engine.resolve_handover_target(log.id()).await.unwrap();
+    let head = host.engine.hand_over_disk(&name, target).await.unwrap();
+    disk.flush().await.unwrap_err();
+    host.engine.shut_down().await.unwrap();
+
+    let adopted = successor.engine.adopt_disk(&name, log, head).await.unwrap();
+    assert_eq!(adopted.attachment_id(), disk.attachment_id());
+    image.write_blocks(&adopted, 5..15).await;
+    adopted.flush().await.unwrap();
+    successor.process.crash();
+    image.assert_equal(&cluster.start_host().await.engine.wake_disk(&name, WakeMode::Force).await.unwrap()).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn disk_that_was_woken_elsewhere_before_its_adoption_acknowledges_no_flush() {
+    let cluster = Cluster::default();
+    let (host, successor, name) = (cluster.start_host().await, cluster.start_host().await, parse_name("disk"));
+    let mut image = host.create_filled_disk("disk", 200).await;
+    let disk = host.wake_disk("disk").await;
+    image.write_blocks(&disk, 0..10).await;
+    let log = successor.engine.get_receiving_log().await;
+    let target = host.engine.resolve_handover_target(log.id()).await.unwrap();
+    let head = host.engine.hand_over_disk(&name, target).await.unwrap();
+    let woken = cluster.start_host().await.engine.wake_disk(&name, WakeMode::Force).await.unwrap();
+
+    let adopted = successor.engine.adopt_disk(&name, log, head).await.unwrap();
+    adopted.write(0, vec![1; 4096].into()).await.and(adopted.flush().await).unwrap_err();
+    image.assert_equal(&woken).await;
 }

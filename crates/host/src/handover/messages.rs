@@ -58,4 +58,6 @@ pub struct MovedDisk {
     pub options: SocketOptions,
     pub limits: Limits,
     pub socket: DetachedSocket,
+    /// A memory file with what the predecessor would have cached for the disk since `Resources`.
+    pub cache_entries: Option<Descriptor>,
 }

@@ -1,11 +1,13 @@
 //! The successor's side of a hand-over.
 
-use std::io::ErrorKind;
+use std::io::{ErrorKind, Read};
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, bail};
 use tokio::net::UnixStream;
 use tokio::task::JoinSet;
+use wakedisk_cache::Cache;
 use wakedisk_engine::{DiskName, ReceivingLog};
 use wakedisk_export::{receive_message, send_message};
 
@@ -14,6 +16,9 @@ use crate::error::HostError;
 use crate::exports::Exports;
 use crate::settings::Settings;
 use crate::unix_sockets::UnixSockets;
+
+/// The guest waits no longer than this for the cache device. Its reads then go to the store.
+const CACHE_INSERTION_TIMEOUT: Duration = Duration::from_millis(50);
 
 /// The daemon that this process replaces.
 pub struct Predecessor {
@@ -44,6 +49,7 @@ impl Predecessor {
         self,
         exports: Arc<Exports>,
         sockets: Arc<UnixSockets>,
+        cache: Arc<Cache>,
     ) -> anyhow::Result<impl Future<Output = anyhow::Result<()>>> {
         let (mut stream, log) = (self.stream, exports.engine.get_receiving_log().await);
         let ready = Ready { log_id: log.id().into(), version: env!("CARGO_PKG_VERSION").to_owned() };
@@ -57,7 +63,9 @@ impl Predecessor {
             let mut adoptions = JoinSet::new();
             loop {
                 match receive_message(&mut stream).await {
-                    Ok(Transfer::Disk(disk)) => drop(adoptions.spawn(adopt_disk(exports.clone(), log.clone(), disk))),
+                    Ok(Transfer::Disk(disk)) => {
+                        drop(adoptions.spawn(adopt_disk(exports.clone(), cache.clone(), log.clone(), disk)))
+                    }
                     Ok(Transfer::Begin { .. } | Transfer::Done) => break,
                     Err(error) if matches!(error.kind(), ErrorKind::UnexpectedEof | ErrorKind::ConnectionReset) => {
                         tracing::error!("the previous process died during the hand-over, with its remaining disks");
@@ -79,13 +87,19 @@ impl Predecessor {
     }
 }
 
-async fn adopt_disk(exports: Arc<Exports>, log: ReceivingLog, disk: Box<MovedDisk>) {
-    let MovedDisk { head, options, limits, socket } = *disk;
+async fn adopt_disk(exports: Arc<Exports>, cache: Arc<Cache>, log: ReceivingLog, disk: Box<MovedDisk>) {
+    let MovedDisk { head, options, limits, socket, cache_entries } = *disk;
     let name = head.name.clone();
     let adoption = async {
         let name: DiskName = name.parse().map_err(|error| HostError::invalid_argument(format!("{error}")))?;
         let adoption = exports.run_exclusively(&name, async move |exports, name| {
             let disk = exports.engine.adopt_disk(&name, log, head).await?;
+            let owner = disk.id().into();
+            let insertion = tokio::task::spawn_blocking(move || {
+                let (mut file, mut entries) = (cache_entries?.0, Vec::new());
+                file.read_to_end(&mut entries).ok().map(|_| cache.insert_retained(owner, entries.into()))
+            });
+            drop(tokio::time::timeout(CACHE_INSERTION_TIMEOUT, insertion).await);
             exports.open_export(disk, options, limits, Some(socket)).await
         });
         adoption.await

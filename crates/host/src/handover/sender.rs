@@ -3,6 +3,7 @@
 use std::ffi::OsString;
 use std::mem::ManuallyDrop;
 use std::os::fd::AsFd;
+use std::os::unix::fs::FileExt;
 use std::os::unix::net::UnixListener;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -184,6 +185,7 @@ impl ControlSocket {
         let (version, cache, storage) =
             (StoreVersion { log_id, nonce: rand::random() }, cache.clone(), cache_storage.clone());
         let release_cache = tokio::task::spawn_blocking(move || {
+            cache.set_retention(true);
             cache.save(version);
             storage.release_directory()
         });
@@ -199,6 +201,7 @@ impl ControlSocket {
 
     fn abandon_handover(&self, error: &anyhow::Error) {
         tracing::error!(error = format!("{error:#}"), "the hand-over failed, and this process continues");
+        self.resources.cache.set_retention(false);
         let storage = self.resources.cache_storage.clone();
         std::thread::spawn(move || storage.reclaim_directory());
     }
@@ -238,8 +241,12 @@ impl ControlSocket {
     ) -> anyhow::Result<UpgradeReport> {
         let pid = stream.peer_cred()?.pid().unwrap_or_default();
         send_message(&mut stream, &Transfer::Begin { is_draining }).await.context("the new process died")?;
-        let mover =
-            Arc::new(Mover { stream: Mutex::new(stream), target, permits: Semaphore::new(MAX_CONCURRENT_MOVES) });
+        let mover = Arc::new(Mover {
+            stream: Mutex::new(stream),
+            cache: self.resources.cache.clone(),
+            target,
+            permits: Semaphore::new(MAX_CONCURRENT_MOVES),
+        });
         let shared_mover = mover.clone();
         let results =
             self.exports.run_on_exports(move |exports, export| shared_mover.clone().move_export(exports, export));
@@ -268,8 +275,14 @@ async fn refuse_request(stream: &mut UnixStream, error: anyhow::Error) -> anyhow
     error
 }
 
+fn create_memory_file(content: &[u8]) -> std::io::Result<Descriptor> {
+    let file = Descriptor::new(rustix::fs::memfd_create("cache entries", rustix::fs::MemfdFlags::CLOEXEC)?);
+    file.0.write_all_at(content, 0).map(|()| file)
+}
+
 struct Mover {
     stream: Mutex<UnixStream>,
+    cache: Arc<Cache>,
     target: HandoverTarget,
     permits: Semaphore,
 }
@@ -285,7 +298,9 @@ impl Mover {
         let (limits, socket) = (export.device.limiter.get_limits(), export.detach().await);
         let head = exports.engine.hand_over_disk(export.disk().name(), self.target.clone()).await;
         exports.remove_export(&export);
-        let message = Transfer::Disk(Box::new(MovedDisk { head: head?, options: export.options, limits, socket }));
+        let cache_entries = create_memory_file(&self.cache.take_retained(export.disk().id().into())).ok();
+        let message =
+            Transfer::Disk(Box::new(MovedDisk { head: head?, options: export.options, limits, socket, cache_entries }));
         let result = send_message(&mut *self.stream.lock().await, &message).await;
         result.map(|()| true).map_err(|error| HostError::new(ErrorKind::Internal, format!("cannot send it: {error}")))
     }

@@ -1,0 +1,135 @@
+//! Keeps new entries in memory while the next process has the storage, and passes them on with their owner.
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use bytes::{Buf, BufMut, Bytes};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+
+use crate::allocator::EntryKind;
+use crate::checksum::EntryKey;
+use crate::persistence::FORMAT_VERSION;
+use crate::{BLOCK_SIZE, Cache, NewEntry};
+
+/// The limit for one owner's data, and for its pages. Its guest is paused while they are passed on.
+const MAX_OWNER_BYTES: usize = 2 << 20;
+const MAX_TOTAL_BYTES: usize = 128 << 20;
+
+#[derive(Default)]
+pub(crate) struct Retention {
+    is_enabled: AtomicBool,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    entries: FxHashMap<EntryKey, Bytes>,
+    /// The keys of each owner and kind, and the size of their entries.
+    groups: FxHashMap<(u128, EntryKind), (Vec<EntryKey>, usize)>,
+    total_bytes: usize,
+}
+
+impl Retention {
+    /// Returns false if `entries` belong in the storage. Drops those beyond the limits.
+    pub fn try_insert(&self, owner: u128, kind: EntryKind, new_entries: &[NewEntry]) -> bool {
+        if !self.is_enabled.load(Relaxed) {
+            return false;
+        }
+        let State { entries, groups, total_bytes } = &mut *self.state.lock();
+        let (keys, group_bytes) = groups.entry((owner, kind)).or_default();
+        for NewEntry { key, parts, block_count, .. } in new_entries {
+            let size = usize::from(*block_count) * BLOCK_SIZE;
+            if *group_bytes + size <= MAX_OWNER_BYTES
+                && *total_bytes + size <= MAX_TOTAL_BYTES
+                && !entries.contains_key(key)
+            {
+                entries.insert(*key, parts.concat().into());
+                keys.push(*key);
+                (*group_bytes, *total_bytes) = (*group_bytes + size, *total_bytes + size);
+            }
+        }
+        true
+    }
+
+    pub fn try_read(&self, key: &EntryKey, first_block: usize, buffer: &mut [u8]) -> bool {
+        let entry = self.is_enabled.load(Relaxed).then(|| self.state.lock().entries.get(key).cloned()).flatten();
+        let blocks = entry.as_ref().and_then(|entry| entry.get(first_block * BLOCK_SIZE..)?.get(..buffer.len()));
+        blocks.map(|blocks| buffer.copy_from_slice(blocks)).is_some()
+    }
+}
+
+impl Cache {
+    /// While `is_enabled`, new entries stay in memory. Any change discards those that are there.
+    pub fn set_retention(&self, is_enabled: bool) {
+        self.retention.is_enabled.store(is_enabled, Relaxed);
+        *self.retention.state.lock() = State::default();
+    }
+
+    /// Removes the entries of `owner` from memory, and encodes them for [`Self::insert_retained`].
+    pub fn take_retained(&self, owner: u128) -> Vec<u8> {
+        let (mut encoded, state) = (FORMAT_VERSION.to_le_bytes().to_vec(), &mut *self.retention.state.lock());
+        for kind in [EntryKind::Page, EntryKind::Data] {
+            let (keys, group_bytes) = state.groups.remove(&(owner, kind)).unwrap_or_default();
+            state.total_bytes -= group_bytes;
+            encoded.put_u64_le(keys.len() as u64);
+            for key in keys {
+                let entry = state.entries.remove(&key).expect("each key is in one group");
+                encoded.put_slice(&key.0);
+                encoded.put_u64_le(entry.len() as u64);
+                encoded.put_slice(&entry);
+            }
+        }
+        encoded
+    }
+
+    /// Ignores entries of another format. May block.
+    pub fn insert_retained(&self, owner: u128, mut encoded: Bytes) {
+        let mut insert_groups = || {
+            encoded.try_get_u32_le().ok().filter(|&version| version == FORMAT_VERSION)?;
+            for kind in [EntryKind::Page, EntryKind::Data] {
+                let mut entries = Vec::new();
+                for _ in 0..encoded.try_get_u64_le().ok()? {
+                    let key = EntryKey(*encoded.first_chunk()?);
+                    encoded.advance(key.0.len());
+                    let length = usize::try_from(encoded.try_get_u64_le().ok()?)
+                        .ok()
+                        .filter(|&length| length <= encoded.len())?;
+                    entries.extend(self.prepare_entry(key, &[encoded.split_to(length)]));
+                }
+                self.insert_entries(owner, kind, false, &entries);
+            }
+            Some(())
+        };
+        insert_groups();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+    use crate::{FrameKey, MemoryStorage};
+
+    #[test]
+    fn passes_on_the_entries_of_one_owner() {
+        let [previous, next] = [(); 2].map(|()| Cache::with_storage(Arc::new(MemoryStorage::default()), 16 << 20));
+        let create_key = |disk_id| FrameKey { disk_id, epoch: 1, sequence: 2, offset: 3 };
+        let read_second_block = |cache: &Cache, owner| {
+            let mut buffer = [0; BLOCK_SIZE];
+            cache.read(&create_key(owner), 1, &mut buffer).then_some(buffer[0])
+        };
+        previous.set_retention(true);
+        for owner in [1, 2] {
+            previous
+                .insert(owner, &[(create_key(owner), vec![vec![6; BLOCK_SIZE].into(), vec![7; BLOCK_SIZE].into()])]);
+        }
+        previous.insert_page(1, &create_key(1), b"page");
+        assert_eq!((read_second_block(&previous, 1), previous.get_statistics().used_bytes), (Some(7), 0));
+
+        next.insert_retained(1, previous.take_retained(1).into());
+        assert_eq!([1, 2].map(|owner| read_second_block(&next, owner)), [Some(7), None]);
+        let mut page = [0; 4];
+        assert!(next.read_page(&create_key(1), &mut page) && page == *b"page");
+    }
+}
