@@ -13,6 +13,7 @@
 
 mod command;
 mod messages;
+mod orphan;
 mod receiver;
 mod sender;
 

@@ -6,13 +6,13 @@ use std::os::fd::AsFd;
 use std::os::unix::fs::FileExt;
 use std::os::unix::net::UnixListener;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail, ensure};
 use tokio::io::AsyncReadExt;
 use tokio::net::UnixStream;
-use tokio::process::{Child, Command};
 use tokio::sync::{Mutex, Semaphore};
 use tokio::time::timeout;
 use wakedisk_api::ErrorKind;
@@ -22,6 +22,7 @@ use wakedisk_export::{Descriptor, SocketFile, is_peer_closed, receive_message, s
 
 use super::command::UpgradeReport;
 use super::messages::{MovedDisk, PROTOCOL_VERSION, Ready, Reply, Request, Resources, Transfer, get_control_path};
+use super::orphan::Orphan;
 use crate::config_file::REPLACE_FLAG;
 use crate::error::{HostError, HostResult};
 use crate::export::{Export, Phase};
@@ -58,7 +59,7 @@ pub struct Successor {
     target: HandoverTarget,
     version: String,
     /// The connection of `wakedisk upgrade`, and the process that was started for it. Dropping that kills it.
-    upgrade: Option<(UnixStream, ManuallyDrop<Child>)>,
+    upgrade: Option<(UnixStream, ManuallyDrop<Orphan>)>,
 }
 
 /// Leaves the file at exit: a successor shares it, and a later daemon replaces it.
@@ -120,15 +121,17 @@ impl ControlSocket {
         let flag = OsString::from(format!("--{REPLACE_FLAG}"));
         let args = std::env::args_os().skip(1).filter(|arg| *arg != flag).chain([flag.clone()]).collect::<Vec<_>>();
         let start = async {
-            let child = Command::new(binary).args(args).kill_on_drop(true).spawn();
-            let mut child = child.with_context(|| format!("cannot run {}", binary.display()))?;
+            let mut command = Command::new(binary);
+            command.args(args);
+            let child = tokio::task::spawn_blocking(move || Orphan::spawn(command)).await?;
+            let child = child.with_context(|| format!("cannot run {}", binary.display()))?;
             let prepare = async {
                 let (stream, request) = self.accept_request().await;
                 self.prepare_successor(stream, request).await
             };
             tokio::select! {
                 successor = prepare => Ok((successor?, child)),
-                status = child.wait() => bail!("{} failed to start ({}); the host's log says why", binary.display(), status?),
+                () = child.wait_for_exit() => bail!("{} failed to start; the host's log says why", binary.display()),
                 _ = client.read_u8() => bail!("`wakedisk upgrade` was interrupted"),
             }
         };

@@ -163,12 +163,18 @@ async fn flushes_survive_the_death_of_either_process_while_disks_move() {
 async fn command_starts_its_own_executable_and_reports_the_result() {
     let fixture = Fixture::start(StoreKind::DevStore, 1).await;
     let (host, (_, client)) = (fixture.get_host(0), write_unflushed(&fixture, Protocol::Nbd).await);
+    for (binary, expected) in [("/nonexistent", "cannot run"), ("/bin/false", "/bin/false")] {
+        let error = wakedisk_host::request_upgrade(&host.get_socket_directory(), binary.into()).await.unwrap_err();
+        assert!(error.to_string().contains(expected), "{error}");
+    }
     let report: serde_json::Value = serde_json::from_str(&read_stdout(&mut build_upgrade_command(&fixture))).unwrap();
     let pid = Pid::from_raw(report["pid"].as_i64().unwrap().try_into().unwrap()).unwrap();
+    let status = std::fs::read_to_string(format!("/proc/{}/status", report["pid"])).unwrap();
     let exit_status = host.get_process().wait_for_exit(TIMEOUT).await;
     let result = client.read(0, DATA.len()).await;
     kill_process(pid, Signal::KILL).unwrap();
     assert!(exit_status.unwrap().success());
+    assert!(!status.contains(&format!("PPid:\t{}\n", host.get_process().pid())), "systemd would not wait for it");
     assert_eq!((&report["moved_disk_count"], result.unwrap()), (&1.into(), DATA));
     assert_fails_with(Command::new(BINARY).args(["upgrade", "--socket-dir=/nonexistent"]), "cannot reach a host");
 }

@@ -1,0 +1,50 @@
+//! Starts a process as a child of the service manager instead of this process.
+//!
+//! systemd does not wait for a main process that was not its child when it was named. It would follow the SIGTERM of a
+//! later restart with SIGKILL at once, which loses unflushed writes.
+
+use std::io::{self, Read, Write};
+use std::os::fd::OwnedFd;
+use std::os::unix::process::CommandExt;
+use std::process::Command;
+
+use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
+
+/// Dropping it kills the process.
+pub struct Orphan(AsyncFd<OwnedFd>);
+
+impl Orphan {
+    /// Blocks until the program has been loaded.
+    pub fn spawn(mut command: Command) -> io::Result<Self> {
+        let (mut pid_reader, pid_writer) = io::pipe()?;
+        // SAFETY: the closure runs in a process with one thread, makes only system calls, and does not allocate.
+        unsafe {
+            command.pre_exec(move || match libc::fork() {
+                0 => Ok(()),
+                ..0 => Err(io::Error::last_os_error()),
+                pid => libc::_exit((&pid_writer).write_all(&pid.to_ne_bytes()).is_err().into()),
+            });
+        }
+        command.spawn()?.wait()?;
+        drop(command);
+        let mut pid = [0; size_of::<libc::pid_t>()];
+        pid_reader.read_exact(&mut pid)?;
+        let pid = Pid::from_raw(libc::pid_t::from_ne_bytes(pid)).ok_or(io::ErrorKind::InvalidData)?;
+        let descriptor = pidfd_open(pid, PidfdFlags::empty())?;
+        // SAFETY: an `OwnedFd` stays open and unchanged until it is dropped.
+        Ok(Self(unsafe { AsyncFd::register_with_interest(descriptor, Interest::READABLE) }?))
+    }
+
+    pub async fn wait_for_exit(&self) {
+        drop(self.0.readable().await);
+    }
+}
+
+impl Drop for Orphan {
+    fn drop(&mut self) {
+        // An error means that it has exited.
+        let _ = pidfd_send_signal(&self.0, Signal::KILL);
+    }
+}
