@@ -3,6 +3,7 @@
 mod eviction;
 mod memory;
 mod restart;
+mod retention;
 
 use std::fs;
 use std::io::{self, IoSlice};
