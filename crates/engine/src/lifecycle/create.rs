@@ -43,7 +43,8 @@ impl DiskManager {
     pub async fn create_labelled_disk(&self, name: &DiskName, size: u64, labels: Labels) -> Result<Creation> {
         check_disk_size(size)?;
         check_labels(&labels)?;
-        let head = Head { labels, ..self.build_empty_head(size) };
+        let mut head = self.build_empty_head(size);
+        protocol::head::set_labels(&mut head, labels);
         let id = head.id;
         let stored = self.claim_name(name, head).await?;
         if stored.head.size != size || stored.head.state != DiskState::Live {

@@ -9,6 +9,7 @@ use super::wake::ReleaseOptions;
 use crate::bucket::SnapshotQuery;
 use crate::disk::DiskInfo;
 use crate::error::{EngineError, Result};
+use crate::protocol;
 
 /// These bound the size of a head, which every checkpoint uploads and every listing reads.
 const MAX_LABEL_COUNT: usize = 16;
@@ -48,7 +49,7 @@ impl DiskManager {
                     None => labels.remove(&key),
                 };
             }
-            check_labels(&labels).map(|()| head.labels = labels)
+            check_labels(&labels).map(|()| protocol::head::set_labels(head, labels))
         };
         let stored = self.run_exclusively(name, async move |manager, name| match manager.get_owned_disk(&name).await {
             Some(disk) => disk.edit_details(update).await,

@@ -94,7 +94,7 @@ impl DiskManager {
                 )));
             }
             protocol::head::add_snapshot(head, id, name.clone(), created_at);
-            head.snapshots.last_mut().expect("a snapshot was added").expires_at = expires_at;
+            protocol::head::set_snapshot_expiry(head, id, expires_at);
             Ok(())
         };
         self.edit_disk(disk_name, query, add).await

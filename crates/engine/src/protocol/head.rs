@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use wakedisk_format::{
-    AttachmentId, DiskId, DiskState, Head, Holder, InheritedContent, LastHolder, Location, LogId, ManifestRef,
+    AttachmentId, DiskId, DiskState, Head, Holder, InheritedContent, Labels, LastHolder, Location, LogId, ManifestRef,
     PackPosition, Parent, ReleaseReason, RunRef, Snapshot, SnapshotId, SnapshotName, Successor,
 };
 
@@ -316,6 +316,19 @@ pub(crate) fn add_snapshot(head: &mut Head, id: SnapshotId, name: Option<Snapsho
         content_id: None,
         expires_at: None,
     });
+}
+
+/// Is combined with the [`add_snapshot`] of `id`.
+pub(crate) fn set_snapshot_expiry(head: &mut Head, id: SnapshotId, expires_at: Option<u64>) {
+    head.snapshots
+        .iter_mut()
+        .filter(|snapshot| snapshot.id == id)
+        .for_each(|snapshot| snapshot.expires_at = expires_at);
+}
+
+/// No rule depends on the labels.
+pub(crate) fn set_labels(head: &mut Head, labels: Labels) {
+    head.labels = labels;
 }
 
 /// Rule `RetainPinnedSnapshots`: a deleted snapshot stays in the head.
