@@ -90,10 +90,27 @@ impl DiskManager {
     async fn try_create_fork(&self, name: &DiskName, fork: &ForkSpecification) -> Result<Option<(StoredHead, bool)>> {
         let ForkSpecification { parent_name, snapshot_name, is_snapshot_temporary, labels } = fork;
         let requester = Class::Control.into();
-        let (source, existing) = futures::try_join!(
-            self.read_snapshot_source(parent_name, Some(snapshot_name)),
-            self.heads.list_newest_head(requester, name)
-        )?;
+        let (first_key, mut disk_id) = (DiskKey { name: name.clone(), incarnation: 0 }, self.environment.generate_id());
+        // Only a listing shows that `name` is unused, but it is slow. A name that seems unused is pinned meanwhile.
+        let pin_early = async {
+            let (source, first_head) = futures::join!(
+                self.read_snapshot_source(parent_name, Some(snapshot_name)),
+                self.heads.read_head(requester, &first_key)
+            );
+            let (source, body) = (source?, Pin::Fork(first_key.clone()));
+            let pinned = match first_head {
+                Ok(None) => Some(self.pin_snapshot(&source, snapshot_name, disk_id, &body).await?),
+                _ => None,
+            };
+            Ok::<_, EngineError>((source, pinned))
+        };
+        let (result, existing) = futures::join!(pin_early, self.heads.list_newest_head(requester, name));
+        let (source, mut pinned) = result?;
+        // Rule `PinEachAttempt`.
+        if let Some((pin, _)) = pinned.take_if(|_| !matches!(existing, Ok(None))) {
+            self.get_pin_store().delete_pin(pin).await;
+            disk_id = self.environment.generate_id();
+        }
         let snapshot = get_snapshot(parent_name, &source.head, snapshot_name)?;
         let parent = Parent { key: source.key.clone(), disk_id: source.head.id, snapshot_id: snapshot.id };
         let parent_snapshot_name = (!is_snapshot_temporary).then(|| snapshot_name.clone());
@@ -105,15 +122,19 @@ impl DiskManager {
             Some(other) => other.snapshot_id == parent.snapshot_id,
             None => false,
         };
-        let incarnation = match self.free_name(existing).await? {
+        let incarnation = match self.free_name(existing?).await? {
             NameState::Free { incarnation } => incarnation,
             NameState::Taken(existing) if is_same_fork(&existing.head) => return Ok(Some((*existing, true))),
             NameState::Taken(_) => return Err(EngineError::AlreadyExists(format!("disk {name} already exists"))),
         };
 
         let key = DiskKey { name: name.clone(), incarnation };
-        let empty = Head { labels: labels.clone(), parent_snapshot_name, ..self.build_empty_head(snapshot.size) };
-        let (pin, confirmed) = self.pin_snapshot(&source, snapshot_name, empty.id, &Pin::Fork(key.clone())).await?;
+        let empty = self.build_empty_head(snapshot.size);
+        let empty = Head { id: disk_id, labels: labels.clone(), parent_snapshot_name, ..empty };
+        let (pin, confirmed) = match pinned {
+            Some(pinned) => pinned,
+            None => self.pin_snapshot(&source, snapshot_name, disk_id, &Pin::Fork(key.clone())).await?,
+        };
         let head = protocol::head::create_fork(empty, parent, &confirmed);
         let stored = self.heads.create_head(requester, key, head).await?.into_current();
         if stored.head.id == pin.owner_id {

@@ -94,3 +94,26 @@ async fn retains_a_slow_fork_for_the_grace_period() {
     host.collect_garbage().await;
     cluster.assert_content("fork", &image).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn pins_during_the_listing_of_its_name_and_again_if_that_finds_a_head() {
+    let cluster = Cluster::default();
+    let host = cluster.start_host().await;
+    let image = host.create_filled_disk("parent", 4).await;
+    host.create_snapshot("parent", "base").await;
+    for _ in 0..2 {
+        host.create_filled_disk("fork", 0).await;
+        host.delete_disk("fork").await;
+    }
+    cluster.store.set_object("heads/fork/00000000", None);
+    let listing = host.hold_requests(wakedisk_sim::Method::List, "heads/fork/");
+    tokio::join!(host.create_fork("fork", "parent", "base"), async {
+        crate::fixture::sleep_seconds(1).await;
+        assert_eq!(cluster.count_objects("pins/"), 1);
+        listing.open();
+    });
+    assert_eq!(cluster.count_objects("pins/"), 1);
+    host.delete_disk("parent").await;
+    host.collect_garbage().await;
+    image.assert_equal(&*host.wake_disk("fork").await).await;
+}
