@@ -104,6 +104,8 @@ impl<'a> Collection<'a> {
     async fn collect_disks(self, mut keys: stream::BoxStream<'a, DiskKey>, is_awake_swept: bool) {
         let mut followed_successors = BTreeSet::new();
         for round in 0.. {
+            // The holder of an affected disk may not know of the packs that it has just inherited.
+            let is_awake_swept = is_awake_swept || round > 0;
             let collect = |key| async move { (self.collect_disk(&key, is_awake_swept).await, key) };
             let mut outcomes = keys.map(collect).buffer_unordered(CONCURRENT_DISK_COUNT);
             let mut affected_disks = BTreeSet::new();

@@ -117,3 +117,17 @@ async fn deletes_the_packs_of_a_purged_fork_whose_parent_has_a_damaged_head() {
     sleep_seconds(10).await;
     assert!(!is_block_stored(&cluster, &image, 0) && is_block_stored(&cluster, &base, 0));
 }
+
+#[tokio::test(start_paused = true)]
+async fn purge_deletes_the_packs_that_a_fork_awake_elsewhere_does_not_use() {
+    let cluster = Cluster::default();
+    let (host, holder) = (cluster.start_collecting_host().await, cluster.start_host().await);
+    let image = host.create_filled_disk("parent", 16).await;
+    host.create_snapshot("parent", "base").await;
+    host.create_fork("fork", "parent", "base").await;
+    let (later, fork) = (host.update_disk("parent", &image, [0]).await, holder.wake_disk("fork").await);
+    host.delete_disk("parent").await;
+    sleep_seconds(10).await;
+    assert!(!is_block_stored(&cluster, &later, 0));
+    image.assert_equal(&fork).await;
+}
