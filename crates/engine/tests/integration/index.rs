@@ -296,7 +296,9 @@ async fn caches_every_read_although_cache_jobs_start_more_slowly_than_reads_comp
     host.connection.set_latency(1..2);
     let read_blocks = || join_all(scatter_blocks(READ_COUNT, 0).map(|block| assert_block(&disk, &image, block)));
     read_blocks().await;
-    sleep_seconds(10).await;
+    // Each job starts at most 50 ms late. With one job for each insert, 16 threads would need 8 s.
+    tokio::time::sleep(Duration::from_millis(300)).await;
+    assert!(host.get_metric("cache_bytes") >= (READ_COUNT * BLOCK_BYTES) as f64);
     let requests = host.record_requests();
     read_blocks().await;
     assert_eq!(requests.lock().iter().filter(|(_, key)| key.starts_with("packs/")).count(), 0);
