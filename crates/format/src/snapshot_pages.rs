@@ -31,6 +31,9 @@ pub struct SnapshotPage {
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct SnapshotDirectory {
     pub pages: Vec<SnapshotPageEntry>,
+    /// An older directory without a base, whose pages count too, except `dropped_pages`.
+    pub base: Option<SnapshotObjectId>,
+    pub dropped_pages: Vec<SnapshotObjectId>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]

@@ -107,7 +107,7 @@ fn heads_and_pins_round_trip_and_refuse_newer_versions() {
     assert_object_round_trip(Head { paged_snapshots: Some(paged), ..head.clone() });
     let page = wakedisk_format::SnapshotPage { snapshots: head.snapshots.clone() };
     let pages = vec![wakedisk_format::SnapshotPageEntry::new(id, &page)];
-    assert_object_round_trip(wakedisk_format::SnapshotDirectory { pages });
+    assert_object_round_trip(wakedisk_format::SnapshotDirectory { pages, base: Some(id), dropped_pages: vec![id] });
     assert_object_round_trip(page);
     assert_object_round_trip(Head { holder: holder.clone(), ..head.clone() });
     assert_object_round_trip(Head { suspended_by: holder, is_resumable: true, ..head });

@@ -204,18 +204,20 @@ impl HeadStore {
         if current.etag == stored.etag { Err(error) } else { Ok(current) }
     }
 
-    /// Returns the directory and the pages that `stored` references. No version of the head will reference any other
+    /// Returns the directories and the pages that `stored` references. No version of the head will reference any other
     /// object whose `swap_count` is at most that of `stored`.
     pub async fn list_snapshot_objects(
         &self,
         requester: Requester,
         stored: &StoredHead,
     ) -> Result<BTreeSet<SnapshotObjectId>> {
-        let entries = self.snapshot_pages.read_entries(requester, &stored.head).await?;
-        let mut ids: BTreeSet<_> = entries.iter().map(|entry| entry.id).collect();
+        let mut head = stored.head.clone();
+        restore_unchanged_pages(&mut head, &stored.loaded_pages);
+        let directory = self.snapshot_pages.read_directory(requester, &head).await?;
+        let mut ids: BTreeSet<_> = directory.entries.iter().map(|entry| entry.id).chain(directory.base).collect();
         ids.extend(stored.loaded_pages.iter().map(|(id, _)| id));
         if !ids.is_empty() {
-            ids.extend(stored.head.paged_snapshots.iter().map(|paged| paged.directory));
+            ids.extend(head.paged_snapshots.iter().map(|paged| paged.directory));
         }
         Ok(ids)
     }
@@ -363,8 +365,8 @@ impl HeadStore {
         let generate_id = || SnapshotObjectId { swap_count, nonce: self.environment.generate_random() };
         let pages = extract_pages(head, self.snapshots_per_page, generate_id);
         if let Some(paged) = head.paged_snapshots.as_ref().filter(|_| !pages.is_empty()) {
-            let entries = self.snapshot_pages.read_entries(requester, &unpaged).await?;
-            self.snapshot_pages.write_pages(requester, head.id, paged.directory, entries, pages).await;
+            let previous = self.snapshot_pages.read_directory(requester, &unpaged).await?;
+            self.snapshot_pages.write_pages(requester, head.id, paged.directory, previous, pages).await;
         }
         Ok(())
     }

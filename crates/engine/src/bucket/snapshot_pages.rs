@@ -51,6 +51,31 @@ impl SnapshotQuery {
     }
 }
 
+/// A directory together with its base.
+#[derive(Default)]
+pub(super) struct LoadedDirectory {
+    pub entries: Vec<SnapshotPageEntry>,
+    /// The base, or the directory itself if it has none.
+    pub base: Option<SnapshotObjectId>,
+    base_pages: BTreeSet<SnapshotObjectId>,
+}
+
+impl LoadedDirectory {
+    /// Lists only the differences from the base, while their number is below the square root of the base's pages.
+    /// That minimizes the bytes written for each page.
+    fn into_next_directory(self) -> SnapshotDirectory {
+        let Self { entries, base, base_pages } = self;
+        let ids: BTreeSet<_> = entries.iter().map(|entry| entry.id).collect();
+        let pages: Vec<_> = entries.iter().filter(|entry| !base_pages.contains(&entry.id)).cloned().collect();
+        let dropped_pages: Vec<_> = base_pages.difference(&ids).copied().collect();
+        if pages.len().max(dropped_pages.len()) < base_pages.len().isqrt() {
+            SnapshotDirectory { pages, base, dropped_pages }
+        } else {
+            SnapshotDirectory { pages: entries, ..SnapshotDirectory::default() }
+        }
+    }
+}
+
 type ObjectCache = BoundedMap<String, Bytes>;
 
 pub(super) struct SnapshotPageStore {
@@ -86,15 +111,24 @@ impl SnapshotPageStore {
         cache.lock().insert(key, bytes);
     }
 
-    /// Returns the entries of the pages of `head` that are not inlined.
-    pub async fn read_entries(&self, requester: Requester, head: &Head) -> Result<Vec<SnapshotPageEntry>> {
+    /// Reads the directory of `head`, which lists no inlined page.
+    pub async fn read_directory(&self, requester: Requester, head: &Head) -> Result<LoadedDirectory> {
         let Some(paged) = head.paged_snapshots.as_ref().filter(|paged| paged.snapshot_count > 0) else {
-            return Ok(Vec::new());
+            return Ok(LoadedDirectory::default());
         };
-        let key = keys::format_snapshot_object_key(head.id, paged.directory);
-        let SnapshotDirectory { mut pages } = self.read_object(requester, &self.directories, key).await?;
-        pages.retain(|entry| !paged.inlined_pages.contains(&entry.id));
-        Ok(pages)
+        let read_directory = async |id| {
+            let key = keys::format_snapshot_object_key(head.id, id);
+            self.read_object::<SnapshotDirectory>(requester, &self.directories, key).await
+        };
+        let SnapshotDirectory { pages, base, dropped_pages } = read_directory(paged.directory).await?;
+        let (mut entries, added_entries) = match base {
+            Some(id) => (read_directory(id).await?.pages, pages),
+            None => (pages, Vec::new()),
+        };
+        let base_pages = entries.iter().map(|entry| entry.id).collect();
+        entries.extend(added_entries);
+        entries.retain(|entry| !dropped_pages.contains(&entry.id) && !paged.inlined_pages.contains(&entry.id));
+        Ok(LoadedDirectory { entries, base: Some(base.unwrap_or(paged.directory)), base_pages })
     }
 
     /// Reads the pages of `head` that match `query` and are not inlined.
@@ -107,7 +141,7 @@ impl SnapshotPageStore {
         if matches!(query, SnapshotQuery::Matching(hashes) if hashes.is_empty()) {
             return Ok(Vec::new());
         }
-        let entries = self.read_entries(requester, head).await?;
+        let entries = self.read_directory(requester, head).await?.entries;
         let ids: Vec<_> = entries.iter().filter(|entry| query.matches_page(entry)).map(|entry| entry.id).collect();
         let read_page = |id| async move {
             Ok((id, self.read_object(requester, &self.pages, keys::format_snapshot_object_key(head.id, id)).await?))
@@ -115,18 +149,18 @@ impl SnapshotPageStore {
         stream::iter(ids).map(read_page).buffer_unordered(CONCURRENT_REQUEST_COUNT).try_collect().await
     }
 
-    /// Uploads `pages`, and the directory `directory_id`, which lists `entries` and them.
+    /// Uploads `pages`, and the directory `directory_id`, which lists them and the pages of `previous`.
     pub async fn write_pages(
         &self,
         requester: Requester,
         disk_id: DiskId,
         directory_id: SnapshotObjectId,
-        mut entries: Vec<SnapshotPageEntry>,
+        mut previous: LoadedDirectory,
         pages: Vec<IdentifiedPage>,
     ) {
         let format_key = |id| keys::format_snapshot_object_key(disk_id, id);
-        entries.extend(pages.iter().map(|(id, page)| SnapshotPageEntry::new(*id, page)));
-        let directory = SnapshotDirectory { pages: entries };
+        previous.entries.extend(pages.iter().map(|(id, page)| SnapshotPageEntry::new(*id, page)));
+        let directory = previous.into_next_directory();
         let writes: Vec<_> =
             pages.iter().map(|(id, page)| self.write_object(requester, &self.pages, format_key(*id), page)).collect();
         futures::join!(

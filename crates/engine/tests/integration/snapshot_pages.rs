@@ -1,5 +1,8 @@
 //! Disks whose snapshots do not fit in their heads.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
 use wakedisk_engine::{EngineError, GcOptions};
 use wakedisk_store::Method;
 
@@ -147,7 +150,8 @@ async fn keeps_the_head_small_and_exports_at_the_snapshot_limit() {
     let requests = other.record_requests();
     other.wake_disk("disk").await;
     other.create_fork("fork", "disk", "s7000").await;
-    assert_eq!(requests.lock().iter().filter(|(_, key)| key.starts_with("snapshots/")).count(), 2);
+    // The directory, its base and one page.
+    assert_eq!(requests.lock().iter().filter(|(_, key)| key.starts_with("snapshots/")).count(), 3);
 }
 
 #[tokio::test(start_paused = true)]
@@ -171,4 +175,28 @@ async fn export_follows_an_undelete_that_overtakes_its_read() {
     };
     let (extents, ()) = tokio::join!(reader.engine.read_export(&export.id, 0..4096), overtake);
     assert_eq!(extents.unwrap(), [(0, images[12].get_block(0))]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn rewrites_a_large_directory_rarely_and_keeps_its_base() {
+    let cluster = Cluster::default();
+    let host = cluster.start_configured_host(|config| config.index.page_snapshot_count = 1).await;
+    let image = host.create_filled_disk("disk", 1).await;
+    let written_bytes = Arc::new(AtomicUsize::new(0));
+    let counter = written_bytes.clone();
+    cluster.store.set_observer(move |key, _, new| {
+        counter.fetch_add(new.filter(|_| key.starts_with("snapshots/")).map_or(0, |bytes| bytes.len()), Relaxed);
+    });
+    for index in 0..400 {
+        host.create_snapshot("disk", &format!("s{index}")).await;
+    }
+    // A whole directory of 200 pages has about 5,000 bytes.
+    assert!(written_bytes.load(Relaxed) < 400 * 1000, "written_bytes={written_bytes:?}");
+    for index in 0..20 {
+        host.delete_snapshot("disk", &format!("s{index}")).await;
+        host.collect_garbage().await;
+        let names = list_snapshot_names(&start_host(&cluster).await).await;
+        assert_eq!(names, Vec::from_iter((index + 1..400).map(|index| format!("s{index}"))));
+    }
+    cluster.assert_content("disk", &image).await;
 }

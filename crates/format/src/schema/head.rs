@@ -169,6 +169,8 @@ define_message!(SnapshotPage => SnapshotPageMessage {
 
 define_message!(SnapshotDirectory => SnapshotDirectoryMessage {
     #[prost(message, repeated, tag = "1")] pages: Vec<SnapshotPageEntryMessage>,
+    #[prost(message, optional, tag = "2")] base: Option<SnapshotObjectIdMessage>,
+    #[prost(message, repeated, tag = "3")] dropped_pages: Vec<SnapshotObjectIdMessage>,
 });
 
 define_message!(SnapshotPageEntry => SnapshotPageEntryMessage {
