@@ -341,7 +341,7 @@ impl HeadStore {
     }
 
     pub async fn create_head(&self, requester: Requester, key: DiskKey, mut head: Head) -> Result<HeadWrite> {
-        head.was_never_live = head.state != DiskState::Live;
+        protocol::head::prepare_creation(&mut head);
         let object_key = keys::format_head_key(&key);
         let outcome = self.store.create(requester, &object_key, vec![head.encode(&object_key)]).await;
         interpret_outcome(key, head, outcome)

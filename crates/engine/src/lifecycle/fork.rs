@@ -130,7 +130,7 @@ impl DiskManager {
 
         let key = DiskKey { name: name.clone(), incarnation };
         let empty = self.build_empty_head(snapshot.size);
-        let empty = Head { id: disk_id, labels: labels.clone(), parent_snapshot_name, ..empty };
+        let empty = protocol::head::describe_fork(empty, disk_id, labels.clone(), parent_snapshot_name);
         let (pin, confirmed) = match pinned {
             Some(pinned) => pinned,
             None => self.pin_snapshot(&source, snapshot_name, disk_id, &Pin::Fork(key.clone())).await?,

@@ -87,6 +87,11 @@ fn begin_epoch(head: &mut Head, holder: Holder) {
 
 // The first version of a head.
 
+/// Completes `head` as the first version at its key.
+pub(crate) fn prepare_creation(head: &mut Head) {
+    head.was_never_live = head.state != DiskState::Live;
+}
+
 pub(crate) fn create_disk(nonce: u64, id: DiskId, attachment_id: AttachmentId, size: u64, created_at: u64) -> Head {
     Head { nonce, created_at, attachment_id, ..Head::new(id, size) }
 }
@@ -96,6 +101,16 @@ pub(crate) fn create_fork(empty: Head, parent: Parent, snapshot: &Snapshot) -> H
     assert_eq!((parent.snapshot_id, empty.size), (snapshot.id, snapshot.size), "the fork is of another snapshot");
     let inherited_content = snapshot.content_id.map(|id| InheritedContent { generation: empty.generation, id });
     Head { manifest: snapshot.manifest.clone(), parent: Some(parent), inherited_content, ..empty }
+}
+
+/// Returns `empty` with the `id` that owns the fork's pin, and with the fields that only describe the fork.
+pub(crate) fn describe_fork(
+    empty: Head,
+    id: DiskId,
+    labels: Labels,
+    parent_snapshot_name: Option<SnapshotName>,
+) -> Head {
+    Head { id, labels, parent_snapshot_name, ..empty }
 }
 
 pub(crate) fn begin_import(empty: Head) -> Head {
