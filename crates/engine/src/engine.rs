@@ -23,6 +23,7 @@ use crate::gc::{Collector, GcOptions, GcReport, GcState, start_collector};
 use crate::lifecycle::DiskManager;
 use crate::log::{LogCleaner, LogWriter, OwnLogs, run_logs};
 use crate::metrics::Counters;
+use crate::pacing::checkpoints::CheckpointBudget;
 use crate::pacing::hedging::HedgeBudget;
 use crate::pacing::window::Window;
 use crate::packs::PackStore;
@@ -168,6 +169,7 @@ impl Engine {
             prefetcher: prefetcher.clone(),
         });
         let checkpointer_services = Arc::new(CheckpointerServices {
+            budget: CheckpointBudget::new(&config),
             config: config.clone(),
             environment: environment.clone(),
             supervisor: supervisor.clone(),
@@ -178,6 +180,7 @@ impl Engine {
             recoverer: recoverer.clone(),
         });
         let writeback_services = Arc::new(WritebackServices {
+            store: store.clone(),
             config: config.clone(),
             counters: counters.clone(),
             memory: memory.clone(),

@@ -59,6 +59,7 @@ define_counters! {
     peer_share_count => "repacked_shares", "Shares of sealed logs that this host repacked for other hosts";
     reattachment_count => "reattachments", "Disks re-attached after a seal";
     checkpoint_count => "checkpoints", "Checkpoints published";
+    interim_checkpoint_count => "interim_checkpoints", "Those checkpoints that saved the swap of their head";
     history_count => "history_pages", "Access histories stored";
     history_bytes => "history_page_bytes", "Uncompressed bytes of those histories";
     rewritten_chunk_count => "history_rewritten_chunks", "Chunks of access histories that were stored again, contiguously";

@@ -126,6 +126,14 @@ pub fn format_group_marker_key(log_id: LogId, group_number: u32) -> String {
     format!("{}group-{group_number:08x}", format_log_prefix(log_id))
 }
 
+pub fn format_checkpoint_tables_prefix(log_id: LogId) -> String {
+    format!("{}checkpoints/", format_log_prefix(log_id))
+}
+
+pub fn format_checkpoint_table_key(log_id: LogId, number: u64) -> String {
+    format!("{}{number:016x}", format_checkpoint_tables_prefix(log_id))
+}
+
 pub fn format_lane_prefix(log_id: LogId, lane: usize) -> String {
     format!("{}{lane:02x}/", format_log_prefix(log_id))
 }

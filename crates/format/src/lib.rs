@@ -3,6 +3,7 @@
 //! The public types are what the engine works with. `schema` maps each to its protobuf message, `invariants` checks it
 //! on writing and on reading, and `format1` reads what release 0.1.0 stored.
 
+mod checkpoint_table;
 mod format1;
 mod head;
 mod history;
@@ -22,6 +23,7 @@ mod schema;
 mod section;
 mod snapshot_pages;
 
+pub use checkpoint_table::{CheckpointTable, InterimCheckpoint};
 pub use format1::FORMAT_1_FINAL_TOMBSTONE_SIZE;
 pub use head::{
     ContentId, DiskState, Head, Holder, InheritedContent, Labels, LastHolder, Parent, Pin, ReleaseReason, Snapshot,

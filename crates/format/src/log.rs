@@ -41,6 +41,8 @@ pub struct LogDescriptor {
     pub state: LogState,
     /// The first slot of each lane that recovery must read.
     pub floors: Vec<u64>,
+    /// The number of the [`CheckpointTable`](crate::CheckpointTable) that replaces some records below the floors.
+    pub checkpoint_table: Option<u64>,
     /// How long a heartbeat lets the host acknowledge empty flushes; zero if it never does.
     pub lease_milliseconds: u64,
     /// An empty flush also needs a commit or heartbeat that was sent this recently.

@@ -6,8 +6,8 @@ use prost::Message;
 use crate::schema::{self, Wire, parse_message};
 use crate::section::{append_section, decode_section};
 use crate::{
-    Codec, CommitHeader, FormatError, GroupMarker, Head, Invariants, LogDescriptor, Pin, SnapshotDirectory,
-    SnapshotPage, format1,
+    CheckpointTable, Codec, CommitHeader, FormatError, GroupMarker, Head, Invariants, LogDescriptor, Pin,
+    SnapshotDirectory, SnapshotPage, format1,
 };
 
 /// An object whose key is all its information.
@@ -41,6 +41,7 @@ define_object!(LogDescriptor, version = 3, schema::DescriptorMessage, format1::p
 define_object!(CommitHeader, version = 3, schema::CommitHeaderMessage, format1::parse_commit_header);
 define_object!(Marker, version = 2, schema::EmptyMessage, format1::parse_marker);
 define_object!(GroupMarker, version = 3, schema::GroupMarkerMessage, refuse_format_1);
+define_object!(CheckpointTable, version = 3, schema::CheckpointTableMessage, refuse_format_1);
 define_object!(SnapshotPage, version = 3, schema::SnapshotPageMessage, refuse_format_1);
 define_object!(SnapshotDirectory, version = 3, schema::SnapshotDirectoryMessage, refuse_format_1);
 

@@ -35,6 +35,7 @@ pub fn check_section(input: &[u8]) -> AcceptedKinds {
     checker.check_object::<CommitHeader>("commit header");
     checker.check_object::<Marker>("marker");
     checker.check_object::<GroupMarker>("group marker");
+    checker.check_object::<CheckpointTable>("checkpoint table");
     checker.check_record();
     checker.check_pack_entry();
     checker.accepted_kinds

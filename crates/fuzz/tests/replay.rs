@@ -58,6 +58,8 @@ fn replays_stored_objects_of_every_version() {
     let codecs = (0..3).map(|codec| format!("codec {codec}"));
     replay_corpus(
         "objects",
-        versioned_kinds.chain(codecs).chain(["dependent record", "group marker 3"].map(String::from)),
+        versioned_kinds
+            .chain(codecs)
+            .chain(["dependent record", "group marker 3", "checkpoint table 3"].map(String::from)),
     );
 }

@@ -197,3 +197,17 @@ fn maps_each_rule_of_undelete_to_an_engine_test() {
         MeasureRetentionPerVersion: "undelete::purges_after_a_day_despite_a_wrong_clock_two_collectors_and_restarts",
     }
 }
+
+#[test]
+fn maps_each_rule_of_interim_to_an_engine_test() {
+    assert_engine_tests_exist! {
+        interim;
+        CheckpointOnlyDurableGenerations: "rules::interim::reattaches_with_a_generation_whose_record_never_landed",
+        TruncateOnlyPublishedTables: "rules::interim::keeps_records_and_the_previous_table_until_the_descriptor_names_the_next",
+        KeepEntryUntilHeadSwap: "rules::interim::recovers_from_the_table_once_the_records_are_gone",
+        KeepPublishedTable: "rules::interim::keeps_records_and_the_previous_table_until_the_descriptor_names_the_next",
+        ProtectInterimPacks: "rules::interim::collection_keeps_the_packs_of_an_interim_checkpoint",
+        ReplayFromInterimCheckpoint: "rules::interim::recovers_from_the_table_once_the_records_are_gone",
+        IgnoreSupersededEntries: "rules::interim::recovery_ignores_an_entry_that_the_head_has_passed",
+    }
+}

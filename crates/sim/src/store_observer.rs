@@ -29,7 +29,7 @@ impl KeyKind {
         match key.split('/').next() {
             Some("heads") if !key.contains(keys::FINAL_MARKER_INFIX) => Self::Head,
             Some("logs") if key.ends_with("/descriptor") => Self::Descriptor,
-            Some("logs") => Self::Slot,
+            Some("logs") if !key.contains("/checkpoints/") => Self::Slot,
             Some("packs") => Self::Pack,
             Some("pins") => Self::Pin,
             _ => Self::Other,

@@ -26,6 +26,7 @@ const REQUIRED_EVENTS: &[&str] = &[
     "head.finalized",
     "dependent_flush_records",
     "head.maintained",
+    "interim_checkpoints",
     "head.moved",
     "head.undelete_cancelled",
     "head.packs_transferred",

@@ -1,5 +1,6 @@
 //! Typed access to heads, pins, descriptors and slots. No other module builds their keys.
 
+mod checkpoint_tables;
 mod content_version;
 mod deleter;
 mod descriptors;

@@ -31,6 +31,13 @@ struct Spill {
     is_committed: bool,
 }
 
+/// The interim checkpoints since the head's own. Their generations are in the manifest, and not in the head.
+pub(super) struct Interim {
+    pub count: u32,
+    /// When the head is due, or `None` once it is.
+    pub head_deadline: Option<Instant>,
+}
+
 enum QueueEntry {
     /// Changes whose blocks are on their way to the pack.
     Uploading(PackPosition, Arc<Layer>),
@@ -58,6 +65,8 @@ pub(super) struct Layers {
     /// What the running checkpoint or spill is writing.
     frozen: Option<Arc<Layer>>,
     spill: Option<Spill>,
+    /// Never set together with `spill`.
+    pub interim: Option<Interim>,
     /// The newest generation that has been cut.
     pub generation: u64,
     pub committed_generation: u64,
@@ -142,8 +151,9 @@ impl Layers {
         self.open.is_empty() && self.queue.is_empty() && !self.has_staged_changes()
     }
 
+    /// Returns whether the head lacks a committed generation. Rule `ProtectInterimPacks`.
     pub fn has_committed_changes(&self) -> bool {
-        !self.committed.is_empty() || self.get_committed_spill().is_some()
+        !self.committed.is_empty() || self.interim.is_some() || self.get_committed_spill().is_some()
     }
 
     pub fn get_spilled_runs(&self) -> &[RunRef] {

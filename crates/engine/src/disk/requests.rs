@@ -30,8 +30,16 @@ impl Disk {
         response.await.unwrap_or_else(|_| Err(self.get_close_error()))
     }
 
+    /// A head that interim checkpoints have left behind until its deadline counts as uncheckpointed from then on.
     pub(crate) fn get_uncheckpointed_since(&self) -> Option<Instant> {
-        self.state.lock().uncheckpointed_since
+        let mut state = self.state.lock();
+        let interim = state.layers.interim.as_mut();
+        if let Some(deadline) =
+            interim.and_then(|interim| interim.head_deadline.take_if(|time| *time <= Instant::now()))
+        {
+            state.uncheckpointed_since.get_or_insert(deadline);
+        }
+        state.uncheckpointed_since
     }
 
     pub(super) fn request_checkpoint(&self) {

@@ -72,6 +72,13 @@ impl State {
         self.next_pack.epoch
     }
 
+    /// Returns the manifest of the newest checkpoint, which may be an interim one.
+    pub fn get_checkpointed_manifest(&self) -> ManifestRef {
+        let mut manifest = self.manifest.reference.clone();
+        manifest.runs.truncate(manifest.runs.len() - self.layers.get_spilled_runs().len());
+        manifest
+    }
+
     /// Switches reads to the spilled runs on top of `published`. Returns the previous manifest.
     pub fn replace_manifest(&mut self, published: &ManifestRef) -> Arc<Manifest> {
         let runs = [&published.runs, self.layers.get_spilled_runs()].concat();

@@ -5,20 +5,19 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use wakedisk_store::{Direction, Store};
+
 use super::{Disk, OpenDisks};
 use crate::config::EngineConfig;
 use crate::log::OwnLogs;
 use crate::metrics::Counters;
+use crate::pacing::checkpoints::{MIN_CHECKPOINT_INTERVAL, choose_checkpoint_interval};
 use crate::util::memory::MemoryBudget;
 use crate::util::rate_meter::RateMeter;
 
 const TICK: Duration = Duration::from_millis(100);
-/// Some stores allow only one write per second to a key.
-const MIN_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
-/// A pack and a head.
-const PUTS_PER_CHECKPOINT: f64 = 2.0;
-/// The share of `put_budget` for checkpoints that neither the log's size nor memory requires.
-const CHECKPOINT_BUDGET_SHARE: f64 = 0.4;
+/// The checkpoint interval while the log is overfull and the link is full, so that more checkpoints would only queue.
+const FULL_LINK_INTERVAL: Duration = Duration::from_secs(5);
 /// The record windows of all disks together hold at most `memory_limit` divided by this.
 const RECORD_WINDOW_DIVISOR: u64 = 8;
 
@@ -27,6 +26,7 @@ pub(crate) struct WritebackServices {
     pub config: Arc<EngineConfig>,
     pub counters: Arc<Counters>,
     pub memory: Arc<MemoryBudget>,
+    pub store: Arc<Store>,
     pub logs: Arc<OwnLogs>,
 }
 
@@ -60,16 +60,13 @@ impl CheckpointPacer {
     fn choose_interval(&mut self, services: &WritebackServices, disk_count: usize) -> Duration {
         let config = &services.config;
         let bytes_per_second = self.record_bytes.update_rate(services.counters.record_bytes.load(Relaxed));
-        let is_log_overfull = services
-            .logs
-            .get_newest()
-            .is_some_and(|log| log.get_retained_bytes() > 3 * config.log_size_target || log.has_retired_lanes());
-        let seconds_to_fill =
-            if is_log_overfull { 0.0 } else { config.log_size_target as f64 / bytes_per_second.max(1.0) };
-        let checkpoints_per_second = config.put_budget as f64 * CHECKPOINT_BUDGET_SHARE / PUTS_PER_CHECKPOINT;
-        let max_interval =
-            config.checkpoint_interval.max(Duration::from_secs_f64(disk_count as f64 / checkpoints_per_second));
-        Duration::from_secs_f64(seconds_to_fill).max(MIN_CHECKPOINT_INTERVAL).min(max_interval)
+        let throttle_factor = services.store.get_throttle_factor(Direction::Write);
+        let interval = choose_checkpoint_interval(config, disk_count, bytes_per_second, throttle_factor);
+        match services.logs.get_newest().filter(|log| log.get_retained_bytes() > 3 * config.log_size_target) {
+            Some(log) if log.is_link_full() => interval.min(FULL_LINK_INTERVAL),
+            Some(_) => interval.min(MIN_CHECKPOINT_INTERVAL),
+            None => interval,
+        }
     }
 
     fn request_due_checkpoints(&mut self, services: &WritebackServices, disks: &[Arc<Disk>]) {
@@ -78,8 +75,10 @@ impl CheckpointPacer {
         waiting.sort_by_key(|(since, _)| *since);
         let interval = self.choose_interval(services, waiting.len());
         self.credit += waiting.len() as f64 * TICK.div_duration_f64(interval.max(TICK));
+        // Records up to this time are in a lane group that has a failed member.
+        let retired_at = services.logs.get_newest().and_then(|log| log.get_retirement_time());
         for (since, disk) in waiting {
-            if self.credit < 1.0 && since.elapsed() < interval {
+            if self.credit < 1.0 && since.elapsed() < interval && retired_at.is_none_or(|time| since > time) {
                 break;
             }
             disk.request_due_checkpoint();

@@ -11,9 +11,10 @@ use std::sync::Arc;
 
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
+use tokio::sync::{OnceCell, Semaphore};
 use wakedisk_format::{
-    DiskId, DiskKey, DiskName, DiskState, Head, Location, LogId, ManifestRef, PackId, PackUsage, RunRef, Snapshot, keys,
+    CheckpointTable, DiskId, DiskKey, DiskName, DiskState, Head, Location, LogId, ManifestRef, PackId, PackUsage,
+    RunRef, Snapshot, keys,
 };
 use wakedisk_store::{Class, Environment, Requester, Store};
 
@@ -100,6 +101,8 @@ struct Checker<'a> {
     ancestor_inventories: BoundedMap<DiskId, Arc<Inventory>>,
     /// The disks whose heads name each log.
     held_disks: Mutex<BTreeMap<LogId, BTreeSet<DiskKey>>>,
+    /// The checkpoint table of each of those logs.
+    tables: Mutex<BTreeMap<LogId, Arc<OnceCell<Result<CheckpointTable>>>>>,
 }
 
 const REQUESTER: Requester = Requester { class: Class::Prefetch, owner: 0 };
@@ -131,7 +134,7 @@ impl Checker<'_> {
                 return Ok(FsckReport::default());
             }
             stored = self.heads.load_snapshots(REQUESTER, stored, &SnapshotQuery::All).await?;
-            let report = self.check_head(&stored.head).await;
+            let report = self.check_head(&self.advance_head(&stored.head).await).await;
             if report.problems.is_empty() {
                 return Ok(report);
             }
@@ -144,6 +147,15 @@ impl Checker<'_> {
             stored = current;
         }
         Err(EngineError::Conflict("it changes too fast to be checked; sleep it and check again".to_owned()))
+    }
+
+    /// Returns `head` with its interim checkpoint, whose packs exist at least as long as this version of the head.
+    async fn advance_head(&self, head: &Head) -> Head {
+        let Some(holder) = &head.holder else { return head.clone() };
+        let (fsck, table) = (self.fsck, self.tables.lock().entry(holder.log_id).or_default().clone());
+        let read_table =
+            || fsck.log_stores.main_slots.read_current_table(&fsck.descriptors, REQUESTER.class, holder.log_id);
+        table.get_or_init(read_table).await.as_ref().map_or_else(|_| head.clone(), |table| table.advance_head(head))
     }
 
     async fn check_head(&self, head: &Head) -> FsckReport {
@@ -298,6 +310,7 @@ impl Fsck {
             intact_pages: create_bounded_map(MAX_REMEMBERED_PAGE_COUNT),
             ancestor_inventories: create_bounded_map(MAX_REMEMBERED_ANCESTOR_COUNT),
             held_disks: Mutex::default(),
+            tables: Mutex::default(),
         };
         let check_disk = |disk| async move {
             let disk_report = checker.check_disk(&disk).await;

@@ -78,8 +78,11 @@ impl DiskManager {
                 continue;
             }
             let descriptor = self.descriptors.read_descriptor(Class::Control, log_id).await?.descriptor;
-            let newest_generation = self.recoverer.find_newest_generation(log_id, &descriptor, &stored.head).await;
-            let loss = FlushLoss { cause, known_flush_count: newest_generation - stored.head.generation };
+            // Without a readable table, the head's own checkpoint is the newest.
+            let table = self.recoverer.slots.read_table(Class::Control, log_id, &descriptor).await;
+            let mut head = table.unwrap_or_default().advance_head(&stored.head);
+            let newest_generation = self.recoverer.find_newest_generation(log_id, &descriptor, &head).await;
+            let loss = FlushLoss { cause, known_flush_count: newest_generation - head.generation };
             if !is_loss_accepted {
                 return Ok((DiskInfo::from(&stored), Some(loss)));
             }
@@ -88,7 +91,6 @@ impl DiskManager {
             if !takeover.wait_for_result().await?.is_damaged(&stored.key) {
                 continue;
             }
-            let mut head = stored.head.clone();
             clear_recovered_holder(&mut head);
             end_attachment(&mut head);
             if let HeadWrite::Written(written) = self.heads.swap_head(requester, &stored, head).await? {

@@ -16,6 +16,7 @@ const BUDGET_WARNING_INTERVAL: Duration = Duration::from_secs(600);
 pub(super) async fn run_heartbeats(writer: &LogWriter, log: &Log, stored: StoredDescriptor) {
     tokio::select! {
         biased;
+        () = super::checkpoint_tables::publish_tables(writer, log) => {}
         () = send_heartbeats(writer, log, stored) => {}
         () = renew_commit_lease(log) => {}
     }
@@ -65,6 +66,7 @@ fn prepare_descriptor(writer: &LogWriter, log: &Log, current: &LogDescriptor) ->
     let oldest_needed = queue.release_checkpointed();
     lanes.replace_stuck_lanes();
     let descriptor = protocol::descriptor::renew_lease(current, lanes.raise_floors(oldest_needed), status);
+    let descriptor = protocol::descriptor::publish_checkpoint_table(descriptor, *log.tables.written.lock());
     protocol::descriptor::publish_lane_groups(descriptor, log.zonal.state.lock().prepare_heartbeat(oldest_needed))
 }
 

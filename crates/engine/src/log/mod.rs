@@ -1,5 +1,6 @@
 //! This host's commit log: one PUT makes the waiting flushes of all its disks durable.
 
+mod checkpoint_tables;
 mod committer;
 mod heartbeat;
 mod lanes;
@@ -72,6 +73,7 @@ pub(crate) struct Log {
     /// The newest version of the descriptor that this host is known to have written.
     published: watch::Sender<LogDescriptor>,
     zonal: ZonalLog,
+    tables: checkpoint_tables::CheckpointTables,
     heartbeats: Mutex<Heartbeats>,
     /// An empty flush has used the lease.
     needs_lease_renewal: Notify,
@@ -91,10 +93,12 @@ impl Log {
     }
 
     pub fn remove_disk(&self, disk_id: DiskId, epoch: u64) {
+        self.tables.remove_entry(disk_id, epoch);
         self.queue.lock().remove_member(disk_id, epoch);
     }
 
     pub fn record_checkpoint(&self, id: RecordId) {
+        self.tables.remove_entry(id.disk_id, id.epoch);
         self.queue.lock().record_checkpoint(id);
     }
 
@@ -160,9 +164,13 @@ impl Log {
         self.zonal.state.lock().active.as_ref().map(|group| group.lock().list_usable_stores()).unwrap_or_default()
     }
 
-    /// Returns whether a takeover would need lanes that the host has stopped using because log stores failed.
-    pub fn has_retired_lanes(&self) -> bool {
-        self.zonal.state.lock().get_retirement_time().is_some()
+    /// If a takeover would need lanes that the host stopped using because log stores failed, returns when it stopped.
+    pub fn get_retirement_time(&self) -> Option<Instant> {
+        self.zonal.state.lock().get_retirement_time()
+    }
+
+    pub fn is_link_full(&self) -> bool {
+        self.uploads.is_link_full()
     }
 
     /// Waits until the descriptor has a lane group, if `is_expected`, or else until it has none.
@@ -383,6 +391,7 @@ pub(crate) async fn run_logs(writer: Arc<LogWriter>) {
             controller: Mutex::new(CommitController::new(config, Instant::now())),
             has_work: Default::default(),
             zonal: ZonalLog::new(config.log_store_put_budget),
+            tables: Default::default(),
             heartbeats: Mutex::default(),
             needs_lease_renewal: Notify::new(),
             sealed: CancellationToken::new(),

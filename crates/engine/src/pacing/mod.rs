@@ -1,6 +1,7 @@
 //! The control loops, which decide when and how many requests are sent. They send none themselves.
 
 pub mod backlog;
+pub mod checkpoints;
 pub mod commit;
 pub mod deletion;
 pub mod gc_rate;

@@ -59,6 +59,12 @@ pub(crate) fn publish_lane_groups(current: LogDescriptor, lane_groups: Vec<LaneG
     LogDescriptor { lane_groups, ..current }
 }
 
+/// Part of a heartbeat. Rule `TruncateOnlyPublishedTables`.
+pub(crate) fn publish_checkpoint_table(current: LogDescriptor, checkpoint_table: Option<u64>) -> LogDescriptor {
+    assert_eq!(current.state, LogState::Active, "only an active log changes its checkpoint table");
+    LogDescriptor { checkpoint_table, ..current }
+}
+
 /// Claims the log's recovery, or renews a claim. Only the first claim sets `evicted_attachment`, and it makes the
 /// host's next heartbeat fail. Rules `RenewLeaseOnlyActive` and `CheckEvictionOnReattach`.
 pub(crate) fn claim_recovery(
@@ -100,6 +106,7 @@ pub(crate) fn check_transition(old: &LogDescriptor, new: &LogDescriptor) -> Resu
             check_rule(new.floors.len() >= old.floors.len(), "the lane count never falls")?;
             check_rule(old.floors.iter().zip(&new.floors).all(|(old, new)| old <= new), "floors never fall")?;
             allowed.floors.clone_from(&new.floors);
+            allowed.checkpoint_table = new.checkpoint_table;
             for group in &new.lane_groups {
                 let Some(old) = old.lane_groups.iter().find(|old| old.number == group.number) else { continue };
                 let has_same_lanes = old.members == group.members && old.floors.len() == group.floors.len();

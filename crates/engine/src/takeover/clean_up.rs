@@ -84,6 +84,7 @@ impl Recoverer {
         let mut garbage = self.slots.list_slots(class, log_id, outcome.seals.len()).await;
         garbage.retain(|id| id.slot != outcome.seals[id.lane]);
         self.cleaner.delete_in_rounds(class, log_id, &garbage).await;
+        self.slots.delete_all_tables(class, log_id).await;
         self.descriptors.delete_marker(class, log_id).await;
     }
 

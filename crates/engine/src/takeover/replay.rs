@@ -9,8 +9,8 @@ use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use wakedisk_format::{
-    AttachmentId, ChangeSet, DiskKey, Head, LogDescriptor, LogId, LogStoreAddress, ManifestRef, RecordId,
-    RecoveryOutcome,
+    AttachmentId, ChangeSet, CheckpointTable, DiskKey, Head, LogDescriptor, LogId, LogStoreAddress, ManifestRef,
+    RecordId, RecoveryOutcome,
 };
 use wakedisk_store::{Class, Requester};
 
@@ -44,7 +44,7 @@ const INDEX_SCAN_INTERVAL: Duration = Duration::from_millis(40);
 
 type ChangesByRecord = BTreeMap<RecordId, ChangeSet>;
 
-/// A disk that has records in the log.
+/// A disk that has records or an interim checkpoint in the log.
 struct LoggedDisk {
     key: DiskKey,
     stored: Result<StoredHead>,
@@ -91,6 +91,7 @@ struct SealedLog {
     /// Of the main bucket's lanes.
     seals: Vec<u64>,
     index: Mutex<LogIndex>,
+    table: CheckpointTable,
     /// Some heads, which may be older than the seals.
     early_heads: BTreeMap<DiskKey, StoredHead>,
     peers: Vec<Peer>,
@@ -135,13 +136,14 @@ async fn seal_log<'a>(
         async { if recoverer.logs.contains(log_id) { Vec::new() } else { find_peers(recoverer, log_id).await } };
     let quorum = zonal.seal_groups(&index);
     let early_heads = Mutex::default();
-    let (seals, quorum, peers) = tokio::select! {
+    let table = recoverer.slots.read_table(Class::Control, log_id, descriptor);
+    let (seals, quorum, table, peers) = tokio::select! {
         biased;
-        sealed = futures::future::join3(try_join_all(lanes), quorum, peers) => sealed,
+        sealed = futures::future::join4(try_join_all(lanes), quorum, table, peers) => sealed,
         never = read_early_heads(recoverer, &index, &early_heads) => never,
     };
     tracing::debug!(log = %log_id, "sealed and indexed the lanes");
-    Ok((quorum?, SealedLog { seals: seals?, index, early_heads: early_heads.into_inner(), peers }))
+    Ok((quorum?, SealedLog { seals: seals?, index, table: table?, early_heads: early_heads.into_inner(), peers }))
 }
 
 async fn replay_log(
@@ -150,11 +152,12 @@ async fn replay_log(
     descriptor: &LogDescriptor,
     lease_end: Duration,
     quorum: &Quorum<'_>,
-    SealedLog { seals, index, early_heads, peers }: SealedLog,
+    SealedLog { seals, index, table, early_heads, peers }: SealedLog,
 ) -> Result<RecoveryOutcome> {
     let log_id = takeover.log_id;
     takeover.set_phase(Phase::Copying);
-    let records_by_disk = BTreeMap::from_iter(std::mem::take(&mut index.lock().disks));
+    let mut records_by_disk = BTreeMap::from_iter(std::mem::take(&mut index.lock().disks));
+    table.entries.iter().for_each(|entry| _ = records_by_disk.entry(entry.disk_key.clone()).or_default());
 
     // Rule `SealBeforeReadingHeads`. An earlier read will do if it leads to a swap, which then shows that it is current.
     let read_disk = async |(key, records): (DiskKey, DiskRecords)| {
@@ -182,6 +185,7 @@ async fn replay_log(
         lease_end,
         quorum,
         seals: all_seals,
+        table,
         uploads: PackUploads::default(),
         peers,
     };
@@ -206,9 +210,9 @@ pub(super) async fn wait_for_boot_time(recoverer: &Recoverer, boot_time: Duratio
 }
 
 /// Iterates over the unbroken chain of records after the head's generation.
-fn iter_chain<'a>(head: &Head, records: &'a DiskRecords) -> impl Iterator<Item = &'a LoggedRecord> {
-    (head.generation + 1..)
-        .map_while(|generation| records.get(&RecordId { disk_id: head.id, epoch: head.epoch, generation }))
+fn iter_chain<'a>(head: &Head, records: &'a DiskRecords) -> impl Iterator<Item = &'a LoggedRecord> + use<'a> {
+    let (disk_id, epoch) = (head.id, head.epoch);
+    (head.generation + 1..).map_while(move |generation| records.get(&RecordId { disk_id, epoch, generation }))
 }
 
 struct Replay<'a> {
@@ -221,6 +225,8 @@ struct Replay<'a> {
     quorum: &'a Quorum<'a>,
     /// By lane.
     seals: BTreeMap<usize, u64>,
+    /// Rules `ReplayFromInterimCheckpoint` and `IgnoreSupersededEntries`.
+    table: CheckpointTable,
     uploads: PackUploads,
     peers: Vec<Peer>,
 }
@@ -233,7 +239,7 @@ impl Replay<'_> {
     /// Iterates over the records that releasing `disk` publishes.
     fn iter_needed_records<'a>(&self, disk: &'a LoggedDisk) -> impl Iterator<Item = &'a LoggedRecord> {
         let held = disk.stored.iter().filter(|stored| is_held_by(&stored.head, self.log_id));
-        held.flat_map(|stored| iter_chain(&stored.head, &disk.records))
+        held.flat_map(|stored| iter_chain(&self.table.advance_head(&stored.head), &disk.records))
     }
 
     /// Returns whether a forced wake waits for `disk`, and gains from repacking it apart from the other disks.
@@ -284,8 +290,8 @@ impl Replay<'_> {
     ) -> Result<()> {
         let requester = Requester { class: Class::Control, owner: stored.head.id.into() };
         while is_held_by(&stored.head, self.log_id) {
-            let (generation, manifest) = self.write_run(requester, &stored.head, records, repacked).await?;
-            let mut head = stored.head.clone();
+            let mut head = self.table.advance_head(&stored.head);
+            let (generation, manifest) = self.write_run(requester, &head, records, repacked).await?;
             let is_evicted = self.evicted_attachment == Some(head.attachment_id);
             let replacement_id = is_evicted.then(|| self.recoverer.environment.generate_id());
             recover_disk(&mut head, self.log_id, generation, manifest, replacement_id);

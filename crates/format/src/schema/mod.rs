@@ -41,10 +41,12 @@ macro_rules! define_message {
     };
 }
 
+mod checkpoint_table;
 mod head;
 mod log;
 mod pages;
 
+pub use checkpoint_table::CheckpointTableMessage;
 pub use head::{HeadMessage, PinMessage, SnapshotDirectoryMessage, SnapshotPageMessage};
 pub use log::{CommitHeaderMessage, DescriptorMessage, GroupMarkerMessage, RecordMessage, ReferencesMessage};
 pub use pages::{ChangeSetMessage, HistoryMessage, TableMessage, UsageMessage};

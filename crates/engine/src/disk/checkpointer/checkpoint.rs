@@ -24,6 +24,8 @@ pub(super) struct CheckpointExtras {
     pub merged_runs: Option<RunReplacement>,
     /// A new access history page.
     pub history: Option<Vec<u8>>,
+    /// Nothing but the generations needs publishing, and the log's checkpoint table may do that instead of the head.
+    pub is_interim: bool,
 }
 
 /// Makes further changes in a checkpoint's swap, or refuses the checkpoint.
@@ -61,6 +63,9 @@ impl Checkpointer {
         };
         let reference = self.upload_manifest(requester, spilled_runs.as_deref(), &frozen, extras).await;
         drop(frozen);
+        if std::mem::take(&mut extras.is_interim) && self.try_install_interim(generation, &reference).await {
+            return Ok(None);
+        }
 
         let lowest_unpublished = {
             let state = self.disk.state.lock();
@@ -92,15 +97,18 @@ impl Checkpointer {
         assert!(!state.phase.is_closed(), "disk {name} is closed, and its layers are discarded");
         assert_eq!(head.epoch, state.epoch(), "disk {name} is not in its head's epoch");
         assert_eq!(head.holder.as_ref().map(|holder| holder.log_id), Some(state.log.id), "disk {name} has another log");
-        let runs = [&head.manifest.runs, state.layers.get_spilled_runs()].concat();
-        assert_eq!(runs, state.manifest.reference.runs, "disk {name} does not read from its head's manifest");
+        if state.layers.interim.is_none() {
+            let runs = [&head.manifest.runs, state.layers.get_spilled_runs()].concat();
+            assert_eq!(runs, state.manifest.reference.runs, "disk {name} does not read from its head's manifest");
+        }
         assert!(
             head.generation.max(self.disk.progress.get_durable_generation()) <= committed_generation,
             "disk {name} has published a generation after committed_generation {committed_generation}"
         );
     }
 
-    /// Uploads `changes`, and a manifest that has `extras`, `spilled_runs` and `changes` on top of the head's.
+    /// Uploads `changes`, and a manifest that has `extras`, `spilled_runs` and `changes` on top of the last
+    /// checkpoint's.
     async fn upload_manifest(
         &mut self,
         requester: Requester,
@@ -108,7 +116,7 @@ impl Checkpointer {
         changes: &Layer,
         extras: &mut CheckpointExtras,
     ) -> ManifestRef {
-        let (disk, mut manifest) = (self.disk.clone(), self.stored.head.manifest.clone());
+        let (disk, mut manifest) = (self.disk.clone(), self.disk.state.lock().get_checkpointed_manifest());
         if let Some(runs) = extras.merged_runs.take().and_then(|merged| merged.apply_to(&manifest.runs)) {
             manifest.runs = runs;
         }
@@ -150,23 +158,27 @@ impl Checkpointer {
         self.disk.progress.record_checkpoint(generation);
         self.services.counters.checkpoint_count.fetch_add(1, Relaxed);
         let update_state = |state: &mut State| {
-            state.checkpoint_generation = generation;
+            (state.checkpoint_generation, state.layers.interim) = (generation, None);
             state.log.record_checkpoint(RecordId { disk_id, epoch, generation });
             if is_spill_published {
                 state.layers.release_spill();
             }
             state.layers.release_frozen()
         };
-        drop(self.install_manifest(update_state));
+        drop(self.install_manifest(&self.stored.head.manifest, update_state));
         self.disk.size.store(size, Relaxed);
         self.start_due_merge().await;
     }
 
-    /// Runs `update_state` and switches reads to the current runs, at a single point.
-    pub(super) fn install_manifest<T>(&self, update_state: impl FnOnce(&mut State) -> T) -> T {
+    /// Runs `update_state` and switches reads to `checkpointed` and the spilled runs, at a single point.
+    pub(super) fn install_manifest<T>(
+        &self,
+        checkpointed: &ManifestRef,
+        update_state: impl FnOnce(&mut State) -> T,
+    ) -> T {
         let mut state = self.disk.state.lock();
         let result = update_state(&mut state);
-        let (previous, current) = (state.replace_manifest(&self.stored.head.manifest), state.manifest.clone());
+        let (previous, current) = (state.replace_manifest(checkpointed), state.manifest.clone());
         drop(state);
         previous.evict_superseded_pages(&self.services.packs.pages, &current, self.disk.id);
         result

@@ -78,7 +78,8 @@ impl Checkpointer {
         if self.merge.merging_run.is_some() {
             return;
         }
-        let (mut runs, published_count) = (manifest.reference.runs.clone(), self.stored.head.manifest.runs.len());
+        let published_count = self.disk.state.lock().get_checkpointed_manifest().runs.len();
+        let mut runs = manifest.reference.runs.clone();
         let mut policy = self.load_merge_policy(&runs, published_count).await;
         if !policy.is_merge_due(&runs) {
             runs.truncate(published_count);
@@ -97,7 +98,8 @@ impl Checkpointer {
 
     /// Serves [`Request::MergeRuns`]. A merge that failed is attempted again, since its cause may have passed.
     pub(super) async fn restart_merges(&mut self, evacuated_packs: BTreeSet<PackId>) -> Result<()> {
-        let failure = self.merge.failure.take().filter(|(run, _)| self.stored.head.manifest.runs.contains(run));
+        let published = self.disk.lock_open_state()?.get_checkpointed_manifest();
+        let failure = self.merge.failure.take().filter(|(run, _)| published.runs.contains(run));
         self.merge.evacuated_packs.extend(evacuated_packs);
         self.start_due_merge().await;
         failure.map_or(Ok(()), |(_, error)| Err(error))
@@ -107,8 +109,9 @@ impl Checkpointer {
         self.merge.merging_run = None;
         // The next swap publishes the packs or leaves them as garbage, unless a spill keeps the watermark below them.
         drop(merge.reservation);
-        let (published_runs, manifest) =
-            (&self.stored.head.manifest.runs, self.disk.lock_open_state()?.manifest.clone());
+        let (published, manifest) =
+            self.disk.lock_open_state().map(|state| (state.get_checkpointed_manifest(), state.manifest.clone()))?;
+        let published_runs = &published.runs;
         let CompletedMerge { old_runs, first_index, result, .. } = merge;
         match result.map(|new_runs| RunReplacement { old_runs: old_runs.clone(), new_runs }) {
             Ok(replacement) if published_runs.starts_with(&replacement.old_runs) => {
@@ -119,7 +122,7 @@ impl Checkpointer {
                 if let Some(runs) = replacement.apply_to(&manifest.reference.runs)
                     && let Some(spilled_runs) = runs.strip_prefix(published_runs.as_slice())
                 {
-                    self.install_manifest(|state| state.layers.set_spilled_runs(spilled_runs));
+                    self.install_manifest(&published, |state| state.layers.set_spilled_runs(spilled_runs));
                 }
             }
             // GC deletes the pages of inputs that have been replaced, so their absence is no damage.

@@ -4,6 +4,7 @@
 //! swaps the head, freezes layers, replaces the disk's manifest, log or epoch, and closes the disk.
 
 mod checkpoint;
+mod interim;
 mod merge;
 mod reattach;
 mod spill;
@@ -18,7 +19,7 @@ use futures::future::OptionFuture;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
 use wakedisk_format::{Head, PackId};
-use wakedisk_store::{Class, Environment};
+use wakedisk_store::{Class, Direction, Environment};
 
 use self::checkpoint::CheckpointExtras;
 use self::merge::{CompletedMerge, MergeState};
@@ -32,6 +33,7 @@ use crate::config::EngineConfig;
 use crate::error::{EngineError, Result};
 use crate::log::OwnLogs;
 use crate::metrics::Counters;
+use crate::pacing::checkpoints::CheckpointBudget;
 use crate::packs::PackStore;
 use crate::packs::manifest::Manifest;
 use crate::packs::rewrite::{UnflushedExtents, select_unchanged};
@@ -76,6 +78,7 @@ pub(crate) struct CheckpointerServices {
     pub environment: Arc<dyn Environment>,
     pub supervisor: Arc<Supervisor>,
     pub counters: Arc<Counters>,
+    pub budget: CheckpointBudget,
     pub heads: Arc<HeadStore>,
     pub packs: Arc<PackStore>,
     pub logs: Arc<OwnLogs>,
@@ -165,13 +168,22 @@ impl Checkpointer {
         // A flush waits for the checkpoint of an unlogged generation.
         let is_awaited = self.disk.state.lock().layers.unlogged_generation > self.stored.head.generation;
         let class = if is_awaited { Class::Stream } else { Class::Checkpoint };
-        self.write_checkpoint(class, extras.unwrap_or_default(), &|_| Ok(())).await
+        let throttle_factor = self.disk.services.store.get_throttle_factor(Direction::Write);
+        let is_head_affordable = self.services.budget.admit_checkpoint(&self.services.config, throttle_factor);
+        let extras = extras.unwrap_or_else(|| CheckpointExtras {
+            is_interim: !is_head_affordable && self.may_skip_head(),
+            ..CheckpointExtras::default()
+        });
+        self.write_checkpoint(class, extras, &|_| Ok(())).await
     }
 
     /// Returns the moved data that has not been overwritten since it was copied. The reservations of its packs end
     /// here, so the next checkpoint, which may raise the watermark above them, must publish the result.
     async fn merge_rewrites(&mut self, rewrites: Vec<PendingRewrite>) -> Option<CheckpointExtras> {
-        let manifest = self.disk.state.lock().manifest.create_successor(self.stored.head.manifest.clone());
+        let manifest = {
+            let state = self.disk.state.lock();
+            state.manifest.create_successor(state.get_checkpointed_manifest())
+        };
         let requester = self.disk.get_requester(Class::Checkpoint);
         let mut extras: Option<CheckpointExtras> = None;
         for PendingRewrite { moved, evacuated_packs, history, .. } in rewrites {

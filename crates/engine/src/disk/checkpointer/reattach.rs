@@ -90,7 +90,9 @@ impl Checkpointer {
             state.log = log;
             state.next_pack = PackPosition { epoch: head.epoch, sequence: 0 };
             state.replace_manifest(&head.manifest);
-            state.checkpoint_generation = head.generation;
+            assert!(head.generation >= state.checkpoint_generation, "the head lacks a checkpoint of this holder");
+            (state.checkpoint_generation, state.layers.interim) = (head.generation, None);
+            state.layers.unlogged_generation = state.layers.committed_generation;
             self.disk.progress.begin_epoch(head.epoch, head.generation);
         }
         self.disk.size.store(head.size, Relaxed);

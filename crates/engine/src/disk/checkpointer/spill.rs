@@ -29,7 +29,7 @@ impl Checkpointer {
         let published_count = self.stored.head.manifest.runs.len();
         let runs = self.write_changes(&mut sink, &manifest.reference.runs, published_count, changes).await;
         sink.finish().await;
-        drop(self.install_manifest(|state| {
+        drop(self.install_manifest(&self.stored.head.manifest, |state| {
             state.layers.set_spilled_runs(&runs[published_count..]);
             state.layers.release_frozen()
         }));

@@ -5,6 +5,7 @@ mod abandonment;
 mod detection;
 mod eviction;
 mod flushes;
+mod interim;
 mod leases;
 mod packs;
 mod pins;

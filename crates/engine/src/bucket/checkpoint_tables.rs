@@ -1,0 +1,67 @@
+//! Writes, reads and deletes the checkpoint tables of a log, which lie beside its slots in the main bucket.
+
+use wakedisk_format::{CheckpointTable, LogDescriptor, LogId, LogState, decode_object, encode_object, keys};
+use wakedisk_store::{Class, Environment};
+
+use super::descriptors::DescriptorStore;
+use super::slots::SlotStore;
+use crate::error::{EngineError, Result};
+
+impl SlotStore {
+    pub async fn write_table(
+        &self,
+        environment: &(dyn Environment + 'static),
+        log_id: LogId,
+        number: u64,
+        table: CheckpointTable,
+    ) {
+        let key = keys::format_checkpoint_table_key(log_id, number);
+        let (body, key) = environment.run_blocking(move || (encode_object(&key, &table), key)).await;
+        // Until it is published, the log cannot be truncated, so it does not queue behind other checkpoints.
+        self.get_store().put_immutable(Class::Control.into(), &key, body).await;
+    }
+
+    /// Returns the table that `descriptor` names, or an empty one.
+    pub async fn read_table(&self, class: Class, log_id: LogId, descriptor: &LogDescriptor) -> Result<CheckpointTable> {
+        let Some(number) = descriptor.checkpoint_table else { return Ok(CheckpointTable::default()) };
+        let key = keys::format_checkpoint_table_key(log_id, number);
+        let object = self
+            .get_store()
+            .get(class.into(), &key, None)
+            .await
+            .ok_or_else(|| EngineError::from_missing_object(&key))?;
+        decode_object(&key, &object.bytes).map_err(|error| EngineError::from_format_error(&key, error))
+    }
+
+    /// Like [`Self::read_table`], for a log whose host or recoverer may delete the table meanwhile.
+    pub async fn read_current_table(
+        &self,
+        descriptors: &DescriptorStore,
+        class: Class,
+        log_id: LogId,
+    ) -> Result<CheckpointTable> {
+        let mut failure = None;
+        loop {
+            let descriptor = descriptors.read_descriptor(class, log_id).await?.descriptor;
+            if matches!(&descriptor.state, LogState::Recovered(outcome) if outcome.damaged_disks.is_empty()) {
+                return Ok(CheckpointTable::default());
+            } else if let Some((_, error)) = failure.take_if(|(number, _)| *number == descriptor.checkpoint_table) {
+                return Err(error);
+            }
+            match self.read_table(class, log_id, &descriptor).await {
+                Ok(table) => return Ok(table),
+                Err(error) => failure = Some((descriptor.checkpoint_table, error)),
+            }
+        }
+    }
+
+    pub async fn delete_table(&self, log_id: LogId, number: u64) {
+        self.get_store().delete(Class::Gc.into(), &[keys::format_checkpoint_table_key(log_id, number)]).await;
+    }
+
+    pub async fn delete_all_tables(&self, class: Class, log_id: LogId) {
+        let tables =
+            self.get_store().list_all(class.into(), &keys::format_checkpoint_tables_prefix(log_id), None).await;
+        self.get_store().delete(class.into(), &Vec::from_iter(tables.into_iter().map(|table| table.key))).await;
+    }
+}

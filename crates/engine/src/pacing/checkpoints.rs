@@ -1,0 +1,64 @@
+//! Fits background checkpoints into their share of the PUT budget. A checkpoint takes one PUT for its pack, and one for
+//! its head unless it is interim.
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+
+use crate::config::EngineConfig;
+use crate::util::token_bucket::TokenBucket;
+
+/// Some stores allow only one write per second to a key.
+pub(crate) const MIN_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
+const PUT_BUDGET_SHARE: f64 = 0.4;
+const PUTS_WITH_HEAD: f64 = 2.0;
+
+/// The log spans at most this many times its size target.
+const MAX_LOG_FACTOR: f64 = 2.0;
+/// Throttling alone stretches it less, since its slots are then also deleted later.
+const MAX_THROTTLED_LOG_FACTOR: f64 = 1.4;
+
+fn get_put_rate(config: &EngineConfig, throttle_factor: f64) -> f64 {
+    config.put_budget as f64 * PUT_BUDGET_SHARE / throttle_factor
+}
+
+/// Gives heads what the packs leave of the share.
+pub(crate) struct CheckpointBudget(Mutex<TokenBucket>);
+
+impl CheckpointBudget {
+    pub fn new(config: &EngineConfig) -> Self {
+        let rate = get_put_rate(config, 1.0);
+        Self(Mutex::new(TokenBucket::new(rate, rate.max(PUTS_WITH_HEAD))))
+    }
+
+    /// Charges a checkpoint, and returns whether that includes its head.
+    pub fn admit_checkpoint(&self, config: &EngineConfig, throttle_factor: f64) -> bool {
+        let mut tokens = self.0.lock();
+        tokens.set_rate(get_put_rate(config, throttle_factor));
+        let has_head = tokens.try_take(PUTS_WITH_HEAD).is_ok();
+        if !has_head {
+            let pack_cost = tokens.get_token_count().min(1.0);
+            tokens.take(pack_cost);
+        }
+        has_head
+    }
+}
+
+/// Returns the time between two checkpoints of each of `disk_count` disks, which together log `bytes_per_second`.
+///
+/// The log normally spans `log_size_target`, and a takeover copies half of that. If even the packs exceed the budget,
+/// or the store throttles writes, it spans more.
+pub(crate) fn choose_checkpoint_interval(
+    config: &EngineConfig,
+    disk_count: usize,
+    bytes_per_second: f64,
+    throttle_factor: f64,
+) -> Duration {
+    let seconds_for_packs = disk_count as f64 / get_put_rate(config, 1.0);
+    let seconds_to_fill = config.log_size_target as f64 / bytes_per_second.max(1.0);
+    let max_interval = config.checkpoint_interval.max(Duration::from_secs_f64(PUTS_WITH_HEAD * seconds_for_packs));
+    let interval = seconds_for_packs
+        .max(seconds_to_fill * throttle_factor.min(MAX_THROTTLED_LOG_FACTOR))
+        .min(seconds_to_fill * MAX_LOG_FACTOR);
+    Duration::from_secs_f64(interval).max(MIN_CHECKPOINT_INTERVAL).min(max_interval)
+}

@@ -1,0 +1,169 @@
+//! Interim checkpoints, which the log's checkpoint table publishes.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use wakedisk_engine::{Disk, EngineConfig, WakeMode};
+use wakedisk_format::keys;
+use wakedisk_sim::Zones;
+
+use super::script::*;
+use crate::fixture::{Gate, Host, Image, parse_name, sleep_seconds};
+
+const TABLE_PUT: Matcher = |request| LOG_PUT(request) && request.key.contains("/checkpoints/");
+/// So many blocks bring a disk near its memory limit, which starts an upload or a checkpoint.
+const BLOCK_COUNT: u64 = 110;
+
+/// The holder can afford a head every 2.5 s.
+async fn start_scenario(configure: impl FnOnce(&mut EngineConfig)) -> Scenario {
+    Scenario::start_configured(|config| {
+        (config.put_budget, config.memory_limit) = (2, 1 << 20);
+        configure(config);
+    })
+    .await
+}
+
+/// Flushes new blocks from `first_block` on, until the checkpoint of one flush was interim.
+async fn flush_until_interim(host: &Host, disk: &Arc<Disk>, image: &mut Image, first_block: u64) {
+    for start in (first_block..).step_by(BLOCK_COUNT.try_into().unwrap()).take(10) {
+        let interim_count = host.get_metric("interim_checkpoints");
+        image.write_blocks(disk, start..start + BLOCK_COUNT).await;
+        assert!(try_flush(disk).await);
+        while disk.get_status().checkpoint_generation < disk.get_status().generation {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        if host.get_metric("interim_checkpoints") > interim_count {
+            return;
+        }
+    }
+    panic!("no checkpoint was interim");
+}
+
+async fn create_interim(scenario: &mut Scenario, first_block: u64) {
+    flush_until_interim(&scenario.holder, &scenario.disk, &mut scenario.image, first_block).await;
+}
+
+async fn create_other_interim(scenario: &Scenario) {
+    flush_until_interim(&scenario.holder, &scenario.other_disk, &mut Image::default(), 0).await;
+}
+
+fn list_tables(scenario: &Scenario) -> Vec<String> {
+    scenario.cluster.store.list_keys("logs/").into_iter().filter(|key| key.contains("/checkpoints/")).collect()
+}
+
+async fn wait_for_truncation(scenario: &Scenario) {
+    sleep_seconds(30).await;
+    let slots = scenario.cluster.store.list_keys("logs/").into_iter().filter(|key| keys::parse_slot_key(key).is_some());
+    assert_eq!(Vec::from_iter(slots), [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn recovers_from_the_table_once_the_records_are_gone() {
+    for has_later_record in [false, true] {
+        let mut scenario = start_scenario(|_| {}).await;
+        create_interim(&mut scenario, 0).await;
+        sleep_seconds(3).await;
+        create_other_interim(&scenario).await;
+        wait_for_truncation(&scenario).await;
+        assert_eq!(list_tables(&scenario).len(), 1);
+        if has_later_record {
+            scenario.write_and_flush([1]).await;
+        }
+        scenario.holder.process.crash();
+        scenario.image.assert_equal(&*start_forced_wake(&scenario.peer, "disk").await).await;
+        sleep_seconds(30).await;
+        assert_eq!(list_tables(&scenario), [""; 0]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn keeps_records_and_the_previous_table_until_the_descriptor_names_the_next() {
+    for lost_requests in [TABLE_PUT, DESCRIPTOR_PUT] {
+        let mut scenario = start_scenario(|_| {}).await;
+        create_interim(&mut scenario, 0).await;
+        wait_for_truncation(&scenario).await;
+        set_script(&scenario.holder, [lose_requests(lost_requests)]);
+        create_interim(&mut scenario, 2000).await;
+        sleep_seconds(30).await;
+        scenario.assert_durable().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn recovery_ignores_an_entry_that_the_head_has_passed() {
+    let mut scenario = start_scenario(|_| {}).await;
+    create_interim(&mut scenario, 0).await;
+    create_other_interim(&scenario).await;
+    wait_for_truncation(&scenario).await;
+    scenario.write_and_flush([0]).await;
+    assert!(scenario.start_checkpoint().await);
+    wait_for_truncation(&scenario).await;
+    scenario.assert_durable().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn reattaches_with_a_generation_whose_record_never_landed() {
+    let (mut scenario, gate) = (start_scenario(|_| {}).await, Gate::default());
+    create_interim(&mut scenario, 0).await;
+    set_script(&scenario.holder, [hold_after(LOG_PUT, 0, &gate), hold_after(HEAD_PUT, 0, &gate)]);
+    scenario.write_blocks(2000..2000 + BLOCK_COUNT).await;
+    assert!(!try_flush(&scenario.disk).await);
+    scenario.recover_log().await;
+    release_requests(&gate).await;
+    assert!(try_flush(&scenario.disk).await);
+    scenario.image.assert_equal(&scenario.disk).await;
+    scenario.assert_durable().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn collection_keeps_the_packs_of_an_interim_checkpoint() {
+    let mut scenario = start_scenario(|config| config.gc.is_enabled = true).await;
+    create_interim(&mut scenario, 0).await;
+    // These are uploaded without a flush, so GC looks for their garbage.
+    for _ in 0..3 {
+        Image::default().write_blocks(&scenario.disk, 5000..5000 + BLOCK_COUNT).await;
+        sleep_seconds(200).await;
+    }
+    scenario.peer.collect_garbage().await;
+    scenario.assert_durable().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn head_of_an_idle_disk_catches_up() {
+    let mut scenario = start_scenario(|config| config.checkpoint_interval = Duration::from_secs(5)).await;
+    create_interim(&mut scenario, 0).await;
+    let get_head_generation =
+        async || scenario.peer.engine.get_disk_info(&parse_name("disk")).await.unwrap().generation;
+    assert!(get_head_generation().await < scenario.disk.get_status().generation);
+    sleep_seconds(120).await;
+    assert_eq!(get_head_generation().await, scenario.disk.get_status().generation);
+    assert_eq!(list_tables(&scenario), [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn fsck_reports_a_missing_table_or_interim_pack() {
+    let mut scenario = start_scenario(|_| {}).await;
+    create_interim(&mut scenario, 0).await;
+    wait_for_truncation(&scenario).await;
+    assert_eq!(scenario.peer.check_disks().await.problems, [""; 0]);
+    let store = &scenario.cluster.store;
+    for key in [store.list_keys("packs/").pop().unwrap(), list_tables(&scenario).remove(0)] {
+        let bytes = store.get_object(&key);
+        store.set_object(&key, None);
+        assert_ne!(scenario.peer.check_disks().await.problems, [""; 0], "key={key}");
+        store.set_object(&key, bytes);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn accepted_checkpoint_of_a_lost_log_is_the_interim_one() {
+    let mut scenario = start_scenario(|config| config.log_stores = Zones::list_addresses()).await;
+    create_interim(&mut scenario, 0).await;
+    sleep_seconds(5).await;
+    scenario.holder.process.crash();
+    (0..3).for_each(|zone| scenario.cluster.zones.erase_zone(zone));
+    assert!(scenario.peer.engine.wake_disk(&parse_name("disk"), WakeMode::Force).await.is_err());
+    let (_, loss) = scenario.peer.engine.accept_checkpoint(&parse_name("disk"), true).await.unwrap();
+    assert_eq!(loss.unwrap().known_flush_count, 0);
+    scenario.image.assert_equal(&*scenario.peer.wake_disk("disk").await).await;
+}
