@@ -2,12 +2,10 @@
 
 use std::io::{self, IoSlice};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
-use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll, ready};
 
 use rustix::io::Errno;
 use rustix::net::{RecvFlags, SendAncillaryBuffer, SendFlags};
-use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
 /// The requested `SO_SNDBUF`. The kernel caps it at `net.core.wmem_max`.
@@ -19,23 +17,14 @@ pub fn enlarge_send_buffer(socket: impl AsFd) -> io::Result<()> {
 }
 
 pub struct Socket {
-    /// Registered for reading only. Interest in writing would wake a thread whenever the peer receives anything.
     descriptor: AsyncFd<OwnedFd>,
-    /// A duplicate of `descriptor`, since a registration's interest is fixed. It is made in advance, so that a process
-    /// without free descriptors can still send.
-    write_descriptor: Arc<OwnedFd>,
-    /// Exists only while a send waits for buffer space.
-    write_registration: Mutex<Option<AsyncFd<Arc<OwnedFd>>>>,
 }
 
 impl Socket {
     /// `descriptor` must be non-blocking.
     pub fn new(descriptor: impl Into<OwnedFd>) -> io::Result<Self> {
-        let descriptor = descriptor.into();
-        let write_descriptor = Arc::new(descriptor.try_clone()?);
         // SAFETY: an `OwnedFd` stays open and unchanged until it is dropped.
-        let descriptor = unsafe { AsyncFd::register_with_interest(descriptor, Interest::READABLE) }?;
-        Ok(Self { descriptor, write_descriptor, write_registration: Mutex::default() })
+        Ok(Self { descriptor: unsafe { AsyncFd::register(descriptor.into()) }? })
     }
 
     /// Appends at least one byte to `buffer`, growing it to at most `capacity`. It allocates only when the socket is
@@ -67,26 +56,16 @@ impl Socket {
     }
 
     pub fn poll_send(&self, context: &mut Context, slices: &[IoSlice]) -> Poll<io::Result<usize>> {
-        let mut registration = self.write_registration.lock().expect("no send panics");
         loop {
-            let guard = match &*registration {
-                Some(descriptor) => Some(ready!(descriptor.poll_write_ready(context))?),
-                None => None,
-            };
-            let (ancillary, flags) = (&mut SendAncillaryBuffer::default(), SendFlags::NOSIGNAL);
-            match (rustix::net::sendmsg(&self.descriptor, slices, ancillary, flags), guard) {
-                (Err(Errno::AGAIN), Some(mut guard)) => guard.clear_ready(),
-                (Err(Errno::AGAIN), None) => {
-                    let descriptor = self.write_descriptor.clone();
-                    // SAFETY: as in `new`.
-                    *registration = Some(unsafe { AsyncFd::register_with_interest(descriptor, Interest::WRITABLE) }?);
-                }
-                (result, _) => {
-                    if result == Ok(slices.iter().map(|slice| slice.len()).sum()) {
-                        *registration = None;
-                    }
-                    return Poll::Ready(Ok(result?));
-                }
+            let mut guard = ready!(self.descriptor.poll_write_ready(context))?;
+            match rustix::net::sendmsg(
+                &self.descriptor,
+                slices,
+                &mut SendAncillaryBuffer::default(),
+                SendFlags::NOSIGNAL,
+            ) {
+                Err(Errno::AGAIN) => guard.clear_ready(),
+                result => return Poll::Ready(Ok(result?)),
             }
         }
     }

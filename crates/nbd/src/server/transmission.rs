@@ -66,7 +66,7 @@ pub async fn serve_requests(
         input: InputBuffer::from_unread(input),
         output: OutputQueue::default(),
         partial_write: None,
-        in_flight: FuturesUnordered::from_iter([std::future::pending().boxed()]),
+        in_flight: FuturesUnordered::new(),
         request_bytes: 0,
         budget: MemoryBudget::default(),
         cancellation: CancellationToken::new(),
@@ -105,8 +105,6 @@ struct Connection<'a> {
     output: OutputQueue,
     /// An admitted large write whose payload is still arriving.
     partial_write: Option<(Request, Vec<u8>)>,
-    /// Also has one future that never completes. The set wakes its task again after any poll of all its futures, and
-    /// the runtime would then wake another thread for nearly every flush.
     in_flight: FuturesUnordered<BoxFuture<'static, (Request, Reply)>>,
     /// The memory of `in_flight`.
     request_bytes: usize,
@@ -151,7 +149,7 @@ impl Connection<'_> {
         if self.send_replies(context).is_err() {
             self.output = OutputQueue::default();
         }
-        if self.in_flight.len() == 1 { Poll::Ready(()) } else { Poll::Pending }
+        if self.in_flight.is_empty() { Poll::Ready(()) } else { Poll::Pending }
     }
 
     /// Answers the completed requests. Returns whether a request completed or bytes were sent.
@@ -200,7 +198,7 @@ impl Connection<'_> {
             return Poll::Ready(Err(io::Error::other(format!("write payload of {payload_length} bytes is too large"))));
         }
         let request_bytes = get_request_bytes(&request).min(MAX_PAYLOAD_SIZE);
-        if self.in_flight.len() > MAX_IN_FLIGHT_COUNT || !self.budget.try_admit(self.get_used_bytes(), request_bytes) {
+        if self.in_flight.len() >= MAX_IN_FLIGHT_COUNT || !self.budget.try_admit(self.get_used_bytes(), request_bytes) {
             return Poll::Ready(Ok(Progress::Throttled));
         }
 
