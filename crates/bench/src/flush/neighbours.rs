@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
+use az::StrictAs;
 use futures::future::try_join_all;
 use tokio::time::sleep_until;
 use wakedisk_api::{format_size, parse_bandwidth};
@@ -16,7 +17,6 @@ use wakedisk_workload::{Compressibility, Session};
 use crate::guest::Guest;
 use crate::histogram::LatencyHistogram;
 use crate::load::{LoadArgs, parse_aligned_size};
-use crate::operation::Operation;
 use crate::report::Report;
 
 const WRITE_SIZE: u64 = 1 << 20;
@@ -106,10 +106,14 @@ impl Neighbour {
             }
             let start = if offset + size <= self.working_set { offset } else { 0 };
             offset = start + size;
-            let ranges = (0..size.div_ceil(WRITE_SIZE))
-                .map(|index| start + index * WRITE_SIZE)
-                .map(|first_byte| first_byte / BLOCK_BYTES..offset.min(first_byte + WRITE_SIZE) / BLOCK_BYTES);
-            Operation::Generated(ranges.collect(), self.compressibility).send_requests(&self.session).await?;
+            // A guest has its data ready. On one task, no write would be sent until all are generated.
+            let writes = (start..offset).step_by(WRITE_SIZE.strict_as()).map(|first_byte| {
+                let (session, compressibility) = (self.session.clone(), self.compressibility);
+                let block_count = WRITE_SIZE.min(offset - first_byte) / BLOCK_BYTES;
+                tokio::spawn(async move { session.write(first_byte / BLOCK_BYTES, block_count, compressibility).await })
+            });
+            try_join_all(writes).await?.into_iter().try_for_each(|result| result.map(drop))?;
+            self.session.flush().await?;
             if is_measured {
                 result.large_flush_latencies.entry(size).or_default().record(start_time.elapsed());
             }
