@@ -50,6 +50,11 @@ impl DiskManager {
         Ok(HandoverTarget(Holder { log_id, host_name, api_url }))
     }
 
+    /// Waits for the checkpoints of `disk` that are running or queued, which would delay [`Self::hand_over_disk`].
+    pub async fn wait_for_checkpoints(&self, disk: &Disk) {
+        drop(disk.get_head().await);
+    }
+
     /// Makes every completed write durable, and `target` the holder of the same attachment. The caller drains the
     /// disk's export first, and passes the result to [`Self::adopt_disk`] of that process.
     pub async fn hand_over_disk(&self, name: &DiskName, HandoverTarget(holder): HandoverTarget) -> Result<MovedHead> {

@@ -295,6 +295,7 @@ impl Mover {
     async fn move_export(self: Arc<Self>, exports: Arc<Exports>, export: Arc<Export>) -> HostResult<bool> {
         let _permit = self.permits.acquire().await;
         export.disk().prepare_handover().await;
+        exports.engine.wait_for_checkpoints(export.disk()).await;
         if export.get_phase() != Phase::Serving || is_peer_closed(&*self.stream.lock().await) {
             return Ok(false);
         }
