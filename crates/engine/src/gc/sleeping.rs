@@ -142,8 +142,11 @@ impl<'a> Collection<'a> {
             }
             // A holder that did not sleep the disk may be alive, and maintenance would stop it from re-attaching.
             let is_released = !protocol::head::may_be_reattached(head);
+            // Erasing inherited packs may copy the whole disk, which one swap per second would draw out.
+            let is_relocated =
+                is_any_in_snapshot(&victims, &roots) || victims.iter().all(|victim| victim.pack.disk_id != head.id);
             let is_done = (is_released || self.is_unchanged_for((&stored.key, &stored.etag), config.reattach_timeout))
-                && match is_any_in_snapshot(&victims, &roots) {
+                && match is_relocated {
                     _ if !prefixes.is_empty() => self.merge_snapshots(&mut stored, prefixes, pinned_ids).await?,
                     _ if victims.is_empty() => {
                         let _permit = self.collector.state.sleeping_steps.acquire().await;
@@ -208,7 +211,7 @@ impl<'a> Collection<'a> {
         Ok(true)
     }
 
-    /// Empties `victims`, which snapshots reference, with one swap. Returns false if it was preempted.
+    /// Empties `victims`, which snapshots may reference, with one swap. Returns false if it was preempted.
     async fn compact_snapshots(
         self,
         stored: &mut StoredHead,
