@@ -54,7 +54,12 @@ enum Phase {
         byte_count: u64,
         since: Instant,
     },
-    Granted(u64),
+    Granted {
+        byte_count: u64,
+        since: Instant,
+    },
+    /// Nobody polls the task, perhaps until another upload ends. Its grant is the smallest, and uses no window.
+    Suspended,
     /// Reading the socket's state would block until the write ends.
     Writing(u64),
 }
@@ -85,11 +90,15 @@ impl<S: Sender> Upload<S> {
     }
 
     fn get_used_bytes(&self) -> u64 {
-        self.used_bytes + if let Phase::Granted(bytes) | Phase::Writing(bytes) = self.phase { bytes } else { 0 }
+        self.used_bytes
+            + if let Phase::Granted { byte_count: bytes, .. } | Phase::Writing(bytes) = self.phase { bytes } else { 0 }
     }
 
     /// Adds the newly acknowledged and the overdue bytes to `period`.
     fn poll_socket(&mut self, queue_delay: Duration, now: Instant, period: &mut Period) {
+        if matches!(self.phase, Phase::Granted { since, .. } if now - since >= STALL_TIMEOUT) {
+            self.phase = Phase::Suspended;
+        }
         if self.acknowledged_offset == self.written_offset || matches!(self.phase, Phase::Writing(_)) {
             return;
         }
@@ -209,7 +218,7 @@ impl<S: Sender> Gate<S> {
     pub fn start_write(&mut self, id: UploadId, byte_count: u64, now: Instant) -> Result<u64, &mut S> {
         let upload = self.get_upload(id);
         if upload.size <= MAX_UNGATED_BYTES {
-            upload.phase = Phase::Granted(byte_count);
+            upload.phase = Phase::Granted { byte_count, since: now };
         } else if let Phase::Idle = upload.phase {
             let priority = upload.priority;
             if !self.uploads.values().any(|upload| upload.priority == priority && upload.is_waiting()) {
@@ -222,7 +231,11 @@ impl<S: Sender> Gate<S> {
             self.dispatch_grants(now);
         }
         let upload = self.get_upload(id);
-        let Phase::Granted(granted_bytes) = upload.phase else { return Err(&mut upload.sender) };
+        let granted_bytes = match upload.phase {
+            Phase::Granted { byte_count, .. } => byte_count,
+            Phase::Suspended => byte_count.min(MIN_GRANT_BYTES),
+            _ => return Err(&mut upload.sender),
+        };
         upload.phase = Phase::Writing(granted_bytes);
         Ok(granted_bytes)
     }
@@ -296,7 +309,7 @@ impl<S: Sender> Gate<S> {
                 get_limit(upload.priority).saturating_sub(used_bytes).max(MIN_GRANT_BYTES).min(byte_count);
             used_bytes += granted_bytes;
             self.virtual_time = self.virtual_time.max(self.finish_times[upload.priority as usize]);
-            upload.phase = Phase::Granted(granted_bytes);
+            upload.phase = Phase::Granted { byte_count: granted_bytes, since: now };
             upload.sender.wake_task();
         }
     }

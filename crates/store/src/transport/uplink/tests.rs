@@ -242,6 +242,19 @@ fn uploads_to_an_unreachable_store_do_not_hold_the_window() {
 }
 
 #[test]
+fn upload_whose_task_is_not_polled_does_not_hold_the_window() {
+    let (mut simulation, _) = create_loaded_link(GIGABIT, MILLISECOND);
+    let index = simulation.add_clients(16, LargeCommit, 4 << 20, Duration::ZERO);
+    simulation.run_for(SECOND / 5);
+    let resumed_at = simulation.now + 2 * SECOND;
+    simulation.clients[index - 15..].iter_mut().for_each(|client| client.started_at = resumed_at);
+    simulation.run_for(SECOND / 2);
+    assert!(simulation.run_for(SECOND) > 0.95);
+    simulation.run_for(3 * SECOND);
+    assert!(simulation.clients[index].delivered_bytes > 4 << 20);
+}
+
+#[test]
 fn shares_a_full_link_by_priority_and_starves_none() {
     let mut simulation = Simulation::new(GIGABIT, MILLISECOND);
     for priority in Priority::ALL {
