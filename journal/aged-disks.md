@@ -53,3 +53,43 @@ Bytes per record with zstd level 3. The stream's window is 16 MiB, and the repla
 
 A FIFO of whole requests would put a small commit behind all of a 16 MiB pack, which TCP does not. The model serves
 64 KiB segments round-robin. Neither was compared with a real link.
+
+## 0.1.0 against 0.3.0
+
+Hosts of f96b031 and ee1db7a alternated three times on a dedicated 32-core machine, each on its own image, under the
+generator and store of ee1db7a. A run's thirteen concurrent benchmarks used 17 to 20 cores. All reads were verified. Times
+are in ms.
+
+| Figure | Target | f96b031 | ee1db7a |
+|---|---|---|---|
+| Cached reads: GETs each; p99; RSS in MiB | 0; 1; 1,536 | 1.07; 200; 1,228–1,268 (one run did not finish in 115 s) | 0; **2.1–2.4**; 620–628 |
+| Pack bytes, and all bytes, per scattered write (60 s) | 500 | 27,800; 28,100–28,200 | 76; 411–417 |
+| Drain | 1,500 | 5,817–7,837 | 393–425 |
+| Open loop p99, aged / empty | Within 10% | 190–206 / 185–212 | 183–190 / 186–190 |
+| Scattered 4 KiB flushes from a cold start, p99, aged / empty | Within 10% | 140–148 / 137–149 | 138–140 / 136–138 |
+| `sqlite-wal` wait in s, aged / empty | Within 10% | 14.4–17.3 / 14.0–17.8 | 14.0–14.5 / 13.9–14.2 |
+| Sequential GETs per GiB, 100 GiB | 2,100 | 41,399–42,439 | **2,371–2,570** |
+| The same, 10 GiB at 2:1 | 1,170 | 16,573–20,046 | 838, 947, **1,246** |
+| `fsck --verify-data`: GETs; s | 100,000; 120 | Unfinished after 115 s | 9,447; 16–17 |
+| The same, 10 GiB at 2:1 | | 40,981; 50–52 | 2,273; 7 |
+| A small guest's slowest flush beside a flush of 4 million extents (one run) | 300 | 706 | 170 |
+
+- 60 s of scattered writes include no merge of a whole index. [index.md](index.md) has 192 bytes through two of them.
+- The 18% by which cold scattered flushes were once slower on aged disks came from one run, and did not recur.
+- Cached reads had a p99 of 1.32 ms on an idle machine, and share this one with twelve benchmarks.
+- The sequential GETs were 1,998–2,322 for 0.2.0, on an overloaded machine. The difference was not investigated.
+
+One run each of a development build on a busy machine:
+
+| Figure | Target | Measured |
+|---|---|---|
+| Scattered writes without a flush | No limit | 20 GiB, at a peak RSS of 737 MiB |
+| A busy disk beside 50 idle ones in a cache of 1 GiB | Follows use | 301 GETs in its first 12 s, and then none |
+| A working set of 3 GiB after a graceful restart | 90% kept | 365 MiB downloaded in the first 15 s, during a copy of its history, and then nothing |
+
+## Forks
+
+0.2.0 lists the name of a new fork, because an absent first incarnation may be a lost tombstone, and a LIST is not hedged.
+The pin is now written during that listing if a hedged GET finds no first incarnation, and deleted if the listing
+disagrees. The mean of 100 forks, one at a time, was 354 ms for 0.1.0, 397 for 0.2.0, 393 before this change and 348
+after it (one run each).

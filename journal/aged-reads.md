@@ -102,3 +102,13 @@ garbage. A fork that has merged its parent's runs has the shared data read again
 - Frames that are cached compressed were slices, which kept their whole response in memory. They are now copies.
 
 Both tests in `read_memory.rs` exceeded their cap of 300 MiB before these changes.
+
+## Charging requests
+
+Read-around now pays at least 64 KiB of credit for each GET, and a history is not copied after reads that used up the
+credit. Both were measured together, once, with a cache of 1 GiB: 1,000 random reads of 64 KiB took 12,484 GETs in all,
+where prefetch alone had taken 20,000, and the following GiB took **6,415** instead of 7,347, against 881 before ageing. A
+stream of 23 GiB took 3,200 per GiB. Cold starts were not measured again for this change alone.
+
+The target of three times remains out of reach of prefetch. A GiB has 150 MiB of small fragments in 1,000 packs, and this
+cache holds 128 MiB of them, so a stream reads each pack more than once per GiB. Only moving the data helps.

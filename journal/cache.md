@@ -135,3 +135,17 @@ The estimate of 1.5 µs for a hit holds only while the data is in the CPU caches
 that much. The slow first fills were the first use of that memory in the run; the likely cause is the hypervisor
 faulting in pages, which was not confirmed. On tmpfs (one run) hits cost about the same, and inserts with eviction reach
 3.9 to 12 GB/s.
+
+## A scan of a cache that is all in use
+
+A scan could evict a quarter of a cache of which every segment was being read. A smaller fixed share would also bound
+the prefetch of a wake, and data that is written and then read back while the rest of the cache is idle. The share now
+falls to a 16th only while the least recently used segment is younger than half a turnover. Unread prefetch is exempt, and
+readahead shrinks with the share.
+
+| | Evicted of a working set that fills the cache | Steady | Scan | Shifting | OneBusy | Wakes |
+|---|---|---|---|---|---|---|
+| A quarter | 25% | 31.3 | 34.9 | 33.6 | 4.6 | 0 |
+| A 16th under contention | 6.6% | 31.9 | 34.9 | 35.3 | 4.7 | 0 |
+
+It costs up to 1.7 points of misses where traffic shifts.

@@ -25,10 +25,20 @@ also uses pages of one and two snapshots.
 
 ## Result
 
-[Benchmarks](../docs/benchmarks.md#many-snapshots) has the figures. Latency and PUTs per snapshot are flat up to 10,000,
+In 0.2.0, latency and PUTs per snapshot are flat up to 10,000,
 and first reads and takeovers read no page. Bytes are not flat: the directory takes 9 bytes per snapshot and is rewritten
 with each page, so a step uploads 3.4 KiB at first and 6.7 KiB at the limit.
 
 The list was the smaller cost. Each snapshot also has a run of its own, which a cold GC and fsck have to read. An fsck that
 checked one manifest after another took 256 s for 1,000 snapshots in 0.1.0, and did not finish 10,000 within 300 s.
 Checking each distinct run once takes 160 s for 10,000.
+
+## Differences from a base
+
+A directory now lists only its differences from an older one, and is written whole once they reach the square root of that
+one's pages. A cold lookup takes one more GET. Uploaded bytes per snapshot of a sleeping disk, one run each:
+
+| Snapshots | 1 to 64 | 65 to 640 | The last 576 of 10,000 |
+|---|---|---|---|
+| 0.2.0 | 904 | 1,233 | 3,753 |
+| With a base | 1,014 | 1,290 | 1,461 |

@@ -3,7 +3,7 @@
 ## Problem
 
 In 0.1.0, compaction skipped every pack that a snapshot referenced, so a disk that always had one recent snapshot was
-never compacted. A fork kept the whole snapshot of every ancestor. [The benchmarks](../docs/benchmarks.md#space) have
+never compacted. A fork kept the whole snapshot of every ancestor. [The last section](#larger-disks) has
 the figures before and after: 8.8 and 203 stored bytes per needed byte at worst.
 
 Only the chosen options were built. The others were rejected on the reasoning given, and have no measurements.
@@ -67,3 +67,24 @@ The RSS was measured before a relocation's fragments were charged to the memory 
   own. It needed a fork that trims its blocks.
 - The simulator found an older fault: a victim that became garbage while compaction waited for a checkpoint was
   reported as damage.
+
+## Peaks in 0.3.0
+
+A holder looks for inherited packs only every five minutes, and the host that purged the parent skipped a fork that was
+awake. It now deletes that fork's garbage at once. For a chain of 200 forks that each overwrite 4 MiB and live 0.7 s, the
+peak fell from 117 times the needed bytes (0.1.0: 208) to **8.0**, with all changes of 0.3.0 together. Rolling snapshots
+still peak at **2.9** while 6% is overwritten every 1.3 s: the excess is about 35 s of writes.
+
+## Larger disks
+
+Stored per needed byte, by the [documented method](../docs/benchmarks.md#space), one run each.
+
+| Load | Data | Target | 0.1.0 | 0.2.0 |
+|---|---|---|---|---|
+| Overwrite 6%, snapshot, delete the previous snapshot; 200 times, then 60 s idle | 256 MiB | 1.5 | 8.76 | 1.28 |
+| The same, 30 times | 10 GiB | 1.5 | 2.92 | 1.29 |
+| A chain of 200 forks with purged parents, each overwriting everything in order | 4 MiB | 2 | 203 | 1.02 after 60 s |
+| The same, each overwriting 6% | 256 MiB | 2 | 13.96 | 1.16 after 101 s |
+| The same, each overwriting 1% | 10 GiB | 2 | 3.60 | 1.62 after 465 s, when the run ended |
+| 1,000 forks of a purged base, each overwriting 0.1% | 256 MiB | 1.5 | 1.12 | 1.02 |
+| The same, each overwriting 0.01% | 10 GiB | 1.5 | 1.16 | 1.04 |
