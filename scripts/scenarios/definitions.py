@@ -109,6 +109,12 @@ SCENARIOS = {
         f"{OVERLOAD} --slow-down-fraction=0.5",
         OVERLOAD_RESULTS,
     ),
+    "silent-partition": Scenario(
+        "One of the store's four partitions is silent for 20 s of a storm",
+        f"{OVERLOAD} --silent-partition=0 --duration=60s",
+        OVERLOAD_RESULTS,
+        link="unlimited",
+    ),
     "serial": Scenario(
         "100 disks that each have one flush in flight",
         f"{FLUSH} --duration=20s",

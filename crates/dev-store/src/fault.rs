@@ -11,6 +11,7 @@ use wakedisk_store_model::MAX_DELAY;
 use crate::counters::RequestKind;
 use crate::request::S3Request;
 use crate::settings::validate_fraction;
+use crate::throttle::get_partition;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -61,6 +62,8 @@ pub struct Fault {
     pub request_kind: Option<RequestKind>,
     /// A substring of the key, of a listing's prefix or of any key in a bulk delete.
     pub key_contains: Option<String>,
+    /// The index of the partition of any of those keys.
+    pub partition: Option<u64>,
     /// The most requests to affect, per shard.
     pub limit: Option<u64>,
 }
@@ -75,6 +78,7 @@ impl Fault {
             bucket: None,
             request_kind: None,
             key_contains: None,
+            partition: None,
             limit: None,
         }
     }
@@ -103,7 +107,8 @@ impl Fault {
         Self { limit: Some(limit), ..self }
     }
 
-    fn matches(&self, client: &str, request: &S3Request) -> bool {
+    fn matches(&self, client: &str, request: &S3Request, partition_count: u32) -> bool {
+        let is_in_partition = |index| request.get_keys().iter().any(|key| get_partition(key, partition_count) == index);
         let is_applicable = match self.kind {
             FaultKind::Conflict => request.is_conditional_write(),
             FaultKind::DelayedApply { .. } => request.is_write(),
@@ -116,6 +121,7 @@ impl Fault {
             && self.bucket.as_ref().is_none_or(|expected| *expected == request.bucket)
             && self.request_kind.is_none_or(|expected| expected == request.get_kind())
             && self.key_contains.as_ref().is_none_or(|part| request.get_keys().iter().any(|key| key.contains(part)))
+            && self.partition.is_none_or(is_in_partition)
             && self.probability.is_none_or(rand::random_bool)
     }
 
@@ -157,9 +163,14 @@ impl FaultTable {
     }
 
     /// Returns the oldest fault that affects `request`, and a token that is cancelled when that fault is removed.
-    pub fn select_fault(&self, client: &str, request: &S3Request) -> Option<(FaultKind, CancellationToken)> {
+    pub fn select_fault(
+        &self,
+        client: &str,
+        request: &S3Request,
+        partition_count: u32,
+    ) -> Option<(FaultKind, CancellationToken)> {
         let mut faults = self.0.lock();
-        let active = faults.iter_mut().find(|active| active.fault.matches(client, request))?;
+        let active = faults.iter_mut().find(|active| active.fault.matches(client, request, partition_count))?;
         if let Some(limit) = &mut active.fault.limit {
             *limit -= 1;
         }

@@ -232,7 +232,8 @@ impl Service {
         if accepted.is_secondary {
             return None;
         }
-        self.faults.select_fault(&accepted.client, &accepted.request).or_else(|| {
+        let partition_count = self.settings.lock().partition_count;
+        self.faults.select_fault(&accepted.client, &accepted.request, partition_count).or_else(|| {
             let error_rate = self.settings.lock().error_rate;
             rand::random_bool(error_rate)
                 .then(|| (RANDOM_ERRORS[rand::random_range(0..RANDOM_ERRORS.len())], CancellationToken::new()))

@@ -61,7 +61,7 @@ impl Throttle {
     }
 }
 
-fn get_partition(key: &str, partition_count: u32) -> u64 {
+pub(crate) fn get_partition(key: &str, partition_count: u32) -> u64 {
     let prefix = key.rsplit_once('/').map_or("", |(prefix, _)| prefix);
     xxhash_rust::xxh3::xxh3_64(prefix.as_bytes()) % u64::from(partition_count)
 }

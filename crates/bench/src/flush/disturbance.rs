@@ -27,6 +27,9 @@ pub struct DisturbanceArgs {
     #[arg(long, value_name = "FRACTION", requires = "disturbance_at")]
     #[arg(value_parser = |text: &str| parse_number(text, 0.0, 1.0))]
     slow_down_fraction: Option<f64>,
+    /// During the disturbance, this partition of the main bucket leaves all requests unanswered
+    #[arg(long, value_name = "INDEX", requires = "disturbance_at", conflicts_with = "slow_down_fraction")]
+    silent_partition: Option<u64>,
     /// Capacity of the link during the disturbance
     #[arg(long, value_name = "RATE", requires_all = ["disturbance_at", "load_link_rate"])]
     disturbed_link_rate: Option<LinkRate>,
@@ -55,6 +58,7 @@ impl DisturbanceArgs {
         text.extend(self.disturbance_at.map(|start| format!(", for {:?} at {start:?}", self.disturbance_duration)));
         text.extend(self.burst_factor.map(|factor| format!(" {factor} times the rate")));
         text.extend(self.slow_down_fraction.map(|fraction| format!(" {fraction} throttled")));
+        text.extend(self.silent_partition.map(|index| format!(" partition {index} silent")));
         text.extend(self.disturbed_link_rate.map(|rate| format!(" link {rate}")));
         text
     }
@@ -85,8 +89,11 @@ impl DisturbanceArgs {
             self.set_link_rate(setup, self.disturbed_link_rate).await?;
         }
         let mut fault_id = None;
-        if let Some(fraction) = self.slow_down_fraction {
-            let fault = Fault::new(FaultKind::SlowDown).with_bucket(DEFAULT_BUCKET).with_probability(fraction);
+        let throttling = self.slow_down_fraction.map(|share| Fault::new(FaultKind::SlowDown).with_probability(share));
+        let silence =
+            self.silent_partition.map(|index| Fault { partition: Some(index), ..Fault::new(FaultKind::DropRequest) });
+        if let Some(fault) = throttling.or(silence) {
+            let fault = fault.with_bucket(DEFAULT_BUCKET);
             fault_id = Some(setup.get_store_control()?.add_fault(&fault).await?);
         }
         sleep_until(period.end.into()).await;

@@ -305,3 +305,6 @@ impl Windows {
         self.copy_window = (self.copy_window * change.exp()).clamp(MIN_COPY_WINDOW, max_window);
     }
 }
+
+#[cfg(test)]
+mod tests;

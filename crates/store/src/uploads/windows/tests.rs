@@ -1,0 +1,98 @@
+use std::time::Duration;
+
+use super::*;
+use crate::Class;
+
+const PACK_BYTES: u64 = 16 << 20;
+const SMALL_LATENCY: Duration = Duration::from_millis(100);
+/// That of a pack on an idle link.
+const PACK_LATENCY: Duration = Duration::from_millis(268);
+
+struct Host {
+    windows: Windows,
+    store: IdleLatency,
+    now: Instant,
+}
+
+impl Host {
+    fn new() -> Self {
+        let now = Instant::now();
+        let mut host = Self { windows: Windows::new(now), store: IdleLatency::default(), now };
+        host.upload_together(Priority::SmallCommit, 1000, 16, SMALL_LATENCY);
+        host
+    }
+
+    fn upload_together(&mut self, priority: Priority, byte_count: u64, count: usize, latency: Duration) {
+        let ids: Vec<_> = (0..count).map(|_| self.windows.start_upload(priority, byte_count, self.now)).collect();
+        let sample = PutSample { class: Class::Stream, priority, byte_count, sent_at: self.now, latency };
+        self.now += latency;
+        for id in ids {
+            self.windows.record_put(&mut self.store, &sample);
+            self.windows.finish_upload(id);
+        }
+    }
+
+    /// Returns how many packs may start now.
+    fn count_admitted(&mut self, priority: Priority) -> usize {
+        let mut ids = Vec::new();
+        while self.windows.may_start(priority) {
+            ids.push(self.windows.start_upload(priority, PACK_BYTES, self.now));
+        }
+        ids.iter().for_each(|id| self.windows.finish_upload(*id));
+        ids.len()
+    }
+
+    /// Uploads all packs that are admitted, ten times, and returns the last count.
+    fn upload_packs(&mut self, link_bytes_per_second: f64) -> usize {
+        for _ in 0..10 {
+            let count = self.count_admitted(Priority::Pack).min(64);
+            let link_time = Duration::from_secs_f64(count as f64 * PACK_BYTES as f64 / link_bytes_per_second);
+            self.upload_together(Priority::Pack, PACK_BYTES, count, PACK_LATENCY.max(SMALL_LATENCY + link_time));
+        }
+        self.count_admitted(Priority::Pack)
+    }
+}
+
+#[test]
+fn limits_packs_only_on_a_slow_link_and_opens_again() {
+    let mut host = Host::new();
+    assert!(host.upload_packs(1e10) >= 64 && !host.windows.is_link_full());
+    let count = host.upload_packs(125e6);
+    assert!((2..=5).contains(&count) && host.windows.is_link_full(), "count={count}");
+    host.upload_packs(1e10);
+    assert!(host.upload_packs(1e10) >= 64 && !host.windows.is_link_full());
+}
+
+#[test]
+fn gives_background_uploads_a_small_share_of_a_full_link() {
+    let mut host = Host::new();
+    host.upload_packs(125e6);
+    let mut background_count = 0;
+    for _ in 0..50 {
+        let _running = host.windows.start_upload(Priority::LargeCommit, 1, host.now);
+        background_count += host.count_admitted(Priority::Background);
+        host.upload_together(Priority::Pack, PACK_BYTES, 4, 3 * PACK_LATENCY);
+    }
+    assert!((5..=11).contains(&background_count), "background_count={background_count} beside 200 packs");
+}
+
+#[test]
+fn stops_counting_an_upload_that_later_ones_have_overtaken() {
+    let mut host = Host::new();
+    host.windows.start_upload(Priority::Pack, PACK_BYTES, host.now);
+    let unanswered_bytes = [(); 4].map(|()| {
+        host.upload_together(Priority::Pack, PACK_BYTES, 1, PACK_LATENCY);
+        host.windows.get_unanswered_bytes(Priority::Pack)
+    });
+    assert_eq!((unanswered_bytes[0], unanswered_bytes[3]), (PACK_BYTES, 0));
+}
+
+#[test]
+fn does_not_take_a_store_that_became_slower_for_a_full_link() {
+    let mut host = Host::new();
+    for _ in 0..20 {
+        host.upload_together(Priority::SmallCommit, 1000, 1, 10 * SMALL_LATENCY);
+        host.upload_together(Priority::SmallCommit, 1 << 20, 8, 10 * SMALL_LATENCY);
+    }
+    assert!(!host.windows.is_link_full() && host.windows.get_allowance().small_bytes >= 32 << 20);
+}
