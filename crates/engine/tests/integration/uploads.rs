@@ -101,7 +101,7 @@ async fn replaces_stuck_lanes_and_a_takeover_reads_and_seals_the_new_ones() {
         .set_interceptor(|request| keys::parse_lane_and_slot(request.key).is_none().then_some(Fault::LoseRequest));
     let peer = cluster.start_host().await;
     let woken = peer.engine.wake_disk(&parse_name("heavy"), WakeMode::Force).await.unwrap();
-    image.assert_equal(&*woken).await;
+    image.assert_equal(&woken).await;
     image.write_blocks(&disk, [0]).await;
     assert!(!matches!(timeout(Duration::from_secs(20), disk.flush()).await, Ok(Ok(()))));
 }

@@ -14,6 +14,13 @@ const PRIOR_WEIGHT: f64 = 4.0;
 const NOISE_FRACTION: f64 = 0.1;
 /// An underestimate looks like a queue and costs copies for good, so a store whose latency grows with size gets a margin.
 const EXCESS_MARGIN: f64 = 1.75;
+/// No store is taken to add more than this multiple of its latency for size, plus a transfer at this rate.
+const MAX_EXCESS_RATIO: f64 = 2.0;
+const MIN_BYTES_PER_SECOND: f64 = 20e6;
+/// Applies to the weight of each class, for each PUT that completes while a window is full.
+const DISCOUNT_FACTOR: f64 = 0.8;
+/// A class with a lower weight counts as not measured.
+const FIRST_SAMPLE_COUNT: f64 = 16.0;
 const SMALL_SAMPLE_COUNT: f64 = 256.0;
 const LONG_SAMPLE_COUNT: f64 = 64.0;
 const SHORT_SAMPLE_COUNT: f64 = 8.0;
@@ -61,11 +68,17 @@ impl IdleLatency {
             ((value * weight + lower_excess * PRIOR_WEIGHT) / (weight + PRIOR_WEIGHT)).max(lower_excess)
         });
         let excess = EXCESS_MARGIN * (excess - NOISE_FRACTION * self.small.value).max(0.0);
+        let excess = excess.min(MAX_EXCESS_RATIO * self.small.value + byte_count as f64 / MIN_BYTES_PER_SECOND);
         (self.small.weight > 0.0).then(|| self.small.value + byte_count as f64 / CONNECTION_BYTES_PER_SECOND + excess)
     }
 
+    /// Lowers the weight of what large PUTs have shown, which may have been a queue.
+    pub(super) fn discount_samples(&mut self) {
+        self.classes.iter_mut().for_each(|class| class.idle_excess.weight *= DISCOUNT_FACTOR);
+    }
+
     pub(super) fn is_measured(&self, byte_count: u64) -> bool {
-        self.classes[get_class_index(byte_count)].idle_excess.weight >= LONG_SAMPLE_COUNT / 2.0
+        self.classes[get_class_index(byte_count)].idle_excess.weight >= FIRST_SAMPLE_COUNT
     }
 
     /// `is_link_idle` says that the delay of this PUT is the store's own.

@@ -25,8 +25,8 @@ const FULL_COPY_RATIO: f64 = 0.5;
 const WINDOW_GAIN: f64 = 1.5;
 /// Background work resumes once the link has not been full for this long.
 const FULL_SECONDS: f64 = 2.0;
-/// For this long after that, delays are not attributed to the store unless nothing is left to cut.
-const LEARNING_PAUSE_SECONDS: f64 = 30.0;
+/// For this long after that, delays are not attributed to the store, and medium flushes go to packs.
+const SCARCE_SECONDS: f64 = 30.0;
 /// Above this multiple, copies alone cannot explain the queue, so the link is full.
 const FULL_RATIO: f64 = 1.5;
 /// A smaller queue is noise.
@@ -37,7 +37,7 @@ const OPEN_WINDOW_GAIN: f64 = 4.0;
 const COPY_WINDOW_GAIN: f64 = 0.5;
 const MIN_COPY_WINDOW: f64 = MIB;
 /// The copy window grows beyond this only while it is used.
-const INITIAL_COPY_WINDOW: f64 = 16.0 * MIB;
+const INITIAL_COPY_WINDOW: f64 = 13.0 * MIB;
 /// On a full link, small records and their copies may still take this share of it.
 const COPY_SHARE: f64 = 0.25;
 /// The share of a full link that each of background uploads and hedges in log stores still gets.
@@ -130,6 +130,11 @@ impl Windows {
         self.was_link_full_within(FULL_SECONDS)
     }
 
+    /// Returns whether the link was full so recently that it is likely to be again.
+    pub fn is_link_scarce(&self) -> bool {
+        self.was_link_full_within(SCARCE_SECONDS)
+    }
+
     fn was_link_full_within(&self, seconds: f64) -> bool {
         self.full_at.is_some_and(|time| (self.updated_at - time).as_secs_f64() < seconds)
     }
@@ -146,6 +151,9 @@ impl Windows {
         let flow = self.flows[priority as usize];
         let window = if flow.is_queued {
             WINDOW_GAIN * flow.needed_bytes + QUEUE_SLACK_BYTES
+        } else if priority >= Priority::Pack && self.is_copy_window_binding() {
+            // Copies have taken what the link has to spare, so a burst of packs would queue.
+            self.copy_window.max(OPEN_WINDOW_GAIN * flow.needed_bytes)
         } else {
             get_initial_window(priority).max(OPEN_WINDOW_GAIN * flow.needed_bytes)
         };
@@ -220,23 +228,29 @@ impl Windows {
         // The copy window bounds the queue in front of the first commits of each size.
         let is_first = sample.priority == Priority::SmallCommit
             && !store.is_measured(sample.byte_count)
-            && self.get_free_bytes(Priority::SmallCommit) > 0.0
-            && self.get_free_bytes(Priority::Pack) > 0.0;
+            && !self.has_full_window();
         store.record_put(sample.byte_count, latency, is_first || self.is_at_minimum() || self.is_window_unused());
         self.release_overtaken_uploads(sample, latency.max(idle_latency));
         let ratio = (latency / idle_latency).min(MAX_LATENCY_RATIO);
         self.update_flows(sample, idle_latency, ratio);
         self.update_copy_window(size, ratio);
+        if self.has_full_window() {
+            store.discount_samples();
+        }
 
         for credit in [&mut self.hedge_credit, &mut self.background_credit] {
             *credit = (*credit + MIN_SHARE * size).min(QUEUE_SLACK_BYTES);
         }
     }
 
+    fn is_copy_window_binding(&self) -> bool {
+        WINDOW_GAIN * self.flows[Priority::SmallCommit as usize].actual_bytes > self.copy_window
+    }
+
     /// Returns whether far fewer bytes are in flight than the link is taken to carry.
     fn is_window_unused(&self) -> bool {
         WINDOW_GAIN * self.get_total_bytes().max(self.get_total_flow().actual_bytes) < self.copy_window
-            && !self.was_link_full_within(LEARNING_PAUSE_SECONDS)
+            && !self.is_link_scarce()
     }
 
     fn get_total_bytes(&self) -> f64 {
@@ -278,13 +292,16 @@ impl Windows {
         if sample.byte_count > super::SMALL_PUT_BYTES {
             flow.is_queued = flow.exceeds_ratio(QUEUE_RATIO) || flow.is_queued && is_window_full;
         }
-        let has_full_window = [Priority::SmallCommit, Priority::LargeCommit, Priority::Pack]
-            .into_iter()
-            .any(|priority| self.flows[priority as usize].is_queued && self.get_free_bytes(priority) <= 0.0);
-        self.is_link_full = has_full_window || self.get_total_flow().exceeds_ratio(FULL_RATIO);
+        self.is_link_full = self.has_full_window() || self.get_total_flow().exceeds_ratio(FULL_RATIO);
         if self.is_link_full {
             self.full_at = Some(now);
         }
+    }
+
+    fn has_full_window(&self) -> bool {
+        [Priority::SmallCommit, Priority::LargeCommit, Priority::Pack]
+            .into_iter()
+            .any(|priority| self.flows[priority as usize].is_queued && self.get_free_bytes(priority) <= 0.0)
     }
 
     fn get_total_flow(&self) -> Flow {
