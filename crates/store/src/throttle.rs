@@ -116,10 +116,16 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn recovers_sooner_after_a_short_overload() {
-        for (overload_seconds, is_recovered) in [(2, true), (60, false)] {
+    async fn recovers_within_seconds_unless_slowing_down_has_helped() {
+        // A real limit refuses requests in runs, between which it accepts them.
+        for (overload_seconds, is_intermittent, is_recovered) in
+            [(2, false, true), (60, false, true), (60, true, false)]
+        {
             let mut throttle = Throttle::new();
-            assert_eq!(record_responses(&mut throttle, overload_seconds, 2).await, MAX_FACTOR);
+            for _ in 0..overload_seconds / 2 {
+                record_responses(&mut throttle, 1, if is_intermittent { u32::MAX } else { 2 }).await;
+                assert_eq!(record_responses(&mut throttle, 1, 2).await, MAX_FACTOR);
+            }
             assert_eq!(record_responses(&mut throttle, 4, u32::MAX).await == 1.0, is_recovered);
             assert_eq!(record_responses(&mut throttle, 40, u32::MAX).await, 1.0);
         }

@@ -28,7 +28,7 @@ impl Disk {
     fn try_admit_inline(&self, state: &State) -> bool {
         let byte_count = state.layers.open.get_memory_bytes();
         byte_count <= self.services.config.inline_limit
-            && (byte_count <= MEDIUM_FLUSH_SIZE || !self.services.store.uploads().is_link_scarce())
+            && (byte_count <= MEDIUM_FLUSH_SIZE || !self.services.store.uploads().is_link_full())
             && (byte_count <= LARGE_FLUSH_SIZE
                 || state.layers.get_uploading_bytes() == 0 && state.log.try_admit_large_record(byte_count))
     }

@@ -19,8 +19,8 @@ const MAX_EXCESS_RATIO: f64 = 2.0;
 const MIN_BYTES_PER_SECOND: f64 = 20e6;
 /// Applies to the weight of each class, for each PUT that completes while a window is full.
 const DISCOUNT_FACTOR: f64 = 0.8;
-/// A class with a lower weight counts as not measured.
-const FIRST_SAMPLE_COUNT: f64 = 16.0;
+/// A class counts as measured once it and the two below it have this weight.
+const FIRST_SAMPLE_COUNT: f64 = 32.0;
 const SMALL_SAMPLE_COUNT: f64 = 256.0;
 const LONG_SAMPLE_COUNT: f64 = 64.0;
 const SHORT_SAMPLE_COUNT: f64 = 8.0;
@@ -78,7 +78,9 @@ impl IdleLatency {
     }
 
     pub(super) fn is_measured(&self, byte_count: u64) -> bool {
-        self.classes[get_class_index(byte_count)].idle_excess.weight >= FIRST_SAMPLE_COUNT
+        let index = get_class_index(byte_count);
+        let classes = &self.classes[index.saturating_sub(2)..=index];
+        classes.iter().map(|class| class.idle_excess.weight).sum::<f64>() >= FIRST_SAMPLE_COUNT
     }
 
     /// `is_link_idle` says that the delay of this PUT is the store's own.

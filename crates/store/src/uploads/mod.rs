@@ -124,11 +124,6 @@ impl UploadScheduler {
         self.0.lock().windows.is_link_full()
     }
 
-    /// See [`Windows::is_link_scarce`].
-    pub fn is_link_scarce(&self) -> bool {
-        self.0.lock().windows.is_link_scarce()
-    }
-
     pub fn get_copy_window(&self) -> f64 {
         self.0.lock().windows.get_copy_window()
     }

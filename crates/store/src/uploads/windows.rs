@@ -25,7 +25,7 @@ const FULL_COPY_RATIO: f64 = 0.5;
 const WINDOW_GAIN: f64 = 1.5;
 /// Background work resumes once the link has not been full for this long.
 const FULL_SECONDS: f64 = 2.0;
-/// For this long after that, delays are not attributed to the store, and medium flushes go to packs.
+/// For this long after that, delays are not attributed to the store unless nothing is left to cut.
 const SCARCE_SECONDS: f64 = 30.0;
 /// Above this multiple, copies alone cannot explain the queue, so the link is full.
 const FULL_RATIO: f64 = 1.5;
@@ -38,6 +38,8 @@ const COPY_WINDOW_GAIN: f64 = 0.5;
 const MIN_COPY_WINDOW: f64 = MIB;
 /// The copy window grows beyond this only while it is used.
 const INITIAL_COPY_WINDOW: f64 = 13.0 * MIB;
+/// The copy window, in MiB, while the idle latency of a size is first measured.
+const PROBE_MIB: f64 = 5.0;
 /// On a full link, small records and their copies may still take this share of it.
 const COPY_SHARE: f64 = 0.25;
 /// The share of a full link that each of background uploads and hedges in log stores still gets.
@@ -107,6 +109,8 @@ pub struct Windows {
     background_credit: f64,
     is_link_full: bool,
     full_at: Option<Instant>,
+    /// Whether commits of the current size have yet to be measured without a queue.
+    is_probing: bool,
 }
 
 impl Windows {
@@ -122,6 +126,7 @@ impl Windows {
             background_credit: 0.0,
             is_link_full: false,
             full_at: None,
+            is_probing: false,
         }
     }
 
@@ -131,7 +136,7 @@ impl Windows {
     }
 
     /// Returns whether the link was full so recently that it is likely to be again.
-    pub fn is_link_scarce(&self) -> bool {
+    fn is_link_scarce(&self) -> bool {
         self.was_link_full_within(SCARCE_SECONDS)
     }
 
@@ -176,6 +181,7 @@ impl Windows {
     }
 
     pub fn get_allowance(&self) -> Allowance {
+        let copy_window = if self.is_probing { self.copy_window.min(PROBE_MIB * MIB) } else { self.copy_window };
         let small = self.flows[Priority::SmallCommit as usize];
         let small_latency = small.actual_bytes / small.bytes_per_second.max(1.0);
         let guaranteed_bytes = COPY_SHARE * self.get_total_flow().bytes_per_second * small_latency;
@@ -183,7 +189,7 @@ impl Windows {
         Allowance {
             small_bytes: self.get_free_bytes(Priority::SmallCommit).saturating_as(),
             large_bytes: self.get_free_bytes(Priority::LargeCommit).saturating_as(),
-            copy_bytes: (self.copy_window - self.get_commit_bytes()).max(guaranteed_bytes).saturating_as(),
+            copy_bytes: (copy_window - self.get_commit_bytes()).max(guaranteed_bytes).saturating_as(),
             queueing_delay: self.get_queueing_delay(Priority::SmallCommit),
             is_link_full: self.is_link_full,
         }
@@ -225,11 +231,11 @@ impl Windows {
     pub fn record_put(&mut self, store: &mut IdleLatency, sample: &PutSample) {
         let (size, latency) = (sample.byte_count as f64, sample.latency.as_secs_f64());
         let idle_latency = store.estimate_latency(sample.byte_count).unwrap_or(latency).max(1e-4);
-        // The copy window bounds the queue in front of the first commits of each size.
-        let is_first = sample.priority == Priority::SmallCommit
-            && !store.is_measured(sample.byte_count)
-            && !self.has_full_window();
-        store.record_put(sample.byte_count, latency, is_first || self.is_at_minimum() || self.is_window_unused());
+        if sample.priority == Priority::SmallCommit && sample.byte_count > super::SMALL_PUT_BYTES {
+            self.is_probing = !store.is_measured(sample.byte_count) && !self.is_link_scarce();
+        }
+        let is_probe = self.is_probing && sample.priority == Priority::SmallCommit;
+        store.record_put(sample.byte_count, latency, is_probe || self.is_at_minimum() || self.is_window_unused());
         self.release_overtaken_uploads(sample, latency.max(idle_latency));
         let ratio = (latency / idle_latency).min(MAX_LATENCY_RATIO);
         self.update_flows(sample, idle_latency, ratio);
@@ -249,7 +255,8 @@ impl Windows {
 
     /// Returns whether far fewer bytes are in flight than the link is taken to carry.
     fn is_window_unused(&self) -> bool {
-        WINDOW_GAIN * self.get_total_bytes().max(self.get_total_flow().actual_bytes) < self.copy_window
+        WINDOW_GAIN * self.get_total_bytes().max(self.get_total_flow().actual_bytes)
+            < self.copy_window.min(INITIAL_COPY_WINDOW)
             && !self.is_link_scarce()
     }
 
