@@ -60,3 +60,37 @@ state in which log truncation takes half of the writes. The row was not measured
 Prefetched ranges were verified and copied on the runtime's threads, or decoded in the same queue as records'
 compression. They now have their own threads at nice +5. Guests' cached reads, which are most of the work in a storm of
 forks, still share the runtime's threads with flushes: in a profile of its first 2 s, planning took about 4%.
+
+No gain from these threads was measured: see the last two rows of unrelated disks below.
+
+## Results
+
+Three 8-core machines each ran one pair, with the store, the host and the generator sharing the cores. The storms are
+`node-build`, seen before, on aged 10 GiB disks (each build on its own image), beside 5,000 flushes/s, with dev-store's
+link at 3 Gbit/s. Every read was verified. *New* is 971a814 with uncommitted changes to takeover. Values are by machine.
+
+| Case | Build | Slowest start, s | Flush p99 before, ms | During | In the first second |
+|---|---|---|---|---|---|
+| 200 forks; targets 15 s and 1.25x | f96b031 | 12.8, 9.2, 8.5 | 184, 175, 177 | 276, 234, 214 | 342, 277, 238 |
+| | New | 12.0, 10.0, 6.7 | 189, 185, 192 | **279**, **239**, 206 | 384, 281, 220 |
+| 200 unrelated; targets 28.5 s and 1.25x | f96b031 | 34.4, 29.9, 33.1 | 180, 180, 197 | 460, 237, 297 | 712, 396, 418 |
+| | New | **37.1**, **32.6**, **34.1** | 187, 173, 183 | **1,070**, **571**, **492** | 1,420, 878, 797 |
+| | 3752711, and index pages decoded at low priority too (not kept) | 35.5, 32.7, 32.5 | 179, 185, 181 | 839, 698, 704 | 1,137, 1,009, 965 |
+| | A build from before the low-priority threads and the upload scheduler | 32.7, 54.5, 35.3 | 211, 211, 211 | 886, 478, 543 | 805, 943, 875 |
+
+The unrelated disks download 8.2 GB, which the link carries in 21.9 s. **They miss both targets, and are worse than with
+f96b031.** The flushes' delay is confined to the first three seconds, in which 200 indexes load; afterwards p99 is 153-222 ms.
+Its cause was not found. My guess, page decoding ahead of records' compression, was wrong. The builds' images differ in
+format, and that was not separated from the code. Admitting wakes a few at a time is the next thing to try.
+
+With eight cores for the host alone, on disks that are not aged (bdde29d, one run each), the forks took 5.7 s at a p99 of
+343 ms against 184 before. Forks without a history took 8.8 s, at 217 against 181. The unrelated disks took 26.4 s, which
+is 1.26 times the link's limit, at 287 against 185.
+
+| `python-plot` without a history, unlimited link | f96b031: s, MiB | New: s, MiB |
+|---|---|---|
+| Fresh disk | 4.2, 3.3, 3.1; 506 | 3.4, 2.6, 2.3; 785 |
+| Aged disk | 5.8, 4.4, 4.5; 466 | 4.2, 3.1, 2.8; 735 |
+
+That is 1.3 to 1.4 times as fast, where the model promised 1.5. The target, twice as fast as s3backer, is **missed**;
+s3backer was not run again. In the model, even a radius of 256 MiB, which fetches most of the disk, only halves the time.
