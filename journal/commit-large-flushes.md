@@ -60,3 +60,40 @@ finished packs.
   216-223 ms, but only move the step, and upload 3.5 times the bytes.
 - **Hedging the packs that a flush waits for** was not built. By calculation it saves about 40 of 290 ms. It would write
   one key several times in a second, or else double the encoding and leave garbage for every bulk writer.
+
+## Removing the step at 16 MiB
+
+The figures above are those of 0.2.0. There, the write that filled a pack began its upload, so a flush of 16 MiB took
+two round trips, also on the zonal log. Two changes followed:
+
+- **Deferral.** A burst stays in memory up to `--inline-limit`, for 100 to 200 ms, unless the disk is already streaming or is
+  near its share of memory. Beyond the limit it is divided into packs, which are uploaded at once.
+- **Parallel encoding**, which was rejected above because the format specified one frame. Format 3 allows several. Parts of
+  512 KiB should take a few ms on all threads, so compressing ahead of the flush was not built.
+
+Mean of an occasional 16 MiB flush with its writes, in ms. Three alternating runs on an idle 32-core machine, each change
+by a temporary switch in c37e231:
+
+| | Standard log | Zonal log |
+|---|---|---|
+| 781bcb7 | 308-324 | 249-274 |
+| Parallel encoding without deferral | 285-312 | |
+| Deferral without parallel encoding | 213-227 | 93-105 |
+| Both | **188-203** | **76-82** |
+| Target, and roofline without the writes | 180, 140 | 60, 24 |
+
+By the store's latency alone, a record and packs break even at 48 MiB, so that was the first limit. It was wrong: 48 MiB
+took 498-517 ms against 368-447 before, probably because receiving the writes takes long enough that uploading meanwhile
+matters. 32 MiB took 291-350 against 327-398, and became the default.
+
+The benchmark had generated a flush's data on one thread before sending any of it, and now does so in parallel. With that,
+on three idle 8-core machines, one run each of 781bcb7 and 1f3651b:
+
+| 16 MiB, ms | Mean before | Mean after | Median after | Maximum after |
+|---|---|---|---|---|
+| Standard log | 300-339 | **197-269** | 189-236 | 268-419 |
+| Zonal log | 230-269 | **69-82** | 53-65 | 135-345 |
+
+The zonal maxima have the duration of a pack and a record, so the log seems to refuse a few large records even on an idle
+host; that was not traced. The standard log has no step left: see [the sizes](../docs/benchmarks.md#large-flushes). The
+zonal log still has one at the limit, because packs go to the main bucket.
