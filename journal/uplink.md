@@ -18,7 +18,7 @@ halfway to where that would be 2 ms.
 
 | Tried or considered | Result |
 |---|---|
-| The prototype's window: delivery rate × (1.25 × minimum RTT + 3 ms), over all queued bytes | The rate is measured under the window, so any feedback delay above 3 ms shrinks both. Bytes that wait for one slow receiver use up everyone's window. |
+| The prototype's window: delivery rate × (1.25 × minimum RTT + 3 ms), over all queued bytes | The rate is measured under the window, so any feedback delay above 3 ms shrinks both. Bytes that wait for one slow receiver use up everyone's window. See [below](#why-the-prototypes-together-lost-a-third) |
 | Control the mean queueing delay of each round | On a busy machine, 70-80 of 125 MB/s with a real RTT, and 1.4 instead of 3.1 GB/s on an unlimited link. A descheduled receiver looks like a queue |
 | Shrink only if three rounds in a row are late, and ignore rounds in which a quarter of the bytes were on time | Chosen. 112-119 MB/s, and 1.5 instead of 1.6 GB/s. A shared queue delays every byte, and a slow receiver only its own |
 | Yield to any queue | Not built: a guest's own traffic would hold the window at its minimum. A delay that remains at the minimum counts as foreign, and is measured again every 10 s |
@@ -42,3 +42,79 @@ Twelve writers of 4 MiB packs and a commit of 100 KiB every 5 ms, straight on `S
 On a slow link the gate gains nothing: the smallest window and each socket's unsent 128 KiB fill the queue. CUBIC was not
 measured, because the test machine does not allow it in a network namespace. Like Reno, it fills the queue until it loses
 a packet.
+
+Beside bulk writers on the zonal log, none of these changed the small guests' p99 beyond the noise, in two runs each: a
+target of 1 ms (23, 34 ms), 32 KiB unsent per socket (28, 36), a prompt fraction of 0.6 (26, 48), slower growth (34, 37),
+or all four (26, 31). The defaults gave 26 and 28.
+
+A request's future polls its own connection, so one that waited unpolled in a buffered stream could keep its grant, and
+with it the whole window, forever. A grant now stops counting after 25 ms.
+
+## The gate, the response window, or both
+
+The response window is the scheduler in `crates/store/src/uploads`. These are builds of ea54f62 with one of the two
+disabled. Without the response window, nothing limits whole requests, and the gate's `is_full` stops copies and background
+work. `scripts/scenarios/run_scenario.py` ran on aged disks, from the first second, on 8-core VMs that also held the store
+and the load. Every run was verified after a host kill. Cells list all runs, in ms. Pairs of rows are standard and zonal.
+
+| Kernel-shaped 1 Gbit/s | Target | Gate | Response window | Both |
+|---|---|---|---|---|
+| Storm of 30 s, p99 of the worst 5 s | 280 | 221, 224, 231 | 282, 317, 631 | **289, 312, 339** |
+| Zonal storm, p99 | 40 | 31, 33, 36 | 364, 1016, 1528 | 32, 38, **620** |
+| p99 beside bulk writers, link 96-98% used | 160 | 160, 164, 175 | 165, 167, 180 | 158, **161, 164** |
+| | 30 | 25, 25, 41 | 50, 56, 59 | 26, 28, **33** |
+| p99 beside 4 MiB flushers | 170 | 168, 175, 196 | 162, 169, 205 | 168, **171, 182** |
+| | 40 | 23, 23, 30 | 43, 46, 49 | 23, 23, 27 |
+| Those flushers' own p99 | | 367, 376, 454 | 1252, 1472, 1992 | 2479, 2512, 2605 |
+| | | 288, 289, 290 | 325, 341, 358 | 341, 354, 375 |
+| Halved link, zonal: p50 | 30 | 24, 25, 25 | 64, 85, 167 | 23, 25, **46** |
+| A light guest's p99 meanwhile, usually 22 | 44 | 58, 59, 60 | 616, 716, 1229 | **50, 59, 117** |
+| Recovery, in seconds | 5 | 2, 2, 16 | 2, 16, 16 | 2, 2, **16** |
+
+Behind a buffering proxy the gate sees no queue, so the response window alone was not run there.
+
+| `dev-store --link-rate 1Gbit` | Gate | Both |
+|---|---|---|
+| Storm, p99 of the worst 5 s | 29310, 29444, 29444 | 361, 431, 699 |
+| Zonal storm, p99 | 179, 302, 395 | 167, 954, 1158 |
+| p99 beside bulk writers | 499, 512, 527 | 174, 179, 180 |
+| | 53, 55, 58 | 32, 35, 76 |
+| p99 beside 4 MiB flushers | 278, 300, 430 | 154, 181, 190 |
+| | 48, 49, 55 | 23, 25 |
+| Halved link, zonal: p50 | 39, 43 | 34, 40 |
+
+| Unlimited link | Gate | Response window | Both |
+|---|---|---|---|
+| MB/s of three bulk writers that offer 629 | 629, 629 | 626, 627, 629 | 629, 629, 629 |
+| Storm, p99 | | 192, 196 | 187, 194, 497 |
+| Storm, host CPU per flush in µs | | 329, 331 | 251, 285, 305 |
+
+The slowest runs of both in the zonal storm, the halved link's p50 and the unlimited storm came from one VM, on which the
+light guests' p99 was 139 ms even before the disturbance. Bursts and 503s were not part of this comparison.
+
+**Each design lost by itself, so both stay.** The gate alone collapses behind a proxy, where copies then fill the link. The
+response window alone cannot keep a queue shorter than the store's own variation in latency, which ruins the zonal log.
+
+The combination has a price: on a real link with the standard log, the gate alone is better in a storm, and six times
+better for large flushers. With both, the link carries 82% instead of 62% beside those flushers, for the same guest data,
+so the likely cause is that the response window allows more copies than the gate's signal would. Letting `is_full` also
+cut copies is the next thing to try.
+
+## Why the prototypes together lost a third
+
+The loss does not appear when three writers offer 315 MB/s. At 629 MB/s for 10 s, on the prototypes:
+
+| MB/s | Idle 8-core VMs | A busy machine, one run |
+|---|---|---|
+| Neither | 623, 625, 631 | 542 |
+| ACK window | 569, 588, 629 | 472 |
+| The same with a target of 30 ms instead of 3 | 599, 613, 628 | |
+| Response window with a gain of 1.1 | 485, 517, 541 | 421 |
+| The same with a gain of 2 | 582, 589, 600 | |
+| Both | 482, 508, 524 | 363 |
+| Both, with 30 ms and a gain of 2 | 588, 596, 604 | |
+
+The two do not interact: there are two separate losses, and 0.87 × 0.78 is the busy machine's third. The response window
+started at 2 MB and grew by little more than a tenth per PUT latency, so a write waited up to 2 s at the start of a burst.
+The ACK window shrank whenever its feedback came later than 3 ms, which happens when the CPUs are busy. Now the response
+window starts open and closes only once uploads have queued, and the gate shrinks only for a standing, shared queue.
