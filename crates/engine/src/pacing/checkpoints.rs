@@ -33,12 +33,12 @@ impl CheckpointBudget {
 
     /// Charges a checkpoint, and returns whether that includes its head.
     pub fn admit_checkpoint(&self, config: &EngineConfig, throttle_factor: f64) -> bool {
-        let mut tokens = self.0.lock();
-        tokens.set_rate(get_put_rate(config, throttle_factor));
+        let (mut tokens, rate) = (self.0.lock(), get_put_rate(config, throttle_factor));
+        tokens.set_rate(rate);
         let has_head = tokens.try_take(PUTS_WITH_HEAD).is_ok();
-        if !has_head {
-            let pack_cost = tokens.get_token_count().min(1.0);
-            tokens.take(pack_cost);
+        // Checkpoints come in bursts, so packs run up a debt, of at most one second, that later heads wait for.
+        if !has_head && tokens.get_token_count() > -rate {
+            tokens.take(1.0);
         }
         has_head
     }
@@ -61,4 +61,17 @@ pub(crate) fn choose_checkpoint_interval(
         .max(seconds_to_fill * throttle_factor.min(MAX_THROTTLED_LOG_FACTOR))
         .min(seconds_to_fill * MAX_LOG_FACTOR);
     Duration::from_secs_f64(interval).max(MIN_CHECKPOINT_INTERVAL).min(max_interval)
+}
+
+#[tokio::test(start_paused = true)]
+async fn gives_heads_only_what_bursts_of_packs_leave() {
+    let config = EngineConfig { put_budget: 100, ..EngineConfig::default() };
+    for (burst_size, expected_head_counts) in [(2, 200..=200), (3, 95..=140), (5, 0..=40)] {
+        let (budget, mut head_count) = (CheckpointBudget::new(&config), 0);
+        for _ in 0..100 {
+            tokio::time::advance(Duration::from_millis(100)).await;
+            head_count += (0..burst_size).filter(|_| budget.admit_checkpoint(&config, 1.0)).count();
+        }
+        assert!(expected_head_counts.contains(&head_count), "burst_size={burst_size} head_count={head_count}");
+    }
 }
