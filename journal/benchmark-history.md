@@ -1,7 +1,7 @@
 # Runs behind the benchmark figures
 
-`docs/benchmarks.md` gives one figure for each measurement. This file keeps the commits that they come from, the earlier
-and repeated runs, and what went wrong in them. Latencies are in ms, and bold figures missed their target.
+`docs/benchmarks.md` gives one figure for each measurement. This file keeps their targets, the commits that they come from,
+the earlier and repeated runs, and what went wrong in them. Latencies are in ms, and bold figures missed their target.
 
 ## Aged disks: 0.1.0 against 0.2.0
 
@@ -98,3 +98,78 @@ Amplification was still rising at the end (2.36 in the last 90 s), as the workin
 - With 3 GiB of dense data, the first read after a wake took 217 ms at p50 and 381 ms at p99.
 - The unseen `native-build` start with data ten times the cache took 4.9 s on one machine, and **5.1–5.6 s** on another,
   with its wake of 0.15 s.
+
+## Targets of 0.1.0 and 0.2.0
+
+The tables above have those of aged disks and the fleet. The figures are the manual's for that release.
+
+| Release | Figure | Target | Measured |
+|---|---|---|---|
+| 0.2.0 | Zonal serial mean: one disk; 100 disks | 9; 13 | **9.2–9.4**; **16.1–17.0** |
+| | Zonal open loop: p50 / p99 / p99.9 | 16 / 25 / 60 | 15.8–**16.2** / **25.3–26.4** / 38–41 |
+| | Its maximum with a lost zone | 100 | 72–87 |
+| | Zonal cost: open loop; 20 flushes/s | $1,500; $250 | **$1,547**; **$256–268** |
+| | Zonal `sqlite-wal` wait | 2.4 s | **3.3 s** |
+| | PUT/s | 115 | 112; **116–117** for 0.1.0 with `--error-rate 0.05` |
+| | Serial p99 | 165 | 131–136 |
+| 0.1.0 | Empty flush | 1 | 0.09–0.10 |
+| | p99 beside a bulk writer, on an unlimited link | Up 15% | 179–187, then 185–192 |
+| | p99 at 57 writes/s | 2x | 346, 349, 351, 367, **377, 379** |
+| | p99 on the `lognormal` store | 110 | 94–99 |
+| | Takeover; stall of other disks | 5 s; 5 s | 3.7–3.8 s; up to 4.9 s |
+| | Cold start: seen; unseen | 2 s; 5 s | Up to 0.89 s; up to **5.6 s** |
+| | Flush p99 beside four unseen starts | Up 10% | **203**, 185, **207**, from 178, 188, 186 |
+| | Sleep | 500 | 334–359 |
+| | MiB per idle disk: sparse; dense | 2 | 0.83; **2.9** |
+| | Write, MB/s: incompressible; ten times the memory | 1,000 | **992**–1,090; **879–909** |
+| | GC's share of its rate limit; flush p99 meanwhile | 80%; up 10% | 82.2%; 143, from 147 |
+| | Stored per live byte: 100 disks; one fast disk | 1.3 | 1.26; **1.42** |
+| | Snapshot and restore; 1,000 forks at once | 1 s | Up to 0.41 s; 0.97–**1.08 s** |
+
+## 0.1.0 against the baseline
+
+The [baseline](baseline.md), 91a18e4, writes a checkpoint for every flush. Its figures are from separate runs, those of reads
+and throughput on a shared 32-core machine at a load average of 13 to 115.
+
+| `bench jobs`, seconds waiting on the disk | wakedisk | `baseline` | Ratio (target 2.7) |
+|---|---|---|---|
+| `sqlite-rollback` | 13.0–13.5 | 45.3–45.7 | 3.4 |
+| `git-fsync` | 16.1–16.6 | 54.0–54.1 | 3.3 |
+| `dpkg` | 6.5–6.6 | 34.6–35.2 | 5.3 |
+| `pip` | 5.1–5.2 | 15.2–15.5 | 3.0 |
+| `git`, which flushes only four times (roofline 0.35 s) | 0.36–0.41 | 0.92–1.01 | **2.5** |
+
+| Figure | 0.1.0 | `baseline` |
+|---|---|---|
+| Recorded jobs: PUT/s; $/month | 114; 1,570 | 472; 6,230 |
+| Serial, one disk: the same | 68–69; 900 | 10; 125 |
+| Seen cold starts of the four traces, s (`baseline` with `--fill reads`) | 0.41, 0.35, 0.52, 0.53 | 76, 93, 114, 151 |
+| Their GETs; MiB | 158; 56 | 661–1,337; 19–56 |
+| Sleep, p50. Each flush of the baseline has paid for a checkpoint | 334–359 | 89–107 |
+| MiB per idle disk | 0.83 | 0.94–1.31 |
+| Sequential write; cold read, MB/s (`baseline`: 2 GiB) | 1,703–1,955; 2,094–2,278 | 870–992; 120–126 |
+| Warm reads at depths 1 and 32, thousands/s | 19–23; 217–243 | 12–14; 81–108 |
+| Unflushed writes, the same | 20–22; 82–117 | 12–18; 74–81 |
+
+## Figures that 0.3.0 superseded
+
+### Density of 0.1.0
+
+`bench flush --disks 1000 --rate R --warm-up 25s --duration 15s --no-verify`, with `--memory-limit=16G` and
+`--log-size-target=6G`, on the 32-core machine. Commit objects are then too large for copies.
+
+| Flushes/s | `--put-budget` | p50 | p99 | PUT/s | Host cores | Peak RSS, GiB |
+|---|---|---|---|---|---|---|
+| 50,000 | 112 | 224–227 | 295–299 | 196–199 | 8.1–8.5 | 7.3–8.4 |
+| 50,000 | 600, with `--lane-count=128` | 151–174 | 237–293 | 599–601 | 8.2–8.6 | 7.5–7.9 |
+
+Checkpoints of 1,000 busy disks alone exceed the default budget, and commits always keep 60% of it.
+
+### Others
+
+- 0.2.0 on `dev-store`'s link of 1 Gbit/s, in an even open loop after a warm-up: p50 141–144 and p99 217–231, with 19 KiB uploaded
+  per flush.
+- In the fleet of 0.1.0, a shard that was silent for about 20 s stalled all flushes until it returned.
+- A host of 0.1.0 or 0.2.0 watched its peers for about $2.50 a month.
+- Takeovers of 0.1.0, with empty disks: `kill` 3.7–3.8 s; `pause` 3.1–3.4 s, with a stall of 4.3–4.5 s; `partition` 3.3–3.6 s, with
+  4.4–4.9 s. The last two had nine runs on 8 cores.

@@ -87,6 +87,7 @@ out again. s3backer carries the load on 4.0 to 4.6 cores, against wakedisk's 0.9
 The runs that alternated with the peers used `8eab9d3`, and `977d280` for cold starts. The engine then moved compression to
 a fixed pool, so all rows were measured again at `2535d75`. After the new [commit pacing](commit-pacing.md) they were
 measured a third time, at `95163ce`, on other machines of the same type and without the peers. Those are published.
+The baseline was 91a18e4, and s3backer was its commit `76bab14`.
 
 | Three runs | Alternating | `2535d75` | Published |
 |---|---|---|---|
