@@ -35,3 +35,42 @@ about 100 on 32 cores, so latencies could not be compared.
 
 Real blocks were expected to meet the target once [their records were smaller](record-references.md). They do not,
 probably because memory holds their 26 KiB per flush uncompressed. Keeping flushed blocks compressed is the next option.
+
+## Interim checkpoints
+
+Every byte must move from the log to a pack of its disk, so `N` disks at `R` packs a second hold `N / 2R` seconds of
+flushes on average, in memory and in the log. The only free factor was the second PUT.
+
+| Design | Result |
+|---|---|
+| Carry live records forward | Not built. It helps skewed load only, uploads the bytes again, and frees no memory |
+| Publish a checkpoint by a log record | Not built. Each must be logged again at every turnover, and on log stores it is only as safe as they are |
+| Upload packs, and keep all records until the head is swapped | Not built. The target would need 4 GB of log |
+| One table of all interim manifests, named by a heartbeat | Chosen. At most one PUT a second, in the main bucket, and the head's watermark already protects the packs |
+| Compress flushed blocks in memory, or evict them to the cache | Not built. Memory is now the bound, so this is the next step for 3,000 disks |
+
+The log may also span twice its target when packs alone exceed their share. The two changes were not measured apart; by
+computation, the first gives 148 PUT/s. The `interim` model has 361,000 states and seven rules. Their engine tests pass,
+but were not run with each rule removed.
+
+5,000 flushes/s of 16 KiB at 2:1 on empty disks, 30 s after a warm-up of 25 s. The host was then killed, one other host
+woke every disk, and every block was verified. The machine had a load average of 70 to 130 on 32 cores, and runs did not
+alternate, so only the counts are comparable.
+
+| Disks | Build | PUT/s | Peak RSS, MiB | Takeover: MB read | PUTs | Seconds |
+|---|---|---|---|---|---|---|
+| 1,000 | 781bcb7 | 221, 227 | 1,043, 1,184 | 694, 712 | 5,180, 5,482 | 8.6, 11.3 |
+| 1,000 | Budget without debt | 146, 147 | 1,234 | 1,197, 1,241 | 7,465, 7,468 | 7.7, 7.7 |
+| 1,000 | afcc550 | 119 | 1,333 | 1,182 | 7,634 | 8.5 |
+| 3,000 | 781bcb7 | 515, 517 | 1,219, 1,301 | 755, 778 | 15,849, 16,028 | 16.0, 19.3 |
+| 3,000 | Budget without debt | **251** | 1,370 | 1,124 | 20,109 | 15.8 |
+
+The first budget never went below zero. Checkpoints start in bursts, every 100 ms, so each burst began with two heads.
+
+Four further runs, made two at a time while the machine was most loaded, did not keep up: with 1,000 disks the p99 was
+2.5 and 8 s at 132 and 177 PUT/s, and with 3,000 it was 1.9 and 27 s at 240 and 782. The worst p99 of 781bcb7 under
+similar load was 1.1 s. The cause was not found. Memory now runs at its threshold, with 3 s of slack instead of 6, and
+those builds also have the upload scheduler, which may take a starved machine for a full link.
+
+While the store throttles, the share is divided by the throttle factor, and the log stretches by up to 1.4. Either alone
+makes the p99 at 57 writes/s pass its limit of 380 ms, from 388. A stretch of 2 left 732 slots, against a limit of 600.

@@ -44,3 +44,13 @@ the checker passed 2 GB without finishing, so the scenarios are split: 756,000 s
 silent zone, 170,000 and 96,000 for old content, and 43,000 for misrouted commits. Once `--no-lease` read the descriptor,
 `KeepZonalSeals` and `RaiseZonalFloorsOnlyWhileActive` had counterexamples only with a lease. A misrouted PUT meets no
 seal, so reading all three stores no longer excuses the wait for the lease there; the engine always waited.
+
+## Found afterwards
+
+- Silence was measured from a store's last answer, so a recoverer that had been cut off from all stores dropped the third
+  as soon as two answered. It is now measured from the others' answers.
+- The simulator's swaps put slots of both members of a group in the third bucket, which has no marker. It is read too.
+- A seal that vanished between a listing and its GET was sealed over, which passed for a lost record ever after.
+
+Campaigns of 40 s with `--zone-loss gradual`, `swap` and `permanent` checked 17,329, 9,798 and 8,007 flushes, and found no
+violation. The engine tests of the seven rules were not run with each rule removed.
