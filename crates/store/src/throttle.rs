@@ -124,7 +124,7 @@ mod tests {
             let mut throttle = Throttle::new();
             for _ in 0..overload_seconds / 2 {
                 record_responses(&mut throttle, 1, if is_intermittent { u32::MAX } else { 2 }).await;
-                assert_eq!(record_responses(&mut throttle, 1, 2).await, MAX_FACTOR);
+                assert!((record_responses(&mut throttle, 1, 2).await - MAX_FACTOR).abs() < 1e-9);
             }
             assert_eq!(record_responses(&mut throttle, 4, u32::MAX).await == 1.0, is_recovered);
             assert_eq!(record_responses(&mut throttle, 40, u32::MAX).await, 1.0);

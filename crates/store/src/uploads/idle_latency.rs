@@ -13,7 +13,7 @@ const PRIOR_WEIGHT: f64 = 4.0;
 /// An excess below this share of the latency is noise.
 const NOISE_FRACTION: f64 = 0.1;
 /// An underestimate looks like a queue and costs copies for good, so a store whose latency grows with size gets a margin.
-const EXCESS_MARGIN: f64 = 1.75;
+const EXCESS_MARGIN: f64 = 2.25;
 /// No store is taken to add more than this multiple of its latency for size, plus a transfer at this rate.
 const MAX_EXCESS_RATIO: f64 = 2.0;
 const MIN_BYTES_PER_SECOND: f64 = 20e6;

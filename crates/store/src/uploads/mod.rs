@@ -25,6 +25,8 @@ pub struct PutSample {
     pub byte_count: u64,
     pub sent_at: Instant,
     pub latency: Duration,
+    /// Whether the gate held uploads back when it completed. Behind a proxy it never does.
+    pub is_gate_full: bool,
 }
 
 /// The state of one priority, for metrics.
@@ -101,7 +103,11 @@ impl UploadScheduler {
     }
 
     pub fn get_allowance(&self) -> Allowance {
-        self.0.lock().windows.get_allowance()
+        let state = self.0.lock();
+        let allowance = state.windows.get_allowance();
+        // Waiting sleeps and takeovers refill their window at once, and must not keep large records out of it.
+        let min_large_bytes = usize::from(!state.waiters[Priority::LargeCommit as usize].is_empty());
+        Allowance { large_bytes: allowance.large_bytes.max(min_large_bytes), ..allowance }
     }
 
     /// Starts a commit object that was planned within an [`Allowance`].

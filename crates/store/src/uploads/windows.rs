@@ -21,6 +21,8 @@ const QUEUE_RATIO: f64 = 1.2;
 const COPY_RATIO: f64 = 1.1;
 /// Their target while the link is full. No PUT reaches it, so they give way to packs that wait behind them.
 const FULL_COPY_RATIO: f64 = 0.5;
+/// The gate hides a full link from commits, which it sends first. Their latency then counts as at least this multiple.
+const GATE_RATIO: f64 = 1.25;
 /// Once a priority has queued, its window is this multiple of what it needs.
 const WINDOW_GAIN: f64 = 1.5;
 /// Background work resumes once the link has not been full for this long.
@@ -31,6 +33,7 @@ const SCARCE_SECONDS: f64 = 30.0;
 const FULL_RATIO: f64 = 1.5;
 /// A smaller queue is noise.
 const QUEUE_SLACK_BYTES: f64 = MIB;
+const MIN_OBJECT_COUNT: f64 = 4.0;
 /// The window of a priority that has not queued is this multiple of what it needs.
 const OPEN_WINDOW_GAIN: f64 = 4.0;
 /// The relative change of the copy window per round trip and unit of latency ratio.
@@ -40,8 +43,10 @@ const MIN_COPY_WINDOW: f64 = MIB;
 const INITIAL_COPY_WINDOW: f64 = 13.0 * MIB;
 /// The copy window, in MiB, while the idle latency of a size is first measured.
 const PROBE_MIB: f64 = 5.0;
+/// The share of the copy window that packs can take. A window that does not bind is twice what is in flight.
+const MAX_PACK_SHARE: f64 = 0.5;
 /// On a full link, small records and their copies may still take this share of it.
-const COPY_SHARE: f64 = 0.25;
+const COPY_SHARE: f64 = 0.33;
 /// The share of a full link that each of background uploads and hedges in log stores still gets.
 const MIN_SHARE: f64 = 0.05;
 /// An upload is stuck in the store, not queued on the link, once one that was sent this many latencies later has completed.
@@ -109,6 +114,9 @@ pub struct Windows {
     background_credit: f64,
     is_link_full: bool,
     full_at: Option<Instant>,
+    /// When the window of small commits was last full.
+    commits_waited_at: Option<Instant>,
+    packs_overlapped_at: Option<Instant>,
     /// Whether commits of the current size have yet to be measured without a queue.
     is_probing: bool,
 }
@@ -126,22 +134,24 @@ impl Windows {
             background_credit: 0.0,
             is_link_full: false,
             full_at: None,
+            commits_waited_at: None,
+            packs_overlapped_at: None,
             is_probing: false,
         }
     }
 
     /// Returns whether the uploads that guests need have recently filled the link, as of the latest PUT.
     pub fn is_link_full(&self) -> bool {
-        self.was_link_full_within(FULL_SECONDS)
+        self.is_recent(self.full_at, FULL_SECONDS)
     }
 
     /// Returns whether the link was full so recently that it is likely to be again.
     fn is_link_scarce(&self) -> bool {
-        self.was_link_full_within(SCARCE_SECONDS)
+        self.is_recent(self.full_at, SCARCE_SECONDS)
     }
 
-    fn was_link_full_within(&self, seconds: f64) -> bool {
-        self.full_at.is_some_and(|time| (self.updated_at - time).as_secs_f64() < seconds)
+    fn is_recent(&self, time: Option<Instant>, seconds: f64) -> bool {
+        time.is_some_and(|time| (self.updated_at - time).as_secs_f64() < seconds)
     }
 
     pub fn get_unanswered_bytes(&self, priority: Priority) -> u64 {
@@ -182,14 +192,18 @@ impl Windows {
 
     pub fn get_allowance(&self) -> Allowance {
         let copy_window = if self.is_probing { self.copy_window.min(PROBE_MIB * MIB) } else { self.copy_window };
+        // Copies make room for a burst of packs at once, before its responses show a queue.
+        let pack_bytes = (self.get_total_bytes() - self.get_commit_bytes()).min(MAX_PACK_SHARE * copy_window);
         let small = self.flows[Priority::SmallCommit as usize];
         let small_latency = small.actual_bytes / small.bytes_per_second.max(1.0);
         let guaranteed_bytes = COPY_SHARE * self.get_total_flow().bytes_per_second * small_latency;
         let guaranteed_bytes = guaranteed_bytes - self.get_unanswered_bytes(Priority::SmallCommit) as f64;
+        // A light disk's record waits for the next object, so a full window must consist of several.
+        let max_object_bytes = self.get_window(Priority::SmallCommit) / MIN_OBJECT_COUNT;
         Allowance {
-            small_bytes: self.get_free_bytes(Priority::SmallCommit).saturating_as(),
+            small_bytes: self.get_free_bytes(Priority::SmallCommit).min(max_object_bytes).saturating_as(),
             large_bytes: self.get_free_bytes(Priority::LargeCommit).saturating_as(),
-            copy_bytes: (copy_window - self.get_commit_bytes()).max(guaranteed_bytes).saturating_as(),
+            copy_bytes: (copy_window - self.get_commit_bytes() - pack_bytes).max(guaranteed_bytes).saturating_as(),
             queueing_delay: self.get_queueing_delay(Priority::SmallCommit),
             is_link_full: self.is_link_full,
         }
@@ -235,11 +249,15 @@ impl Windows {
             self.is_probing = !store.is_measured(sample.byte_count) && !self.is_link_scarce();
         }
         let is_probe = self.is_probing && sample.priority == Priority::SmallCommit;
-        store.record_put(sample.byte_count, latency, is_probe || self.is_at_minimum() || self.is_window_unused());
+        if self.uploads.values().filter(|upload| upload.priority != Priority::SmallCommit).count() > 1 {
+            self.packs_overlapped_at = Some(sample.sent_at + sample.latency);
+        }
+        let is_link_idle = is_probe || self.is_at_minimum(sample) || self.is_window_unused(sample);
+        store.record_put(sample.byte_count, latency, is_link_idle && !sample.is_gate_full);
         self.release_overtaken_uploads(sample, latency.max(idle_latency));
         let ratio = (latency / idle_latency).min(MAX_LATENCY_RATIO);
         self.update_flows(sample, idle_latency, ratio);
-        self.update_copy_window(size, ratio);
+        self.update_copy_window(size, if sample.is_gate_full { ratio.max(GATE_RATIO) } else { ratio });
         if self.has_full_window() {
             store.discount_samples();
         }
@@ -254,9 +272,10 @@ impl Windows {
     }
 
     /// Returns whether far fewer bytes are in flight than the link is taken to carry.
-    fn is_window_unused(&self) -> bool {
-        WINDOW_GAIN * self.get_total_bytes().max(self.get_total_flow().actual_bytes)
-            < self.copy_window.min(INITIAL_COPY_WINDOW)
+    fn is_window_unused(&self, sample: &PutSample) -> bool {
+        // Bulk writes raise the window far beyond what a link that has since slowed down carries.
+        let max_window = if sample.priority == Priority::SmallCommit { f64::INFINITY } else { INITIAL_COPY_WINDOW };
+        WINDOW_GAIN * self.get_total_bytes().max(self.get_total_flow().actual_bytes) < self.copy_window.min(max_window)
             && !self.is_link_scarce()
     }
 
@@ -264,11 +283,11 @@ impl Windows {
         self.unanswered_bytes.iter().sum::<u64>() as f64
     }
 
-    /// Returns whether there are no copies and at most one pack, and yet no new records wait.
-    fn is_at_minimum(&self) -> bool {
+    /// Returns whether `sample` ran beside no copies and at most one pack, and yet no new records waited.
+    fn is_at_minimum(&self, sample: &PutSample) -> bool {
         self.copy_window < 2.0 * MIN_COPY_WINDOW
-            && self.get_free_bytes(Priority::SmallCommit) > self.get_window(Priority::SmallCommit) / 4.0
-            && self.uploads.values().filter(|upload| upload.priority != Priority::SmallCommit).count() <= 1
+            && !self.is_recent(self.commits_waited_at, FULL_SECONDS)
+            && self.packs_overlapped_at.is_none_or(|time| time <= sample.sent_at)
     }
 
     fn release_overtaken_uploads(&mut self, sample: &PutSample, latency: f64) {
@@ -291,7 +310,12 @@ impl Windows {
             [bytes_per_second, actual_bytes, needed_bytes].into_iter().for_each(|value| *value *= decay);
         }
         let is_window_full = self.get_free_bytes(sample.priority) <= 0.0;
-        let (flow, rate) = (&mut self.flows[sample.priority as usize], sample.byte_count as f64 / FLOW_SECONDS);
+        if is_window_full && sample.priority == Priority::SmallCommit {
+            self.commits_waited_at = Some(now);
+        }
+        // Uploads that share a slow link finish together, which must not pass for a high rate.
+        let rate = sample.byte_count as f64 / FLOW_SECONDS.max(sample.latency.as_secs_f64() - idle_latency);
+        let flow = &mut self.flows[sample.priority as usize];
         flow.bytes_per_second += rate;
         flow.needed_bytes += rate * idle_latency;
         flow.actual_bytes += rate * idle_latency * ratio;
@@ -299,7 +323,9 @@ impl Windows {
         if sample.byte_count > super::SMALL_PUT_BYTES {
             flow.is_queued = flow.exceeds_ratio(QUEUE_RATIO) || flow.is_queued && is_window_full;
         }
-        self.is_link_full = self.has_full_window() || self.get_total_flow().exceeds_ratio(FULL_RATIO);
+        self.is_link_full = self.has_full_window()
+            || sample.is_gate_full && sample.priority == Priority::LargeCommit
+            || self.get_total_flow().exceeds_ratio(FULL_RATIO);
         if self.is_link_full {
             self.full_at = Some(now);
         }

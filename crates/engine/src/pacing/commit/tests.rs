@@ -161,7 +161,14 @@ impl Model {
         let completed = self.puts.extract_if(.., |put| put.completes_at.is_some_and(|time| time <= now));
         for Put { class, id, selection, sent_at, .. } in completed {
             let (priority, Selection { mut sequences, byte_count, .. }) = (get_priority(class, &selection), selection);
-            let sample = PutSample { class, priority, byte_count: byte_count as u64, sent_at, latency: now - sent_at };
+            let sample = PutSample {
+                class,
+                priority,
+                byte_count: byte_count as u64,
+                sent_at,
+                latency: now - sent_at,
+                is_gate_full: false,
+            };
             self.windows.record_put(&mut self.idle_latency, &sample);
             self.windows.finish_upload(id);
             samples.push(sample);

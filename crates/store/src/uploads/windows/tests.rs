@@ -24,7 +24,8 @@ impl Host {
 
     fn upload_together(&mut self, priority: Priority, byte_count: u64, count: usize, latency: Duration) {
         let ids: Vec<_> = (0..count).map(|_| self.windows.start_upload(priority, byte_count, self.now)).collect();
-        let sample = PutSample { class: Class::Stream, priority, byte_count, sent_at: self.now, latency };
+        let sample =
+            PutSample { class: Class::Stream, priority, byte_count, sent_at: self.now, latency, is_gate_full: false };
         self.now += latency;
         for id in ids {
             self.windows.record_put(&mut self.store, &sample);
