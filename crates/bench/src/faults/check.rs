@@ -146,6 +146,7 @@ impl<'a> DiskRecord<'a> {
                 }
                 DiskEntry::Error { .. }
                 | DiskEntry::EndedSuspension { .. }
+                | DiskEntry::Kill { .. }
                 | DiskEntry::SnapshotCreation { .. }
                 | DiskEntry::SnapshotRead { .. } => {}
             }
@@ -233,6 +234,30 @@ impl<'a> DiskRecord<'a> {
         }
     }
 
+    /// Allows a killed host that nobody asked to sleep the disk only the generations of flushes from before the kill.
+    fn mark_killed_sessions(&mut self, entries: &[(Source, DiskEntry)], findings: &mut Findings) {
+        for &(source, ref entry) in entries {
+            let DiskEntry::Kill { epoch, time } = *entry else { continue };
+            let is_own_sleep = |call: &CallRecord| {
+                let may_be_late = !matches!(call.outcome, Some(CallOutcome::Succeeded { .. }));
+                call.call == Call::Sleep
+                    && call.source.stream_id == source.stream_id
+                    && (call.epoch == epoch || may_be_late)
+            };
+            if self.calls.values().any(is_own_sleep)
+                || self.find_possible_takeovers(epoch, source).any(|call| call.call != Call::Wake)
+            {
+                continue;
+            }
+            findings.add_count("checked_kill", 1);
+            let events = self.get_events(epoch, source.stream_id);
+            events.retain(|event| {
+                event.kind() != EventKind::Flush || event.outcome() != Outcome::Failed || event.start_time < time
+            });
+            events.push(build_event(EventKind::HostKilled, Outcome::Succeeded, time, time));
+        }
+    }
+
     /// Marks in each session the first time that is known to follow the return of a later wake.
     fn mark_superseded_sessions(&mut self, disk: u32, acknowledgements: &Acknowledgements, findings: &mut Findings) {
         let mut later_open_position = NEVER;
@@ -286,6 +311,7 @@ fn check_disk(
     record.check_errors_and_calls(disk, entries, findings);
     check_snapshots(disk, entries, findings);
     record.mark_superseded_sessions(disk, acknowledgements, findings);
+    record.mark_killed_sessions(entries, findings);
     let sessions = record.sessions.into_values().map(|session| session.history).collect();
     let report = check_history(&History { sessions });
     findings.add_count("session", report.session_count);
@@ -303,7 +329,7 @@ pub fn print_entries(path: &Path, disk: Option<u32>, operator: Option<u32>) -> R
     let is_selected = |entry: &&Entry| match entry {
         Entry::Disk(number, _) => Some(*number) == disk,
         Entry::Operator(number, _) => Some(*number) == operator,
-        Entry::Count(_) | Entry::Problem(_) => false,
+        Entry::Count(_) | Entry::Sum(..) | Entry::Problem(_) => false,
     };
     let (mut position, mut result) = (0, Ok(()));
     read_batches(path, |batch| {
@@ -332,6 +358,7 @@ pub fn check_record(path: &Path) -> Result<Report> {
             match entry {
                 Entry::Disk(disk, entry) => disks.entry(disk).or_default().push((source, entry)),
                 Entry::Count(name) => findings.add_count(&name, 1),
+                Entry::Sum(name, count) => findings.add_count(&name, count),
                 Entry::Problem(description) => findings.problems.push(description),
                 Entry::Operator(..) => {}
             }

@@ -49,6 +49,7 @@ struct Session {
 pub struct Guests {
     host: Arc<SupervisedHost>,
     stream: Arc<RecordStream>,
+    bulk_percent: u32,
     claimed_disks: Mutex<FxHashSet<u32>>,
     /// Epochs by URI. A repeated wake returns the same URI, possibly with the epoch of a re-attachment.
     session_epochs: Mutex<FxHashMap<String, u64>>,
@@ -62,8 +63,8 @@ fn describe_failure(error: &ApiError) -> CallOutcome {
 }
 
 impl Guests {
-    pub fn new(host: Arc<SupervisedHost>, stream: Arc<RecordStream>) -> Self {
-        Self { host, stream, claimed_disks: Mutex::default(), session_epochs: Mutex::default() }
+    pub fn new(host: Arc<SupervisedHost>, stream: Arc<RecordStream>, bulk_percent: u32) -> Self {
+        Self { host, stream, bulk_percent, claimed_disks: Mutex::default(), session_epochs: Mutex::default() }
     }
 
     fn append(&self, disk: u32, entry: DiskEntry) {
@@ -152,7 +153,7 @@ impl Guests {
         end: Instant,
         stop: &CancellationToken,
     ) -> Result<(), BlockError> {
-        connection.run_workload(end, stop).await?;
+        connection.run_workload(end, self.bulk_percent, stop).await?;
         if random_bool(SNAPSHOT_PROBABILITY) {
             self.take_snapshot(connection).await?;
         }
@@ -163,6 +164,7 @@ impl Guests {
     /// Wakes `disk`, and uses it until `duration` has passed or it is lost.
     async fn run_session(&self, disk: u32, force: bool, duration: Duration, stop: &CancellationToken) {
         let mut incarnation = self.host.wait_until_running().await;
+        let upgrade_phase = self.host.get_upgrade_phase();
         let Ok(session) = self.wake_disk(disk, force).await else { return };
         let report_error = |message: String, incarnation| {
             let has_host_stopped = self.host.has_stopped_since(incarnation);
@@ -176,7 +178,11 @@ impl Guests {
         loop {
             incarnation = self.host.get_incarnation();
             let Err(error) = self.use_connection(&connection, end, stop).await else { break };
+            let was_killed = self.host.was_killed(incarnation);
             let start_time = self.stream.get_time();
+            if was_killed && !self.host.has_upgraded_since(upgrade_phase) {
+                self.append(disk, DiskEntry::Kill { epoch: session.epoch, time: start_time });
+            }
             report_error(error.to_string(), incarnation);
             let has_host_stopped = self.host.has_stopped_since(incarnation);
             connection.flush_as_zombie().await;

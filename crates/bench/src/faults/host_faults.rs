@@ -136,6 +136,12 @@ pub async fn inject_host_faults(
             stream.report_problem(format!("{} exited by itself ({status}):\n{log}", host.name()));
             host.restart().await?;
         }
+        // This does not use the seed, so the sequence of the other faults does not depend on `upgrade_percent`.
+        if rand::random_ratio(load.upgrade_percent, 100) {
+            tracing::info!(host = host.name(), name = "upgrade", "fault");
+            stream.add_count("fault_upgrade");
+            host.upgrade(stream).await?;
+        }
         if faults.is_empty() {
             faults = ROUND.to_vec();
             faults.shuffle(&mut random);

@@ -1,13 +1,14 @@
 //! One machine of a campaign: a host, its guests, and the faults that need no other machine.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use az::SaturatingAs;
 use futures::future::join_all;
 use parking_lot::Mutex;
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::net::TcpListener;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -19,11 +20,24 @@ use super::guests::Guests;
 use super::host_faults::{Links, inject_host_faults};
 use super::link::{Link, LinkState, relay_connections};
 use super::operator::{ApiUrls, Operator, collect_api_urls};
-use super::record::RecordStream;
+use super::record::{Entry, RecordStream};
 
 const START_ATTEMPT_COUNT: usize = 60;
 const START_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const METRICS_INTERVAL: Duration = Duration::from_millis(500);
+const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// It exceeds any one fault of the store, for which an upgrade waits.
+const UPGRADE_TIMEOUT: Duration = Duration::from_secs(120);
+/// The hosts' counters that show which paths a campaign has reached, and their names in the report.
+const COUNTED_METRICS: [(&str, &str); 7] = [
+    ("repacked_shares", "repacked_share"),
+    ("interim_checkpoints", "interim_checkpoint"),
+    ("recoveries", "recovery"),
+    ("reattachments", "reattachment"),
+    ("log_store_fallback_records", "fallback_record"),
+    ("log_store_spilled_records", "spilled_record"),
+    ("memory_delayed_writes", "delayed_write"),
+];
 
 #[derive(Debug, Clone, Copy, clap::Args)]
 pub struct LoadArgs {
@@ -42,6 +56,12 @@ pub struct LoadArgs {
     /// Chance of an extra kill, pause or partition of a host that receives a share of another host's takeover
     #[arg(long, value_name = "PERCENT", default_value_t = 0, value_parser = clap::value_parser!(u32).range(0..=100))]
     pub share_fault_percent: u32,
+    /// Chance of an upgrade in place before each fault of a host
+    #[arg(long, value_name = "PERCENT", default_value_t = 0, value_parser = clap::value_parser!(u32).range(0..=100))]
+    pub upgrade_percent: u32,
+    /// Chance that a guest of every eighth disk only flushes 1.2 to 12 MiB at a time
+    #[arg(long, value_name = "PERCENT", default_value_t = 0, value_parser = clap::value_parser!(u32).range(0..=100))]
+    pub bulk_percent: u32,
 }
 
 /// A host whose guests can tell whether it was stopped on purpose.
@@ -49,6 +69,8 @@ pub struct SupervisedHost {
     pub host: Arc<Host>,
     /// Even while a process runs, and odd from just before its stop until the next one is ready.
     incarnation: watch::Sender<u64>,
+    /// Odd during an upgrade, which guests must not notice and which therefore keeps the incarnation.
+    upgrade_phase: AtomicU64,
     killed_incarnations: Mutex<FxHashSet<u64>>,
     /// The attachment id of each resume record, with the incarnation that left it.
     suspensions: Mutex<FxHashSet<(String, u64)>>,
@@ -65,6 +87,7 @@ impl SupervisedHost {
         let host = Arc::new(Self {
             host,
             incarnation: watch::Sender::new(0),
+            upgrade_phase: AtomicU64::new(0),
             killed_incarnations: Mutex::default(),
             suspensions: Mutex::default(),
             cluster,
@@ -94,6 +117,14 @@ impl SupervisedHost {
 
     pub fn has_stopped_since(&self, incarnation: u64) -> bool {
         !incarnation.is_multiple_of(2) || self.get_incarnation() != incarnation
+    }
+
+    pub fn get_upgrade_phase(&self) -> u64 {
+        self.upgrade_phase.load(Ordering::SeqCst)
+    }
+
+    pub fn has_upgraded_since(&self, upgrade_phase: u64) -> bool {
+        !upgrade_phase.is_multiple_of(2) || self.get_upgrade_phase() != upgrade_phase
     }
 
     pub fn was_killed(&self, incarnation: u64) -> bool {
@@ -142,6 +173,35 @@ impl SupervisedHost {
         }
     }
 
+    /// Replaces the process while its guests stay connected. A successor that starts during a store fault may give up.
+    pub async fn upgrade(&self, stream: &RecordStream) -> Result<()> {
+        self.upgrade_phase.fetch_add(1, Ordering::SeqCst);
+        let processes = [self.host.get_process(), self.host.spawn_successor(&[])?];
+        let wait_for_exit = async {
+            while processes.iter().all(|process| process.get_exit_status().is_none()) {
+                tokio::time::sleep(EXIT_POLL_INTERVAL).await;
+            }
+        };
+        let has_timed_out = tokio::time::timeout(UPGRADE_TIMEOUT, wait_for_exit).await.is_err();
+        let [predecessor, successor] = processes;
+        let result = if has_timed_out {
+            successor.kill();
+            Err(anyhow!("neither process exited within {UPGRADE_TIMEOUT:?}"))
+        } else if predecessor.get_exit_status().is_none() {
+            stream.add_count("failed_successor");
+            Ok(())
+        } else {
+            let status = self.host.switch_to(successor).await;
+            status.and_then(|status| status.success().then_some(()).context(format!("the predecessor's {status}")))
+        };
+        if let Err(error) = result {
+            let log = predecessor.read_log_tail();
+            stream.report_problem(format!("the upgrade of {} failed: {error:#}\n{log}", self.name()));
+        }
+        self.upgrade_phase.fetch_add(1, Ordering::SeqCst);
+        Ok(())
+    }
+
     pub async fn restart(&self) -> Result<()> {
         self.mark_stopping();
         let mut result = self.host.restart().await;
@@ -166,19 +226,27 @@ impl SupervisedHost {
     }
 }
 
-/// Counts the shares of takeovers that `host` finishes for other hosts, but for those just before it stops.
-async fn count_shares(host: &SupervisedHost, stream: &RecordStream) -> Result<()> {
-    let (mut last_incarnation, mut last_count) = (0, 0);
+/// Adds the increments of `COUNTED_METRICS` to the report, but for those just before a process of `host` stops.
+async fn count_metrics(host: &SupervisedHost, stream: &RecordStream) -> Result<()> {
+    let mut last_counts = FxHashMap::default();
     loop {
         tokio::time::sleep(METRICS_INTERVAL).await;
         let incarnation = host.wait_until_running().await;
+        let upgrade_phase = host.get_upgrade_phase();
         let metrics = host.get_client().get_metrics().await.unwrap_or_default();
-        let value = metrics.lines().find_map(|line| line.strip_prefix("wakedisk_repacked_shares_total "));
-        let Some(value) = value.filter(|_| !host.has_stopped_since(incarnation)) else { continue };
-        let count = value.parse::<f64>()?.saturating_as::<u64>();
-        let counted = if incarnation == last_incarnation { last_count } else { 0 };
-        (counted..count).for_each(|_| stream.add_count("repacked_share"));
-        (last_incarnation, last_count) = (incarnation, count);
+        if host.has_stopped_since(incarnation) || host.has_upgraded_since(upgrade_phase) {
+            continue;
+        }
+        let pid = host.host.get_process().pid();
+        for (metric, name) in COUNTED_METRICS {
+            let prefix = format!("wakedisk_{metric}_total ");
+            let Some(value) = metrics.lines().find_map(|line| line.strip_prefix(&prefix)) else { continue };
+            let count = value.parse::<f64>()?.saturating_as::<u64>();
+            let increment = count.saturating_sub(last_counts.insert((pid, metric), count).unwrap_or(0));
+            if increment > 0 {
+                stream.append(Entry::Sum(name.to_owned(), increment));
+            }
+        }
     }
 }
 
@@ -209,7 +277,7 @@ impl Machine {
             let config = ClusterConfig { store: StoreConfig::External(relayed_store), ..cluster };
             let host =
                 SupervisedHost::start(config, &["--advertise-url", &advertise_url, "--allow-cleartext-tokens"]).await?;
-            let guests = Arc::new(Guests::new(host.clone(), stream.clone()));
+            let guests = Arc::new(Guests::new(host.clone(), stream.clone(), load.bulk_percent));
             let stop_guests = CancellationToken::new();
             let tasks: JoinSet<()> = (0..load.guests)
                 .map(|_| guests.clone().run_guest(disk_count, load.session_duration, stop_guests.clone()))
@@ -238,7 +306,7 @@ impl Machine {
             tokio::select! {
                 result = run_campaign => result,
                 result = relay_connections(listener, api_url, &links.peers, links.share_requests.clone()) => result,
-                result = count_shares(&host, &stream) => result,
+                result = count_metrics(&host, &stream) => result,
             }
         };
         tokio::select! {

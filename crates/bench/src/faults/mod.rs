@@ -7,6 +7,7 @@ mod host_faults;
 mod link;
 mod machine;
 mod operator;
+mod overload;
 mod record;
 mod store_faults;
 #[cfg(test)]
@@ -89,6 +90,9 @@ struct ScheduleArgs {
     /// What happens to one of the --log-stores
     #[arg(long, value_enum, default_value_t = zone_faults::ZoneLoss::Erasure)]
     zone_loss: zone_faults::ZoneLoss,
+    /// Mean time between overloads: slow links, a silent partition, or 503 for half of the requests [default: none]
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    overload_interval: Option<Duration>,
 }
 
 #[derive(Debug, clap::Subcommand)]
@@ -206,7 +210,7 @@ impl Campaign {
     /// Reads every disk on a new host with an empty cache, and runs fsck.
     async fn read_back_disks(&self, stream: std::sync::Arc<RecordStream>) -> Result<()> {
         let host = SupervisedHost::start(self.build_cluster_config("reader")?, &[]).await?;
-        let guests = Guests::new(host.clone(), stream.clone());
+        let guests = Guests::new(host.clone(), stream.clone(), 0);
         let disks = stream::iter(0..self.args.disks);
         disks.for_each_concurrent(READ_BACK_CONCURRENCY, |disk| guests.read_back_disk(disk)).await;
         let request = FsckRequest { name: None, verify_data: true };
@@ -243,7 +247,11 @@ impl Campaign {
             };
             let store_faults =
                 store_faults::inject_store_faults(&control, &stream, machine_names, interval, seed, &stop);
-            tokio::try_join!(store_faults, zone_faults)?;
+            let overloads = async {
+                let Some(interval) = schedule.overload_interval else { return Ok(()) };
+                overload::inject_overloads(&control, &stream, interval, seed, &stop).await
+            };
+            tokio::try_join!(store_faults, zone_faults, overloads)?;
             control.clear_faults().await
         });
         let wait_for_end = async {

@@ -122,6 +122,11 @@ pub enum DiskEntry {
         start_time: u64,
         end_time: u64,
     },
+    /// The session's host was killed before `time`, and no upgrade overlapped with the session.
+    Kill {
+        epoch: u64,
+        time: u64,
+    },
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -133,6 +138,8 @@ pub enum Entry {
     Problem(String),
     /// A request or response of the operator with this number, who checks them itself.
     Operator(u32, String),
+    /// Adds a number to a figure of the report.
+    Sum(String, u64),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

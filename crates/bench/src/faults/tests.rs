@@ -123,6 +123,20 @@ async fn refuses_a_lost_flush() {
 }
 
 #[tokio::test]
+async fn refuses_an_unflushed_write_that_survives_a_kill() {
+    let result = check_script(async |first, second, _| {
+        let write = first.start_request(Request::Write { first_block: 0, block_count: 1 }).await;
+        first.complete_request(write).await;
+        let time = first.stream.get_time();
+        first.append(DiskEntry::Kill { epoch: 1, time }).await;
+        first.append(DiskEntry::Reconnect { epoch: 1, start_time: time, end_time: first.stream.get_time() }).await;
+        second.wake_disk().await;
+        second.read_block(Content::Written(write.0)).await;
+    });
+    assert_problem(result.await, "MixedGeneration");
+}
+
+#[tokio::test]
 async fn refuses_an_error_before_any_takeover() {
     let result = check_script(async |first, second, _| {
         first.report_error().await;

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use az::{SaturatingAs, StrictAs};
 use futures::future::{join_all, try_join_all};
-use rand::{random_bool, random_range};
+use rand::{random_bool, random_range, random_ratio};
 use rustc_hash::FxBuildHasher;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
@@ -28,6 +28,7 @@ const LARGE_RECORD_BLOCK_COUNTS: Range<u64> = 301..1250;
 /// One disk in this many receives bulk writes.
 const BULK_DISK_INTERVAL: u32 = 8;
 const IDLE_FLUSH_INTERVAL: Duration = Duration::from_millis(100);
+const BULK_FLUSH_INTERVAL: Duration = Duration::from_millis(200);
 const ZOMBIE_FLUSH_COUNT: usize = 20;
 const ZOMBIE_FLUSH_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -177,19 +178,38 @@ impl Connection {
         self.send_request(Request::EmptyFlush).await
     }
 
-    /// Behaves as an idle, serial or parallel guest until `end`, `stop` or the first error.
-    pub async fn run_workload(&self, end: Instant, stop: &CancellationToken) -> Result<(), BlockError> {
+    /// Flushes 1.2 to 12 MiB.
+    async fn run_bulk_step(&self) -> Result<(), BlockError> {
+        sleep(BULK_FLUSH_INTERVAL).await;
+        for _ in 0..random_range(1..=2) {
+            self.write_blocks(if random_bool(0.3) { BULK_REGION } else { choose_large_record_blocks() }).await?;
+        }
+        self.commit_transaction().await
+    }
+
+    /// Behaves as an idle, serial, parallel or bulk guest until `end`, `stop` or the first error.
+    pub async fn run_workload(
+        &self,
+        end: Instant,
+        bulk_percent: u32,
+        stop: &CancellationToken,
+    ) -> Result<(), BlockError> {
         // The other guests write to blocks that the host has not loaded.
         if random_bool(0.8) {
             self.read_all_blocks().await?;
         }
         let is_idle = random_bool(0.2);
-        let queue_count = if is_idle || random_bool(0.4) { 1 } else { random_range(2..=8) };
+        let is_bulk = self.has_bulk_region() && random_ratio(bulk_percent, 100);
+        let queue_count = if is_idle || is_bulk || random_bool(0.4) { 1 } else { random_range(2..=8) };
         let stop = stop.child_token();
         let run_queue = async |_| {
             let _stop_other_queues = stop.drop_guard_ref();
             while Instant::now() < end && !stop.is_cancelled() {
-                if is_idle { self.run_idle_step().await? } else { self.run_busy_step().await? }
+                match (is_bulk, is_idle) {
+                    (true, _) => self.run_bulk_step().await?,
+                    (false, true) => self.run_idle_step().await?,
+                    (false, false) => self.run_busy_step().await?,
+                }
             }
             Ok(())
         };
