@@ -297,7 +297,7 @@ impl Operator {
             let request = WakeRequest { force, on: on.map(str::to_owned), ..WakeRequest::default() };
             client.wake_disk(&self.get_name(), &request).await.map_err(|error| match error.kind {
                 // A host is not registered while it restarts.
-                ErrorKind::NotFound if error.message.starts_with("no host") => {
+                ErrorKind::NotFound if error.message.starts_with("no running host") => {
                     ApiError::new(ErrorKind::HostUnavailable, error.message)
                 }
                 _ => error,
