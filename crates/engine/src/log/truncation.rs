@@ -9,7 +9,7 @@ use az::{SaturatingAs, StrictAs};
 use futures::{StreamExt, stream};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
-use wakedisk_format::{LaneGroup, LogDescriptor, LogId};
+use wakedisk_format::{LANES_PER_RANGE, LaneGroup, LogDescriptor, LogId};
 use wakedisk_store::{Class, Environment};
 
 use crate::bucket::{SlotId, SlotStore};
@@ -117,16 +117,20 @@ async fn sweep_leftover_slots(log_id: LogId, slots: &SlotStore, mut published: P
         let floors = collect_floors(&published.borrow(), |_| true);
         if is_dropped || previous_floors != swept_floors {
             let mut garbage = slots.list_slots(Class::Gc, log_id, usize::MAX).await;
-            // A lane is published before it has slots, so one that is absent after the listing has been dropped.
             let current_floors = collect_floors(&published.borrow(), |_| true);
-            garbage.retain(|id| {
-                !current_floors.contains_key(&id.lane)
-                    || previous_floors.get(&id.lane).is_some_and(|floor| id.slot < *floor)
-            });
+            garbage.retain(|id| is_leftover_slot(*id, &previous_floors, &current_floors));
             slots.delete_slots(Class::Gc, log_id, &garbage).await;
         }
         swept_floors = std::mem::replace(&mut previous_floors, floors);
     }
+}
+
+/// `current_floors` must be newer than the listing of `id`. A lane is published before it has records, so one that they
+/// lack has been dropped, or has only the seal of a recoverer that saw a heartbeat whose response has not arrived yet.
+/// Lanes of the main bucket are never dropped, and only their seals fence them.
+fn is_leftover_slot(id: SlotId, previous_floors: &Floors, current_floors: &Floors) -> bool {
+    id.lane >= LANES_PER_RANGE && !current_floors.contains_key(&id.lane)
+        || previous_floors.get(&id.lane).is_some_and(|floor| id.slot < *floor)
 }
 
 /// Returns the slots that this round deletes, and advances `next_slots` over them.
@@ -140,4 +144,17 @@ fn select_slots(next_slots: &mut Floors, floors: &Floors, max_round_size: u64) -
         Some(SlotId { lane: *lane, slot: *next_slot - 1 })
     };
     (0..round_size.min(backlog)).filter_map(take_slot).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn keeps_the_seal_of_a_main_lane_that_is_not_known_to_be_published() {
+        let floors = Floors::from([(0, 2), (2 * LANES_PER_RANGE, 0)]);
+        let is_leftover = |(lane, slot)| is_leftover_slot(SlotId { lane, slot }, &floors, &floors);
+        assert_eq!([(0, 1), (LANES_PER_RANGE, 0)].map(is_leftover), [true; 2]);
+        assert_eq!([(0, 2), (1, 0), (2 * LANES_PER_RANGE, 0)].map(is_leftover), [false; 3]);
+    }
 }
