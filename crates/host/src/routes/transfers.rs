@@ -121,10 +121,10 @@ async fn begin_export(
     JsonBody(request): JsonBody<ExportRequest>,
 ) -> HostResult<Json<ImageExport>> {
     let (name, snapshot) = (parse_name(&request.name)?, request.snapshot.as_deref().map(parse_name).transpose()?);
+    principal.check_disk_name(&name)?;
     if snapshot.is_none() {
         daemon.run_with_timeout(daemon.exports.flush_page_cache(&name)).await?;
     }
-    principal.check_disk_name(&name)?;
     let result = daemon.run_with_timeout(daemon.engine.begin_export(&name, snapshot.as_ref())).await.map(|export| {
         let ranges =
             export.ranges.iter().map(|range| ByteRange { offset: range.start, length: range.end - range.start });
