@@ -64,6 +64,7 @@ alternate, so only the counts are comparable.
 | 1,000 | afcc550 | 119 | 1,333 | 1,182 | 7,634 | 8.5 |
 | 3,000 | 781bcb7 | 515, 517 | 1,219, 1,301 | 755, 778 | 15,849, 16,028 | 16.0, 19.3 |
 | 3,000 | Budget without debt | **251** | 1,370 | 1,124 | 20,109 | 15.8 |
+| 3,000 | afcc550 | **217** | 1,364 | 1,100 | 20,587 | 17.9 |
 
 The first budget never went below zero. Checkpoints start in bursts, every 100 ms, so each burst began with two heads.
 
