@@ -1,7 +1,9 @@
 use std::time::Duration;
 
+use futures::FutureExt;
+
 use super::*;
-use crate::Class;
+use crate::{Class, UploadScheduler};
 
 const PACK_BYTES: u64 = 16 << 20;
 const SMALL_LATENCY: Duration = Duration::from_millis(100);
@@ -96,4 +98,25 @@ fn does_not_take_a_store_that_became_slower_for_a_full_link() {
         host.upload_together(Priority::SmallCommit, 1 << 20, 8, 10 * SMALL_LATENCY);
     }
     assert!(!host.windows.is_link_full() && host.windows.get_allowance().small_bytes >= 32 << 20);
+}
+
+#[test]
+fn admits_an_upload_of_any_size_and_then_alternates_between_owners() {
+    let uploads = UploadScheduler::new();
+    let start_waiting = |owner| {
+        let mut waiter = Box::pin(uploads.acquire_permit(Priority::Pack, owner, 1 << 30));
+        assert!((&mut waiter).now_or_never().is_none(), "owner={owner}");
+        waiter
+    };
+    let mut running = uploads.acquire_permit(Priority::Pack, 1, 1 << 30).now_or_never().unwrap();
+    let [first, backlog, cancelled, other] = [1, 1, 2, 3].map(start_waiting);
+    drop(cancelled);
+    for waiter in [first, other, backlog] {
+        assert_eq!(uploads.get_queue_status(Priority::Pack).unanswered_bytes, 1 << 30);
+        drop(running);
+        running = waiter.now_or_never().unwrap();
+    }
+    drop(running);
+    let status = uploads.get_queue_status(Priority::Pack);
+    assert_eq!((status.unanswered_bytes, status.waiting_bytes), (0, 0));
 }
