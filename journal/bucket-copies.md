@@ -27,3 +27,11 @@ takeover, which fails in a restored bucket.
 
 When a host and all its watchers crash together, as in a cluster of one, nobody can know, and the records stay. That is at
 most the log's size, twice, for each such crash. Keeping data was preferred to deleting it on a guess.
+
+## The witness marker
+
+A witness's knowledge ended with its process, so nobody deleted a record that arrived late or whose log store was down.
+The witness now stores a marker, and a sweep on any host finishes the clean-up. Copying the marker is harmless, because it
+is written only when the original needs no record of the log. That excludes a log that still holds a damaged disk: a copy
+could discard that disk, and then delete the records from which the original might repair it.
+`gc --delete-unwitnessed-records` lets the operator replace a missing witness.

@@ -41,6 +41,10 @@ impl StoredDescriptor {
     }
 }
 
+fn format_witness_marker_key(log_id: LogId) -> String {
+    keys::format_log_prefix(log_id) + "witnessed"
+}
+
 pub(crate) struct DescriptorStore {
     store: Arc<Store>,
     hedges: Arc<HedgeBudget>,
@@ -142,6 +146,20 @@ impl DescriptorStore {
         } else {
             self.store.delete(Class::Control.into(), &[key]).await;
         }
+    }
+
+    /// Records that the original bucket has recovered `log_id`, so that any host may delete its records.
+    pub async fn create_witness_marker(&self, class: Class, log_id: LogId) {
+        let key = format_witness_marker_key(log_id);
+        self.store.put_immutable(class.into(), &key, encode_object(&key, &Marker)).await;
+    }
+
+    pub async fn has_witness_marker(&self, class: Class, log_id: LogId) -> bool {
+        let key = format_witness_marker_key(log_id);
+        self.store
+            .get(class.into(), &key, None)
+            .await
+            .is_some_and(|object| object.bytes == encode_object(&key, &Marker))
     }
 
     /// Removes `log_id` from the result of [`Self::list_logs`].

@@ -1,5 +1,6 @@
 //! Creates, reads and deletes the slots of a log.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -7,7 +8,7 @@ use az::StrictAs;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use wakedisk_format::{CommitEntry, CommitHeader, FormatError, LogId, Record, RecordId, encode_object, keys};
-use wakedisk_store::{Class, ListedObject, Requester, Store, WriteOutcome};
+use wakedisk_store::{Class, ListedObject, MAX_KEYS_PER_REQUEST, Requester, Store, WriteOutcome};
 
 use super::deleter::Deleter;
 use crate::error::{EngineError, Result};
@@ -124,6 +125,27 @@ impl SlotStore {
             (lane < lane_count).then_some(SlotId { lane, slot })
         };
         objects.iter().filter_map(parse_object).collect()
+    }
+
+    /// Lists the logs that have a slot larger than a seal, or several slots in one lane.
+    pub async fn list_logs_with_commits(&self, class: Class) -> BTreeSet<LogId> {
+        let seal_size = encode_object("", &CommitHeader::Seal).len() as u64;
+        let (mut log_ids, mut last_key, mut last_lane) = (BTreeSet::new(), None::<String>, None);
+        loop {
+            let page = self.store.list_page(class.into(), "logs/", last_key.as_deref(), MAX_KEYS_PER_REQUEST).await;
+            for ListedObject { key, size, .. } in page.objects {
+                if let Some((lane, _)) = keys::parse_lane_and_slot(&key)
+                    && let Some(log_id) = key.split('/').nth(1).and_then(|id| id.parse::<LogId>().ok())
+                    && (last_lane.replace((log_id, lane)) == Some((log_id, lane)) || size > seal_size)
+                {
+                    log_ids.insert(log_id);
+                }
+                last_key = Some(key);
+            }
+            if !page.is_truncated {
+                return log_ids;
+            }
+        }
     }
 
     pub async fn delete_slots(&self, class: Class, log_id: LogId, slots: &[SlotId]) {

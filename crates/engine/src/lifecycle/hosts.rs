@@ -36,6 +36,12 @@ impl HostInfo {
 }
 
 impl DiskManager {
+    /// Deletes what recovered logs have left behind. Returns how many keep their records in log stores for lack of a
+    /// witness, which none needs if the caller vouches that this bucket `is_original`.
+    pub async fn sweep_logs(&self, is_original: bool) -> u64 {
+        self.recoverer.sweep_logs(is_original).await.len() as u64
+    }
+
     /// If `name` is a fork, returns its parent's id, and the API URL of the host on which the parent is awake.
     pub async fn locate_parent(&self, name: &DiskName) -> Result<Option<(u128, Option<String>)>> {
         let requester = Class::Control.into();

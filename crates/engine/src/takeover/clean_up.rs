@@ -61,7 +61,7 @@ impl Recoverer {
     }
 
     /// No head starts to name a `Recovered` log again, so one read of each damaged disk's head decides this.
-    async fn has_held_disk(&self, log_id: LogId, outcome: &RecoveryOutcome) -> bool {
+    pub(super) async fn has_held_disk(&self, log_id: LogId, outcome: &RecoveryOutcome) -> bool {
         for key in &outcome.damaged_disks {
             let stored = self.heads.read_existing_head(Class::Gc.into(), key).await;
             if stored.map_or(true, |stored| is_held_by(&stored.head, log_id)) {

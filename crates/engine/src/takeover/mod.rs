@@ -15,6 +15,7 @@ mod release;
 mod repack;
 mod replay;
 mod seal;
+mod sweep;
 mod uploads;
 mod watcher;
 mod witness;

@@ -11,6 +11,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use wakedisk_format::{FORMAT_VERSION, LogId, LogState};
 use wakedisk_store::Class;
 
+use super::sweep::run_sweeps;
 use super::{Goal, Recoverer, TakeoverRequest};
 use crate::bucket::StoredDescriptor;
 use crate::config::EngineConfig;
@@ -38,6 +39,9 @@ fn get_silence_timeout(config: &EngineConfig) -> Duration {
 }
 
 pub(crate) async fn run_watcher(recoverer: Arc<Recoverer>) {
+    if recoverer.config.gc.is_enabled {
+        recoverer.supervisor.spawn_service("log sweeps", run_sweeps(recoverer.clone()));
+    }
     let listing_interval = get_silence_timeout(&recoverer.config) / CHECKS_PER_SILENCE_TIMEOUT * CHECKS_PER_LISTING;
     let mut watched: BTreeMap<LogId, (Arc<WatchedLog>, DropGuard)> = BTreeMap::new();
     loop {

@@ -51,10 +51,22 @@ impl Recoverer {
         self.logs.get_newest().is_some_and(|log| Some(log.id) == own_log_id)
     }
 
+    /// Returns true only if the original bucket has recovered `log_id`. A witness records that for all hosts.
+    pub(super) async fn confirm_same_bucket(&self, log_id: LogId) -> bool {
+        if self.descriptors.has_witness_marker(Class::Gc, log_id).await {
+            return true;
+        }
+        let is_witness = self.check_witness(log_id).await;
+        if is_witness {
+            self.descriptors.create_witness_marker(Class::Gc, log_id).await;
+        }
+        is_witness
+    }
+
     /// Returns true only if the host of `log_id` used the bucket that this host uses now.
     ///
     /// The bucket may have been replaced by a copy since the binding. This host's next heartbeat would then fail.
-    pub(super) async fn confirm_same_bucket(&self, log_id: LogId) -> bool {
+    async fn check_witness(&self, log_id: LogId) -> bool {
         let Some(own_log_id) = self.recoveries.witnessed_logs.own_log_ids.lock().get(&log_id).copied() else {
             return false;
         };

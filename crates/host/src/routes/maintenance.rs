@@ -82,22 +82,36 @@ async fn collect_garbage(
     State(daemon): State<Arc<Daemon>>,
     JsonBody(request): JsonBody<GcRequest>,
 ) -> HostResult<Response> {
-    let GcRequest { dry_run, shard_index, shard_count } = request;
+    let GcRequest { dry_run, shard_index, shard_count, delete_unwitnessed_records } = request;
     if shard_index >= shard_count.get() {
         return Err(HostError::invalid_argument(format!(
             "shard_index {shard_index} is not below shard_count {shard_count}"
         )));
     }
     let (engine, report) = (daemon.engine.clone(), Arc::new(Mutex::default()));
-    let job_report = report.clone();
+    let unwitnessed_count = Arc::new(Mutex::new(0));
+    let (job_report, job_count) = (report.clone(), unwitnessed_count.clone());
     let job = async move {
         engine.collect_garbage(GcOptions { is_dry_run: dry_run, shard_index, shard_count }, &job_report).await;
+        if !dry_run && shard_index == 0 {
+            let log_count = engine.sweep_logs(delete_unwitnessed_records).await;
+            *job_count.lock() = log_count;
+        }
         Ok(())
     };
     stream_progress(daemon, job, move || {
         let engine::GcReport { disk_count, deleted_object_count, deleted_bytes, moved_bytes, error_count, errors } =
             report.lock().clone();
-        GcReport { disk_count, deleted_object_count, deleted_bytes, moved_bytes, error_count, errors }
+        let unwitnessed_log_count = *unwitnessed_count.lock();
+        GcReport {
+            disk_count,
+            deleted_object_count,
+            deleted_bytes,
+            moved_bytes,
+            error_count,
+            errors,
+            unwitnessed_log_count,
+        }
     })
 }
 

@@ -31,6 +31,10 @@ pub struct GcArgs {
     /// Change nothing, and report what would be done
     #[arg(long)]
     dry_run: bool,
+    /// Also delete from the log stores the records of recovered logs that no host has witnessed. In a copy of the main
+    /// bucket, this destroys flushes of the original
+    #[arg(long, conflicts_with = "dry_run")]
+    delete_unwitnessed_records: bool,
 }
 
 fn sum_reports(reports: &[GcReport]) -> GcReport {
@@ -41,6 +45,7 @@ fn sum_reports(reports: &[GcReport]) -> GcReport {
         deleted_bytes: sum_field(|report| report.deleted_bytes),
         moved_bytes: sum_field(|report| report.moved_bytes),
         error_count: sum_field(|report| report.error_count),
+        unwitnessed_log_count: sum_field(|report| report.unwitnessed_log_count),
         errors: reports.iter().flat_map(|report| report.errors.clone()).collect(),
     }
 }
@@ -75,7 +80,8 @@ impl Action for GcArgs {
         let shard_count = NonZeroU64::try_from(clients.len() as u64)?;
         let (spinner, reports) = (&ProgressBar::new_spinner(), &RefCell::new(vec![GcReport::default(); clients.len()]));
         let passes = clients.iter().enumerate().map(|(index, client)| {
-            let request = GcRequest { dry_run: self.dry_run, shard_index: index as u64, shard_count };
+            let Self { dry_run, delete_unwitnessed_records } = *self;
+            let request = GcRequest { dry_run, shard_index: index as u64, shard_count, delete_unwitnessed_records };
             client.collect_garbage(request, move |report| {
                 reports.borrow_mut()[index] = report;
                 spinner.set_message(self.format_totals(&sum_reports(&reports.borrow())));
@@ -87,7 +93,11 @@ impl Action for GcArgs {
     }
 
     fn format_output(&self, report: &GcReport) -> String {
-        format_findings(&report.errors, report.error_count) + &self.format_totals(report)
+        let unwitnessed = match report.unwitnessed_log_count {
+            0 => String::new(),
+            count => format!("; {count} logs keep their records: see --delete-unwitnessed-records in `gc --help`"),
+        };
+        format_findings(&report.errors, report.error_count) + &self.format_totals(report) + &unwitnessed
     }
 
     fn check_output(&self, report: &GcReport) -> anyhow::Result<()> {

@@ -1,6 +1,6 @@
 //! Hosts with `--log-store`.
 
-use wakedisk_api::WakeRequest;
+use wakedisk_api::{AcceptCheckpointRequest, WakeRequest};
 use wakedisk_bench::Guest;
 use wakedisk_dev_cluster::{Cluster, ClusterConfig, LOG_STORE_BUCKETS, StoreAccess, StoreConfig};
 use wakedisk_dev_store::{Fault, FaultKind, Settings};
@@ -88,4 +88,26 @@ fn fault_campaign_with_zone_faults_finds_no_broken_promise() {
     for name in ["fault_zone_erasure_count", "flush_after_write_count", "verified_block_count"] {
         assert!(report["figures"][name].as_f64() > Some(0.0), "{name}: {report}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn operator_sees_the_loss_of_a_log_and_accepts_the_checkpoint() {
+    let fixture = start_fixture().await;
+    let (guests, control) = (fixture.create_guests(1, 0).await, fixture.get_store_control());
+    flush_to_log_stores(&fixture, &guests[0]).await;
+    fixture.destroy_host(&guests);
+    for bucket in &LOG_STORE_BUCKETS[..2] {
+        control.empty_bucket(bucket).await.unwrap();
+    }
+    let host = fixture.get_host(1);
+    let (client, name) = (host.client(), &guests[0].disk.name);
+    client.wake_disk(name, &WakeRequest { force: true, ..Default::default() }).await.unwrap_err();
+    let stall_reason = client.get_disk_status(name).await.unwrap().stall_reason.unwrap();
+    assert!(stall_reason.contains("takeover") && stall_reason.contains(LOG_STORE_BUCKETS[1]), "{stall_reason}");
+
+    let report = client.accept_checkpoint(name, AcceptCheckpointRequest::default()).await.unwrap();
+    assert!(report.loss.is_some_and(|loss| !loss.is_discarded));
+    client.wake_disk(name, &WakeRequest::default()).await.unwrap_err();
+    client.accept_checkpoint(name, AcceptCheckpointRequest { discard_flushes: true }).await.unwrap();
+    assert_eq!(client.wake_disk(name, &WakeRequest::default()).await.unwrap().generation, report.disk.generation);
 }

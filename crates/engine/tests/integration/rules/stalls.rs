@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use tokio::time::timeout;
 use wakedisk_engine::{EngineError, FlushLoss, TakeoverState, WakeMode};
-use wakedisk_format::keys;
-use wakedisk_sim::Zones;
+use wakedisk_format::{CommitHeader, keys};
+use wakedisk_sim::{MemoryStore, Zones};
 
 use super::script::*;
 use crate::fixture::{Cluster, Host, Image, parse_name, sleep_seconds};
@@ -113,4 +113,69 @@ async fn recovered_log_gives_up_its_share_of_gc_while_a_zone_is_down() {
     start_forced_wake(&scenario.peer, "disk").await;
     sleep_seconds(10).await;
     assert_eq!(scenario.cluster.count_objects(keys::LOG_MARKERS_PREFIX), 1);
+}
+
+fn list_commits(store: &MemoryStore) -> Vec<String> {
+    let is_commit =
+        |key: &String| CommitHeader::decode(key, &store.get_object(key).unwrap()).unwrap().0 != CommitHeader::Seal;
+    store.list_keys("logs/").into_iter().filter(|key| keys::parse_slot_key(key).is_some()).filter(is_commit).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn gc_on_any_host_deletes_commits_that_arrive_after_the_clean_up() {
+    for has_log_stores in [false, true] {
+        let log_stores = if has_log_stores { Zones::list_addresses() } else { Vec::new() };
+        let mut scenario = Scenario::start_configured(|config| config.log_stores = log_stores.clone()).await;
+        scenario.write_and_flush([0]).await;
+        sleep_seconds(1).await;
+        scenario.holder.process.crash();
+        let stores = Vec::from_iter(scenario.cluster.zones.0.iter().chain([&scenario.cluster.store]));
+        let list_all_commits =
+            || {
+                Vec::from_iter(stores.iter().flat_map(|store| {
+                    list_commits(store).into_iter().map(move |key| (store, store.get_object(&key), key))
+                }))
+            };
+        let commits = list_all_commits();
+        start_forced_wake(&scenario.peer, "disk").await;
+        sleep_seconds(30).await;
+        assert!(!commits.is_empty() && list_all_commits().is_empty());
+
+        commits.into_iter().for_each(|(store, bytes, key)| store.set_object(&key, bytes));
+        let host = start_passive_host(&scenario.cluster, |config| config.log_stores = log_stores).await;
+        assert_eq!(host.engine.sweep_logs(false).await, 0);
+        assert!(list_all_commits().is_empty(), "has_log_stores={has_log_stores}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn records_without_a_witness_stay_until_the_operator_vouches_for_the_bucket() {
+    let (scenario, _) = crash_zonal_holder().await;
+    scenario.peer.process.crash();
+    let host = scenario.start_host().await;
+    start_forced_wake(&host, "disk").await;
+    for (is_original_bucket, expected_count) in [(false, 1), (true, 0), (false, 0)] {
+        assert_eq!(host.engine.sweep_logs(is_original_bucket).await, expected_count);
+        assert_eq!(list_commits(&scenario.cluster.zones.0[1]).is_empty(), expected_count == 0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn sweep_neither_marks_nor_cleans_up_a_log_that_is_active_or_holds_a_damaged_disk() {
+    let (scenario, _) = crash_zonal_holder().await;
+    let (host, zone) = (&scenario.peer, &scenario.cluster.zones.0[2]);
+    let commits = list_commits(zone);
+    assert!(!commits.is_empty());
+    for is_damaged in [false, true] {
+        if is_damaged {
+            [0, 1].into_iter().for_each(|zone| scenario.cluster.zones.erase_zone(zone));
+            scenario.begin_sealing().await;
+            accept_checkpoint(host, "other", true).await.unwrap().unwrap();
+            assert_eq!(get_takeover_state(host, "disk").await, Some(TakeoverState::Damaged));
+        }
+        assert_eq!(host.engine.sweep_logs(true).await, 0);
+        sleep_seconds(1).await;
+        assert_eq!(list_commits(zone), commits, "is_damaged={is_damaged}");
+        assert!(!scenario.cluster.store.list_keys("logs/").iter().any(|key| key.ends_with("/witnessed")));
+    }
 }

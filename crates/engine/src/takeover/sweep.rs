@@ -1,0 +1,83 @@
+//! Finds the slots that the clean-up of their log has missed: they arrived later, their log store was down, or the host
+//! that was deleting them has stopped.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use futures::{StreamExt, stream};
+use tokio::time::{sleep, timeout};
+use wakedisk_format::{LogId, LogState};
+use wakedisk_store::Class;
+
+use super::Recoverer;
+use crate::bucket::{LogStore, StoredDescriptor};
+
+/// A sweep waits this long for the listing of a log store, and for the clean-ups, which then continue by themselves.
+const STEP_TIMEOUT: Duration = Duration::from_secs(20);
+const POLL_DELAY: Duration = Duration::from_secs(1);
+const CONCURRENT_LOG_COUNT: usize = 16;
+
+pub(super) async fn run_sweeps(recoverer: Arc<Recoverer>) {
+    loop {
+        sleep(recoverer.config.gc.audit_interval).await;
+        let log_ids = recoverer.sweep_logs(false).await;
+        if !log_ids.is_empty() {
+            tracing::warn!(
+                ?log_ids,
+                "logs without a witness keep their records; see `gc --delete-unwitnessed-records`"
+            );
+        }
+    }
+}
+
+impl Recoverer {
+    /// Cleans up each `Recovered` log that has more than its seals in the main bucket or a log store known to this host.
+    /// Returns those that keep records for lack of a witness, unless the caller vouches that this bucket `is_original`.
+    pub async fn sweep_logs(self: &Arc<Self>, is_original: bool) -> Vec<LogId> {
+        let (main_logs, zonal_logs) = self.list_logs_with_commits().await;
+        let (mut cleaned_logs, mut unwitnessed_logs) = (BTreeSet::new(), Vec::new());
+        let log_ids = Vec::from_iter(main_logs.union(&zonal_logs).copied());
+        let read_descriptor = |log_id| self.descriptors.read_descriptor(Class::Gc, log_id);
+        let descriptors: Vec<_> =
+            stream::iter(log_ids).map(read_descriptor).buffered(CONCURRENT_LOG_COUNT).collect().await;
+        // A log store also has the logs of other copies of the main bucket.
+        for StoredDescriptor { log_id, descriptor, .. } in descriptors.into_iter().flatten() {
+            let LogState::Recovered(outcome) = descriptor.state else { continue };
+            // With a witness marker, a later copy of the bucket could delete the records that this disk still needs.
+            if self.has_held_disk(log_id, &outcome).await {
+                continue;
+            }
+            if zonal_logs.contains(&log_id) && is_original {
+                self.descriptors.create_witness_marker(Class::Gc, log_id).await;
+            }
+            self.start_clean_up(log_id);
+            if zonal_logs.contains(&log_id) && !self.confirm_same_bucket(log_id).await {
+                unwitnessed_logs.push(log_id);
+            } else {
+                cleaned_logs.insert(log_id);
+            }
+        }
+        let wait_for_clean_ups = async {
+            while !cleaned_logs.is_empty() {
+                sleep(POLL_DELAY).await;
+                let (main_logs, zonal_logs) = self.list_logs_with_commits().await;
+                cleaned_logs.retain(|log_id| main_logs.contains(log_id) || zonal_logs.contains(log_id));
+            }
+        };
+        _ = timeout(STEP_TIMEOUT, wait_for_clean_ups).await;
+        unwitnessed_logs
+    }
+
+    /// Returns those of the main bucket, and those of the log stores.
+    async fn list_logs_with_commits(&self) -> (BTreeSet<LogId>, BTreeSet<LogId>) {
+        let log_stores = Vec::from_iter(self.log_stores.connected.lock().values().cloned());
+        let list_log_store = |log_store: Arc<LogStore>| async move {
+            timeout(STEP_TIMEOUT, log_store.slots.list_logs_with_commits(Class::Gc)).await.unwrap_or_default()
+        };
+        let zonal_logs = join_all(log_stores.into_iter().map(list_log_store));
+        let (main_logs, zonal_logs) = futures::join!(self.slots.list_logs_with_commits(Class::Gc), zonal_logs);
+        (main_logs, zonal_logs.into_iter().flatten().collect())
+    }
+}
