@@ -13,7 +13,7 @@ const PRIOR_WEIGHT: f64 = 4.0;
 /// An excess below this share of the latency is noise.
 const NOISE_FRACTION: f64 = 0.1;
 /// An underestimate looks like a queue and costs copies for good, so a store whose latency grows with size gets a margin.
-const EXCESS_MARGIN: f64 = 2.25;
+const EXCESS_MARGIN: f64 = 1.75;
 /// No store is taken to add more than this multiple of its latency for size, plus a transfer at this rate.
 const MAX_EXCESS_RATIO: f64 = 2.0;
 const MIN_BYTES_PER_SECOND: f64 = 20e6;
@@ -21,6 +21,8 @@ const MIN_BYTES_PER_SECOND: f64 = 20e6;
 const DISCOUNT_FACTOR: f64 = 0.8;
 /// A class counts as measured once it and the two below it have this weight.
 const FIRST_SAMPLE_COUNT: f64 = 32.0;
+/// Each class also takes this many samples of its own, which correct an underestimate of the classes below it.
+const OWN_SAMPLE_COUNT: f64 = 16.0;
 const SMALL_SAMPLE_COUNT: f64 = 256.0;
 const LONG_SAMPLE_COUNT: f64 = 64.0;
 const SHORT_SAMPLE_COUNT: f64 = 8.0;
@@ -75,6 +77,10 @@ impl IdleLatency {
     /// Lowers the weight of what large PUTs have shown, which may have been a queue.
     pub(super) fn discount_samples(&mut self) {
         self.classes.iter_mut().for_each(|class| class.idle_excess.weight *= DISCOUNT_FACTOR);
+    }
+
+    pub(super) fn has_own_samples(&self, byte_count: u64) -> bool {
+        self.classes[get_class_index(byte_count)].idle_excess.weight >= OWN_SAMPLE_COUNT
     }
 
     pub(super) fn is_measured(&self, byte_count: u64) -> bool {

@@ -248,7 +248,8 @@ impl Windows {
         if sample.priority == Priority::SmallCommit && sample.byte_count > super::SMALL_PUT_BYTES {
             self.is_probing = !store.is_measured(sample.byte_count) && !self.is_link_scarce();
         }
-        let is_probe = self.is_probing && sample.priority == Priority::SmallCommit;
+        let is_new_size = !store.has_own_samples(sample.byte_count) && !self.is_link_scarce();
+        let is_probe = (self.is_probing || is_new_size) && sample.priority == Priority::SmallCommit;
         if self.uploads.values().filter(|upload| upload.priority != Priority::SmallCommit).count() > 1 {
             self.packs_overlapped_at = Some(sample.sent_at + sample.latency);
         }

@@ -61,7 +61,7 @@ fn limits_packs_only_on_a_slow_link_and_opens_again() {
     let mut host = Host::new();
     assert!(host.upload_packs(1e10) >= 64 && !host.windows.is_link_full());
     let count = host.upload_packs(125e6);
-    assert!((2..=5).contains(&count) && host.windows.is_link_full(), "count={count}");
+    assert!((2..=6).contains(&count) && host.windows.is_link_full(), "count={count}");
     host.upload_packs(1e10);
     assert!(host.upload_packs(1e10) >= 64 && !host.windows.is_link_full());
 }
@@ -97,7 +97,7 @@ fn does_not_take_a_store_that_became_slower_for_a_full_link() {
         host.upload_together(Priority::SmallCommit, 1000, 1, 10 * SMALL_LATENCY);
         host.upload_together(Priority::SmallCommit, 1 << 20, 8, 10 * SMALL_LATENCY);
     }
-    assert!(!host.windows.is_link_full() && host.windows.get_allowance().small_bytes >= 32 << 20);
+    assert!(!host.windows.is_link_full() && host.windows.get_window(Priority::SmallCommit) >= 32.0 * MIB);
 }
 
 #[test]
