@@ -23,7 +23,7 @@ use crate::socket_file::SocketFile;
 const MAX_CONNECTION_COUNT: usize = 16;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// How long a detachment waits for a client that has connected and is not transmitting yet.
-const HANDSHAKE_GRACE: Duration = Duration::from_millis(50);
+const HANDSHAKE_GRACE: Duration = Duration::from_secs(1);
 
 /// What another process needs to continue a server without its client noticing. `S` is the protocol's session state.
 #[derive(Serialize, Deserialize)]

@@ -100,7 +100,18 @@ pub async fn run(args: HostArgs) -> anyhow::Result<()> {
     if let Ok(result) = tokio::time::timeout(RESUME_WAIT, resumption).await {
         result??;
     }
-    let router = routes::build_router(daemon.clone(), tokens);
+    // A disk that the predecessor still serves has no export here, so a command would take it for a crashed process's.
+    let transfer_end = transfer.clone();
+    let wait_for_transfer = move |request: axum::extract::Request| {
+        let transfer_end = transfer_end.clone();
+        async move {
+            if !request.method().is_safe() {
+                drop(transfer_end.await);
+            }
+            request
+        }
+    };
+    let router = routes::build_router(daemon.clone(), tokens).layer(axum::middleware::map_request(wait_for_transfer));
     tracing::info!(host = daemon.name, api_url = daemon.api_url, version = env!("CARGO_PKG_VERSION"), "host is ready");
     // Nobody may be reading standard output, so the write can fail or block.
     let line = format!("listening on {}\n", settings.format_url(address));

@@ -119,14 +119,24 @@ impl DiskManager {
     /// Restarts the grace period of the export's pin.
     pub async fn renew_export(&self, id: &ExportId) -> Result<()> {
         self.read_exported_snapshot(id).await?;
+        if self.is_fork_pin(id).await {
+            return Err(refuse_ended_export(id));
+        }
         self.get_pin_store().write_pin(id.pin, &Pin::Export { nonce: self.environment.generate_random() }).await;
         Ok(())
     }
 
     /// Releases the export's pin.
     pub async fn end_export(&self, id: &ExportId) {
-        self.get_pin_store().delete_pin(id.pin).await;
-        self.collector.request_collection(&id.key);
+        if !self.is_fork_pin(id).await {
+            self.get_pin_store().delete_pin(id.pin).await;
+            self.collector.request_collection(&id.key);
+        }
+    }
+
+    /// A client supplies `id`, which could name the pin that keeps a fork's data.
+    async fn is_fork_pin(&self, id: &ExportId) -> bool {
+        matches!(self.get_pin_store().read_pin(id.pin).await, Ok(Some((pin, _))) if !matches!(pin, Pin::Export { .. }))
     }
 
     async fn read_exported_snapshot(&self, id: &ExportId) -> Result<Snapshot> {
