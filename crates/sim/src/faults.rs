@@ -17,7 +17,7 @@ use crate::memory_store::MAX_DELAY_MILLISECONDS;
 use crate::scenario::generate_fault_rates;
 use crate::store_observer::KeyKind;
 use crate::world::World;
-use crate::{Connection, Fault, Method, Process, Random, Request};
+use crate::{Connection, Fault, FaultRates, Method, Process, Random, Request};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum FaultKind {
@@ -193,9 +193,9 @@ pub async fn inject_fault(world: Arc<World>) {
             record("fault.degradation");
             host.set_fault_rates(generate_fault_rates(random, 0.5));
             world.wait_during_faults(duration).await;
-            if !world.faults_stopped.is_cancelled() {
-                host.set_fault_rates(world.scenario.fault_rates);
-            }
+            // This task may have started only after faults were stopped and all rates were reset.
+            let is_stopped = world.faults_stopped.is_cancelled();
+            host.set_fault_rates(if is_stopped { FaultRates::default() } else { world.scenario.fault_rates });
         }
         FaultKind::Cache => {
             record("fault.cache");
