@@ -11,6 +11,7 @@ use crate::bucket::{HeadStore, StoredHead};
 use crate::disk::Disk;
 use crate::error::{EngineError, Result};
 use crate::log::Log;
+use crate::pacing::wakes::WakePermit;
 use crate::packs::manifest::Manifest;
 use crate::prefetch::WakePrefetch;
 use crate::protocol;
@@ -92,7 +93,8 @@ impl DiskManager {
                 )));
             }
             let manifest = Manifest::new(stored.head.manifest.clone());
-            let prefetch = WakePrefetch::start(&manager.prefetcher, stored.head.id, manifest.clone());
+            let prefetch =
+                WakePrefetch::start(&manager.prefetcher, stored.head.id, manifest.clone(), WakePermit::default());
             Ok(manager.start_disk(stored, manifest, log, prefetch))
         });
         adoption.await

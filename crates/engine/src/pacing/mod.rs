@@ -6,5 +6,6 @@ pub mod commit;
 pub mod deletion;
 pub mod gc_rate;
 pub mod hedging;
+pub(crate) mod wakes;
 pub(crate) mod window;
 pub(crate) mod zonal;

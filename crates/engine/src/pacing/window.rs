@@ -122,6 +122,11 @@ impl Window {
         self.state.lock().get_limit()
     }
 
+    /// Returns whether guests flush steadily, so that the limit applies.
+    pub fn is_busy(&self) -> bool {
+        self.state.lock().is_busy()
+    }
+
     pub fn record_commit(&self, latency: Duration) {
         self.state.lock().record_commit(latency.as_secs_f64());
     }

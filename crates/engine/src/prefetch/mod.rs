@@ -22,6 +22,7 @@ pub(crate) use self::tracker::{Distance, Hint, ReadTracker};
 pub(crate) use self::wake::WakePrefetch;
 use crate::config::EngineConfig;
 use crate::pacing::backlog::{Backlog, BacklogCharge};
+use crate::pacing::wakes::WakeAdmission;
 use crate::pacing::window::Window;
 use crate::packs::PackStore;
 use crate::packs::fetcher::Form;
@@ -103,6 +104,7 @@ pub(crate) struct Prefetcher {
     history_saves: Mutex<TokenBucket>,
     /// Bounds the disks whose hot chunks are being rewritten.
     pub rewrites: Semaphore,
+    pub wakes: WakeAdmission,
 }
 
 impl Prefetcher {
@@ -117,6 +119,7 @@ impl Prefetcher {
         let memory_block_count = (config.memory_limit / 2 / BLOCK_SIZE as u64).clamp(1, 1 << 18) as u32;
         Self {
             limits: PrefetchLimits::new(config, packs.fetcher.cache()),
+            wakes: WakeAdmission::new(window.clone()),
             environment,
             supervisor,
             store,

@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 
-use futures::future::OptionFuture;
+use futures::future::{OptionFuture, join};
 use tokio::sync::oneshot;
 use tokio_util::sync::{CancellationToken, DropGuard};
 use wakedisk_format::{AccessHistory, BlockMask, CHUNK_SIZE, DiskId, MAX_DISK_SIZE};
 use wakedisk_store::{Class, Requester};
 
 use super::{Plan, Prefetcher, Purpose, get_group_chunks};
+use crate::pacing::wakes::WakePermit;
 use crate::packs::layer::ChunkView;
 use crate::packs::manifest::Manifest;
 use crate::packs::page_cache::CacheMode;
@@ -21,10 +22,13 @@ pub(crate) struct WakePrefetch {
 }
 
 impl WakePrefetch {
-    pub fn start(prefetcher: &Arc<Prefetcher>, disk_id: DiskId, manifest: Arc<Manifest>) -> Self {
+    /// Holds `permit` until the history's frames are claimed.
+    pub fn start(prefetcher: &Arc<Prefetcher>, disk_id: DiskId, manifest: Arc<Manifest>, permit: WakePermit) -> Self {
         let (sender, history) = oneshot::channel();
         let cancellation = CancellationToken::new();
-        let prefetch = prefetch_history(prefetcher.clone(), disk_id, manifest, sender);
+        let (planned, is_planned) = oneshot::channel();
+        let prefetch = prefetch_history(prefetcher.clone(), disk_id, manifest, sender, planned);
+        let prefetch = join(prefetch, permit.hold_until(is_planned));
         let guard = cancellation.clone().drop_guard();
         prefetcher
             .supervisor
@@ -38,6 +42,7 @@ async fn prefetch_history(
     disk_id: DiskId,
     manifest: Arc<Manifest>,
     sender: oneshot::Sender<Arc<AccessHistory>>,
+    planned: oneshot::Sender<()>,
 ) {
     let (pages, limits) = (&prefetcher.packs.pages, prefetcher.limits);
     // The guest's first read needs these pages, so they are as urgent as that read.
@@ -66,7 +71,7 @@ async fn prefetch_history(
             views.into_iter().flat_map(|view| view.fragments),
             Purpose::History,
         );
-        drop(sender.send(history));
+        drop((sender.send(history), planned));
         plan.send_requests().await;
     };
     let fetch_pages = async {

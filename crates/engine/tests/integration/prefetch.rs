@@ -360,3 +360,38 @@ async fn caches_frame_again_after_damaged_response() {
     sleep_seconds(1).await;
     assert_eq!(read_blocks(&disk, &image, [32]).await, Duration::ZERO);
 }
+
+#[tokio::test(start_paused = true)]
+async fn queues_wakes_only_on_a_busy_host_and_never_takeovers() {
+    for (flush_seconds, is_held, is_queue_expected) in [(0, false, false), (15, false, true), (15, true, false)] {
+        let cluster = Cluster::with_cache(CACHE_CAPACITY);
+        let (previous_host, host) = (cluster.start_host().await, start_host(&cluster, |_| {}).await);
+        let names: Vec<String> = (0..40).map(|index| format!("disk-{index}")).collect();
+        join_all(names.iter().map(|name| previous_host.create_filled_disk(name, 1))).await;
+        if is_held {
+            join_all(names.iter().map(|name| previous_host.wake_disk(name))).await;
+        }
+        let run_flushes = async |name| {
+            let (disk, mut image) = (host.create_awake_disk(name).await, Image::default());
+            loop {
+                image.write_blocks(&disk, [0]).await;
+                disk.flush().await.unwrap();
+            }
+        };
+        let measure_wakes = async {
+            sleep_seconds(flush_seconds).await;
+            // No index is returned, so every wake keeps its permit until the timeout.
+            let _gate = host.hold_requests(Method::Get, "packs/");
+            let start_time = Instant::now();
+            let wakes = names.iter().map(async |name| host.engine.wake_disk(&parse_name(name), WakeMode::Force).await);
+            assert!(join_all(wakes).await.iter().all(Result::is_ok));
+            start_time.elapsed()
+        };
+        let duration = tokio::select! {
+            duration = measure_wakes => duration,
+            _ = join_all(["busy-0", "busy-1", "busy-2"].map(run_flushes)) => unreachable!(),
+        };
+        let is_queued = duration >= Duration::from_secs(9);
+        assert_eq!(is_queued, is_queue_expected, "flush_seconds={flush_seconds} is_held={is_held} {duration:?}");
+    }
+}
