@@ -63,7 +63,7 @@ forks, still share the runtime's threads with flushes: in a profile of its first
 
 No gain from these threads was measured: see the last two rows of unrelated disks below.
 
-## Results
+## Results before wake admission
 
 Three 8-core machines each ran one pair, with the store, the host and the generator sharing the cores. The storms are
 `node-build`, seen before, on aged 10 GiB disks (each build on its own image), beside 5,000 flushes/s, with dev-store's
@@ -78,10 +78,9 @@ link at 3 Gbit/s. Every read was verified. *New* is 971a814 with uncommitted cha
 | | 3752711, and index pages decoded at low priority too (not kept) | 35.5, 32.7, 32.5 | 179, 185, 181 | 839, 698, 704 | 1,137, 1,009, 965 |
 | | A build from before the low-priority threads and the upload scheduler | 32.7, 54.5, 35.3 | 211, 211, 211 | 886, 478, 543 | 805, 943, 875 |
 
-The unrelated disks download 8.2 GB, which the link carries in 21.9 s. **They miss both targets, and are worse than with
-f96b031.** The flushes' delay is confined to the first three seconds, in which 200 indexes load; afterwards p99 is 153-222 ms.
-Its cause was not found. My guess, page decoding ahead of records' compression, was wrong. The builds' images differ in
-format, and that was not separated from the code. Admitting wakes a few at a time is the next thing to try.
+The unrelated disks download 8.2 GB, which the link carries in 21.9 s. They missed both targets, and were worse than with
+f96b031. The flushes' delay was confined to the first three seconds, in which 200 indexes load; afterwards p99 was 153-222 ms.
+Page decoding ahead of records' compression was not the cause. See [Wake admission](#wake-admission).
 
 With eight cores for the host alone, on disks that are not aged (bdde29d, one run each), the forks took 5.7 s at a p99 of
 343 ms against 184 before. Forks without a history took 8.8 s, at 217 against 181. The unrelated disks took 26.4 s, which
@@ -94,3 +93,37 @@ is 1.26 times the link's limit, at 287 against 185.
 
 That is 1.3 to 1.4 times as fast, where the model promised 1.5. The target, twice as fast as s3backer, is **missed**;
 s3backer was not run again. In the model, even a radius of 256 MiB, which fetches most of the disk, only halves the time.
+
+## Wake admission
+
+Each wake loads the index pages of its history as demand reads, which the prefetch window does not limit, and of which
+1,024 may be in flight. Bounding either the wakes or those reads removes most of the first second's delay. Which shared
+resource they exhaust was not isolated: in a profile of the first 1.5 s, the machine was 38% idle. Nor was it found why
+f96b031, which has no admission either, suffered less. The upload scheduler is not needed for the delay (last row above);
+read-around and the initial window were not varied.
+
+The storm of unrelated disks above, one run for each option, and then one without it on the same machine (afcc550):
+
+| Option | Slowest start, s | Without | Flush p99 during, ms | Without | First second | Without |
+|---|---|---|---|---|---|---|
+| 16 wakes at a time | 31.2 | 31.7 | 341 | 851 | 251 | 1,111 |
+| 8 | 38.5 | 38.8 | 276 | 1,206 | 240 | 1,554 |
+| **4** | 26.6 | 29.3 | 223 | 510 | 263 | 820 |
+| 8, with pages and plans at low priority | 28.1 | 30.9 | 263 | 703 | 307 | 1,146 |
+| 8, with 96 prefetch requests instead of 192 | 28.8 | 33.4 | 300 | 900 | 331 | 1,320 |
+| 128 demand reads, with pages and plans at low priority | 29.3 | 41.2 | 292 | 699 | 312 | 967 |
+
+The wake itself waits, since a guest that starts before its history is planned would miss and read around. A permit
+lasts at most a second, so that an unreadable index blocks no queue. Idle hosts and takeovers are not limited: a wake
+that finds a holder in the head does not queue. Mass takeovers onto a busy host therefore keep the delay.
+
+Six 8-core machines each ran one pair, each build on its own image, with every read verified. The new build downloads
+8.1 GB, which the link carries in 21.6 s.
+
+| 200 unrelated disks | Slowest start, s; target 28.1 | Flush p99 before, ms | During; target 1.25x |
+|---|---|---|---|
+| f96b031 | 34.6, 36.5, 33.4, 32.9, 35.8, 37.3 | 195, 184, 184, 184, 179, 181 | 436, 664, 519, 406, 377, 429 |
+| With admission | 26.7, **30.0**, **30.8**, 27.6, 27.8, **33.4** | 184, 179, 172, 180, 179, 184 | 230, **290**, **333**, **241**, **240**, 230 |
+
+Both figures are better than f96b031's on every machine. The time is 1.23 to 1.55 times the link's limit, and **misses** its
+target on three machines. The p99 is 1.25 to 1.94 times the usual, and **misses** on four.
