@@ -127,3 +127,6 @@ Six 8-core machines each ran one pair, each build on its own image, with every r
 
 Both figures are better than f96b031's on every machine. The time is 1.23 to 1.55 times the link's limit, and **misses** its
 target on three machines. The p99 is 1.25 to 1.94 times the usual, and **misses** on four.
+
+Forks show no clear change. On three machines each, they took 5.9, 8.0 and 7.3 s at a p99 of **279**, 234 and **239** ms (184,
+212 and 185 before), and with f96b031 5.8, 8.1 and 7.7 s at 271, 225 and 325 ms (176, 178 and 174 before).
