@@ -1,5 +1,7 @@
 # One controller for commits
 
+The estimates of the link that this entry describes were replaced by the [upload scheduler](upload-scheduler.md).
+
 ## Problem
 
 The committer was fitted to the standard store. Its gain formula assumed uniform latencies, so one serial disk paid

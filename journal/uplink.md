@@ -98,7 +98,7 @@ response window alone cannot keep a queue shorter than the store's own variation
 The combination has a price: on a real link with the standard log, the gate alone is better in a storm, and six times
 better for large flushers. With both, the link carries 82% instead of 62% beside those flushers, for the same guest data,
 so the likely cause is that the response window allows more copies than the gate's signal would. Letting `is_full` also
-cut copies is the next thing to try.
+cut copies [removed most of that price](upload-scheduler.md#steps).
 
 ## Why the prototypes together lost a third
 
