@@ -13,15 +13,15 @@ use sha2::{Digest, Sha256};
 use wakedisk_block::{BlockDevice, MAX_PAYLOAD_SIZE};
 use wakedisk_engine::WakeMode;
 use wakedisk_format::{
-    AccessHistory, CommitHeader, DiskState, Head, LOG_STORE_COUNT, LogDescriptor, LogState, Marker, Pin, Record,
-    SnapshotDirectory, SnapshotPage, decode_object, decode_pack_entry, decode_page, keys,
+    AccessHistory, CommitHeader, DiskState, GroupMarker, Head, LOG_STORE_COUNT, LogDescriptor, LogState, Marker, Pin,
+    Record, SnapshotDirectory, SnapshotPage, decode_object, decode_pack_entry, decode_page, keys,
 };
 use wakedisk_sim::MemoryStore;
 
 use crate::fixture::{Cluster, Host, parse_name, sleep_seconds};
 
 /// The versions that have a checked-in bucket.
-const STORED_VERSIONS: RangeInclusive<u8> = 1..=2;
+const STORED_VERSIONS: RangeInclusive<u8> = 1..=3;
 
 /// The directory holds `bucket/` and from version 2 `zone-N/`, with one file for each object, and `SHA256SUMS`, with
 /// one line for each `DISK` and `DISK@SNAPSHOT`, soft-deleted ones included.
@@ -177,7 +177,8 @@ fn list_features(store: &MemoryStore, key: &str) -> Vec<&'static str> {
             ("snapshot page", decode_object::<SnapshotPage>(key, &bytes).is_ok()),
             ("snapshot directory", decode_object::<SnapshotDirectory>(key, &bytes).is_ok()),
         ],
-        "logs" if key.contains("/group-") => vec![("group marker", decode_object::<Marker>(key, &bytes).is_ok())],
+        "logs" if key.contains("/group-") => vec![("group marker", decode_object::<GroupMarker>(key, &bytes).is_ok())],
+        "takeovers" => vec![("takeover marker", decode_object::<Marker>(key, &bytes).is_ok())],
         "hosts" => vec![("marker", decode_object::<Marker>(key, &bytes).is_ok())],
         "logs" if key.ends_with("/descriptor") => {
             let descriptor: LogDescriptor = decode_object(key, &bytes).unwrap();
@@ -265,6 +266,11 @@ fn decodes_every_kind_of_object_in_every_version() {
                 "lane group",
                 "record with references",
             ]);
+        }
+        if version == 3 {
+            expected_features.insert("takeover marker");
+            // These states ended before this bucket was saved. Their fields are encoded as in version 2.
+            expected_features.retain(|name| !["successor", "evicted attachment"].contains(name));
         }
         let (cluster, mut features) = (load_cluster(version), BTreeSet::new());
         for store in cluster.zones.0.iter().chain([&cluster.store]) {
