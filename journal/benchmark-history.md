@@ -181,11 +181,12 @@ One run each of 0.2.0, by the [documented method](../docs/benchmarks.md#a-full-l
 | Kernel-shaped 1 Gbit/s | 0.2.0 | 0.3.0 |
 |---|---|---|
 | Storm, p99 of the worst 5 s | 733; 815 behind the proxy | 219–269; 271–280 |
-| Zonal storm, p50 / p99 | 191 / 7,361 | 20 / 34 |
-| p99 beside bulk writers | 769, 1,203 | 139–145, 23 |
+| Zonal storm, p50 / p99 | 191 / 7,361 | 20 / 34–37 |
+| p99 beside bulk writers | 769, 1,203 | 139–145, 22–23 |
 | p99 beside 4 MiB flushers | 438, 488 | 165–169, 23–47 |
 | Those flushers' own p99 | 1,164, 1,564 | 374–380, 323–333 |
-| Halved link, zonal: p50 / p99; light guests' p99 | 3,823 / 20,955; 5,679 | 31 / 3,758; 153 |
+| Halved link, zonal: p50 / p99; light guests' p99 | 3,823 / 20,955; 5,679 | 31 / 3,758; 153, and 34 / 83; 77 |
+| Halved link, standard: the same | 455 / 7,432; 1,751 | 173 / 229; 225 |
 | 503s: p50; light guests' p99 | 806; 1,791 | 542; 736 |
 
 | Unlimited link | 0.2.0 | 0.3.0 |
@@ -195,6 +196,7 @@ One run each of 0.2.0, by the [documented method](../docs/benchmarks.md#a-full-l
 | `steady` | 116; 126 / 140 | 116; 126 / 140 |
 | `s3` | 51.5; 74 / 137 | 50.8; 84 / 208. Four of six more runs were as 0.2.0 |
 | `s3-correlated` | 53.0; 83 / 219 | 54.0; 78 / 178 |
+| `silent-partition`: p99. It did not stall 0.2.0 either | 213 | 234 |
 | `sqlite-jobs`: wait; cost | 2.99 s; $1,365 | 2.95 s; $1,435 |
 | `large-flush-cost`: log stores; host | $5,147; $6,600 | $1,193; $2,025 |
 | Its flushers: p50; MB/s | 37; 269 | 144; 90 |
