@@ -318,9 +318,72 @@ At 435fe63, the final `fsck` took a minute for 1.3 to 1.6 GB, and 3 to 5 minutes
 one snapshot after another, and in one sample its GETs averaged 280 bytes. At 550a39a, which verifies data by pack, it
 took 12 to 13 s for 2 GB. The small settings were not run again.
 
+## Format 3: overload, proxies, lost zones and upgrades
+
+The documents of 0.3.0 promise more than the campaign checked. These were added:
+
+| Promise | Addition |
+|---|---|
+| The five promises hold under overload and with a silent partition | `--overload-interval`, `--bulk-percent` |
+| No guest notices an upgrade in place | `--upgrade-percent`. An upgrade explains no error, and excuses no sleep |
+| Only a flush cuts a generation, interim checkpoints included | The record marks kills, which closes the first gap of the audit above, unless a sleep, a forced wake or an upgrade may have cut one |
+
+Each round ran five campaigns at once on 12 machines of 4 cores: three with the stores and recorders, and nine with 20 hosts.
+One campaign had the standard log, 5 hosts with 220 guests each, and 1,500 disks. The others had log stores, one for each
+`--zone-loss`, with 4 hosts of 110 guests and 600 disks (`permanent`: 3 and 450).
+
+| Role | Options |
+|---|---|
+| `record` | `--store-fault-interval 8s --overload-interval 40s`; seeds 1 to 5, from round 2 on plus ten times the round |
+| `machine` | `--operators 4 --share-fault-percent 10 --host-fault-interval 15s --bulk-percent 10 --upgrade-percent 20` |
+| Hosts | `--cache-size=512M --gc-interval=20s --gc-rate=1000 --log-size-target=64M`; with `gradual` also `--inline-limit=32M --memory-limit=256M` |
+
+| Round | Commit | Seconds | Faults | Acknowledged flushes | Zombie flushes | Result |
+|---|---|---|---|---|---|---|
+| 0, without the additions | An experimental build near f131216 | 150 | Not kept | 5,355,281 | 33,766 | **All five failed**: the operators expected an old error text. No violation |
+| 1 | d1b56bd | 200 | 384 | 7,251,944 | 28,985 | **Three failed**, with the three defects below |
+| 2, with one power loss | d1b56bd | 300 | 584 | 9,995,053 | 43,486 | Passed |
+| 3 | 4931044, by mistake | 240 | | | | Aborted and not checked. It had round 0's operators and their failures |
+| 4 | bebf618 | 370 | 675 | 10,588,957 | 41,064 | Passed |
+
+Round 2 passed with all three defects still present, so round 4 does not show that they are fixed. Besides its counted
+faults, two machines lost power, one had a link of 100 Mbit/s for about 50 s, and two had their clocks set 3 days ahead for 100 s.
+
+| Round 4 | Standard | `erasure` | `gradual` | `swap` | `permanent` |
+|---|---|---|---|---|---|
+| Faults; upgrades among them | 137; 14 | 142; 9 | 140; 11 | 137; 8 | 119; 13 |
+| Acknowledged flushes | 2,107,516 | 2,276,157 | 2,466,722 | 1,881,737 | 1,856,825 |
+| Zombie flushes; none succeeded | 18,271 | 5,496 | 6,878 | 6,053 | 4,366 |
+| Recoveries; forced wakes | 58; 2,369 | 41; 959 | 36; 956 | 50; 967 | 25; 742 |
+| Interim checkpoints | 4,494 | 2,617 | 2,032 | 3,050 | 1,865 |
+| Killed sessions held to their flushes | 2,271 | 1,217 | 814 | 1,100 | 673 |
+| Snapshots verified; forks; undeletes | 284; 22; 93 | 106; 29; 109 | 146; 30; 110 | 108; 22; 88 | 88; 31; 79 |
+| Longest flush | 45 s | 39 s | 29 s | 33 s | 34 s |
+
+Round 1 found these. The causes are inferred from the record, the logs and the code. 50a42ba addresses all three.
+
+- **A successful `sleep` lost an unflushed write during an upgrade.** The check calls that `LostFlush`, and it first looked
+  like a fault of the log. On a slow link the hand-over outlasted the 10 s after which the successor serves the API. The
+  successor had no export for the disk, and the predecessor's log had just been sealed, so it ended the attachment of a live
+  process. Requests that change something now wait for the hand-over.
+- **A guest got an I/O error from an intact pack**, while 55% of its host's GETs had a flipped bit. Two equal responses
+  counted as damage, and a small entry has few bits. It now takes four.
+- **A client that connected during a hand-over was reset.** Its handshake had 50 ms to finish, and now has 1 s. A slower
+  one is still reset.
+
+A host also exited at start with "object store is incompatible" when a proxy corrupted the response to its probe.
+
+**The campaign does not check the commit lease.** A build whose recoverer does not wait for it passed 4 minutes with the
+churn settings: 163 faults, 565,330 flushes and 5,946 zombie flushes. The window is at most 0.5 s, and the takeover's own
+requests probably fill most of it. That rule rests on the model and the project's other tests.
+
+These rounds also lack vhost-user-blk and block devices, mixed releases, hosts on a wrong or copied bucket, `--no-lease`,
+`--request-deadline`, kills during an upgrade, zones that return with old content, and `accept-checkpoint`. Partitions came from
+the campaign's relays and from `dev-store`, not from the network. No counter shows how many lanes were replaced.
+
 ## Findings
 
-None breaks one of the five promises. Most are wrong answers of the API, or break the rule that faults cost time, not
+These come from the runs before format 3. None breaks one of the five promises. Most are wrong answers of the API, or break the rule that faults cost time, not
 errors.
 
 - **An error whose body did not arrive was reported as `internal` (fixed in 90ad825).** In G, a `sleep` was forwarded to a
