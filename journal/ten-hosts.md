@@ -61,7 +61,7 @@ and with the limit. The other columns are 4931044's runs, with the share of 1 Gb
 
 - Beside bulk writers, the small guests' median p99 is about a tenth of 781bcb7's or less, on both logs.
 - On most paths without spare capacity, 4931044 then uses only about half of 1 Gbit/s, and the bulk writers get about a
-  third less than with 781bcb7. The [gate](uplink.md) may take the tunnel's jitter for a queue. That was not tested.
+  third less than with 781bcb7. The [gate](uplink.md) was the first suspect; see below.
 - The zonal `storm` needs nearly 80% of the link. It has a backlog of seconds on most paths without spare capacity, and
   its worst hosts are worse than 781bcb7's worst.
 - In `long-storm`, six of the seven hosts without spare capacity had a p99 of 5-112 s while they uploaded only about half of
@@ -73,3 +73,12 @@ One further `long-storm`, of a development build shortly before 4931044 with its
 loopback device, had a p99 of 718 and a worst 5 s of 1,941. Its worst intervals came from 215 s on,
 so a short storm understates the figure. Its store stayed near 4 GiB for the six
 minutes that were sampled.
+
+The final build's `long-storm` on one VM had a p99 of 364 and a worst 5 s of 1,030. Compaction downloaded 14-34 MB/s in it,
+which nothing schedules.
+
+## A longer target delay
+
+If the gate took the tunnel's jitter for a queue, a longer target delay would fill the link. On the same five pairs, a
+target of 8 ms instead of 2 ms changed the link's use from 30, 54, 61, 57 and 98% to 64, 56, 67, 56 and 95%, in one run
+each. That is no fix, and it was not kept. The cause of the unused half is still unknown.
