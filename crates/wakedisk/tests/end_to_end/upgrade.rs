@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use futures::future::join_all;
 use tempfile::TempDir;
-use wakedisk_api::{ApiError, Client, DiskState, ErrorKind, FsckRequest, GcReport, GcRequest, WakeRequest};
+use wakedisk_api::{ApiError, Client, DiskState, ErrorKind, FsckRequest, GcReport, GcRequest, HostState, WakeRequest};
 use wakedisk_bench::Guest;
 use wakedisk_bench::load::{Load, LoadArgs, collect_samples};
 use wakedisk_dev_cluster::{Cluster, ClusterConfig, StoreConfig};
@@ -169,11 +169,12 @@ impl MixedCluster {
         self.get_client(host_index).collect_garbage(GcRequest::default(), drop).await.unwrap()
     }
 
-    async fn list_versions(&self, host_index: usize) -> Vec<String> {
-        let mut hosts = self.get_client(host_index).list_hosts().await.unwrap();
-        hosts.retain(|host| host.state != wakedisk_api::HostState::Dead);
+    /// Returns whether the host with `observer_index` lists exactly `expected`: indices, versions and states.
+    async fn has_host_list(&self, observer_index: usize, expected: &[(usize, &str, HostState)]) -> bool {
+        let mut hosts = self.get_client(observer_index).list_hosts().await.unwrap();
         hosts.sort_by(|left, right| left.name.cmp(&right.name));
-        hosts.into_iter().map(|host| host.version).collect()
+        let expected = expected.iter().map(|&(index, version, state)| (format!("host-{index}"), version, state));
+        hosts.iter().map(|host| (host.name.clone(), host.version.as_str(), host.state)).eq(expected)
     }
 
     async fn assert_bucket_is_intact(&self, host_index: usize) {
@@ -210,8 +211,13 @@ async fn rolling_upgrade_under_load_survives_a_crash_of_each_release(cluster: Mi
     let (previous_guests, previous_load) = cluster.start_guests(crashed_previous).await;
     cluster.add_hosts(Release::Current, 2).await;
     let (current_guests, current_load) = cluster.start_guests(crashed_current).await;
-    let expected_versions = [cluster.previous.version, cluster.previous.version, CURRENT_VERSION, CURRENT_VERSION];
-    wait_until("the listing of all hosts", async || cluster.list_versions(survivor).await == expected_versions).await;
+    let mixed_hosts = [
+        (upgraded, cluster.previous.version, HostState::Incompatible),
+        (crashed_previous, cluster.previous.version, HostState::Incompatible),
+        (crashed_current, CURRENT_VERSION, HostState::Healthy),
+        (survivor, CURRENT_VERSION, HostState::Healthy),
+    ];
+    wait_until("the listing of all hosts", async || cluster.has_host_list(survivor, &mixed_hosts).await).await;
 
     let recovered_guests = join_all([
         cluster.crash_host(&previous_guests, previous_load, survivor),
@@ -237,7 +243,18 @@ async fn rolling_upgrade_under_load_survives_a_crash_of_each_release(cluster: Mi
     finish_load(&resumed_guests, start_load(&resumed_guests).await).await;
     finish_load(&recovered_guests, recovered_load).await;
 
-    wait_until("the end of the upgrade", async || cluster.list_versions(survivor).await == [CURRENT_VERSION; 2]).await;
+    let final_hosts = [
+        (upgraded, CURRENT_VERSION, HostState::Healthy),
+        (crashed_previous, cluster.previous.version, HostState::Dead),
+        (crashed_current, CURRENT_VERSION, HostState::Dead),
+        (survivor, CURRENT_VERSION, HostState::Healthy),
+    ];
+    // If the previous release has recovered `crashed_previous`, no marker lists it as dead.
+    let marked_hosts = Vec::from_iter(final_hosts.into_iter().filter(|(index, ..)| *index != crashed_previous));
+    let is_upgraded = async || {
+        cluster.has_host_list(survivor, &final_hosts).await || cluster.has_host_list(survivor, &marked_hosts).await
+    };
+    wait_until("the end of the upgrade", is_upgraded).await;
     cluster.assert_bucket_is_intact(survivor).await;
     fixture.take_over(&resumed_guests, survivor).await;
     fixture.take_over(&recovered_guests, upgraded).await;
@@ -253,8 +270,9 @@ async fn previous_release_refuses_and_keeps_the_objects_of_this_one(cluster: Mix
     previous.create_snapshot("parent", "base").await.unwrap();
     previous.sleep_disk("parent").await.unwrap();
 
-    // The parent keeps its format, and only a pin of this release protects its packs.
-    cluster.add_hosts(Release::Current, 1).await;
+    // Only a pin of this release protects the parent's packs. This release's GC would rewrite the parent's head.
+    cluster.install_release(Release::Current);
+    fixture.cluster.add_host(&["--gc-rate=0"]).await.unwrap();
     cluster.get_client(1).create_fork("fork", "parent", "base").await.unwrap();
     cluster.delete_disk_as_previous_release("parent").await.unwrap();
     let (guests, load) = cluster.start_guests(1).await;
@@ -281,6 +299,13 @@ async fn previous_release_refuses_and_keeps_the_objects_of_this_one(cluster: Mix
 
     cluster.add_hosts(Release::Current, 1).await;
     fixture.take_over(&guests, 2).await;
+
+    // This release's GC transfers the parent's packs to the fork, after which the parent's head protects them.
+    assert_eq!(cluster.collect_garbage(2).await.errors, [""; 0]);
+    let report = cluster.collect_garbage(0).await;
+    assert_eq!(report.deleted_object_count, 0, "{report:?}");
+    assert!(report.errors.iter().all(|error| error.contains(cluster.previous.refusal)), "{report:?}");
+    assert!(report.errors.iter().any(|error| error.contains("heads/parent/")), "{report:?}");
     let fork = fixture.connect_guest("fork", 2, false).await;
     assert_eq!(fork.session.device().read(0, expected_data.len()).await.unwrap(), expected_data);
     cluster.assert_bucket_is_intact(2).await;
