@@ -1,244 +1,176 @@
 #!/usr/bin/env python3
-"""Runs one machine's part of a fleet scenario. Start it on every machine with the same options, except --machine.
+"""Runs one machine's part of fleet scenarios, one after another.
 
-The machines coordinate only by their clocks. Times are seconds after --start-at.
+Start it on every machine with the same options, except --machine. `prepare` fills the store once, and every
+scenario starts from that state.
 """
 
 import argparse
-import json
 import os
+import signal
 import subprocess
+import sys
 import tempfile
 import time
-import urllib.request
+import traceback
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
+from threading import Event, Thread
 
-STORE_PORT, HOST_PORT, RELAY_PORT, SECOND_HOST_PORT = 9000, 7070, 7071, 7100
-STORE_URL = f"http://127.0.0.1:{STORE_PORT}"
-POPULATE_TIME, HOST_START_TIME, BENCH_START_TIME = 2, 22, 26
-WARM_UP_SECONDS = 30
-BASELINE_SECONDS = 20
-READ_BACK_SECONDS = 45
-# The default time of the event, and the default seconds measured after it.
-TIMELINES = {
-    "flush": (62, 30),
-    "jobs": (35, 60),
-    "takeover": (82, 20),
-    "wake-idle": (110, 36),
-    "wake-busy": (440, 80),
-}
+from machine import Machine
+from scenarios import SCENARIOS, TRIGGERS
+
+MAX_SAMPLE_COUNT = 180
 
 
-class Machine:
-    def __init__(self, args: argparse.Namespace, work_directory: Path) -> None:
-        self.args = args
-        self.work_directory = work_directory
-        self.processes: dict[str, subprocess.Popen[bytes]] = {}
-        self.event_time: int = args.event_at or TIMELINES[args.scenario][0]
-        self.end_time: int = self.event_time + (
-            args.duration or TIMELINES[args.scenario][1]
-        )
-
-    def wait_until(self, seconds: float) -> None:
-        delay = self.args.start_at + seconds - time.time()
-        if delay < -1:
-            raise SystemExit(f"the step at {seconds} s is {-delay:.0f} s late")
-        time.sleep(max(0, delay))
-
-    def start_process(self, name: str, arguments: str) -> subprocess.Popen[bytes]:
-        environment = {
-            key: value
-            for key, value in os.environ.items()
-            if not key.startswith("AWS_")
-        } | {
-            "AWS_ENDPOINT_URL": STORE_URL,
-            "AWS_ALLOW_HTTP": "true",
-            "AWS_REGION": "us-east-1",
-            "AWS_ACCESS_KEY_ID": "fleet",
-            "AWS_SECRET_ACCESS_KEY": "wakedisk-secret",
-        }
-        path = self.args.output / name
-        with (
-            path.with_suffix(".out").open("w") as output,
-            path.with_suffix(".log").open("w") as log,
-        ):
-            command = [self.args.binary.resolve(), *arguments.split()]
-            self.processes[name] = subprocess.Popen(
-                command,
-                cwd=self.work_directory,
-                env=environment,
-                stdout=output,
-                stderr=log,
-            )
-        return self.processes[name]
-
-    def start_host(
-        self, name: str, port: int, options: str = ""
-    ) -> subprocess.Popen[bytes]:
-        return self.start_process(
-            name,
-            f"host --store s3://wakedisk/dev --listen 0.0.0.0:{port} --gc-interval 10s"
-            f" --advertise-url http://{self.args.machine}:{port} --cache-size {self.args.cache_size}"
-            " --allow-cleartext-tokens"
-            f" --cache-dir {name}-cache --socket-dir {name}-sockets {options}",
-        )
-
-    def configure_shard(self, **settings: int) -> None:
-        request = urllib.request.Request(
-            f"{STORE_URL}/_control/settings",
-            json.dumps(settings).encode(),
-            method="PUT",
-        )
-        urllib.request.build_opener(urllib.request.ProxyHandler({})).open(
-            request
-        ).close()
-
-    def run_shard(self) -> None:
-        """Lifts the standard limits only to fill the store and to read the data back."""
-        self.start_process(
-            "shard",
-            f"dev-store --listen 0.0.0.0:{STORE_PORT} --latency 0 --write-rate 0 --read-rate 0",
-        )
-        self.wait_until(HOST_START_TIME - 1)
-        self.configure_shard(partition_count=self.args.partitions)
-        self.wait_until(self.end_time + 1)
-        # The last jobs are still being measured after end_time.
-        if self.args.scenario != "jobs":
-            self.configure_shard(write_rate=0, read_rate=0)
-
-    def run_load(self, name: str, options: str) -> None:
-        self.start_process(
-            name,
-            f"bench {name} --json --api localhost:{HOST_PORT} --standby-api localhost:{SECOND_HOST_PORT}"
-            f" --store-endpoint {STORE_URL} {options}",
-        )
-        self.wait_until(self.end_time - 3)
-        self.start_host("reader", SECOND_HOST_PORT, "--gc-rate 0")
-
-    def run_flush_load(self, start_time: int) -> None:
-        self.run_load(
-            "flush",
-            f"--rate 50 --start-at {self.args.start_at + start_time - WARM_UP_SECONDS}"
-            f" --warm-up {WARM_UP_SECONDS}s --duration {self.end_time - start_time}s --interval 2s",
-        )
-
-    def start_cold_starts(self, name: str, lost_host: str) -> None:
-        self.start_process(
-            name,
-            "bench wake --json --case cold-start --condition crash --previous same --trace node-build --fill reads"
-            f" --disks 100 --api {lost_host} --standby-api localhost:{HOST_PORT} --relay-port {RELAY_PORT}",
-        )
-
-    def lose_host(self, name: str) -> None:
-        self.wait_until(self.event_time)
-        if not self.args.no_kill:
-            self.processes[name].kill()
-
-    def run_host(self) -> None:
-        hosts, scenario = self.args.hosts, self.args.scenario
-        index, survivor_count = hosts.index(self.args.machine), len(hosts) // 3
-        shards = ",".join(f"{shard}:{STORE_PORT}" for shard in self.args.shards)
-        self.start_process(
-            "router", f"dev-store --listen 127.0.0.1:{STORE_PORT} --shards {shards}"
-        )
-        self.wait_until(POPULATE_TIME)
-        populate = f"bench populate --store-endpoint {STORE_URL} --host-arg=--gc-rate=0 --dead-per-disk {self.args.dead_per_disk}"
-        if self.start_process(
-            "populate", f"{populate} --disks {self.args.sleeping_disks // len(hosts)}"
-        ).wait():
-            raise SystemExit("bench populate failed; see populate.log")
-        self.wait_until(HOST_START_TIME)
-        self.start_host("host", HOST_PORT)
-        if scenario == "wake-idle" and index >= survivor_count:
-            self.start_host("lost", SECOND_HOST_PORT)
-        self.wait_until(BENCH_START_TIME - 1)
-        self.start_process(
-            "relay",
-            f"bench relay --listen 0.0.0.0:{RELAY_PORT} --socket-dir host-sockets",
-        )
-        self.wait_until(BENCH_START_TIME)
-
-        if scenario == "flush":
-            self.run_flush_load(self.event_time)
-        elif scenario == "jobs":
-            start_at, duration = (
-                self.args.start_at + self.event_time,
-                self.end_time - self.event_time,
-            )
-            self.run_load(
-                "jobs", f"--disk-skew 0.5 --start-at {start_at} --duration {duration}s"
-            )
-        elif scenario == "takeover" and index == 0:
-            self.lose_host("host")
-        elif scenario == "takeover" and index == 1:
-            self.start_process(
-                "takeover",
-                f"bench takeover --json --api {hosts[0]}:{HOST_PORT} --standby-api {hosts[2]}:{HOST_PORT}"
-                f" --relay-port {RELAY_PORT} --verify-after {self.end_time - self.event_time}s",
-            )
-        elif scenario == "wake-idle" and index >= survivor_count:
-            self.start_cold_starts("wake", f"localhost:{SECOND_HOST_PORT}")
-            self.lose_host("lost")
-        elif scenario == "wake-busy" and index >= survivor_count:
-            self.lose_host("host")
-        else:
-            if scenario == "wake-busy":
-                for lost_index in range(
-                    index + survivor_count, len(hosts), survivor_count
-                ):
-                    self.start_cold_starts(
-                        f"wake-{lost_index}", f"{hosts[lost_index]}:{HOST_PORT}"
-                    )
-            self.run_flush_load(self.event_time - BASELINE_SECONDS)
-
-
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("scenario", choices=TIMELINES)
-    parser.add_argument(
-        "--machine", required=True, help="this machine's name in --hosts or --shards"
+def parse_arguments() -> argparse.Namespace:
+    summaries = (f"  {name:16}{item.__doc__}" for name, item in SCENARIOS.items())
+    parser = argparse.ArgumentParser(
+        description=__doc__,
+        epilog="scenarios:\n" + "\n".join(summaries),
+        formatter_class=argparse.RawDescriptionHelpFormatter,
     )
-    parser.add_argument("--hosts", nargs="+", required=True)
-    parser.add_argument("--shards", nargs="+", required=True)
-    parser.add_argument("--start-at", type=int, required=True, help="Unix seconds")
-    parser.add_argument("--output", type=Path, required=True)
-    parser.add_argument("--binary", type=Path, default=Path("target/release/wakedisk"))
-    parser.add_argument(
-        "--event-at",
+    add = parser.add_argument
+    add("scenarios", nargs="+", choices=["prepare", *SCENARIOS], metavar="SCENARIO")
+    add("--machine", required=True, help="this machine's name in --hosts or --shards")
+    add(
+        "--hosts",
+        nargs="+",
+        required=True,
+        help="for prepare, any equally many machines",
+    )
+    add("--shards", nargs="+", required=True)
+    add("--start-at", type=int, required=True, help="Unix seconds")
+    add("--output", type=Path, required=True, help="gets INDEX-SCENARIO/MACHINE/")
+    add(
+        "--store-directory", type=Path, required=True, help="a shard's prepared objects"
+    )
+    add("--binary", type=Path, default=Path("target/release/wakedisk"))
+    add("--host-binary", type=Path, help="default: --binary")
+    add("--host-arg", dest="host_args", action="append", default=[])
+    add(
+        "--listen",
+        default="0.0.0.0",
+        help="this machine's address, if several share one",
+    )
+    add("--link-device", help="network device to measure, and to shape for slow-links")
+    add("--disks", type=int, default=100, help="under load on each host")
+    add(
+        "--aged-disks",
         type=int,
-        help="time of the failure, or else of the measurement's start",
+        default=167,
+        help="of each host; `wake` starts the others",
     )
-    parser.add_argument(
-        "--duration", type=int, help="seconds measured after --event-at"
+    add("--aged-gib", type=int, default=30)
+    add("--total-disks", type=int, default=40_000)
+    add(
+        "--dead-per-disk",
+        type=int,
+        default=50,
+        help="objects, on the disks that are not aged",
     )
-    parser.add_argument(
-        "--no-kill",
-        action="store_true",
-        help="you destroy the lost hosts' machines at --event-at",
+    add("--load", default="--rate 50 --real-blocks", help="options of `bench flush`")
+    add("--duration", type=int, help="seconds of load; default: the scenario's")
+    add(
+        "--store-start-seconds",
+        type=int,
+        default=4,
+        help="time to open --store-directory",
     )
-    parser.add_argument("--partitions", type=int, default=4)
-    parser.add_argument("--sleeping-disks", type=int, default=37_020)
-    parser.add_argument("--dead-per-disk", type=int, default=50)
-    parser.add_argument("--cache-size", default="10G")
+    add("--triggers", nargs="+", default=TRIGGERS, help="of overload; A+B combines two")
+    add("--slow-rate", default="300Mbit", help="of slow-links and slow-shard")
     args = parser.parse_args()
     if args.machine not in args.hosts + args.shards:
         parser.error(f"--machine {args.machine} is in neither --hosts nor --shards")
     if "WAKEDISK_TOKEN" not in os.environ:
         parser.error("set WAKEDISK_TOKEN to the same secret on every machine")
-    args.output.mkdir(parents=True)
+    if "prepare" in args.scenarios and len(args.scenarios) > 1:
+        parser.error("prepare has no fixed duration, so no scenario can follow it")
+    trigger_parts = set("+".join(args.triggers).split("+"))
+    if unknown_parts := trigger_parts - set(TRIGGERS):
+        parser.error(f"--triggers {sorted(unknown_parts)} are not in {TRIGGERS}")
+    if (
+        "overload" in args.scenarios
+        and "slow-links" in trigger_parts
+        and not args.link_device
+    ):
+        parser.error("the trigger slow-links needs --link-device")
+    if args.start_at < time.time():
+        parser.error(f"--start-at {args.start_at} has passed")
+    return args
+
+
+@contextmanager
+def open_machine(
+    args: argparse.Namespace, name: str, start_time: int
+) -> Iterator[Machine]:
+    output_directory = args.output / name / args.machine
+    output_directory.mkdir(parents=True)
     with tempfile.TemporaryDirectory() as work_directory:
-        machine = Machine(args, Path(work_directory))
+        machine = Machine(args, start_time, output_directory, Path(work_directory))
         try:
             machine.wait_until(0)
-            if args.machine in args.shards:
-                machine.run_shard()
-            else:
-                machine.run_host()
-            machine.wait_until(machine.end_time + READ_BACK_SECONDS)
+            yield machine
         finally:
-            for process in machine.processes.values():
-                process.kill()
-                process.wait()
+            machine.kill_processes()
+
+
+def prepare_store(machine: Machine) -> None:
+    """Each host adds its share of the disks. A shard runs until it is stopped."""
+    args = machine.args
+    if args.machine in args.shards:
+        machine.start_shard(f"--dir {args.store_directory.resolve()}")
+    if args.machine in args.hosts:
+        machine.start_router()
+        host_binary = f"--host-binary {(args.host_binary or args.binary).resolve()}"
+        machine.run_command(
+            "age",
+            f"bench age image --disks {args.aged_disks} --disk-size {args.aged_gib}G {host_binary}"
+            f" --first-disk {args.hosts.index(args.machine) * args.aged_disks}",
+        )
+        machine.run_command(
+            "populate",
+            f"bench populate --store-endpoint {machine.store_url} --image image {host_binary}"
+            f" --disks {args.total_disks // len(args.hosts) - args.aged_disks} --dead-per-disk {args.dead_per_disk}"
+            " --host-arg=--gc-rate=0 --host-arg=--failure-timeout=1h",
+        )
+        print("prepared", flush=True)
+    if args.machine in args.shards:
+        machine.processes["shard"].wait()
+
+
+def main() -> None:
+    args = parse_arguments()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    start_time, has_failed = args.start_at, False
+    if args.scenarios == ["prepare"]:
+        with open_machine(args, "prepare", start_time) as machine:
+            return prepare_store(machine)
+    for index, name in enumerate(args.scenarios):
+        scenario, stop = SCENARIOS[name](args), Event()
+        end_time = start_time + scenario.total_seconds
+        print(
+            f"{name}: load at {start_time + scenario.load_time}, end at {end_time}",
+            flush=True,
+        )
+        with open_machine(args, f"{index}-{name}", start_time) as machine:
+            interval = 2 * max(1, scenario.duration // (2 * MAX_SAMPLE_COUNT))
+            sampling = [scenario.load_time, interval, stop]
+            Thread(target=machine.record_usage, args=sampling, daemon=True).start()
+            try:
+                if args.machine in args.shards:
+                    scenario.run_shard(machine)
+                else:
+                    scenario.run_host(machine)
+            except (OSError, subprocess.SubprocessError, SystemExit):
+                # The other machines continue, so this one must be ready for the next scenario.
+                traceback.print_exc()
+                has_failed = True
+            machine.wait_until(scenario.total_seconds)
+            stop.set()
+        start_time = end_time + 2
+    sys.exit(has_failed)
 
 
 if __name__ == "__main__":

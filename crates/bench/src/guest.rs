@@ -10,12 +10,15 @@ use rustc_hash::FxBuildHasher;
 use wakedisk_block::BlockDevice;
 use wakedisk_workload::{CheckReport, Recorder, Session, check_history};
 
+use crate::reconnect::{self, ReconnectingClient};
 use crate::relay;
 use crate::report::Report;
 use crate::setup::{AwakeDisk, Setup, collect_concurrently};
 
 /// The most disks that are read back at once.
 const VERIFY_CONCURRENCY: usize = 100;
+/// Added to a fork's epoch, so that in its history it follows the sessions of its parent.
+const FORK_EPOCH_OFFSET: u64 = 1 << 32;
 
 /// Returns the id of the disk named `name` in a history.
 pub(crate) fn compute_disk_id(name: &str) -> u64 {
@@ -27,14 +30,26 @@ pub(crate) fn compute_disk_id(name: &str) -> u64 {
 pub struct Guest {
     pub disk: AwakeDisk,
     pub session: Session,
-    /// Bypasses the recorder. `None` for vhost-user-blk, which disconnects when the last clone of `session` is dropped.
+    /// Bypasses the recorder. `None` for vhost-user-blk and reconnecting guests, which disconnect when
+    /// the last clone of `session` is dropped.
     pub nbd_client: Option<wakedisk_nbd::Client>,
 }
 
 impl Guest {
     pub async fn connect(recorder: &Recorder, disk: &AwakeDisk) -> Result<Self> {
+        Self::open_session(recorder, disk, compute_disk_id(&disk.name), disk.epoch).await
+    }
+
+    /// `recorder` is from [`Recorder::fork_disk`], and so knows the fork by the id of its parent.
+    pub(crate) async fn connect_fork(recorder: &Recorder, fork: &AwakeDisk, parent_name: &str) -> Result<Self> {
+        Self::open_session(recorder, fork, compute_disk_id(parent_name), fork.epoch + FORK_EPOCH_OFFSET).await
+    }
+
+    async fn open_session(recorder: &Recorder, disk: &AwakeDisk, disk_id: u64, epoch: u64) -> Result<Self> {
         let (device, nbd_client): (Arc<dyn BlockDevice>, _) = if disk.uri.starts_with("vhost-user-blk") {
             (Arc::new(wakedisk_vhost::Client::connect(&disk.uri).await?), None)
+        } else if let Some(uri) = disk.uri.strip_prefix(reconnect::URI_PREFIX) {
+            (Arc::new(ReconnectingClient::connect(uri).await?), None)
         } else {
             let client = match disk.uri.strip_prefix(relay::URI_PREFIX) {
                 Some(location) => relay::connect_client(location, &disk.name).await?,
@@ -42,7 +57,7 @@ impl Guest {
             };
             (Arc::new(client.clone()), Some(client))
         };
-        let session = recorder.open_session(compute_disk_id(&disk.name), disk.epoch, device);
+        let session = recorder.open_session(disk_id, epoch, device);
         Ok(Self { disk: disk.clone(), session, nbd_client })
     }
 

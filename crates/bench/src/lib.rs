@@ -15,6 +15,7 @@ pub mod load;
 mod merge;
 mod operation;
 mod populate;
+mod reconnect;
 mod relay;
 pub mod report;
 mod run;

@@ -1,17 +1,20 @@
 //! `bench populate`: sleeping disks with data, and dead objects for GC to delete.
 
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::sleep;
 use wakedisk_api::{Client, format_size};
 use wakedisk_dev_cluster::StoreAccess;
+use wakedisk_dev_store::{DevStore, DevStoreArgs};
 use wakedisk_format::{PackId, PackPosition, keys};
 use wakedisk_store::{Backend, MAX_KEYS_PER_REQUEST, PutCondition, S3Backend};
 
+use crate::aged::AgedImage;
 use crate::fork::import_disk;
 use crate::load::parse_aligned_size;
 use crate::report::Report;
@@ -34,6 +37,9 @@ pub struct PopulateArgs {
     /// Dead objects of each disk
     #[arg(long, value_name = "COUNT", default_value_t = 50)]
     dead_per_disk: u32,
+    /// Also copy the disks of this image from `bench age` to the store
+    #[arg(long, value_name = "DIR")]
+    image: Option<PathBuf>,
     #[command(flatten)]
     setup: SetupArgs,
 }
@@ -88,14 +94,37 @@ pub async fn count_dead_objects(store: &S3Backend) -> Result<usize> {
     Ok(try_join_all((0..=u8::MAX).map(count_prefix)).await?.into_iter().sum())
 }
 
+async fn copy_image(directory: &Path, destination: &S3Backend) -> Result<()> {
+    AgedImage::load(directory)?;
+    let server_args = DevStoreArgs { base_directory: Some(directory.join("store")), ..DevStoreArgs::for_tests() };
+    let server = DevStore::start(&server_args).await?;
+    let (source, mut after) = (&StoreAccess::for_dev_store(server.endpoint()).connect()?, None);
+    loop {
+        let page = source.list("", after.as_deref(), MAX_KEYS_PER_REQUEST).await?;
+        let keys: Vec<_> = page.objects.into_iter().map(|object| object.key).collect();
+        after = keys.last().cloned();
+        let copies = stream::iter(keys).map(|key| async move {
+            let body = source.get(&key, None).await?.bytes;
+            destination.put(&key, vec![body], PutCondition::None).await.map(drop)
+        });
+        copies.buffer_unordered(CONCURRENCY).try_collect::<()>().await?;
+        if !page.is_truncated {
+            return Ok(());
+        }
+    }
+}
+
 pub async fn run(args: PopulateArgs) -> Result<Report> {
     let PopulateArgs { disks, data_size, dead_per_disk, .. } = args;
     let (setup, start_time) = (Setup::start(&args.setup).await?, Instant::now());
     let endpoint = args.setup.store_endpoint.expect("clap requires --store-endpoint");
-    let store = StoreAccess::for_dev_store(endpoint).connect()?.into();
-    let population = Population { client: setup.get_client(0)?, store, data_size, dead_per_disk };
+    let store = Arc::new(StoreAccess::for_dev_store(endpoint).connect()?);
+    let population = Population { client: setup.get_client(0)?, store: store.clone(), data_size, dead_per_disk };
     population.create_disks(setup.generate_disk_names(disks as usize)).await?;
     setup.shut_down().await?;
+    if let Some(directory) = &args.image {
+        copy_image(directory, &store).await.with_context(|| format!("cannot copy --image {}", directory.display()))?;
+    }
     let mut report = Report::new(format!("populate: {} on each disk", format_size(data_size)));
     report.add_value("disk_count", disks.into());
     report.add_value("dead_object_count", f64::from(disks) * f64::from(dead_per_disk));

@@ -12,8 +12,8 @@ use wakedisk_dev_store::{ControlClient, Settings};
 use wakedisk_workload::Recorder;
 
 use crate::aged::AgedImage;
-use crate::relay;
 use crate::usage::UsageSample;
+use crate::{reconnect, relay};
 
 /// The most API requests that a benchmark has in flight while it prepares or releases disks.
 const API_CONCURRENCY: usize = 256;
@@ -32,6 +32,9 @@ pub struct SetupArgs {
     /// Use the disks of this image from `bench age` instead of empty ones. The image is not changed
     #[arg(long, value_name = "DIR", conflicts_with = "uris")]
     pub aged: Option<PathBuf>,
+    /// Number of the first aged disk to use, so that several generators can share an image
+    #[arg(long, value_name = "NUMBER", default_value_t = 0, requires = "aged")]
+    pub first_aged_disk: usize,
     #[command(flatten, next_help_heading = "New local cluster (the default)")]
     pub cluster: NewClusterArgs,
     #[command(flatten)]
@@ -65,12 +68,18 @@ pub struct RunningSystemArgs {
     /// API URL of a host, with its token in WAKEDISK_TOKEN; repeatable
     #[arg(long = "api", value_name = "URL", value_delimiter = ',')]
     pub api_urls: Vec<String>,
-    /// API URL of a host that receives the disks for the read-back, or after a failure; repeatable
+    /// API URL of a host that receives forks, cold starts, and the disks of a failed host; repeatable
     #[arg(long = "standby-api", value_name = "URL", value_delimiter = ',', requires = "api_urls")]
     pub standby_urls: Vec<String>,
     /// Pass --on to the wakes that go to --standby-api
     #[arg(long, value_name = "HOST|auto", requires = "standby_urls")]
     pub standby_on: Option<String>,
+    /// API URL of the host that reads the data back [default: a --standby-api, or else the next --api]
+    #[arg(long = "reader-api", value_name = "URL", requires = "api_urls")]
+    pub reader_url: Option<String>,
+    /// Guests on this machine reconnect for up to 60 s when their host restarts
+    #[arg(long, requires = "api_urls", conflicts_with = "protocol")]
+    pub reconnect: bool,
     /// Port of `bench relay` on the other machines, through which their hosts' disks are reached
     #[arg(long, value_name = "PORT", requires = "api_urls", conflicts_with = "protocol")]
     pub relay_port: Option<u16>,
@@ -103,7 +112,7 @@ impl AwakeDisk {
 pub struct Setup {
     args: SetupArgs,
     cluster: Option<Cluster>,
-    /// Those of `--api`, then those of `--standby-api`.
+    /// Those of `--api`, then those of `--standby-api`, then that of `--reader-api`.
     api_clients: Vec<Client>,
     store_control: Option<ControlClient>,
     run_id: u32,
@@ -183,6 +192,7 @@ impl Setup {
                 .api_urls
                 .iter()
                 .chain(&running.standby_urls)
+                .chain(&running.reader_url)
                 .map(create_client)
                 .collect::<Result<_, _>>()?,
             store_control: cluster_control.or(args.store_endpoint.as_deref().map(ControlClient::new)),
@@ -190,7 +200,7 @@ impl Setup {
             run_id: rand::random(),
             next_disk_number: AtomicUsize::new(0),
             aged_image,
-            next_aged_index: AtomicUsize::new(0),
+            next_aged_index: AtomicUsize::new(args.first_aged_disk),
         })
     }
 
@@ -236,6 +246,10 @@ impl Setup {
     /// Returns the index of the standby host that receives the disk with `disk_index`, if there are standby hosts.
     pub fn choose_standby_host(&self, disk_index: usize) -> Option<usize> {
         Some(self.get_host_count() + disk_index.checked_rem(self.args.running.standby_urls.len())?)
+    }
+
+    pub fn get_reader_host(&self) -> Option<usize> {
+        self.args.running.reader_url.as_ref().map(|_| self.api_clients.len() - 1)
     }
 
     /// Returns once someone has stopped the only `--api` host or its machine, with the time of its last answer.
@@ -299,13 +313,15 @@ impl Setup {
 
     pub async fn wake_disk(&self, name: &str, host_index: usize, force: bool) -> Result<AwakeDisk> {
         let running = &self.args.running;
-        let on = running.standby_on.clone().filter(|_| host_index >= self.get_host_count());
+        let is_standby = host_index >= self.get_host_count() && Some(host_index) != self.get_reader_host();
+        let on = running.standby_on.clone().filter(|_| is_standby);
         let request = WakeRequest { force, on, protocol: self.args.protocol, ..Default::default() };
         let attachment = self.get_client(host_index)?.wake_disk(name, &request).await;
         let attachment = attachment.with_context(|| format!("cannot wake {name} on host {host_index}"))?;
         tracing::debug!(disk = name, host = attachment.host, "woke a disk");
         let uri = match running.relay_port {
             Some(port) if !attachment.socket_path.exists() => relay::format_uri(&attachment, port)?,
+            _ if running.reconnect => format!("{}{}", reconnect::URI_PREFIX, attachment.uri),
             _ => attachment.uri,
         };
         Ok(AwakeDisk { name: name.to_owned(), host_index, epoch: attachment.epoch, uri })
@@ -338,7 +354,7 @@ impl Setup {
     /// Reopens `disks`, whose clients must have disconnected, as far from their hosts as the system allows.
     ///
     /// In a new cluster, their hosts are destroyed and new ones take over by force. With `--api`, each disk sleeps
-    /// and wakes on a standby host, or else the next host. With `--uri`, the disks stay where they are.
+    /// and wakes on the reader, a standby host, or else the next host. With `--uri`, the disks stay where they are.
     pub async fn move_disks(&self, disks: &[AwakeDisk]) -> Result<Vec<AwakeDisk>> {
         let host_count = self.get_host_count();
         if let Some(cluster) = &self.cluster {
@@ -355,7 +371,10 @@ impl Setup {
         }
         self.sleep_disks(disks).await?;
         collect_concurrently(disks.iter().enumerate().map(|(index, disk)| {
-            let host_index = self.choose_standby_host(index).unwrap_or((disk.host_index + 1) % host_count);
+            let host_index = self
+                .get_reader_host()
+                .or(self.choose_standby_host(index))
+                .unwrap_or((disk.host_index + 1) % host_count);
             self.wake_disk(&disk.name, host_index, false)
         }))
         .await

@@ -1,7 +1,7 @@
 //! `bench takeover`: what guests see when a host or the store fails under load.
 
 use std::net::{Ipv4Addr, TcpListener};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
@@ -15,6 +15,7 @@ use wakedisk_workload::Recorder;
 use crate::guest::{Guest, verify_after_move, verify_and_release};
 use crate::load::{DiskResult, FlushSample, Load, LoadArgs, collect_samples};
 use crate::report::Report;
+use crate::run::{parse_time, wait_for_start};
 use crate::setup::{Setup, SetupArgs, collect_concurrently};
 use crate::usage::BYTES_PER_MIB;
 
@@ -55,6 +56,9 @@ pub struct TakeoverArgs {
     /// With --api, the time between the takeover and the read-back, which would disturb other measurements
     #[arg(long, value_name = "DURATION", default_value = "0s", value_parser = humantime::parse_duration, requires = "api_urls")]
     verify_after: Duration,
+    /// With --api, the time at which you stop that host, in Unix seconds or RFC 3339 in UTC [default: when a health check fails]
+    #[arg(long, value_name = "TIME", value_parser = parse_time, requires = "api_urls")]
+    failure_at: Option<SystemTime>,
     /// Length of the store's outage
     #[arg(long, value_name = "DURATION", default_value = "5m", value_parser = humantime::parse_duration)]
     outage_duration: Duration,
@@ -128,16 +132,23 @@ impl Experiment {
     }
 
     /// Waits for the failure of the running host, and takes over all its disks.
-    async fn replace_running_host(&mut self, load: Load, verify_after: Duration) -> Result<()> {
-        let answer_time = self.setup.wait_for_host_failure().await?;
-        self.report.add_maximum("failure_detection_ms", answer_time.elapsed().as_secs_f64() * 1e3);
+    async fn replace_running_host(&mut self, load: Load, args: &TakeoverArgs) -> Result<()> {
+        if args.failure_at.is_some() {
+            wait_for_start(args.failure_at).await.context("--failure-at is too early")?;
+        } else {
+            let answer_time = self.setup.wait_for_host_failure().await?;
+            self.report.add_maximum("failure_detection_ms", answer_time.elapsed().as_secs_f64() * 1e3);
+        }
         let flush_count: usize = load.get_progress().iter().map(|disk| disk.flush_count).sum();
         self.report.add_value("acknowledged_flush_count", flush_count as f64);
         // Requests to a lost machine never complete, so the load is not awaited.
         drop(load);
         self.guests.iter().for_each(|guest| guest.session.mark_host_killed());
-        self.guests = self.take_over(self.guests.len(), Instant::now(), true).await?;
-        sleep(verify_after).await;
+        self.guests = self.take_over(self.guests.len(), Instant::now(), args.scenario == Scenario::Kill).await?;
+        sleep(args.verify_after).await;
+        if self.setup.get_reader_host().is_some() {
+            return verify_after_move(&self.setup, &self.recorder, &self.guests, &mut self.report).await;
+        }
         verify_and_release(&self.setup, &self.recorder, &self.guests, &mut self.report).await
     }
 
@@ -206,7 +217,8 @@ pub async fn run(args: TakeoverArgs) -> Result<Report> {
     args.load.validate()?;
     args.setup.validate_failover()?;
     let is_running = !args.setup.running.api_urls.is_empty();
-    ensure!(!is_running || args.scenario == Scenario::Kill, "--api allows only --scenario kill");
+    let is_host_lost = matches!(args.scenario, Scenario::Kill | Scenario::Detect);
+    ensure!(!is_running || is_host_lost, "--api allows only --scenario kill and detect");
     let setup = Setup::start(&args.setup).await?;
     // Connections to this socket are never accepted, so requests to it get no response.
     let silent_socket = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
@@ -227,7 +239,7 @@ pub async fn run(args: TakeoverArgs) -> Result<Report> {
     let load = Load::start(&args.load, &guests)?;
     let mut experiment = Experiment { setup, recorder, guests, report };
     let Some(host) = host else {
-        experiment.replace_running_host(load, args.verify_after).await?;
+        experiment.replace_running_host(load, &args).await?;
         return Ok(experiment.report);
     };
     sleep(args.warm_up).await;

@@ -18,7 +18,6 @@ use crate::print_progress;
 use crate::report::Report;
 use crate::usage::BYTES_PER_MIB;
 
-const BASE_NAME: &str = "aged-base";
 const FILL_BLOCK_COUNT: u64 = 256;
 const TRIM_SIZE: u64 = 1 << 30;
 const QUEUE_DEPTH: usize = 64;
@@ -31,6 +30,9 @@ pub struct AgeArgs {
     directory: PathBuf,
     #[command(flatten)]
     image: AgedImage,
+    /// Number of the first disk, so that `bench populate --image` can combine images from several machines
+    #[arg(long, value_name = "NUMBER", default_value_t = 0)]
+    first_disk: u32,
     /// Write the disks with another build of wakedisk, in that build's format
     #[arg(long, value_name = "FILE")]
     host_binary: Option<PathBuf>,
@@ -87,9 +89,9 @@ impl<'a> DiskWriter<'a> {
     }
 }
 
-async fn build_base(client: &Client, image: AgedImage) -> Result<()> {
-    client.create_disk(BASE_NAME, image.disk_size).await?;
-    let writer = DiskWriter::wake_disk(client, image, BASE_NAME).await?;
+async fn build_base(client: &Client, image: AgedImage, base_name: &str) -> Result<()> {
+    client.create_disk(base_name, image.disk_size).await?;
+    let writer = DiskWriter::wake_disk(client, image, base_name).await?;
     let all_blocks = 0..image.get_block_count();
     print_progress("filling the base disk");
     writer
@@ -104,10 +106,10 @@ async fn build_base(client: &Client, image: AgedImage) -> Result<()> {
 }
 
 /// Each round covers a contiguous tenth of the disk, so that all snapshots together store the index only once.
-async fn build_fork(client: &Client, image: AgedImage, disk_index: u64) -> Result<()> {
+async fn build_fork(client: &Client, image: AgedImage, base_name: &str, disk_index: u64) -> Result<()> {
     let name = format_disk_name(disk_index);
     print_progress(format_args!("writing {name}"));
-    client.create_fork(&name, BASE_NAME, &format_snapshot_name(SNAPSHOT_COUNT - 1)).await?;
+    client.create_fork(&name, base_name, &format_snapshot_name(SNAPSHOT_COUNT - 1)).await?;
     let writer = DiskWriter::wake_disk(client, image, &name).await?;
     let interval_count = image.disk_size.div_ceil(image.divergence_interval);
     for round in 0..SNAPSHOT_COUNT {
@@ -128,7 +130,7 @@ async fn build_fork(client: &Client, image: AgedImage, disk_index: u64) -> Resul
     writer.sleep_disk().await
 }
 
-pub async fn run(AgeArgs { directory, image, host_binary }: AgeArgs) -> Result<Report> {
+pub async fn run(AgeArgs { directory, image, first_disk, host_binary }: AgeArgs) -> Result<Report> {
     let is_occupied = fs::read_dir(&directory).is_ok_and(|mut entries| entries.next().is_some());
     ensure!(!is_occupied, "{} is not empty", directory.display());
     let (defaults, start_time) = (ClusterConfig::new(std::env::current_exe()?), Instant::now());
@@ -151,15 +153,17 @@ pub async fn run(AgeArgs { directory, image, host_binary }: AgeArgs) -> Result<R
         anyhow::Ok(control.get_counters().await?.stored_bytes as f64 / BYTES_PER_MIB)
     };
 
-    build_base(&client, image).await?;
+    let base_name = if first_disk == 0 { "aged-base".to_owned() } else { format!("aged-base-{first_disk}") };
+    let end_index = first_disk.checked_add(image.disk_count).context("--first-disk plus --disks is too large")?;
+    build_base(&client, image, &base_name).await?;
     let (base_mib, base_time) = (measure_stored_mib().await?, start_time.elapsed());
-    let forks = (0..image.disk_count.into()).map(|disk_index| build_fork(&client, image, disk_index));
+    let forks = (first_disk..end_index).map(|disk_index| build_fork(&client, image, &base_name, disk_index.into()));
     stream::iter(forks).buffer_unordered(FORK_CONCURRENCY).try_collect::<()>().await?;
     let stored_mib = measure_stored_mib().await?;
     let usage = host.get_process().get_usage().context("the host exited")?;
     cluster.shut_down().await?;
     host.wipe_cache()?;
-    fs::write(directory.join(DESCRIPTION_FILE), serde_json::to_vec(&image)?)?;
+    fs::write(directory.join(DESCRIPTION_FILE), serde_json::to_vec(&AgedImage { disk_count: end_index, ..image })?)?;
 
     let mut report = Report::new(format!("age: {}", image.describe()));
     report.add_value("disk_count", image.disk_count.into());

@@ -98,11 +98,11 @@ impl Fleet {
 
     /// Assigns every disk to a host that has never seen it. A new cluster starts hosts with `extra_args`, and then
     /// kills the old ones if `is_crash`, or shuts them down. With `--api`, each disk moves to a standby host
-    /// after a crash, and otherwise to the next host.
+    /// if there are any, and otherwise to the next host.
     pub async fn move_to_empty_caches(&mut self, is_crash: bool, extra_args: &[&str]) -> Result<()> {
         let host_count = self.setup.get_host_count();
         self.move_count += 1;
-        if is_crash && self.setup.has_standby_hosts() {
+        if extra_args.is_empty() && self.move_count == 1 && self.setup.has_standby_hosts() {
             for (index, disk) in self.disks.iter_mut().enumerate() {
                 disk.host_index = self.setup.choose_standby_host(index).expect("there are standby hosts");
             }

@@ -1,0 +1,86 @@
+"""Measures the paths between the hosts and the shards, with all hosts transferring at once."""
+
+import json
+import socket
+import statistics
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from threading import Thread
+
+from machine import Machine
+
+PORT = 9002
+TRANSFER_SECONDS = 4
+ROUND_TRIP_COUNT = 10
+MIN_CONNECTION_COUNT = 16
+# The first byte of a connection selects what the shard does.
+ECHO, UPLOAD, DOWNLOAD = b"e", b"u", b"d"
+START_TIMES = {ECHO: 1, UPLOAD: 3, DOWNLOAD: 9}
+DURATION = 14
+BUFFER = bytearray(256 << 10)
+
+
+def serve_connection(connection: socket.socket) -> None:
+    with connection, suppress(OSError):
+        mode = connection.recv(1)
+        while mode == ECHO and (data := connection.recv(1)):
+            connection.sendall(data)
+        while mode == DOWNLOAD:
+            connection.sendall(BUFFER)
+        if mode == UPLOAD:
+            byte_count, end_time = 0, time.monotonic() + TRANSFER_SECONDS
+            while time.monotonic() < end_time:
+                byte_count += connection.recv_into(BUFFER)
+            connection.sendall(byte_count.to_bytes(8))
+            while connection.recv_into(BUFFER):
+                pass
+
+
+def serve_measurements(machine: Machine) -> None:
+    with socket.create_server((machine.args.listen, PORT), backlog=4096) as listener:
+        listener.settimeout(0.2)
+        while time.time() < machine.start_time + DURATION:
+            with suppress(TimeoutError):
+                connection, _ = listener.accept()
+                Thread(target=serve_connection, args=[connection], daemon=True).start()
+
+
+def measure_path(shard: str, mode: bytes) -> float:
+    """Returns the median round trip in ms, or the MB/s that the receiver got."""
+    with socket.create_connection((shard, PORT), timeout=10) as connection:
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        connection.sendall(mode)
+        if mode == ECHO:
+            round_trips = []
+            for _ in range(ROUND_TRIP_COUNT):
+                start_time = time.monotonic()
+                connection.sendall(ECHO)
+                connection.recv(1)
+                round_trips.append(time.monotonic() - start_time)
+            return statistics.median(round_trips) * 1e3
+        byte_count, end_time = 0, time.monotonic() + TRANSFER_SECONDS
+        while mode == DOWNLOAD and time.monotonic() < end_time:
+            byte_count += connection.recv_into(BUFFER)
+        while mode == UPLOAD and time.monotonic() < end_time + 0.5:
+            connection.sendall(BUFFER)
+        if mode == UPLOAD:
+            byte_count = int.from_bytes(connection.recv(8))
+        return byte_count / TRANSFER_SECONDS / 1e6
+
+
+def measure_links(machine: Machine) -> None:
+    shards = machine.args.shards * -(-MIN_CONNECTION_COUNT // len(machine.args.shards))
+    results = {}
+    with ThreadPoolExecutor(len(shards)) as executor:
+        for mode, start_time in START_TIMES.items():
+            machine.wait_until(start_time)
+            map_paths = map if mode == ECHO else executor.map
+            results[mode] = list(map_paths(measure_path, shards, [mode] * len(shards)))
+    figures = {
+        "round_trip_ms": statistics.median(results[ECHO]),
+        "slowest_round_trip_ms": max(results[ECHO]),
+        "upload_mb_per_second": sum(results[UPLOAD]),
+        "download_mb_per_second": sum(results[DOWNLOAD]),
+    }
+    (machine.output_directory / "links.json").write_text(json.dumps(figures))
