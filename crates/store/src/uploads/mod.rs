@@ -10,7 +10,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::sync::oneshot;
+use tokio::sync::futures::Notified;
+use tokio::sync::{Notify, oneshot};
 use tokio::time::Instant;
 
 pub use self::idle_latency::{CONNECTION_BYTES_PER_SECOND, IdleLatency, SMALL_PUT_BYTES};
@@ -47,7 +48,10 @@ struct State {
     waiters: [FairQueue<Waiter>; Priority::ALL.len()],
 }
 
-pub struct UploadScheduler(Mutex<State>);
+pub struct UploadScheduler {
+    state: Mutex<State>,
+    changed: Notify,
+}
 
 /// Counts an upload as unanswered until it is dropped.
 pub struct UploadPermit {
@@ -66,12 +70,13 @@ impl Drop for UploadPermit {
 
 impl UploadScheduler {
     pub(crate) fn new() -> Arc<Self> {
-        Arc::new(Self(Mutex::new(State { windows: Windows::new(Instant::now()), waiters: Default::default() })))
+        let state = State { windows: Windows::new(Instant::now()), waiters: Default::default() };
+        Arc::new(Self { state: Mutex::new(state), changed: Notify::new() })
     }
 
     /// Runs `update`, and then admits the waiters that the windows have room for.
     fn update_state(self: &Arc<Self>, update: impl FnOnce(&mut State)) {
-        let mut state = self.0.lock();
+        let mut state = self.state.lock();
         update(&mut state);
         for priority in Priority::ALL {
             while state.windows.may_start(priority)
@@ -84,6 +89,13 @@ impl UploadScheduler {
                 }
             }
         }
+        drop(state);
+        self.changed.notify_waiters();
+    }
+
+    /// Completes once the [`Allowance`] may have grown since this call.
+    pub fn wait_for_change(&self) -> Notified<'_> {
+        self.changed.notified()
     }
 
     /// Waits until `owner` may upload `byte_count` bytes. A small upload needs no permit.
@@ -103,7 +115,7 @@ impl UploadScheduler {
     }
 
     pub fn get_allowance(&self) -> Allowance {
-        let state = self.0.lock();
+        let state = self.state.lock();
         let allowance = state.windows.get_allowance();
         // Waiting sleeps and takeovers refill their window at once, and must not keep large records out of it.
         let min_large_bytes = usize::from(!state.waiters[Priority::LargeCommit as usize].is_empty());
@@ -112,13 +124,13 @@ impl UploadScheduler {
 
     /// Starts a commit object that was planned within an [`Allowance`].
     pub fn start_commit(self: &Arc<Self>, priority: Priority, byte_count: u64) -> UploadPermit {
-        let id = self.0.lock().windows.start_upload(priority, byte_count, Instant::now());
+        let id = self.state.lock().windows.start_upload(priority, byte_count, Instant::now());
         UploadPermit { scheduler: Some(self.clone()), id }
     }
 
     /// See [`Windows::try_admit_hedge`].
     pub fn try_admit_hedge(&self, byte_count: u64) -> bool {
-        self.0.lock().windows.try_admit_hedge(byte_count)
+        self.state.lock().windows.try_admit_hedge(byte_count)
     }
 
     pub(crate) fn record_put(self: &Arc<Self>, store: &mut IdleLatency, sample: &PutSample) {
@@ -127,15 +139,15 @@ impl UploadScheduler {
 
     /// Returns whether work that no guest waits for should be postponed.
     pub fn is_link_full(&self) -> bool {
-        self.0.lock().windows.is_link_full()
+        self.state.lock().windows.is_link_full()
     }
 
     pub fn get_copy_window(&self) -> f64 {
-        self.0.lock().windows.get_copy_window()
+        self.state.lock().windows.get_copy_window()
     }
 
     pub fn get_queue_status(&self, priority: Priority) -> QueueStatus {
-        let State { windows, waiters } = &*self.0.lock();
+        let State { windows, waiters } = &*self.state.lock();
         QueueStatus {
             unanswered_bytes: windows.get_unanswered_bytes(priority),
             window_bytes: windows.get_window(priority),

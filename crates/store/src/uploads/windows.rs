@@ -112,7 +112,8 @@ pub struct Windows {
     /// The bytes that the guaranteed shares have earned.
     hedge_credit: f64,
     background_credit: f64,
-    is_link_full: bool,
+    /// Whether the latest PUT found the link full, and when one last did.
+    is_full_now: bool,
     full_at: Option<Instant>,
     /// When the window of small commits was last full.
     commits_waited_at: Option<Instant>,
@@ -132,7 +133,7 @@ impl Windows {
             copy_window: INITIAL_COPY_WINDOW,
             hedge_credit: 0.0,
             background_credit: 0.0,
-            is_link_full: false,
+            is_full_now: false,
             full_at: None,
             commits_waited_at: None,
             packs_overlapped_at: None,
@@ -205,7 +206,7 @@ impl Windows {
             large_bytes: self.get_free_bytes(Priority::LargeCommit).saturating_as(),
             copy_bytes: (copy_window - self.get_commit_bytes() - pack_bytes).max(guaranteed_bytes).saturating_as(),
             queueing_delay: self.get_queueing_delay(Priority::SmallCommit),
-            is_link_full: self.is_link_full,
+            is_link_full: self.is_full_now,
         }
     }
 
@@ -217,7 +218,7 @@ impl Windows {
 
     /// Returns whether an overdue write may be sent to a further store. On a full link every write is overdue.
     pub fn try_admit_hedge(&mut self, byte_count: u64) -> bool {
-        let is_queued = self.is_link_full || self.flows[Priority::SmallCommit as usize].is_queued;
+        let is_queued = self.is_full_now || self.flows[Priority::SmallCommit as usize].is_queued;
         if is_queued && self.hedge_credit < 0.0 {
             return false;
         }
@@ -324,10 +325,10 @@ impl Windows {
         if sample.byte_count > super::SMALL_PUT_BYTES {
             flow.is_queued = flow.exceeds_ratio(QUEUE_RATIO) || flow.is_queued && is_window_full;
         }
-        self.is_link_full = self.has_full_window()
+        self.is_full_now = self.has_full_window()
             || sample.is_gate_full && sample.priority == Priority::LargeCommit
             || self.get_total_flow().exceeds_ratio(FULL_RATIO);
-        if self.is_link_full {
+        if self.is_full_now {
             self.full_at = Some(now);
         }
     }
@@ -347,10 +348,10 @@ impl Windows {
         })
     }
 
-    /// Integrates the difference between `QUEUE_RATIO` and the latency ratio of all uploads, weighted by their bytes.
+    /// Integrates the difference between the target ratio and the latency ratio of all uploads, weighted by their bytes.
     fn update_copy_window(&mut self, size: f64, ratio: f64) {
         let total_bytes = self.get_total_bytes();
-        let target_ratio = if self.is_link_full { FULL_COPY_RATIO } else { COPY_RATIO };
+        let target_ratio = if self.is_full_now { FULL_COPY_RATIO } else { COPY_RATIO };
         let change = COPY_WINDOW_GAIN * size / total_bytes.max(self.copy_window).max(size) * (target_ratio - ratio);
         let max_window = self.copy_window.max(INITIAL_COPY_WINDOW).max(2.0 * total_bytes);
         self.copy_window = (self.copy_window * change.exp()).clamp(MIN_COPY_WINDOW, max_window);

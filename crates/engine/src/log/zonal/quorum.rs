@@ -10,7 +10,7 @@ use wakedisk_store::{Progress, UploadPermit, run_until_stalled};
 
 use super::membership::{FAILURE_TIMEOUT, exclude_store};
 use super::state::SharedGroup;
-use crate::log::queue::Batch;
+use crate::log::queue::{Batch, Destination};
 use crate::log::{Log, LogWriter};
 
 /// A write is overdue after this multiple of its store's mean latency.
@@ -143,9 +143,13 @@ impl QuorumWrite {
             }
             is_valid
         };
-        let (write, outcomes) = (self.progress.scope(write), self.outcomes.0.clone());
+        let (write, outcomes, log) = (self.progress.scope(write), self.outcomes.0.clone(), self.log.clone());
         self.writer.supervisor.spawn_task("zonal write", async move {
-            _ = outcomes.send(excluded.run_until_cancelled(write).await == Some(true));
+            let is_confirmed = excluded.run_until_cancelled(write).await == Some(true);
+            // Only a confirmed batch wakes the committer, which may be waiting for this lane.
+            if outcomes.send(is_confirmed).is_err() || !is_confirmed {
+                log.has_work[Destination::LogStores as usize].notify_one();
+            }
         });
         true
     }
