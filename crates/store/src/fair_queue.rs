@@ -1,16 +1,17 @@
-//! Self-clocked fair queueing: owners that have items waiting get equal bytes.
+//! Start-time fair queueing: owners that have items waiting get equal bytes.
 
 use std::collections::BTreeMap;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
-/// Yields each owner's items in order. The item of an owner with nothing else waiting is served almost at once.
+/// Yields each owner's items in order. The item of an owner that has had less than its share is served next, however
+/// many others have a backlog.
 pub struct FairQueue<T> {
-    /// By finish tag and arrival number, with the owner.
+    /// By start tag and arrival number, with the owner.
     items: BTreeMap<(u64, u64), (u128, T)>,
-    /// The finish tag of the newest item of each owner that has any.
+    /// The finish tag of each owner's newest item. Those up to `virtual_time` have no effect.
     finish_tags: FxHashMap<u128, u64>,
-    /// The finish tag of the item that was served last.
+    /// The start tag of the item that was served last.
     virtual_time: u64,
     arrival_count: u64,
 }
@@ -23,18 +24,21 @@ impl<T> Default for FairQueue<T> {
 
 impl<T> FairQueue<T> {
     pub fn push(&mut self, owner: u128, byte_count: u64, item: T) {
-        let finish_tag = self.finish_tags.entry(owner).or_insert(self.virtual_time);
-        *finish_tag += byte_count;
+        if self.items.is_empty() {
+            self.finish_tags.clear();
+        } else if self.finish_tags.len() == self.finish_tags.capacity() && !self.finish_tags.contains_key(&owner) {
+            self.finish_tags.retain(|_, finish_tag| *finish_tag > self.virtual_time);
+        }
+        let finish_tag = self.finish_tags.entry(owner).or_default();
+        let start_tag = self.virtual_time.max(*finish_tag);
+        *finish_tag = start_tag + byte_count;
         self.arrival_count += 1;
-        self.items.insert((*finish_tag, self.arrival_count), (owner, item));
+        self.items.insert((start_tag, self.arrival_count), (owner, item));
     }
 
     pub fn pop(&mut self) -> Option<T> {
-        let ((finish_tag, _), (owner, item)) = self.items.pop_first()?;
-        self.virtual_time = finish_tag;
-        if self.finish_tags.get(&owner) == Some(&finish_tag) {
-            self.finish_tags.remove(&owner);
-        }
+        let ((start_tag, _), (_, item)) = self.items.pop_first()?;
+        self.virtual_time = start_tag;
         Some(item)
     }
 
@@ -43,9 +47,11 @@ impl<T> FairQueue<T> {
         self.items.values().map(|(_, item)| item)
     }
 
+    /// An owner that has no items left is not charged for the removed ones.
     pub fn retain(&mut self, is_kept: impl Fn(&T) -> bool) {
         self.items.retain(|_, (_, item)| is_kept(item));
-        self.finish_tags = self.items.iter().map(|((finish_tag, _), (owner, _))| (*owner, *finish_tag)).collect();
+        let owners: FxHashSet<u128> = self.items.values().map(|(owner, _)| *owner).collect();
+        self.finish_tags.retain(|owner, _| owners.contains(owner));
     }
 
     pub fn len(&self) -> usize {
@@ -62,10 +68,24 @@ fn serves_a_new_owner_before_the_backlog_of_others_and_shares_by_bytes() {
     let mut queue = FairQueue::default();
     (0..4).for_each(|index| queue.push(1, 100, ("large", index)));
     (0..4).for_each(|index| queue.push(2, 45, ("small", index)));
-    assert_eq!([queue.pop(), queue.pop(), queue.pop()], [("small", 0), ("small", 1), ("large", 0)].map(Some));
-    queue.push(3, 10, ("new", 0));
+    assert_eq!([queue.pop(), queue.pop(), queue.pop()], [("large", 0), ("small", 0), ("small", 1)].map(Some));
+    queue.push(3, 1000, ("new", 0));
     queue.retain(|item| *item != ("large", 2));
     let remaining: Vec<_> = std::iter::from_fn(|| queue.pop()).collect();
-    assert_eq!(remaining, [("new", 0), ("small", 2), ("small", 3), ("large", 1), ("large", 3)]);
-    assert!(queue.finish_tags.is_empty());
+    assert_eq!(remaining, [("new", 0), ("small", 2), ("large", 1), ("small", 3), ("large", 3)]);
+}
+
+#[test]
+fn charges_an_owner_that_has_one_item_at_a_time() {
+    let mut queue = FairQueue::default();
+    (0..1000).for_each(|_| queue.push(1, 10, "backlog"));
+    queue.push(2, 100, "serial");
+    let mut serial_count = 0;
+    for _ in 0..110 {
+        if queue.pop() == Some("serial") {
+            serial_count += 1;
+            queue.push(2, 100, "serial");
+        }
+    }
+    assert_eq!(serial_count, 10);
 }
