@@ -63,6 +63,7 @@ OVERLOAD_RESULTS = {
     "light_during_p99": "light_flush_latency_during_ms.p99",
     "light_before_p99": "light_flush_latency_before_ms.p99",
     "backlog_s": "backlog_seconds",
+    "guest_queue_s": "guest_queue_seconds",
     "first_recovery_s": "first_recovery_seconds",
     "recovery_s": "recovery_seconds",
     "slow_s": "slow_seconds",

@@ -104,6 +104,8 @@ pub struct FlushSample {
     pub end_time: Instant,
     /// How long after `scheduled_time` the generator began the operation.
     pub generator_delay: Duration,
+    /// Whether it then had to wait in the guest, which had its maximum of operations in flight.
+    pub is_queued: bool,
     pub is_empty: bool,
 }
 
@@ -153,13 +155,14 @@ struct Generator {
 impl Generator {
     async fn run_operation(&self, disk_index: usize, scheduled_time: Instant) {
         let disk = &self.disks[disk_index];
-        let generator_delay = scheduled_time.elapsed();
+        let (generator_delay, is_queued) = (scheduled_time.elapsed(), disk.queue.available_permits() == 0);
         let Ok(_permit) = disk.queue.acquire().await else { return };
         let operation = disk.source.lock()();
         match operation.send_requests(&disk.session).await {
             Ok(()) => {
                 let (end_time, is_empty) = (Instant::now(), matches!(operation, Operation::EmptyFlush));
-                disk.result.lock().samples.push(FlushSample { scheduled_time, end_time, generator_delay, is_empty });
+                let sample = FlushSample { scheduled_time, end_time, generator_delay, is_queued, is_empty };
+                disk.result.lock().samples.push(sample);
             }
             Err(error) => {
                 disk.queue.close();
