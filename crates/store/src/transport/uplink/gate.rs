@@ -11,6 +11,9 @@ use crate::Priority;
 const MAX_UNGATED_BYTES: u64 = 32 << 10;
 /// Smaller grants would cost more system calls than they save delay.
 const MIN_GRANT_BYTES: u64 = 64 << 10;
+/// The window is spread over this many uploads. One connection's route or receiver can be slower than the link, and its
+/// queue would pass for the link's.
+const MIN_CONNECTION_COUNT: u64 = 4;
 /// The shares of a full link, by priority, while all have uploads waiting.
 const WEIGHTS: [u64; Priority::ALL.len()] = [64, 16, 4, 1];
 /// Within a priority, an upload yields to smaller ones that start while it could have been sent at this rate.
@@ -73,12 +76,12 @@ struct Upload<S> {
     written_offset: u64,
     written_at: Instant,
     sent_offset: u64,
-    /// The values of `sent_offset` within the last round trip, and when each was first seen.
-    recent_sends: VecDeque<(u64, Instant)>,
+    /// The unacknowledged values of `sent_offset`, and when each was first seen.
+    sends: VecDeque<(u64, Instant)>,
     /// An idle link would have acknowledged the bytes before this.
     due_offset: u64,
     acknowledged_offset: u64,
-    /// When bytes were last acknowledged, or none were in flight.
+    /// When its bytes or earlier ones of other uploads were last acknowledged, or none were in flight.
     progress_at: Instant,
     /// The written bytes that count towards the window.
     used_bytes: u64,
@@ -92,6 +95,11 @@ impl<S: Sender> Upload<S> {
     fn get_used_bytes(&self) -> u64 {
         self.used_bytes
             + if let Phase::Granted { byte_count: bytes, .. } | Phase::Writing(bytes) = self.phase { bytes } else { 0 }
+    }
+
+    /// Returns when the oldest unacknowledged byte was sent.
+    fn get_send_time(&self) -> Option<Instant> {
+        self.sends.front().map(|(_, sent_at)| *sent_at)
     }
 
     /// Adds the newly acknowledged and the overdue bytes to `period`.
@@ -113,16 +121,17 @@ impl<S: Sender> Upload<S> {
         }
         period.acknowledged_bytes += acknowledged_offset.saturating_sub(self.acknowledged_offset);
         (self.acknowledged_offset, self.used_bytes) = (acknowledged_offset.max(self.acknowledged_offset), 0);
+        self.sends.retain(|(offset, _)| *offset > acknowledged_offset);
         let Some(sample) = sample else { return };
 
         let sent_offset = self.written_offset.saturating_sub(sample.unsent_bytes);
         if sent_offset > self.sent_offset {
             self.sent_offset = sent_offset;
-            self.recent_sends.push_back((sent_offset, now));
+            self.sends.push_back((sent_offset, now));
         }
         let round_trip = sample.min_round_trip + sample.min_round_trip / 8;
-        while let Some((offset, _)) = self.recent_sends.pop_front_if(|(_, sent_at)| *sent_at + round_trip < now) {
-            self.due_offset = offset;
+        if let Some((offset, _)) = self.sends.iter().rfind(|(_, sent_at)| *sent_at + round_trip < now) {
+            self.due_offset = *offset;
         }
         if now - self.progress_at < STALL_TIMEOUT + 2 * (round_trip + queue_delay) {
             let used_offset = if now - self.written_at < UNSENT_GRACE { self.written_offset } else { self.sent_offset };
@@ -193,7 +202,7 @@ impl<S: Sender> Gate<S> {
             written_offset: 0,
             written_at: now,
             sent_offset: 0,
-            recent_sends: VecDeque::new(),
+            sends: VecDeque::new(),
             due_offset: 0,
             acknowledged_offset: 0,
             progress_at: now,
@@ -272,9 +281,19 @@ impl<S: Sender> Gate<S> {
             overdue_bytes: 0,
             is_limited: self.is_limited,
         };
+        let mut acknowledged_send_time = now;
         for upload in self.uploads.values_mut() {
+            let (send_time, previous_offset) = (upload.get_send_time(), upload.acknowledged_offset);
             upload.poll_socket(self.window.get_delay(), now, &mut period);
             period.used_bytes += upload.used_bytes;
+            if upload.acknowledged_offset > previous_offset {
+                acknowledged_send_time = acknowledged_send_time.min(send_time.unwrap_or(now));
+            }
+        }
+        // An upload that waits in the link's queue behind those bytes has not stalled.
+        for upload in self.uploads.values_mut().filter(|upload| upload.get_send_time() >= Some(acknowledged_send_time))
+        {
+            upload.progress_at = now;
         }
         if self.is_limited || period.duration <= MAX_POLL_INTERVAL {
             self.window.record_period(&period);
@@ -287,12 +306,14 @@ impl<S: Sender> Gate<S> {
 
     fn dispatch_grants(&mut self, now: Instant) {
         let (window, mut used_bytes) = (self.window.get_size(), self.get_used_bytes());
+        let share = (window / MIN_CONNECTION_COUNT).max(MIN_GRANT_BYTES);
         let mut waiters = Vec::new();
         for upload in self.uploads.values_mut() {
             if let Phase::Waiting { byte_count, since } = upload.phase {
                 let index = upload.priority as usize;
                 let finish_time = self.finish_times[index] + MIN_GRANT_BYTES / WEIGHTS[index];
-                waiters.push(((now - since < MAX_WAIT, finish_time, upload.deadline), byte_count, upload));
+                let order = (now - since < MAX_WAIT, finish_time, upload.used_bytes / share, upload.deadline);
+                waiters.push((order, byte_count.min(share), upload));
             }
         }
         waiters.sort_unstable_by_key(|(order, ..)| *order);

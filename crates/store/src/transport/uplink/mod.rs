@@ -4,6 +4,7 @@
 //! There is one gate per process, because the main bucket and the log stores share the host's link.
 
 mod gate;
+mod target;
 #[cfg(test)]
 mod tests;
 mod window;

@@ -6,6 +6,8 @@ use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use az::SaturatingAs;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 
 use super::gate::{Gate, Sender, SocketSample, UploadId};
 use crate::Priority::{self, Background, LargeCommit, Pack, SmallCommit};
@@ -50,6 +52,9 @@ struct Client {
     is_cut_off: bool,
     /// The current upload, its socket and its written bytes.
     upload: Option<(UploadId, Rc<SocketState>, u64)>,
+    /// When each packet is acknowledged, and its size.
+    packets: VecDeque<(Instant, u64)>,
+    busy_until: Instant,
     started_at: Instant,
     delivered_bytes: u64,
     max_latency: Duration,
@@ -59,7 +64,12 @@ struct Simulation {
     gate: Gate<TestSender>,
     now: Instant,
     rate: f64,
+    /// What the route of one connection carries, after the link.
+    connection_rate: f64,
     round_trip: Duration,
+    /// Each write is delayed by up to this much.
+    jitter: Duration,
+    random: StdRng,
     /// A queue that other senders keep.
     foreign_delay: Duration,
     /// Acknowledgements wait until then.
@@ -67,27 +77,27 @@ struct Simulation {
     poll_interval: Duration,
     polled_at: Instant,
     busy_until: Instant,
-    /// When each packet is acknowledged, its client and its size.
-    packets: VecDeque<(Instant, usize, u64)>,
     clients: Vec<Client>,
 }
 
 impl Simulation {
     fn new(rate: f64, round_trip: Duration) -> Self {
         let now = Instant::now();
-        let (foreign_delay, packets, clients) = Default::default();
+        let (foreign_delay, jitter, clients) = Default::default();
         let (gate, poll_interval) = (Gate::new(now), super::POLL_INTERVAL);
         Self {
             gate,
             now,
             rate,
+            connection_rate: f64::INFINITY,
             round_trip,
+            jitter,
+            random: StdRng::seed_from_u64(0),
             foreign_delay,
             poll_interval,
             polled_at: now,
             paused_until: now,
             busy_until: now,
-            packets,
             clients,
         }
     }
@@ -101,6 +111,8 @@ impl Simulation {
             pause,
             is_cut_off: false,
             upload: None,
+            packets: VecDeque::new(),
+            busy_until: started_at,
             started_at,
             delivered_bytes: 0,
             max_latency,
@@ -115,12 +127,13 @@ impl Simulation {
         let end = self.now + duration;
         while self.now < end {
             self.now += STEP;
-            while let Some((_, index, size)) =
-                self.packets.pop_front_if(|(time, ..)| self.paused_until.max(*time) <= self.now)
-            {
-                let client = &mut self.clients[index];
-                client.delivered_bytes += size;
-                client.upload.as_ref().unwrap().1.acknowledged_offset.update(|offset| offset + size);
+            for client in &mut self.clients {
+                while let Some((_, size)) =
+                    client.packets.pop_front_if(|(time, _)| self.paused_until.max(*time) <= self.now)
+                {
+                    client.delivered_bytes += size;
+                    client.upload.as_ref().unwrap().1.acknowledged_offset.update(|offset| offset + size);
+                }
             }
             (0..self.clients.len()).for_each(|index| self.step_client(index));
             if !self.gate.has_waiters() {
@@ -149,15 +162,21 @@ impl Simulation {
             self.gate.finish_upload(*id);
             client.max_latency = client.max_latency.max(now - client.started_at);
             (client.upload, client.started_at) = (None, now + client.pause);
-        } else if *written_bytes < client.size
+            return;
+        }
+        // Like a task, it writes until it must wait.
+        while *written_bytes < client.size
             && let Ok(mut byte_count) = self.gate.start_write(*id, client.size - *written_bytes, now)
         {
             self.gate.finish_write(*id, byte_count, now);
             *written_bytes += byte_count;
+            let delay = self.round_trip + self.foreign_delay + self.jitter.mul_f64(self.random.random());
             while byte_count > 0 && !client.is_cut_off {
                 let size = byte_count.min(PACKET_SIZE);
                 self.busy_until = self.busy_until.max(now) + Duration::from_secs_f64(size as f64 / self.rate);
-                self.packets.push_back((self.busy_until + self.round_trip + self.foreign_delay, index, size));
+                let route_time = Duration::from_secs_f64(size as f64 / self.connection_rate);
+                client.busy_until = client.busy_until.max(self.busy_until) + route_time;
+                client.packets.push_back((client.busy_until + delay, size));
                 byte_count -= size;
             }
         }
@@ -230,6 +249,27 @@ fn does_not_yield_to_the_queue_of_other_senders() {
     simulation.foreign_delay = 20 * MILLISECOND;
     let utilization = simulation.run_for(25 * SECOND);
     assert!(utilization > 0.7, "{utilization}");
+}
+
+#[test]
+fn fills_a_link_that_is_faster_than_one_connection() {
+    let (mut simulation, _) = create_loaded_link(GIGABIT, MILLISECOND);
+    simulation.connection_rate = 0.4 * GIGABIT;
+    simulation.run_for(SECOND / 2);
+    let utilization = simulation.run_for(SECOND);
+    assert!(utilization > 0.95, "{utilization}");
+}
+
+#[test]
+fn jitter_is_no_queue_and_leaves_none_behind() {
+    let (mut simulation, committer) = create_loaded_link(GIGABIT, MILLISECOND);
+    simulation.jitter = 6 * MILLISECOND;
+    simulation.run_for(3 * SECOND);
+    let utilization = simulation.run_for(3 * SECOND);
+    assert!(utilization > 0.9, "{utilization}");
+    simulation.jitter = Duration::ZERO;
+    simulation.run_for(10 * SECOND);
+    assert_full_with_short_queue(&mut simulation, committer);
 }
 
 #[test]

@@ -7,15 +7,13 @@ use std::time::Duration;
 
 use az::SaturatingAs;
 
-/// The queueing delay that keeps the link busy between two polls.
-const TARGET_DELAY_SECONDS: f64 = 0.002;
+use super::target::TargetDelay;
+
 const MIN_SIZE: f64 = (128 << 10) as f64;
 const INITIAL_SIZE: f64 = (512 << 10) as f64;
 /// A shared queue delays every byte. If more than this fraction is on time, the late ones wait for their receivers.
 const MAX_PROMPT_FRACTION: f64 = 0.25;
 const MIN_ROUND_DURATION: Duration = Duration::from_millis(5);
-/// After this much measured time, the window finds out again whether the foreign delay is still there.
-const FOREIGN_DELAY_LIFETIME: Duration = Duration::from_secs(10);
 
 /// What happened between two polls.
 pub(super) struct Period {
@@ -39,28 +37,29 @@ struct Round {
     used_byte_seconds: f64,
     overdue_byte_seconds: f64,
     is_limited: bool,
+    /// Whether for a time no upload waited.
+    has_gap: bool,
 }
 
 pub(super) struct Window {
     size: f64,
     round: Round,
-    /// The part of the queueing delay that other senders cause, in seconds, and how much longer that is assumed.
-    /// Yielding to their queue would starve this host.
-    foreign_delay: (f64, Duration),
+    target: TargetDelay,
     /// In the latest round that found a queue.
     delivery_rate: Option<f64>,
     /// The queueing delays of the latest rounds in seconds, newest first. One slow round is only a pause of the path.
     delays: [f64; 3],
+    has_queue: bool,
 }
 
 impl Window {
     pub fn new() -> Self {
-        let (round, foreign_delay) = Default::default();
-        Self { size: INITIAL_SIZE, round, foreign_delay, delivery_rate: None, delays: [0.0; 3] }
+        let (round, target) = (Round::default(), TargetDelay::new());
+        Self { size: INITIAL_SIZE, round, target, delivery_rate: None, delays: [0.0; 3], has_queue: false }
     }
 
     pub fn get_size(&self) -> u64 {
-        self.size.saturating_as()
+        (self.size + self.target.get_probe_bytes()).saturating_as()
     }
 
     pub fn get_delivery_rate(&self) -> Option<f64> {
@@ -73,14 +72,11 @@ impl Window {
 
     /// Returns false while only the window, and not the link, holds uploads back.
     pub fn has_queue(&self) -> bool {
-        self.get_standing_delay() >= TARGET_DELAY_SECONDS / 4.0
-    }
-
-    fn get_standing_delay(&self) -> f64 {
-        self.delays.into_iter().fold(f64::INFINITY, f64::min)
+        self.has_queue
     }
 
     pub fn record_period(&mut self, period: &Period) {
+        self.round.has_gap |= !period.is_limited;
         if !period.is_limited && (period.overdue_bytes as f64) < MIN_SIZE {
             return;
         }
@@ -106,27 +102,22 @@ impl Window {
         // Little's law.
         let delay = if has_shared_queue { round.overdue_byte_seconds / round.acknowledged_bytes } else { 0.0 };
         self.delays = [delay, self.delays[0], self.delays[1]];
-        let standing_delay = self.get_standing_delay();
+        let standing_delay = self.delays.into_iter().fold(f64::INFINITY, f64::min);
+        let target_delay = self.target.get_seconds();
+        // One round without a queue does not end it: the window has just alternated to its smaller size.
+        self.has_queue = if self.has_queue { delay.max(self.delays[1]) } else { standing_delay } >= target_delay / 4.0;
 
-        let (foreign_delay, lifetime) = &mut self.foreign_delay;
-        *lifetime = lifetime.saturating_sub(round.duration);
-        *foreign_delay =
-            if lifetime.is_zero() { 0.0 } else { foreign_delay.min(self.delays.into_iter().fold(0.0, f64::max)) };
-        // Small commits may use twice the window.
-        if self.size == MIN_SIZE && used_bytes < 2.0 * MIN_SIZE && standing_delay > TARGET_DELAY_SECONDS {
-            (*foreign_delay, *lifetime) = (self.delays.iter().sum::<f64>() / 3.0, FOREIGN_DELAY_LIFETIME);
+        if !round.has_gap {
+            self.target.record_round(round.acknowledged_bytes, round.overdue_byte_seconds, seconds);
         }
-        let margin = TARGET_DELAY_SECONDS + *foreign_delay / 2.0;
-        let target_delay = *foreign_delay + margin;
-
         if standing_delay > target_delay {
             self.size = (self.size.min(2.0 * used_bytes) - rate * (standing_delay - target_delay) / 2.0).max(MIN_SIZE);
-        } else if round.is_limited && delay < *foreign_delay + margin / 4.0 {
+        } else if round.is_limited && delay < target_delay / 4.0 {
             self.size *= if self.delivery_rate.is_none() { 2.0 } else { 1.25 };
         } else if round.is_limited {
             self.size += rate * (target_delay - delay).max(0.0) / 2.0;
         }
-        if self.has_queue() {
+        if self.has_queue {
             self.delivery_rate = Some(self.delivery_rate.map_or(rate, |previous| previous + (rate - previous) / 4.0));
         }
     }
