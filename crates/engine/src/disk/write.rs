@@ -96,10 +96,10 @@ impl Disk {
         state.watched_blocks.range_mut(blocks).for_each(|(_, watched)| watched.write_count += 1);
         let (open, config) = (&state.layers.open, &self.services.config);
         let has_full_pack = open.get_memory_bytes() >= config.pack_size;
-        if open.get_metadata_count() >= config.index.spill_extent_count
-            || has_full_pack && !self.may_defer_upload(state)
-        {
+        if open.get_metadata_count() >= config.index.spill_extent_count {
             self.start_upload(state);
+        } else if has_full_pack && !self.may_defer_upload(state) {
+            self.upload_full_packs(state);
         } else if has_full_pack {
             state.layers.upload_deferred_since.get_or_insert_with(Instant::now);
         }
@@ -117,9 +117,8 @@ impl Disk {
     /// Starts an upload that has been deferred for `max_delay`.
     pub(super) fn start_overdue_upload(&self, max_delay: Duration) {
         let mut state = self.state.lock();
-        let is_overdue = state.layers.upload_deferred_since.take_if(|since| since.elapsed() >= max_delay).is_some();
-        if is_overdue && state.layers.open.get_memory_bytes() >= self.services.config.pack_size {
-            self.start_upload(&mut state);
+        if state.layers.upload_deferred_since.take_if(|since| since.elapsed() >= max_delay).is_some() {
+            self.upload_full_packs(&mut state);
         }
     }
 
@@ -198,11 +197,23 @@ impl Disk {
     pub(super) fn start_upload(&self, state: &mut State) {
         let pack_count = (state.layers.open.get_memory_bytes() / self.services.config.pack_size).max(1);
         for remaining_count in (1..=pack_count).rev() {
-            let later_blocks = state.layers.open.split_off_blocks(remaining_count.strict_as());
-            let pack = state.allocate_pack();
-            let layer = state.layers.begin_upload(pack, later_blocks);
-            self.services.supervisor.spawn_task("pack upload", self.to_arc().upload_layer(pack, layer));
+            self.upload_first_blocks(state, state.layers.open.get_memory_bytes() / remaining_count);
         }
+    }
+
+    /// Like [`Self::start_upload`], but the blocks that do not fill a pack stay in the open layer.
+    fn upload_full_packs(&self, state: &mut State) {
+        let pack_size = self.services.config.pack_size;
+        while state.layers.open.get_memory_bytes() >= pack_size {
+            self.upload_first_blocks(state, pack_size);
+        }
+    }
+
+    fn upload_first_blocks(&self, state: &mut State, byte_count: u64) {
+        let later_blocks = state.layers.open.split_off_blocks(byte_count);
+        let pack = state.allocate_pack();
+        let layer = state.layers.begin_upload(pack, later_blocks);
+        self.services.supervisor.spawn_task("pack upload", self.to_arc().upload_layer(pack, layer));
     }
 
     async fn upload_layer(self: Arc<Self>, pack: PackPosition, layer: Arc<Layer>) {

@@ -49,3 +49,8 @@ async fn full_packs_are_uploaded_if_no_flush_follows() {
     assert_eq!(count_packs_of_flush(2 * PACK_BLOCK_COUNT, Duration::from_millis(250)).await, 2);
     assert_eq!(count_packs_of_flush(PACK_BLOCK_COUNT - 1, Duration::from_millis(250)).await, 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn blocks_that_do_not_fill_a_pack_wait_for_the_next_one() {
+    assert_eq!(count_packs_of_flush(INLINE_BLOCK_COUNT + PACK_BLOCK_COUNT, Duration::ZERO).await, 4);
+}
