@@ -13,6 +13,7 @@ use super::compaction::{Victim, is_any_in_snapshot};
 use super::inheritance::find_unmerged_pack;
 use super::pins::get_pending_releases;
 use super::roots::{Roots, get_own_runs};
+use super::snapshot_merges::MergeCriterion;
 use super::unflushed::extract_unflushed_garbage;
 use super::{AWAKE_STEP_COUNT, Collection, Collector};
 use crate::disk::{Disk, PendingRewrite};
@@ -191,11 +192,15 @@ impl<'a> AwakeCollection<'a> {
         if self.is_compaction_postponed() {
             return Ok(());
         }
-        self.merge_snapshots(head).await?;
+        self.merge_snapshots(head, MergeCriterion::Blocks).await?;
         let inventory = self.with_inventory(|inventory| inventory.clone());
         let victims = collection.select_victims(head, &self.roots, &inventory, &mut self.pinned_ids).await?;
         if victims.is_empty() {
-            return Ok(());
+            // These merges may find no garbage, and a compaction's own merges often replace them, so they come last.
+            return match self.roots.find_outweighed_pack(&collector.config, &head.manifest) {
+                Some(pack) => self.disk.request_merge([pack].into()).await,
+                None => self.merge_snapshots(head, MergeCriterion::BlocksOrBytes).await,
+            };
         }
         self.compacted_at = Instant::now();
         if is_any_in_snapshot(&victims, &self.roots) {
@@ -274,9 +279,9 @@ impl<'a> AwakeCollection<'a> {
         }
     }
 
-    async fn merge_snapshots(&mut self, head: &mut Head) -> Result<()> {
+    async fn merge_snapshots(&mut self, head: &mut Head, criterion: MergeCriterion) -> Result<()> {
         let (collection, disk) = (self.collection, self.disk);
-        let prefixes = collection.find_snapshot_merges(head, &self.roots, &mut self.pinned_ids).await?;
+        let prefixes = collection.find_snapshot_merges(head, &self.roots, criterion, &mut self.pinned_ids).await?;
         if prefixes.is_empty() {
             return Ok(());
         }

@@ -1,15 +1,15 @@
 //! Which of a disk's packs are referenced, and which are garbage.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use wakedisk_format::{DiskId, Head, Location, ManifestRef, PackId, PackUsage, RunRef, Snapshot, keys};
 
 use super::Collection;
 use crate::bucket::StoredHead;
-use crate::config::IndexConfig;
+use crate::config::{EngineConfig, IndexConfig};
 use crate::error::Result;
-use crate::packs::index::{MergePolicy, measure_run_pages, stream_usage_changes};
+use crate::packs::index::{MergePolicy, SIZE_RATIO, measure_run_pages, stream_usage_changes};
 use crate::packs::inventory::{Inventory, add_to_inventory};
 
 /// Bounds the usage pages and listings that are in memory at once.
@@ -25,8 +25,29 @@ pub(super) struct CombinedUsage {
     pub max_usage: PackUsage,
     /// An estimate of the stored bytes of all distinct pages.
     pub page_bytes: u64,
-    runs: BTreeSet<RunRef>,
+    /// Each with the sum of its live bytes.
+    runs: BTreeMap<RunRef, u64>,
     histories: BTreeSet<Location>,
+}
+
+impl CombinedUsage {
+    /// Returns the index of the oldest of `runs` that is due for a merge by its stored bytes. [`MergePolicy`] counts
+    /// blocks, of which an eighth can hold most of a run's bytes if the others compress well.
+    pub fn find_outweighed_run(&self, config: &EngineConfig, runs: &[RunRef]) -> Option<usize> {
+        let (mut oldest_index, mut newer_bytes, mut page_bytes) = (None, 0, 0);
+        for (index, run) in runs.iter().enumerate().rev() {
+            // An ancestor's run keeps its packs anyway.
+            let Some(&run_bytes) = self.runs.get(run) else { break };
+            page_bytes += run.extent_count * STORED_EXTENT_SIZE;
+            // The merge takes a swap of its own, and writes the pages again.
+            let is_worthwhile = newer_bytes > (2 * config.pack_size).max(page_bytes * SIZE_RATIO);
+            if is_worthwhile && run_bytes <= newer_bytes * SIZE_RATIO {
+                oldest_index = Some(index);
+            }
+            newer_bytes += run_bytes;
+        }
+        oldest_index
+    }
 }
 
 /// The packs that one version of a head references.
@@ -60,6 +81,11 @@ impl Roots {
     /// An unchanged fork is never due, so that it keeps sharing its runs.
     pub fn is_merge_due(&self, config: &IndexConfig, manifest: &ManifestRef) -> bool {
         !get_own_runs(&self.disk_ids, manifest).is_empty() && MergePolicy::new(config).is_merge_due(&manifest.runs)
+    }
+
+    /// Returns a pack of the oldest run of the current `manifest` that is due for a merge by its stored bytes.
+    pub fn find_outweighed_pack(&self, config: &EngineConfig, manifest: &ManifestRef) -> Option<PackId> {
+        Some(manifest.runs[self.current.find_outweighed_run(config, &manifest.runs)?].directory.pack)
     }
 
     /// Removes the garbage from `inventory`, and returns its keys and sizes. These must be the roots of `head`. An
@@ -98,10 +124,6 @@ impl Collection<'_> {
         let select_own_runs =
             |manifest: &ManifestRef| ManifestRef { runs: get_own_runs(disk_ids, manifest).to_vec(), ..*manifest };
         let manifests: Vec<ManifestRef> = manifests.into_iter().map(select_own_runs).collect();
-        for run in manifests.iter().flat_map(|manifest| &manifest.runs).filter(|run| usage.runs.insert(**run)) {
-            usage.page_bytes +=
-                run.extent_count * STORED_EXTENT_SIZE + u64::from(run.directory.length) + u64::from(run.usage.length);
-        }
         let histories = manifests.iter().filter_map(|manifest| manifest.history);
         for history in histories.filter(|history| usage.histories.insert(*history)) {
             usage.page_bytes += u64::from(history.length);
@@ -110,6 +132,11 @@ impl Collection<'_> {
             stream_usage_changes(&self.collector.packs.pages, self.get_requester(), manifests, CONCURRENT_LOAD_COUNT);
         while let Some(change) = changes.try_next().await? {
             self.charge_operations(change.request_count).await;
+            for (run, _) in change.run_bytes.iter().filter(|(run, bytes)| usage.runs.insert(*run, *bytes).is_none()) {
+                usage.page_bytes += run.extent_count * STORED_EXTENT_SIZE
+                    + u64::from(run.directory.length)
+                    + u64::from(run.usage.length);
+            }
             for (pack, live_bytes) in change.live_bytes.into_iter().filter(|(pack, _)| disk_ids.contains(&pack.disk_id))
             {
                 let max_bytes = usage.max_usage.entry(pack).or_default();
@@ -126,7 +153,7 @@ impl Collection<'_> {
             self.charge_operations(usize::from(!pages.contains_page(run.directory))).await;
             measure_run_pages(pages, self.get_requester(), run).await
         };
-        let measurements: Vec<_> = usage.runs.iter().copied().map(measure_run).collect();
+        let measurements: Vec<_> = usage.runs.keys().copied().map(measure_run).collect();
         let run_bytes: Vec<u64> = stream::iter(measurements).buffered(CONCURRENT_LOAD_COUNT).try_collect().await?;
         Ok(usage.histories.iter().map(|history| u64::from(history.length)).chain(run_bytes).sum())
     }

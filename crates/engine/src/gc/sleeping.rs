@@ -9,7 +9,7 @@ use wakedisk_store::{Class, ETag};
 use super::compaction::{Victim, is_any_in_snapshot};
 use super::inheritance::{find_unmerged_pack, has_packs};
 use super::roots::{Roots, get_own_runs};
-use super::snapshot_merges::Prefixes;
+use super::snapshot_merges::{MergeCriterion, Prefixes};
 use super::{Collection, Outcome, PUT_COST};
 use crate::bucket::{HeadWrite, StoredHead};
 use crate::error::{EngineError, Result};
@@ -114,7 +114,8 @@ impl<'a> Collection<'a> {
             }
 
             // Until a merge that is due, much of what counts as live may have been overwritten.
-            let unmerged_pack = find_unmerged_pack(head, &roots);
+            let unmerged_pack = find_unmerged_pack(head, &roots)
+                .or_else(|| roots.find_outweighed_pack(&self.collector.config, &head.manifest));
             let is_merge_due =
                 unmerged_pack.is_some() || roots.is_merge_due(&self.collector.config.index, &head.manifest);
             // After a crash, the watermark is behind.
@@ -122,7 +123,7 @@ impl<'a> Collection<'a> {
             let mut pinned_ids = BTreeSet::new();
             let prefixes = match unmerged_pack {
                 Some(_) => Prefixes::new(),
-                None => self.find_snapshot_merges(head, &roots, &mut pinned_ids).await?,
+                None => self.find_snapshot_merges(head, &roots, MergeCriterion::BlocksOrBytes, &mut pinned_ids).await?,
             };
             let is_merge_due = is_merge_due || !prefixes.is_empty();
             let victims = match is_merge_due {

@@ -15,6 +15,13 @@ use crate::protocol::head::Substitution;
 /// Lists of runs with which manifests start, each with the index from which it is to be merged.
 pub(super) type Prefixes = BTreeMap<Vec<RunRef>, usize>;
 
+/// What the newer runs must have an eighth of, besides extents, for a merge to be due.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum MergeCriterion {
+    Blocks,
+    BlocksOrBytes,
+}
+
 impl Collection<'_> {
     /// Returns the shortest prefix in which a merge is due, of each snapshot without a pin. The runs of purged
     /// ancestors are always due, because they may hide data from one another. Adds to `pinned_ids`.
@@ -22,6 +29,7 @@ impl Collection<'_> {
         self,
         head: &Head,
         roots: &Roots,
+        criterion: MergeCriterion,
         pinned_ids: &mut BTreeSet<SnapshotId>,
     ) -> Result<Prefixes> {
         let policy = MergePolicy::new(&self.collector.config.index);
@@ -30,12 +38,18 @@ impl Collection<'_> {
             let inherited_count = get_inherited_runs(head, roots, manifest).len();
             if inherited_count > 1 {
                 return Some((manifest.runs[..own_start + inherited_count].to_vec(), own_start));
-            } else if own_start == manifest.runs.len() || !policy.is_merge_due(&manifest.runs) {
+            } else if own_start == manifest.runs.len() {
                 return None;
             }
             let mut prefixes = (1..=manifest.runs.len()).map(|length| &manifest.runs[..length]);
-            let prefix = prefixes.find(|prefix| policy.is_merge_due(prefix))?;
-            Some((prefix.to_vec(), policy.choose_first_index(prefix, Default::default())))
+            prefixes.find_map(|prefix| {
+                let required_index = roots
+                    .snapshots
+                    .find_outweighed_run(&self.collector.config, prefix)
+                    .filter(|_| criterion == MergeCriterion::BlocksOrBytes);
+                let index = MergePolicy { required_index, ..policy }.choose_first_index(prefix, Default::default());
+                (index < prefix.len()).then(|| (prefix.to_vec(), index))
+            })
         };
         let snapshots = head
             .snapshots

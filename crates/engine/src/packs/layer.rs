@@ -184,7 +184,7 @@ impl Layer {
 
     /// Keeps the first `byte_count` of the blocks in memory. Returns the others, as a layer on top of this.
     pub fn split_off_blocks(&mut self, byte_count: u64) -> Layer {
-        let first_block = self.blocks.keys().nth((byte_count as usize).div_ceil(BLOCK_SIZE)).copied();
+        let first_block = self.blocks.keys().nth(byte_count.strict_as::<usize>().div_ceil(BLOCK_SIZE)).copied();
         Layer { blocks: first_block.map(|block| self.blocks.split_off(&block)).unwrap_or_default(), ..Layer::default() }
     }
 

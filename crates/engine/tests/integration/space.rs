@@ -150,3 +150,29 @@ async fn merges_a_snapshot_that_was_created_while_a_merge_was_due() {
         assert_snapshots(&cluster, &host, &[("unmerged".to_owned(), image)].into()).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn frees_overwritten_data_that_has_few_of_the_blocks_and_most_of_the_bytes() {
+    for (is_awake, has_snapshot) in [(false, false), (true, false), (false, true), (true, true)] {
+        let cluster = Cluster::default();
+        let host = cluster.start_host().await;
+        let (disk, mut image) = (host.create_awake_disk("disk").await, Image::default());
+        image.write_blocks(&disk, 0..BLOCK_COUNT).await;
+        for index in 1..=10 {
+            let compressible_data = vec![1; usize::try_from(BLOCK_COUNT * BLOCK_BYTES).unwrap()];
+            disk.write(index * BLOCK_COUNT * BLOCK_BYTES, compressible_data.into()).await.unwrap();
+        }
+        host.sleep_disk("disk").await;
+        image = host.update_disk("disk", &image, 0..BLOCK_COUNT).await;
+        if has_snapshot {
+            host.create_snapshot("disk", "snapshot").await;
+        }
+        let collector = cluster.start_collecting_host().await;
+        if is_awake {
+            collector.wake_disk("disk").await;
+        }
+        sleep_seconds(120).await;
+        assert_space_ratio(&cluster, BLOCK_COUNT);
+        cluster.assert_content("disk", &image).await;
+    }
+}

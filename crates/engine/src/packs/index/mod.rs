@@ -12,7 +12,7 @@ mod usage;
 mod writer;
 
 pub(crate) use extents::resolve_in_page;
-pub(crate) use policy::{MergePolicy, RunSize};
+pub(crate) use policy::{MergePolicy, RunSize, SIZE_RATIO};
 pub(crate) use run::{Run, find_page, iter_page_usage, iter_pages, load_run_usage, measure_run_pages};
 pub(crate) use scan::RunScan;
 pub(crate) use update::{RunReplacement, append_run, find_oldest_reference, merge_runs, rewrite_run, update_manifest};

@@ -6,7 +6,7 @@ use crate::config::IndexConfig;
 
 /// A run is merged with all newer ones once it is at most this many times their size. A higher ratio gives fewer runs
 /// and finds overwritten data sooner, and writes each extent more often.
-const SIZE_RATIO: u64 = 8;
+pub(crate) const SIZE_RATIO: u64 = 8;
 
 #[derive(Debug, Clone, Copy, Default)]
 pub(crate) struct RunSize {

@@ -3,7 +3,7 @@
 
 use futures::future::try_join_all;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
-use wakedisk_format::{ManifestRef, PackUsage};
+use wakedisk_format::{ManifestRef, PackUsage, RunRef};
 use wakedisk_store::Requester;
 
 use super::run::load_run_usage;
@@ -14,6 +14,8 @@ use crate::packs::page_cache::PageCache;
 pub(crate) struct UsageChange {
     /// The manifest's live bytes in each pack in which they may differ. Zero means that it does not reference the pack.
     pub live_bytes: PackUsage,
+    /// The runs that the manifest before does not have, each with the sum of its live bytes.
+    pub run_bytes: Vec<(RunRef, u64)>,
     /// The usage pages that were not cached.
     pub request_count: usize,
 }
@@ -34,13 +36,14 @@ pub(crate) fn stream_usage_changes(
             let request_count = runs.iter().filter(|run| !pages.contains_page(run.usage)).count();
             let loads: Vec<_> = runs.iter().map(|run| load_run_usage(pages, requester, run)).collect();
             let mut usages = try_join_all(loads).await?;
+            let run_bytes = runs.iter().zip(&usages).map(|(run, usage)| (*run, usage.values().sum())).collect();
             usages.extend(manifest.history.map(|location| [(location.pack, location.length.into())].into()));
-            Ok((shared_count, usages, request_count))
+            Ok((shared_count, usages, UsageChange { live_bytes: PackUsage::new(), run_bytes, request_count }))
         }
     };
     let (mut stack, mut total) = (Vec::<PackUsage>::new(), PackUsage::new());
-    let apply_runs = move |(shared_count, usages, request_count): (usize, Vec<PackUsage>, usize)| {
-        let mut live_bytes = PackUsage::new();
+    let apply_runs = move |(shared_count, usages, mut change): (usize, Vec<PackUsage>, UsageChange)| {
+        let live_bytes = &mut change.live_bytes;
         for (pack, bytes) in stack.drain(shared_count..).flatten() {
             live_bytes.insert(pack, *total.entry(pack).and_modify(|sum| *sum -= bytes).or_default());
         }
@@ -48,7 +51,7 @@ pub(crate) fn stream_usage_changes(
             live_bytes.insert(pack, *total.entry(pack).and_modify(|sum| *sum += bytes).or_insert(bytes));
         }
         stack.extend(usages);
-        UsageChange { live_bytes, request_count }
+        change
     };
     stream::iter(manifests).map(load_new_runs).buffered(concurrency).map_ok(apply_runs)
 }
