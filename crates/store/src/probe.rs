@@ -58,6 +58,12 @@ fn check_response<T: PartialEq + std::fmt::Debug>(request: &str, actual: T, expe
     })
 }
 
+/// For a mismatch that no stale state explains. Ranges and listings have no checksum, so it may be corruption in
+/// transit, and the request is repeated.
+fn convert_to_unproven(mismatch: ProbeError) -> StoreError {
+    StoreError::Unproven(mismatch.to_string())
+}
+
 /// Sends a request at most `REQUEST_ATTEMPT_COUNT` times, and returns the store's definite answer.
 async fn send_with_retries<T, F: Future<Output = Result<T, StoreError>>>(
     method: &'static str,
@@ -133,26 +139,39 @@ impl Probe<'_> {
         range: Option<Range<u64>>,
         expected: Result<(&'static str, &ETag), StoreError>,
     ) -> Result<(), ProbeError> {
-        let actual = send_with_retries("GET", || self.backend.get(key, range.clone())).await?;
-        check_response(
-            &range.map_or(format!("GET {key}"), |range| format!("GET {key} with Range {range:?}")),
-            actual.map(|object| (object.bytes, object.etag)),
-            expected.map(|(text, etag)| (Bytes::from(text), etag.clone())),
-        )
+        let request = range.as_ref().map_or(format!("GET {key}"), |range| format!("GET {key} with Range {range:?}"));
+        let expected = expected.map(|(text, etag)| (Bytes::from(text), etag.clone()));
+        let read_object = || async {
+            let object = self.backend.get(key, range.clone()).await?;
+            if let Some((bytes, _)) = expected.as_ref().ok().filter(|(_, etag)| *etag == object.etag) {
+                check_response(&request, &object.bytes, bytes).map_err(convert_to_unproven)?;
+            }
+            Ok((object.bytes, object.etag))
+        };
+        let actual = send_with_retries("GET", read_object).await?;
+        check_response(&request, actual, expected)
     }
 
-    /// Checks that the page of two keys that starts at `keys[start_index]` is in order and has `etags`.
-    async fn check_listing(&self, start_index: usize, etags: &[ETag]) -> Result<(), ProbeError> {
+    /// Checks that the page of two keys that starts at `keys[start_index]` is in order and has `etags`, which have
+    /// replaced `old_etag`.
+    async fn check_listing(&self, start_index: usize, etags: &[ETag], old_etag: &ETag) -> Result<(), ProbeError> {
         let after = start_index.checked_sub(1).map(|index| self.keys[index].as_str());
-        let page = send_with_retries("LIST", || self.backend.list(&self.prefix, after, 2)).await?;
-        let page = page.map_err(|error| ProbeError::Request { method: "LIST", error })?;
-        let actual: Vec<_> = page.objects.iter().map(|object| (&object.key, object.size, &object.etag)).collect();
-        // A truncated page may have fewer keys than its limit.
-        let end_index =
-            if page.is_truncated { etags.len().min(start_index + actual.len().clamp(1, 2)) } else { etags.len() };
-        let expected =
-            (start_index..end_index).map(|index| (&self.keys[index], FIRST_BODY.len() as u64, &etags[index]));
-        check_response(if after.is_some() { "LIST with start-after" } else { "LIST" }, actual, expected.collect())
+        let check_page = || async {
+            let page = self.backend.list(&self.prefix, after, 2).await?;
+            let actual: Vec<_> = page.objects.iter().map(|object| (&object.key, object.size, &object.etag)).collect();
+            // A truncated page may have fewer keys than its limit.
+            let end_index =
+                if page.is_truncated { etags.len().min(start_index + actual.len().clamp(1, 2)) } else { etags.len() };
+            let expected: Vec<_> = (start_index..end_index)
+                .map(|index| (&self.keys[index], FIRST_BODY.len() as u64, &etags[index]))
+                .collect();
+            let is_stale = actual.len() != expected.len()
+                || actual.iter().any(|(key, _, etag)| (*key, *etag) == (&self.keys[0], old_etag));
+            let result =
+                check_response(if after.is_some() { "LIST with start-after" } else { "LIST" }, actual, expected);
+            if is_stale { Ok(result) } else { result.map(Ok).map_err(convert_to_unproven) }
+        };
+        send_with_retries("LIST", check_page).await?.map_err(|error| ProbeError::Request { method: "LIST", error })?
     }
 
     async fn check_writes_and_reads(&self) -> Result<(), ProbeError> {
@@ -173,13 +192,13 @@ impl Probe<'_> {
                 self.check_read(read_key, Some(7..100), Ok((&FIRST_BODY[7..], &etags[1]))),
                 self.check_read(read_key, Some(50..100), Err(StoreError::InvalidRange)),
                 self.check_read(absent_key, None, Err(StoreError::NotFound)),
-                self.check_listing(0, &etags),
-                self.check_listing(1, &etags),
+                self.check_listing(0, &etags, &old_etag),
+                self.check_listing(1, &etags, &old_etag),
             )
         };
         let (create_result, swap_result, read_result) = futures::join!(
             self.check_refusal(PutCondition::Absent),
-            self.check_refusal(PutCondition::Matches(old_etag)),
+            self.check_refusal(PutCondition::Matches(old_etag.clone())),
             check_reads,
         );
         // An ignored condition also changes what the reads return, so it is reported first.

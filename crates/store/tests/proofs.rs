@@ -1,6 +1,7 @@
 //! No response of a proxy passes for the store's, whichever proofs the store gives.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use axum::body::{Body, Bytes, to_bytes};
 use axum::extract::Request;
@@ -188,4 +189,26 @@ async fn foreign_keys_and_keyless_delete_errors_stop_nothing() {
     }
     assert_eq!(fixture.backend.list("", None, 1).await.unwrap().objects[0].key, "b");
     assert!(matches!(fixture.backend.delete(&["b".to_owned()]).await, Err(StoreError::Unavailable(_))));
+}
+
+#[tokio::test]
+async fn probe_repeats_a_corrupt_range_or_listing() {
+    static IS_CORRUPTED: AtomicBool = AtomicBool::new(false);
+    fn corrupt_once(response: &mut Response<String>, old_text: &str, new_text: &str) {
+        if response.body().contains(old_text) && !IS_CORRUPTED.swap(true, Relaxed) {
+            replace_text(response, old_text, new_text);
+        }
+    }
+    let rewrites: [Rewrite; 2] = [
+        |_, _, response| {
+            if response.status() == StatusCode::PARTIAL_CONTENT {
+                corrupt_once(response, "234", "235");
+            }
+        },
+        |_, _, response| corrupt_once(response, "<Size>10", "<Size>11"),
+    ];
+    for rewrite in rewrites {
+        probe_store(&start_fixture(rewrite).await.backend, &SystemEnvironment::new()).await.unwrap();
+        assert!(IS_CORRUPTED.swap(false, Relaxed));
+    }
 }
