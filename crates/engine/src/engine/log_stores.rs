@@ -22,45 +22,43 @@ const STORE_LABELS: [&str; LOG_STORE_COUNT] = ["0", "1", "2"];
 
 /// Fails for a store that is misconfigured or incompatible. One that is unavailable is probed before its first use.
 pub(super) async fn probe_log_stores(log_stores: &[Arc<LogStore>]) -> Result<()> {
-    let results = join_all(log_stores.iter().map(|log_store| timeout(STEP_TIMEOUT, log_store.probe_once()))).await;
-    let mut available = Vec::new();
+    let probes = join_all(log_stores.iter().map(|log_store| timeout(STEP_TIMEOUT, log_store.probe_once())));
+    let (results, alias_result) = futures::join!(probes, refuse_aliases(log_stores));
     for (log_store, result) in log_stores.iter().zip(results) {
         let address = &log_store.address;
         match result {
-            Ok(Ok(())) => available.push(&**log_store),
+            Ok(Ok(())) => {}
             Ok(Err(error)) if !error.is_outage() => {
                 return Err(EngineError::Store(format!("log store {address}: {error}")));
             }
             _ => tracing::warn!(log_store = %address, "a log store is unavailable, and is not used until it works"),
         }
     }
-    refuse_aliases(&available).await
+    alias_result
 }
 
-/// Fails if two addresses reach one bucket: only one of them can create a key. An alias that this misses never joins a
-/// lane group, for the same reason.
-async fn refuse_aliases(log_stores: &[&LogStore]) -> Result<()> {
+/// Fails if two addresses reach one bucket: only one of them can create a key. That takes fewer round trips than a
+/// probe. An alias that this misses never joins a lane group, for the same reason.
+async fn refuse_aliases(log_stores: &[Arc<LogStore>]) -> Result<()> {
     let [first, _, ..] = log_stores else { return Ok(()) };
     let probe_id: u128 = first.environment.generate_id();
     let keys = &[format!("probes/{probe_id:032x}/0")];
-    let find_alias = async |log_store: &&LogStore| {
+    let create_key = async |log_store: &Arc<LogStore>| {
         let body = vec![Bytes::from(log_store.address.to_string())];
-        match timeout(STEP_TIMEOUT, log_store.store.create(Class::Control.into(), &keys[0], body)).await {
-            Ok(WriteOutcome::Conflict(other)) => Some(EngineError::Store(format!(
-                "log stores {} and {} are one bucket, so one failure could destroy both copies of a flush",
-                String::from_utf8_lossy(&other.bytes),
-                log_store.address
-            ))),
-            _ => None,
-        }
+        let outcome = timeout(STEP_TIMEOUT, log_store.store.create(Class::Control.into(), &keys[0], body)).await;
+        outcome.ok().map(|outcome| (log_store.clone(), outcome))
     };
-    let errors = join_all(log_stores.iter().map(find_alias)).await;
-    _ = timeout(
-        STEP_TIMEOUT,
-        join_all(log_stores.iter().map(|log_store| log_store.store.delete(Class::Control.into(), keys))),
-    )
-    .await;
-    errors.into_iter().flatten().next().map_or(Ok(()), Err)
+    let answers = Vec::from_iter(join_all(log_stores.iter().map(create_key)).await.into_iter().flatten());
+    let deletions = answers.iter().map(|(log_store, _)| log_store.store.delete(Class::Control.into(), keys));
+    _ = timeout(STEP_TIMEOUT, join_all(deletions)).await;
+    answers.iter().try_for_each(|(log_store, outcome)| match outcome {
+        WriteOutcome::Conflict(other) => Err(EngineError::Store(format!(
+            "log stores {} and {} are one bucket, so one failure could destroy both copies of a flush",
+            String::from_utf8_lossy(&other.bytes),
+            log_store.address
+        ))),
+        _ => Ok(()),
+    })
 }
 
 impl Engine {

@@ -9,9 +9,9 @@ use wakedisk_store::{Backend, PutCondition};
 use crate::fixture::*;
 use crate::local_cluster::{build_command, read_json};
 
-async fn start_fixture() -> Fixture {
+async fn start_fixture(host_count: usize) -> Fixture {
     let store = StoreConfig::InMemory(Settings { latency: "2ms..20ms".parse().unwrap(), ..Settings::default() });
-    let config = ClusterConfig { host_count: 2, log_store_count: 3, store, ..ClusterConfig::new(BINARY) };
+    let config = ClusterConfig { host_count, log_store_count: 3, store, ..ClusterConfig::new(BINARY) };
     Fixture::from_cluster(Cluster::start(config).await.unwrap())
 }
 
@@ -31,7 +31,7 @@ async fn flush_to_log_stores(fixture: &Fixture, guest: &Guest) {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn flushes_survive_the_loss_of_their_host_and_its_zone() {
     for is_reachable in [false, true] {
-        let fixture = start_fixture().await;
+        let fixture = start_fixture(2).await;
         let (guests, control) = (fixture.create_guests(1, 0).await, fixture.get_store_control());
         flush_to_log_stores(&fixture, &guests[0]).await;
         fixture.destroy_host(&guests);
@@ -46,7 +46,8 @@ async fn flushes_survive_the_loss_of_their_host_and_its_zone() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn copy_of_the_main_bucket_does_not_seal_the_original_log() {
-    let fixture = start_fixture().await;
+    // A peer could take over the host during its pause.
+    let fixture = start_fixture(1).await;
     let guest = fixture.create_guest("disk", 0).await;
     flush_to_log_stores(&fixture, &guest).await;
     let access = fixture.cluster.store_access();
@@ -74,8 +75,19 @@ async fn host_refuses_one_bucket_under_two_spellings() {
     let endpoints =
         [endpoint.clone(), endpoint.replace("127.0.0.1", "localhost"), endpoint.replace("127.0.0.1", "LOCALHOST")];
     let arguments = [format!("--log-store={url},{url},{url}"), format!("--log-store-endpoint={}", endpoints.join(","))];
-    let error = cluster.add_host(&arguments.each_ref().map(String::as_str)).await.err().unwrap();
-    assert!(format!("{error:#}").contains("are one bucket"), "{error:#}");
+    // A host starts without the log stores if they do not answer within a second, as on a loaded machine.
+    let is_refused = async || match cluster.add_host(&arguments.each_ref().map(String::as_str)).await {
+        Ok(host) => {
+            assert!(host.get_process().read_log_tail().contains("a log store is unavailable"));
+            host.kill();
+            false
+        }
+        Err(error) => {
+            assert!(format!("{error:#}").contains("are one bucket"), "{error:#}");
+            true
+        }
+    };
+    wait_until("the refusal", is_refused).await;
 }
 
 #[test]
@@ -92,14 +104,15 @@ fn fault_campaign_with_zone_faults_finds_no_broken_promise() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn operator_sees_the_loss_of_a_log_and_accepts_the_checkpoint() {
-    let fixture = start_fixture().await;
+    // A peer could recover the log before the zones are emptied.
+    let fixture = start_fixture(1).await;
     let (guests, control) = (fixture.create_guests(1, 0).await, fixture.get_store_control());
     flush_to_log_stores(&fixture, &guests[0]).await;
     fixture.destroy_host(&guests);
     for bucket in &LOG_STORE_BUCKETS[..2] {
         control.empty_bucket(bucket).await.unwrap();
     }
-    let host = fixture.get_host(1);
+    let host = fixture.cluster.add_host(&[]).await.unwrap();
     let (client, name) = (host.client(), &guests[0].disk.name);
     client.wake_disk(name, &WakeRequest { force: true, ..Default::default() }).await.unwrap_err();
     let stall_reason = client.get_disk_status(name).await.unwrap().stall_reason.unwrap();

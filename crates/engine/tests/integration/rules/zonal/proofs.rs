@@ -1,6 +1,11 @@
 //! Log stores that lose single objects, return with old content, or answer at each other's addresses.
 
+use std::sync::Arc;
+
+use wakedisk_cache::{Cache, MemoryStorage};
+use wakedisk_engine::{Dependencies, Engine, EngineConfig, LogStoreAddress};
 use wakedisk_format::{LogDescriptor, LogState, decode_object};
+use wakedisk_sim::{Process, Zones};
 
 use super::*;
 
@@ -279,4 +284,22 @@ async fn swapped_zones_do_not_acknowledge_a_flush_after_an_early_release() {
     swap_zones(&scenario, 0, 1);
     scenario.write_blocks([30]).await;
     assert!(!try_flush(&scenario.disk).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn host_refuses_two_addresses_of_a_zone_that_is_too_slow_for_the_probe() {
+    let cluster = crate::fixture::Cluster::default();
+    let (zone_connections, mut log_stores) = (cluster.zones.connect(0), Zones::list_addresses());
+    zone_connections.0[0].set_latency(300..301);
+    log_stores[1] = LogStoreAddress { endpoint: "http://alias".to_owned(), ..log_stores[0].clone() };
+    let dependencies = Dependencies {
+        log_store_connector: Some(zone_connections.create_connector()),
+        backend: cluster.store.connect(0),
+        cache: Arc::new(Cache::with_storage(Arc::<MemoryStorage>::default(), 0)),
+        environment: Arc::new(Process::new(0)),
+        peers: cluster.registry.clone(),
+    };
+    let error =
+        Engine::start(EngineConfig { log_stores, ..EngineConfig::default() }, dependencies).await.err().unwrap();
+    assert!(error.to_string().contains("are one bucket"), "{error}");
 }
