@@ -181,7 +181,8 @@ async fn limits_slow_only_their_disk_and_do_not_delay_sleep() {
     devices[0].read(0, 4096).await.unwrap();
     let sleep = async {
         await_with_timeout("reads of the other disk", read_blocks(1)).await;
-        assert!(clients[1].get_disk_status("limited").await.unwrap().stall_reason.unwrap().contains("limit"));
+        let get_stall_reason = async || clients[1].get_disk_status("limited").await.unwrap().stall_reason;
+        wait_until("the stall", async || get_stall_reason().await.is_some_and(|reason| reason.contains("limit"))).await;
         clients[0].sleep_disk("limited").await.unwrap();
     };
     drop(await_with_timeout("the sleep", async { tokio::join!(devices[0].read(0, 4096), sleep) }).await);

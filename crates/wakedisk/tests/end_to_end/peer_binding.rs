@@ -41,6 +41,8 @@ async fn host_on_a_copy_of_the_bucket_cannot_affect_the_original() {
     original.store_process().unwrap().resume().unwrap();
     let (token, host_name_prefix) = (original.token().to_owned(), "other".to_owned());
     let config = ClusterConfig { token, host_name_prefix, directory: Some(directory.path().into()), ..build_config() };
+    // In the copy, the original's log has no heartbeats, and would be taken over.
+    let config = ClusterConfig { host_args: vec!["--failure-timeout=1h".to_owned()], ..config };
     let (_copy, copy_client) = start_host_with_disk(config).await;
 
     let expected_states = [HostState::Incompatible, HostState::Healthy];

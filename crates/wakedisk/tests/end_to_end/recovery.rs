@@ -130,7 +130,11 @@ async fn store_outage_seals_nobody() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn peers_share_the_takeover_of_a_large_log() {
-    let fixture = Fixture::start(StoreKind::DevStore, 4).await;
+    let fixture = Fixture::start(StoreKind::DevStore, 0).await;
+    // Only the last host takes the log for a large one, so no other may start the takeover.
+    for _ in 0..4 {
+        fixture.cluster.add_host(&["--failure-timeout=1h"]).await.unwrap();
+    }
     fixture.cluster.add_host(&["--log-size-target=1M"]).await.unwrap();
     let guests = fixture.create_guests(4, 0).await;
     let load = start_load(&guests).await;
