@@ -6,6 +6,7 @@ use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use az::StrictAs;
 use sha2::{Digest, Sha256};
@@ -114,9 +115,9 @@ impl Generator {
         self.create_fork(host, "successor", "predecessor", "base").await;
         host.sleep_disk("predecessor").await;
         self.delete_disk(host, "predecessor").await;
-        host.collect_garbage().await;
+        // GC would copy a sleeping successor's blocks out of the inherited pack, and finalize the tombstone.
         self.write_blocks(&*host.wake_disk("successor").await, 18..22).await;
-        host.sleep_disk("successor").await;
+        host.collect_garbage().await;
     }
 
     /// A snapshot that is forked during its compaction, and therefore has two manifests.
@@ -216,6 +217,30 @@ impl Generator {
         disk.flush().await.unwrap();
     }
 
+    /// A crashed host's disk whose newest checkpoint is only in the log's checkpoint table.
+    async fn add_interim_checkpoint(&mut self) {
+        let host = self.cluster.start_configured_host(|config| {
+            (config.put_budget, config.memory_limit, config.gc.is_enabled) = (2, 1 << 20, false);
+            // The logs of the other crashed hosts must stay unrecovered.
+            config.failure_timeout = Duration::from_secs(3600);
+        });
+        let host = host.await;
+        let disk = self.create_awake_disk(&host, "interim", SMALL_DISK_SIZE).await;
+        for start in [0, 110, 20, 130] {
+            self.write_blocks(&disk, start..start + 110).await;
+            while disk.get_status().checkpoint_generation < disk.get_status().generation {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+            if host.get_metric("interim_checkpoints") > 0.0 {
+                break;
+            }
+        }
+        // The table is published, and the records that it replaces are deleted.
+        sleep_seconds(30).await;
+        self.write_blocks(&disk, 5..7).await;
+        host.process.crash();
+    }
+
     fn write_files(&self) {
         let directory = get_data_directory(FORMAT_VERSION);
         assert!(!directory.exists(), "{directory:?} exists; delete it only if no release has this format version");
@@ -263,13 +288,15 @@ async fn generate_bucket() {
     // One host crashes, and another crashes while it takes over the first one's log.
     let (sealed_host, crashed_host) = (generator.start_host(Codec::Lz4).await, generator.start_host(Codec::Zstd).await);
     generator.add_logged_disk(&sealed_host, "sealed").await;
-    sealed_host.process.crash();
     generator.add_logged_disk(&crashed_host, "crashed").await;
+    sealed_host.process.crash();
     let (gate, engine) = (crashed_host.hold_requests(Method::Put, "heads/sealed/"), crashed_host.engine.clone());
     let wake = crashed_host.process.run(async move { engine.wake_disk(&parse_name("sealed"), WakeMode::Force).await });
     gate.wait_until_reached().await;
     crashed_host.process.crash();
     assert!(wake.await.is_none());
+
+    generator.add_interim_checkpoint().await;
 
     // The last flushes of this disk are only in the log stores.
     let zonal_host = generator.start_host_with_log_stores(Codec::Zstd, Zones::list_addresses()).await;

@@ -13,8 +13,9 @@ use sha2::{Digest, Sha256};
 use wakedisk_block::{BlockDevice, MAX_PAYLOAD_SIZE};
 use wakedisk_engine::WakeMode;
 use wakedisk_format::{
-    AccessHistory, CommitHeader, DiskState, GroupMarker, Head, LOG_STORE_COUNT, LogDescriptor, LogState, Marker, Pin,
-    Record, SnapshotDirectory, SnapshotPage, decode_object, decode_pack_entry, decode_page, keys,
+    AccessHistory, CheckpointTable, CommitHeader, DiskState, GroupMarker, Head, InterimCheckpoint, LOG_STORE_COUNT,
+    LogDescriptor, LogState, Marker, Pin, Record, SnapshotDirectory, SnapshotPage, decode_object, decode_pack_entry,
+    decode_page, keys,
 };
 use wakedisk_sim::MemoryStore;
 
@@ -178,6 +179,14 @@ fn list_features(store: &MemoryStore, key: &str) -> Vec<&'static str> {
             ("snapshot directory", decode_object::<SnapshotDirectory>(key, &bytes).is_ok()),
         ],
         "logs" if key.contains("/group-") => vec![("group marker", decode_object::<GroupMarker>(key, &bytes).is_ok())],
+        "logs" if key.contains("/checkpoints/") => {
+            let is_newer_than_head = |entry: &InterimCheckpoint| {
+                let head_key = keys::format_head_key(&entry.disk_key);
+                entry.generation > Head::decode(&head_key, &store.get_object(&head_key).unwrap()).unwrap().generation
+            };
+            let table: CheckpointTable = decode_object(key, &bytes).unwrap();
+            vec![("interim checkpoint", table.entries.iter().any(is_newer_than_head))]
+        }
         "takeovers" => vec![("takeover marker", decode_object::<Marker>(key, &bytes).is_ok())],
         "hosts" => vec![("marker", decode_object::<Marker>(key, &bytes).is_ok())],
         "logs" if key.ends_with("/descriptor") => {
@@ -268,9 +277,7 @@ fn decodes_every_kind_of_object_in_every_version() {
             ]);
         }
         if version == 3 {
-            expected_features.insert("takeover marker");
-            // These states ended before this bucket was saved. Their fields are encoded as in version 2.
-            expected_features.retain(|name| !["successor", "evicted attachment"].contains(name));
+            expected_features.extend(["takeover marker", "interim checkpoint"]);
         }
         let (cluster, mut features) = (load_cluster(version), BTreeSet::new());
         for store in cluster.zones.0.iter().chain([&cluster.store]) {
