@@ -36,6 +36,8 @@ pub fn check_section(input: &[u8]) -> AcceptedKinds {
     checker.check_object::<Marker>("marker");
     checker.check_object::<GroupMarker>("group marker");
     checker.check_object::<CheckpointTable>("checkpoint table");
+    checker.check_object::<SnapshotPage>("snapshot page");
+    checker.check_object::<SnapshotDirectory>("snapshot directory");
     checker.check_record();
     checker.check_pack_entry();
     checker.accepted_kinds

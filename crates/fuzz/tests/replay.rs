@@ -2,12 +2,12 @@
 
 use std::process::Command;
 
-use wakedisk_format::FORMAT_VERSION;
+use wakedisk_format::*;
 use wakedisk_fuzz::{AcceptedKinds, find_target};
 
 const DEVICE_CALLS: [&str; 6] = ["read", "try_read", "write", "try_write", "write_zeroes", "flush"];
 
-fn replay_corpus(target_name: &str, expected_kinds: impl IntoIterator<Item = impl Into<String>>) {
+fn replay_corpus(target_name: &str, expected_kinds: impl IntoIterator<Item = impl Into<String>>) -> AcceptedKinds {
     // Tokio would otherwise catch the panic of a server's task.
     let print_panic = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |info| {
@@ -25,6 +25,7 @@ fn replay_corpus(target_name: &str, expected_kinds: impl IntoIterator<Item = imp
     }
     let expected_kinds: AcceptedKinds = expected_kinds.into_iter().map(Into::into).collect();
     assert_eq!(&expected_kinds - &accepted_kinds, AcceptedKinds::new(), "no input of {archive} has these kinds");
+    accepted_kinds
 }
 
 #[test]
@@ -49,17 +50,29 @@ fn replays_keys() {
 
 #[test]
 fn replays_stored_objects_of_every_version() {
-    let current_kinds = ["head", "pin", "descriptor", "commit header"].map(|kind| (kind, FORMAT_VERSION));
-    let unchanged_kinds = ["marker", "record", "directory", "changes", "usage", "history"].map(|kind| (kind, 2));
-    let versioned_kinds = current_kinds
-        .into_iter()
-        .chain(unchanged_kinds)
-        .flat_map(|(kind, max_version)| (1..=max_version).map(move |version| format!("{kind} {version}")));
+    let newest_versions = [
+        ("head", Head::VERSION),
+        ("pin", Pin::VERSION),
+        ("descriptor", LogDescriptor::VERSION),
+        ("commit header", CommitHeader::VERSION),
+        ("marker", Marker::VERSION),
+        ("group marker", GroupMarker::VERSION),
+        ("checkpoint table", CheckpointTable::VERSION),
+        ("snapshot page", SnapshotPage::VERSION),
+        ("snapshot directory", SnapshotDirectory::VERSION),
+        ("record", Record::default().encode(RecordId { disk_id: 0.into(), epoch: 0, generation: 1 }, Codec::None)[0]),
+        ("directory", Directory::VERSION),
+        ("changes", ChangeSet::VERSION),
+        ("usage", PackUsage::VERSION),
+        ("history", AccessHistory::VERSION),
+    ];
+    let kinds_after_format_1 = ["group marker", "checkpoint table", "snapshot page", "snapshot directory"];
+    let versioned_kinds = newest_versions.into_iter().flat_map(|(kind, newest_version)| {
+        let oldest_version = if kinds_after_format_1.contains(&kind) { 2 } else { 1 };
+        (oldest_version..=newest_version).map(move |version| format!("{kind} {version}"))
+    });
     let codecs = (0..3).map(|codec| format!("codec {codec}"));
-    replay_corpus(
-        "objects",
-        versioned_kinds
-            .chain(codecs)
-            .chain(["dependent record", "group marker 3", "checkpoint table 3"].map(String::from)),
-    );
+    let expected_kinds: AcceptedKinds = versioned_kinds.chain(codecs).chain(["dependent record".to_owned()]).collect();
+    // The corpus also has each kind with the next version, which must be refused.
+    assert_eq!(replay_corpus("objects", expected_kinds.clone()), expected_kinds);
 }
