@@ -45,6 +45,12 @@ struct State {
     socket_error: Option<String>,
 }
 
+impl State {
+    fn get_awake_count(&self) -> usize {
+        self.exports.len() + self.pending_wake_count
+    }
+}
+
 /// Runs a closure when dropped.
 struct DropGuard<F: FnMut()>(F);
 
@@ -127,8 +133,7 @@ impl Exports {
 
     /// Includes the wakes that were admitted and have no export yet.
     pub fn get_awake_count(&self) -> usize {
-        let state = self.state.lock();
-        state.exports.len() + state.pending_wake_count
+        self.state.lock().get_awake_count()
     }
 
     /// Returns why the latest [`Self::check_sockets`] failed.
@@ -187,7 +192,7 @@ impl Exports {
             "is draining; `wakedisk drain --undo` makes it accept wakes".to_owned()
         } else if added_count > 0 && self.cordon.is_set() {
             "is cordoned; `wakedisk uncordon` makes it accept wakes".to_owned()
-        } else if added_count > 0 && state.exports.len() + state.pending_wake_count >= max_count {
+        } else if added_count > 0 && state.get_awake_count() >= max_count {
             format!("has reached its --max-awake-disks of {max_count}")
         } else {
             state.pending_wake_count += added_count;
