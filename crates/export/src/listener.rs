@@ -238,3 +238,13 @@ fn log_connection_end(path: &Path, result: io::Result<()>) {
         _ => tracing::debug!(socket = %path.display(), "guest disconnected"),
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn only_a_detachment_waits_for_a_slow_handshake() {
+    for (is_detaching, milliseconds, is_finished) in [(false, 1, false), (true, 900, true), (true, 1100, false)] {
+        let shutdown = Shutdown { is_detaching: Arc::new(is_detaching.into()), ..Shutdown::default() };
+        shutdown.token.cancel();
+        let result = shutdown.run_handshake(tokio::time::sleep(Duration::from_millis(milliseconds))).await;
+        assert_eq!(result.is_some(), is_finished, "is_detaching={is_detaching} milliseconds={milliseconds}");
+    }
+}

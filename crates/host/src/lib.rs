@@ -42,4 +42,4 @@ pub use restart::{resume_export, shut_down};
 pub use routes::build_router;
 pub use signals::TerminationSignals;
 pub use sockets::{DetachedSocket, GuestSocket, SocketOptions, Sockets};
-pub use tokens::AcceptedTokens;
+pub use tokens::{AcceptedTokens, parse_token_file};

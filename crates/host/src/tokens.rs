@@ -126,7 +126,7 @@ impl AcceptedTokens {
         Self::from_table(host_tokens.into_iter().map(|token| (token, Principal::Host)).collect())
     }
 
-    pub(crate) fn from_table(table: TokenTable) -> Arc<Self> {
+    pub fn from_table(table: TokenTable) -> Arc<Self> {
         Arc::new(Self(RwLock::new(table)))
     }
 

@@ -96,3 +96,19 @@ async fn expires_an_abandoned_export() {
     assert!(matches!(read_export(&host, &export).await, Err(EngineError::NotFound(_))));
     assert!(host.engine.renew_export(&export.id).await.is_err());
 }
+
+#[tokio::test(start_paused = true)]
+async fn export_id_neither_replaces_nor_releases_the_pin_of_a_fork() {
+    let cluster = Cluster::default();
+    let host = cluster.start_host().await;
+    let image = host.create_filled_disk("parent", 10).await;
+    host.create_snapshot("parent", "base").await;
+    host.create_fork("fork", "parent", "base").await;
+    let pin_key = cluster.store.list_keys("pins/").remove(0);
+    let id = format!("heads/parent/00000000//{pin_key}").replace('/', "~").parse().unwrap();
+    assert!(matches!(host.engine.renew_export(&id).await, Err(EngineError::NotFound(_))));
+    host.engine.end_export(&id).await;
+    host.delete_disk("parent").await;
+    host.collect_garbage().await;
+    cluster.assert_content("fork", &image).await;
+}

@@ -1,13 +1,14 @@
 //! The replacement of a host's process while its guests stay connected. No client here can reconnect.
 
 use std::process::Command;
+use std::time::Duration;
 
 use bytes::Bytes;
 use rustix::process::{Pid, Signal, kill_process};
-use wakedisk_api::{HostState, Protocol, WakeRequest};
+use wakedisk_api::{DiskState, HostState, Protocol, WakeRequest};
 use wakedisk_bench::load::{Load, LoadArgs, collect_samples};
 use wakedisk_bench::{AwakeDisk, Guest, parse_args};
-use wakedisk_dev_store::{Fault, FaultKind};
+use wakedisk_dev_store::{Fault, FaultKind, RequestKind};
 
 use crate::fixture::*;
 use crate::restart::{DATA, assert_refused, connect_client, write_unflushed};
@@ -157,6 +158,25 @@ async fn flushes_survive_the_death_of_either_process_while_disks_move() {
         fixture.destroy_host(&guests);
         fixture.take_over(&guests, 1).await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn sleep_that_reaches_the_successor_before_its_disk_does_not_fence_the_predecessor() {
+    let fixture = Fixture::start(StoreKind::DevStore, 1).await;
+    let (host, guests) = (fixture.get_host(0), create_guests(&fixture, 2).await);
+    let stall = Fault::new(FaultKind::Disconnect).with_request_kind(RequestKind::Put).with_key_containing("heads/");
+    fixture.get_store_control().add_fault(&stall).await.unwrap();
+    let successor = host.spawn_successor(&[]).unwrap();
+    let is_serving = async || successor.read_log_tail().contains("host is ready");
+    wait_until("the start of the successor's API", is_serving).await;
+
+    let mut sleep = std::pin::pin!(host.client().sleep_disk("disk-0"));
+    tokio::time::timeout(Duration::from_secs(3), &mut sleep).await.unwrap_err();
+    assert!(!successor.read_log_tail().contains("recovering log"));
+    fixture.get_store_control().clear_faults().await.unwrap();
+    assert_eq!(sleep.await.unwrap().state, DiskState::Asleep);
+    assert!(host.switch_to(successor).await.unwrap().success());
+    write_and_flush(&guests[1], 0, 4).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

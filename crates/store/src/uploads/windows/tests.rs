@@ -120,3 +120,14 @@ fn admits_an_upload_of_any_size_and_then_alternates_between_owners() {
     let status = uploads.get_queue_status(Priority::Pack);
     assert_eq!((status.unanswered_bytes, status.waiting_bytes), (0, 0));
 }
+
+#[test]
+fn waiting_sleeps_do_not_keep_large_records_out_of_their_window() {
+    let uploads = UploadScheduler::new();
+    let acquire_permit = || Box::pin(uploads.acquire_permit(Priority::for_class(Class::Control), 1, 1 << 30));
+    let _running = acquire_permit().now_or_never().unwrap();
+    assert_eq!(uploads.get_allowance().large_bytes, 0);
+    let mut waiter = acquire_permit();
+    assert!((&mut waiter).now_or_never().is_none());
+    assert!(uploads.get_allowance().large_bytes > 0);
+}
