@@ -16,7 +16,7 @@ PANEL_WIDTH = 450
 LABEL_WIDTH = 100
 BAR_WIDTH = 270
 ROW_HEIGHT = 20
-COLORS = {"wakedisk": "#1f6fb2", "baseline": "#9dc3e6"}
+COLORS = {"wakedisk": "#1f6fb2"}
 PEER_COLOR = "#b0b0b0"
 
 

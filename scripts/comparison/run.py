@@ -12,6 +12,7 @@ import time
 import tomllib
 import urllib.request
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -59,6 +60,27 @@ class Measurement:
         )
         return dict(json.loads(output))
 
+    def set_store_settings(self, **settings: str | int) -> None:
+        """An omitted setting takes its standard value."""
+        url = f"{self.system.context.endpoint}/_control/settings"
+        body = json.dumps(settings).encode()
+        urllib.request.urlopen(urllib.request.Request(url, body, method="PUT")).close()
+
+    def fill_disks(self, *options: str) -> None:
+        """Writes a file system of 3.1 GiB to each disk without the store's latency, and stops the system."""
+
+        def fill_disk(uri: str) -> None:
+            replay = ["trace", "replay", "image", uri, "--no-think-time"]
+            self.run_wakedisk(
+                *replay, "--assume-empty", *options, timeout=FILL_TIMEOUT_SECONDS
+            )
+
+        self.set_store_settings(latency="0", write_rate=0, read_rate=0)
+        with ThreadPoolExecutor() as executor:
+            list(executor.map(fill_disk, self.system.start()))
+        self.system.stop()
+        self.set_store_settings()
+
     def run_benchmark(
         self, *arguments: str, timeout: float = TIMEOUT_SECONDS
     ) -> list[str]:
@@ -81,6 +103,7 @@ class Measurement:
         self.run_benchmark("flush", "--rate=50", timeout=OPEN_LOOP_TIMEOUT_SECONDS)
 
     def measure_jobs(self) -> None:
+        self.fill_disks()
         traces = f"--trace={','.join(JOB_TRACES)}"
         self.run_benchmark("jobs", traces, timeout=JOBS_TIMEOUT_SECONDS)
 
@@ -89,6 +112,7 @@ class Measurement:
 
     def measure_flushes_and_crash(self) -> None:
         """Times the first read on a new host, which must return the last flushed write."""
+        self.fill_disks()
         [uri] = self.run_benchmark("flush")
         run_command = self.system.context.run_command
         run_command("qemu-io", "-f", "raw", "-c", f"write {MARKER}", "-c", "flush", uri)
@@ -107,11 +131,8 @@ class Measurement:
         """Times the disk's first and second run of a recorded start, each from the launch of the system."""
         history_path = self.system.context.directory / "history"
         replay = ["trace", "replay", "--no-think-time", f"--history={history_path}"]
-        [uri] = self.system.start()
-        fill = [*replay, "image", uri, "--assume-empty"]
-        self.run_wakedisk(*fill, timeout=FILL_TIMEOUT_SECONDS)
+        self.fill_disks(f"--history={history_path}")
         for label in ["first", "second"]:
-            self.system.stop()
             start_bytes = self.count_downloaded_bytes()
             start_time = time.monotonic()
             [uri] = self.system.start()
@@ -122,6 +143,7 @@ class Measurement:
             self.figures[f"{label}_start_seconds"] = time.monotonic() - start_time
             downloaded_bytes = self.count_downloaded_bytes() - start_bytes
             self.figures[f"{label}_start_downloaded_mib"] = downloaded_bytes / 2**20
+            self.system.stop()
 
 
 # The disk count and the procedure of each scenario.

@@ -16,8 +16,8 @@ ROUND_TRIP_COUNT = 10
 MIN_CONNECTION_COUNT = 16
 # The first byte of a connection selects what the shard does.
 ECHO, UPLOAD, DOWNLOAD = b"e", b"u", b"d"
-START_TIMES = {ECHO: 1, UPLOAD: 3, DOWNLOAD: 9}
-DURATION = 14
+START_TIMES = {ECHO: 1, UPLOAD: 3, DOWNLOAD: 10}
+DURATION = 15
 BUFFER = bytearray(256 << 10)
 
 
@@ -30,11 +30,9 @@ def serve_connection(connection: socket.socket) -> None:
             connection.sendall(BUFFER)
         if mode == UPLOAD:
             byte_count, end_time = 0, time.monotonic() + TRANSFER_SECONDS
-            while time.monotonic() < end_time:
-                byte_count += connection.recv_into(BUFFER)
+            while length := connection.recv_into(BUFFER):
+                byte_count += length if time.monotonic() < end_time else 0
             connection.sendall(byte_count.to_bytes(8))
-            while connection.recv_into(BUFFER):
-                pass
 
 
 def serve_measurements(machine: Machine) -> None:
@@ -62,9 +60,10 @@ def measure_path(shard: str, mode: bytes) -> float:
         byte_count, end_time = 0, time.monotonic() + TRANSFER_SECONDS
         while mode == DOWNLOAD and time.monotonic() < end_time:
             byte_count += connection.recv_into(BUFFER)
-        while mode == UPLOAD and time.monotonic() < end_time + 0.5:
+        while mode == UPLOAD and time.monotonic() < end_time:
             connection.sendall(BUFFER)
         if mode == UPLOAD:
+            connection.shutdown(socket.SHUT_WR)
             byte_count = int.from_bytes(connection.recv(8))
         return byte_count / TRANSFER_SECONDS / 1e6
 

@@ -77,7 +77,8 @@ class Machine:
 
     def run_command(self, name: str, arguments: str) -> None:
         if self.start_process(name, arguments).wait():
-            sys.exit(f"{name} failed; see {self.output_directory / name}.log")
+            message = f"{name} failed; see {self.output_directory / name}.log"
+            raise subprocess.SubprocessError(message)
 
     def start_shard(self, options: str) -> subprocess.Popen[bytes]:
         buckets = " ".join(f"--bucket {name}" for name in ["wakedisk", *LOG_BUCKETS])

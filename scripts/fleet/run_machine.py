@@ -142,7 +142,7 @@ def prepare_store(machine: Machine) -> None:
 
 def main() -> None:
     args = parse_arguments()
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit("terminated"))
     start_time, has_failed = args.start_at, False
     if args.scenarios == ["prepare"]:
         with open_machine(args, "prepare", start_time) as machine:
@@ -163,7 +163,7 @@ def main() -> None:
                     scenario.run_shard(machine)
                 else:
                     scenario.run_host(machine)
-            except (OSError, subprocess.SubprocessError, SystemExit):
+            except (OSError, subprocess.SubprocessError):
                 # The other machines continue, so this one must be ready for the next scenario.
                 traceback.print_exc()
                 has_failed = True

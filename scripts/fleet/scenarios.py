@@ -11,7 +11,6 @@ import links
 from machine import HOST_PORTS, LOG_BUCKETS, RELAY_PORT, Machine
 
 HOST_START_SECONDS = 3
-WAKE_SECONDS = 9
 READ_BACK_SECONDS = 25
 SET_LINK_RATE = Path(__file__).parent.parent / "scenarios" / "set-link-rate.sh"
 
@@ -23,13 +22,15 @@ class Flush:
     duration = 46
     """Seconds of load."""
     preparation_seconds = 0
+    wake_seconds = 9
+    """From the start of a generator to that of its load."""
     read_back_seconds = READ_BACK_SECONDS
 
     def __init__(self, args: argparse.Namespace) -> None:
         self.args = args
         self.index = args.hosts.index(args.machine) if args.machine in args.hosts else 0
         self.host_time = args.store_start_seconds + self.preparation_seconds
-        self.load_time: int = self.host_time + HOST_START_SECONDS + WAKE_SECONDS
+        self.load_time: int = self.host_time + HOST_START_SECONDS + self.wake_seconds
         self.duration = args.duration or self.get_default_duration()
         self.end_time: int = self.load_time + self.duration
         self.total_seconds = self.end_time + self.read_back_seconds
@@ -110,6 +111,7 @@ class Jobs(Flush):
     """Skewed recorded jobs, with sleeps, wakes, snapshots, and forks that wake on the next host."""
 
     duration = 3600
+    wake_seconds = 60
     read_back_seconds = 300
 
     def run_load(self, machine: Machine, options: str = "") -> None:
@@ -119,7 +121,7 @@ class Jobs(Flush):
             "--trace real-sqlite-wal,real-sqlite-rollback,real-git-fsync,real-dpkg,git,pip"
             f" --disk-skew 0.5 --lifecycle-fraction 0.1 --api {machine.get_api_url('host')}"
             f" --standby-api {self.get_host_url(self.index + 1)} --relay-port {RELAY_PORT}"
-            f" --start-at {machine.start_time + self.end_time - self.duration + 20}"
+            f" --start-at {machine.start_time + self.load_time}"
             f" --duration {self.duration}s --interval 300",
         )
 
@@ -214,7 +216,7 @@ class Wake(Flush):
 
     duration = 60
     preparation_seconds = 50
-    wake_seconds = 24
+    cold_start_seconds = 24
 
     def prepare_disks(self, machine: Machine) -> None:
         args = self.args
@@ -226,7 +228,7 @@ class Wake(Flush):
             "bench wake --json --case cold-start --condition clean --previous same --trace node-build --fill reads"
             f" --disks {args.aged_disks - args.disks} --aged . --first-aged-disk {self.index * args.aged_disks + args.disks}"
             f" --api {machine.get_api_url('spare')} --standby-api {machine.get_api_url('host')}"
-            f" --start-at {machine.start_time + self.load_time + self.wake_seconds}",
+            f" --start-at {machine.start_time + self.load_time + self.cold_start_seconds}",
         )
 
 
