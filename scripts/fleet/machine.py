@@ -14,6 +14,7 @@ from typing import Any
 SHARD_PORT, ROUTER_PORT, RELAY_PORT = 9000, 9001, 7071
 HOST_PORTS = {"host": 7070, "reader": 7100, "spare": 7101}
 LOG_BUCKETS = [f"log--use1-az{zone}--x-s3" for zone in (1, 2, 3)]
+UNLIMITED_STORE = "--latency 0 --write-rate 0 --read-rate 0"
 TICKS_PER_SECOND, PAGE_SIZE = os.sysconf("SC_CLK_TCK"), os.sysconf("SC_PAGE_SIZE")
 HTTP_OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
@@ -84,8 +85,7 @@ class Machine:
         buckets = " ".join(f"--bucket {name}" for name in ["wakedisk", *LOG_BUCKETS])
         return self.start_process(
             "shard",
-            f"dev-store --listen {self.args.listen}:{SHARD_PORT} {buckets}"
-            f" --latency 0 --write-rate 0 --read-rate 0 {options}",
+            f"dev-store --listen {self.args.listen}:{SHARD_PORT} {buckets} --zonal-profile zonal {options}",
         )
 
     def start_router(self) -> None:

@@ -18,7 +18,7 @@ from contextlib import contextmanager
 from pathlib import Path
 from threading import Event, Thread
 
-from machine import Machine
+from machine import UNLIMITED_STORE, Machine
 from scenarios import SCENARIOS, TRIGGERS
 
 MAX_SAMPLE_COUNT = 180
@@ -75,7 +75,7 @@ def parse_arguments() -> argparse.Namespace:
     add(
         "--store-start-seconds",
         type=int,
-        default=4,
+        default=6,
         help="time to open --store-directory",
     )
     add("--triggers", nargs="+", default=TRIGGERS, help="of overload; A+B combines two")
@@ -120,7 +120,7 @@ def prepare_store(machine: Machine) -> None:
     """Each host adds its share of the disks. A shard runs until it is stopped."""
     args = machine.args
     if args.machine in args.shards:
-        machine.start_shard(f"--dir {args.store_directory.resolve()}")
+        machine.start_shard(f"--dir {args.store_directory.resolve()} {UNLIMITED_STORE}")
     if args.machine in args.hosts:
         machine.start_router()
         host_binary = f"--host-binary {(args.host_binary or args.binary).resolve()}"

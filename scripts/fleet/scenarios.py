@@ -8,7 +8,7 @@ import time
 from pathlib import Path
 
 import links
-from machine import HOST_PORTS, LOG_BUCKETS, RELAY_PORT, Machine
+from machine import HOST_PORTS, LOG_BUCKETS, RELAY_PORT, UNLIMITED_STORE, Machine
 
 HOST_START_SECONDS = 3
 READ_BACK_SECONDS = 25
@@ -44,9 +44,13 @@ class Flush:
 
     def run_shard(self, machine: Machine) -> None:
         """The store is the standard one from the hosts' start to the end of the load."""
-        machine.start_shard(f"--base-dir {self.args.store_directory.resolve()}")
-        machine.wait_until(self.host_time)
-        machine.configure_shard()
+        options = f"--base-dir {self.args.store_directory.resolve()}"
+        if self.preparation_seconds:
+            machine.start_shard(f"{options} {UNLIMITED_STORE}")
+            machine.wait_until(self.host_time)
+            machine.configure_shard()
+        else:
+            machine.start_shard(options)
         self.disturb_shard(machine)
         machine.wait_until(self.end_time + 1)
         machine.configure_shard(write_rate=0, read_rate=0)
