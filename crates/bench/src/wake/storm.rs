@@ -150,7 +150,16 @@ pub async fn measure_storm(args: &WakeArgs, trace: &NamedTrace, previous: Previo
         let mut phase_report = Report::new("");
         phase_report.add_flushes(&samples, &(start.time..end.time));
         phase_report.add_usage(start, end, "flush");
-        let names = ["flush_latency_ms", "host_cores", "generator_cores", "put_count", "get_count", "downloaded_kib"];
+        let names = [
+            "flush_latency_ms",
+            "generator_delay_ms",
+            "store_late_response_count",
+            "host_cores",
+            "generator_cores",
+            "put_count",
+            "get_count",
+            "downloaded_kib",
+        ];
         report.add_selection(&format!("{prefix}{phase}"), phase_report, &names);
     }
     if let Some(interval) = storm.interval.map(Duration::from_secs) {

@@ -11,7 +11,7 @@ use super::{Disk, OpenDisks};
 use crate::config::EngineConfig;
 use crate::log::OwnLogs;
 use crate::metrics::Counters;
-use crate::pacing::checkpoints::{MIN_CHECKPOINT_INTERVAL, choose_checkpoint_interval};
+use crate::pacing::checkpoints::{CheckpointSchedule, MIN_CHECKPOINT_INTERVAL, choose_checkpoint_interval};
 use crate::util::memory::MemoryBudget;
 use crate::util::rate_meter::RateMeter;
 
@@ -31,7 +31,10 @@ pub(crate) struct WritebackServices {
 }
 
 pub(crate) async fn run_writeback(services: Arc<WritebackServices>, open_disks: Arc<OpenDisks>) {
-    let mut pacer = CheckpointPacer { record_bytes: RateMeter::new(Duration::from_secs(3), 0), credit: 0.0 };
+    let mut pacer = CheckpointPacer {
+        record_bytes: RateMeter::new(Duration::from_secs(3), 0),
+        schedule: CheckpointSchedule::default(),
+    };
     loop {
         tokio::time::sleep(TICK).await;
         let disks = open_disks.get_all();
@@ -49,11 +52,10 @@ fn expire_record_windows(services: &WritebackServices, disks: &[Arc<Disk>]) {
     disks.iter().for_each(|disk| disk.expire_record_window(min_start));
 }
 
-/// Spreads checkpoints evenly over the interval, oldest first, even if all disks became busy at the same moment.
+/// Requests the checkpoints that are due by age, oldest first.
 struct CheckpointPacer {
     record_bytes: RateMeter,
-    /// Checkpoints that are due and have not been requested.
-    credit: f64,
+    schedule: CheckpointSchedule,
 }
 
 impl CheckpointPacer {
@@ -74,16 +76,12 @@ impl CheckpointPacer {
             disks.iter().filter_map(|disk| Some((disk.get_uncheckpointed_since()?, disk))).collect();
         waiting.sort_by_key(|(since, _)| *since);
         let interval = self.choose_interval(services, waiting.len());
-        self.credit += waiting.len() as f64 * TICK.div_duration_f64(interval.max(TICK));
+        let ages: Vec<_> = waiting.iter().map(|(since, _)| since.elapsed()).collect();
+        let due_count = self.schedule.take_due_count(&ages, interval, TICK);
         // Records up to this time are in a lane group that has a failed member.
         let retired_at = services.logs.get_newest().and_then(|log| log.get_retirement_time());
-        for (since, disk) in waiting {
-            if self.credit < 1.0 && since.elapsed() < interval && retired_at.is_none_or(|time| since > time) {
-                break;
-            }
-            disk.request_due_checkpoint();
-            self.credit = (self.credit - 1.0).max(0.0);
-        }
+        let retired_count = waiting.partition_point(|(since, _)| Some(*since) <= retired_at);
+        waiting[..due_count.max(retired_count)].iter().for_each(|(_, disk)| disk.request_due_checkpoint());
     }
 }
 

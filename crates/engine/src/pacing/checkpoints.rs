@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use az::SaturatingAs;
 use parking_lot::Mutex;
 
 use crate::config::EngineConfig;
@@ -61,6 +62,52 @@ pub(crate) fn choose_checkpoint_interval(
         .max(seconds_to_fill * throttle_factor.min(MAX_THROTTLED_LOG_FACTOR))
         .min(seconds_to_fill * MAX_LOG_FACTOR);
     Duration::from_secs_f64(interval).max(MIN_CHECKPOINT_INTERVAL).min(max_interval)
+}
+
+/// Spreads checkpoints evenly up to their deadlines, even if all disks became busy at the same moment. A burst of them
+/// would fill the link, and cost the commits their copies for seconds. See `journal/mass-wake.md`.
+#[derive(Default)]
+pub(crate) struct CheckpointSchedule {
+    /// The fraction of a checkpoint that is due and has not been requested.
+    credit: f64,
+}
+
+impl CheckpointSchedule {
+    /// Returns how many disks to checkpoint in this `tick`, from the start of `ages`. Those are the times for which
+    /// the disks have been uncheckpointed, longest first. None may exceed `interval`, which can change in each call.
+    pub fn take_due_count(&mut self, ages: &[Duration], interval: Duration, tick: Duration) -> usize {
+        // The lowest constant rate at which each disk's predecessors have started by its deadline.
+        let compute_share = |(index, age): (usize, &Duration)| {
+            index as f64 * tick.div_duration_f64(interval.saturating_sub(*age).max(tick))
+        };
+        self.credit += ages.iter().enumerate().map(compute_share).fold(0.0, f64::max);
+        let due_count = ages.partition_point(|age| *age >= interval).max(self.credit.saturating_as()).min(ages.len());
+        self.credit = (self.credit - due_count as f64).max(0.0);
+        due_count
+    }
+}
+
+#[test]
+fn spreads_checkpoints_while_the_interval_shrinks() {
+    const TICK: Duration = Duration::from_millis(100);
+    for disk_count in [1, 3, 100, 1000] {
+        let (mut schedule, mut ages) = (CheckpointSchedule::default(), vec![Duration::ZERO; disk_count]);
+        let mut due_counts = Vec::new();
+        for tick_index in 1..=1300 {
+            // A rate meter with a time constant of 3 s converges on a load that fills the log in 13 s.
+            let interval = Duration::from_secs_f64((13.0 / (1.0 - (f64::from(-tick_index) / 30.0).exp())).min(30.0));
+            ages.iter_mut().for_each(|age| *age += TICK);
+            let due_count = schedule.take_due_count(&ages, interval, TICK);
+            ages.rotate_left(due_count);
+            ages[disk_count - due_count..].fill(Duration::ZERO);
+            assert!(ages[0] < interval, "disk_count={disk_count} tick_index={tick_index}");
+            due_counts.push(due_count);
+        }
+        let total_count: usize = due_counts.iter().sum();
+        let peak_count = due_counts.windows(10).map(|second| second.iter().sum::<usize>()).max().unwrap();
+        assert!(peak_count <= 1 + 2 * disk_count / 13, "disk_count={disk_count} peak_count={peak_count}");
+        assert!(total_count <= 11 * disk_count, "disk_count={disk_count} total_count={total_count}");
+    }
 }
 
 #[tokio::test(start_paused = true)]
