@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use futures::future::try_join_all;
 use tokio::time::sleep;
+use wakedisk_dev_cluster::Host;
 use wakedisk_dev_store::Settings;
 use wakedisk_workload::{Recorder, check_history, replay_trace};
 
@@ -32,6 +33,9 @@ pub struct StormArgs {
     /// Wake forks of one base instead of unrelated disks
     #[arg(long)]
     forks: bool,
+    /// The disks are awake on other hosts, which are killed just before the disks are woken by force
+    #[arg(long)]
+    takeover: bool,
     /// Disks on each host that flush throughout
     #[arg(long, value_name = "COUNT", default_value_t = 100, value_parser = clap::value_parser!(u32).range(1..=100_000))]
     busy_disks: u32,
@@ -78,10 +82,23 @@ async fn prepare_sleepers(fleet: &Fleet, plan: &Arc<Plan>, fork_count: Option<us
     .await
 }
 
+/// Wakes `sleepers` on additional hosts, which prefetch no history, and returns those hosts.
+async fn wake_on_new_hosts(setup: &Setup, sleepers: &[Sleeper]) -> Result<Vec<Arc<Host>>> {
+    let (cluster, host_count) = (setup.get_cluster()?, setup.get_host_count());
+    let first_index = cluster.get_hosts().len();
+    let hosts = try_join_all((0..host_count).map(|_| cluster.add_host(&["--history-size=0"]))).await?;
+    let wakes = sleepers.iter().enumerate();
+    collect_concurrently(
+        wakes.map(|(index, disk)| setup.wake_disk(&disk.name, first_index + index % host_count, false)),
+    )
+    .await?;
+    Ok(hosts)
+}
+
 /// Returns the guest, and the time until its start has finished.
 async fn run_start(setup: &Setup, plan: &Plan, sleeper: &Sleeper, host_index: usize) -> Result<(Guest, Duration)> {
     let start_time = Instant::now();
-    let disk = setup.wake_disk(&sleeper.name, host_index, false).await?;
+    let disk = setup.wake_disk(&sleeper.name, host_index, plan.args.storm.takeover).await?;
     let disk = AwakeDisk { name: sleeper.recorded_name.clone(), epoch: disk.epoch + FORK_EPOCH_OFFSET, ..disk };
     let guest = Guest::connect(&sleeper.recorder, &disk).await?;
     replay_trace(&guest.session, &plan.trace, plan.args.cold_start.think_time).await?;
@@ -105,6 +122,7 @@ pub async fn measure_storm(args: &WakeArgs, trace: &NamedTrace, previous: Previo
     let dead_names = setup.generate_disk_names(storm.dead_objects.div_ceil(dead_per_disk) as usize);
     Population { client, store: store.clone(), data_size: 4096, dead_per_disk }.create_disks(dead_names).await?;
     fleet.move_to_empty_caches(false, &[]).await?;
+    let lost_hosts = if storm.takeover { wake_on_new_hosts(&setup, &sleepers).await? } else { Vec::new() };
     control.set_settings(&settings).await?;
 
     let choose_host = |index: usize| host_count + index % host_count;
@@ -116,6 +134,8 @@ pub async fn measure_storm(args: &WakeArgs, trace: &NamedTrace, previous: Previo
     let initial_dead_count = count_dead().await?;
     let baseline_sample = setup.take_sample().await?;
     sleep(storm.baseline).await;
+    let storm_dead_count = count_dead().await?;
+    lost_hosts.iter().for_each(|host| host.kill());
 
     crate::print_progress("waking the disks");
     let start_sample = setup.take_sample().await?;
@@ -146,7 +166,10 @@ pub async fn measure_storm(args: &WakeArgs, trace: &NamedTrace, previous: Previo
     let prefix = format!("storm_{}_{}_", get_label(&previous), trace.label);
     let start_times: LatencyHistogram = starts.iter().map(|(_, (_, time))| *time).collect();
     report.add_latency(&format!("{prefix}start_ms"), start_times);
-    for (phase, start, end) in [("before_", &baseline_sample, &start_sample), ("during_", &start_sample, &end_sample)] {
+    for (phase, start, end, deleted_count) in [
+        ("before_", &baseline_sample, &start_sample, initial_dead_count.saturating_sub(storm_dead_count)),
+        ("during_", &start_sample, &end_sample, storm_dead_count.saturating_sub(final_dead_count)),
+    ] {
         let mut phase_report = Report::new("");
         phase_report.add_flushes(&samples, &(start.time..end.time));
         phase_report.add_usage(start, end, "flush");
@@ -161,6 +184,12 @@ pub async fn measure_storm(args: &WakeArgs, trace: &NamedTrace, previous: Previo
             "downloaded_kib",
         ];
         report.add_selection(&format!("{prefix}{phase}"), phase_report, &names);
+        if let (Some(start_counters), Some(end_counters), 1..) = (&start.counters, &end.counters, storm.dead_objects) {
+            let seconds = (end.time - start.time).as_secs_f64();
+            let growth = end_counters.object_count as f64 - start_counters.object_count as f64;
+            report.add_value(&format!("{prefix}{phase}dead_objects_per_second"), deleted_count as f64 / seconds);
+            report.add_value(&format!("{prefix}{phase}object_growth_per_second"), growth / seconds);
+        }
     }
     if let Some(interval) = storm.interval.map(Duration::from_secs) {
         report.add_flush_intervals(
