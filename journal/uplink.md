@@ -8,20 +8,20 @@ instead, where a commit can overtake them.
 ## Design
 
 Every socket write of an upload over 32 KiB needs a grant. Grants go to four priorities by weighted fair queueing
-(64:16:4:1), so none starves, and within a priority to the smaller or older upload. They stop while the unacknowledged
+(64:16:4:1), so none starves, and within a priority to the smaller or older upload, [a quarter of the window at a time](#real-paths). They stop while the unacknowledged
 bytes of all sockets fill the **window**; small commits may use twice as much. A thread reads `TCP_INFO` every 0.5 ms while
 anything waits.
 
 A byte is *overdue* once it has been in flight for 9/8 of its own socket's minimum round trip, so near and far stores can
 share the window. Once per round trip, Little's law turns the overdue bytes into a queueing delay, and the window moves
-halfway to where that would be 2 ms.
+halfway to where that would equal the **target**, which is 2 ms or [as much as the path needs](#real-paths).
 
 | Tried or considered | Result |
 |---|---|
 | The prototype's window: delivery rate × (1.25 × minimum RTT + 3 ms), over all queued bytes | The rate is measured under the window, so any feedback delay above 3 ms shrinks both. Bytes that wait for one slow receiver use up everyone's window. See [below](#why-the-prototypes-together-lost-a-third) |
 | Control the mean queueing delay of each round | On a busy machine, 70-80 of 125 MB/s with a real RTT, and 1.4 instead of 3.1 GB/s on an unlimited link. A descheduled receiver looks like a queue |
 | Shrink only if three rounds in a row are late, and ignore rounds in which a quarter of the bytes were on time | Chosen. 112-119 MB/s, and 1.5 instead of 1.6 GB/s. A shared queue delays every byte, and a slow receiver only its own |
-| Yield to any queue | Not built: a guest's own traffic would hold the window at its minimum. A delay that remains at the minimum counts as foreign, and is measured again every 10 s |
+| Yield to any queue | Not built: a guest's own traffic would hold the window at its minimum. At first, a delay that remained at the minimum counted as foreign for 10 s. The search for the target has replaced that |
 | Allow a quarter of the foreign delay on top of it, measured every 5 s | 46-65% of the link in the unit tests' model, because the window regrew slowly. Half, every 10 s, gives over 70% |
 
 ## The gate by itself
@@ -49,6 +49,49 @@ or all four (26, 31). The defaults gave 26 and 28.
 
 A request's future polls its own connection, so one that waited unpolled in a buffered stream could keep its grant, and
 with it the whole window, forever. A grant now stops counting after 25 ms.
+
+## Real paths
+
+[Between machines](ten-hosts.md) the gate left up to half of the link unused. `cargo run --example uplink` is the load of the
+previous section. It ran between two pairs of VMs, limited to 1 Gbit/s, with a round trip of 2-4 ms and BBR. A path's
+capacity changed from 57 to over 120 MB/s and back to 36 within a quarter of an hour, so only alternating runs of a few seconds
+compare. A trace of the window's rounds showed two causes.
+
+**One connection is slower than the link.** One path carried 96 MB/s on one connection and 170 on eight. The gate gave the
+whole window to the oldest upload, so that connection's queue delayed every byte, and passed for the link's. I had
+suspected only jitter, until a fixed window of 1,000 KiB gave 100 MB/s while commits took 5 ms: half of the window
+was waiting where it delayed no other connection. That is also why a longer target was no fix. S3 limits each connection too.
+
+| That path, a fixed target of 2 ms; three runs | MB/s | Commit p50, ms |
+|---|---|---|
+| The window goes to the oldest upload | 96-110 | 5.9-6.4 |
+| A quarter of it at a time (chosen) | 105-118 | 5.7-7.1 |
+| An eighth, with the search below | 109-118 | 5.4-7.7 |
+| No gate | 118-120 | 28-29 |
+
+With the window spread, a socket can wait in a slow link's queue for longer than the stall timeout. It then stopped counting, and
+the gate let 7 MB into a link of 50 Mbit/s. Now a socket has not stalled while bytes that were sent before its own are acknowledged.
+
+**Jitter is no queue.** The minimum round trip comes from the luckiest small packet. Where large segments take 2 ms
+more on average, no window reaches the target. The window then fell to its minimum, took the delay for foreign, and kept a
+queue of 13 ms for 10 s. Now the window alternates between two sizes every four rounds, and the target follows the ratio of
+their delivery rates: half as many queued bytes again must deliver 4% more.
+
+| With 0-6 ms of added jitter | MB/s | Commit p50, ms |
+|---|---|---|
+| A fixed target of 2 ms, without the foreign delay | 53-71 | 9.2-9.9 |
+| Alternating the target between 1 and 1.5 times its value | 69-95 | 8.8-10.0 |
+| Alternating the window between 1 and 1.25 times its size | 118-121 | 10.0-12.5 |
+| No gate | 120-121 | 31-33 |
+
+Alternating the target failed because the window only integrates it: under jitter the rate followed a quarter of a cycle late.
+Alternating the whole window failed in the unit tests' model at a round trip of 20 ms, where the smaller size emptied the queue
+and commits waited 22 ms. So the larger size adds half of the overdue bytes instead.
+
+| Both changes; five alternating runs of 10 s | Before, MB/s | After | Commit p50 / p99 before, ms | After |
+|---|---|---|---|---|
+| First path | 107-117 | 122-124 | 3.9-4.8 / 8-15 | 5.1-5.5 / 9-10 |
+| Second path, with the added jitter | 89-103 | 114-119 | 9.3-13.0 / 18-48 | 10.5-11.9 / 20-24 |
 
 ## The gate, the response window, or both
 
