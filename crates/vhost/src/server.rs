@@ -9,14 +9,14 @@ use std::sync::{Arc, Mutex};
 
 use az::StrictAs;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::io::{DupFlags, retry_on_intr};
+use rustix::io::{DupFlags, ioctl_fionread, retry_on_intr};
 use rustix::net::{RecvFlags, SendFlags};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
-use vhost::vhost_user::message::{BackendReq, FrontendReq, VhostUserVirtioFeatures};
+use vhost::vhost_user::message::{BackendReq, FrontendReq, MAX_MSG_SIZE, VhostUserVirtioFeatures};
 use vhost::vhost_user::{BackendReqHandler, Error};
 use wakedisk_block::BlockDevice;
 use wakedisk_export::{
@@ -33,6 +33,8 @@ type Handler = BackendReqHandler<Mutex<Controller>>;
 
 /// The control thread ends after this time without a message.
 const BURST_TIMEOUT: Timespec = Timespec { tv_sec: 0, tv_nsec: 20_000_000 };
+/// The request, the flags and the size of the payload.
+const HEADER_SIZE: usize = 12;
 
 /// Serves one device on one Unix socket, to one VMM at a time. Dropping it starts to close it.
 ///
@@ -224,14 +226,38 @@ async fn serve_control_messages(
     Ok(())
 }
 
+/// Returns whether the handler can read a message and reply, or fail, without waiting for the VMM. A part of a message
+/// stays in the socket, where a successor finds it.
+fn wait_for_message(stream: &UnixStream) -> io::Result<bool> {
+    let poll_stream = |flags, timeout| {
+        let mut descriptors = [PollFd::new(stream, flags)];
+        retry_on_intr(|| poll(&mut descriptors, Some(&timeout))).map(|_| descriptors[0].revents())
+    };
+    let events = poll_stream(PollFlags::IN | PollFlags::RDHUP, BURST_TIMEOUT)?;
+    if events.is_empty() {
+        return Ok(false);
+    } else if poll_stream(PollFlags::OUT, Timespec::default())?.is_empty() {
+        return Err(io::Error::other("the VMM does not read the replies to its messages"));
+    } else if events != PollFlags::IN {
+        return Ok(true);
+    }
+    let (queued_size, mut header) = (ioctl_fionread(stream)?.strict_as::<usize>(), [0; HEADER_SIZE]);
+    if queued_size < HEADER_SIZE {
+        return Ok(false);
+    } else if rustix::net::recv(stream, &mut header, RecvFlags::PEEK)?.0 < HEADER_SIZE {
+        return Err(io::Error::other("the VMM sent descriptors with a part of a message's header"));
+    }
+    let payload_size = u32::from_ne_bytes(header.as_chunks().0[2]).strict_as::<usize>();
+    Ok(payload_size > MAX_MSG_SIZE || queued_size >= HEADER_SIZE + payload_size)
+}
+
 fn handle_burst(
     export: &Export,
     stream: &UnixStream,
     handler: &mut Handler,
     stop: &CancellationToken,
 ) -> io::Result<()> {
-    let poll_stream = || poll(&mut [PollFd::new(stream, PollFlags::IN)], Some(&BURST_TIMEOUT));
-    while retry_on_intr(poll_stream)? > 0 && !stop.is_cancelled() {
+    while wait_for_message(stream)? && !stop.is_cancelled() {
         // The vhost crate neither sends configuration changes on this channel nor reveals its descriptor.
         let (request, mut descriptors) = receive_with_descriptors(stream, RecvFlags::PEEK)?;
         if u32::from_ne_bytes(request) == u32::from(FrontendReq::SET_BACKEND_REQ_FD) {

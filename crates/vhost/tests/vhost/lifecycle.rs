@@ -1,12 +1,16 @@
 //! Draining, reconnection, exclusive access and limits.
 
+use std::io::{ErrorKind, Read, Write};
+use std::os::unix::net::UnixStream;
 use std::thread::sleep;
+use std::time::Duration;
 
 use tokio::time::timeout;
 use vhost::{VhostBackend, VhostUserMemoryRegionInfo};
 use virtio_bindings::virtio_blk::*;
 use vm_memory::{Bytes, GuestAddress};
 use wakedisk_block::{BlockDevice, FaultyDevice, MemoryDevice};
+use wakedisk_vhost::Server;
 
 use crate::driver::*;
 
@@ -117,4 +121,35 @@ fn refuses_memory_beyond_the_end_of_its_file() {
     let frontend = guest.connect(&fixture.socket_path, 0).unwrap();
     assert!(frontend.set_mem_table(&[VhostUserMemoryRegionInfo { mmap_offset: 4096, ..guest.get_region() }]).is_err());
     guest.connect(&fixture.socket_path, 0).unwrap();
+}
+
+#[test]
+fn successor_continues_a_partly_sent_message() {
+    let get_features = [1u32, 1, 0].map(u32::to_ne_bytes).concat();
+    let set_features = [2u32, 1, 8, 0, 0].map(u32::to_ne_bytes).concat();
+    for sent_size in [5, 12, 15] {
+        let fixture = Fixture::new(MemoryDevice::new(SIZE));
+        let mut stream = UnixStream::connect(&fixture.socket_path).unwrap();
+        let (mut first_reply, mut second_reply) = ([0; 20], [0; 20]);
+        stream.write_all(&[&get_features, &set_features[..sent_size]].concat()).unwrap();
+        stream.read_exact(&mut first_reply).unwrap();
+        sleep(OBSERVATION_PERIOD);
+        let _successor = fixture.runtime.block_on(async {
+            let detached = timeout(Duration::from_secs(60), fixture.server.detach()).await.unwrap();
+            Server::start(&fixture.socket_path, "serial", fixture.device.clone(), Some(detached)).unwrap()
+        });
+        stream.write_all(&[&set_features[sent_size..], &get_features].concat()).unwrap();
+        stream.read_exact(&mut second_reply).unwrap();
+        assert_eq!(first_reply, second_reply, "sent_size={sent_size}");
+    }
+}
+
+#[test]
+fn disconnects_a_vmm_that_reads_no_replies() {
+    let fixture = Fixture::new(MemoryDevice::new(SIZE));
+    let mut stream = UnixStream::connect(&fixture.socket_path).unwrap();
+    stream.set_write_timeout(Some(Duration::from_secs(60))).unwrap();
+    let get_features = [1u32, 1, 0].map(u32::to_ne_bytes).concat();
+    let error = std::iter::repeat_with(|| stream.write_all(&get_features)).find_map(Result::err).unwrap();
+    assert!(matches!(error.kind(), ErrorKind::BrokenPipe | ErrorKind::ConnectionReset), "error={error}");
 }
