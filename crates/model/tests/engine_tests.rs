@@ -50,7 +50,7 @@ fn maps_each_rule_of_takeover_to_an_engine_test() {
         OpenOnlyAfterRecovery: "rules::leases::forced_wake_returns_only_after_the_lease_has_expired",
         WaitForLeaseExpiry: "rules::leases::forced_wake_returns_only_after_the_lease_has_expired",
         StartLeaseAtFirstSend: "rules::leases::late_heartbeat_response_does_not_extend_the_lease",
-        WaitForCommitLeaseAfterSeals: "rules::leases::commit_just_before_the_seals_grants_no_lease_beyond_the_takeover",
+        WaitForLeaseOfLastCommit: "rules::leases::commit_just_before_the_seals_grants_no_lease_beyond_the_takeover",
         StartCommitLeaseAtFirstSend: "rules::leases::late_commit_response_does_not_extend_the_lease",
         UseUniqueSwapBodies: "rules::leases::heartbeats_invalidate_a_delayed_swap_to_sealing",
         RenewLeaseOnlyActive: "rules::leases::heartbeat_does_not_renew_the_lease_of_a_sealed_log",
@@ -63,6 +63,8 @@ fn maps_each_rule_of_takeover_to_an_engine_test() {
         SkipSleepingDiskOnReattach:
             "rules::eviction::holder_does_not_reattach_a_disk_that_its_undecided_sleep_released",
         CheckpointAfterReattach: "rules::reattachment::flush_that_missed_the_old_log_waits_for_a_checkpoint",
+        RepeatOnlyNewerCheckpoint:
+            "rules::reattachment::reattachment_discards_a_checkpoint_older_than_the_recovered_generation",
         DiscardCheckpointOnReattach:
             "rules::reattachment::reattachment_discards_a_checkpoint_older_than_the_recovered_generation",
         IgnoreAbandonedRecords: "rules::abandonment::flush_waits_for_the_log_switch",

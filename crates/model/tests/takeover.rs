@@ -298,7 +298,7 @@ define_rule_tests! {
     requires_open_only_after_recovery: OpenOnlyAfterRecovery, TWO_HOLDERS, FLUSHED_WRITES_SURVIVE;
     requires_wait_for_lease_expiry: WaitForLeaseExpiry, LEASE, OLD_HOLDER_IS_FENCED;
     requires_start_lease_at_first_send: StartLeaseAtFirstSend, LEASE, OLD_HOLDER_IS_FENCED;
-    requires_wait_for_commit_lease_after_seals: WaitForCommitLeaseAfterSeals, COMMIT_LEASE, OLD_HOLDER_IS_FENCED;
+    requires_wait_for_lease_of_last_commit: WaitForLeaseOfLastCommit, COMMIT_LEASE, OLD_HOLDER_IS_FENCED;
     requires_start_commit_lease_at_first_send: StartCommitLeaseAtFirstSend, COMMIT_LEASE, OLD_HOLDER_IS_FENCED;
     requires_use_unique_swap_bodies: UseUniqueSwapBodies, LEASE, OLD_HOLDER_IS_FENCED;
     requires_renew_lease_only_active: RenewLeaseOnlyActive, LEASE, OLD_HOLDER_IS_FENCED;
@@ -311,6 +311,7 @@ define_rule_tests! {
     requires_skip_sleeping_disk_on_reattach: SkipSleepingDiskOnReattach, ALL_FEATURES, FORCED_DISK_IS_RELEASED;
     requires_checkpoint_after_reattach: CheckpointAfterReattach, REATTACHMENT, NO_FALSE_SUCCESS;
     requires_discard_checkpoint_on_reattach: DiscardCheckpointOnReattach, REATTACHMENT, NO_FALSE_SUCCESS;
+    requires_repeat_only_newer_checkpoint: RepeatOnlyNewerCheckpoint, REATTACHMENT, FLUSHED_WRITES_SURVIVE;
     requires_ignore_abandoned_records: IgnoreAbandonedRecords, LOG_SWITCH, NO_FALSE_SUCCESS;
     requires_ignore_abandoned_slots: IgnoreAbandonedSlots, LOG_SWITCH_RACES_WAKE, OLD_HOLDER_IS_FENCED;
     requires_revoke_abandoned_lease: RevokeAbandonedLease, LOG_SWITCH_RACES_WAKE, OLD_HOLDER_IS_FENCED;

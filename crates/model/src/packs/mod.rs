@@ -70,6 +70,8 @@ pub enum Action {
     FinishRecovery,
     Wake,
     Reattach,
+    /// Re-attaches the disk with the checkpoint that was in flight, whose manifest replaces the recoverer's.
+    RepeatCheckpoint,
     StartMaintenance,
     FinishMaintenance,
     CreateSnapshot,
@@ -164,6 +166,10 @@ impl PackModel {
             && (!head.is_wake_nonce_replaced || !self.has_rule(Rule::CompareWakeNonceOnReattach))
         {
             actions.push(Action::Reattach);
+            let is_repeatable = |swap: Swap| swap.generation >= head.generation && self.can_swap(state, swap);
+            if self.has_log_switches && head.epoch == holder.epoch && holder.checkpoint.is_some_and(is_repeatable) {
+                actions.push(Action::RepeatCheckpoint);
+            }
         }
     }
 }

@@ -95,6 +95,10 @@ impl PackModel {
                     holder.base_blocks = head.manifest.blocks;
                 }
             }
+            Action::RepeatCheckpoint => {
+                holder.checkpoint_kind = CheckpointKind::LogSwitch;
+                return self.apply_action(state, Action::ApplyCheckpoint);
+            }
             Action::StartMaintenance => self.start_maintenance(state),
             Action::FinishMaintenance => {
                 let swap = state.maintenance.take()?;

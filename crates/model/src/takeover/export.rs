@@ -24,6 +24,8 @@ pub enum ExportStep {
     Wake,
     Resume,
     Reattach,
+    /// Re-attaches the disk with the checkpoint that was in flight, in one swap.
+    RepeatCheckpoint,
 }
 
 impl TakeoverModel {
@@ -81,15 +83,23 @@ impl TakeoverModel {
                 && (head.is_resumable || !self.has_rule(Rule::ResumeOnlyAfterSleep)),
             ExportStep::Resume,
         );
+        let can_reattach = self.has_feature(Feature::Reattachment)
+            && export.is_open()
+            && export.log != state.host_logs[host]
+            && export.wake_nonce == head.wake_nonce
+            && (!is_evicted || !self.has_rule(Rule::CheckEvictionOnReattach))
+            && (!head.is_resumable || !self.has_rule(Rule::SkipSleepingDiskOnReattach))
+            && (is_same_attachment || !self.has_rule(Rule::CompareAttachmentOnReattach));
+        add_if(can_reattach, ExportStep::Reattach);
+        let is_repeatable = |checkpoint: Checkpoint| {
+            matches!(checkpoint.kind, CheckpointKind::Ordinary | CheckpointKind::LogSwitch(_))
+                && (head.content & !checkpoint.content == 0 || !self.has_rule(Rule::RepeatOnlyNewerCheckpoint))
+        };
         add_if(
-            self.has_feature(Feature::Reattachment)
-                && export.is_open()
-                && export.log != state.host_logs[host]
-                && export.wake_nonce == head.wake_nonce
-                && (!is_evicted || !self.has_rule(Rule::CheckEvictionOnReattach))
-                && (!head.is_resumable || !self.has_rule(Rule::SkipSleepingDiskOnReattach))
-                && (is_same_attachment || !self.has_rule(Rule::CompareAttachmentOnReattach)),
-            ExportStep::Reattach,
+            can_reattach
+                && (head.holder_log, head.epoch) == (None, export.epoch)
+                && export.checkpoint.is_some_and(is_repeatable),
+            ExportStep::RepeatCheckpoint,
         );
     }
 
@@ -216,6 +226,11 @@ impl TakeoverModel {
                 if self.has_rule(Rule::DiscardCheckpointOnReattach) {
                     export.checkpoint = None;
                 }
+            }
+            ExportStep::RepeatCheckpoint => {
+                state.history.has_forced_disk_reattached |= is_epoch_forced;
+                export.checkpoint.as_mut()?.kind = CheckpointKind::LogSwitch(host_log);
+                return self.apply_export_step(state, host, disk, ExportStep::ApplyCheckpoint);
             }
         }
         Some(())

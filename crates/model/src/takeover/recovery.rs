@@ -50,6 +50,14 @@ impl TakeoverModel {
             }
             RecovererStatus::Observing => {
                 add(RecoveryStep::MarkSealing { forced_disk: None });
+                // The lanes are listed during the swap, which matters only to the commit lease.
+                for lane in (0..self.lane_count).filter(|_| self.has_feature(Feature::CommitLease)) {
+                    let slot =
+                        state.get_log(recoverer.log).lanes[lane].slots[usize::from(recoverer.slot_indexes[lane])];
+                    if matches!(slot, Slot::Commit(_)) {
+                        add(RecoveryStep::SealSlot { lane });
+                    }
+                }
                 if self.has_feature(Feature::ForcedWake) && state.heads[0].holder_log == Some(recoverer.log) {
                     add(RecoveryStep::MarkSealing { forced_disk: Some(0) });
                 }
@@ -100,12 +108,12 @@ impl TakeoverModel {
                 if let Slot::Commit(records) = *slot {
                     recoverer.records.0 |= records.0;
                     recoverer.slot_indexes[lane] += 1;
+                    if self.has_feature(Feature::CommitLease) && self.has_rule(Rule::WaitForLeaseOfLastCommit) {
+                        recoverer.timer = NEW_TIMER;
+                    }
                 } else {
                     *slot = Slot::Seal;
                     recoverer.is_lane_sealed[lane] = true;
-                    if self.has_feature(Feature::CommitLease) && self.has_rule(Rule::WaitForCommitLeaseAfterSeals) {
-                        recoverer.timer = NEW_TIMER;
-                    }
                 }
             }
             RecoveryStep::ReadHead => {

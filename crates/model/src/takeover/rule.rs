@@ -41,8 +41,8 @@ pub enum Rule {
     WaitForLeaseExpiry,
     /// A lease is measured from when its heartbeat was first sent.
     StartLeaseAtFirstSend,
-    /// A recoverer measures the commit lease from when it has sealed every lane.
-    WaitForCommitLeaseAfterSeals,
+    /// A recoverer measures the commit lease from when it has seen the last commit below each seal.
+    WaitForLeaseOfLastCommit,
     /// The commit lease is measured from when its commit was first sent.
     StartCommitLeaseAtFirstSend,
     /// Every swap has a unique body, so that each heartbeat changes the descriptor's ETag.
@@ -67,6 +67,8 @@ pub enum Rule {
     CheckpointAfterReattach,
     /// Re-attachment discards the checkpoint in flight.
     DiscardCheckpointOnReattach,
+    /// A checkpoint replaces a recoverer's manifest only if it has the recovered generation.
+    RepeatOnlyNewerCheckpoint,
     /// A record that lands in an abandoned log acknowledges no flush.
     IgnoreAbandonedRecords,
     /// A slot of an abandoned log acknowledges no empty flush.
