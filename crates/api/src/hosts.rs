@@ -1,4 +1,4 @@
-//! The client calls that cordon and drain hosts.
+//! The client calls that probe, cordon and drain hosts.
 
 use reqwest::{Method, RequestBuilder};
 
@@ -6,6 +6,11 @@ use crate::client::encode_name;
 use crate::{ApiError, Client, DrainReport, Host};
 
 impl Client {
+    /// Returns once the object store has answered a request of the host.
+    pub async fn probe_store(&self) -> Result<(), ApiError> {
+        self.get_response(self.build_request(Method::GET, "/v1/host/store")).await.map(drop)
+    }
+
     /// Makes the host that this client addresses refuse wakes, and puts all its disks to sleep.
     pub async fn drain_host(&self) -> Result<DrainReport, ApiError> {
         self.send_request(self.build_request(Method::POST, "/v1/host/drain")).await

@@ -8,7 +8,7 @@ use clap::ValueEnum;
 use futures::future::try_join_all;
 use tokio::time::sleep;
 use wakedisk_api::{ApiError, ErrorKind};
-use wakedisk_dev_cluster::Host;
+use wakedisk_dev_cluster::{Host, LOG_STORE_BUCKETS};
 use wakedisk_dev_store::{Fault, FaultKind};
 use wakedisk_workload::Recorder;
 
@@ -59,6 +59,9 @@ pub struct TakeoverArgs {
     /// With --api, the time at which you stop that host, in Unix seconds or RFC 3339 in UTC [default: when a health check fails]
     #[arg(long, value_name = "TIME", value_parser = parse_time, requires = "api_urls")]
     failure_at: Option<SystemTime>,
+    /// One of the --log-stores stops answering together with the host
+    #[arg(long)]
+    lose_zone: bool,
     /// Length of the store's outage
     #[arg(long, value_name = "DURATION", default_value = "5m", value_parser = humantime::parse_duration)]
     outage_duration: Duration,
@@ -219,6 +222,10 @@ pub async fn run(args: TakeoverArgs) -> Result<Report> {
     let is_running = !args.setup.running.api_urls.is_empty();
     let is_host_lost = matches!(args.scenario, Scenario::Kill | Scenario::Detect);
     ensure!(!is_running || is_host_lost, "--api allows only --scenario kill and detect");
+    ensure!(
+        !args.lose_zone || is_host_lost && args.setup.cluster.log_stores > 0,
+        "--lose-zone needs --log-stores, and --scenario kill or detect"
+    );
     let setup = Setup::start(&args.setup).await?;
     // Connections to this socket are never accepted, so requests to it get no response.
     let silent_socket = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
@@ -244,6 +251,10 @@ pub async fn run(args: TakeoverArgs) -> Result<Report> {
     };
     sleep(args.warm_up).await;
     let start_sample = experiment.setup.take_sample().await?;
+    if args.lose_zone {
+        let fault = Fault::new(FaultKind::DropRequest).with_bucket(LOG_STORE_BUCKETS[0]);
+        experiment.setup.get_store_control()?.add_fault(&fault).await?;
+    }
     match args.scenario {
         Scenario::Kill | Scenario::Detect => experiment.kill_host(&host, load, args.scenario == Scenario::Kill).await?,
         Scenario::Outage => experiment.interrupt_store(&host, load, args.outage_duration).await?,

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use axum::body::Bytes;
+use futures::future::select_ok;
 use parking_lot::Mutex;
 use wakedisk_api::{ApiError, Client, ClientOptions, ErrorKind, SleepQuery, Transport, is_cleartext_network_url};
 use wakedisk_engine::{AttachmentId, DiskName, Peer, Peers};
@@ -16,6 +17,10 @@ use crate::config::DaemonConfig;
 pub const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long a takeover waits for another host to answer a probe. A host that does is given time for the request.
 const TAKEOVER_PROBE_TIMEOUT: Duration = Duration::from_millis(300);
+/// How long a forced wake waits for the holder to show that it reaches the store, without which its sleep cannot finish.
+const STORE_PROBE_TIMEOUT: Duration = Duration::from_millis(400);
+/// When that probe is sent, unless an earlier one has been answered. One slow request must not get a host sealed.
+const STORE_PROBE_DELAYS: [Duration; 3] = [Duration::ZERO, Duration::from_millis(80), Duration::from_millis(160)];
 
 /// Lets the other host's timeout error, which names the cause, arrive before ours.
 const FORWARDING_MARGIN: Duration = Duration::from_secs(5);
@@ -92,16 +97,43 @@ impl PeerClients {
     }
 }
 
+/// Returns only if the host does not reach its store. A host of an older release refuses the probe, and counts as reaching it.
+async fn wait_for_store_failure<F: Future<Output = Result<(), ApiError>>>(probe_store: impl Fn() -> F) -> ApiError {
+    let send_probe = async |delay| {
+        tokio::time::sleep(delay).await;
+        probe_store().await.err().filter(|error| error.kind == ErrorKind::Timeout).map_or(Ok(()), Err)
+    };
+    match tokio::time::timeout(STORE_PROBE_TIMEOUT, select_ok(STORE_PROBE_DELAYS.map(send_probe).map(Box::pin))).await {
+        Ok(Ok(_)) => std::future::pending().await,
+        Ok(Err(error)) => error,
+        Err(_) => {
+            ApiError::new(ErrorKind::Timeout, format!("it did not reach the store within {STORE_PROBE_TIMEOUT:?}"))
+        }
+    }
+}
+
 #[async_trait]
 impl Peers for PeerClients {
     async fn request_sleep(&self, peer: &Peer, name: &DiskName, attachment_id: AttachmentId) -> bool {
         let query = SleepQuery { attachment: Some(attachment_id.to_string()) };
-        let result = async { self.get_takeover_client(peer)?.sleep_attachment(name.as_str(), &query).await }.await;
+        let request_sleep = async {
+            let (client, probe_client) = (self.get_takeover_client(peer)?, self.get_client(peer)?);
+            tokio::select! {
+                biased;
+                result = client.sleep_attachment(name.as_str(), &query) => result,
+                error = wait_for_store_failure(|| probe_client.probe_store()) => Err(error),
+            }
+        };
+        let result = request_sleep.await;
         result.inspect_err(|error| tracing::info!(disk = %name, %error, "the holder did not release the disk")).is_ok()
     }
 
     async fn probe_host(&self, peer: &Peer) -> bool {
         async { self.get_client(peer)?.with_timeout(PROBE_TIMEOUT).get_host().await }.await.is_ok()
+    }
+
+    async fn probe_store(&self, peer: &Peer) -> bool {
+        async { self.get_client(peer)?.with_timeout(PROBE_TIMEOUT).probe_store().await }.await.is_ok()
     }
 
     async fn has_writes_after(&self, peer: &Peer, name: &DiskName, generation: u64) -> bool {
@@ -116,5 +148,27 @@ impl Peers for PeerClients {
         result
             .inspect_err(|error| tracing::info!(peer.api_url, %error, "a peer did not repack its share of a log"))
             .ok()
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn gives_up_on_a_holder_only_if_it_answers_no_probe_of_its_store() {
+    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+    for (unanswered_count, error_kind, expects_failure) in [
+        (0, None, false),
+        (0, Some(ErrorKind::UnknownRoute), false),
+        (0, Some(ErrorKind::Timeout), true),
+        (2, None, false),
+        (3, None, true),
+    ] {
+        let probe_count = AtomicUsize::new(0);
+        let probe_store = || async {
+            if probe_count.fetch_add(1, Relaxed) < unanswered_count {
+                std::future::pending::<()>().await;
+            }
+            error_kind.map_or(Ok(()), |kind| Err(ApiError::new(kind, "")))
+        };
+        let result = tokio::time::timeout(2 * STORE_PROBE_TIMEOUT, wait_for_store_failure(probe_store)).await;
+        assert_eq!(result.is_ok(), expects_failure, "unanswered_count={unanswered_count} error_kind={error_kind:?}");
     }
 }

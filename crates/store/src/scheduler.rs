@@ -46,7 +46,9 @@ impl Class {
         match self {
             Self::Heartbeat | Self::Stream => 64,
             Self::Commit | Self::Checkpoint | Self::Gc => 256,
-            Self::Control | Self::DemandRead => 1024,
+            Self::DemandRead => 1024,
+            // A takeover reads all slots of a full log in one round trip.
+            Self::Control => 2048,
             Self::Prefetch => 192,
         }
     }

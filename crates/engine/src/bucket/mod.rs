@@ -21,5 +21,7 @@ pub(crate) use self::heads::{HeadCursor, HeadStore, HeadWrite, ListedHead, Snaps
 pub use self::log_stores::LogStoreConnector;
 pub(crate) use self::log_stores::{LogStore, LogStores};
 pub(crate) use self::pins::{PinCursor, PinStore};
-pub(crate) use self::slots::{RecordCopy, RecordLocation, SlotId, SlotStore, estimate_decoding_size, get_span};
+pub(crate) use self::slots::{
+    IndexedCommit, RecordCopy, RecordLocation, SlotId, SlotStore, estimate_decoding_size, get_span,
+};
 pub(crate) use self::snapshot_pages::SnapshotQuery;

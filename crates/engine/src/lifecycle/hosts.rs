@@ -63,6 +63,11 @@ impl DiskManager {
         try_join_all(self.descriptors.list_takeovers(max_age).await.into_iter().map(describe_takeover)).await
     }
 
+    /// Returns once the main bucket has answered a request.
+    pub async fn probe_store(&self) -> Result<()> {
+        self.descriptors.read_descriptor(Class::Control, self.logs.wait_for_active().await.id).await.map(drop)
+    }
+
     /// Returns what [`Self::write_cordon`] last stored under this host's name.
     pub async fn read_cordon(&self) -> bool {
         self.descriptors.has_cordon_marker(&self.config.host_name).await

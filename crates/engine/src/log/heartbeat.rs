@@ -72,8 +72,16 @@ fn prepare_descriptor(writer: &LogWriter, log: &Log, current: &LogDescriptor) ->
 
 /// Rule `UseOnlyPublishedGroups`, for the main bucket's lanes too. Truncation learns of a lane before it gets a slot.
 fn publish_lanes(log: &Log, descriptor: &LogDescriptor) {
-    log.published.send_replace(descriptor.clone());
-    log.main_lanes.lock().record_heartbeat(descriptor.floors.len());
+    let (previous_count, lane_count) =
+        (log.published.send_replace(descriptor.clone()).floors.len(), descriptor.floors.len());
+    if lane_count > previous_count {
+        tracing::warn!(
+            previous_count,
+            lane_count,
+            "adding lanes, because the store leaves the commits of some unanswered"
+        );
+    }
+    log.main_lanes.lock().record_heartbeat(lane_count);
     log.zonal.state.lock().activate_proposal(&descriptor.lane_groups);
     log.notify_committers();
 }

@@ -97,6 +97,10 @@ impl Log {
         self.queue.lock().remove_member(disk_id, epoch);
     }
 
+    pub fn begin_checkpoint(&self, disk_id: DiskId, epoch: u64) {
+        self.queue.lock().begin_checkpoint(disk_id, epoch);
+    }
+
     pub fn record_checkpoint(&self, id: RecordId) {
         self.tables.remove_entry(id.disk_id, id.epoch);
         self.queue.lock().record_checkpoint(id);

@@ -43,6 +43,7 @@ struct PendingRecord {
     entry: CommitEntry,
     bytes: Bytes,
     progress: Arc<Progress>,
+    checkpoint_rank: Sequence,
 }
 
 /// A disk in one epoch.
@@ -53,6 +54,8 @@ struct Member {
     /// The records above `checkpoint_generation`.
     sequence_by_generation: BTreeMap<u64, Sequence>,
     recent_bytes: RecentBytes,
+    /// The first record since the disk's last checkpoint began. Disks get their next checkpoints in this order.
+    checkpoint_rank: Option<Sequence>,
 }
 
 /// The content of one commit object.
@@ -127,9 +130,15 @@ impl LogQueue {
 
     /// `id` names the generation that the disk's head has.
     pub fn add_member(&mut self, disk_key: DiskKey, id: RecordId, progress: Arc<Progress>) {
-        let (sequence_by_generation, recent_bytes) = Default::default();
-        let member =
-            Member { disk_key, progress, checkpoint_generation: id.generation, sequence_by_generation, recent_bytes };
+        let (sequence_by_generation, recent_bytes, checkpoint_rank) = Default::default();
+        let member = Member {
+            disk_key,
+            progress,
+            checkpoint_generation: id.generation,
+            sequence_by_generation,
+            recent_bytes,
+            checkpoint_rank,
+        };
         self.members.insert((id.disk_id, id.epoch), member);
     }
 
@@ -137,6 +146,11 @@ impl LogQueue {
     pub fn remove_member(&mut self, disk_id: DiskId, epoch: u64) {
         self.record_checkpoint(RecordId { disk_id, epoch, generation: u64::MAX });
         self.members.remove(&(disk_id, epoch));
+    }
+
+    /// Notes that the disk's later records belong to a later checkpoint.
+    pub fn begin_checkpoint(&mut self, disk_id: DiskId, epoch: u64) {
+        self.members.entry((disk_id, epoch)).and_modify(|member| member.checkpoint_rank = None);
     }
 
     /// Drops the records up to `id`, which the disk's head now covers.
@@ -169,7 +183,9 @@ impl LogQueue {
         let route = choose_route(member.recent_bytes.get_sum(now));
         member.recent_bytes.add_bytes(byte_count as f64, now);
         let entry = CommitEntry::new(member.disk_key.clone(), id, &bytes, false);
-        self.pending.insert(sequence, PendingRecord { entry, bytes, progress: member.progress.clone() });
+        let checkpoint_rank = *member.checkpoint_rank.get_or_insert(sequence);
+        self.pending
+            .insert(sequence, PendingRecord { entry, bytes, progress: member.progress.clone(), checkpoint_rank });
         self.enqueue_record(sequence, route, now);
         Some(route)
     }
@@ -241,8 +257,7 @@ impl LogQueue {
     /// records. The queue must not have changed since they were listed.
     pub fn take_batch(&mut self, route: Route, sequences: Vec<Sequence>, now: Instant) -> Batch {
         let waiters = &mut self.waiters[route.destination as usize];
-        let (mut entries, mut records) = (Vec::with_capacity(sequences.len()), Vec::with_capacity(sequences.len()));
-        let mut new_bytes = 0;
+        let (mut contents, mut new_bytes) = (Vec::with_capacity(sequences.len()), 0);
         for sequence in &sequences {
             let record = &self.pending[sequence];
             let sent = self.copyable.get_mut(sequence).map(|sent| sent.sends.record_send(now));
@@ -256,9 +271,14 @@ impl LogQueue {
                     self.copyable.insert(*sequence, candidate);
                 }
             }
-            entries.push(CommitEntry { is_copy: sent.is_some(), ..record.entry.clone() });
-            records.push(record.bytes.clone());
+            contents.push((sent.is_some(), record));
         }
+        // The originals that no checkpoint covers are then one range of the object, whenever a takeover reads it.
+        contents.sort_by_key(|(is_copy, record)| if *is_copy { Sequence::MAX } else { record.checkpoint_rank });
+        let copy_record = |(is_copy, record): (bool, &PendingRecord)| {
+            (CommitEntry { is_copy, ..record.entry.clone() }, record.bytes.clone())
+        };
+        let (entries, records): (Vec<_>, Vec<_>) = contents.into_iter().map(copy_record).unzip();
         let sequence_end = sequences.iter().max().map_or(0, |sequence| sequence + 1);
         *self.retained_batches.entry(sequence_end).or_default() += new_bytes;
         self.retained_bytes += new_bytes;
@@ -324,6 +344,23 @@ mod tests {
         assert_eq!((queue.release_checkpointed(), queue.get_retained_bytes()), (1, MIN_RETAINED_SIZE));
         queue.record_checkpoint(get_record_id(0, 2));
         assert_eq!((queue.release_checkpointed(), queue.get_retained_bytes()), (2, 0));
+    }
+
+    #[test]
+    fn orders_the_records_of_an_object_by_the_checkpoints_that_will_cover_them() {
+        let (mut queue, now) = (create_queue(), Instant::now());
+        for (disk, generation) in [(0, 1), (1, 1), (0, 2), (0, 3), (1, 2)] {
+            if generation == 3 {
+                queue.begin_checkpoint(0.into(), 1);
+            }
+            queue.append_record(get_record_id(disk, generation), vec![0; 100].into(), now, |_| MAIN);
+        }
+        let sequences = queue.list_new_records(MAIN, 1000).iter().map(|record| record.sequence).collect();
+        let ids = Vec::from_iter(queue.take_batch(MAIN, sequences, now).entries.iter().map(|entry| entry.id));
+        assert_eq!(
+            ids,
+            [(0, 1), (0, 2), (1, 1), (1, 2), (0, 3)].map(|(disk, generation)| get_record_id(disk, generation))
+        );
     }
 
     #[test]

@@ -157,7 +157,17 @@ pub(crate) fn check_reattachment(head: &Head, attachment: Attachment) -> Reattac
     }
 }
 
-/// Rules `OpenOnlyAfterRecovery` (the head is released) and `RebaseOnReattach` (its manifest is kept).
+/// Returns whether the holder of `own` may publish its checkpoint of `generation` over `current` as it re-attaches the
+/// disk. A recoverer has only extended a manifest from which the checkpoint descends, so GC has kept all its packs. Rule
+/// `RepeatOnlyNewerCheckpoint`.
+pub(crate) fn can_repeat_checkpoint(own: &Head, current: &Head, generation: u64) -> bool {
+    check_reattachment(current, own.into()) == Reattachment::Allowed
+        && (current.state, &current.holder, current.epoch) == (DiskState::Live, &None, own.epoch)
+        && current.generation <= generation
+}
+
+/// Rules `OpenOnlyAfterRecovery` (the head is released) and `RebaseOnReattach` (its manifest is kept, unless
+/// [`can_repeat_checkpoint`] holds).
 pub(crate) fn reattach_disk(head: &mut Head, holder: Holder, attachment: Attachment) {
     assert_eq!(check_reattachment(head, attachment), Reattachment::Allowed, "disk {}", head.id);
     begin_epoch(head, holder);
@@ -173,7 +183,6 @@ pub(crate) fn publish_checkpoint(
     manifest: ManifestRef,
     lowest_unpublished: PackPosition,
 ) {
-    assert!(head.holder.is_some(), "disk {} has no holder to checkpoint it", head.id);
     (head.generation, head.manifest) = (generation, manifest);
     head.watermark = head.watermark.max(lowest_unpublished);
 }

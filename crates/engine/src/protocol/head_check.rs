@@ -80,7 +80,8 @@ fn check_content(old: &Head, new: &Head) -> Result<(), Violation> {
         return check_rule(old.snapshots.iter().any(is_source), "RestoreOnlyUnmarked");
     }
     check_rule(new.size >= old.size, "only a restore reduces size")?;
-    if old.holder.is_none() && (old.state, new.state) == (DiskState::Live, DiskState::Live) {
+    let is_reattachment = new.holder.is_some() && new.wake_nonce == old.wake_nonce;
+    if old.holder.is_none() && !is_reattachment && (old.state, new.state) == (DiskState::Live, DiskState::Live) {
         check_rule(new.generation == old.generation, "only a restore changes the generation of a sleeping disk")?;
         check_rule(new.size == old.size || is_attachment_replaced, "resizing a sleeping disk ends its attachment")?;
         check_rule(new.manifest == old.manifest || new.epoch > old.epoch, "IncrementEpochForMaintenance")?;

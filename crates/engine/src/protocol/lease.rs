@@ -65,10 +65,14 @@ pub(crate) fn compute_lease_expiry(descriptor: &LogDescriptor, observed_at: Dura
     observed_at + lease_duration.mul_f64(LEASE_MARGIN)
 }
 
-/// Shortens `lease_end`, the result of [`compute_lease_expiry`], once the log is known at `sealed_at` to accept no
-/// further commit. Rule `WaitForCommitLeaseAfterSeals`. A host of an older release has no commit lease.
-pub(crate) fn shorten_lease_wait(descriptor: &LogDescriptor, lease_end: Duration, sealed_at: Duration) -> Duration {
-    let compute_end = |milliseconds| sealed_at + Duration::from_millis(milliseconds).mul_f64(LEASE_MARGIN);
+/// Shortens `lease_end`, the result of [`compute_lease_expiry`], once the log is known to accept no commit that is first
+/// sent after `last_commit_at`. Rule `WaitForLeaseOfLastCommit`. A host of an older release has no commit lease.
+pub(crate) fn shorten_lease_wait(
+    descriptor: &LogDescriptor,
+    lease_end: Duration,
+    last_commit_at: Duration,
+) -> Duration {
+    let compute_end = |milliseconds| last_commit_at + Duration::from_millis(milliseconds).mul_f64(LEASE_MARGIN);
     descriptor.commit_lease_milliseconds.map_or(lease_end, compute_end).min(lease_end)
 }
 

@@ -32,7 +32,7 @@ pub(super) async fn abandon_disks(
     let log_id = takeover.log_id;
     if descriptor.lease_milliseconds == 0 && descriptor.host_format_version < 3 {
         // Without a lease, only seals stop the zonal commits of release 0.2.0.
-        let index = Mutex::new(LogIndex::new(&recoverer.memory));
+        let index = Mutex::new(LogIndex::new(&recoverer.memory).0);
         ZonalRecovery::new(recoverer, takeover, descriptor).seal_groups(&index).await?;
     }
     let lanes = descriptor.floors.iter().copied().enumerate();
@@ -54,7 +54,7 @@ pub(super) async fn release_repaired_disks(
     let LogState::Recovered(previous) = &descriptor.state else { return Ok(()) };
     let outcome = tokio::select! {
         biased;
-        outcome = release_disks(recoverer, takeover, descriptor, Duration::ZERO) => outcome?,
+        outcome = release_disks(recoverer, takeover, descriptor, recoverer.list_lanes(log_id, descriptor), Duration::ZERO) => outcome?,
         cause = takeover.wait_for_stall() => return Err(EngineError::Damaged(cause)),
     };
     let still_damaged = BTreeSet::from_iter(outcome.damaged_disks);

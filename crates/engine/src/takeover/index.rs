@@ -5,6 +5,7 @@ use std::collections::btree_map::Entry;
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
+use tokio::sync::mpsc;
 use wakedisk_format::{DiskKey, RecordId};
 
 use super::repack::LoggedRecord;
@@ -21,17 +22,29 @@ pub(super) struct LogIndex {
     pub disks: FxHashMap<DiskKey, DiskRecords>,
     byte_count: usize,
     reservation: Reservation,
+    new_disks: mpsc::UnboundedSender<DiskKey>,
 }
 
 impl LogIndex {
-    pub fn new(memory: &Arc<MemoryBudget>) -> Self {
-        Self { disks: FxHashMap::default(), byte_count: 0, reservation: memory.charge(0) }
+    /// The receiver gets the key of each disk with its first record, in this index and in each partial one.
+    pub fn new(memory: &Arc<MemoryBudget>) -> (Self, mpsc::UnboundedReceiver<DiskKey>) {
+        let (new_disks, receiver) = mpsc::unbounded_channel();
+        (Self { disks: FxHashMap::default(), byte_count: 0, reservation: memory.charge(0), new_disks }, receiver)
+    }
+
+    /// Returns an empty index for the records of one log store, which may be merged into this one.
+    pub fn create_partial(&self, memory: &Arc<MemoryBudget>) -> Self {
+        Self { new_disks: self.new_disks.clone(), ..Self::new(memory).0 }
     }
 
     pub fn insert_copies(&mut self, copies: Vec<RecordCopy>) {
         for RecordCopy { entry, location } in copies {
+            let add_disk = |key: &DiskKey| {
+                drop(self.new_disks.send(key.clone()));
+                DiskRecords::new()
+            };
             self.byte_count += insert_copy(
-                self.disks.entry(entry.disk_key).or_default(),
+                self.disks.entry(entry.disk_key).or_insert_with_key(add_disk),
                 entry.id,
                 entry.dependency_count,
                 location,

@@ -10,15 +10,20 @@
 //! Any number of hosts may run it for one log at once, at any speed. A recoverer that keeps swapping the `Sealing`
 //! descriptor thereby claims the work, but that only saves the others from repeating it.
 
+use std::convert::Infallible;
+use std::future::pending;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use futures::FutureExt;
+use futures::future::join_all;
 use tokio::time::sleep;
 use wakedisk_format::{AttachmentId, Claim, LogDescriptor, LogState, RecoveryOutcome};
 use wakedisk_store::Class;
 
 use super::progress::Takeover;
+use super::seal::LaneListings;
 use super::{Goal, Recoverer, TakeoverRequest, damage, replay};
 use crate::bucket::{DescriptorWrite, StoredDescriptor};
 use crate::error::{EngineError, Result};
@@ -37,7 +42,7 @@ enum State {
     /// Waits while another host renews its claim.
     Following(StoredDescriptor),
     /// Seals the lanes, and releases each disk with its records.
-    Replaying(StoredDescriptor),
+    Replaying(StoredDescriptor, LaneListings),
     /// Seals the lanes, and lists every disk as damaged.
     Abandoning(StoredDescriptor),
     /// Swaps the descriptor to `Recovered`.
@@ -75,9 +80,10 @@ pub(super) async fn run_takeover(
         state = match state {
             State::Claiming(stored) => machine.claim_log(stored).await?,
             State::Following(stored) => machine.follow_claim(stored).await?,
-            State::Replaying(stored) => {
+            State::Replaying(stored, listings) => {
                 let (descriptor, lease_end) = (stored.descriptor.clone(), machine.get_lease_end(&stored));
-                machine.hold_claim(stored, replay::release_disks(recoverer, takeover, &descriptor, lease_end)).await?
+                let release = replay::release_disks(recoverer, takeover, &descriptor, listings, lease_end);
+                machine.hold_claim(stored, release).await?
             }
             State::Abandoning(stored) => {
                 let (descriptor, lease_end) = (stored.descriptor.clone(), machine.get_lease_end(&stored));
@@ -128,13 +134,20 @@ impl Machine<'_> {
     }
 
     async fn claim_log(&mut self, stored: StoredDescriptor) -> Result<State> {
-        let written = match self.swap_claim(&stored, self.describe_claim()).await? {
+        // A swap that succeeds keeps the floors, so the listings need not wait for it.
+        let listings = self.recoverer.list_lanes(stored.log_id, &stored.descriptor);
+        let write = tokio::select! {
+            biased;
+            write = self.swap_claim(&stored, self.describe_claim()) => write?,
+            never = join_all(listings.clone()).then(|_| pending::<Infallible>()) => match never {},
+        };
+        let written = match write {
             DescriptorWrite::Written(written) => written,
             DescriptorWrite::Conflict(current) => return Ok(self.choose_state(current)),
         };
         self.lease_start.get_or_insert(stored.observed_at);
         tracing::info!(log = %written.log_id, host = written.descriptor.host_name, "recovering log");
-        Ok(if self.goal == Goal::Abandon { State::Abandoning(written) } else { State::Replaying(written) })
+        Ok(if self.goal == Goal::Abandon { State::Abandoning(written) } else { State::Replaying(written, listings) })
     }
 
     async fn follow_claim(&mut self, stored: StoredDescriptor) -> Result<State> {

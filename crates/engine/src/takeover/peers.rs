@@ -28,6 +28,11 @@ pub trait Peers: Send + Sync + 'static {
         false
     }
 
+    /// Returns true if `peer` promptly reports the result of [`crate::DiskManager::probe_store`].
+    async fn probe_store(&self, _peer: &Peer) -> bool {
+        false
+    }
+
     /// Returns true if `peer` reports that it holds the disk, and has completed writes that `generation` lacks.
     async fn has_writes_after(&self, _peer: &Peer, _name: &DiskName, _generation: u64) -> bool {
         false

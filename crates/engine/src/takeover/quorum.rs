@@ -88,10 +88,19 @@ impl<'a> ZonalRecovery<'a> {
         let answered_at = &Mutex::new(vec![Some(Instant::now()); self.addresses.len()]);
         let read_store = |store_index: usize| async move {
             let record_progress = || answered_at.lock()[store_index] = Some(Instant::now());
-            let store_records = Mutex::new(LogIndex::new(&self.recoverer.memory));
+            let store_records = Mutex::new(index.lock().create_partial(&self.recoverer.memory));
             let read = async {
                 let log_store = self.recoverer.log_stores.connect(&self.addresses[store_index])?;
-                StoreView::seal_and_read(log_store, store_index, log_id, group, &store_records, record_progress).await
+                StoreView::seal_and_read(
+                    self.recoverer,
+                    log_store,
+                    store_index,
+                    log_id,
+                    group,
+                    &store_records,
+                    record_progress,
+                )
+                .await
             };
             let result = read.await;
             (store_index, result.map(|view| (view, store_records.into_inner())))

@@ -6,13 +6,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::{sleep, timeout};
-use wakedisk_format::{AttachmentId, DiskName, FORMAT_VERSION, Holder, LogDescriptor, LogId};
+use wakedisk_format::{AttachmentId, BlockMask, DiskName, FORMAT_VERSION, Holder, LogDescriptor, LogId};
 use wakedisk_store::{Class, Requester};
 
 use super::peers::Peer;
 use super::{Goal, Recoverer, TakeoverRequest};
 use crate::bucket::{HeadWrite, StoredDescriptor, StoredHead};
 use crate::error::{EngineError, Result};
+use crate::packs::layer::ChunkView;
 use crate::packs::manifest::Manifest;
 use crate::protocol::head::is_held_by;
 
@@ -50,11 +51,14 @@ impl Recoverer {
         policy: DamagePolicy,
     ) -> Result<Release> {
         let log_id = stored.head.holder.as_ref().expect("the disk has a holder").log_id;
-        // The caller's first read or checkpoint needs the directories of these runs too.
+        // The caller's first read or checkpoint needs these runs too, and a guest starts with chunk 0.
         let (packs, manifest) = (self.packs.clone(), Manifest::new(stored.head.manifest.clone()));
         let requester = Requester { class: Class::Prefetch, owner: stored.head.id.into() };
-        self.supervisor
-            .spawn_task("disk", async move { drop(manifest.load_directories(&packs.pages, requester).await) });
+        let preload = async move {
+            drop(manifest.load_directories(&packs.pages, requester).await);
+            drop(manifest.resolve_views(&packs.pages, requester, &mut [ChunkView::new(0, BlockMask::MAX)]).await);
+        };
+        self.supervisor.spawn_task("disk", preload);
         let mut request = TakeoverRequest { log_id, goal: Goal::Recover, observed, evicted_attachment };
         loop {
             let (goal, takeover) = (request.goal, self.start_takeover(request));

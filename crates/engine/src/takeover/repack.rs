@@ -114,7 +114,10 @@ impl<'a> Repacker<'a> {
     /// `locations` are in one slot, and not empty.
     async fn read_records(self, requester: Requester, locations: &[RecordLocation]) -> Result<Vec<Bytes>> {
         let slots = self.recoverer.log_stores.get_slots(self.log_stores, locations[0])?;
-        slots.read_records(requester, self.log_id, locations).await
+        let (log_id, locations) = (self.log_id, locations.to_vec());
+        // One thread would take longer to receive a batch than the store takes to answer.
+        let read = async move { slots.read_records(requester, log_id, &locations).await };
+        self.recoverer.supervisor.run_in_task("record read", read).await
     }
 
     /// Repacks `records`, which belong to one disk and epoch and are in order. The caller must drop each item before

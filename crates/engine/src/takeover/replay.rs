@@ -1,13 +1,13 @@
 //! Turns the records of a sealed log into runs, and releases the log's disks.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{join_all, try_join_all};
-use futures::stream::FuturesUnordered;
-use futures::{StreamExt, TryStreamExt};
+use futures::future::{BoxFuture, OptionFuture, join_all, try_join_all};
+use futures::{FutureExt, TryStreamExt};
 use parking_lot::Mutex;
+use tokio::sync::mpsc;
 use wakedisk_format::{
     AttachmentId, ChangeSet, CheckpointTable, DiskKey, Head, LogDescriptor, LogId, LogStoreAddress, ManifestRef,
     RecordId, RecoveryOutcome,
@@ -21,7 +21,7 @@ use super::peers::Peer;
 use super::progress::{Phase, Takeover};
 use super::quorum::{Depth, Quorum, ZonalRecovery};
 use super::repack::{LoggedRecord, Repacker, allocate_pack};
-use super::seal::seal_lane;
+use super::seal::LaneListings;
 use super::uploads::PackUploads;
 use crate::bucket::{SlotId, StoredHead};
 use crate::error::{EngineError, Result};
@@ -40,9 +40,8 @@ const EXTENT_SIZE: u64 = 192;
 const FIRST_MARKER_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_MARKER_TIMEOUT: Duration = Duration::from_secs(60);
 
-const INDEX_SCAN_INTERVAL: Duration = Duration::from_millis(40);
-
 type ChangesByRecord = BTreeMap<RecordId, ChangeSet>;
+type HeadReads = BTreeMap<DiskKey, BoxFuture<'static, Result<StoredHead>>>;
 
 /// A disk that has records or an interim checkpoint in the log.
 struct LoggedDisk {
@@ -57,17 +56,15 @@ pub(super) async fn release_disks(
     recoverer: &Arc<Recoverer>,
     takeover: &Takeover,
     descriptor: &LogDescriptor,
+    listings: LaneListings,
     lease_end: Duration,
 ) -> Result<RecoveryOutcome> {
     let log_id = takeover.log_id;
     let (zonal, mut marker_timeout) = (ZonalRecovery::new(recoverer, takeover, descriptor), FIRST_MARKER_TIMEOUT);
     loop {
         takeover.set_phase(Phase::Sealing);
-        let (mut quorum, sealed) = seal_log(recoverer, log_id, descriptor, &zonal).await?;
-        let lease_end = match quorum.fence_writer(marker_timeout).await {
-            true => shorten_lease_wait(descriptor, lease_end, recoverer.environment.get_boot_time()),
-            false => lease_end,
-        };
+        let (quorum, sealed) = seal_log(recoverer, log_id, descriptor, &listings, &zonal, marker_timeout).await?;
+        let lease_end = sealed.last_commit_at.map_or(lease_end, |time| shorten_lease_wait(descriptor, lease_end, time));
         tokio::select! {
             biased;
             () = quorum.watch_stores(lease_end, marker_timeout) => {}
@@ -90,32 +87,26 @@ pub(super) async fn release_disks(
 struct SealedLog {
     /// Of the main bucket's lanes.
     seals: Vec<u64>,
+    /// A boot time after which no commit that counts was first sent. `None` if a log store may still accept one.
+    last_commit_at: Option<Duration>,
     index: Mutex<LogIndex>,
     table: CheckpointTable,
     /// Some heads, which may be older than the seals.
-    early_heads: BTreeMap<DiskKey, StoredHead>,
+    early_heads: HeadReads,
     peers: Vec<Peer>,
 }
 
-/// Reads the head of each disk soon after `index` has its first record.
+/// Starts to read the head of each of `new_disks`, while the other slots are being read.
 async fn read_early_heads(
     recoverer: &Recoverer,
-    index: &Mutex<LogIndex>,
-    heads: &Mutex<BTreeMap<DiskKey, StoredHead>>,
+    mut new_disks: mpsc::UnboundedReceiver<DiskKey>,
+    reads: &mut HeadReads,
 ) -> ! {
-    let (mut requested_keys, mut reads) = (BTreeSet::new(), FuturesUnordered::new());
-    let mut scans = tokio::time::interval(INDEX_SCAN_INTERVAL);
-    let read_head = |key: DiskKey| async move { recoverer.heads.read_existing_head(Class::Control.into(), &key).await };
     loop {
-        tokio::select! {
-            biased;
-            Some(result) = reads.next() => heads.lock().extend(Result::<StoredHead>::ok(result).map(|stored| (stored.key.clone(), stored))),
-            _ = scans.tick() => {
-                let new_keys = BTreeSet::from_iter(index.lock().disks.keys().filter(|key| !requested_keys.contains(*key)).cloned());
-                reads.extend(new_keys.iter().cloned().map(read_head));
-                requested_keys.extend(new_keys);
-            }
-        }
+        let key = new_disks.recv().await.expect("the index holds a sender");
+        let heads = recoverer.heads.clone();
+        let read_head = |key| async move { heads.read_existing_head(Class::Control.into(), &key).await };
+        reads.entry(key).or_insert_with_key(|key| recoverer.environment.run_detached(read_head(key.clone())).boxed());
     }
 }
 
@@ -123,27 +114,33 @@ async fn seal_log<'a>(
     recoverer: &Recoverer,
     log_id: LogId,
     descriptor: &LogDescriptor,
+    listings: &LaneListings,
     zonal: &'a ZonalRecovery<'a>,
+    marker_timeout: Duration,
 ) -> Result<(Quorum<'a>, SealedLog)> {
-    let index = Mutex::new(LogIndex::new(&recoverer.memory));
-    let lanes = descriptor
-        .floors
-        .iter()
-        .enumerate()
-        .map(|(lane, floor)| seal_lane(&recoverer.slots, log_id, lane, *floor, &index));
+    let (index, new_disks) = LogIndex::new(&recoverer.memory);
+    let index = Mutex::new(index);
+    let lanes = listings.iter().map(async |listing| recoverer.seal_lane(log_id, listing.clone().await, &index).await);
     // A host that retires its own log has checkpointed its disks.
     let peers =
         async { if recoverer.logs.contains(log_id) { Vec::new() } else { find_peers(recoverer, log_id).await } };
-    let quorum = zonal.seal_groups(&index);
-    let early_heads = Mutex::default();
+    let quorum = async {
+        let mut quorum = zonal.seal_groups(&index).await?;
+        let fenced_at = quorum.fence_writer(marker_timeout).await.then(|| recoverer.environment.get_boot_time());
+        Result::Ok((quorum, fenced_at))
+    };
+    let mut early_heads = HeadReads::new();
     let table = recoverer.slots.read_table(Class::Control, log_id, descriptor);
-    let (seals, quorum, table, peers) = tokio::select! {
+    let (lanes, quorum, table, peers) = tokio::select! {
         biased;
+        never = read_early_heads(recoverer, new_disks, &mut early_heads) => never,
         sealed = futures::future::join4(try_join_all(lanes), quorum, table, peers) => sealed,
-        never = read_early_heads(recoverer, &index, &early_heads) => never,
     };
     tracing::debug!(log = %log_id, "sealed and indexed the lanes");
-    Ok((quorum?, SealedLog { seals: seals?, index, table: table?, early_heads: early_heads.into_inner(), peers }))
+    let ((quorum, fenced_at), lanes) = (quorum?, lanes?);
+    let last_commit_at = fenced_at.map(|time| lanes.iter().map(|lane| lane.last_commit_at).fold(time, Duration::max));
+    let seals = lanes.iter().map(|lane| lane.slot).collect();
+    Ok((quorum, SealedLog { seals, last_commit_at, index, table: table?, early_heads, peers }))
 }
 
 async fn replay_log(
@@ -152,7 +149,7 @@ async fn replay_log(
     descriptor: &LogDescriptor,
     lease_end: Duration,
     quorum: &Quorum<'_>,
-    SealedLog { seals, index, table, early_heads, peers }: SealedLog,
+    SealedLog { seals, index, table, mut early_heads, peers, .. }: SealedLog,
 ) -> Result<RecoveryOutcome> {
     let log_id = takeover.log_id;
     takeover.set_phase(Phase::Copying);
@@ -160,15 +157,18 @@ async fn replay_log(
     table.entries.iter().for_each(|entry| _ = records_by_disk.entry(entry.disk_key.clone()).or_default());
 
     // Rule `SealBeforeReadingHeads`. An earlier read will do if it leads to a swap, which then shows that it is current.
-    let read_disk = async |(key, records): (DiskKey, DiskRecords)| {
-        let is_usable = |StoredHead { head, .. }: &&StoredHead| {
-            is_held_by(head, log_id) && records.keys().all(|id| id.disk_id == head.id && id.epoch <= head.epoch)
-        };
-        let stored = match early_heads.get(&key).filter(is_usable) {
-            Some(stored) => Ok(stored.clone()),
-            None => recoverer.heads.read_existing_head(Class::Control.into(), &key).await,
-        };
-        LoggedDisk { key, stored, records }
+    let read_disk = |(key, records): (DiskKey, DiskRecords)| {
+        let early_head = OptionFuture::from(early_heads.remove(&key));
+        async move {
+            let is_usable = |StoredHead { head, .. }: &StoredHead| {
+                is_held_by(head, log_id) && records.keys().all(|id| id.disk_id == head.id && id.epoch <= head.epoch)
+            };
+            let stored = match early_head.await.and_then(Result::ok).filter(is_usable) {
+                Some(stored) => Ok(stored),
+                None => recoverer.heads.read_existing_head(Class::Control.into(), &key).await,
+            };
+            LoggedDisk { key, stored, records }
+        }
     };
     let disks = join_all(records_by_disk.into_iter().map(read_disk)).await;
     tracing::debug!(log = %log_id, disk_count = disks.len(), "read the heads");

@@ -1,44 +1,99 @@
 //! Seals the lanes of a log, and indexes the records below the seals.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::future::{BoxFuture, Shared};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use wakedisk_format::LogId;
+use wakedisk_format::{LogDescriptor, LogId};
 use wakedisk_store::Class;
 
+use super::Recoverer;
 use super::index::LogIndex;
-use crate::bucket::{SlotId, SlotStore};
+use crate::bucket::{IndexedCommit, SlotId, SlotStore};
 use crate::error::Result;
 
-pub(super) const HEADER_READS_PER_LANE: usize = 32;
+pub(super) const HEADER_READS_PER_LANE: usize = 64;
 /// In any format.
 const MAX_SEAL_SIZE: u64 = 256;
 
-/// Puts a seal in the lane's first free slot, unless it has one. Returns the slot of its first seal, and adds the records
-/// from `floor` on to `index`.
-pub(super) async fn seal_lane(
-    slots: &SlotStore,
-    log_id: LogId,
+/// What a listing showed of a lane of the main bucket.
+#[derive(Clone, Copy)]
+pub(super) struct LaneListing {
     lane: usize,
     floor: u64,
-    index: &Mutex<LogIndex>,
-) -> Result<u64> {
-    let read_slot = |slot| async move {
-        let commit = slots.index_slot(Class::Control, log_id, slot).await?;
-        Ok(Some(commit.map(|commit| index.lock().insert_copies(commit.copies)).is_none()))
-    };
-    seal_and_read_lane(slots, log_id, lane, floor..floor, read_slot).await
+    /// With its size.
+    last_slot: Option<(u64, u64)>,
+    /// A boot time after the listing.
+    listed_at: Duration,
 }
 
-/// Like [`seal_lane`], but passes the slots to `read_slot`, which returns whether one is a seal, or `None` if it is
-/// unreadable. `known_slots` start at the floor and are known to have got records, so no seal fills the gap of a lost one.
+/// By lane. A listing is sent when it is first polled, which may be before the log is claimed.
+pub(super) type LaneListings = Vec<Shared<BoxFuture<'static, LaneListing>>>;
+
+pub(super) struct SealedLane {
+    /// Of the lane's first seal.
+    pub slot: u64,
+    /// A boot time at which every commit below the seal was stored.
+    pub last_commit_at: Duration,
+}
+
+impl Recoverer {
+    pub(super) fn list_lanes(&self, log_id: LogId, descriptor: &LogDescriptor) -> LaneListings {
+        let list_lane = |(lane, floor)| {
+            let (slots, environment) = (self.slots.clone(), self.environment.clone());
+            async move {
+                let last_slot = slots.list_lane_sizes(Class::Control, log_id, lane, floor).await.pop();
+                LaneListing { lane, floor, last_slot, listed_at: environment.get_boot_time() }
+            }
+        };
+        descriptor.floors.iter().copied().enumerate().map(|lane| list_lane(lane).boxed().shared()).collect()
+    }
+
+    /// Like [`SlotStore::index_slot`]. A log has thousands of slots, which are too many for one thread.
+    pub(super) async fn index_slot(
+        &self,
+        slots: &Arc<SlotStore>,
+        log_id: LogId,
+        slot: SlotId,
+    ) -> Result<Option<IndexedCommit>> {
+        let slots = slots.clone();
+        let read = async move { slots.index_slot(Class::Control, log_id, slot).await };
+        self.supervisor.run_in_task("header read", read).await
+    }
+
+    /// Puts a seal in the lane's first free slot, unless it has one, and adds the records from its floor on to `index`.
+    pub(super) async fn seal_lane(
+        &self,
+        log_id: LogId,
+        LaneListing { lane, floor, last_slot, listed_at }: LaneListing,
+        index: &Mutex<LogIndex>,
+    ) -> Result<SealedLane> {
+        let (listed_end, last_commit_at) = (last_slot.map_or(floor, |(slot, _)| slot + 1), &Mutex::new(listed_at));
+        let read_slot = |id: SlotId| async move {
+            if id.slot >= listed_end {
+                *last_commit_at.lock() = self.environment.get_boot_time();
+            }
+            let commit = self.index_slot(&self.slots, log_id, id).await?;
+            Ok(Some(commit.map(|commit| index.lock().insert_copies(commit.copies)).is_none()))
+        };
+        let slot = seal_and_read_lane(&self.slots, log_id, lane, floor..floor, last_slot, read_slot).await?;
+        Ok(SealedLane { slot, last_commit_at: *last_commit_at.lock() })
+    }
+}
+
+/// Like [`Recoverer::seal_lane`], but passes the slots to `read_slot`, which returns whether one is a seal, or `None` if it
+/// is unreadable. `known_slots` start at the floor and are known to have got records, so no seal fills the gap of a lost
+/// one. `last_slot` is the last of a listing, with its size. Returns the slot of the first seal.
 pub(super) async fn seal_and_read_lane<F: Future<Output = Result<Option<bool>>>>(
     slots: &SlotStore,
     log_id: LogId,
     lane: usize,
     known_slots: Range<u64>,
+    last_slot: Option<(u64, u64)>,
     read_slot: impl Fn(SlotId) -> F,
 ) -> Result<u64> {
     let (floor, first_seal) = (known_slots.start, AtomicU64::new(u64::MAX));
@@ -53,7 +108,7 @@ pub(super) async fn seal_and_read_lane<F: Future<Output = Result<Option<bool>>>>
         stream::iter(range).map(&index_slot).buffer_unordered(HEADER_READS_PER_LANE).map_ok(drop).try_collect::<()>()
     };
     // A lane never skips a slot, so the listing tells where to start.
-    let tail = match slots.list_lane_sizes(Class::Control, log_id, lane, floor).await.pop() {
+    let tail = match last_slot {
         None => floor..floor,
         // The seal waits for the read of the last slot only if that may be a seal itself.
         Some((slot, size)) => slot + u64::from(size > MAX_SEAL_SIZE)..slot + 1,

@@ -23,6 +23,8 @@ const SILENCE_TIMEOUT_DIVISOR: u32 = 5;
 const CHECKS_PER_SILENCE_TIMEOUT: u32 = 4;
 /// The list of logs is read again after this many checks, or as soon as an unknown host sends a request.
 const CHECKS_PER_LISTING: u32 = 8;
+/// A host that still reaches the store is probably throttled, and is taken over only after this many failure timeouts.
+const THROTTLED_TIMEOUT_COUNT: u32 = 6;
 /// A recoverer has this many failure timeouts to clean up a log before the log's watchers do.
 const CLEAN_UP_TIMEOUT_COUNT: u32 = 3;
 
@@ -32,6 +34,8 @@ struct WatchedLog {
     is_passive: AtomicBool,
     /// The probes sent since the last answer. `None` until the first: a host that never answered may be behind a firewall.
     unanswered_probe_count: Mutex<Option<u32>>,
+    /// The boot time at which the host last showed that it reaches the store, although its heartbeat was overdue.
+    store_reached_at: Mutex<Duration>,
 }
 
 fn get_silence_timeout(config: &EngineConfig) -> Duration {
@@ -105,8 +109,11 @@ fn check_log(recoverer: &Arc<Recoverer>, log: &Arc<WatchedLog>, stored: &StoredD
         *log.unanswered_probe_count.lock() >= Some(CHECKS_PER_SILENCE_TIMEOUT) && recoverer.is_bound_to(log_id);
     let timeout = match stored.descriptor.state {
         LogState::Active => {
-            start_probe(recoverer, log, stored);
-            if is_silent { get_silence_timeout(config) } else { config.failure_timeout }
+            start_probe(recoverer, log, stored, started_at >= stored.observed_at + get_silence_timeout(config));
+            let reachable_time = log.store_reached_at.lock().saturating_sub(stored.observed_at);
+            let timeout =
+                (reachable_time + config.failure_timeout).min(config.failure_timeout * THROTTLED_TIMEOUT_COUNT);
+            if is_silent { get_silence_timeout(config) } else { timeout }
         }
         LogState::Sealing => config.failure_timeout,
         LogState::Recovered(_) => config.failure_timeout * CLEAN_UP_TIMEOUT_COUNT,
@@ -116,18 +123,24 @@ fn check_log(recoverer: &Arc<Recoverer>, log: &Arc<WatchedLog>, stored: &StoredD
     } else if stored.is_recovered() {
         recoverer.start_clean_up(log_id);
     } else {
+        let (host, state) = (&stored.descriptor.host_name, &stored.descriptor.state);
+        if *state == LogState::Active {
+            tracing::warn!(log = %log_id, host, ?timeout, is_silent, "a host's heartbeat is unchanged, so it is taken over");
+        }
         let observed = Some(stored.clone());
         recoverer.start_takeover(TakeoverRequest { observed, ..TakeoverRequest::new(log_id, Goal::Recover) });
     }
 }
 
-fn start_probe(recoverer: &Arc<Recoverer>, log: &Arc<WatchedLog>, stored: &StoredDescriptor) {
+fn start_probe(recoverer: &Arc<Recoverer>, log: &Arc<WatchedLog>, stored: &StoredDescriptor, is_overdue: bool) {
     log.unanswered_probe_count.lock().iter_mut().for_each(|count| *count = count.saturating_add(1));
     let (prober, log, log_id, api_url) =
         (recoverer.clone(), log.clone(), stored.log_id, stored.descriptor.api_url.clone());
     recoverer.supervisor.spawn_task("peer probe", async move {
-        if prober.probe_host(log_id, &api_url).await {
-            *log.unanswered_probe_count.lock() = Some(0);
+        let Some(peer) = prober.probe_host(log_id, &api_url).await else { return };
+        *log.unanswered_probe_count.lock() = Some(0);
+        if is_overdue && prober.peers.probe_store(&peer).await {
+            *log.store_reached_at.lock() = prober.environment.get_boot_time();
         }
     });
 }

@@ -35,14 +35,12 @@ impl Recoverer {
         Ok(())
     }
 
-    /// Returns whether the host of `log_id` accepts a probe, which makes both hosts witnesses of each other.
-    pub(super) async fn probe_host(&self, log_id: LogId, api_url: &str) -> bool {
-        let Some(peer) = Peer::bind(&self.logs, api_url, log_id) else { return false };
-        let is_accepted = self.peers.probe_host(&peer).await;
-        if is_accepted {
-            self.recoveries.witnessed_logs.own_log_ids.lock().insert(log_id, peer.binding.sender_log_id);
-        }
-        is_accepted
+    /// Returns the host of `log_id` if it accepts a probe, which makes both hosts witnesses of each other.
+    pub(super) async fn probe_host(&self, log_id: LogId, api_url: &str) -> Option<Peer> {
+        let peer = Peer::bind(&self.logs, api_url, log_id)?;
+        self.peers.probe_host(&peer).await.then_some(())?;
+        self.recoveries.witnessed_logs.own_log_ids.lock().insert(log_id, peer.binding.sender_log_id);
+        Some(peer)
     }
 
     /// Returns whether the host of `log_id` has verified this host's newest log, and so answers without its store.

@@ -7,7 +7,7 @@ use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 
 use futures::FutureExt;
-use tokio::sync::SetOnce;
+use tokio::sync::{SetOnce, oneshot};
 use tokio_util::sync::CancellationToken;
 use wakedisk_store::Environment;
 
@@ -31,6 +31,25 @@ impl Supervisor {
                 supervisor.report_failure(format!("background task {name:?} panicked"));
             }
         });
+    }
+
+    /// Polls `future` in a task of its own, and so in parallel with the caller. Dropping the result cancels it.
+    pub async fn run_in_task<T: Send + 'static>(
+        self: &Arc<Self>,
+        name: &'static str,
+        future: impl Future<Output = T> + Send + 'static,
+    ) -> T {
+        let (mut sender, receiver) = oneshot::channel();
+        self.spawn_task(name, async move {
+            tokio::select! {
+                biased;
+                () = sender.closed() => {}
+                output = future => drop(sender.send(output)),
+            }
+        });
+        // The caller is about to be stopped too.
+        let Ok(output) = receiver.await else { return std::future::pending().await };
+        output
     }
 
     /// Like [`Self::spawn_task`], but returning is a failure too.
@@ -60,7 +79,6 @@ impl Supervisor {
 
 #[cfg(test)]
 mod tests {
-    use tokio::sync::oneshot;
     use wakedisk_store::SystemEnvironment;
 
     use super::*;

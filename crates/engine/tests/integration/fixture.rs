@@ -56,6 +56,13 @@ impl Peers for HostRegistry {
         tokio::time::timeout(Duration::from_secs(1), result).await == Ok(Some(Ok(())))
     }
 
+    async fn probe_store(&self, peer: &Peer) -> bool {
+        let Some((engine, process)) = self.hosts.lock().get(&peer.api_url).cloned() else { return false };
+        let Some(engine) = engine.upgrade() else { return false };
+        let result = process.run(async move { engine.probe_store().await });
+        matches!(tokio::time::timeout(Duration::from_secs(1), result).await, Ok(Some(Ok(()))))
+    }
+
     async fn request_repack(&self, peer: &Peer, request: Bytes) -> Option<Bytes> {
         let (engine, process) = self.hosts.lock().get(&peer.api_url)?.clone();
         let engine = engine.upgrade()?;

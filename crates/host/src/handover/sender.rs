@@ -14,7 +14,7 @@ use anyhow::{Context, anyhow, bail, ensure};
 use tokio::io::AsyncReadExt;
 use tokio::net::UnixStream;
 use tokio::sync::{Mutex, Semaphore};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use wakedisk_api::ErrorKind;
 use wakedisk_cache::{Cache, FileStorage, StoreVersion};
 use wakedisk_engine::{Disk, HandoverTarget, LogId};
@@ -299,13 +299,16 @@ impl Mover {
         if export.get_phase() != Phase::Serving || is_peer_closed(&*self.stream.lock().await) {
             return Ok(false);
         }
+        let started_at = Instant::now();
         let (limits, socket) = (export.device.limiter.get_limits(), export.detach().await);
+        let drain_time = started_at.elapsed();
         let head = exports.engine.hand_over_disk(export.disk().name(), self.target.clone()).await;
         exports.remove_export(&export);
         let cache_entries = create_memory_file(&self.cache.take_retained(export.disk().id().into())).ok();
         let message =
             Transfer::Disk(Box::new(MovedDisk { head: head?, options: export.options, limits, socket, cache_entries }));
         let result = send_message(&mut *self.stream.lock().await, &message).await;
+        tracing::debug!(disk = %export.disk().name(), ?drain_time, total_time = ?started_at.elapsed(), "handed the disk over");
         result.map(|()| true).map_err(|error| HostError::new(ErrorKind::Internal, format!("cannot send it: {error}")))
     }
 }

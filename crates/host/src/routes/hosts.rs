@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::State;
+use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use utoipa_axum::routes;
@@ -19,6 +20,7 @@ pub fn build_routes() -> Routes {
         .routes(routes!(check_health))
         .routes(routes!(get_metrics))
         .routes(routes!(get_host))
+        .routes(routes!(probe_store))
         .routes(routes!(list_hosts))
 }
 
@@ -64,6 +66,13 @@ async fn get_metrics(State(daemon): State<Arc<Daemon>>) -> impl IntoResponse {
     responses((status = OK, body = Host), (status = "default", body = ApiError)))]
 async fn get_host(State(daemon): State<Arc<Daemon>>) -> impl IntoResponse {
     ([(CLOCK_HEADER, daemon.read_clock().to_string())], Json(daemon.get_host()))
+}
+
+/// Check that this host reaches the object store
+#[utoipa::path(get, path = "/v1/host/store", tag = "hosts",
+    responses((status = NO_CONTENT), (status = "default", body = ApiError)))]
+async fn probe_store(State(daemon): State<Arc<Daemon>>) -> HostResult<StatusCode> {
+    daemon.run_query(daemon.engine.probe_store()).await.map(|()| StatusCode::NO_CONTENT)
 }
 
 /// List and probe every host

@@ -28,23 +28,34 @@ pub(super) struct CheckpointExtras {
     pub is_interim: bool,
 }
 
+/// A checkpoint whose packs are stored, and whose layer is frozen.
+pub(super) struct UploadedCheckpoint {
+    pub generation: u64,
+    manifest: ManifestRef,
+    has_spill: bool,
+}
+
 /// Makes further changes in a checkpoint's swap, or refuses the checkpoint.
 type Transition<'a> = &'a (dyn Fn(&mut Head) -> Result<()> + Sync);
 
 impl Checkpointer {
-    /// Publishes the committed generations. `transition` runs again after a re-attachment, possibly on a head that
-    /// already has its changes.
-    pub(super) async fn write_checkpoint(
-        &mut self,
-        class: Class,
-        mut extras: CheckpointExtras,
-        transition: Transition<'_>,
-    ) -> Result<()> {
+    /// Publishes the committed generations.
+    pub(super) async fn write_checkpoint(&mut self, class: Class, mut extras: CheckpointExtras) -> Result<()> {
         let requester = self.disk.get_requester(class);
-        while let Some(conflicting) = self.attempt_checkpoint(requester, &mut extras, transition).await? {
-            self.reattach_disk(conflicting).await?;
+        loop {
+            let checkpoint = self.upload_checkpoint(requester, &mut extras).await;
+            if std::mem::take(&mut extras.is_interim)
+                && self.try_install_interim(checkpoint.generation, &checkpoint.manifest).await
+            {
+                return Ok(());
+            }
+            let Some(conflicting) = self.swap_checkpoint(requester, &checkpoint, None, &|_| Ok(())).await? else {
+                return Ok(());
+            };
+            if self.reattach_with_checkpoint(&checkpoint, conflicting).await? {
+                return Ok(());
+            }
         }
-        Ok(())
     }
 
     /// Returns the current head if another host has changed it.
@@ -54,39 +65,61 @@ impl Checkpointer {
         extras: &mut CheckpointExtras,
         transition: Transition<'_>,
     ) -> Result<Option<StoredHead>> {
+        let checkpoint = self.upload_checkpoint(requester, extras).await;
+        let conflicting = self.swap_checkpoint(requester, &checkpoint, None, transition).await?;
+        Ok(conflicting.inspect(|_| self.disk.state.lock().layers.restore_frozen()))
+    }
+
+    /// Freezes the committed generations, and stores them.
+    pub(super) async fn upload_checkpoint(
+        &mut self,
+        requester: Requester,
+        extras: &mut CheckpointExtras,
+    ) -> UploadedCheckpoint {
         let (frozen, generation, spilled_runs) = {
             let mut state = self.disk.state.lock();
             self.assert_head_matches(&state);
             let frozen = state.layers.freeze_committed();
             state.uncheckpointed_since = None;
+            state.log.begin_checkpoint(self.disk.id, state.epoch());
             (frozen, state.layers.committed_generation, state.layers.get_committed_spill().map(<[_]>::to_vec))
         };
-        let reference = self.upload_manifest(requester, spilled_runs.as_deref(), &frozen, extras).await;
-        drop(frozen);
-        if std::mem::take(&mut extras.is_interim) && self.try_install_interim(generation, &reference).await {
-            return Ok(None);
-        }
+        let manifest = self.upload_manifest(requester, spilled_runs.as_deref(), &frozen, extras).await;
+        UploadedCheckpoint { generation, manifest, has_spill: spilled_runs.is_some() }
+    }
 
+    /// Publishes `checkpoint` over `released`, or else over `self.stored`. If another host has changed the head, returns
+    /// that version and leaves the layer frozen.
+    pub(super) async fn swap_checkpoint(
+        &mut self,
+        requester: Requester,
+        checkpoint: &UploadedCheckpoint,
+        released: Option<&StoredHead>,
+        transition: Transition<'_>,
+    ) -> Result<Option<StoredHead>> {
         let lowest_unpublished = {
             let state = self.disk.state.lock();
             state.layers.find_lowest_unpublished_pack().unwrap_or(state.next_pack)
         };
-        let mut head = self.stored.head.clone();
-        protocol::head::publish_checkpoint(&mut head, generation, reference, lowest_unpublished);
+        let base = released.unwrap_or(&self.stored);
+        let mut head = base.head.clone();
+        protocol::head::publish_checkpoint(
+            &mut head,
+            checkpoint.generation,
+            checkpoint.manifest.clone(),
+            lowest_unpublished,
+        );
         if let Err(error) = transition(&mut head) {
             self.disk.state.lock().layers.restore_frozen();
             self.disk.request_checkpoint();
             return Err(error);
         }
-        match self.services.heads.swap_head(requester, &self.stored, head).await {
+        match self.services.heads.swap_head(requester, base, head).await {
             Ok(HeadWrite::Written(written)) => self.stored = written,
-            Ok(HeadWrite::Conflict(conflicting)) => {
-                self.disk.state.lock().layers.restore_frozen();
-                return Ok(Some(conflicting));
-            }
+            Ok(HeadWrite::Conflict(conflicting)) => return Ok(Some(conflicting)),
             Err(error) => return Err(self.close_disk(CloseCause::Damaged(error.to_string()))),
         }
-        self.install_checkpoint(spilled_runs.is_some()).await;
+        self.install_checkpoint(checkpoint.has_spill).await;
         Ok(None)
     }
 

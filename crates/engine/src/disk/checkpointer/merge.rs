@@ -116,7 +116,7 @@ impl Checkpointer {
         match result.map(|new_runs| RunReplacement { old_runs: old_runs.clone(), new_runs }) {
             Ok(replacement) if published_runs.starts_with(&replacement.old_runs) => {
                 let extras = CheckpointExtras { merged_runs: Some(replacement), ..CheckpointExtras::default() };
-                return self.write_checkpoint(Class::Checkpoint, extras, &|_| Ok(())).await;
+                return self.write_checkpoint(Class::Checkpoint, extras).await;
             }
             Ok(replacement) => {
                 if let Some(runs) = replacement.apply_to(&manifest.reference.runs)

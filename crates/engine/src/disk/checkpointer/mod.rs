@@ -174,7 +174,7 @@ impl Checkpointer {
             is_interim: !is_head_affordable && self.may_skip_head(),
             ..CheckpointExtras::default()
         });
-        self.write_checkpoint(class, extras, &|_| Ok(())).await
+        self.write_checkpoint(class, extras).await
     }
 
     /// Returns the moved data that has not been overwritten since it was copied. The reservations of its packs end
@@ -221,7 +221,7 @@ impl Checkpointer {
     async fn save_history(&mut self) -> Result<()> {
         drop(self.disk.lock_open_state()?);
         let extras = CheckpointExtras { history: Some(self.disk.take_history_page()), ..CheckpointExtras::default() };
-        self.write_checkpoint(Class::Checkpoint, extras, &|_| Ok(())).await
+        self.write_checkpoint(Class::Checkpoint, extras).await
     }
 
     async fn release_head(&mut self, transition: impl Fn(&mut Head) + Sync) -> Result<StoredHead> {
@@ -234,8 +234,11 @@ impl Checkpointer {
             transition(head);
             Ok(())
         };
-        let extras = CheckpointExtras { history: self.disk.take_final_history(), ..CheckpointExtras::default() };
-        self.write_checkpoint(Class::Control, extras, &release).await?;
+        let requester = self.disk.get_requester(Class::Control);
+        let extras = &mut CheckpointExtras { history: self.disk.take_final_history(), ..CheckpointExtras::default() };
+        while let Some(conflicting) = self.attempt_checkpoint(requester, extras, &release).await? {
+            self.reattach_disk(conflicting).await?;
+        }
         self.close_disk(CloseCause::Released);
         Ok(self.stored.clone())
     }

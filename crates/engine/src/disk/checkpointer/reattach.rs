@@ -1,8 +1,8 @@
 //! Re-attachment: continuing under a new log after this host's log was sealed.
 //!
-//! Memory still has every change since this host's last checkpoint, so the guest sees only a stall. If the head is
-//! unchanged, one checkpoint publishes those changes and moves the disk to the new log. If a recoverer was faster,
-//! applying the changes again on its manifest gives the same disk.
+//! Memory still has every change since this host's last checkpoint, so the guest sees only a stall. One checkpoint
+//! publishes those changes and moves the disk to the new log, and replaces the manifest of a recoverer that was faster.
+//! If the head has changed in another way, applying the changes again on its manifest gives the same disk.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -12,9 +12,9 @@ use wakedisk_store::Class;
 
 use crate::bucket::{HeadWrite, StoredHead};
 use crate::disk::checkpointer::Checkpointer;
-use crate::disk::checkpointer::checkpoint::CheckpointExtras;
+use crate::disk::checkpointer::checkpoint::{CheckpointExtras, UploadedCheckpoint};
 use crate::disk::state::CloseCause;
-use crate::error::Result;
+use crate::error::{EngineError, Result};
 use crate::log::Log;
 use crate::packs::manifest::Manifest;
 use crate::protocol;
@@ -25,13 +25,17 @@ impl Checkpointer {
     /// Moves the disk from `old_log`, which is sealed, to an active log. Every error closes the disk.
     pub(super) async fn leave_sealed_log(&mut self, old_log: &Log) -> Result<()> {
         let requester = self.disk.get_requester(Class::Control);
-        let (evicted_attachment, log, current) = futures::join!(
+        let (evicted_attachment, current) = futures::join!(
             old_log.read_evicted_attachment(),
-            self.services.logs.wait_for_active(),
             self.services.heads.read_existing_head(requester, &self.disk.key)
         );
+        let extras = &mut CheckpointExtras::default();
         if let Some(current) = current.ok().filter(|current| current.etag != self.stored.etag) {
-            return self.reattach_disk(current).await;
+            if !self.can_repeat_checkpoint(&current, u64::MAX) {
+                return self.reattach_disk(current).await;
+            }
+            let checkpoint = self.upload_checkpoint(requester, extras).await;
+            return self.reattach_with_checkpoint(&checkpoint, current).await.map(drop);
         }
         let is_evicted = match evicted_attachment {
             Ok(id) => id == Some(self.disk.attachment_id),
@@ -42,8 +46,9 @@ impl Checkpointer {
                 is_taken_over
             }
         };
-        let environment = self.services.environment.clone();
         // The old log acknowledges nothing any more, so this checkpoint covers every record in it that counts.
+        let checkpoint = self.upload_checkpoint(requester, extras).await;
+        let (environment, log) = (self.services.environment.clone(), self.services.logs.wait_for_active().await);
         let move_head = |head: &mut Head| {
             if is_evicted {
                 protocol::head::release_evicted(head, environment.generate_id());
@@ -52,14 +57,58 @@ impl Checkpointer {
             }
             Ok(())
         };
-        let extras = &mut CheckpointExtras::default();
-        if let Some(conflicting) = self.attempt_checkpoint(requester, extras, &move_head).await? {
-            return self.reattach_disk(conflicting).await;
+        if let Some(conflicting) = self.swap_checkpoint(requester, &checkpoint, None, &move_head).await? {
+            return self.reattach_with_checkpoint(&checkpoint, conflicting).await.map(drop);
         } else if is_evicted {
             return Err(self.close_disk(CloseCause::Fenced));
         }
         self.begin_epoch(&self.stored.head, log);
         Ok(())
+    }
+
+    fn can_repeat_checkpoint(&self, current: &StoredHead, generation: u64) -> bool {
+        protocol::head::can_repeat_checkpoint(&self.stored.head, &current.head, generation)
+            && self.check_recovered_generation(&current.head).is_ok()
+    }
+
+    /// Rule `CheckpointOnlyDurableGenerations` makes this succeed unless the store has lost objects of the log.
+    fn check_recovered_generation(&self, head: &Head) -> Result<()> {
+        let checkpoint_generation = self.disk.state.lock().checkpoint_generation;
+        if head.generation >= checkpoint_generation {
+            return Ok(());
+        }
+        Err(EngineError::Damaged(format!(
+            "a takeover recovered generation {} of disk {}, but generation {checkpoint_generation} was durable in its log",
+            head.generation,
+            self.disk.name()
+        )))
+    }
+
+    /// Like [`Self::reattach_disk`], but publishes `checkpoint` in the same swap if it can, and returns whether it did.
+    pub(super) async fn reattach_with_checkpoint(
+        &mut self,
+        checkpoint: &UploadedCheckpoint,
+        mut current: StoredHead,
+    ) -> Result<bool> {
+        let (requester, attachment) = (self.disk.get_requester(Class::Control), Attachment::from(&self.stored.head));
+        while self.can_repeat_checkpoint(&current, checkpoint.generation) {
+            // The head shows the takeover, perhaps before a commit or heartbeat has failed.
+            let old_log = self.disk.state.lock().log.clone();
+            old_log.mark_sealed();
+            let log = self.services.logs.wait_for_active().await;
+            let reattach = |head: &mut Head| {
+                protocol::head::reattach_disk(head, log.get_holder(), attachment);
+                Ok(())
+            };
+            let Some(conflicting) = self.swap_checkpoint(requester, checkpoint, Some(&current), &reattach).await?
+            else {
+                self.begin_epoch(&self.stored.head, log);
+                return Ok(true);
+            };
+            current = conflicting;
+        }
+        self.disk.state.lock().layers.restore_frozen();
+        self.reattach_disk(current).await.map(|()| false)
     }
 
     /// Reclaims the head in a new epoch, or closes the disk. `current` is a newer version than `self.stored`.
@@ -90,13 +139,13 @@ impl Checkpointer {
             state.log = log;
             state.next_pack = PackPosition { epoch: head.epoch, sequence: 0 };
             state.replace_manifest(&head.manifest);
-            assert!(head.generation >= state.checkpoint_generation, "the head lacks a checkpoint of this holder");
             (state.checkpoint_generation, state.layers.interim) = (head.generation, None);
             state.layers.unlogged_generation = state.layers.committed_generation;
             self.disk.progress.begin_epoch(head.epoch, head.generation);
         }
         self.disk.size.store(head.size, Relaxed);
         *self.disk.details.lock() = head.into();
+        tracing::debug!(disk = %self.disk.name(), epoch = head.epoch, "re-attached the disk");
         self.services.counters.reattachment_count.fetch_add(1, Relaxed);
         // Generations that missed the old log are in no log now, so only a checkpoint can make them durable.
         self.disk.request_checkpoint();
@@ -129,6 +178,7 @@ impl Checkpointer {
                 };
                 continue;
             }
+            self.check_recovered_generation(&current.head)?;
             let log = services.logs.wait_for_active().await;
             let mut head = current.head.clone();
             protocol::head::reattach_disk(&mut head, log.get_holder(), attachment);

@@ -12,6 +12,7 @@ use wakedisk_store::Class;
 
 use crate::bucket::{LogStore, SlotId};
 use crate::error::{EngineError, Result};
+use crate::takeover::Recoverer;
 use crate::takeover::index::LogIndex;
 use crate::takeover::seal::{HEADER_READS_PER_LANE, seal_and_read_lane};
 
@@ -44,6 +45,7 @@ impl StoreView {
     /// Seals the lanes of the member that `log_store` turns out to be, and adds every record that it has of `group` to
     /// `index`. `store_index` is that of its address. Calls `record_progress` whenever the store has answered.
     pub async fn seal_and_read(
+        recoverer: &Recoverer,
         log_store: Arc<LogStore>,
         store_index: usize,
         log_id: LogId,
@@ -61,7 +63,7 @@ impl StoreView {
         let slots = log_store.slots.clone();
         let view = Mutex::new(Self { log_store, member: member.clone(), group: group.clone(), slots: BTreeMap::new() });
         let read_slot = async |slot| {
-            let content = match slots.index_slot(Class::Control, log_id, slot).await {
+            let content = match recoverer.index_slot(&slots, log_id, slot).await {
                 Ok(Some(mut commit)) => {
                     commit.copies.iter_mut().for_each(|copy| copy.location.store_index = Some(store_index.strict_as()));
                     index.lock().insert_copies(commit.copies);
@@ -79,16 +81,17 @@ impl StoreView {
             Ok(is_seal)
         };
         let read_lane = async |GroupLane { number: lane, member: lane_member, slots: known_slots }| {
+            let listed = slots.list_lane_sizes(Class::Control, log_id, lane, known_slots.start).await;
+            record_progress();
             if member == Ok(lane_member) {
-                let slot = seal_and_read_lane(&slots, log_id, lane, known_slots, &read_slot).await?;
+                let slot =
+                    seal_and_read_lane(&slots, log_id, lane, known_slots, listed.last().copied(), &read_slot).await?;
                 record_progress();
                 view.lock().slots.insert(SlotId { lane, slot }, SlotContent::Seal);
                 return Ok(());
             }
             // Rule `ReadMisroutedSlots`: the host notices only later that an address reaches another store.
-            let listed = slots.list_lane(Class::Control, log_id, lane, known_slots.start).await;
-            record_progress();
-            let reads = stream::iter(listed).map(|slot| read_slot(SlotId { lane, slot }));
+            let reads = stream::iter(listed).map(|(slot, _)| read_slot(SlotId { lane, slot }));
             reads.buffer_unordered(HEADER_READS_PER_LANE).map_ok(drop).try_collect().await
         };
         try_join_all(group.iter_lanes().map(read_lane)).await?;

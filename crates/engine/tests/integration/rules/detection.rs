@@ -31,12 +31,22 @@ async fn host_that_stops_heartbeats_and_answers_is_taken_over_early() {
 async fn host_that_answers_or_never_did_gets_the_whole_failure_timeout() {
     for is_reachable in [false, true] {
         let (host, watcher) = start_hosts(is_reachable).await;
-        set_script(&host, [lose_requests(DESCRIPTOR_PUT)]);
+        host.cut_off_store();
         sleep_seconds(8).await;
         assert_eq!(watcher.get_metric("recoveries"), 0.0, "is_reachable={is_reachable}");
         sleep_seconds(8).await;
         assert_eq!(watcher.get_metric("recoveries"), 1.0, "is_reachable={is_reachable}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn host_that_reaches_the_store_without_a_heartbeat_gets_six_failure_timeouts() {
+    let (host, watcher) = start_hosts(true).await;
+    set_script(&host, [lose_requests(DESCRIPTOR_PUT)]);
+    sleep_seconds(58).await;
+    assert_eq!(watcher.get_metric("recoveries"), 0.0);
+    sleep_seconds(8).await;
+    assert_eq!(watcher.get_metric("recoveries"), 1.0);
 }
 
 #[tokio::test(start_paused = true)]

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use wakedisk_engine::{Disk, EngineConfig, WakeMode};
-use wakedisk_format::keys;
+use wakedisk_format::{CommitEntry, CommitHeader, encode_object, keys};
 use wakedisk_sim::Zones;
 
 use super::script::*;
@@ -113,6 +113,33 @@ async fn reattaches_with_a_generation_whose_record_never_landed() {
     assert!(try_flush(&scenario.disk).await);
     scenario.image.assert_equal(&scenario.disk).await;
     scenario.assert_durable().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn takeover_that_finds_less_than_an_interim_checkpoint_fails_only_that_disk() {
+    let mut scenario = start_scenario(|_| {}).await;
+    let bystander = scenario.holder.create_awake_disk("bystander").await;
+    set_script(&scenario.holder, [lose_requests(TABLE_PUT)]);
+    create_interim(&mut scenario, 0).await;
+    scenario.write_and_flush([1]).await;
+    scenario.holder.process.pause();
+    // Only the record after the interim checkpoint remains, so the takeover releases the disk with the head's generation.
+    let (store, generation) = (&scenario.cluster.store, scenario.disk.get_status().generation);
+    for key in store.list_keys("logs/").into_iter().filter(|key| keys::parse_slot_key(key).is_some()) {
+        let (header, _) = CommitHeader::decode(&key, &store.get_object(&key).unwrap()).unwrap();
+        let is_kept = |entry: &CommitEntry| (entry.id.disk_id, entry.id.generation) == (scenario.disk.id(), generation);
+        if !matches!(header, CommitHeader::Records { entries, .. } if entries.iter().any(is_kept)) {
+            let empty_header = CommitHeader::Records { entries: Vec::new(), ends: Vec::new() };
+            store.set_object(&key, Some(encode_object(&key, &empty_header)));
+        }
+    }
+    scenario.recover_log().await;
+    scenario.holder.process.resume();
+    sleep_seconds(30).await;
+    let failure = scenario.disk.get_status().failure.unwrap();
+    assert!(failure.contains("a takeover recovered generation"), "failure={failure}");
+    Image::default().write_blocks(&bystander, [0]).await;
+    assert!(!try_flush(&scenario.disk).await && try_flush(&bystander).await);
 }
 
 #[tokio::test(start_paused = true)]
