@@ -189,6 +189,9 @@ async fn foreign_keys_and_keyless_delete_errors_stop_nothing() {
     }
     assert_eq!(fixture.backend.list("", None, 1).await.unwrap().objects[0].key, "b");
     assert!(matches!(fixture.backend.delete(&["b".to_owned()]).await, Err(StoreError::Unavailable(_))));
+    *fixture.rewrite.lock() =
+        |_, _, response| replace_text(response, "<Deleted>", "<Error><Code>InternalError</Code></Error><Deleted>");
+    assert!(matches!(fixture.backend.delete(&["b".to_owned()]).await, Err(StoreError::Unavailable(_))));
 }
 
 #[tokio::test]

@@ -1,10 +1,17 @@
 //! A failed request is never taken for absence, and one that keeps failing is reported for as long as it does.
 
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
+use async_trait::async_trait;
+use bytes::Bytes;
+use parking_lot::Mutex;
 use wakedisk_block::{BLOCK_SIZE, BlockDevice};
-use wakedisk_sim::{Fault, Method};
-use wakedisk_store::StoreError;
+use wakedisk_engine::WakeMode;
+use wakedisk_sim::{Connection, Fault, Method};
+use wakedisk_store::{Backend, ETag, ListPage, Object, PutCondition, StoreError};
 
 use crate::fixture::{Cluster, Host, parse_name, sleep_seconds};
 
@@ -154,4 +161,58 @@ async fn keys_of_an_interrupted_probe_are_deleted() {
     let _host = cluster.start_host().await;
     sleep_seconds(1300).await;
     assert_eq!(cluster.store.list_keys("probes/"), ["probes/of/another/application"]);
+}
+
+/// Corrupts the first two responses for each range of an object outside the start-up probe.
+struct CorruptingBackend {
+    connection: Arc<Connection>,
+    read_counts: Mutex<BTreeMap<(String, u64, u64), usize>>,
+}
+
+#[async_trait]
+impl Backend for CorruptingBackend {
+    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Object, StoreError> {
+        let object = self.connection.get(key, range.clone()).await?;
+        let Some(range) = range.filter(|_| !key.starts_with("probes/")) else { return Ok(object) };
+        let read_counts = &mut *self.read_counts.lock();
+        let read_count = read_counts.entry((key.to_owned(), range.start, range.end)).or_default();
+        *read_count += 1;
+        let mask = u8::from(*read_count <= 2);
+        Ok(Object {
+            bytes: object
+                .bytes
+                .iter()
+                .zip(0..)
+                .map(|(byte, offset)| if offset < 10 { *byte } else { byte ^ mask })
+                .collect(),
+            ..object
+        })
+    }
+
+    async fn put(&self, key: &str, body: Vec<Bytes>, condition: PutCondition) -> Result<ETag, StoreError> {
+        self.connection.put(key, body, condition).await
+    }
+
+    async fn list(&self, prefix: &str, start_after: Option<&str>, limit: usize) -> Result<ListPage, StoreError> {
+        self.connection.list(prefix, start_after, limit).await
+    }
+
+    async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {
+        self.connection.delete(keys).await
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn equally_corrupted_responses_damage_no_commit_header_record_or_pack_entry() {
+    let cluster = Cluster::default();
+    let holder = cluster.start_configured_host(|config| config.flush_hedge_count = 1).await;
+    let mut image = holder.create_filled_disk("disk", 64).await;
+    let disk = holder.wake_disk("disk").await;
+    image.write_blocks(&disk, 0..8).await;
+    disk.flush().await.unwrap();
+    holder.process.crash();
+    let create_backend =
+        |connection| Arc::new(CorruptingBackend { connection, read_counts: Mutex::default() }) as Arc<dyn Backend>;
+    let host = cluster.start_host_with_backend(create_backend, |_| {}).await;
+    image.assert_equal(&host.engine.wake_disk(disk.name(), WakeMode::Force).await.unwrap()).await;
 }

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use futures::future::join_all;
 use wakedisk_api::{ApiError, Attachment, Client, DiskState, ErrorKind, HostState, Limits, WakeRequest};
 use wakedisk_block::BlockDevice;
-use wakedisk_dev_store::{Fault, FaultKind, RequestKind, Settings};
+use wakedisk_dev_store::{Fault, FaultKind, RequestKind};
 
 use crate::fixture::{
     DISK_SIZE, Fixture, StoreKind, await_with_timeout, read_metric, read_stdout, wait_until, write_and_flush,
@@ -100,46 +100,6 @@ async fn auto_placement_avoids_dead_draining_and_full_hosts() {
     assert_eq!(create_and_wake(&client, "fourth", "auto").await.unwrap_err().kind, ErrorKind::HostUnavailable);
     assert_eq!(create_and_wake(&client, "named", "auto").await.unwrap(), named);
     assert!(create_and_wake(&client, "fourth", "host-1").await.unwrap_err().message.contains("host-1"));
-}
-
-#[tokio::test]
-async fn auto_placement_spreads_a_burst() {
-    let fixture = Fixture::start(StoreKind::DevStore, 3).await;
-    let client = fixture.get_host(0).client().clone();
-    for index in [1, 2] {
-        create_and_wake(&client, &format!("resident-{index}"), &format!("host-{index}")).await.unwrap();
-    }
-    let names: Vec<String> = (0..60).map(|index| format!("disk-{index}")).collect();
-    assert!(join_all(names.iter().map(|name| client.create_disk(name, DISK_SIZE))).await.iter().all(Result::is_ok));
-    // No wake finishes before the last one is placed, so every probe shows host-0 as the emptiest.
-    let control = fixture.get_store_control();
-    control.set_settings(&Settings { latency: "400ms".parse().unwrap(), ..Settings::default() }).await.unwrap();
-    let request = WakeRequest { on: Some("auto".into()), ..Default::default() };
-    assert!(join_all(names.iter().map(|name| client.wake_disk(name, &request))).await.iter().all(Result::is_ok));
-    let counts: Vec<u64> = client.list_hosts().await.unwrap().iter().map(|host| host.awake_disk_count).collect();
-    assert!(counts.iter().all(|count| (15..=26).contains(count)), "{counts:?}");
-}
-
-#[tokio::test]
-async fn auto_placement_keeps_forks_with_their_parent_or_each_other() {
-    let fixture = Fixture::start(StoreKind::DevStore, 3).await;
-    let (client, request) =
-        (fixture.get_host(0).client().clone(), WakeRequest { on: Some("auto".into()), ..Default::default() });
-    let place_forks = async |parent: &str| {
-        client.create_snapshot(parent, "base").await.unwrap();
-        let mut host_names = Vec::new();
-        for name in (0..3).map(|index| format!("{parent}-{index}")) {
-            client.create_fork(&name, parent, "base").await.unwrap();
-            host_names.push(client.wake_disk(&name, &request).await.unwrap().host);
-            client.sleep_disk(&name).await.unwrap();
-        }
-        host_names.dedup();
-        host_names
-    };
-    client.create_disk("asleep", DISK_SIZE).await.unwrap();
-    assert_eq!(place_forks("asleep").await.len(), 1);
-    create_and_wake(&client, "awake", "host-2").await.unwrap();
-    assert_eq!(place_forks("awake").await, ["host-2"]);
 }
 
 #[tokio::test]

@@ -123,7 +123,7 @@ fn list_commits(store: &MemoryStore) -> Vec<String> {
 
 #[tokio::test(start_paused = true)]
 async fn gc_on_any_host_deletes_commits_that_arrive_after_the_clean_up() {
-    for has_log_stores in [false, true] {
+    for (has_log_stores, is_periodic) in [(false, false), (false, true), (true, false), (true, true)] {
         let log_stores = if has_log_stores { Zones::list_addresses() } else { Vec::new() };
         let mut scenario = Scenario::start_configured(|config| config.log_stores = log_stores.clone()).await;
         scenario.write_and_flush([0]).await;
@@ -142,9 +142,18 @@ async fn gc_on_any_host_deletes_commits_that_arrive_after_the_clean_up() {
         assert!(!commits.is_empty() && list_all_commits().is_empty());
 
         commits.into_iter().for_each(|(store, bytes, key)| store.set_object(&key, bytes));
-        let host = start_passive_host(&scenario.cluster, |config| config.log_stores = log_stores).await;
-        assert_eq!(host.engine.sweep_logs(false).await, 0);
-        assert!(list_all_commits().is_empty(), "has_log_stores={has_log_stores}");
+        let host = start_passive_host(&scenario.cluster, |config| {
+            (config.log_stores, config.gc.is_enabled) = (log_stores, is_periodic);
+            config.gc.audit_interval = Duration::from_secs(100);
+        });
+        let host = host.await;
+        assert!(!list_all_commits().is_empty());
+        if is_periodic {
+            sleep_seconds(130).await;
+        } else {
+            assert_eq!(host.engine.sweep_logs(false).await, 0);
+        }
+        assert!(list_all_commits().is_empty(), "has_log_stores={has_log_stores} is_periodic={is_periodic}");
     }
 }
 

@@ -1,0 +1,202 @@
+//! Daemons with mock sockets, on in-memory stores and an in-memory network.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use axum::Router;
+use axum::body::{Body, Bytes, to_bytes};
+use parking_lot::Mutex;
+use tower::ServiceExt;
+use wakedisk_api::{Client, ClientOptions, Protocol, Transport, TransportError};
+use wakedisk_block::BlockDevice;
+use wakedisk_cache::{Cache, MemoryStorage};
+use wakedisk_engine::{AttachmentId, Disk, EngineConfig};
+use wakedisk_host::{
+    AcceptedTokens, Daemon, DaemonConfig, DaemonDependencies, DetachedSocket, GuestSocket, SocketOptions, Sockets,
+    build_router, parse_token_file,
+};
+use wakedisk_sim::{Connection, MemoryStore, Process, ZoneConnections, Zones};
+
+const TOKEN_FILE: &str = "token host\nowner prefix=disk\ntenant prefix=other";
+
+#[derive(Default)]
+pub struct MockSocket {
+    pub page_cache_flush_count: AtomicUsize,
+}
+
+#[async_trait]
+impl GuestSocket for MockSocket {
+    fn uri(&self) -> &str {
+        "mock"
+    }
+
+    fn path(&self) -> &Path {
+        Path::new("mock")
+    }
+
+    async fn restore_file(self: Arc<Self>) -> anyhow::Result<()> {
+        Ok(())
+    }
+
+    async fn remove_file(self: Arc<Self>) -> anyhow::Result<()> {
+        Ok(())
+    }
+
+    async fn close(self: Arc<Self>) {}
+
+    async fn suspend(self: Arc<Self>) -> anyhow::Result<()> {
+        Ok(())
+    }
+
+    async fn detach(&self) -> DetachedSocket {
+        DetachedSocket::Nbd(Default::default())
+    }
+
+    async fn flush_page_cache(self: Arc<Self>) -> anyhow::Result<()> {
+        self.page_cache_flush_count.fetch_add(1, Relaxed);
+        Ok(())
+    }
+
+    async fn announce_size(self: Arc<Self>) -> anyhow::Result<()> {
+        Ok(())
+    }
+
+    async fn save_record(self: Arc<Self>, _: String) -> anyhow::Result<()> {
+        Ok(())
+    }
+}
+
+/// Serves every disk with one socket. Has a resume record of `disk`, which must stay for the next process.
+struct MockSockets(Arc<MockSocket>);
+
+#[async_trait]
+impl Sockets for MockSockets {
+    async fn check_usable(&self) -> anyhow::Result<()> {
+        Ok(())
+    }
+
+    async fn resolve_options(&self, protocol: Protocol, _: Option<String>) -> anyhow::Result<SocketOptions> {
+        Ok(SocketOptions { protocol, user_id: None })
+    }
+
+    async fn bind_socket(
+        &self,
+        _: Arc<Disk>,
+        _: Arc<dyn BlockDevice>,
+        _: SocketOptions,
+        _: Option<DetachedSocket>,
+    ) -> anyhow::Result<Arc<dyn GuestSocket>> {
+        Ok(self.0.clone())
+    }
+
+    async fn list_records(&self) -> anyhow::Result<Vec<AttachmentId>> {
+        Ok(Vec::new())
+    }
+
+    async fn read_record(&self, _: AttachmentId) -> anyhow::Result<String> {
+        Ok(r#"{"disk": "disk", "protocol": "nbd", "limits": {}}"#.to_owned())
+    }
+
+    async fn claim_record(&self, _: AttachmentId) -> anyhow::Result<()> {
+        anyhow::bail!("the record was claimed")
+    }
+
+    async fn release_record(&self, _: AttachmentId) -> anyhow::Result<()> {
+        Ok(())
+    }
+}
+
+/// The process and the router of each host, by its name.
+#[derive(Default)]
+struct Network(Mutex<BTreeMap<String, (Process, Router)>>);
+
+impl std::fmt::Debug for Network {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_struct("Network").finish_non_exhaustive()
+    }
+}
+
+#[async_trait]
+impl Transport for Network {
+    async fn send_request(&self, request: reqwest::Request) -> Result<reqwest::Response, TransportError> {
+        let create_refusal = || TransportError::Connection("connection refused".to_owned());
+        let (process, router) =
+            self.0.lock().get(request.url().host_str().unwrap()).cloned().ok_or_else(create_refusal)?;
+        let body = Bytes::copy_from_slice(request.body().and_then(reqwest::Body::as_bytes).unwrap_or_default());
+        let builder = axum::http::Request::builder().method(request.method()).uri(request.url().as_str());
+        let mut http_request = builder.body(Body::from(body)).unwrap();
+        *http_request.headers_mut() = request.headers().clone();
+        let response = process.run(async move {
+            let (parts, body) = router.oneshot(http_request).await.unwrap().into_parts();
+            axum::http::Response::from_parts(parts, to_bytes(body, usize::MAX).await.unwrap())
+        });
+        let response = tokio::time::timeout(request.timeout().copied().unwrap_or(Duration::MAX), response).await;
+        response.map_err(|_| TransportError::Timeout)?.map(Into::into).ok_or_else(create_refusal)
+    }
+}
+
+#[derive(Default)]
+pub struct Cluster {
+    store: MemoryStore,
+    zones: Zones,
+    network: Arc<Network>,
+}
+
+pub struct Host {
+    pub daemon: Arc<Daemon>,
+    pub client: Client,
+    pub process: Process,
+    pub socket: Arc<MockSocket>,
+    pub connection: Arc<Connection>,
+    pub zone_connections: ZoneConnections,
+}
+
+impl Cluster {
+    pub async fn start_hosts<const N: usize>(&self) -> [Host; N] {
+        let mut hosts = Vec::new();
+        for _ in 0..N {
+            hosts.push(self.start_host(|_, _| {}).await);
+        }
+        hosts.try_into().ok().unwrap()
+    }
+
+    /// Starts `host-N`. `configure` also gets its connection to the store.
+    pub async fn start_host(&self, configure: impl FnOnce(&mut EngineConfig, &Connection)) -> Host {
+        let index = self.network.0.lock().len() as u64;
+        let (name, process, socket) = (format!("host-{index}"), Process::new(index), Arc::<MockSocket>::default());
+        let (connection, zone_connections) = (self.store.connect(index), self.zones.connect(index));
+        let mut engine =
+            EngineConfig { api_url: format!("http://{name}"), host_name: name.clone(), ..EngineConfig::default() };
+        configure(&mut engine, &connection);
+        let config = DaemonConfig {
+            engine,
+            store_name: "memory".to_owned(),
+            api_timeout: Duration::from_secs(60),
+            tls_ca: None,
+            is_cleartext_allowed: true,
+            max_awake_disks: 100,
+            default_limits: Default::default(),
+        };
+        let dependencies = DaemonDependencies {
+            backend: connection.clone(),
+            cache: Arc::new(Cache::with_storage(Arc::new(MemoryStorage::new()), 0)),
+            environment: Arc::new(process.clone()),
+            sockets: Arc::new(MockSockets(socket.clone())),
+            transport: Some(self.network.clone()),
+            log_store_connector: Some(zone_connections.create_connector()),
+        };
+        let daemon = Daemon::start(config, "token", dependencies).await.unwrap();
+        let router = build_router(daemon.clone(), AcceptedTokens::from_table(parse_token_file(TOKEN_FILE).unwrap()));
+        self.network.0.lock().insert(name.clone(), (process.clone(), router));
+        Host { daemon, client: self.create_client(&name, "token"), process, socket, connection, zone_connections }
+    }
+
+    pub fn create_client(&self, host_name: &str, token: &str) -> Client {
+        let options = ClientOptions { transport: Some(self.network.clone()), ..ClientOptions::default() };
+        Client::with_options(&format!("http://{host_name}"), token, &options).unwrap()
+    }
+}

@@ -1,0 +1,116 @@
+//! Directed tests of the daemon on a paused clock, for behaviour that depends on timing or on a socket's calls.
+
+mod fixture;
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use wakedisk_api::{ApiError, ErrorKind, ExportRequest, HostState, WakeRequest};
+use wakedisk_engine::WakeMode;
+use wakedisk_host::resume_export;
+use wakedisk_sim::{Fault, Zones};
+
+use self::fixture::{Cluster, Host};
+
+const DISK_SIZE: u64 = 1 << 20;
+
+async fn create_awake_disk(host: &Host, name: &str) {
+    host.client.create_disk(name, DISK_SIZE).await.unwrap();
+    host.client.wake_disk(name, &WakeRequest::default()).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn keeps_a_disk_suspended_once_a_drain_or_shutdown_has_begun() {
+    for is_shutdown in [false, true] {
+        let ([Host { daemon, .. }], name) = (Cluster::default().start_hosts().await, "disk".parse().unwrap());
+        daemon.engine.create_disk(&name, DISK_SIZE).await.unwrap();
+        let attachment_id = daemon.engine.wake_disk(&name, WakeMode::Normal).await.unwrap().attachment_id();
+        daemon.engine.suspend_disk(&name).await.unwrap();
+
+        if is_shutdown {
+            daemon.exports.begin_shutdown()
+        } else {
+            daemon.exports.set_draining(true)
+        }
+        let error: ApiError = resume_export(&daemon.exports, attachment_id).await.unwrap_err().downcast().unwrap();
+        assert_eq!(error.kind, ErrorKind::HostUnavailable, "is_shutdown={is_shutdown} error={error}");
+        assert!(daemon.engine.get_disk_info(&name).await.unwrap().suspended_by.is_some());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn export_flushes_the_page_cache_only_within_the_scope_of_its_token() {
+    let cluster = Cluster::default();
+    let [host] = cluster.start_hosts().await;
+    create_awake_disk(&host, "disk").await;
+    let request = ExportRequest { name: "disk".to_owned(), snapshot: None };
+    for (token, expected) in [("tenant", (Some(ErrorKind::Forbidden), 0)), ("owner", (None, 1))] {
+        let error = cluster.create_client("host-0", token).begin_export(&request).await.err();
+        let flush_count = host.socket.page_cache_flush_count.load(Relaxed);
+        assert_eq!((error.map(|error| error.kind), flush_count), expected, "token={token}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn auto_placement_spreads_a_burst() {
+    let hosts: [Host; 3] = Cluster::default().start_hosts().await;
+    for index in [1, 2] {
+        create_awake_disk(&hosts[index], &format!("resident-{index}")).await;
+    }
+    let (client, names) = (&hosts[0].client, Vec::from_iter((0..60).map(|index| format!("disk-{index}"))));
+    try_join_all(names.iter().map(|name| client.create_disk(name, DISK_SIZE))).await.unwrap();
+    // No wake finishes before the last one is placed, so every probe shows host-0 as the emptiest.
+    hosts.iter().for_each(|host| host.connection.set_latency(400..401));
+    let request = WakeRequest { on: Some("auto".into()), ..WakeRequest::default() };
+    try_join_all(names.iter().map(|name| client.wake_disk(name, &request))).await.unwrap();
+    let counts = Vec::from_iter(client.list_hosts().await.unwrap().iter().map(|host| host.awake_disk_count));
+    assert!(counts.len() == 3 && counts.iter().all(|count| (19..=22).contains(count)), "{counts:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn auto_placement_keeps_forks_with_their_parent_or_each_other() {
+    let hosts: [Host; 3] = Cluster::default().start_hosts().await;
+    let (client, request) = (&hosts[0].client, WakeRequest { on: Some("auto".into()), ..WakeRequest::default() });
+    let place_forks = async |parent: &str| {
+        client.create_snapshot(parent, "base").await.unwrap();
+        let mut host_names = Vec::new();
+        for name in (0..3).map(|index| format!("{parent}-{index}")) {
+            client.create_fork(&name, parent, "base").await.unwrap();
+            host_names.push(client.wake_disk(&name, &request).await.unwrap().host);
+            client.sleep_disk(&name).await.unwrap();
+        }
+        host_names.dedup();
+        host_names
+    };
+    client.create_disk("asleep", DISK_SIZE).await.unwrap();
+    assert_eq!(place_forks("asleep").await.len(), 1);
+    create_awake_disk(&hosts[2], "awake").await;
+    assert_eq!(place_forks("awake").await, ["host-2"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn hosts_that_first_meet_on_a_slow_store_are_healthy() {
+    let (cluster, mut hosts) = (Cluster::default(), Vec::new());
+    for _ in 0..2 {
+        hosts.push(cluster.start_host(|_, connection| connection.set_latency(1800..1801)).await);
+    }
+    for host in hosts.iter().rev() {
+        let states = Vec::from_iter(host.client.list_hosts().await.unwrap().iter().map(|host| host.state));
+        assert_eq!(states, [HostState::Healthy; 2]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn timeout_of_a_wake_names_the_zones_that_its_takeover_waits_for() {
+    let cluster = Cluster::default();
+    let holder = cluster.start_host(|config, _| config.log_stores = Zones::list_addresses()).await;
+    let [peer] = cluster.start_hosts().await;
+    create_awake_disk(&holder, "disk").await;
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    holder.process.crash();
+    peer.zone_connections.0[..2].iter().for_each(|zone| zone.set_interceptor(|_| Some(Fault::LoseRequest)));
+    let error =
+        peer.client.wake_disk("disk", &WakeRequest { force: true, ..WakeRequest::default() }).await.unwrap_err();
+    assert!(error.kind == ErrorKind::Timeout && error.message.contains("s3://zone-1 does not answer"), "{error}");
+}
