@@ -1,10 +1,14 @@
 //! The sources of nondeterminism, injected so that the simulator runs the production code.
 
+mod worker_pool;
+
 use std::pin::Pin;
 use std::time::Duration;
 
 use az::StrictAs;
 use tokio::sync::oneshot;
+
+use self::worker_pool::WorkerPool;
 
 /// The threads that run a blocking job.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -89,8 +93,8 @@ const BACKGROUND_NICE_INCREMENT: i32 = 5;
 pub struct SystemEnvironment {
     runtime: tokio::runtime::Handle,
     /// A fixed pool: every thread keeps an allocator heap, so threads beyond the cores only cost memory.
-    workers: rayon_core::ThreadPool,
-    background_workers: rayon_core::ThreadPool,
+    workers: WorkerPool,
+    background_workers: WorkerPool,
 }
 
 impl SystemEnvironment {
@@ -98,16 +102,10 @@ impl SystemEnvironment {
     #[expect(clippy::new_without_default, reason = "it depends on the ambient runtime")]
     pub fn new() -> Self {
         let thread_count = std::thread::available_parallelism().map_or(1, usize::from).clamp(4, 16);
-        let start_workers = |nice_increment| {
-            // On Linux, the nice value belongs to the thread.
-            let builder =
-                rayon_core::ThreadPoolBuilder::new().start_handler(move |_| _ = rustix::process::nice(nice_increment));
-            builder.num_threads(thread_count).build().expect("threads can be created at start")
-        };
         Self {
             runtime: tokio::runtime::Handle::current(),
-            workers: start_workers(0),
-            background_workers: start_workers(BACKGROUND_NICE_INCREMENT),
+            workers: WorkerPool::start("compute", thread_count, 0),
+            background_workers: WorkerPool::start("background", thread_count, BACKGROUND_NICE_INCREMENT),
         }
     }
 }
@@ -131,16 +129,11 @@ impl Environment for SystemEnvironment {
     }
 
     fn spawn_job(&self, pool: Pool, job: Box<dyn FnOnce() + Send>) {
-        let runtime = self.runtime.clone();
-        let workers = match pool {
-            Pool::Compute => &self.workers,
-            Pool::Background => &self.background_workers,
-            Pool::Io => return drop(runtime.spawn_blocking(job)),
-        };
-        workers.spawn_fifo(move || {
-            let _context = runtime.enter();
-            job();
-        });
+        match pool {
+            Pool::Compute => self.workers.spawn_job(job),
+            Pool::Background => self.background_workers.spawn_job(job),
+            Pool::Io => drop(self.runtime.spawn_blocking(job)),
+        }
     }
 }
 
