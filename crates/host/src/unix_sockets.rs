@@ -2,11 +2,12 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, LazyLock};
 
 use anyhow::{Context, bail};
 use async_trait::async_trait;
+use tokio::runtime::{Builder, Runtime};
 use tokio::sync::Semaphore;
 use wakedisk_api::Protocol;
 use wakedisk_block::BlockDevice;
@@ -22,6 +23,12 @@ use crate::sockets::{DetachedSocket, GuestSocket, SocketOptions, Sockets};
 /// The most threads that a hung filesystem can block. The cache needs the same pool.
 const MAX_JOB_COUNT: usize = 8;
 
+/// Serves guests' requests, and nothing else. An upload needs a poll for each write to its socket, so in a run queue
+/// behind a thousand busy guests, commits and heartbeats would take seconds. See `journal/flush-cpu.md`.
+static GUEST_RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
+    Builder::new_multi_thread().thread_name("guest").enable_all().build().expect("threads can be created at start")
+});
+
 #[derive(Clone)]
 pub struct UnixSockets {
     directory: Arc<SocketDirectory>,
@@ -30,10 +37,11 @@ pub struct UnixSockets {
 
 impl UnixSockets {
     pub fn new(directory: SocketDirectory) -> Self {
+        LazyLock::force(&GUEST_RUNTIME);
         Self { directory: Arc::new(directory), job_permits: Arc::new(Semaphore::new(MAX_JOB_COUNT)) }
     }
 
-    /// Runs `job` outside the runtime's threads, which serve guests.
+    /// Runs `job` outside the runtime's threads, which send commits.
     pub async fn run_job<T: Send + 'static>(
         &self,
         job: impl FnOnce(&SocketDirectory) -> anyhow::Result<T> + Send + 'static,
@@ -109,6 +117,29 @@ enum Server {
     Vhost(wakedisk_vhost::Server),
 }
 
+impl Server {
+    /// Continues `predecessor`, or else listens at `path`. The connections run on `GUEST_RUNTIME`.
+    fn start(
+        path: &Path,
+        name: &str,
+        protocol: Protocol,
+        device: Arc<dyn BlockDevice>,
+        predecessor: Option<DetachedSocket>,
+    ) -> std::io::Result<Self> {
+        let _context = GUEST_RUNTIME.enter();
+        match predecessor {
+            Some(DetachedSocket::Nbd(server)) => {
+                wakedisk_nbd::Server::start(path, name, device, Some(server)).map(Self::Nbd)
+            }
+            Some(DetachedSocket::Vhost(server)) => {
+                wakedisk_vhost::Server::start(path, name, device, Some(server)).map(Self::Vhost)
+            }
+            None if protocol == Protocol::Nbd => wakedisk_nbd::Server::bind(path, name, device).map(Self::Nbd),
+            None => wakedisk_vhost::Server::bind(path, name, device).map(Self::Vhost),
+        }
+    }
+}
+
 struct UnixSocket {
     sockets: UnixSockets,
     disk: Arc<Disk>,
@@ -143,16 +174,7 @@ impl UnixSocket {
         if user_id.is_some() && host_device.is_none() {
             directory.create_user_directory(id)?;
         }
-        let server = match predecessor {
-            Some(DetachedSocket::Nbd(server)) => {
-                Server::Nbd(wakedisk_nbd::Server::start(&path, name, device, Some(server))?)
-            }
-            Some(DetachedSocket::Vhost(server)) => {
-                Server::Vhost(wakedisk_vhost::Server::start(&path, name, device, Some(server))?)
-            }
-            None if protocol == Protocol::Nbd => Server::Nbd(wakedisk_nbd::Server::bind(&path, name, device)?),
-            None => Server::Vhost(wakedisk_vhost::Server::bind(&path, name, device)?),
-        };
+        let server = Server::start(&path, name, protocol, device, predecessor)?;
         let socket =
             Self { sockets, disk, user_id, path, reservation, server, host_device, are_files_released: false.into() };
         socket.create_file().map(|()| socket)
@@ -292,4 +314,17 @@ impl GuestSocket for UnixSocket {
             .run_job(move |directory| directory.restore().and_then(|()| Ok(self.reservation.save_record(&text)?)))
             .await
     }
+}
+
+#[tokio::test]
+async fn guests_do_not_use_the_threads_of_the_calling_runtime() {
+    use std::io::Read;
+    let directory = tempfile::tempdir().unwrap();
+    let (path, device) = (directory.path().join("socket"), Arc::new(wakedisk_block::MemoryDevice::new(1 << 20)));
+    let _server = Server::start(&path, "disk", Protocol::Nbd, device, None).unwrap();
+    // This read blocks the only thread of the test's runtime.
+    let (mut stream, mut magic) = (std::os::unix::net::UnixStream::connect(&path).unwrap(), [0; 8]);
+    stream.set_read_timeout(Some(std::time::Duration::from_secs(60))).unwrap();
+    stream.read_exact(&mut magic).unwrap();
+    assert_eq!(&magic, b"NBDMAGIC");
 }
