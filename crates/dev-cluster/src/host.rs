@@ -20,7 +20,7 @@ struct HostCommand {
     name: String,
     binary: PathBuf,
     args: Vec<OsString>,
-    token: String,
+    variables: Vec<(String, String)>,
     store: StoreAccess,
     directory: PathBuf,
 }
@@ -36,7 +36,7 @@ impl HostCommand {
             .iter()
             .enumerate()
             .filter(|&(index, arg)| !is_replaced(arg) && !is_replaced(&self.args[index.saturating_sub(1)]));
-        command.args(args.map(|(_, arg)| arg)).args(extra_args).env(TOKEN_VARIABLE, &self.token);
+        command.args(args.map(|(_, arg)| arg)).args(extra_args).envs(self.variables.clone());
         self.store.configure_command(&mut command);
         Ok(Arc::new(Process::spawn(&self.name, command, &self.directory.join("host.log"))?))
     }
@@ -66,7 +66,9 @@ impl Host {
         args.extend(log_stores.map(|bucket| format!("--log-store=s3://{bucket}").into()));
         args.extend(cluster.config.host_args.iter().map(OsString::from).chain(extra_args.iter().map(OsString::from)));
         let binary = cluster.config.host_binary.clone();
-        let command = HostCommand { name, binary, args, token: cluster.token().to_owned(), store, directory };
+        let mut variables = cluster.config.host_variables.clone();
+        variables.push((TOKEN_VARIABLE.to_owned(), cluster.token().to_owned()));
+        let command = HostCommand { name, binary, args, variables, store, directory };
         let client = Client::new(&port.get_url(), cluster.token())?;
         Ok(Self { process: Mutex::new(command.spawn(&[])?), command, client, _port: port })
     }

@@ -38,6 +38,8 @@ pub struct ClusterConfig {
     pub token: String,
     /// Appended to every host's command line.
     pub host_args: Vec<String>,
+    /// The names and values of further environment variables of every host.
+    pub host_variables: Vec<(String, String)>,
     pub store: StoreConfig,
     /// The hosts use this many of [`LOG_STORE_BUCKETS`]. An external store must have them.
     pub log_store_count: usize,
@@ -56,6 +58,7 @@ impl ClusterConfig {
             host_name_prefix: "host".to_owned(),
             token: format!("{:032x}", rand::random::<u128>()),
             host_args: Vec::new(),
+            host_variables: Vec::new(),
             store: StoreConfig::InMemory(Settings::default()),
             log_store_count: 0,
             directory: None,

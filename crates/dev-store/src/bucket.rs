@@ -110,6 +110,13 @@ impl Bucket {
         })
     }
 
+    /// Returns a bucket with the current objects, or `None` if this one has a directory.
+    pub fn copy_in_memory(&self) -> Option<Self> {
+        let index = self.directory.is_none().then(|| self.index.read().clone())?;
+        let stored_bytes = AtomicUsize::new(index.values().map(|object| object.metadata.size).sum());
+        Some(Self { index: RwLock::new(index), stored_bytes, ..Self::open(None, false).ok()? })
+    }
+
     pub fn stage_object(
         &self,
         key: &str,

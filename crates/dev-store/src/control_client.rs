@@ -90,6 +90,16 @@ impl ControlClient {
             .map(drop)
     }
 
+    /// Creates or replaces `target` with the current objects of `bucket`. The store must be in memory.
+    pub async fn copy_bucket(&self, bucket: &str, target: &str) -> Result<()> {
+        self.send_request(Method::POST, &format!("buckets/{bucket}/copy/{target}"), Bytes::new()).await.map(drop)
+    }
+
+    /// Gives the access key id `client` its own copy of `bucket` under the same name. The store must be in memory.
+    pub async fn copy_bucket_for_client(&self, bucket: &str, client: &str) -> Result<()> {
+        self.send_request(Method::POST, &format!("buckets/{bucket}/copy-for/{client}"), Bytes::new()).await.map(drop)
+    }
+
     pub async fn get_counters(&self) -> Result<Counters> {
         Ok(serde_json::from_slice(&self.send_request(Method::GET, "counters", Bytes::new()).await?)?)
     }

@@ -22,6 +22,7 @@ use crate::multipart::Uploads;
 use crate::request::{Operation, S3Request};
 use crate::response::{XmlDocument, create_response};
 use crate::shard::Shard;
+use crate::signature;
 use crate::zonal::{SESSION_DURATION, create_session, is_zonal_bucket};
 
 const STORED_HEADERS: [&str; 4] = ["cache-control", "content-disposition", "content-encoding", "content-type"];
@@ -41,6 +42,8 @@ pub(crate) struct Store {
     /// Held if changes go to `directory`. Otherwise they stay in memory.
     directory_lock: Option<File>,
     buckets: RwLock<BTreeMap<String, Arc<Bucket>>>,
+    /// By bucket name and access key id: the bucket that this client sees instead.
+    client_buckets: RwLock<BTreeMap<String, BTreeMap<String, Arc<Bucket>>>>,
     uploads: Uploads,
     pub session_duration: Duration,
 }
@@ -51,6 +54,7 @@ impl Store {
             directory: None,
             directory_lock: None,
             buckets: RwLock::default(),
+            client_buckets: RwLock::default(),
             uploads: Uploads::default(),
             session_duration: SESSION_DURATION,
         };
@@ -91,6 +95,23 @@ impl Store {
         let exchanged =
             [(name.to_owned(), self.find_bucket(other_name)?), (other_name.to_owned(), self.find_bucket(name)?)];
         self.buckets.write().extend(exchanged);
+        Ok(())
+    }
+
+    fn create_copy(&self, name: &str) -> anyhow::Result<Arc<Bucket>> {
+        Ok(Arc::new(self.find_bucket(name)?.copy_in_memory().context("a store with a directory cannot copy buckets")?))
+    }
+
+    pub fn copy_bucket(&self, name: &str, target_name: &str) -> anyhow::Result<()> {
+        let (target_name, copy) =
+            (parse_bucket_name(target_name).map_err(anyhow::Error::msg)?, self.create_copy(name)?);
+        let _replaced = self.buckets.write().insert(target_name, copy);
+        Ok(())
+    }
+
+    pub fn copy_bucket_for_client(&self, name: &str, client: &str) -> anyhow::Result<()> {
+        let copy = self.create_copy(name)?;
+        let _replaced = self.client_buckets.write().entry(name.to_owned()).or_default().insert(client.to_owned(), copy);
         Ok(())
     }
 
@@ -185,6 +206,11 @@ impl Store {
     }
 
     fn get_bucket(&self, request: &S3Request) -> Result<Arc<Bucket>, S3Error> {
+        if let Some(copies) = self.client_buckets.read().get(&request.bucket)
+            && let Some(copy) = copies.get(signature::authenticate(&request.parts)?)
+        {
+            return Ok(copy.clone());
+        }
         self.buckets.read().get(&request.bucket).cloned().ok_or_else(|| {
             S3Error::new(StatusCode::NOT_FOUND, "NoSuchBucket", format!("bucket {:?} does not exist", request.bucket))
         })

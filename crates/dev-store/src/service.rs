@@ -370,6 +370,10 @@ impl Service {
             (&Method::POST, ["buckets", name, "exchange", other_name]) => {
                 self.store.exchange_buckets(name, other_name)?
             }
+            (&Method::POST, ["buckets", name, "copy", target_name]) => self.store.copy_bucket(name, target_name)?,
+            (&Method::POST, ["buckets", name, "copy-for", client]) => {
+                self.store.copy_bucket_for_client(name, client)?
+            }
             (&Method::GET, ["counters"]) => {
                 let mut counters = self.counters.lock().clone();
                 (counters.object_count, counters.stored_bytes) = self.store.get_usage();

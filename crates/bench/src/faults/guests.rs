@@ -1,19 +1,22 @@
 //! The guests of one machine. They compete with those of other machines for the campaign's disks.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
+use rand::seq::SliceRandom;
 use rand::{random_bool, random_range};
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
-use wakedisk_api::{ApiError, Attachment, ErrorKind, WakeRequest};
+use wakedisk_api::{ApiError, Attachment, ErrorKind, Protocol, WakeRequest};
 use wakedisk_block::BlockError;
 
+use super::device::Device;
 use super::machine::SupervisedHost;
-use super::record::{Call, CallOutcome, DiskEntry, Entry, RecordStream};
+use super::record::{Call, CallOutcome, DiskEntry, Entry, RecordStream, Request};
+use super::rollout::Rollout;
 use super::workload::Connection;
 
 const WAKE_RETRY_INTERVAL: Duration = Duration::from_millis(100);
@@ -38,33 +41,50 @@ pub fn is_force_allowed() -> bool {
     !period.is_multiple_of(3)
 }
 
+#[derive(Debug, Clone, clap::Args)]
+pub struct GuestArgs {
+    /// Chance that a guest of every eighth disk only flushes 1.2 to 12 MiB at a time
+    #[arg(long, value_name = "PERCENT", default_value_t = 0, value_parser = clap::value_parser!(u32).range(0..=100))]
+    pub bulk_percent: u32,
+    /// The guests' protocols: nbd, vhost-user-blk or block-device
+    #[arg(long, value_name = "PROTOCOL", value_delimiter = ',', default_value = "nbd")]
+    pub protocols: Vec<Protocol>,
+    /// Passed to the hosts. A guest's request may fail once it has waited this long
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration, conflicts_with = "operators")]
+    pub request_deadline: Option<Duration>,
+}
+
 /// The time from a wake to the loss or sleep of the disk. It can span several connections.
 #[derive(Clone)]
 struct Session {
     epoch: u64,
-    attachment_id: String,
-    uri: String,
+    attachment: Attachment,
 }
 
 pub struct Guests {
     host: Arc<SupervisedHost>,
     stream: Arc<RecordStream>,
-    bulk_percent: u32,
+    args: GuestArgs,
     claimed_disks: Mutex<FxHashSet<u32>>,
     /// Epochs by URI. A repeated wake returns the same URI, possibly with the epoch of a re-attachment.
     session_epochs: Mutex<FxHashMap<String, u64>>,
 }
 
-fn describe_failure(error: &ApiError) -> CallOutcome {
+/// The previous release has errors of its own for the objects and requests of this one.
+fn describe_failure(error: &ApiError, is_previous_release: bool) -> CallOutcome {
     use ErrorKind::{Conflict, Fenced, HeldElsewhere, HostUnavailable, HostUnreachable, Store, Timeout};
-    let is_expected =
-        matches!(error.kind, Conflict | Fenced | HeldElsewhere | HostUnavailable | HostUnreachable | Store | Timeout);
+    let is_expected = is_previous_release
+        || matches!(
+            error.kind,
+            Conflict | Fenced | HeldElsewhere | HostUnavailable | HostUnreachable | Store | Timeout
+        );
     CallOutcome::Failed { message: format!("{:?}: {error}", error.kind), is_expected }
 }
 
 impl Guests {
-    pub fn new(host: Arc<SupervisedHost>, stream: Arc<RecordStream>, bulk_percent: u32) -> Self {
-        Self { host, stream, bulk_percent, claimed_disks: Mutex::default(), session_epochs: Mutex::default() }
+    pub fn new(host: Arc<SupervisedHost>, stream: Arc<RecordStream>, mut args: GuestArgs) -> Self {
+        args.protocols.shuffle(&mut rand::rng());
+        Self { host, stream, args, claimed_disks: Mutex::default(), session_epochs: Mutex::default() }
     }
 
     fn append(&self, disk: u32, entry: DiskEntry) {
@@ -79,32 +99,45 @@ impl Guests {
 
     async fn wake_disk(&self, disk: u32, force: bool) -> Result<Session, ApiError> {
         let id = self.start_call(disk, if force { Call::ForcedWake } else { Call::Wake }, 0).await;
-        let request = WakeRequest { force, ..WakeRequest::default() };
+        let is_previous_release = self.host.runs_previous_release(self.host.get_incarnation());
+        // A repeated wake cannot change the protocol.
+        let protocol = self.args.protocols[disk as usize % self.args.protocols.len()];
+        let request = WakeRequest { force, protocol, ..WakeRequest::default() };
         let result = self.host.get_client().wake_disk(&format_disk_name(disk), &request).await;
         let outcome = match &result {
             Ok(_) => CallOutcome::Succeeded { is_host_unchanged: true },
             Err(error) if error.kind == ErrorKind::HeldElsewhere && !force => CallOutcome::Refused,
-            Err(error) => describe_failure(error),
+            Err(error) => describe_failure(error, is_previous_release),
         };
         self.append(disk, DiskEntry::CallEnd { id, outcome });
         let attachment = result?;
         let epoch = *self.session_epochs.lock().entry(attachment.uri.clone()).or_insert(attachment.epoch);
         self.append(disk, DiskEntry::Open { epoch, call_id: id, time: self.stream.get_time() });
-        Ok(Session { epoch, attachment_id: attachment.id, uri: attachment.uri })
+        Ok(Session { epoch, attachment })
     }
 
     async fn sleep_disk(&self, disk: u32, session: &Session, incarnation: u64) {
         let id = self.start_call(disk, Call::Sleep, session.epoch).await;
+        // The previous release loses unflushed writes without a wake elsewhere, if a newer host recovers its log.
+        let is_previous_release = self.host.runs_previous_release(incarnation);
         let outcome = match self.host.get_client().sleep_disk(&format_disk_name(disk)).await {
-            Ok(_) => CallOutcome::Succeeded { is_host_unchanged: !self.host.has_stopped_since(incarnation) },
-            Err(error) => describe_failure(&error),
+            Ok(_) => CallOutcome::Succeeded {
+                is_host_unchanged: !is_previous_release && !self.host.has_stopped_since(incarnation),
+            },
+            Err(error) => describe_failure(&error, is_previous_release),
         };
         self.append(disk, DiskEntry::CallEnd { id, outcome });
     }
 
     async fn connect(&self, disk: u32, session: &Session) -> Result<Connection> {
-        let client = wakedisk_nbd::Client::connect(&session.uri).await?;
-        Ok(Connection { disk, epoch: session.epoch, client, stream: self.stream.clone() })
+        let client = Device::connect(&session.attachment).await?;
+        Ok(Connection {
+            disk,
+            epoch: session.epoch,
+            client,
+            stream: self.stream.clone(),
+            first_failure_duration: OnceLock::new(),
+        })
     }
 
     /// Connects to the same socket again once the host runs, as a VMM would.
@@ -115,16 +148,24 @@ impl Guests {
         while Instant::now() < end {
             if let Ok(connection) = self.connect(disk, session).await {
                 if was_killed {
-                    self.stream.report_problem(format!("{} accepted a client after its host was killed", session.uri));
+                    self.stream.report_problem(format!(
+                        "{} accepted a client after its host was killed",
+                        session.attachment.uri
+                    ));
                 }
                 return Some(connection);
             }
             sleep(WAKE_RETRY_INTERVAL).await;
         }
         if !was_killed && next_incarnation == incarnation + 2 && !self.host.has_stopped_since(next_incarnation) {
-            let message = "the disk was not resumed after a graceful restart".to_owned();
-            self.append(disk, DiskEntry::Error { epoch: session.epoch, message, has_host_stopped: false });
-            if self.host.has_suspended(&session.attachment_id, incarnation) {
+            let has_suspended = self.host.has_suspended(&session.attachment.id, incarnation);
+            let is_previous_release = self.host.runs_previous_release(incarnation);
+            if has_suspended || !is_previous_release {
+                let message = "the disk was not resumed after a graceful restart".to_owned();
+                self.append(disk, DiskEntry::Error { epoch: session.epoch, message, has_host_stopped: false });
+            }
+            // Release 0.1.0 leaves its disks asleep, so that any wake ends the session.
+            if has_suspended && !is_previous_release {
                 self.append(disk, DiskEntry::EndedSuspension { epoch: session.epoch });
             }
         }
@@ -153,12 +194,30 @@ impl Guests {
         end: Instant,
         stop: &CancellationToken,
     ) -> Result<(), BlockError> {
-        connection.run_workload(end, self.bulk_percent, stop).await?;
+        connection.run_workload(end, self.args.bulk_percent, stop).await?;
         if random_bool(SNAPSHOT_PROBABILITY) {
             self.take_snapshot(connection).await?;
         }
         // The sleep must make this write durable.
         connection.write_without_flush().await
+    }
+
+    /// A block device waits through graceful restarts without an error. Records the generation that each may have
+    /// published, and advances `incarnation`. Never returns.
+    async fn record_restarts(&self, disk: u32, epoch: u64, incarnation: &mut u64) -> Result<(), BlockError> {
+        loop {
+            self.host.wait_for_stop(*incarnation).await;
+            if self.host.was_killed(*incarnation) {
+                return std::future::pending().await;
+            }
+            // This request ends only with the restart, so the record allows a cut even if the session ends first.
+            let id = self.stream.get_time();
+            self.append(disk, DiskEntry::RequestStart { epoch, id, request: Request::EmptyFlush });
+            *incarnation = self.host.wait_until_running().await;
+            let end_time = self.stream.get_time();
+            self.append(disk, DiskEntry::RequestEnd { id, start_time: id, end_time, is_success: false });
+            self.stream.add_count("block_device_restart");
+        }
     }
 
     /// Wakes `disk`, and uses it until `duration` has passed or it is lost.
@@ -168,31 +227,59 @@ impl Guests {
         let Ok(session) = self.wake_disk(disk, force).await else { return };
         let report_error = |message: String, incarnation| {
             let has_host_stopped = self.host.has_stopped_since(incarnation);
+            // The previous release cannot re-attach a disk that a newer host has recovered.
+            if !has_host_stopped && self.host.runs_previous_release(incarnation) {
+                return self.stream.add_count("error_on_previous_release");
+            }
             self.append(disk, DiskEntry::Error { epoch: session.epoch, message, has_host_stopped });
         };
         let mut connection = match self.connect(disk, &session).await {
             Ok(connection) => connection,
             Err(error) => return report_error(format!("{error:#}"), incarnation),
         };
+        let protocol = session.attachment.protocol;
+        let is_block_device = protocol == Protocol::BlockDevice;
+        self.stream.add_count(format!("{protocol}_session").replace('-', "_"));
+        if self.host.runs_previous_release(incarnation) {
+            self.stream.add_count("previous_release_session");
+        }
         let end = Instant::now() + duration;
         loop {
-            incarnation = self.host.get_incarnation();
-            let Err(error) = self.use_connection(&connection, end, stop).await else { break };
+            if !is_block_device {
+                incarnation = self.host.get_incarnation();
+            }
+            let result = tokio::select! {
+                biased;
+                result = self.record_restarts(disk, session.epoch, &mut incarnation), if is_block_device => result,
+                result = self.use_connection(&connection, end, stop) => result,
+            };
+            let Err(error) = result else { break };
             let was_killed = self.host.was_killed(incarnation);
             let start_time = self.stream.get_time();
             if was_killed && !self.host.has_upgraded_since(upgrade_phase) {
                 self.append(disk, DiskEntry::Kill { epoch: session.epoch, time: start_time });
             }
-            report_error(error.to_string(), incarnation);
+            match (self.args.request_deadline, connection.first_failure_duration.get()) {
+                (Some(deadline), Some(&duration)) if duration >= deadline => self.stream.add_count("missed_deadline"),
+                _ => report_error(error.to_string(), incarnation),
+            }
             let has_host_stopped = self.host.has_stopped_since(incarnation);
-            connection.flush_as_zombie().await;
+            if connection.flush_as_zombie().await && was_killed {
+                self.stream.report_problem(format!("disk {disk}: a flush succeeded after its host was killed"));
+            }
             connection.client.disconnect().await;
-            let new_connection =
-                if has_host_stopped { self.reconnect(disk, &session, incarnation).await } else { None };
+            let new_connection = if has_host_stopped && !is_block_device {
+                self.reconnect(disk, &session, incarnation).await
+            } else {
+                None
+            };
             let end_time = self.stream.get_time();
             self.append(disk, DiskEntry::Reconnect { epoch: session.epoch, start_time, end_time });
             let Some(new_connection) = new_connection else { return };
             self.stream.add_count("reconnection");
+            if self.host.runs_previous_release(incarnation) && !self.host.runs_previous_release(incarnation + 2) {
+                self.stream.add_count("reconnection_to_new_release");
+            }
             connection = new_connection;
         }
         connection.client.disconnect().await;
@@ -203,9 +290,16 @@ impl Guests {
     }
 
     /// Runs one session after another on random disks, until `stop`.
-    pub async fn run_guest(self: Arc<Self>, disk_count: u32, mean_duration: Duration, stop: CancellationToken) {
+    pub async fn run_guest(
+        self: Arc<Self>,
+        disk_count: u32,
+        rollout: Option<Arc<Rollout>>,
+        mean_duration: Duration,
+        stop: CancellationToken,
+    ) {
         while !stop.is_cancelled() {
-            let disk = random_range(0..disk_count);
+            let limit = rollout.as_ref().filter(|_| !self.host.runs_previous_release(self.host.get_incarnation()));
+            let disk = random_range(0..limit.map_or(disk_count, |rollout| rollout.limit_disk_count(disk_count)));
             if self.claimed_disks.lock().insert(disk) {
                 let force = is_force_allowed() && random_bool(FORCE_PROBABILITY);
                 let duration =
@@ -231,9 +325,8 @@ impl Guests {
         let (client, disk_name) = (self.host.get_client(), format_disk_name(disk));
         let fork_name = format!("{disk_name}-{name}");
         client.create_fork(&fork_name, &disk_name, &name).await?;
-        let Attachment { epoch, id: attachment_id, uri, .. } =
-            client.wake_disk(&fork_name, &WakeRequest::default()).await?;
-        let connection = self.connect(disk, &Session { epoch, attachment_id, uri }).await?;
+        let attachment = client.wake_disk(&fork_name, &WakeRequest::default()).await?;
+        let connection = self.connect(disk, &Session { epoch: attachment.epoch, attachment }).await?;
         self.append(disk, DiskEntry::SnapshotRead { name, digest: connection.compute_digest().await? });
         connection.client.disconnect().await;
         client.sleep_disk(&fork_name).await?;

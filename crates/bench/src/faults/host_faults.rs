@@ -15,9 +15,11 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tokio_util::sync::CancellationToken;
 use wakedisk_api::GcRequest;
 
+use super::fencing::race_takeover;
 use super::link::{Link, LinkState};
 use super::machine::{LoadArgs, SupervisedHost};
 use super::record::{Entry, RecordStream};
+use super::rollout::Rollout;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// The longest wait for the host to start a recovery.
@@ -30,6 +32,13 @@ pub struct Links {
     pub store: Link,
     /// Notified when `peers` carries a request for a share of another host's takeover.
     pub share_requests: Arc<Notify>,
+}
+
+impl Links {
+    pub fn set_states(&self, peer_state: LinkState, store_state: LinkState) {
+        self.peers.send_replace(peer_state);
+        self.store.send_replace(store_state);
+    }
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -71,6 +80,12 @@ const SHARE_FAULTS: [(HostFault, &str); 4] = [
     (HostFault::Pause, "pause_during_share"),
     (HostFault::PeerPartition, "peer_partition_during_share"),
     (HostFault::Isolation(LinkState::Blocked), "isolation_during_share"),
+];
+/// The ways in which the last process of the previous release ends.
+const RELEASE_FAULTS: [(HostFault, &str); 3] = [
+    (HostFault::GracefulRestart, "restart_into_new_release"),
+    (HostFault::GracefulRestart, "restart_into_new_release"),
+    (HostFault::Kill, "crash_into_new_release"),
 ];
 /// A share takes a GET and then a PUT, or about 220 ms on the standard store.
 const MAX_SHARE_FAULT_DELAY_MS: u64 = 200;
@@ -119,7 +134,8 @@ pub async fn inject_host_faults(
     host: &SupervisedHost,
     links: &Links,
     stream: &RecordStream,
-    load: LoadArgs,
+    load: &LoadArgs,
+    rollout: Option<&Rollout>,
     seed: u64,
     stop: &CancellationToken,
 ) -> Result<()> {
@@ -136,8 +152,19 @@ pub async fn inject_host_faults(
             stream.report_problem(format!("{} exited by itself ({status}):\n{log}", host.name()));
             host.restart().await?;
         }
-        // This does not use the seed, so the sequence of the other faults does not depend on `upgrade_percent`.
-        if rand::random_ratio(load.upgrade_percent, 100) {
+        // These do not use the seed, so the sequence of the other faults does not depend on them.
+        let is_previous_release = host.runs_previous_release(host.get_incarnation());
+        if let Some(rollout) = rollout.filter(|rollout| is_previous_release && rollout.is_due()) {
+            rollout.install_current_release()?;
+            host.mark_release_installed();
+            let fault = RELEASE_FAULTS[rand::random_range(0..RELEASE_FAULTS.len())];
+            apply_fault(host, links, stream, fault, Duration::ZERO, stop).await?;
+            continue;
+        }
+        if !is_previous_release && rand::random_ratio(load.race_percent, 100) {
+            race_takeover(host, links, stream).await;
+        }
+        if !is_previous_release && rand::random_ratio(load.upgrade_percent, 100) {
             tracing::info!(host = host.name(), name = "upgrade", "fault");
             stream.add_count("fault_upgrade");
             host.upgrade(stream).await?;
@@ -205,11 +232,9 @@ async fn apply_fault(
             links.peers.send_replace(LinkState::Connected);
         }
         HostFault::Isolation(state) => {
-            links.peers.send_replace(state);
-            links.store.send_replace(state);
+            links.set_states(state, state);
             wait(duration).await;
-            links.peers.send_replace(LinkState::Connected);
-            links.store.send_replace(LinkState::Connected);
+            links.set_states(LinkState::Connected, LinkState::Connected);
         }
         HostFault::CacheCorruption => {}
         HostFault::CacheDeletion => {

@@ -16,11 +16,12 @@ use tokio_util::sync::CancellationToken;
 use wakedisk_api::Client;
 use wakedisk_dev_cluster::{Cluster, ClusterConfig, Host, StoreAccess, StoreConfig};
 
-use super::guests::Guests;
+use super::guests::{GuestArgs, Guests};
 use super::host_faults::{Links, inject_host_faults};
 use super::link::{Link, LinkState, relay_connections};
 use super::operator::{ApiUrls, Operator, collect_api_urls};
 use super::record::{Entry, RecordStream};
+use super::rollout::Rollout;
 
 const START_ATTEMPT_COUNT: usize = 60;
 const START_RETRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -39,7 +40,7 @@ const COUNTED_METRICS: [(&str, &str); 7] = [
     ("memory_delayed_writes", "delayed_write"),
 ];
 
-#[derive(Debug, Clone, Copy, clap::Args)]
+#[derive(Debug, Clone, clap::Args)]
 pub struct LoadArgs {
     /// Number of guests on each machine. All machines together should have fewer guests than there are disks
     #[arg(long, value_name = "COUNT", default_value_t = 24)]
@@ -59,9 +60,11 @@ pub struct LoadArgs {
     /// Chance of an upgrade in place before each fault of a host
     #[arg(long, value_name = "PERCENT", default_value_t = 0, value_parser = clap::value_parser!(u32).range(0..=100))]
     pub upgrade_percent: u32,
-    /// Chance that a guest of every eighth disk only flushes 1.2 to 12 MiB at a time
+    /// Chance, before each fault of a host, that it is partitioned while a peer takes one of its disks at once
     #[arg(long, value_name = "PERCENT", default_value_t = 0, value_parser = clap::value_parser!(u32).range(0..=100))]
-    pub bulk_percent: u32,
+    pub race_percent: u32,
+    #[command(flatten)]
+    pub guest: GuestArgs,
 }
 
 /// A host whose guests can tell whether it was stopped on purpose.
@@ -71,6 +74,8 @@ pub struct SupervisedHost {
     incarnation: watch::Sender<u64>,
     /// Odd during an upgrade, which guests must not notice and which therefore keeps the incarnation.
     upgrade_phase: AtomicU64,
+    /// The incarnations below this one run the previous release.
+    first_current_incarnation: AtomicU64,
     killed_incarnations: Mutex<FxHashSet<u64>>,
     /// The attachment id of each resume record, with the incarnation that left it.
     suspensions: Mutex<FxHashSet<(String, u64)>>,
@@ -78,7 +83,7 @@ pub struct SupervisedHost {
 }
 
 impl SupervisedHost {
-    pub async fn start(config: ClusterConfig, extra_args: &[&str]) -> Result<Arc<Self>> {
+    pub async fn start(config: ClusterConfig, extra_args: &[&str], is_previous_release: bool) -> Result<Arc<Self>> {
         let cluster = Cluster::start(ClusterConfig { host_count: 0, ..config }).await?;
         // A host that starts during a store fault may give up.
         let result = cluster.add_host(extra_args).await;
@@ -88,6 +93,7 @@ impl SupervisedHost {
             host,
             incarnation: watch::Sender::new(0),
             upgrade_phase: AtomicU64::new(0),
+            first_current_incarnation: AtomicU64::new(if is_previous_release { u64::MAX } else { 0 }),
             killed_incarnations: Mutex::default(),
             suspensions: Mutex::default(),
             cluster,
@@ -117,6 +123,19 @@ impl SupervisedHost {
 
     pub fn has_stopped_since(&self, incarnation: u64) -> bool {
         !incarnation.is_multiple_of(2) || self.get_incarnation() != incarnation
+    }
+
+    pub async fn wait_for_stop(&self, incarnation: u64) {
+        let _ = self.incarnation.subscribe().wait_for(|&number| number > incarnation & !1).await;
+    }
+
+    pub fn runs_previous_release(&self, incarnation: u64) -> bool {
+        incarnation < self.first_current_incarnation.load(Ordering::SeqCst)
+    }
+
+    /// Records that the next process runs the current release.
+    pub fn mark_release_installed(&self) {
+        self.first_current_incarnation.store((self.get_incarnation() | 1) + 1, Ordering::SeqCst);
     }
 
     pub fn get_upgrade_phase(&self) -> u64 {
@@ -258,13 +277,15 @@ pub struct Machine {
     pub advertise_url: String,
     pub disk_count: u32,
     pub load: LoadArgs,
+    pub rollout: Option<Rollout>,
     pub seed: u64,
 }
 
 impl Machine {
     /// Runs the guests and injects faults until `stop`. Every guest must then commit once more.
     pub async fn run(self, stream: Arc<RecordStream>, stop: CancellationToken) -> Result<()> {
-        let Self { cluster, store, listener, advertise_url, disk_count, load, seed } = self;
+        let Self { cluster, store, listener, advertise_url, disk_count, load, rollout, seed } = self;
+        let rollout = rollout.map(Arc::new);
         let links = Links {
             peers: Link::new(LinkState::Connected),
             store: Link::new(LinkState::Connected),
@@ -274,13 +295,17 @@ impl Machine {
         let relayed_store =
             StoreAccess { endpoint: format!("http://{}", store_listener.local_addr()?), ..store.clone() };
         let run_host = async {
-            let config = ClusterConfig { store: StoreConfig::External(relayed_store), ..cluster };
-            let host =
-                SupervisedHost::start(config, &["--advertise-url", &advertise_url, "--allow-cleartext-tokens"]).await?;
-            let guests = Arc::new(Guests::new(host.clone(), stream.clone(), load.bulk_percent));
+            let mut config = ClusterConfig { store: StoreConfig::External(relayed_store), ..cluster };
+            if let Some(deadline) = load.guest.request_deadline {
+                config.host_args.push(format!("--request-deadline={}ms", deadline.as_millis()));
+            }
+            let host = SupervisedHost::start(config, &["--advertise-url", &advertise_url], rollout.is_some()).await?;
+            let guests = Arc::new(Guests::new(host.clone(), stream.clone(), load.guest.clone()));
             let stop_guests = CancellationToken::new();
             let tasks: JoinSet<()> = (0..load.guests)
-                .map(|_| guests.clone().run_guest(disk_count, load.session_duration, stop_guests.clone()))
+                .map(|_| {
+                    guests.clone().run_guest(disk_count, rollout.clone(), load.session_duration, stop_guests.clone())
+                })
                 .collect();
             let api_urls = ApiUrls::default();
             let run_operator = |_| Operator::run(host.clone(), stream.clone(), api_urls.clone(), stop_guests.clone());
@@ -295,7 +320,7 @@ impl Machine {
             };
             let inject_faults = async {
                 let _stop_guests = stop_guests.drop_guard_ref();
-                inject_host_faults(&host, &links, &stream, load, seed, &stop).await
+                inject_host_faults(&host, &links, &stream, &load, rollout.as_deref(), seed, &stop).await
             };
             let run_campaign = async {
                 tokio::try_join!(inject_faults, run_operators)?;

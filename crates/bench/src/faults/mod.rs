@@ -2,6 +2,8 @@
 //! that they send and receive is recorded, and checked against the promises.
 
 mod check;
+mod device;
+mod fencing;
 mod guests;
 mod host_faults;
 mod link;
@@ -9,7 +11,9 @@ mod machine;
 mod operator;
 mod overload;
 mod record;
+mod rollout;
 mod store_faults;
+mod stray_host;
 #[cfg(test)]
 mod tests;
 mod workload;
@@ -19,20 +23,21 @@ use std::hash::BuildHasher;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
 use futures::{StreamExt, stream};
 use rustc_hash::FxBuildHasher;
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio_util::sync::CancellationToken;
-use wakedisk_api::{FsckRequest, TOKEN_VARIABLE, read_token_variable};
+use wakedisk_api::{FsckRequest, Protocol, TOKEN_VARIABLE, read_token_variable};
 use wakedisk_dev_cluster::{Cluster, ClusterConfig, StoreAccess, StoreConfig};
 use wakedisk_dev_store::{ControlClient, DEFAULT_BUCKET, SECRET_ACCESS_KEY, Settings};
 
-use self::guests::{Guests, format_disk_name};
+use self::guests::{GuestArgs, Guests, format_disk_name};
 use self::machine::{LoadArgs, Machine, SupervisedHost};
 use self::record::{RecordStream, Recorder};
+use self::rollout::Rollout;
 use crate::report::Report;
 use crate::setup::collect_concurrently;
 
@@ -68,6 +73,12 @@ struct CommonArgs {
     /// Run the hosts from another build of wakedisk
     #[arg(long, value_name = "FILE")]
     host_binary: Option<PathBuf>,
+    /// Start the hosts with this binary of an earlier release, and upgrade them one by one. There are no proxy faults
+    #[arg(long, value_name = "FILE")]
+    previous_binary: Option<PathBuf>,
+    /// Time within which the hosts are upgraded from --previous-binary
+    #[arg(long, value_name = "DURATION", default_value = "90s", value_parser = humantime::parse_duration)]
+    rollout_duration: Duration,
     /// Commit flushes to this many zonal buckets, 0 or 3. Their --zonal-profile is `zonal` by default
     #[arg(long, value_name = "COUNT", default_value_t = 0, value_parser = wakedisk_dev_cluster::parse_log_store_count)]
     log_stores: usize,
@@ -93,6 +104,9 @@ struct ScheduleArgs {
     /// Mean time between overloads: slow links, a silent partition, or 503 for half of the requests [default: none]
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     overload_interval: Option<Duration>,
+    /// Time between hosts that take over and purge the disks in a copy of the bucket or in a wrong one [default: none]
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    stray_host_interval: Option<Duration>,
 }
 
 #[derive(Debug, clap::Subcommand)]
@@ -171,6 +185,8 @@ impl Campaign {
             token: self.token.clone(),
             log_store_count: self.args.log_stores,
             host_args: workload::complete_host_args(&self.args.host_args),
+            // Earlier releases refuse the flag.
+            host_variables: vec![("WAKEDISK_ALLOW_CLEARTEXT_TOKENS".to_owned(), "true".to_owned())],
             store: StoreConfig::External(self.build_store_access(name)),
             directory: Some(self.directory.clone()),
             ..defaults
@@ -183,23 +199,36 @@ impl Campaign {
         (name, address_name): (&str, &str),
         listener: TcpListener,
         recorder: &str,
-        load: LoadArgs,
+        load: &LoadArgs,
         stop: CancellationToken,
     ) -> Result<()> {
+        let (mut cluster, mut rollout) = (self.build_cluster_config(name)?, None);
+        if let Some(previous_binary) = &self.args.previous_binary {
+            ensure!(
+                load.operators == 0,
+                "--operators needs hosts that forward to each other, unlike --previous-binary"
+            );
+            let link_path = self.directory.join(format!("wakedisk-{name}"));
+            let current_binary = std::mem::replace(&mut cluster.host_binary, link_path.clone());
+            rollout = Some(Rollout::start(link_path, previous_binary, current_binary, self.args.rollout_duration)?);
+        }
         let machine = Machine {
-            cluster: self.build_cluster_config(name)?,
+            cluster,
             store: self.build_store_access(name),
             advertise_url: format!("http://{address_name}:{}", listener.local_addr()?.port()),
             listener,
             disk_count: self.args.disks,
-            load,
+            load: load.clone(),
+            rollout,
             seed: FxBuildHasher.hash_one((self.args.seed, name)),
         };
         RecordStream::run_with(recorder, async |stream| machine.run(stream, stop).await).await
     }
 
     async fn create_disks(&self) -> Result<()> {
-        let cluster = Cluster::start(self.build_cluster_config("creator")?).await?;
+        let config = self.build_cluster_config("creator")?;
+        let host_binary = self.args.previous_binary.clone().unwrap_or(config.host_binary);
+        let cluster = Cluster::start(ClusterConfig { host_binary, ..config }).await?;
         let host = cluster.get_host(0);
         let create_disk =
             async |disk| Ok(host.client().create_disk(&format_disk_name(disk), workload::DISK_SIZE).await?);
@@ -209,8 +238,9 @@ impl Campaign {
 
     /// Reads every disk on a new host with an empty cache, and runs fsck.
     async fn read_back_disks(&self, stream: std::sync::Arc<RecordStream>) -> Result<()> {
-        let host = SupervisedHost::start(self.build_cluster_config("reader")?, &[]).await?;
-        let guests = Guests::new(host.clone(), stream.clone(), 0);
+        let host = SupervisedHost::start(self.build_cluster_config("reader")?, &[], false).await?;
+        let args = GuestArgs { bulk_percent: 0, protocols: vec![Protocol::Nbd], request_deadline: None };
+        let guests = Guests::new(host.clone(), stream.clone(), args);
         let disks = stream::iter(0..self.args.disks);
         disks.for_each_concurrent(READ_BACK_CONCURRENCY, |disk| guests.read_back_disk(disk)).await;
         let request = FsckRequest { name: None, verify_data: true };
@@ -245,13 +275,20 @@ impl Campaign {
                     }
                 }
             };
+            // Earlier releases took a proxy's response for the store's, and lost flushes.
+            let has_proxy = self.args.previous_binary.is_none();
             let store_faults =
-                store_faults::inject_store_faults(&control, &stream, machine_names, interval, seed, &stop);
+                store_faults::inject_store_faults(&control, &stream, machine_names, interval, seed, has_proxy, &stop);
             let overloads = async {
                 let Some(interval) = schedule.overload_interval else { return Ok(()) };
                 overload::inject_overloads(&control, &stream, interval, seed, &stop).await
             };
-            tokio::try_join!(store_faults, zone_faults, overloads)?;
+            let stray_hosts = async {
+                let Some(interval) = schedule.stray_host_interval else { return Ok(()) };
+                let original = (self.build_cluster_config("stray")?, self.build_store_access("stray"));
+                stray_host::run_stray_hosts(original, &stream, machine_names, self.args.disks, interval, &stop).await
+            };
+            tokio::try_join!(store_faults, zone_faults, overloads, stray_hosts)?;
             control.clear_faults().await
         });
         let wait_for_end = async {
@@ -308,7 +345,7 @@ async fn run_local_campaign(args: &FaultsArgs, directory: PathBuf) -> Result<Rep
     let run_machines = async |recorder: &str, stop: CancellationToken| {
         let machines = names.iter().map(async |name| {
             let listener = bind_listener("127.0.0.1:0").await?;
-            campaign.run_machine((name, "127.0.0.1"), listener, recorder, args.load, stop.clone()).await
+            campaign.run_machine((name, "127.0.0.1"), listener, recorder, &args.load, stop.clone()).await
         });
         try_join_all(machines).await.map(drop)
     };
@@ -341,7 +378,7 @@ pub async fn run(args: FaultsArgs) -> Result<Report> {
             });
             let run_machine = async |directory| {
                 let campaign = build_campaign(common, store_endpoint, directory)?;
-                campaign.run_machine((name, name), bind_listener(listen).await?, recorder, *load, stop).await?;
+                campaign.run_machine((name, name), bind_listener(listen).await?, recorder, load, stop).await?;
                 Ok(Report::new(format!("machine {name} has finished")))
             };
             run_in_directory(common.dir.as_deref(), run_machine).await

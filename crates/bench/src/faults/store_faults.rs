@@ -61,6 +61,7 @@ pub async fn inject_store_faults(
     client_names: &[String],
     mean_interval: Duration,
     seed: u64,
+    has_proxy: bool,
     stop: &CancellationToken,
 ) -> Result<()> {
     let mut random = StdRng::seed_from_u64(seed);
@@ -74,6 +75,7 @@ pub async fn inject_store_faults(
             () = &mut timer => {
                 if faults.is_empty() {
                     faults = build_round(client_names, &mut random);
+                    faults.retain(|(name, _)| has_proxy || !name.starts_with("proxy_"));
                 }
                 let (name, fault) = faults.pop().expect("a round is not empty");
                 let duration = choose_fault_duration(&mut random);

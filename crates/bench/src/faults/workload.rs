@@ -2,18 +2,20 @@
 
 use std::hash::BuildHasher;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use az::{SaturatingAs, StrictAs};
+use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
 use rand::{random_bool, random_range, random_ratio};
 use rustc_hash::FxBuildHasher;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
-use wakedisk_block::{BLOCK_BYTES, BLOCK_SIZE, BlockDevice, BlockError};
+use wakedisk_block::{BLOCK_BYTES, BLOCK_SIZE, BlockError};
 use wakedisk_workload::{BlockContent, Compressibility, Payload};
 
+use super::device::Device;
 use super::record::{Content, DiskEntry, Entry, RecordStream, Request};
 
 pub const DISK_SIZE: u64 = 64 << 30;
@@ -38,12 +40,14 @@ pub fn complete_host_args(host_args: &[String]) -> Vec<String> {
     host_args.iter().cloned().chain((!has_limit).then(|| "--inline-limit=5M".to_owned())).collect()
 }
 
-/// A recorded NBD connection.
+/// A recorded connection.
 pub struct Connection {
     pub disk: u32,
     pub epoch: u64,
-    pub client: wakedisk_nbd::Client,
+    pub client: Device,
     pub stream: Arc<RecordStream>,
+    /// How long the first request that failed had waited.
+    pub first_failure_duration: OnceLock<Duration>,
 }
 
 /// Returns a random subrange of `region` with up to `max_count` blocks. Low blocks are far more likely, so that high
@@ -63,6 +67,10 @@ fn choose_large_record_blocks() -> Range<u64> {
 }
 
 impl Connection {
+    fn record_failure(&self, start_time: u64) {
+        self.first_failure_duration.get_or_init(|| Duration::from_nanos(self.stream.get_time() - start_time));
+    }
+
     async fn send_request(&self, request: Request) -> Result<(), BlockError> {
         let id = self.stream.get_time();
         let entry = DiskEntry::RequestStart { epoch: self.epoch, id, request };
@@ -78,18 +86,15 @@ impl Connection {
                     .write(first_block * BLOCK_BYTES, payload.generate(first_block, block_count.strict_as::<usize>()))
                     .await
             }
-            Request::WriteZeroes { first_block, block_count } if random_bool(0.5) => {
-                self.client.trim(first_block * BLOCK_BYTES, block_count * BLOCK_BYTES).await
-            }
             Request::WriteZeroes { first_block, block_count } => {
-                self.client.write_zeroes(first_block * BLOCK_BYTES, block_count * BLOCK_BYTES).await
+                self.client.write_zeroes(first_block * BLOCK_BYTES, block_count * BLOCK_BYTES, random_bool(0.5)).await
             }
             Request::Flush | Request::EmptyFlush => self.client.flush().await,
         };
         let entry =
             DiskEntry::RequestEnd { id, start_time, end_time: self.stream.get_time(), is_success: result.is_ok() };
         self.stream.append(Entry::Disk(self.disk, entry));
-        result
+        result.inspect_err(|_| self.record_failure(start_time))
     }
 
     async fn write_blocks(&self, blocks: Range<u64>) -> Result<(), BlockError> {
@@ -101,10 +106,15 @@ impl Connection {
         self.send_request(Request::WriteZeroes { first_block: blocks.start, block_count }).await
     }
 
+    async fn read_data(&self, blocks: Range<u64>) -> Result<Bytes, BlockError> {
+        let (start_time, length) =
+            (self.stream.get_time(), (blocks.end - blocks.start).strict_as::<usize>() * BLOCK_SIZE);
+        self.client.read(blocks.start * BLOCK_BYTES, length).await.inspect_err(|_| self.record_failure(start_time))
+    }
+
     async fn read_blocks(&self, blocks: Range<u64>) -> Result<(), BlockError> {
         let start_time = self.stream.get_time();
-        let length = (blocks.end - blocks.start).strict_as::<usize>() * BLOCK_SIZE;
-        let data = self.client.read(blocks.start * BLOCK_BYTES, length).await?;
+        let data = self.read_data(blocks.clone()).await?;
         let end_time = self.stream.get_time();
         let mut runs: Vec<(u64, Content)> = Vec::new();
         for (block_index, block) in blocks.clone().zip(data.chunks(BLOCK_SIZE)) {
@@ -138,12 +148,7 @@ impl Connection {
 
     /// Hashes the blocks that `read_all_blocks` reads, without recording them.
     pub async fn compute_digest(&self) -> Result<u64, BlockError> {
-        let read_region = async |region: Range<u64>| {
-            self.client
-                .read(region.start * BLOCK_BYTES, (region.end - region.start).strict_as::<usize>() * BLOCK_SIZE)
-                .await
-        };
-        Ok(FxBuildHasher.hash_one(try_join_all(self.list_regions().map(read_region)).await?))
+        Ok(FxBuildHasher.hash_one(try_join_all(self.list_regions().map(|region| self.read_data(region))).await?))
     }
 
     /// Sends one to three writes in series and a flush. A disk that shows only some of them shows part of a flush.
@@ -221,14 +226,16 @@ impl Connection {
         self.write_blocks(choose_small_blocks(4)).await
     }
 
-    /// Keeps flushing after an error, first with nothing new and then after writes.
-    pub async fn flush_as_zombie(&self) {
+    /// Keeps flushing after an error, first with nothing new and then after writes. Returns whether any flush succeeded.
+    pub async fn flush_as_zombie(&self) -> bool {
+        let mut has_succeeded = false;
         for index in 0..ZOMBIE_FLUSH_COUNT {
             if index >= ZOMBIE_FLUSH_COUNT / 2 {
                 let _ = self.write_blocks(choose_small_blocks(1)).await;
             }
-            let _ = self.send_request(Request::Flush).await;
+            has_succeeded |= self.send_request(Request::Flush).await.is_ok();
             sleep(ZOMBIE_FLUSH_INTERVAL).await;
         }
+        has_succeeded
     }
 }

@@ -25,6 +25,7 @@ const FAULTS: [(&str, FaultKind, f64, usize); 5] = [
 ];
 /// A zone that refuses this share of its requests is slow, and not silent.
 const MILD_SLOWDOWN: f64 = 0.25;
+const BACKUP_BUCKET: &str = "zone-backup";
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
 pub enum ZoneLoss {
@@ -36,6 +37,8 @@ pub enum ZoneLoss {
     Swap,
     /// It is emptied, and stays down until the faults end
     Permanent,
+    /// It repeatedly returns with the content that it had some seconds earlier. Only this zone goes down
+    Rollback,
 }
 
 /// Injects one fault at a time until `stop`. The caller removes the last one.
@@ -51,6 +54,9 @@ pub async fn inject_zone_faults(
     // The promises cover one erased zone for each log, and a dead host's log can outlast any number of faults.
     let lost_bucket = buckets[random.random_range(0..buckets.len())];
     for (mut name, kind, mut probability, zone_count) in FAULTS.into_iter().cycle() {
+        if zone_loss == ZoneLoss::Rollback {
+            control.copy_bucket(lost_bucket, BACKUP_BUCKET).await?;
+        }
         if stop.run_until_cancelled(sleep(mean_interval.mul_f64(random.random_range(0.2..1.8)))).await.is_none() {
             break;
         }
@@ -58,9 +64,9 @@ pub async fn inject_zone_faults(
         let mut targets = if name == LOSS { vec![lost_bucket] } else { buckets[..zone_count].to_vec() };
         // A takeover cannot always tell that a zone has lost slots while another is silent.
         match (zone_loss, kind) {
-            (ZoneLoss::Gradual, FaultKind::SlowDown) => probability = MILD_SLOWDOWN,
-            (ZoneLoss::Gradual, _) if zone_count > 1 => continue,
-            (ZoneLoss::Gradual, _) => targets = vec![lost_bucket],
+            (ZoneLoss::Gradual | ZoneLoss::Rollback, FaultKind::SlowDown) => probability = MILD_SLOWDOWN,
+            (ZoneLoss::Gradual | ZoneLoss::Rollback, _) if zone_count > 1 => continue,
+            (ZoneLoss::Gradual | ZoneLoss::Rollback, _) => targets = vec![lost_bucket],
             _ => {}
         }
         let (duration, mut ids) = (choose_fault_duration(&mut random), Vec::new());
@@ -98,6 +104,7 @@ async fn apply_loss(
             control.delete_objects(bucket, &deletion).await.map(|()| "zone_partial_erasure")
         }
         ZoneLoss::Swap => control.exchange_buckets(bucket, other_bucket).await.map(|()| "zone_swap"),
+        ZoneLoss::Rollback => control.copy_bucket(BACKUP_BUCKET, bucket).await.map(|()| "zone_rollback"),
         ZoneLoss::Permanent => {
             control.add_fault(&Fault::new(FaultKind::Disconnect).with_bucket(bucket)).await?;
             control.empty_bucket(bucket).await.map(|()| "zone_destruction")

@@ -147,3 +147,20 @@ async fn deletes_selected_objects_and_exchanges_buckets() {
     control.exchange_buckets(BUCKETS[0], BUCKETS[1]).await.unwrap();
     assert_eq!((list_keys(0).await, list_keys(1).await), (vec![], vec!["marker".to_owned()]));
 }
+
+#[tokio::test]
+async fn copies_a_bucket_under_another_name_and_for_one_client() {
+    let store = start_store().await;
+    let (control, clients) = (store.create_control_client(), BUCKETS.map(|bucket| create_client(&store, bucket)));
+    let key = Path::from("key");
+    let read_body = async |index: usize| clients[index].get(&key).await.unwrap().bytes().await.unwrap();
+    clients[0].put(&key, "old".into()).await.unwrap();
+    control.copy_bucket(BUCKETS[0], BUCKETS[1]).await.unwrap();
+    control.copy_bucket_for_client(BUCKETS[0], "first").await.unwrap();
+    clients[0].put(&key, "new".into()).await.unwrap();
+    assert_eq!([read_body(0).await, read_body(1).await], ["new", "old"]);
+
+    // The write went to the client's copy, and not to the original.
+    control.copy_bucket(BUCKETS[0], BUCKETS[1]).await.unwrap();
+    assert_eq!(read_body(1).await, "old");
+}
