@@ -100,9 +100,13 @@ fn check_watermark(old: &Head, new: &Head) -> Result<(), Violation> {
 }
 
 fn check_snapshots(old: &Head, new: &Head) -> Result<(), Violation> {
+    let mut expected_pages = old.paged_snapshots.clone();
+    if old.state != DiskState::Deleted && new.state == DiskState::Deleted {
+        expected_pages.iter_mut().for_each(|paged| paged.named_count = 0);
+    }
     check_rule(
-        new.paged_snapshots == old.paged_snapshots || new.state == DiskState::Deleted,
-        "only a tombstone changes snapshots that are not inlined",
+        new.paged_snapshots == expected_pages || old.state == DiskState::Deleted && new.paged_snapshots.is_none(),
+        "a purge only removes the names of paged snapshots, and only a tombstone drops them",
     )?;
     let mut remaining: BTreeMap<_, _> = old.snapshots.iter().map(|snapshot| (snapshot.id, snapshot)).collect();
     for snapshot in &new.snapshots {
@@ -123,7 +127,7 @@ fn check_snapshots(old: &Head, new: &Head) -> Result<(), Violation> {
 
 #[cfg(test)]
 mod tests {
-    use wakedisk_format::{Holder, Location, ManifestRef, PackId};
+    use wakedisk_format::{Holder, Location, ManifestRef, PackId, PagedSnapshots, SnapshotObjectId};
 
     use super::*;
     use crate::protocol::head::*;
@@ -194,6 +198,29 @@ mod tests {
         ];
         for (index, (prepare, edit)) in cases.iter().enumerate() {
             assert_eq!(check_edit(*prepare, *edit), Ok(()), "index={index}");
+        }
+    }
+
+    #[test]
+    fn pages_of_snapshots_only_lose_their_names_in_a_purge_and_are_dropped_after_it() {
+        const PAGED: Edit = |head| {
+            sleep_disk(head);
+            let directory = SnapshotObjectId { swap_count: 0, nonce: 1 };
+            head.paged_snapshots =
+                Some(PagedSnapshots { directory, inlined_pages: Vec::new(), snapshot_count: 2, named_count: 2 });
+        };
+        const TOMBSTONE: Edit = |head| [PAGED, delete_disk].iter().for_each(|edit| edit(head));
+        const DROP_PAGES: Edit = |head| head.paged_snapshots = None;
+        let cases: &[(Edit, Edit, bool)] = &[
+            (PAGED, delete_disk, true),
+            (TOMBSTONE, DROP_PAGES, true),
+            (PAGED, DROP_PAGES, false),
+            (PAGED, |head| [delete_disk, DROP_PAGES].iter().for_each(|edit| edit(head)), false),
+            (TOMBSTONE, |head| head.paged_snapshots.as_mut().unwrap().snapshot_count = 1, false),
+            (TOMBSTONE, |head| head.paged_snapshots.as_mut().unwrap().directory.nonce = 2, false),
+        ];
+        for (index, (prepare, edit, is_allowed)) in cases.iter().enumerate() {
+            assert_eq!(check_edit(*prepare, *edit).is_ok(), *is_allowed, "index={index}");
         }
     }
 
