@@ -36,6 +36,8 @@ pub enum OperationKind {
     Fork,
     /// A fork while its snapshot is being deleted.
     RaceFork,
+    /// A fork, and then a purge of its parent.
+    PurgeParent,
     Create,
     Purge,
     /// A delete, and then an undelete that may race with another, a create or a purge.
@@ -68,6 +70,7 @@ impl OperationKind {
         (Self::Restore, 4),
         (Self::Fork, 6),
         (Self::RaceFork, 4),
+        (Self::PurgeParent, 3),
         (Self::Create, 2),
         (Self::DeleteAndUndelete, 4),
         (Self::Purge, 3),
@@ -133,7 +136,9 @@ async fn perform_operation(world: &Arc<World>, host: &Arc<Host>, kind: Operation
     let random = &world.random;
     let (mut record, mut snapshot) = (random.choose(&world.get_disks()), None);
     use OperationKind::*;
-    if matches!(kind, DeleteSnapshot | Restore | Fork | RaceFork) || (kind == Export && random.draw_bool(0.5)) {
+    if matches!(kind, DeleteSnapshot | Restore | Fork | RaceFork | PurgeParent)
+        || (kind == Export && random.draw_bool(0.5))
+    {
         snapshot = world.choose_snapshot();
         record = snapshot.as_ref().map_or(record, |snapshot| snapshot.disk.clone());
     }
@@ -178,7 +183,7 @@ async fn perform_operation(world: &Arc<World>, host: &Arc<Host>, kind: Operation
             }
         }
         (Audit, _) => audit::start_audit(world, record),
-        (CreateSnapshot, _) | (DeleteSnapshot | Restore | Fork | RaceFork, None) => {
+        (CreateSnapshot, _) | (DeleteSnapshot | Restore | Fork | RaceFork | PurgeParent, None) => {
             lifecycle::create_snapshot(world, &holder, record).await;
         }
         (DeleteSnapshot, Some(snapshot)) => lifecycle::delete_snapshot(world, &holder, snapshot).await,
@@ -189,7 +194,7 @@ async fn perform_operation(world: &Arc<World>, host: &Arc<Host>, kind: Operation
             lifecycle::restore_snapshot(world, host, snapshot).await?;
             wake_disk(world, record, false).await;
         }
-        (Fork | RaceFork, Some(snapshot)) => {
+        (Fork | RaceFork | PurgeParent, Some(snapshot)) => {
             let target = choose_target(world, &random.choose(&world.get_disks()));
             let delete = async {
                 if kind == RaceFork {
@@ -198,6 +203,10 @@ async fn perform_operation(world: &Arc<World>, host: &Arc<Host>, kind: Operation
             };
             tokio::join!(lifecycle::create_fork(world, host, &target, snapshot), delete).0?;
             wake_disk(world, &target, false).await;
+            if kind == PurgeParent {
+                sleep_disk(world, &holder, record).await;
+                lifecycle::purge_disk(world, host, record).await;
+            }
         }
         (Create, _) => lifecycle::create_disk(world, host, record).await,
         (Purge, _) => {

@@ -2,6 +2,9 @@
 
 use wakedisk_sim::{run_seed, run_seeds};
 
+const BATCH_SEED_COUNT: u16 = 500;
+const MAX_SEED_COUNT: u64 = 1500;
+
 /// Rare paths that the seeds must reach, or else their passing shows little.
 const REQUIRED_EVENTS: &[&str] = &[
     "api.forwarded",
@@ -56,11 +59,18 @@ const REQUIRED_EVENTS: &[&str] = &[
 
 #[test]
 fn keeps_the_promises_and_reaches_rare_paths() {
-    let summary = run_seeds(0..500, std::thread::available_parallelism().unwrap().get().min(8), 5);
-    assert!(summary.failures.is_empty(), "failures by seed: {:#?}", summary.failures);
-    for event in REQUIRED_EVENTS {
-        assert!(summary.coverage.contains_key(event), "no seed reached {event}");
+    // Any change to the order of requests changes the seeds that reach a path, and one batch can miss the rarest.
+    let mut missing_events = REQUIRED_EVENTS.to_vec();
+    for first_seed in (0..MAX_SEED_COUNT).step_by(BATCH_SEED_COUNT.into()) {
+        let seeds = first_seed..first_seed + u64::from(BATCH_SEED_COUNT);
+        let summary = run_seeds(seeds, std::thread::available_parallelism().unwrap().get().min(8), 5);
+        assert!(summary.failures.is_empty(), "failures by seed: {:#?}", summary.failures);
+        missing_events.retain(|event| !summary.coverage.contains_key(event));
+        if missing_events.is_empty() {
+            return;
+        }
     }
+    panic!("no seed below {MAX_SEED_COUNT} reached {missing_events:?}");
 }
 
 #[test]
