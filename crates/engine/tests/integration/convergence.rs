@@ -67,7 +67,8 @@ async fn reports_and_repeats_a_failed_merge_of_an_awake_disk() {
     let (disk, expected_bytes) = (host.wake_disk("disk").await, cluster.get_pack_bytes());
     let key = keys::format_pack_key(read_head(&cluster, "disk").manifest.runs[0].directory.pack);
     let pack = cluster.store.get_object(&key);
-    cluster.store.set_object(&key, None);
+    // A pack that is absent when the holder lists its packs would be collected only after the next audit.
+    cluster.store.set_object(&key, pack.as_ref().map(|pack| vec![0; pack.len()].into()));
     image.write_blocks(&disk, 0..512).await;
     disk.flush().await.unwrap();
     sleep_seconds(60).await;

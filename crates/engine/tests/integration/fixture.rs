@@ -128,10 +128,6 @@ impl Cluster {
             ..EngineConfig::default()
         };
         configure(&mut config);
-        // Unless a test sets the limit, the write that fills a pack starts its upload.
-        if config.inline_limit == EngineConfig::default().inline_limit {
-            config.inline_limit = config.pack_size - 1;
-        }
         let zone_connections = self.zones.connect(index);
         let dependencies = Dependencies {
             log_store_connector: Some(zone_connections.create_connector()),

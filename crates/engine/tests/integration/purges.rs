@@ -29,6 +29,8 @@ async fn only_fork_erases_what_its_purged_parent_had_overwritten_or_wrote_later(
         let host = cluster.start_configured_host(|config| {
             (config.pack_codec, config.gc.reattach_timeout) = (Codec::None, Duration::from_secs(86_400));
             (config.index.page_extent_count, config.gc.min_compaction_bytes) = (8, 256 << 10);
+            // The parent's blocks then fill four packs, of which three stay dense.
+            config.inline_limit = config.pack_size - 1;
         });
         let host = host.await;
         // One block in 1,024 is overwritten, in a run that is too small for a merge.

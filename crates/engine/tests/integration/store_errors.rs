@@ -10,6 +10,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use wakedisk_block::{BLOCK_SIZE, BlockDevice};
 use wakedisk_engine::WakeMode;
+use wakedisk_format::{LogDescriptor, LogState, decode_object};
 use wakedisk_sim::{Connection, Fault, Method};
 use wakedisk_store::{Backend, ETag, ListPage, Object, PutCondition, StoreError};
 
@@ -163,7 +164,7 @@ async fn keys_of_an_interrupted_probe_are_deleted() {
     assert_eq!(cluster.store.list_keys("probes/"), ["probes/of/another/application"]);
 }
 
-/// Corrupts the first two responses for each range of an object outside the start-up probe.
+/// Corrupts the first six responses for each range of an object outside the start-up probe, three of them equally.
 struct CorruptingBackend {
     connection: Arc<Connection>,
     read_counts: Mutex<BTreeMap<(String, u64, u64), usize>>,
@@ -177,7 +178,7 @@ impl Backend for CorruptingBackend {
         let read_counts = &mut *self.read_counts.lock();
         let read_count = read_counts.entry((key.to_owned(), range.start, range.end)).or_default();
         *read_count += 1;
-        let mask = u8::from(*read_count <= 2);
+        let mask = [1, 1, 1, 2, 3, 4].get(*read_count - 1).unwrap_or(&0);
         Ok(Object {
             bytes: object
                 .bytes
@@ -205,7 +206,8 @@ impl Backend for CorruptingBackend {
 #[tokio::test(start_paused = true)]
 async fn equally_corrupted_responses_damage_no_commit_header_record_or_pack_entry() {
     let cluster = Cluster::default();
-    let holder = cluster.start_configured_host(|config| config.flush_hedge_count = 1).await;
+    let holder =
+        cluster.start_configured_host(|config| (config.flush_hedge_count, config.max_record_copies) = (1, 1)).await;
     let mut image = holder.create_filled_disk("disk", 64).await;
     let disk = holder.wake_disk("disk").await;
     image.write_blocks(&disk, 0..8).await;
@@ -215,4 +217,10 @@ async fn equally_corrupted_responses_damage_no_commit_header_record_or_pack_entr
         |connection| Arc::new(CorruptingBackend { connection, read_counts: Mutex::default() }) as Arc<dyn Backend>;
     let host = cluster.start_host_with_backend(create_backend, |_| {}).await;
     image.assert_equal(&host.engine.wake_disk(disk.name(), WakeMode::Force).await.unwrap()).await;
+    sleep_seconds(10).await;
+    // A wake would repair a disk that the takeover has declared damaged.
+    for key in cluster.store.list_keys("logs/").into_iter().filter(|key| key.ends_with("/descriptor")) {
+        let LogDescriptor { state, .. } = decode_object(&key, &cluster.store.get_object(&key).unwrap()).unwrap();
+        assert!(!matches!(&state, LogState::Recovered(outcome) if !outcome.damaged_disks.is_empty()), "{state:?}");
+    }
 }

@@ -164,18 +164,26 @@ async fn flushes_survive_the_death_of_either_process_while_disks_move() {
 async fn sleep_that_reaches_the_successor_before_its_disk_does_not_fence_the_predecessor() {
     let fixture = Fixture::start(StoreKind::DevStore, 1).await;
     let (host, guests) = (fixture.get_host(0), create_guests(&fixture, 2).await);
-    let stall = Fault::new(FaultKind::Disconnect).with_request_kind(RequestKind::Put).with_key_containing("heads/");
-    fixture.get_store_control().add_fault(&stall).await.unwrap();
+    let (control, predecessor) = (fixture.get_store_control(), host.get_process());
+    let build_fault = |kind| Fault::new(kind).with_request_kind(RequestKind::Put).with_key_containing("heads/");
+    let stall_id = control.add_fault(&build_fault(FaultKind::Disconnect)).await.unwrap();
     let successor = host.spawn_successor(&[]).unwrap();
     let is_serving = async || successor.read_log_tail().contains("host is ready");
     wait_until("the start of the successor's API", is_serving).await;
 
-    let mut sleep = std::pin::pin!(host.client().sleep_disk("disk-0"));
-    tokio::time::timeout(Duration::from_secs(3), &mut sleep).await.unwrap_err();
-    assert!(!successor.read_log_tail().contains("recovering log"));
-    fixture.get_store_control().clear_faults().await.unwrap();
-    assert_eq!(sleep.await.unwrap().state, DiskState::Asleep);
+    // The heads now name the successor, and the predecessor learns of that only when its requests time out.
+    control.add_fault(&build_fault(FaultKind::DropResponse)).await.unwrap();
+    control.remove_fault(stall_id).await.unwrap();
+    let is_moved = async || host.client().list_all_disks().await.unwrap()[0].epoch > guests[0].disk.epoch;
+    wait_until("the swap of the head", is_moved).await;
+    let end_fault = async {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        control.clear_faults().await.unwrap();
+    };
+    assert_eq!(tokio::join!(host.client().sleep_disk("disk-0"), end_fault).0.unwrap().state, DiskState::Asleep);
     assert!(host.switch_to(successor).await.unwrap().success());
+    let log = predecessor.read_log_tail();
+    assert!(log.contains("moved_disk_count=2"), "{log}");
     write_and_flush(&guests[1], 0, 4).await;
 }
 

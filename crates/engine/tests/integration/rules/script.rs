@@ -70,6 +70,8 @@ pub async fn start_passive_host(cluster: &Cluster, configure: impl FnOnce(&mut E
         config.failure_timeout = Duration::from_secs(3600);
         config.checkpoint_interval = Duration::from_secs(3600);
         configure(config);
+        // The write that fills a pack starts its upload, which scripts rely on.
+        config.inline_limit = config.inline_limit.min(config.pack_size - 1);
     };
     let host = cluster.start_configured_host(configure).await;
     host.connection.set_latency(2..3);

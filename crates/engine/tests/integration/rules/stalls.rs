@@ -141,6 +141,9 @@ async fn gc_on_any_host_deletes_commits_that_arrive_after_the_clean_up() {
         sleep_seconds(30).await;
         assert!(!commits.is_empty() && list_all_commits().is_empty());
 
+        // The peer would repeat the clean-up when its watcher finds the log's marker gone.
+        scenario.peer.engine.shut_down().await.unwrap();
+        scenario.peer.process.crash();
         commits.into_iter().for_each(|(store, bytes, key)| store.set_object(&key, bytes));
         let host = start_passive_host(&scenario.cluster, |config| {
             (config.log_stores, config.gc.is_enabled) = (log_stores, is_periodic);
