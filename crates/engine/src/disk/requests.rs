@@ -156,6 +156,7 @@ impl Disk {
     /// Uploads what is in memory while the guest continues, so that a hand-over has little left to wait for. Cuts no
     /// generation, and ignores a failure, which closes the disk.
     pub async fn prepare_handover(&self) {
+        drop(self.requests.send(Request::PostponeBackgroundWork));
         let generation = {
             let mut state = self.state.lock();
             if state.phase == Phase::Open && state.layers.open.get_memory_bytes() > MAX_UNPREPARED_BYTES {

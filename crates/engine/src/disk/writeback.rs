@@ -18,6 +18,9 @@ use crate::util::rate_meter::RateMeter;
 const TICK: Duration = Duration::from_millis(100);
 /// The checkpoint interval while the log is overfull and the link is full, so that more checkpoints would only queue.
 const FULL_LINK_INTERVAL: Duration = Duration::from_secs(5);
+/// A takeover decompresses the log, so records that compress better than this count as larger than they are stored.
+/// A lower value takes more PUTs from commits. See `journal/fast-takeover.md`.
+const MAX_COUNTED_COMPRESSION: f64 = 3.0;
 /// The record windows of all disks together hold at most `memory_limit` divided by this.
 const RECORD_WINDOW_DIVISOR: u64 = 8;
 
@@ -33,6 +36,7 @@ pub(crate) struct WritebackServices {
 pub(crate) async fn run_writeback(services: Arc<WritebackServices>, open_disks: Arc<OpenDisks>) {
     let mut pacer = CheckpointPacer {
         record_bytes: RateMeter::new(Duration::from_secs(3), 0),
+        block_bytes: RateMeter::new(Duration::from_secs(3), 0),
         schedule: CheckpointSchedule::default(),
     };
     loop {
@@ -55,13 +59,16 @@ fn expire_record_windows(services: &WritebackServices, disks: &[Arc<Disk>]) {
 /// Requests the checkpoints that are due by age, oldest first.
 struct CheckpointPacer {
     record_bytes: RateMeter,
+    block_bytes: RateMeter,
     schedule: CheckpointSchedule,
 }
 
 impl CheckpointPacer {
     fn choose_interval(&mut self, services: &WritebackServices, disk_count: usize) -> Duration {
         let config = &services.config;
-        let bytes_per_second = self.record_bytes.update_rate(services.counters.record_bytes.load(Relaxed));
+        let stored_rate = self.record_bytes.update_rate(services.counters.record_bytes.load(Relaxed));
+        let decompressed_rate = self.block_bytes.update_rate(services.counters.record_block_bytes.load(Relaxed));
+        let bytes_per_second = stored_rate.max(decompressed_rate / MAX_COUNTED_COMPRESSION);
         let throttle_factor = services.store.get_throttle_factor(Direction::Write);
         let interval = choose_checkpoint_interval(config, disk_count, bytes_per_second, throttle_factor);
         match services.logs.get_newest().filter(|log| log.get_retained_bytes() > 3 * config.log_size_target) {

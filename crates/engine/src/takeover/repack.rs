@@ -10,6 +10,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
+use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use wakedisk_format::{
     ChangeSet, DiskId, FormatError, LogId, LogStoreAddress, PackId, PackPosition, Record, RecordDecoder, RecordId,
@@ -40,8 +41,8 @@ pub(super) struct LoggedRecord {
     pub other_copies: Vec<RecordLocation>,
 }
 
-/// Records with their data in packs. A block that is written again by a later record of the same share names that later
-/// data, so a record must be applied together with all later ones of its share.
+/// Records with their data in packs. A record omits the blocks that a later record of the same share writes again, so it
+/// must be applied together with all later ones of its share.
 pub(super) type RepackedRecords = Vec<(RecordId, ChangeSet)>;
 
 /// Some whole [sequences](split_into_sequences) of one log, in the order of their slots' ages.
@@ -164,6 +165,9 @@ impl<'a> Repacker<'a> {
 
     /// Takes what the change sets need beyond [`RESULT_SIZE_PER_RECORD`] from `spare_bytes`, or fails.
     async fn collect_disk(self, records: Vec<EncodedRecord<'a>>, spare_bytes: &AtomicU64) -> Result<RepackedRecords> {
+        if let Some(uploads) = self.uploads {
+            uploads.yield_to_urgent_disk(records[0].record.id.disk_id).await;
+        }
         let (mut groups, mut repacked) = (self.stream_groups(records), Vec::new());
         while let Some((group, _reservation)) = groups.try_next().await? {
             let size = compute_result_size(&group);
@@ -330,5 +334,7 @@ fn merge_records(records: &[(RecordId, Bytes)]) -> Result<(Layer, Vec<RecordOutl
         outlines.push(RecordOutline { id: *id, changes, blocks: blocks.iter().map(|(block, _)| *block).collect() });
         blocks.into_iter().for_each(|(block, data)| merged.write_block(block, data));
     }
+    let mut later_blocks = FxHashSet::default();
+    outlines.iter_mut().rev().for_each(|outline| outline.blocks.retain(|block| later_blocks.insert(*block)));
     Ok((merged, outlines))
 }

@@ -176,7 +176,7 @@ async fn replay_log(
     let evicted_attachment = descriptor.evicted_attachment;
     let all_seals = seals.iter().copied().enumerate().chain(quorum.list_ends()).collect();
     let log_stores = &descriptor.log_stores;
-    let replay = Replay {
+    let mut replay = Replay {
         recoverer,
         takeover,
         log_id,
@@ -186,10 +186,12 @@ async fn replay_log(
         quorum,
         seals: all_seals,
         table,
-        uploads: PackUploads::default(),
+        uploads: PackUploads::new(None),
         peers,
     };
     let (urgent, others): (Vec<_>, Vec<_>) = disks.into_iter().partition(|disk| replay.is_urgent(disk));
+    let urgent_record = urgent.iter().find_map(|disk| replay.iter_needed_records(disk).next());
+    replay.uploads = PackUploads::new(urgent_record.map(|record| record.id.disk_id));
     let failures = join_all([replay.release_group(&urgent), replay.release_group(&others)]).await.concat();
     // A restore or delete discards the records of a damaged disk, so an unreadable one is left to a newer host instead.
     let check_failure = |(key, error)| match error {
@@ -362,6 +364,7 @@ impl Replay<'_> {
         let mut sink =
             PackSink::new(PackWriter { packs: &recoverer.packs, requester, is_cached: true }, &allocate_pack);
         let runs = append_run(&mut sink, &head.manifest.runs, changes.into()).await;
+        self.uploads.record_last_upload(head.id);
         sink.finish().await;
         let manifest = ManifestRef { runs, history: head.manifest.history };
         Ok((last.id.generation, manifest))

@@ -44,7 +44,11 @@ async fn take_over_and_verify(fixture: &Fixture, holder_index: usize, recoverer_
 async fn recover_compressible_logs(holder_count: usize, survivor_count: usize) -> f64 {
     let fixture = Fixture::start(StoreKind::DevStore, 0).await;
     for _ in 0..holder_count {
-        fixture.cluster.add_host(&["--checkpoint-interval=10m", "--failure-timeout=10m"]).await.unwrap();
+        fixture
+            .cluster
+            .add_host(&["--checkpoint-interval=10m", "--log-size-target=100G", "--failure-timeout=10m"])
+            .await
+            .unwrap();
     }
     join_all((0..holder_count).map(|index| fill_log(&fixture, index))).await;
     let mut survivors = Vec::new();

@@ -26,6 +26,8 @@ pub(super) struct CheckpointExtras {
     pub history: Option<Vec<u8>>,
     /// Nothing but the generations needs publishing, and the log's checkpoint table may do that instead of the head.
     pub is_interim: bool,
+    /// The guest is stalled, so a merge that is due, and may have to read pages, follows in the background.
+    pub is_urgent: bool,
 }
 
 /// A checkpoint whose packs are stored, and whose layer is frozen.
@@ -177,7 +179,8 @@ impl Checkpointer {
             Arc::new(rewritten.to_change_set())
         };
         let changes = self.services.environment.run_blocking(combine_changes).await;
-        manifest.runs = self.write_changes(&mut sink, &manifest.runs, 0, changes).await;
+        let excluded_run_count = if extras.is_urgent { manifest.runs.len() } else { 0 };
+        manifest.runs = self.write_changes(&mut sink, &manifest.runs, excluded_run_count, changes).await;
         if let Some(history) = &extras.history {
             manifest.history = Some(sink.append_payload(history));
         }

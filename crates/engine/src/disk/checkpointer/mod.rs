@@ -10,7 +10,7 @@ mod reattach;
 mod spill;
 mod unflushed;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -42,6 +42,8 @@ use crate::util::supervisor::Supervisor;
 
 /// The longest that a due checkpoint waits for compaction to upload its packs.
 const MAX_CHECKPOINT_DELAY: Duration = Duration::from_secs(3);
+/// Covers the checkpoint that prepares a hand-over, and the drain of the guest's requests.
+const POSTPONEMENT: Duration = Duration::from_secs(1);
 
 /// Dropped without a value if the disk is closed before its request is served.
 pub(super) type Reply<T> = oneshot::Sender<Result<T>>;
@@ -64,6 +66,8 @@ pub(super) enum Request {
     MergeRuns(BTreeSet<PackId>, Reply<()>),
     InstallMerge(CompletedMerge),
     SaveHistory(Reply<()>),
+    /// Holds back the checkpoints that nobody waits for, so that a `Release` which follows soon does not wait for one.
+    PostponeBackgroundWork,
     GetHead(Reply<StoredHead>),
     EditHead(Class, SnapshotQuery, Box<dyn HeadEdit>, Reply<StoredHead>),
     /// Re-attaches the disk if its head has changed. Replies whether the disk's manifest differs from the given one.
@@ -95,24 +99,37 @@ pub(super) struct Checkpointer {
     /// When a deferred checkpoint starts without its rewrites.
     deferral_deadline: Option<Instant>,
     merge: MergeState,
+    postponed_until: Option<Instant>,
+    postponed_requests: VecDeque<Request>,
 }
 
 impl Checkpointer {
     pub fn new(services: Arc<CheckpointerServices>, disk: Arc<Disk>, stored: StoredHead) -> Self {
-        Self { services, disk, stored, deferral: None, deferral_deadline: None, merge: MergeState::default() }
+        let (deferral, deferral_deadline, merge, postponed_until, postponed_requests) = Default::default();
+        Self { services, disk, stored, deferral, deferral_deadline, merge, postponed_until, postponed_requests }
     }
 
     /// Returns once it has closed the disk.
     pub async fn serve_requests(mut self, mut requests: mpsc::UnboundedReceiver<Request>) {
         while !self.disk.is_closed() {
             let log = self.disk.state.lock().log.clone();
-            let deferral_timer = OptionFuture::from(self.deferral_deadline.map(sleep_until));
+            let deferral_deadline = self.deferral_deadline.and(self.deferral_deadline.max(self.postponed_until));
+            let deferral_timer = OptionFuture::from(deferral_deadline.map(sleep_until));
+            let postponement_timer = OptionFuture::from(self.postponed_until.map(sleep_until));
             tokio::select! {
                 biased;
                 // Every error closes the disk, which reports it.
                 () = log.wait_until_sealed() => drop(self.leave_sealed_log(&log).await),
                 Some(()) = deferral_timer => drop(self.write_background_checkpoint(Vec::new()).await),
-                Some(request) = requests.recv() => self.serve_request(request).await,
+                Some(()) = postponement_timer => match self.postponed_requests.pop_front() {
+                    Some(request) => self.serve_request(request).await,
+                    None => self.postponed_until = None,
+                },
+                Some(request) = requests.recv() => match request {
+                    Request::DueCheckpoint | Request::PublishRewrites(..) | Request::InstallMerge(_) | Request::SaveHistory(_)
+                        if self.postponed_until.is_some() => self.postponed_requests.push_back(request),
+                    request => self.serve_request(request).await,
+                },
             }
         }
     }
@@ -142,6 +159,7 @@ impl Checkpointer {
             Request::MergeRuns(packs, reply) => drop(reply.send(self.restart_merges(packs).await)),
             Request::InstallMerge(merge) => drop(self.install_merge(merge).await),
             Request::SaveHistory(reply) => drop(reply.send(self.save_history().await)),
+            Request::PostponeBackgroundWork => self.postponed_until = Some(Instant::now() + POSTPONEMENT),
             Request::GetHead(reply) => drop(reply.send(Ok(self.stored.clone()))),
             Request::EditHead(class, query, edit, reply) => {
                 let result = self.edit_head(class, &query, &edit).await;

@@ -6,11 +6,13 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
+use tokio::time::sleep;
 use wakedisk_format::{Head, PackPosition, RecordId};
 use wakedisk_store::Class;
 
-use crate::bucket::{HeadWrite, StoredHead};
+use crate::bucket::{HeadStore, HeadWrite, StoredHead};
 use crate::disk::checkpointer::Checkpointer;
 use crate::disk::checkpointer::checkpoint::{CheckpointExtras, UploadedCheckpoint};
 use crate::disk::state::CloseCause;
@@ -21,6 +23,18 @@ use crate::protocol;
 use crate::protocol::head::{Attachment, Reattachment};
 use crate::takeover::{DamagePolicy, Release};
 
+const POLL_DELAY: Duration = Duration::from_millis(50);
+
+/// Sets `changed` to the first other version of `stored` that it reads. A swap that finds one costs two round trips.
+async fn poll_head(heads: &HeadStore, stored: &StoredHead, changed: &mut Option<StoredHead>) -> ! {
+    while changed.is_none() {
+        sleep(POLL_DELAY).await;
+        let current = heads.read_existing_head(Class::Checkpoint.into(), &stored.key).await;
+        *changed = current.ok().filter(|current| current.etag != stored.etag);
+    }
+    std::future::pending().await
+}
+
 impl Checkpointer {
     /// Moves the disk from `old_log`, which is sealed, to an active log. Every error closes the disk.
     pub(super) async fn leave_sealed_log(&mut self, old_log: &Log) -> Result<()> {
@@ -29,12 +43,19 @@ impl Checkpointer {
             old_log.read_evicted_attachment(),
             self.services.heads.read_existing_head(requester, &self.disk.key)
         );
-        let extras = &mut CheckpointExtras::default();
-        if let Some(current) = current.ok().filter(|current| current.etag != self.stored.etag) {
-            if !self.can_repeat_checkpoint(&current, u64::MAX) {
-                return self.reattach_disk(current).await;
-            }
-            let checkpoint = self.upload_checkpoint(requester, extras).await;
+        let mut changed = current.ok().filter(|current| current.etag != self.stored.etag);
+        if let Some(current) = changed.take_if(|current| !self.can_repeat_checkpoint(current, u64::MAX)) {
+            return self.reattach_disk(current).await;
+        }
+        // The old log acknowledges nothing any more, so this checkpoint covers every record in it that counts.
+        let extras = &mut CheckpointExtras { is_urgent: true, ..CheckpointExtras::default() };
+        let (services, stored) = (self.services.clone(), self.stored.clone());
+        let checkpoint = tokio::select! {
+            biased;
+            checkpoint = self.upload_checkpoint(requester, extras) => checkpoint,
+            never = poll_head(&services.heads, &stored, &mut changed) => never,
+        };
+        if let Some(current) = changed {
             return self.reattach_with_checkpoint(&checkpoint, current).await.map(drop);
         }
         let is_evicted = match evicted_attachment {
@@ -46,8 +67,6 @@ impl Checkpointer {
                 is_taken_over
             }
         };
-        // The old log acknowledges nothing any more, so this checkpoint covers every record in it that counts.
-        let checkpoint = self.upload_checkpoint(requester, extras).await;
         let (environment, log) = (self.services.environment.clone(), self.services.logs.wait_for_active().await);
         let move_head = |head: &mut Head| {
             if is_evicted {
