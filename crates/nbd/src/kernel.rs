@@ -69,7 +69,13 @@ impl KernelDevice {
         ];
         let reply = send_command(NBD_CMD_CONNECT, &attributes.concat())?;
         let index = u32::from_ne_bytes(find_attribute(&reply, NBD_ATTR_INDEX)?);
-        Ok((Self { index, identifier: identifier.to_owned() }, stream))
+        let device = Self { index, identifier: identifier.to_owned() };
+        // An older kernel ignores the identifier, without which this device cannot be told from a later one.
+        if !device.is_connected() {
+            device.send_disconnect()?;
+            return Err(io::Error::other(format!("/sys/block/nbd{index}/backend is missing: it needs Linux 5.14")));
+        }
+        Ok((device, stream))
     }
 
     /// Returns the device that is connected with `identifier`, also if its server has exited.
@@ -117,9 +123,10 @@ impl KernelDevice {
 
     /// Fails every waiting and future request. The kernel reuses the device only after its last user has closed it.
     pub fn disconnect(&self) -> io::Result<()> {
-        if !self.is_connected() {
-            return Ok(());
-        }
+        if self.is_connected() { self.send_disconnect() } else { Ok(()) }
+    }
+
+    fn send_disconnect(&self) -> io::Result<()> {
         send_command(NBD_CMD_DISCONNECT, &encode_attribute(NBD_ATTR_INDEX, &self.index.to_ne_bytes())).map(drop)
     }
 
