@@ -106,6 +106,7 @@ impl Signer {
         max_size: usize,
     ) -> Result<Response, StoreError> {
         // The store verifies each upload by its CRC, which is 30 times as fast as the SHA-256 of a signed payload.
+        // `object_store` signs for S3 Express as "s3" too: with "s3express" it would encode the path twice.
         AwsAuthorizer::new(credential, "s3", &self.region)
             .with_sign_payload(false)
             .with_request_payer(self.is_requester_paying)
