@@ -35,3 +35,11 @@ The witness now stores a marker, and a sweep on any host finishes the clean-up. 
 is written only when the original needs no record of the log. That excludes a log that still holds a damaged disk: a copy
 could discard that disk, and then delete the records from which the original might repair it.
 `gc --delete-unwitnessed-records` lets the operator replace a missing witness.
+
+## A probe that proved nothing
+
+A host on a slow store answered a probe after 1.5 s even if it had not verified the binding yet, so that `hosts` would not
+call it unreachable. The watchers took every answer for a verified binding. The fault campaign found the result as soon as
+it ran hosts on copies: while the original's bucket was down, a host on a copy became a witness and deleted the records of
+12 of 64 disks. The engine's tests had their own transport, which always verified. Now an answer means a verified binding,
+unless the request says that it needs none, as those of `hosts` and placement do.

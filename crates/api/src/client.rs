@@ -21,6 +21,8 @@ use crate::{
 
 /// Marks a request that one host sends to another, which must not forward it again. It has the log ids of both.
 pub const FORWARDED_HEADER: &str = "wakedisk-forwarded";
+/// Marks a request of [`Client::get_host_unverified`].
+pub const UNVERIFIED_HEADER: &str = "wakedisk-allow-unverified";
 /// Marks a response of a host that verifies [`FORWARDED_HEADER`].
 pub const CHECKS_PEERS_HEADER: &str = "wakedisk-checks-peers";
 
@@ -239,6 +241,12 @@ impl Client {
     /// Describes the host that this client addresses, without a request to the object store.
     pub async fn get_host(&self) -> Result<Host, ApiError> {
         self.send_request(self.build_request(Method::GET, "/v1/host")).await
+    }
+
+    /// Like [`Self::get_host`], but a host whose store is slow answers before it has verified the peer binding. Success
+    /// therefore does not show that both hosts serve the same store.
+    pub async fn get_host_unverified(&self) -> Result<Host, ApiError> {
+        self.send_request(self.build_request(Method::GET, "/v1/host").header(UNVERIFIED_HEADER, "1")).await
     }
 
     /// Makes the host do a share of another host's takeover. The engine encodes `request` and the result.

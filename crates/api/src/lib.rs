@@ -19,8 +19,8 @@ mod types;
 mod usage;
 
 pub use client::{
-    CHECKS_PEERS_HEADER, Client, ClientOptions, FORWARDED_HEADER, IDLE_TIMEOUT, is_cleartext_network_url,
-    parse_api_url, validate_token,
+    CHECKS_PEERS_HEADER, Client, ClientOptions, FORWARDED_HEADER, IDLE_TIMEOUT, UNVERIFIED_HEADER,
+    is_cleartext_network_url, parse_api_url, validate_token,
 };
 pub use client_args::{ClientArgs, TOKEN_VARIABLE, read_token_variable, trim_setting};
 pub use deadline::{CLOCK_HEADER, DEADLINE_HEADER, HostTime};

@@ -78,8 +78,13 @@ impl Daemon {
         let answer: Result<Host, ApiError> = if info.api_url == self.api_url {
             Ok(self.get_host())
         } else {
-            async { self.get_peer_client(&info.api_url, info.log_id)?.with_timeout(PROBE_TIMEOUT).get_host().await }
-                .await
+            async {
+                self.get_peer_client(&info.api_url, info.log_id)?
+                    .with_timeout(PROBE_TIMEOUT)
+                    .get_host_unverified()
+                    .await
+            }
+            .await
         };
         let (state, error) = match answer {
             Ok(host) if host.name == info.name => return host,
@@ -221,7 +226,8 @@ impl Daemon {
     }
 
     async fn is_host_reachable(&self, api_url: &str, log_id: LogId) -> bool {
-        let probe = async { self.get_peer_client(api_url, log_id)?.with_timeout(PROBE_TIMEOUT).get_host().await };
+        let probe =
+            async { self.get_peer_client(api_url, log_id)?.with_timeout(PROBE_TIMEOUT).get_host_unverified().await };
         api_url == self.api_url || probe.await.is_ok()
     }
 

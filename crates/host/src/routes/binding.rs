@@ -6,7 +6,7 @@ use axum::extract::{Request, State};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use quick_cache::sync::Cache;
-use wakedisk_api::{CHECKS_PEERS_HEADER, ErrorKind, FORWARDED_HEADER};
+use wakedisk_api::{CHECKS_PEERS_HEADER, ErrorKind, FORWARDED_HEADER, UNVERIFIED_HEADER};
 use wakedisk_engine::{BindingError, PeerBinding};
 
 use crate::daemon::Daemon;
@@ -38,15 +38,20 @@ impl BindingVerifier {
         })
     }
 
-    /// Answers before the sender's probe times out, however slow the store is. The verification continues, and its
-    /// result serves later requests. Until then a probe learns only this host's state, which needs no store request.
-    async fn verify_probe_header(self: &Arc<Self>, header: &str) -> HostResult<()> {
+    /// The verification continues when the probe times out, and its result serves later requests.
+    ///
+    /// An answer makes the sender a witness, so only a probe that `allows_unverified` gets one however slow the store is.
+    async fn verify_probe_header(self: &Arc<Self>, header: &str, allows_unverified: bool) -> HostResult<()> {
         let (verifier, header) = (self.clone(), header.to_owned());
         let verification = self
             .daemon
             .environment
             .run_detached(async move { verifier.daemon.run_with_timeout(verifier.verify_header(&header)).await });
-        tokio::time::timeout(PROBE_TIMEOUT / 2, verification).await.unwrap_or(Ok(()))
+        if allows_unverified {
+            tokio::time::timeout(PROBE_TIMEOUT / 2, verification).await.unwrap_or(Ok(()))
+        } else {
+            verification.await
+        }
     }
 }
 
@@ -59,7 +64,7 @@ pub async fn check_binding(
     if let Some(header) = request.headers().get(FORWARDED_HEADER).filter(|_| request.uri().path() != "/healthz") {
         let header = header.to_str().unwrap_or_default();
         if request.method().is_safe() && request.uri().path() == "/v1/host" {
-            verifier.verify_probe_header(header).await?;
+            verifier.verify_probe_header(header, request.headers().contains_key(UNVERIFIED_HEADER)).await?;
         } else if request.method().is_safe() {
             verifier.daemon.run_query(verifier.verify_header(header)).await?;
         } else {

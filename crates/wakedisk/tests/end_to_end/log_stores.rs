@@ -3,7 +3,7 @@
 use wakedisk_api::{AcceptCheckpointRequest, WakeRequest};
 use wakedisk_bench::Guest;
 use wakedisk_dev_cluster::{Cluster, ClusterConfig, LOG_STORE_BUCKETS, StoreAccess, StoreConfig};
-use wakedisk_dev_store::{Fault, FaultKind, Settings};
+use wakedisk_dev_store::{DEFAULT_BUCKET, Fault, FaultKind, Settings};
 use wakedisk_store::{Backend, PutCondition};
 
 use crate::fixture::*;
@@ -66,6 +66,25 @@ async fn copy_of_the_main_bucket_does_not_seal_the_original_log() {
     assert!(error.message.contains("has no marker"), "{error}");
     flush_to_log_stores(&fixture, &guest).await;
     assert_eq!(read_metric(fixture.get_host(0).client(), "sealed_logs_total").await, 0.0);
+}
+
+/// The original host answers HTTP, but cannot check in its bucket whether the other host serves the same store.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn takeover_in_a_copy_keeps_the_records_of_a_host_that_is_cut_off_from_its_bucket() {
+    let fixture = start_fixture(1).await;
+    let (guests, control) = (fixture.create_guests(1, 0).await, fixture.get_store_control());
+    flush_to_log_stores(&fixture, &guests[0]).await;
+    let outage = Fault::new(FaultKind::DropRequest).with_client(fixture.get_host(0).access_key_id());
+    control.add_fault(&outage.with_bucket(DEFAULT_BUCKET)).await.unwrap();
+    control.copy_bucket_for_client(DEFAULT_BUCKET, "host-1").await.unwrap();
+    let copy_host = fixture.cluster.add_host(&[]).await.unwrap();
+    let has_left_records = async || copy_host.get_process().read_log_tail().contains("leaving the log's records");
+    wait_until("the clean-up in the copy", has_left_records).await;
+
+    copy_host.kill();
+    fixture.destroy_host(&guests);
+    fixture.cluster.add_host(&[]).await.unwrap();
+    fixture.take_over(&guests, 2).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
