@@ -127,3 +127,27 @@ The two outliers remain unexplained.
 With 300 hosts and a GC pass on a throttled store, three healthy hosts were sealed in two minutes. A backoff of up to 2 s
 gave a heartbeat about twelve attempts within the failure timeout. It now stops doubling at 80 ms. In the test, 70% of a
 host's requests get 503 for an hour: it is sealed with the old backoff, and not with the new one.
+
+## A sudden limit
+
+On three separate hosts, the store's limit dropped to 56 writes/s per host for 20 s, while GC was deleting. Flush p99 was
+11-14 s. Each host then sent 190-240 PUT/s instead of fewer than 112, and uploaded 200 MB/s instead of 75.
+
+The factor was at its maximum of 10, but nearly all of it was transient, of which commits take only the square root: 30
+objects/s. With their deletions that is still above the limit. All 32 lanes were retrying, deletions won half of the
+admissions, and so no request was ever accepted outside a run of 503s, which is what earns a lasting increase. The
+state sustained itself. The tests at 57 writes/s had missed it, because they start with the limit in place.
+
+In the model, with 5,000 dead objects; p99 in ms of each 5 s after the drop:
+
+| Variant | 0-5 s | 5-30 s | 45-50 s | Refused/s at the end | With 50% random 503s |
+|---|---|---|---|---|---|
+| Before | 1,815 | 984-2,554 | 8,941 | 82-298 | 334-495 |
+| A: commits take the whole factor above 65% of 503s | 1,578 | 713-1,263 | 747 | 75 | 372-503 |
+| B: GC's writes wait for the end of a run | 1,235 | 442-517 | 399 | 39, and deletions fall behind | 328-466 |
+| B for checkpoints too | 1,809 | 361-480 | 8,030 | 47 | up to 9,441 |
+| Credit for lasting increases above 65% of 503s | 1,926 | 538-3,661 | 474 | 35 | 334-466 |
+| **A and B** | 1,250 | 423-669 | 386 | 0 | 328-466 |
+
+B postpones each deletion by at most 9 s per attempt. While a store refuses half of all requests whatever their rate,
+old commit objects therefore accumulate, at about 30/s, until that ends. At a quarter they do not.

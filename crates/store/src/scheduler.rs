@@ -11,6 +11,9 @@ use tokio::time::Instant;
 
 use crate::throttle::Throttle;
 
+/// A write of GC waits for the end of a run of 503s for at most this many further throttle delays.
+const MAX_GC_DELAY_COUNT: usize = 20;
+
 /// What a request is for. Each class has its own concurrency limit, so no class queues behind another.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Class {
@@ -176,6 +179,13 @@ impl Scheduler {
             let resume_at = *self.write_throttled_at.lock() + delay / 2;
             if direction == Direction::Write {
                 tokio::time::sleep_until(resume_at).await;
+                // Deletions otherwise take half of the admissions, and the commits' retries never drain.
+                for _ in 0..if class == Class::Gc { MAX_GC_DELAY_COUNT } else { 0 } {
+                    if !self.throttles[direction as usize].lock().is_in_run() {
+                        break;
+                    }
+                    tokio::time::sleep(delay).await;
+                }
             }
         }
         permit

@@ -25,6 +25,9 @@ const MAX_RECOVERY_SECONDS: f64 = 30.0;
 /// the limit again, or that host would recover too fast and oscillate.
 const OVERLOAD_TIMEOUT: Duration = Duration::from_secs(60);
 const MIN_RUN_FRACTION: f64 = 0.1;
+/// Above this fraction of 503s among about the last `1 / SUSTAINED_RESPONSE_WEIGHT` responses, retries are most of the load.
+const MIN_CONGESTED_FRACTION: f64 = 0.65;
+const SUSTAINED_RESPONSE_WEIGHT: f64 = 0.02;
 
 /// 503s raise the factor, and only time lowers it. Every host recovers equally fast, and the busiest gets the most
 /// 503s, so hosts that share a limit converge on equal request rates.
@@ -35,6 +38,7 @@ pub(crate) struct Throttle {
     /// The sum of the increases that may still go to `lasting_factor`.
     increase_credit: f64,
     throttled_fraction: f64,
+    sustained_throttled_fraction: f64,
     updated_at: Instant,
     /// When the first and the last 503 of the latest overload arrived.
     overload_period: Option<(Instant, Instant)>,
@@ -47,6 +51,7 @@ impl Throttle {
             transient_factor: 1.0,
             increase_credit: 0.0,
             throttled_fraction: 0.0,
+            sustained_throttled_fraction: 0.0,
             updated_at: Instant::now(),
             overload_period: None,
         }
@@ -72,9 +77,16 @@ impl Throttle {
     }
 
     /// Returns the factor for commits, which a transient overload slows less than the writes that no guest waits for.
+    /// A congested store earns no credit, so there the whole factor applies, or the host would stay above the limit.
     pub fn update_commit_factor(&mut self) -> f64 {
         self.update_factor();
-        self.lasting_factor * self.transient_factor.sqrt()
+        let is_congested = self.sustained_throttled_fraction > MIN_CONGESTED_FRACTION;
+        self.lasting_factor * if is_congested { self.transient_factor } else { self.transient_factor.sqrt() }
+    }
+
+    /// Returns whether the latest responses are part of a run of 503s.
+    pub fn is_in_run(&self) -> bool {
+        self.throttled_fraction > MIN_RUN_FRACTION
     }
 
     pub fn record_response(&mut self, is_throttled: bool) {
@@ -88,11 +100,13 @@ impl Throttle {
         } else if self.throttled_fraction < MIN_RUN_FRACTION {
             self.increase_credit = (self.increase_credit + CREDIT_PER_ACCEPTED_REQUEST).min(MAX_CREDIT);
         }
-        if is_throttled && self.throttled_fraction > MIN_RUN_FRACTION {
+        if is_throttled && self.is_in_run() {
             let now = self.updated_at;
             let current_period = self.overload_period.filter(|(_, last_at)| now - *last_at < OVERLOAD_TIMEOUT);
             self.overload_period = Some((current_period.map_or(now, |(first_at, _)| first_at), now));
         }
+        self.sustained_throttled_fraction +=
+            SUSTAINED_RESPONSE_WEIGHT * (f64::from(is_throttled) - self.sustained_throttled_fraction);
         self.throttled_fraction += RESPONSE_WEIGHT * (f64::from(is_throttled) - self.throttled_fraction);
     }
 }
