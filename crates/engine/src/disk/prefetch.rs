@@ -20,10 +20,13 @@ use crate::prefetch::{
 const NEIGHBOR_WINDOW_CHUNKS: u32 = 8;
 /// A plan loads pages that the waiting read does not need, at a lower priority.
 const PLAN_TIMEOUT: Duration = Duration::from_secs(1);
+/// A read waits between half of this and all of it for its disk's queued history.
+const ADMISSION_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl Disk {
     /// Lets the prefetch that the wake started run for as long as the disk is open.
-    pub(crate) fn adopt_prefetch(&self, WakePrefetch { history, guard }: WakePrefetch) {
+    pub(crate) fn adopt_prefetch(&self, WakePrefetch { history, admitted, guard }: WakePrefetch) {
+        self.state.lock().tracker.history_admitted = Some(admitted);
         self.spawn_until_closed(async move |disk| {
             let _guard = guard;
             if let Ok(history) = history.await {
@@ -54,6 +57,15 @@ impl Disk {
 
     fn has_missing_frame(&self, view: &ChunkView) -> bool {
         view.fragments.iter().any(|fragment| self.services.packs.fetcher.is_missing(fragment.location))
+    }
+
+    /// Waits for a history that is queued behind those of other wakes. Its guest would otherwise send a GET for each read.
+    pub(super) async fn wait_for_history_admission(&self) {
+        let admitted = self.state.lock().tracker.history_admitted.clone();
+        if let Some(admitted) = admitted.filter(|admitted| !admitted.is_cancelled()) {
+            let timeout = self.services.environment.add_jitter(ADMISSION_TIMEOUT);
+            _ = tokio::time::timeout(timeout, admitted.cancelled()).await;
+        }
     }
 
     /// Waits for readahead that is about to claim frames of `views`, which takes far fewer GETs than the read would.

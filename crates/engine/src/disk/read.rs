@@ -68,6 +68,9 @@ impl Disk {
         let requester = self.get_requester(Class::DemandRead);
         loop {
             let (mut views, manifest) = self.capture_views(&blocks)?;
+            if views.iter().any(|view| view.unresolved != 0) {
+                self.wait_for_history_admission().await;
+            }
             let mut result =
                 manifest.resolve_views(&self.services.packs.pages, requester, &mut views).await.map(|()| Vec::new());
             if result.is_ok() {

@@ -11,9 +11,8 @@ use crate::bucket::{HeadStore, StoredHead};
 use crate::disk::Disk;
 use crate::error::{EngineError, Result};
 use crate::log::Log;
-use crate::pacing::wakes::WakePermit;
 use crate::packs::manifest::Manifest;
-use crate::prefetch::WakePrefetch;
+use crate::prefetch::{Admission, WakePrefetch};
 use crate::protocol;
 use crate::protocol::head::Attachment;
 
@@ -94,7 +93,7 @@ impl DiskManager {
             }
             let manifest = Manifest::new(stored.head.manifest.clone());
             let prefetch =
-                WakePrefetch::start(&manager.prefetcher, stored.head.id, manifest.clone(), WakePermit::default());
+                WakePrefetch::start(&manager.prefetcher, stored.head.id, manifest.clone(), Admission::Immediate);
             Ok(manager.start_disk(stored, manifest, log, prefetch))
         });
         adoption.await

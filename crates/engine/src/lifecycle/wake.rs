@@ -11,9 +11,8 @@ use crate::disk::{Disk, DiskInfo};
 use crate::error::{EngineError, Result};
 use crate::gc::run_awake_collection;
 use crate::log::Log;
-use crate::pacing::wakes::WakePermit;
 use crate::packs::manifest::Manifest;
-use crate::prefetch::WakePrefetch;
+use crate::prefetch::{Admission, WakePrefetch};
 use crate::protocol;
 use crate::protocol::head::Attachment;
 use crate::takeover::{DamagePolicy, Release};
@@ -72,13 +71,8 @@ impl DiskManager {
     /// Finishes any takeover of the disk, or begins one if `options.is_forced`, and returns the head once nobody holds
     /// the disk. The head may still name a `Recovered` log.
     pub(crate) async fn ensure_released(&self, name: &DiskName, options: ReleaseOptions) -> Result<StoredHead> {
-        Ok(self.release_head(name, options).await?.0)
-    }
-
-    /// Like [`Self::ensure_released`], and also returns whether the head named a holder at first.
-    async fn release_head(&self, name: &DiskName, options: ReleaseOptions) -> Result<(StoredHead, bool)> {
         let ReleaseOptions { is_forced, damage_policy, expected_version } = options;
-        let (mut recovered_log, mut changed_head, mut was_held) = (None, None::<StoredHead>, false);
+        let (mut recovered_log, mut changed_head) = (None, None::<StoredHead>);
         loop {
             let stored = match changed_head.take().filter(|stored| stored.head.state == DiskState::Live) {
                 Some(stored) => check_request_scope(&*self.environment).map(|()| stored)?,
@@ -86,8 +80,7 @@ impl DiskManager {
             };
             check_content_version(name, expected_version, Some((&stored.head).into()))?;
             let holder = stored.head.holder.as_ref().filter(|holder| Some(holder.log_id) != recovered_log);
-            let Some(holder) = holder else { return Ok((stored, was_held)) };
-            was_held = true;
+            let Some(holder) = holder else { return Ok(stored) };
             let mut observed = self.descriptors.read_descriptor(Class::Control, holder.log_id).await?;
             // An eviction cannot be cancelled once it has begun.
             check_request_scope(&*self.environment)?;
@@ -147,11 +140,11 @@ impl DiskManager {
         // A swap that landed has ended the previous attachment, so the wake can no longer be reported as refused.
         let mut may_have_landed = false;
         loop {
-            let result = self.release_head(name, options).await.and_then(|(stored, was_held)| match mode {
-                WakeMode::Normal => self.check_not_suspended_elsewhere(name, &stored.head).map(|()| (stored, was_held)),
-                WakeMode::Force | WakeMode::Resume(_) => Ok((stored, was_held)),
+            let result = self.ensure_released(name, options).await.and_then(|stored| match mode {
+                WakeMode::Normal => self.check_not_suspended_elsewhere(name, &stored.head).map(|()| stored),
+                WakeMode::Force | WakeMode::Resume(_) => Ok(stored),
             });
-            let (stored, was_held) = match result {
+            let stored = match result {
                 Err(error @ (EngineError::HeldElsewhere { .. } | EngineError::Suspended(_))) if may_have_landed => {
                     return Err(EngineError::Fenced(format!(
                         "this host may have held the disk briefly, but now {error}"
@@ -172,10 +165,8 @@ impl DiskManager {
             if let Some(previous) = self.disks.get_all().into_iter().find(|disk| disk.id() == stored.head.id) {
                 drop(previous.confirm_ownership().await);
             }
-            // A takeover ends an outage, and so does not queue.
-            let permit = if was_held { WakePermit::default() } else { self.prefetcher.wakes.acquire_permit().await };
             let manifest = Manifest::new(stored.head.manifest.clone());
-            let prefetch = WakePrefetch::start(&self.prefetcher, stored.head.id, manifest.clone(), permit);
+            let prefetch = WakePrefetch::start(&self.prefetcher, stored.head.id, manifest.clone(), Admission::Queued);
 
             let log = self.logs.wait_for_active().await;
             let mut head = stored.head.clone();

@@ -1,9 +1,10 @@
 //! Bounds the wakes that load their indexes at once while other guests flush. See `journal/mass-wake.md`.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::Semaphore;
 
 use super::window::Window;
 
@@ -13,33 +14,24 @@ const PERMIT_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(crate) struct WakeAdmission {
     window: Arc<Window>,
-    permits: Arc<Semaphore>,
-}
-
-/// The default value counts towards no limit.
-#[derive(Default)]
-pub(crate) struct WakePermit {
-    _permit: Option<OwnedSemaphorePermit>,
+    permits: Semaphore,
 }
 
 impl WakeAdmission {
     pub fn new(window: Arc<Window>) -> Self {
-        Self { window, permits: Arc::new(Semaphore::new(MAX_CONCURRENT_WAKES)) }
+        Self { window, permits: Semaphore::new(MAX_CONCURRENT_WAKES) }
     }
 
-    /// Returns at once unless the host is busy.
-    pub async fn acquire_permit(&self) -> WakePermit {
-        match self.window.is_busy() {
-            true => WakePermit { _permit: self.permits.clone().acquire_owned().await.ok() },
-            false => WakePermit::default(),
+    /// Starts `load` at once, or on a busy host when one of the earlier loads has ended or timed out.
+    pub async fn run_load<T>(&self, load: impl Future<Output = T>) -> T {
+        let mut load = pin!(load);
+        if self.window.is_busy() {
+            let _permit = self.permits.acquire().await;
+            if let Ok(output) = tokio::time::timeout(PERMIT_TIMEOUT, &mut load).await {
+                return output;
+            }
         }
-    }
-}
-
-impl WakePermit {
-    /// Releases the permit when `event` completes, or after `PERMIT_TIMEOUT`.
-    pub async fn hold_until(self, event: impl Future) {
-        _ = tokio::time::timeout(PERMIT_TIMEOUT, event).await;
+        load.await
     }
 }
 
@@ -55,10 +47,12 @@ async fn queues_wakes_only_on_a_busy_host_and_bounds_each_permit() {
             window.record_commit(Duration::from_millis(100));
         }
         let (admission, start_time) = (WakeAdmission::new(window), tokio::time::Instant::now());
-        let wakes = (0..3 * MAX_CONCURRENT_WAKES).map(async |_| {
-            let (permit, wait) = (admission.acquire_permit().await, start_time.elapsed());
-            permit.hold_until(tokio::time::sleep(load_duration)).await;
-            wait
+        let wakes = (0..3 * MAX_CONCURRENT_WAKES).map(|_| {
+            admission.run_load(async {
+                let wait = start_time.elapsed();
+                tokio::time::sleep(load_duration).await;
+                wait
+            })
         });
         let longest_wait = futures::future::join_all(wakes).await.into_iter().max();
         assert_eq!(longest_wait, Some(expected_wait), "commit_count={commit_count} load_duration={load_duration:?}");

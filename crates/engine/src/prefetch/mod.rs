@@ -19,7 +19,7 @@ use wakedisk_store::{Class, Direction, Environment, Requester, Store};
 use self::fragments::get_frame_size;
 pub(crate) use self::fragments::{EXTENSION_CHUNK_COUNT, is_small_fragment, select_extensions, select_small_fragments};
 pub(crate) use self::tracker::{Distance, Hint, ReadTracker};
-pub(crate) use self::wake::WakePrefetch;
+pub(crate) use self::wake::{Admission, WakePrefetch};
 use crate::config::EngineConfig;
 use crate::pacing::backlog::{Backlog, BacklogCharge};
 use crate::pacing::wakes::WakeAdmission;
@@ -104,7 +104,7 @@ pub(crate) struct Prefetcher {
     history_saves: Mutex<TokenBucket>,
     /// Bounds the disks whose hot chunks are being rewritten.
     pub rewrites: Semaphore,
-    pub wakes: WakeAdmission,
+    wakes: WakeAdmission,
 }
 
 impl Prefetcher {

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use az::{SaturatingAs, StrictAs};
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
+use tokio_util::sync::CancellationToken;
 use wakedisk_format::{AccessHistory, CHUNK_SIZE};
 
 use super::history::HistoryRecorder;
@@ -76,6 +77,8 @@ pub(crate) struct ReadTracker {
     pub history: HistoryRecorder,
     /// Held while readahead is planned, so that the GETs of an earlier window extend to the later ones.
     pub readahead_lock: Arc<tokio::sync::Mutex<()>>,
+    /// See [`super::WakePrefetch::admitted`].
+    pub history_admitted: Option<CancellationToken>,
     is_saving: bool,
     regions: FxHashMap<u32, Region>,
     streams: Streams,
@@ -99,6 +102,7 @@ impl ReadTracker {
             limits,
             history: HistoryRecorder::new(limits.recorded_chunk_count),
             readahead_lock: Arc::default(),
+            history_admitted: None,
             is_saving: false,
             regions: FxHashMap::default(),
             streams: Streams::default(),
@@ -117,6 +121,7 @@ impl ReadTracker {
             self.regions.entry(entry.chunk / REGION_CHUNKS).or_default().predicted_chunks |= get_chunk_bit(entry.chunk);
         }
         self.history.set_previous(history);
+        self.history_admitted = None;
     }
 
     /// Records a read of `blocks`. `get_spare_size` returns the bytes that the host can add to its prefetch.

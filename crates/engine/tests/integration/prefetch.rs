@@ -362,15 +362,25 @@ async fn caches_frame_again_after_damaged_response() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn queues_wakes_only_on_a_busy_host_and_never_takeovers() {
-    for (flush_seconds, is_held, is_queue_expected) in [(0, false, false), (15, false, true), (15, true, false)] {
+async fn busy_host_queues_histories_but_not_wakes_and_bounds_the_wait_of_reads() {
+    const DISK_COUNT: u64 = 40;
+    for (flush_seconds, is_held) in [(0, false), (15, false), (15, true)] {
         let cluster = Cluster::with_cache(CACHE_CAPACITY);
-        let (previous_host, host) = (cluster.start_host().await, start_host(&cluster, |_| {}).await);
-        let names: Vec<String> = (0..40).map(|index| format!("disk-{index}")).collect();
-        join_all(names.iter().map(|name| previous_host.create_filled_disk(name, 1))).await;
-        if is_held {
-            join_all(names.iter().map(|name| previous_host.wake_disk(name))).await;
-        }
+        let previous_host = cluster.start_host().await;
+        let host = start_host(&cluster, |config| config.read_hedge_count = 1).await;
+        let names: Vec<String> = (0..DISK_COUNT).map(|index| format!("disk-{index}")).collect();
+        let blocks = (0..32).map(|chunk| chunk * CHUNK_SIZE / BLOCK_BYTES);
+        let images = join_all(names.iter().map(async |name| {
+            let (disk, mut image) = (previous_host.create_awake_disk(name).await, Image::default());
+            image.write_blocks(&disk, blocks.clone()).await;
+            read_blocks(&disk, &image, blocks.clone()).await;
+            previous_host.sleep_disk(name).await;
+            if is_held {
+                previous_host.wake_disk(name).await;
+            }
+            image
+        }))
+        .await;
         let run_flushes = async |name| {
             let (disk, mut image) = (host.create_awake_disk(name).await, Image::default());
             loop {
@@ -378,20 +388,29 @@ async fn queues_wakes_only_on_a_busy_host_and_never_takeovers() {
                 disk.flush().await.unwrap();
             }
         };
-        let measure_wakes = async {
+        let check_wakes = async {
             sleep_seconds(flush_seconds).await;
-            // No index is returned, so every wake keeps its permit until the timeout.
-            let _gate = host.hold_requests(Method::Get, "packs/");
+            // No index is returned, so every history keeps its permit until the timeout.
+            let gate = host.hold_requests(Method::Get, "packs/");
             let start_time = Instant::now();
             let wakes = names.iter().map(async |name| host.engine.wake_disk(&parse_name(name), WakeMode::Force).await);
-            assert!(join_all(wakes).await.iter().all(Result::is_ok));
-            start_time.elapsed()
+            let disks: Vec<_> = join_all(wakes).await.into_iter().map(Result::unwrap).collect();
+            assert!(start_time.elapsed() < Duration::from_secs(5), "is_held={is_held}");
+            // A history that has been admitted sends GETs for its page and for the directory.
+            let request_count = sum_metric(&host, "store_requests", &["demand_read"]);
+            assert_eq!(
+                request_count < 2 * DISK_COUNT,
+                flush_seconds > 0,
+                "is_held={is_held} request_count={request_count}"
+            );
+            gate.open();
+            let reads = disks.iter().zip(&images).map(|(disk, image)| read_blocks(disk, image, [0]));
+            let slowest_read = join_all(reads).await.into_iter().max().unwrap();
+            assert!(slowest_read <= Duration::from_secs(2) + 4 * LATENCY, "slowest_read={slowest_read:?}");
         };
-        let duration = tokio::select! {
-            duration = measure_wakes => duration,
+        tokio::select! {
+            () = check_wakes => {}
             _ = join_all(["busy-0", "busy-1", "busy-2"].map(run_flushes)) => unreachable!(),
-        };
-        let is_queued = duration >= Duration::from_secs(9);
-        assert_eq!(is_queued, is_queue_expected, "flush_seconds={flush_seconds} is_held={is_held} {duration:?}");
+        }
     }
 }
