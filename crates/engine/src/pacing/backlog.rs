@@ -1,80 +1,90 @@
 //! Detects from the amount of queued prefetch that the host is congested, or in a mass wake.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use az::SaturatingAs;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::util::rate_meter::RateMeter;
-
-/// Read-around may fill the backlog up to this size plus what the host fetches in `DELIVERY_WINDOW`, which is about two
+/// Read-around may fill the backlog up to this size plus what the host can fetch in `DELIVERY_WINDOW`, which is about two
 /// round trips. It thus widens on a fast link, and queues little on a slow one. See `journal/mass-wake.md`.
 const MIN_BACKLOG_LIMIT: u64 = 96 << 20;
 const MAX_BACKLOG_LIMIT: u64 = 512 << 20;
 const DELIVERY_WINDOW: Duration = Duration::from_millis(300);
+/// With a smaller backlog, the delivery rate shows the demand and not the link's capacity.
+const MIN_MEASURED_BACKLOG: u64 = MIN_BACKLOG_LIMIT / 2;
 /// A backlog above this is a mass wake. Rewrites wait for `MASS_WAKE_COOLDOWN` after it, since other hosts are probably
 /// in one too, and the guests are still starting.
 const MASS_WAKE_BACKLOG: u64 = 1 << 30;
 const MASS_WAKE_COOLDOWN: Duration = Duration::from_secs(30);
 
-/// The uncompressed bytes of history and read-around.
-#[derive(Default)]
-struct ByteCounts {
+/// Counts the uncompressed bytes of history and read-around.
+struct State {
     /// Planned, and not yet cached.
-    queued: AtomicU64,
-    finished: AtomicU64,
+    queued_bytes: u64,
+    /// Decays with the time constant `DELIVERY_WINDOW`, but only while it is measured. A cold start therefore begins
+    /// with the capacity that the previous one found.
+    delivered_bytes: f64,
+    updated_at: Instant,
+    /// When the cooldown of the last mass wake ends.
+    idle_from: Instant,
 }
 
-pub(crate) struct Backlog {
-    bytes: Arc<ByteCounts>,
-    delivery_rate: Mutex<RateMeter>,
-    /// When the cooldown of the last mass wake ends.
-    idle_from: Mutex<Instant>,
+impl State {
+    fn record_delivery(&mut self, byte_count: u64) {
+        let now = Instant::now();
+        let elapsed = now - std::mem::replace(&mut self.updated_at, now);
+        if self.queued_bytes >= MIN_MEASURED_BACKLOG {
+            let decay = (-elapsed.div_duration_f64(DELIVERY_WINDOW)).exp();
+            self.delivered_bytes = self.delivered_bytes * decay + byte_count as f64;
+        }
+        self.queued_bytes -= byte_count;
+    }
 }
+
+pub(crate) struct Backlog(Arc<Mutex<State>>);
 
 impl Backlog {
     pub fn new() -> Self {
-        Self {
-            bytes: Arc::default(),
-            delivery_rate: RateMeter::new(DELIVERY_WINDOW, 0).into(),
-            idle_from: Instant::now().into(),
-        }
+        let (now, delivered_bytes) = (Instant::now(), (MAX_BACKLOG_LIMIT / 2) as f64);
+        Self(Arc::new(Mutex::new(State { queued_bytes: 0, delivered_bytes, updated_at: now, idle_from: now })))
     }
 
     pub fn get_byte_count(&self) -> u64 {
-        self.bytes.queued.load(Relaxed)
+        self.0.lock().queued_bytes
     }
 
     pub fn is_idle(&self) -> bool {
-        self.bytes.queued.load(Relaxed) == 0 && Instant::now() >= *self.idle_from.lock()
+        let state = self.0.lock();
+        state.queued_bytes == 0 && Instant::now() >= state.idle_from
     }
 
     pub fn charge_bytes(&self, byte_count: u64) -> BacklogCharge {
-        if self.bytes.queued.fetch_add(byte_count, Relaxed) > MASS_WAKE_BACKLOG {
-            *self.idle_from.lock() = Instant::now() + MASS_WAKE_COOLDOWN;
+        let mut state = self.0.lock();
+        state.record_delivery(0);
+        if state.queued_bytes > MASS_WAKE_BACKLOG {
+            state.idle_from = Instant::now() + MASS_WAKE_COOLDOWN;
         }
-        BacklogCharge(self.bytes.clone(), byte_count)
+        state.queued_bytes += byte_count;
+        BacklogCharge(self.0.clone(), byte_count)
     }
 
     /// Returns the bytes that read-around may add to the backlog. It is negative while the host is congested.
     pub fn get_spare_size(&self) -> i64 {
-        let mut meter = self.delivery_rate.lock();
-        let delivered_bytes = meter.update_rate(self.bytes.finished.load(Relaxed)) * DELIVERY_WINDOW.as_secs_f64();
-        let limit = MAX_BACKLOG_LIMIT.min(MIN_BACKLOG_LIMIT.saturating_add(delivered_bytes.saturating_as()));
-        limit.cast_signed() - self.get_byte_count().cast_signed()
+        let mut state = self.0.lock();
+        state.record_delivery(0);
+        let limit = MAX_BACKLOG_LIMIT.min(MIN_BACKLOG_LIMIT.saturating_add(state.delivered_bytes.saturating_as()));
+        limit.cast_signed() - state.queued_bytes.cast_signed()
     }
 }
 
 /// Counts bytes as backlog until it is dropped.
-pub(crate) struct BacklogCharge(Arc<ByteCounts>, u64);
+pub(crate) struct BacklogCharge(Arc<Mutex<State>>, u64);
 
 impl Drop for BacklogCharge {
     fn drop(&mut self) {
-        self.0.queued.fetch_sub(self.1, Relaxed);
-        self.0.finished.fetch_add(self.1, Relaxed);
+        self.0.lock().record_delivery(self.1);
     }
 }
 
@@ -92,17 +102,22 @@ async fn stays_busy_for_the_cooldown_of_a_mass_wake_only() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn spare_size_follows_the_delivery_rate() {
+async fn spare_size_follows_the_delivery_rate_under_a_backlog_and_survives_light_load() {
     for (mebibytes_per_second, expected_mebibytes) in [(0, 96..97), (200, 140..170), (5000, 512..513)] {
         let backlog = Backlog::new();
-        for _ in 0..200 {
-            drop(backlog.charge_bytes((mebibytes_per_second << 20) / 100));
-            tokio::time::advance(Duration::from_millis(10)).await;
-            backlog.get_spare_size();
-        }
+        let deliver_for_two_seconds = async |mebibytes_per_second: u64| {
+            for _ in 0..200 {
+                drop(backlog.charge_bytes((mebibytes_per_second << 20) / 100));
+                tokio::time::advance(Duration::from_millis(10)).await;
+            }
+        };
+        let charge = backlog.charge_bytes(MIN_BACKLOG_LIMIT);
+        deliver_for_two_seconds(mebibytes_per_second).await;
+        let limit = backlog.get_spare_size() + MIN_BACKLOG_LIMIT.cast_signed();
+        assert!(expected_mebibytes.contains(&(limit >> 20)), "limit={limit}");
+        drop(charge);
         let spare_size = backlog.get_spare_size();
-        assert!(expected_mebibytes.contains(&(spare_size >> 20)), "spare_size={spare_size}");
-        let _charge = backlog.charge_bytes(1 << 30);
-        assert_eq!(backlog.get_spare_size(), spare_size - (1 << 30));
+        deliver_for_two_seconds(1).await;
+        assert_eq!(backlog.get_spare_size(), spare_size);
     }
 }
