@@ -127,7 +127,7 @@ pub struct EngineSettings {
     #[arg(default_value = format_codec(EngineConfig::default().pack_codec))]
     pack_codec: Codec,
     /// Identical requests sent for one small read that a guest waits for
-    #[arg(long, env = "WAKEDISK_READ_HEDGE_COUNT", value_name = "COUNT", value_parser = parse_count_in(1..=8))]
+    #[arg(long, env = "WAKEDISK_READ_HEDGE_COUNT", value_name = "COUNT", value_parser = parse_count_in(1..=16))]
     #[arg(default_value_t = EngineConfig::default().read_hedge_count)]
     read_hedge_count: usize,
     /// Maximum of data that a disk's access history lists, and that a wake prefetches. 0 disables the history

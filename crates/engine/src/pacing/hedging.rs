@@ -14,6 +14,9 @@ pub(crate) const MAX_HEDGED_BYTES: u64 = 512 << 10;
 /// Bounds the additional requests of a whole host, so that hedging cannot overload a busy store.
 const HEDGES_PER_SECOND: f64 = 150.0;
 const MAX_HEDGE_BURST: f64 = 600.0;
+/// A wake reads its metadata in three round trips with many requests each, whereas a cold start waits for dozens of
+/// frames one after another. Further copies are therefore left to those.
+const MAX_METADATA_COPY_COUNT: usize = 6;
 /// A smaller prefetch window shows that the link is nearly full, and reduces the hedging budget in proportion.
 const MIN_UNCONGESTED_WINDOW: f64 = (48 << 20) as f64;
 
@@ -34,6 +37,15 @@ impl HedgeBudget {
     /// Returns how many identical requests to send for a read of `byte_count` bytes. The count falls as the host's
     /// budget runs low, and while the store throttles reads.
     pub fn choose_copy_count(&self, class: Class, byte_count: u64) -> usize {
+        self.take_copies(class, byte_count, self.hedge_count.min(MAX_METADATA_COPY_COUNT))
+    }
+
+    /// Like [`Self::choose_copy_count`], for the frames of a guest's read.
+    pub fn choose_frame_copy_count(&self, class: Class, byte_count: u64) -> usize {
+        self.take_copies(class, byte_count, self.hedge_count)
+    }
+
+    fn take_copies(&self, class: Class, byte_count: u64, max_count: usize) -> usize {
         if !is_urgent(class) || byte_count > MAX_HEDGED_BYTES {
             return 1;
         }
@@ -41,7 +53,7 @@ impl HedgeBudget {
         let mut hedges = self.hedges.lock();
         let share = (hedges.get_token_count() / (MAX_HEDGE_BURST / 2.0)).clamp(0.0, 1.0);
         let throttle_factor = self.store.get_throttle_factor(Direction::Read);
-        let extra_count = (self.hedge_count.saturating_sub(1) as f64 * share / throttle_factor).round();
+        let extra_count = (max_count.saturating_sub(1) as f64 * share / throttle_factor).round();
         hedges.take(extra_count * copy_cost);
         1 + extra_count.saturating_as::<usize>()
     }

@@ -314,7 +314,11 @@ impl Fetcher {
             EntryKind::Frame if is_encoded => Form::Encoded,
             EntryKind::Frame => Form::Decoded,
         };
-        let copy_count = if is_hedged { self.reader.hedges.choose_copy_count(requester.class, byte_count) } else { 1 };
+        let copy_count = match kind {
+            _ if !is_hedged => 1,
+            EntryKind::Frame => self.reader.hedges.choose_frame_copy_count(requester.class, byte_count),
+            EntryKind::Page => self.reader.hedges.choose_copy_count(requester.class, byte_count),
+        };
         let bytes = self.reader.read_span(requester, &range.entries, copy_count).await;
         let (frames, _range) = match form {
             Form::Decoded | Form::Page => {

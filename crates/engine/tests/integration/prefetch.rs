@@ -180,6 +180,22 @@ async fn stops_hedging_while_the_store_throttles_reads() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn sends_more_copies_for_frames_than_for_heads() {
+    let cluster = Cluster::with_cache(CACHE_CAPACITY);
+    let image = start_host(&cluster, |_| {}).await.create_filled_disk("disk", 64).await;
+    let host = start_host(&cluster, |config| (config.read_around_size, config.read_hedge_count) = (0, 12)).await;
+    let requests = host.record_requests();
+    let take_get_count = |prefix| {
+        requests.lock().drain(..).filter(|(method, key)| *method == Method::Get && key.starts_with(prefix)).count()
+    };
+    let disk = host.wake_disk("disk").await;
+    sleep_seconds(1).await;
+    assert_eq!(take_get_count("heads/"), 6);
+    read_blocks(&disk, &image, [32]).await;
+    assert_eq!(take_get_count("packs/"), 12);
+}
+
+#[tokio::test(start_paused = true)]
 async fn shares_one_get_between_concurrent_misses() {
     let cluster = Cluster::with_cache(CACHE_CAPACITY);
     let image = start_host(&cluster, |_| {}).await.create_filled_disk("disk", 64).await;
