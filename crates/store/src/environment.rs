@@ -19,6 +19,8 @@ pub enum Pool {
     Background,
     /// File I/O, which may hang for any length of time, and so must not hold up CPU-bound work.
     Io,
+    /// File I/O at the priority of `Background`. Most of its time goes to allocating the page cache.
+    BackgroundIo,
 }
 
 /// Clock, randomness and task execution. Timers are `tokio::time`, which the simulator pauses.
@@ -95,6 +97,7 @@ pub struct SystemEnvironment {
     /// A fixed pool: every thread keeps an allocator heap, so threads beyond the cores only cost memory.
     workers: WorkerPool,
     background_workers: WorkerPool,
+    background_io_workers: WorkerPool,
 }
 
 impl SystemEnvironment {
@@ -106,6 +109,7 @@ impl SystemEnvironment {
             runtime: tokio::runtime::Handle::current(),
             workers: WorkerPool::start("compute", thread_count, 0),
             background_workers: WorkerPool::start("background", thread_count, BACKGROUND_NICE_INCREMENT),
+            background_io_workers: WorkerPool::start("background-io", thread_count, BACKGROUND_NICE_INCREMENT),
         }
     }
 }
@@ -132,6 +136,7 @@ impl Environment for SystemEnvironment {
         match pool {
             Pool::Compute => self.workers.spawn_job(job),
             Pool::Background => self.background_workers.spawn_job(job),
+            Pool::BackgroundIo => self.background_io_workers.spawn_job(job),
             Pool::Io => drop(self.runtime.spawn_blocking(job)),
         }
     }
@@ -151,6 +156,8 @@ async fn background_jobs_have_a_lower_priority_and_delay_no_compute_job() {
     };
     let mut jobs: Vec<_> = std::iter::repeat_n(lock.clone(), 32).map(start_blocked_job).collect();
     assert_eq!(environment.run_blocking(get_nice_value).await, get_nice_value());
+    let expected_value = (get_nice_value() + BACKGROUND_NICE_INCREMENT).min(19);
+    assert_eq!(environment.run_job(Pool::BackgroundIo, get_nice_value).await, expected_value);
     drop(guard);
-    assert_eq!(jobs.pop().unwrap().await, (get_nice_value() + BACKGROUND_NICE_INCREMENT).min(19));
+    assert_eq!(jobs.pop().unwrap().await, expected_value);
 }

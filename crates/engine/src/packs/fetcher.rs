@@ -149,6 +149,7 @@ pub(crate) struct Fetcher {
     pub in_flight: Arc<InFlight>,
     cache_reads: CacheJobs,
     cache_writes: CacheJobs,
+    prefetch_writes: CacheJobs,
     /// Bounds the bytes waiting to be written to the cache.
     insert_bytes: Arc<Semaphore>,
     /// Any write job stores all of these, because a busy runtime starts fewer jobs than it completes GETs.
@@ -175,15 +176,19 @@ impl Fetcher {
             environment,
             in_flight: Arc::default(),
             queued_inserts: Arc::default(),
-            cache_reads: CacheJobs::new("read", MAX_CACHE_READS, CACHE_READ_TIMEOUT),
-            cache_writes: CacheJobs::new("write", MAX_CACHE_WRITES, STALL_THRESHOLD),
+            cache_reads: CacheJobs::new("read", Pool::Io, MAX_CACHE_READS, CACHE_READ_TIMEOUT),
+            cache_writes: CacheJobs::new("write", Pool::Io, MAX_CACHE_WRITES, STALL_THRESHOLD),
+            prefetch_writes: CacheJobs::new("prefetch", Pool::BackgroundIo, MAX_CACHE_WRITES, STALL_THRESHOLD),
             insert_bytes: Arc::new(Semaphore::new((config.memory_limit / 4) as usize)),
         }
     }
 
     /// Returns for how long the cache device has left an operation unanswered, if that counts as a stall.
     pub fn detect_cache_stall(&self) -> Option<Duration> {
-        self.cache_reads.detect_stall().max(self.cache_writes.detect_stall())
+        [&self.cache_reads, &self.cache_writes, &self.prefetch_writes]
+            .into_iter()
+            .filter_map(CacheJobs::detect_stall)
+            .max()
     }
 
     /// For the methods that do not block. [`Self::read_cache`] and [`Self::insert_frames`] run the others.
@@ -403,10 +408,12 @@ impl Fetcher {
         }
     }
 
-    /// Writes prefetched `frames`, whose memory the caller accounts for, to the cache. Waits for at most `STALL_THRESHOLD`.
+    /// Writes prefetched `frames`, whose memory the caller accounts for, to the cache, at a lower priority than flushes.
+    /// Waits for at most `STALL_THRESHOLD`.
     pub async fn insert_reserved_frames(&self, owner: u128, frames: Frames) {
         if !frames.is_empty() {
-            self.update_cache(move |cache| cache.insert_prefetched(owner, &frames)).await;
+            let cache = self.cache.clone();
+            self.prefetch_writes.run_job(&self.environment, move || cache.insert_prefetched(owner, &frames)).await;
         }
     }
 

@@ -35,14 +35,15 @@ impl RunningJobs {
 /// The jobs of one kind of operation.
 pub(super) struct CacheJobs {
     operation: &'static str,
+    pool: Pool,
     permits: Arc<Semaphore>,
     timeout: Duration,
     running: Arc<Mutex<RunningJobs>>,
 }
 
 impl CacheJobs {
-    pub fn new(operation: &'static str, max_thread_count: usize, timeout: Duration) -> Self {
-        Self { operation, permits: Arc::new(Semaphore::new(max_thread_count)), timeout, running: Arc::default() }
+    pub fn new(operation: &'static str, pool: Pool, max_thread_count: usize, timeout: Duration) -> Self {
+        Self { operation, pool, permits: Arc::new(Semaphore::new(max_thread_count)), timeout, running: Arc::default() }
     }
 
     /// Returns the age of the oldest running job if the device is stalled. Logs the start and the end of a stall.
@@ -79,7 +80,7 @@ impl CacheJobs {
                 drop(permit);
                 result
             };
-            environment.run_job(Pool::Io, tracked_job).await
+            environment.run_job(self.pool, tracked_job).await
         };
         tokio::time::timeout(self.timeout, completion).await.inspect_err(|_| _ = self.detect_stall()).ok()
     }
