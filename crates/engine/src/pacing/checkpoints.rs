@@ -1,12 +1,14 @@
 //! Fits background checkpoints into their share of the PUT budget. A checkpoint takes one PUT for its pack, and one for
 //! its head unless it is interim.
 
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use az::SaturatingAs;
 use parking_lot::Mutex;
 
 use crate::config::EngineConfig;
+use crate::util::rate_meter::RateMeter;
 use crate::util::token_bucket::TokenBucket;
 
 /// Some stores allow only one write per second to a key.
@@ -18,23 +20,53 @@ const PUTS_WITH_HEAD: f64 = 2.0;
 const MAX_LOG_FACTOR: f64 = 2.0;
 /// Throttling alone stretches it less, since its slots are then also deleted later.
 const MAX_THROTTLED_LOG_FACTOR: f64 = 1.4;
+/// With the records that checkpoints have yet to release, the log holds at most this many times its size target. Not far
+/// above that, new records wait.
+const MAX_RETAINED_FACTOR: f64 = 3.0;
+/// The heartbeat intervals from the start of a checkpoint until a heartbeat releases its records. An interim one also
+/// waits for the next table, and for the heartbeat that names it.
+const HEAD_RELEASE_DELAY: f64 = 2.0;
+const INTERIM_RELEASE_DELAY: f64 = 4.0;
 
 fn get_put_rate(config: &EngineConfig, throttle_factor: f64) -> f64 {
     config.put_budget as f64 * PUT_BUDGET_SHARE / throttle_factor
 }
 
+fn get_seconds_to_fill(config: &EngineConfig, bytes_per_second: f64) -> f64 {
+    config.log_size_target as f64 / bytes_per_second.max(1.0)
+}
+
+/// Returns the longest interval, in seconds, that leaves the log room for `release_delay` heartbeat intervals.
+fn get_max_interval(config: &EngineConfig, seconds_to_fill: f64, release_delay: f64) -> f64 {
+    seconds_to_fill * MAX_RETAINED_FACTOR - release_delay * config.heartbeat_interval.as_secs_f64()
+}
+
 /// Gives heads what the packs leave of the share.
-pub(crate) struct CheckpointBudget(Mutex<TokenBucket>);
+pub(crate) struct CheckpointBudget {
+    tokens: Mutex<TokenBucket>,
+    record_bytes: Mutex<RateMeter>,
+}
 
 impl CheckpointBudget {
     pub fn new(config: &EngineConfig) -> Self {
         let rate = get_put_rate(config, 1.0);
-        Self(Mutex::new(TokenBucket::new(rate, rate.max(PUTS_WITH_HEAD))))
+        Self {
+            tokens: Mutex::new(TokenBucket::new(rate, rate.max(PUTS_WITH_HEAD))),
+            record_bytes: Mutex::new(RateMeter::new(MIN_CHECKPOINT_INTERVAL, 0)),
+        }
+    }
+
+    /// Returns whether the log has room for the records that arrive while an interim checkpoint waits to be published.
+    /// `record_bytes` counts all records of the host.
+    pub fn has_room_for_interim(&self, config: &EngineConfig, record_bytes: &AtomicU64) -> bool {
+        let bytes_per_second = self.record_bytes.lock().update_rate(record_bytes.load(Relaxed));
+        let seconds_to_fill = get_seconds_to_fill(config, bytes_per_second);
+        get_max_interval(config, seconds_to_fill, INTERIM_RELEASE_DELAY) >= seconds_to_fill * MAX_LOG_FACTOR
     }
 
     /// Charges a checkpoint, and returns whether that includes its head.
     pub fn admit_checkpoint(&self, config: &EngineConfig, throttle_factor: f64) -> bool {
-        let (mut tokens, rate) = (self.0.lock(), get_put_rate(config, throttle_factor));
+        let (mut tokens, rate) = (self.tokens.lock(), get_put_rate(config, throttle_factor));
         tokens.set_rate(rate);
         let has_head = tokens.try_take(PUTS_WITH_HEAD).is_ok();
         // Checkpoints come in bursts, so packs run up a debt, of at most one second, that later heads wait for.
@@ -56,11 +88,12 @@ pub(crate) fn choose_checkpoint_interval(
     throttle_factor: f64,
 ) -> Duration {
     let seconds_for_packs = disk_count as f64 / get_put_rate(config, 1.0);
-    let seconds_to_fill = config.log_size_target as f64 / bytes_per_second.max(1.0);
+    let seconds_to_fill = get_seconds_to_fill(config, bytes_per_second);
     let max_interval = config.checkpoint_interval.max(Duration::from_secs_f64(PUTS_WITH_HEAD * seconds_for_packs));
     let interval = seconds_for_packs
         .max(seconds_to_fill * throttle_factor.min(MAX_THROTTLED_LOG_FACTOR))
-        .min(seconds_to_fill * MAX_LOG_FACTOR);
+        .min(seconds_to_fill * MAX_LOG_FACTOR)
+        .min(get_max_interval(config, seconds_to_fill, HEAD_RELEASE_DELAY).max(seconds_to_fill));
     Duration::from_secs_f64(interval).max(MIN_CHECKPOINT_INTERVAL).min(max_interval)
 }
 

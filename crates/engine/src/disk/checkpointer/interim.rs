@@ -21,6 +21,9 @@ impl Checkpointer {
     /// Returns whether the next background checkpoint may be interim. Unflushed changes that are stored already need the
     /// head to be current, to spill or to be collected.
     pub(super) fn may_skip_head(&self) -> bool {
+        if !self.services.budget.has_room_for_interim(&self.services.config, &self.services.counters.record_bytes) {
+            return false;
+        }
         let state = self.disk.state.lock();
         let layers = &state.layers;
         let is_head_due = layers

@@ -3,12 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use wakedisk_block::BlockDevice;
 use wakedisk_engine::{Disk, EngineConfig, WakeMode};
 use wakedisk_format::{CommitEntry, CommitHeader, encode_object, keys};
 use wakedisk_sim::Zones;
 
 use super::script::*;
-use crate::fixture::{Gate, Host, Image, parse_name, sleep_seconds};
+use crate::fixture::{Cluster, Gate, Host, Image, parse_name, sleep_seconds};
 
 const TABLE_PUT: Matcher = |request| LOG_PUT(request) && request.key.contains("/checkpoints/");
 /// So many blocks bring a disk near its memory limit, which starts an upload or a checkpoint.
@@ -193,4 +194,30 @@ async fn accepted_checkpoint_of_a_lost_log_is_the_interim_one() {
     let (_, loss) = scenario.peer.engine.accept_checkpoint(&parse_name("disk"), true).await.unwrap();
     assert_eq!(loss.unwrap().known_flush_count, 0);
     scenario.image.assert_equal(&*scenario.peer.wake_disk("disk").await).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn log_that_fills_within_seconds_stays_below_its_limit() {
+    // 40 disks fill the log every 1.3 s, and the budget pays for their packs only every 5 s.
+    const LOG_SIZE_TARGET: u64 = 1 << 20;
+    let cluster = Cluster::default();
+    let configure = |config: &mut EngineConfig| (config.put_budget, config.log_size_target) = (20, LOG_SIZE_TARGET);
+    let (host, mut disks) = (cluster.start_configured_host(configure).await, Vec::new());
+    for index in 0..40 {
+        disks.push((host.create_awake_disk(&format!("disk-{index}")).await, Image::default()));
+    }
+    let mut max_log_bytes = 0.0_f64;
+    for tick_index in 0..300 {
+        for (disk, image) in &mut disks {
+            image.write_blocks(disk, [tick_index % 16]).await;
+            let disk = disk.clone();
+            tokio::spawn(async move { disk.flush().await });
+        }
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        if tick_index >= 100 {
+            max_log_bytes = max_log_bytes.max(host.get_metric("log_bytes"));
+        }
+    }
+    let factor = max_log_bytes / LOG_SIZE_TARGET as f64;
+    assert!((2.0..3.25).contains(&factor), "factor={factor}");
 }
