@@ -34,6 +34,7 @@ const HOST_LAYERS: Layers = &[
         "limiter",
         "log_stores",
         "metrics",
+        "runtime",
         "signals",
         "sockets",
     ],

@@ -7,7 +7,7 @@ use std::sync::{Arc, LazyLock};
 
 use anyhow::{Context, bail};
 use async_trait::async_trait;
-use tokio::runtime::{Builder, Runtime};
+use tokio::runtime::Runtime;
 use tokio::sync::Semaphore;
 use wakedisk_api::Protocol;
 use wakedisk_block::BlockDevice;
@@ -17,6 +17,7 @@ use wakedisk_export::DetachedServer;
 use crate::access::{grant_access, resolve_user};
 use crate::block_device::{HostDevice, flush_device_in_child};
 use crate::resume_record::{RECORD_EXTENSION, RESERVATION_EXTENSION, RecordReservation};
+use crate::runtime::build_runtime;
 use crate::socket_directory::{DEVICE_EXTENSION, SocketDirectory};
 use crate::sockets::{DetachedSocket, GuestSocket, SocketOptions, Sockets};
 
@@ -25,9 +26,8 @@ const MAX_JOB_COUNT: usize = 8;
 
 /// Serves guests' requests, and nothing else. An upload needs a poll for each write to its socket, so in a run queue
 /// behind a thousand busy guests, commits and heartbeats would take seconds. See `journal/flush-cpu.md`.
-static GUEST_RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
-    Builder::new_multi_thread().thread_name("guest").enable_all().build().expect("threads can be created at start")
-});
+static GUEST_RUNTIME: LazyLock<Runtime> =
+    LazyLock::new(|| build_runtime("guest").expect("threads can be created at start"));
 
 #[derive(Clone)]
 pub struct UnixSockets {

@@ -158,7 +158,11 @@ fn main() -> ExitCode {
     logging::abort_on_panic();
     raise_open_file_limit();
     wakedisk_dev_store::reserve_descriptor_table();
-    let result = tokio::runtime::Runtime::new().map_err(anyhow::Error::from).and_then(|runtime| {
+    let runtime = match cli.command {
+        Command::Host(_) => wakedisk_host::build_runtime("engine"),
+        _ => tokio::runtime::Runtime::new(),
+    };
+    let result = runtime.map_err(anyhow::Error::from).and_then(|runtime| {
         let result = runtime.block_on(run_command(cli.command));
         // Dropping the runtime would wait for blocking tasks, such as a read of standard input.
         runtime.shutdown_background();

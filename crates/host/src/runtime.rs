@@ -1,0 +1,15 @@
+//! The threads that run a host's tasks.
+
+use tokio::runtime::{Builder, Runtime};
+
+/// A runtime has this many threads, or one for each `CORES_PER_THREAD` cores if that is more.
+const BASE_THREAD_COUNT: usize = 8;
+const CORES_PER_THREAD: usize = 4;
+
+/// A thread for every core would spread short tasks over idle threads with cold caches, which takes a quarter more CPU
+/// time. Long computations have threads of their own. See `journal/flush-cpu.md`.
+pub fn build_runtime(thread_name: &str) -> std::io::Result<Runtime> {
+    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    let thread_count = (core_count / CORES_PER_THREAD).max(BASE_THREAD_COUNT).min(core_count);
+    Builder::new_multi_thread().worker_threads(thread_count).thread_name(thread_name).enable_all().build()
+}
