@@ -47,9 +47,16 @@ impl<'a> ZonalRecovery<'a> {
     /// Seals the lane groups, and adds their records to `index`. Waits while too many stores are unreachable.
     pub async fn seal_groups(&self, index: &Mutex<LogIndex>) -> Result<Quorum<'_>> {
         let group_count = self.groups.lock().len();
-        let seal_group = async |group_index| loop {
-            if let Some(views) = self.seal_group(group_index, index).await? {
-                return Result::Ok(views);
+        // Only a marker shows which bucket answers, so an address that changed during an attempt makes an intact store
+        // look incomplete. A failure counts once the next attempt repeats it.
+        let seal_group = async |group_index| {
+            let mut previous_cause = None;
+            loop {
+                match self.seal_group(group_index, index).await? {
+                    Ok(views) => return Ok(views),
+                    Err(cause) if previous_cause.as_ref() == Some(&cause) => return Err(EngineError::Damaged(cause)),
+                    Err(cause) => previous_cause = Some(cause),
+                }
             }
         };
         let views = try_join_all((0..group_count).map(seal_group)).await?;
@@ -78,8 +85,8 @@ impl<'a> ZonalRecovery<'a> {
 
     /// Rule `ReadEveryAnsweringStore`: a store can lose the last slots of its lanes without a trace, so a quorum suffices
     /// only if the other members are silent. Every address is tried, since any of them may reach a member by now.
-    /// Returns `None` if too few are complete, but one has changed since it was read.
-    async fn seal_group(&self, group_index: usize, index: &Mutex<LogIndex>) -> Result<Option<Vec<StoreView>>> {
+    /// The inner error says why too few are complete.
+    async fn seal_group(&self, group_index: usize, index: &Mutex<LogIndex>) -> Result<Result<Vec<StoreView>, String>> {
         let (log_id, group) = (self.log_id, &self.groups.lock()[group_index].clone());
         // Rule `SealZonalQuorum`: the other members are too few to have acknowledged a record.
         let required_count = group.members.len() - (WRITE_QUORUM - 1);
@@ -153,15 +160,10 @@ impl<'a> ZonalRecovery<'a> {
                 Err(_) => {}
             }
         }
-        let failures = Vec::from_iter(read_failures.into_iter().chain(gaps.iter().flatten().cloned())).join("; ");
+        let failures = BTreeSet::from_iter(read_failures.into_iter().chain(gaps.iter().flatten().cloned()));
+        let failures = Vec::from_iter(failures).join("; ");
         if complete_count < required_count {
-            let checks = timeout(SILENCE_TIMEOUT, join_all(views.iter().map(|view| view.check_slots(log_id)))).await;
-            if checks.is_ok_and(|checks| checks.iter().any(|check| matches!(check, Err(Change::Other)))) {
-                return Ok(None);
-            }
-            return Err(EngineError::Damaged(format!(
-                "log {log_id} needs {required_count} of its log stores; {failures}"
-            )));
+            return Ok(Err(format!("log {log_id} needs {required_count} of its log stores; {failures}")));
         }
         if complete_count < group.members.len() {
             let cause =
@@ -173,7 +175,7 @@ impl<'a> ZonalRecovery<'a> {
             index.lock().merge(store_records);
             view
         };
-        Ok(Some(complete.map(merge_index).collect()))
+        Ok(Ok(complete.map(merge_index).collect()))
     }
 
     /// Returns for each of `views` why it does not count. Such a store may lose more, so it fills no gap of another.

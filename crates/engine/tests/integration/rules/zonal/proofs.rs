@@ -303,3 +303,33 @@ async fn host_refuses_two_addresses_of_a_zone_that_is_too_slow_for_the_probe() {
         Engine::start(EngineConfig { log_stores, ..EngineConfig::default() }, dependencies).await.err().unwrap();
     assert!(error.to_string().contains("are one bucket"), "{error}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn addresses_that_reach_other_buckets_between_two_reads_of_their_markers_damage_no_log() {
+    let (mut scenario, listings, marker_reads) = (start_scenario(LEASE).await, Gate::default(), Gate::default());
+    flush_to_first_zones(&mut scenario).await;
+    // A heartbeat publishes the ends of the lanes.
+    sleep_seconds(2).await;
+    scenario.holder.process.crash();
+    let other_buckets = Zones::default();
+    let swap_first_zones =
+        || (0..2).for_each(|zone| scenario.cluster.zones.0[zone].exchange_objects(&other_buckets.0[zone]));
+    let hold_requests = |matcher: Matcher, gate: &Gate| {
+        for connection in &scenario.peer.zone_connections.0[..2] {
+            let gate = gate.clone();
+            connection.set_interceptor(move |request| matcher(request).then(|| gate.hold_request()));
+        }
+    };
+    hold_requests(|request| request.method == Method::List, &listings);
+    let wake = start_forced_wake(&scenario.peer, "disk");
+    listings.wait_until_reached().await;
+    sleep(Duration::from_millis(100)).await;
+    swap_first_zones();
+    hold_requests(|request| request.key.contains("group-"), &marker_reads);
+    listings.open();
+    marker_reads.wait_until_reached().await;
+    sleep(Duration::from_millis(100)).await;
+    swap_first_zones();
+    marker_reads.open();
+    scenario.image.assert_equal(&*wake.await).await;
+}
