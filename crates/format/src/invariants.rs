@@ -7,7 +7,7 @@ use wakedisk_block::SECTOR_SIZE;
 use crate::{
     AccessHistory, BLOCK_SIZE, CHUNK_SIZE, ChangeSet, CommitHeader, Directory, DiskState, FormatError, FragmentTable,
     GroupMarker, Head, LANES_PER_RANGE, LOG_STORE_COUNT, LaneGroup, LogDescriptor, LogState, MAX_DISK_SIZE,
-    ManifestRef, Marker, PackPosition, PackUsage, Pin, Record, Snapshot, SnapshotDirectory, SnapshotPage, WRITE_QUORUM,
+    ManifestRef, Marker, PackPosition, Pin, Record, RunUsage, Snapshot, SnapshotDirectory, SnapshotPage, WRITE_QUORUM,
 };
 
 const MAX_BLOCK_COUNT: u64 = MAX_DISK_SIZE / BLOCK_SIZE as u64;
@@ -43,7 +43,7 @@ impl Invariants for AccessHistory {}
 impl Invariants for CommitHeader {}
 impl Invariants for Marker {}
 impl Invariants for GroupMarker {}
-impl Invariants for PackUsage {}
+impl Invariants for RunUsage {}
 impl Invariants for Pin {}
 impl Invariants for SnapshotDirectory {}
 

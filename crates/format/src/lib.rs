@@ -44,7 +44,7 @@ pub use pack::{Location, PackBuilder, decode_pack_entry};
 pub use page::{StoredPage, decode_page, encode_page};
 pub use peer_message::{decode_peer_message, encode_peer_message};
 pub use record::{Dictionary, Record, RecordDecoder, RecordWindow};
-pub use run::{Directory, RunLayout, RunRef};
+pub use run::{Directory, RunLayout, RunRef, RunUsage, Spread, WINDOW_CHUNK_COUNT};
 pub use section::{Codec, FormatError};
 pub use snapshot_pages::{
     PagedSnapshots, SnapshotDirectory, SnapshotObjectId, SnapshotPage, SnapshotPageEntry, hash_snapshot_id,

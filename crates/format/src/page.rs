@@ -6,7 +6,7 @@ use prost::Message;
 
 use crate::schema::{self, Wire, parse_message};
 use crate::section::check_version;
-use crate::{AccessHistory, ChangeSet, Directory, FormatError, Invariants, PackUsage, format1};
+use crate::{AccessHistory, ChangeSet, Directory, FormatError, Invariants, RunUsage, format1};
 
 /// A page of format 1 starts with a minimal LEB128 count, which never starts with these bytes.
 const SIGNATURE: [u8; 2] = [0x80, 0x00];
@@ -36,8 +36,12 @@ macro_rules! define_page {
 
 define_page!(Directory, kind = 1, version = 2, schema::TableMessage, format1::parse_root);
 define_page!(ChangeSet, kind = 2, version = 2, schema::ChangeSetMessage, format1::parse_delta);
-define_page!(PackUsage, kind = 3, version = 2, schema::UsageMessage, format1::parse_usage);
+define_page!(RunUsage, kind = 3, version = 2, schema::UsageMessage, parse_format_1_usage);
 define_page!(AccessHistory, kind = 4, version = 2, schema::HistoryMessage, format1::parse_history);
+
+fn parse_format_1_usage(payload: &[u8]) -> Result<RunUsage, FormatError> {
+    format1::parse_usage(payload).map(RunUsage::from)
+}
 
 /// Returns the uncompressed payload of the page's entry.
 ///

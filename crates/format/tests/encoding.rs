@@ -148,7 +148,10 @@ fn pages_round_trip_and_refuse_newer_versions() {
     assert_page_round_trip(Directory::default());
     assert_page_round_trip(Directory::from_iter([(0, create_location(1), 7), (65_535, create_location(2), 1)]));
     assert_page_round_trip(create_change_set());
-    assert_page_round_trip(PackUsage::from([(create_location(1).pack, 7), (create_location(2).pack, 1 << 32)]));
+    let live_bytes = PackUsage::from([(create_location(1).pack, 7), (create_location(2).pack, 1 << 32)]);
+    assert_page_round_trip(RunUsage::from(live_bytes.clone()));
+    let spreads = [(create_location(2).pack, Spread { window_count: 3, block_count: 40 })].into();
+    assert_page_round_trip(RunUsage { live_bytes, spreads });
     assert_page_round_trip(AccessHistory { entries: vec![HistoryEntry { chunk: 70_000, heat: 255 }] });
 }
 

@@ -92,7 +92,7 @@ impl Checker<'_> {
         if let Ok(leaf) = RunLayout::Format1Tree.decode_page(&payload) {
             check_fragments(&leaf.fragments);
         }
-        self.check_page("usage", &payload, |_: &PackUsage| {});
+        self.check_page("usage", &payload, |_: &RunUsage| {});
         self.check_page("history", &payload, |_: &AccessHistory| {});
     }
 

@@ -63,7 +63,7 @@ fn replays_stored_objects_of_every_version() {
         ("record", Record::default().encode(RecordId { disk_id: 0.into(), epoch: 0, generation: 1 }, Codec::None)[0]),
         ("directory", Directory::VERSION),
         ("changes", ChangeSet::VERSION),
-        ("usage", PackUsage::VERSION),
+        ("usage", RunUsage::VERSION),
         ("history", AccessHistory::VERSION),
     ];
     let kinds_after_format_1 = ["group marker", "checkpoint table", "snapshot page", "snapshot directory"];

@@ -148,6 +148,7 @@ fn generate_engine_config(random: &Random, scenario: &Scenario, host_name: &str)
             inline_merge_extent_count: random.choose(&[0, 8, 1 << 15]),
             spill_extent_count: random.choose(&[2, 6, 1 << 16]),
             page_snapshot_count: random.choose(&[1, 2, 32]),
+            defragmentation_factor: 3,
         },
         ..EngineConfig::default()
     };

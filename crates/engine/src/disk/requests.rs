@@ -63,14 +63,18 @@ impl Disk {
     }
 
     /// Waits until the next background checkpoint is due. That checkpoint then waits briefly for
-    /// [`Self::publish_rewrites`], so that both share one swap.
+    /// [`Self::publish_rewrites`], so that both share one swap. Waits only one interval if other checkpoints replace it.
     pub(crate) async fn defer_next_checkpoint(&self) -> Result<()> {
         let mut response = pin!(self.call_checkpointer(Request::DeferCheckpoint));
         loop {
-            // An idle disk has no checkpoint coming, and a snapshot's checkpoint resets the timer.
-            self.state.lock().uncheckpointed_since.get_or_insert_with(Instant::now);
+            // An idle disk has no checkpoint coming.
+            let since = *self.state.lock().uncheckpointed_since.get_or_insert_with(Instant::now);
             if let Ok(result) = tokio::time::timeout(self.services.config.checkpoint_interval, &mut response).await {
                 return result;
+            }
+            // Each snapshot's checkpoint resets the timer, so frequent ones would make this wait indefinitely.
+            if self.state.lock().uncheckpointed_since != Some(since) {
+                return Ok(());
             }
         }
     }

@@ -237,6 +237,8 @@ impl Checker<'_> {
     async fn load_summary(&self, run: &Run) -> Result<u64> {
         let cache = &self.fsck.packs.pages;
         run.load_directory(cache, REQUESTER, CacheMode::Bypass).await?;
-        run.load_page_usage(cache, REQUESTER, CacheMode::Bypass).await.map(compute_usage_checksum)
+        run.load_page_usage(cache, REQUESTER, CacheMode::Bypass)
+            .await
+            .map(|usage| compute_usage_checksum(usage.live_bytes))
     }
 }

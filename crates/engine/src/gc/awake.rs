@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use tokio::time::Instant;
-use wakedisk_format::{Head, ManifestRef, SnapshotId, SnapshotObjectId};
+use wakedisk_format::{Head, ManifestRef, RunRef, SnapshotId, SnapshotObjectId};
 use wakedisk_store::{Class, Direction};
 
-use super::compaction::{Victim, is_any_in_snapshot};
+use super::compaction::{Victim, is_relocation_needed};
 use super::inheritance::find_unmerged_pack;
 use super::pins::get_pending_releases;
 use super::roots::{Roots, get_own_runs};
@@ -44,6 +44,12 @@ struct AwakeCollection<'a> {
     /// When pins were last checked, and the releases that they prevented.
     pin_check: Option<(Instant, BTreeMap<SnapshotId, Release>)>,
     compacted_at: Instant,
+    /// The last collection has postponed its compaction. An idle disk has no later checkpoint that would start another.
+    is_compaction_pending: bool,
+    /// The oldest input of the merge that compaction is waiting for.
+    awaited_run: Option<RunRef>,
+    /// When the disk woke, and when its parent is next checked for a purge.
+    parent_check: (Instant, Instant),
     /// The directory of snapshots whose predecessors are collected.
     collected_directory: Option<SnapshotObjectId>,
 }
@@ -63,6 +69,9 @@ pub(crate) async fn run_awake_collection(collector: Arc<Collector>, disk: Arc<Di
         listing: None,
         pin_check: None,
         compacted_at: Instant::now(),
+        is_compaction_pending: false,
+        awaited_run: None,
+        parent_check: (Instant::now(), Instant::now()),
         collected_directory: None,
     };
     tokio::select! {
@@ -83,7 +92,10 @@ impl<'a> AwakeCollection<'a> {
         loop {
             tokio::time::sleep(collector.environment.add_jitter(config.awake_interval)).await;
             let stored = self.disk.get_head().await?;
-            let is_head_due = stored.etag != collected_etag || collected_at.elapsed() >= config.pass_interval;
+            let is_head_due = self.detect_inheritance(&stored.head).await
+                || stored.etag != collected_etag
+                || self.is_compaction_pending && !self.is_compaction_postponed()
+                || collected_at.elapsed() >= config.pass_interval;
             let limit = self.disk.get_unflushed_limit();
             let is_unflushed_due = limit.is_some() && std::mem::replace(&mut collected_limit, limit) != limit;
             let (mut head, mut result) = (stored.head, Ok(()));
@@ -91,7 +103,7 @@ impl<'a> AwakeCollection<'a> {
                 result = self.collect_unflushed_writes(&mut head).await;
             }
             if is_head_due && result.is_ok() {
-                (collected_etag, collected_at) = (stored.etag, Instant::now());
+                (collected_etag, collected_at, self.is_compaction_pending) = (stored.etag, Instant::now(), false);
                 result = self.collect_head(&mut head).await;
             }
             if let Err(error @ (EngineError::Damaged(_) | EngineError::UnsupportedFormat(_))) = result
@@ -102,6 +114,22 @@ impl<'a> AwakeCollection<'a> {
                 tokio::time::sleep(config.pass_interval).await;
             }
         }
+    }
+
+    /// Returns whether the parent has transferred its packs since the ancestors were last read. A fork's parent tends
+    /// to be purged soon or never, so the checks come at doubling intervals until the passes replace them.
+    async fn detect_inheritance(&mut self, head: &Head) -> bool {
+        let (started_at, due_at) = self.parent_check;
+        let is_due =
+            due_at <= Instant::now() && due_at - started_at < self.collection.collector.config.gc.pass_interval;
+        if !is_due || self.roots.disk_ids.len() > 1 {
+            return false;
+        }
+        self.parent_check.1 = Instant::now() + started_at.elapsed();
+        // `refresh_inventory` reports a damaged parent.
+        let is_successor = self.collection.is_parent_transferred(head).await.unwrap_or(false);
+        self.ancestors_read_at.take_if(|_| is_successor);
+        is_successor
     }
 
     /// Returns the disk's head with all its snapshots, and queues the pages of snapshots that are garbage.
@@ -185,11 +213,19 @@ impl<'a> AwakeCollection<'a> {
         self.refresh_inventory(head).await?;
         self.queue_garbage(head).await?;
         // Until a merge that is due, much of what counts as live may have been overwritten.
-        let unmerged_pack = find_unmerged_pack(head, &self.roots);
-        if unmerged_pack.is_some() || self.roots.is_merge_due(&collector.config.index, &head.manifest) {
-            return self.disk.request_merge(unmerged_pack.into_iter().collect()).await;
+        if let Some(pack) = find_unmerged_pack(head, &self.roots) {
+            return self.disk.request_merge([pack].into()).await;
         }
+        if let Some(run) = self.roots.find_due_run(&collector.config.index, &head.manifest) {
+            self.disk.request_merge(BTreeSet::new()).await?;
+            // Under heavy writes the next merge is always due, so compaction waits for only one.
+            if head.manifest.runs.contains(self.awaited_run.get_or_insert(run)) {
+                return Ok(());
+            }
+        }
+        self.awaited_run = None;
         if self.is_compaction_postponed() {
+            self.is_compaction_pending = true;
             return Ok(());
         }
         self.merge_snapshots(head, MergeCriterion::Blocks).await?;
@@ -203,8 +239,8 @@ impl<'a> AwakeCollection<'a> {
             };
         }
         self.compacted_at = Instant::now();
-        if is_any_in_snapshot(&victims, &self.roots) {
-            return self.compact_snapshots(head, victims).await;
+        if is_relocation_needed(&victims, &self.roots) {
+            return self.relocate_victims(head, victims).await;
         }
         let freed_bytes: u64 = victims.iter().map(|victim| victim.size - victim.live_bytes).sum();
         let mut plan =
@@ -298,8 +334,8 @@ impl<'a> AwakeCollection<'a> {
         self.drop_released_snapshots(head).await
     }
 
-    /// Empties `victims`, which snapshots reference.
-    async fn compact_snapshots(&mut self, head: &mut Head, victims: Vec<Victim>) -> Result<()> {
+    /// Empties `victims`, which snapshots may reference.
+    async fn relocate_victims(&mut self, head: &mut Head, victims: Vec<Victim>) -> Result<()> {
         let (collection, disk) = (self.collection, self.disk);
         let _permit = collection.collector.state.relocations.acquire().await;
         // Rule `ProtectMovedPacks`: any round may be the first to reference a new pack.

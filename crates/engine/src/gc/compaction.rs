@@ -1,5 +1,6 @@
 //! Compaction: copying the live frames of the packs that `victims` has chosen to new packs.
 
+mod defragmentation;
 mod victims;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -9,14 +10,18 @@ use wakedisk_format::{Fragment, Location, ManifestRef, PackId, RunRef};
 
 use super::Collection;
 use super::roots::Roots;
+use crate::config::EngineConfig;
 use crate::error::Result;
 use crate::packs::index::RunScan;
 use crate::packs::reader::decode_entry;
 use crate::packs::rewrite::{FRAGMENT_OVERHEAD, Rewrite};
+use crate::util::batches::split_batches;
 
 /// The fragments of a plan take at most `memory_limit` divided by this.
-pub(super) const PLAN_SIZE_DIVISOR: u64 = 64;
+const PLAN_SIZE_DIVISOR: u64 = 64;
 const MOVED_BYTES_PER_OPERATION: u64 = 256 << 10;
+/// Bounds the memory of a plan.
+const MAX_VICTIM_COUNT: usize = 4096;
 /// Bounds the GETs of a step.
 const MAX_VICTIMS_PER_STEP: usize = 64;
 /// Bounds the `source_bytes` of a step, as a multiple of its live bytes.
@@ -27,6 +32,8 @@ pub(super) struct Victim {
     pub pack: PackId,
     pub size: u64,
     pub live_bytes: u64,
+    /// Its blocks are to be sorted with those of the other victims.
+    pub is_scattered: bool,
     /// The whole frames that have live blocks, each with `FRAGMENT_OVERHEAD`. Unlike `live_bytes`, this bounds the
     /// memory of moving them however they compress.
     source_bytes: u64,
@@ -36,7 +43,14 @@ pub(super) struct Victim {
 
 impl Victim {
     pub fn new(pack: PackId, size: u64, live_bytes: u64) -> Self {
-        Self { pack, size, live_bytes: live_bytes.min(size), source_bytes: 0, fragments: Vec::new() }
+        Self {
+            pack,
+            size,
+            live_bytes: live_bytes.min(size),
+            is_scattered: false,
+            source_bytes: 0,
+            fragments: Vec::new(),
+        }
     }
 
     fn push_fragment(&mut self, chunk: u32, fragment: Fragment) {
@@ -45,9 +59,39 @@ impl Victim {
     }
 }
 
+/// Bounds the memory of one relocation.
+pub(super) fn get_max_fragment_count(config: &EngineConfig) -> u64 {
+    config.memory_limit / PLAN_SIZE_DIVISOR / size_of::<Fragment>() as u64
+}
+
 /// Returns whether a snapshot references one of `victims`.
-pub(super) fn is_any_in_snapshot(victims: &[Victim], roots: &Roots) -> bool {
+fn is_any_in_snapshot(victims: &[Victim], roots: &Roots) -> bool {
     victims.iter().any(|victim| roots.snapshots.max_usage.contains_key(&victim.pack))
+}
+
+/// Returns whether emptying `victims` takes a relocation, instead of steps that each empty some of them.
+pub(super) fn is_relocation_needed(victims: &[Victim], roots: &Roots) -> bool {
+    victims.iter().any(|victim| victim.is_scattered) || is_any_in_snapshot(victims, roots)
+}
+
+/// Divides `fragments` into steps of whole packs. The fragments of one pack must be consecutive.
+pub(super) fn split_by_pack(fragments: &[(u32, Fragment)], byte_count: u64) -> Vec<Vec<Victim>> {
+    let mut plan = Plan::from_fragments(fragments);
+    std::iter::from_fn(|| plan.take_step(byte_count)).collect()
+}
+
+/// Divides `fragments` into steps of consecutive chunks, with the limits of [`Plan::take_step`] on their bytes.
+pub(super) fn split_by_chunk(fragments: &mut [(u32, Fragment)], byte_count: u64) -> Vec<Vec<Victim>> {
+    fragments.sort_by_key(|(chunk, _)| *chunk);
+    let get_weight = |(_, fragment): &(u32, Fragment)| {
+        (MAX_SOURCE_FACTOR * fragment.get_live_bytes()).max(u64::from(fragment.location.length) + FRAGMENT_OVERHEAD)
+    };
+    let group_by_pack = |step: &[(u32, Fragment)]| {
+        let mut step = step.to_vec();
+        step.sort_by_key(|(_, fragment)| fragment.location);
+        Plan::from_fragments(&step).0.into()
+    };
+    split_batches(fragments, MAX_SOURCE_FACTOR * byte_count, get_weight).into_iter().map(group_by_pack).collect()
 }
 
 pub(super) fn sort_sparsest_first(victims: &mut [Victim]) {
@@ -64,13 +108,18 @@ impl Plan {
         self.0.is_empty()
     }
 
-    /// The fragments of one pack must be added consecutively.
-    pub fn push_fragment(&mut self, chunk: u32, fragment: Fragment) {
-        let pack = fragment.location.pack;
-        let mut victim = self.0.pop_back_if(|victim| victim.pack == pack).unwrap_or(Victim::new(pack, 0, 0));
-        victim.live_bytes += fragment.get_live_bytes();
-        victim.push_fragment(chunk, fragment);
-        self.0.push_back(victim);
+    /// The fragments of one pack must be consecutive.
+    fn from_fragments(fragments: &[(u32, Fragment)]) -> Self {
+        let create_victim = |fragments: &[(u32, Fragment)]| {
+            let mut victim = Victim::new(fragments[0].1.location.pack, 0, 0);
+            for &(chunk, fragment) in fragments {
+                victim.live_bytes += fragment.get_live_bytes();
+                victim.push_fragment(chunk, fragment);
+            }
+            victim
+        };
+        let by_pack = fragments.chunk_by(|(_, left), (_, right)| left.location.pack == right.location.pack);
+        Self(by_pack.map(create_victim).collect())
     }
 
     /// Removes the victims that have become garbage, and may therefore be deleted at any time.

@@ -39,6 +39,14 @@ impl Collection<'_> {
         Ok(inherited)
     }
 
+    /// Returns whether [`Self::find_inherited_disks`] would find any, with one read.
+    pub(super) async fn is_parent_transferred(self, head: &Head) -> Result<bool> {
+        let Some(parent) = &head.parent else { return Ok(false) };
+        self.charge_operations(1).await;
+        let stored = self.collector.heads.resolve_head(self.get_requester(), &parent.key).await?;
+        Ok(stored.head.successor.is_some_and(|successor| successor.disk_id == head.id))
+    }
+
     /// Lets later reads of `inherited` skip those between the first and the last that have no packs in `inventory`.
     pub(super) async fn write_shortcuts(self, inherited: &[StoredHead], inventory: &Inventory) -> Result<()> {
         let is_needed =

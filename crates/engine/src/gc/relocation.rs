@@ -1,15 +1,14 @@
-//! Compaction of packs that snapshots reference.
+//! Compaction of packs that snapshots reference, or whose blocks are to be sorted.
 //!
 //! Each live block is copied once. Every run that names it is written again and substituted in all manifests, so that
 //! they keep sharing both data and runs. See `journal/space.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use az::StrictAs;
 use futures::{StreamExt, TryStreamExt, stream};
 use wakedisk_format::{BlockMask, Fragment, Head, ManifestRef, Masks, PackId, RunRef, SnapshotId};
 
-use super::compaction::{PLAN_SIZE_DIVISOR, Plan, Victim};
+use super::compaction::{Victim, get_max_fragment_count, split_by_chunk, split_by_pack};
 use super::roots::{Roots, get_own_runs};
 use super::{AWAKE_STEP_COUNT, Collection};
 use crate::error::Result;
@@ -100,8 +99,7 @@ impl Collection<'_> {
         let (collector, packs) = (self.collector, victims.iter().map(|victim| victim.pack).collect());
         let reservation = collector.packs.memory.charge(0);
         let mut relocation = Relocation { victims: packs, moved: Vec::new(), pinned_snapshots, reservation };
-        let max_count =
-            (collector.config.memory_limit / PLAN_SIZE_DIVISOR).strict_as::<usize>() / size_of::<Fragment>();
+        let is_sorted = victims.iter().any(|victim| victim.is_scattered);
         let (mut live_blocks, mut fragment_count) = (BTreeMap::<PackId, LiveBlocks>::new(), 0);
         for (manifest_index, run) in self.find_affected_runs(head, roots, &relocation).await? {
             let mut scan = RunScan::open(&collector.packs, self.get_requester(), &[run], 0..u32::MAX).await?;
@@ -118,28 +116,31 @@ impl Collection<'_> {
                         }
                     }
                 }
-                relocation.reservation.resize(fragment_count as u64 * RELOCATED_FRAGMENT_SIZE);
-                while fragment_count > max_count
+                relocation.reservation.resize(fragment_count * RELOCATED_FRAGMENT_SIZE);
+                while fragment_count > get_max_fragment_count(&collector.config)
                     && victims.len() > 1
                     && let Some(victim) = victims.pop()
                 {
                     relocation.victims.remove(&victim.pack);
-                    fragment_count -= live_blocks.remove(&victim.pack).map_or(0, |blocks| blocks.fragments.len());
+                    fragment_count -=
+                        live_blocks.remove(&victim.pack).map_or(0, |blocks| blocks.fragments.len() as u64);
                 }
             }
         }
 
         // All blocks of a new pack belong to one manifest, so that `Roots::get_live_bytes` is exact for it.
-        let mut plans = BTreeMap::<usize, Plan>::new();
+        let mut groups = BTreeMap::<usize, Vec<(u32, Fragment)>>::new();
         for (manifest_index, chunk, fragment) in live_blocks.into_values().flat_map(|blocks| blocks.fragments) {
-            plans.entry(manifest_index).or_default().push_fragment(chunk, fragment);
+            groups.entry(manifest_index).or_default().push((chunk, fragment));
         }
-        let mut steps = Vec::new();
-        for mut plan in plans.into_values() {
-            while let Some(victims) = plan.take_step(collector.config.pack_size) {
-                steps.push(self.move_step(sink, victims));
-            }
-        }
+        let pack_size = collector.config.pack_size;
+        let split_group = move |mut fragments: Vec<_>| match is_sorted {
+            true => split_by_chunk(&mut fragments, pack_size),
+            false => split_by_pack(&fragments, pack_size),
+        };
+        let split_groups = move || groups.into_values().flat_map(split_group).collect();
+        let steps: Vec<Vec<Victim>> = collector.environment.run_blocking(split_groups).await;
+        let steps: Vec<_> = steps.into_iter().map(|victims| self.move_step(sink, victims)).collect();
         relocation.moved = stream::iter(steps).buffered(AWAKE_STEP_COUNT).try_concat().await?;
         relocation.moved.sort_by_key(|moved| moved.source);
         Ok(relocation)

@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{StreamExt, TryStreamExt, stream};
-use wakedisk_format::{DiskId, Head, Location, ManifestRef, PackId, PackUsage, RunRef, Snapshot, keys};
+use wakedisk_format::{
+    BLOCK_SIZE, DiskId, Head, Location, ManifestRef, PackId, PackUsage, RunRef, Snapshot, Spread, keys,
+};
 
 use super::Collection;
 use crate::bucket::StoredHead;
@@ -25,6 +27,9 @@ pub(super) struct CombinedUsage {
     pub max_usage: PackUsage,
     /// An estimate of the stored bytes of all distinct pages.
     pub page_bytes: u64,
+    /// The packs that are scattered in the oldest manifest that names them, with the index of that manifest.
+    scattered_packs: BTreeMap<PackId, (usize, Spread)>,
+    manifest_count: usize,
     /// Each with the sum of its live bytes.
     runs: BTreeMap<RunRef, u64>,
     histories: BTreeSet<Location>,
@@ -74,13 +79,22 @@ impl Roots {
         self.current.max_usage.get(&pack).max(self.snapshots.max_usage.get(&pack)).copied()
     }
 
+    /// Returns the spread of `pack` if it is scattered, and the index of the oldest manifest that names it.
+    pub fn find_scattered_pack(&self, pack: PackId) -> Option<(usize, Spread)> {
+        match self.snapshots.max_usage.contains_key(&pack) {
+            true => self.snapshots.scattered_packs.get(&pack).copied(),
+            false => Some((self.snapshots.manifest_count, self.current.scattered_packs.get(&pack)?.1)),
+        }
+    }
+
     pub fn contains(&self, pack: PackId) -> bool {
         self.get_live_bytes(pack).is_some()
     }
 
-    /// An unchanged fork is never due, so that it keeps sharing its runs.
-    pub fn is_merge_due(&self, config: &IndexConfig, manifest: &ManifestRef) -> bool {
-        !get_own_runs(&self.disk_ids, manifest).is_empty() && MergePolicy::new(config).is_merge_due(&manifest.runs)
+    /// Returns the oldest run that is due for a merge. An unchanged fork has none, so that it keeps sharing its runs.
+    pub fn find_due_run(&self, config: &IndexConfig, manifest: &ManifestRef) -> Option<RunRef> {
+        let index = MergePolicy::new(config).choose_first_index(&manifest.runs, Default::default());
+        manifest.runs.get(index).copied().filter(|_| !get_own_runs(&self.disk_ids, manifest).is_empty())
     }
 
     /// Returns a pack of the oldest run of the current `manifest` that is due for a merge by its stored bytes.
@@ -96,6 +110,12 @@ impl Roots {
         };
         inventory.extract_if(.., is_garbage).map(|(pack, size)| (keys::format_pack_key(pack), size)).collect()
     }
+}
+
+/// Returns whether reading a pack takes `defragmentation_factor` times as many GETs as its blocks would fill packs.
+fn is_scattered(config: &EngineConfig, spread: Spread) -> bool {
+    u64::from(spread.window_count) * config.pack_size
+        >= u64::from(spread.block_count) * BLOCK_SIZE as u64 * config.index.defragmentation_factor
 }
 
 /// Returns the runs from the oldest that one of `disk_ids` has written. An ancestor's run names only packs of ancestors.
@@ -137,6 +157,15 @@ impl Collection<'_> {
                     + u64::from(run.directory.length)
                     + u64::from(run.usage.length);
             }
+            for (pack, spread) in change.spreads {
+                if disk_ids.contains(&pack.disk_id)
+                    && !usage.max_usage.contains_key(&pack)
+                    && is_scattered(&self.collector.config, spread)
+                {
+                    usage.scattered_packs.insert(pack, (usage.manifest_count, spread));
+                }
+            }
+            usage.manifest_count += 1;
             for (pack, live_bytes) in change.live_bytes.into_iter().filter(|(pack, _)| disk_ids.contains(&pack.disk_id))
             {
                 let max_bytes = usage.max_usage.entry(pack).or_default();

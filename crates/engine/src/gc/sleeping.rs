@@ -6,7 +6,7 @@ use std::time::Duration;
 use wakedisk_format::{DiskKey, DiskState, Head, LogState, PackId, Snapshot, SnapshotId};
 use wakedisk_store::{Class, ETag};
 
-use super::compaction::{Victim, is_any_in_snapshot};
+use super::compaction::{Victim, is_relocation_needed};
 use super::inheritance::{find_unmerged_pack, has_packs};
 use super::roots::{Roots, get_own_runs};
 use super::snapshot_merges::{MergeCriterion, Prefixes};
@@ -117,7 +117,7 @@ impl<'a> Collection<'a> {
             let unmerged_pack = find_unmerged_pack(head, &roots)
                 .or_else(|| roots.find_outweighed_pack(&self.collector.config, &head.manifest));
             let is_merge_due =
-                unmerged_pack.is_some() || roots.is_merge_due(&self.collector.config.index, &head.manifest);
+                unmerged_pack.is_some() || roots.find_due_run(&self.collector.config.index, &head.manifest).is_some();
             // After a crash, the watermark is behind.
             let has_orphans = inventory.keys().any(|pack| !roots.contains(*pack));
             let mut pinned_ids = BTreeSet::new();
@@ -145,7 +145,7 @@ impl<'a> Collection<'a> {
             let is_released = !protocol::head::may_be_reattached(head);
             // Erasing inherited packs may copy the whole disk, which one swap per second would draw out.
             let is_relocated =
-                is_any_in_snapshot(&victims, &roots) || victims.iter().all(|victim| victim.pack.disk_id != head.id);
+                is_relocation_needed(&victims, &roots) || victims.iter().all(|victim| victim.pack.disk_id != head.id);
             let is_done = (is_released || self.is_unchanged_for((&stored.key, &stored.etag), config.reattach_timeout))
                 && match is_relocated {
                     _ if !prefixes.is_empty() => self.merge_snapshots(&mut stored, prefixes, pinned_ids).await?,
@@ -155,7 +155,7 @@ impl<'a> Collection<'a> {
                             Rewrite { evacuated_packs: unmerged_pack.into_iter().collect(), ..Rewrite::default() };
                         self.publish_rewrite(&mut stored, rewrite).await?
                     }
-                    true => self.compact_snapshots(&mut stored, &roots, victims, pinned_ids).await?,
+                    true => self.relocate_victims(&mut stored, &roots, victims, pinned_ids).await?,
                     false => self.maintain_disk(&mut stored, &roots, victims, &mut outcome.version).await?,
                 };
             if !is_done {
@@ -213,7 +213,7 @@ impl<'a> Collection<'a> {
     }
 
     /// Empties `victims`, which snapshots may reference, with one swap. Returns false if it was preempted.
-    async fn compact_snapshots(
+    async fn relocate_victims(
         self,
         stored: &mut StoredHead,
         roots: &Roots,

@@ -21,7 +21,8 @@ impl Collection<'_> {
     pub(super) async fn load_unflushed_usage(self, extents: &UnflushedExtents) -> Result<PackUsage> {
         let mut usage = PackUsage::new();
         for run in &extents.spilled_runs {
-            for (pack, live_bytes) in load_run_usage(&self.collector.packs.pages, self.get_requester(), run).await? {
+            let run_usage = load_run_usage(&self.collector.packs.pages, self.get_requester(), run).await?;
+            for (pack, live_bytes) in run_usage.live_bytes {
                 *usage.entry(pack).or_default() += live_bytes;
             }
         }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use quick_cache::sync::DefaultLifecycle;
 use quick_cache::{OptionsBuilder, Weighter};
 use rustc_hash::FxBuildHasher;
-use wakedisk_format::{AccessHistory, ChangeSet, Directory, FormatError, Location, PackUsage, StoredPage, decode_page};
+use wakedisk_format::{AccessHistory, ChangeSet, Directory, FormatError, Location, RunUsage, StoredPage, decode_page};
 use wakedisk_store::Requester;
 
 use super::fetcher::{Fetcher, MAX_INLINE_DECODE_COUNT};
@@ -25,9 +25,9 @@ impl Page for Directory {
     }
 }
 
-impl Page for PackUsage {
+impl Page for RunUsage {
     fn get_memory_size(&self) -> usize {
-        self.len() * 64
+        (self.live_bytes.len() + self.spreads.len()) * 64
     }
 }
 

@@ -1,10 +1,12 @@
 //! Stored against needed bytes, with snapshots and with deleted ancestors.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use wakedisk_block::BlockDevice;
+use wakedisk_sim::NetworkProfile;
 
 use crate::fixture::{BLOCK_BYTES, Cluster, Host, Image, parse_name, sleep_seconds};
 
@@ -175,4 +177,86 @@ async fn frees_overwritten_data_that_has_few_of_the_blocks_and_most_of_the_bytes
         assert_space_ratio(&cluster, BLOCK_COUNT);
         cluster.assert_content("disk", &image).await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn compacts_a_chain_of_forks_that_live_for_less_than_a_pass_and_a_checkpoint_interval() {
+    let cluster = Cluster::default();
+    let host = cluster.start_configured_host(|config| config.gc.pass_interval = Duration::from_secs(300)).await;
+    let (mut image, mut random) = (host.create_filled_disk("fork-0", BLOCK_COUNT).await, SmallRng::seed_from_u64(4));
+    for depth in 1..=12 {
+        let (parent, name) = (format!("fork-{}", depth - 1), format!("fork-{depth}"));
+        host.create_snapshot(&parent, "base").await;
+        host.create_fork(&name, &parent, "base").await;
+        let disk = host.wake_disk(&name).await;
+        host.delete_disk(&parent).await;
+        sleep_seconds(20).await;
+        image.write_blocks(&disk, choose_blocks(&mut random, BLOCK_COUNT / 4)).await;
+        host.sleep_disk(&name).await;
+        // Garbage of up to two packs, which is half of this disk, waits for a checkpoint.
+        assert_space_ratio(&cluster, BLOCK_COUNT * 3 / 2);
+    }
+    cluster.assert_content("fork-12", &image).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn compacts_a_disk_on_which_a_merge_is_always_due() {
+    let cluster = Cluster::default();
+    let host = cluster.start_configured_host(|config| config.index.inline_merge_extent_count = 0).await;
+    host.connection.set_latency(100..101);
+    let mut image = host.create_filled_disk("disk", BLOCK_COUNT).await;
+    let (disk, mut random) = (host.wake_disk("disk").await, SmallRng::seed_from_u64(5));
+    for step in 0..80 {
+        image.write_blocks(&disk, choose_blocks(&mut random, OVERWRITE_COUNT)).await;
+        disk.flush().await.unwrap();
+        tokio::time::sleep(Duration::from_millis(300)).await;
+        host.create_snapshot("disk", &format!("step-{step}")).await;
+        if step > 0 {
+            host.delete_snapshot("disk", &format!("step-{}", step - 1)).await;
+        }
+        // Each round of compaction takes about five steps, and its copies count too.
+        assert_space_ratio(&cluster, 2 * BLOCK_COUNT);
+    }
+    cluster.assert_content("disk", &image).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn compacts_a_disk_whose_checkpoints_all_come_from_snapshots() {
+    let cluster = Cluster::default();
+    let host = cluster.start_collecting_host().await;
+    let mut image = host.create_filled_disk("disk", BLOCK_COUNT).await;
+    let (disk, mut random) = (host.wake_disk("disk").await, SmallRng::seed_from_u64(6));
+    for step in 0..60 {
+        image.write_blocks(&disk, choose_blocks(&mut random, OVERWRITE_COUNT)).await;
+        host.create_snapshot("disk", &format!("step-{step}")).await;
+        host.delete_snapshot("disk", &format!("step-{step}")).await;
+        sleep_seconds(4).await;
+        assert_space_ratio(&cluster, 2 * BLOCK_COUNT);
+    }
+    cluster.assert_content("disk", &image).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn compacts_an_idle_disk_once_the_link_is_no_longer_full() {
+    let cluster = Cluster::default();
+    let writer = cluster.start_host().await;
+    let image = writer.create_filled_disk("disk", BLOCK_COUNT).await;
+    let image = writer.update_disk("disk", &image, (0..BLOCK_COUNT).step_by(2)).await;
+    let host = cluster.start_configured_host(|config| config.gc.pass_interval = Duration::from_secs(3600)).await;
+    let link_rate = Some("20Mbit".parse().unwrap());
+    host.connection.set_profile(NetworkProfile { link_rate, ..NetworkProfile::default() });
+    let bulk_disk = host.create_awake_disk("bulk").await;
+    host.wake_disk("disk").await;
+    let fill_link = async {
+        Image::default().write_blocks(&bulk_disk, 0..16 * BLOCK_COUNT).await;
+        bulk_disk.flush().await.unwrap();
+    };
+    let change_head = async {
+        sleep_seconds(10).await;
+        host.create_snapshot("disk", "snapshot").await;
+    };
+    tokio::join!(fill_link, change_head);
+    sleep_seconds(120).await;
+    assert!(host.get_metric("gc_moved_bytes") > 0.0);
+    cluster.assert_content("disk", &image).await;
 }

@@ -5,7 +5,8 @@ use std::iter::zip;
 use super::{PackIdMessage, Wire, convert_field};
 use crate::manifest::TableEntry;
 use crate::{
-    AccessHistory, ChangeSet, Directory, FormatError, FragmentTable, HistoryEntry, LocationTable, Masks, PackUsage,
+    AccessHistory, ChangeSet, Directory, FormatError, FragmentTable, HistoryEntry, LocationTable, Masks, RunUsage,
+    Spread,
 };
 
 fn check_columns<const N: usize>(lengths: [usize; N]) -> Result<(), FormatError> {
@@ -144,17 +145,38 @@ pub struct UsageMessage {
     packs: Vec<PackIdMessage>,
     #[prost(uint64, repeated, tag = "2")]
     live_bytes: Vec<u64>,
+    /// Zero for a pack without a spread. This column and the next are empty if no pack has one.
+    #[prost(uint32, repeated, tag = "3")]
+    window_counts: Vec<u32>,
+    #[prost(uint32, repeated, tag = "4")]
+    block_counts: Vec<u32>,
 }
 
-impl Wire<UsageMessage> for PackUsage {
+impl Wire<UsageMessage> for RunUsage {
     fn to_wire(&self) -> UsageMessage {
-        UsageMessage { packs: self.keys().map(Wire::to_wire).collect(), live_bytes: self.values().copied().collect() }
+        let Self { live_bytes, spreads } = self;
+        let rows = live_bytes.keys().filter(|_| !spreads.is_empty());
+        let rows = rows.map(|pack| spreads.get(pack).copied().unwrap_or_default());
+        let (window_counts, block_counts) = rows.map(|spread| (spread.window_count, spread.block_count)).unzip();
+        let (packs, live_bytes) = live_bytes.iter().map(|(pack, bytes)| (pack.to_wire(), *bytes)).unzip();
+        UsageMessage { packs, live_bytes, window_counts, block_counts }
     }
 
     fn from_wire(message: UsageMessage) -> Result<Self, FormatError> {
-        check_columns([message.packs.len(), message.live_bytes.len()])?;
-        let rows = zip(message.packs, message.live_bytes);
-        rows.map(|(pack, live_bytes)| Ok((convert_field("packs", pack)?, live_bytes))).collect()
+        let UsageMessage { packs, live_bytes, window_counts, block_counts } = message;
+        check_columns([packs.len(), live_bytes.len()])?;
+        if !window_counts.is_empty() {
+            check_columns([packs.len(), window_counts.len(), block_counts.len()])?;
+        }
+        let (mut usage, mut counts) = (Self::default(), zip(window_counts, block_counts));
+        for (pack, live_bytes) in zip(packs, live_bytes) {
+            let pack = convert_field("packs", pack)?;
+            usage.live_bytes.insert(pack, live_bytes);
+            if let Some((window_count @ 1.., block_count)) = counts.next() {
+                usage.spreads.insert(pack, Spread { window_count, block_count });
+            }
+        }
+        Ok(usage)
     }
 }
 

@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use wakedisk_format::{DiskId, Head, PackUsage, Snapshot, SnapshotId};
 
-use super::{Victim, is_any_in_snapshot, sort_sparsest_first};
+use super::defragmentation::choose_scattered_victims;
+use super::{MAX_VICTIM_COUNT, Victim, is_any_in_snapshot, sort_sparsest_first};
 use crate::error::Result;
 use crate::gc::roots::{CombinedUsage, Roots};
 use crate::gc::{Collection, Collector};
@@ -13,8 +14,6 @@ use crate::packs::inventory::Inventory;
 /// Compaction starts when stored bytes exceed this multiple of live bytes, and aims for `TARGET_RATIO`.
 const TRIGGER_RATIO: f64 = 1.23;
 const TARGET_RATIO: f64 = 1.19;
-/// Bounds the memory of a plan.
-const MAX_VICTIM_COUNT: usize = 4096;
 /// If more ancestors than this have packs, the smallest are emptied until half as many remain.
 const MAX_ANCESTOR_COUNT: usize = 16;
 /// Bounds the time for which the disk's other compaction waits.
@@ -87,7 +86,7 @@ impl Collection<'_> {
         inventory: &Inventory,
         pinned_ids: &mut BTreeSet<SnapshotId>,
     ) -> Result<Vec<Victim>> {
-        let choose_victims = |immovable: &PackUsage, page_bytes| {
+        let choose_for_space = |immovable: &PackUsage, page_bytes| {
             let victims =
                 choose_sparse_victims(self.collector, head, list_candidates(roots, inventory, immovable), page_bytes);
             if victims.is_empty() {
@@ -96,6 +95,25 @@ impl Collection<'_> {
                 victims
             }
         };
+        let choose_for_reads = |immovable: &PackUsage, page_bytes| {
+            let candidates = list_candidates(roots, inventory, immovable);
+            choose_scattered_victims(&self.collector.config, head, roots, candidates, page_bytes)
+        };
+        let victims = self.select_movable_victims(head, roots, pinned_ids, choose_for_space).await?;
+        match victims.is_empty() {
+            true => self.select_movable_victims(head, roots, pinned_ids, choose_for_reads).await,
+            false => Ok(victims),
+        }
+    }
+
+    /// `choose_victims` takes the packs that must stay, and the stored bytes of the disk's pages.
+    async fn select_movable_victims(
+        self,
+        head: &Head,
+        roots: &Roots,
+        pinned_ids: &mut BTreeSet<SnapshotId>,
+        choose_victims: impl Fn(&PackUsage, u64) -> Vec<Victim>,
+    ) -> Result<Vec<Victim>> {
         let mut immovable = self.load_immovable_packs(head, roots, pinned_ids).await?;
         let victims = choose_victims(&immovable, roots.current.page_bytes + roots.snapshots.page_bytes);
         if victims.is_empty() {

@@ -4,7 +4,9 @@ use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use az::StrictAs;
-use wakedisk_format::{CHUNK_SIZE, ChangeSet, Directory, Location, MAX_DISK_SIZE, PackUsage, RunLayout, RunRef};
+use wakedisk_format::{
+    CHUNK_SIZE, ChangeSet, Directory, Location, MAX_DISK_SIZE, PackUsage, RunLayout, RunRef, RunUsage,
+};
 use wakedisk_store::Requester;
 
 use crate::error::Result;
@@ -77,14 +79,14 @@ impl Run {
     }
 
     /// Returns the sum of [`iter_page_usage`] over the pages that the directory lists.
-    pub async fn load_page_usage(&self, pages: &PageCache, requester: Requester, mode: CacheMode) -> Result<PackUsage> {
+    pub async fn load_page_usage(&self, pages: &PageCache, requester: Requester, mode: CacheMode) -> Result<RunUsage> {
         let location = self.reference.usage;
         if self.reference.layout != RunLayout::Format1Delta {
             return pages.load_page(requester, mode, location).await.map(Arc::unwrap_or_clone);
         }
         let (delta, mut usage) = (pages.load_page(requester, mode, location).await?, PackUsage::new());
         add_usage(&mut usage, iter_page_usage(location, &delta));
-        Ok(usage)
+        Ok(usage.into())
     }
 
     /// Returns what the run references besides [`Self::load_page_usage`]: its directory and usage pages.
@@ -96,10 +98,10 @@ impl Run {
 }
 
 /// Returns every pack that `run` references, with its live bytes.
-pub(crate) async fn load_run_usage(pages: &PageCache, requester: Requester, run: &RunRef) -> Result<PackUsage> {
+pub(crate) async fn load_run_usage(pages: &PageCache, requester: Requester, run: &RunRef) -> Result<RunUsage> {
     let run = Run::new(*run);
     let mut usage = run.load_page_usage(pages, requester, CacheMode::ReadWrite).await?;
-    add_usage(&mut usage, run.get_summary_usage());
+    add_usage(&mut usage.live_bytes, run.get_summary_usage());
     Ok(usage)
 }
 

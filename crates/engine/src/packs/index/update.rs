@@ -77,7 +77,7 @@ pub(crate) async fn find_oldest_reference(
         return Ok(None);
     }
     let usages = try_join_all(runs.iter().map(|run| load_run_usage(pages, requester, run))).await?;
-    Ok(usages.iter().position(|usage| packs.iter().any(|pack| usage.contains_key(pack))))
+    Ok(usages.iter().position(|usage| packs.iter().any(|pack| usage.live_bytes.contains_key(pack))))
 }
 
 /// Returns `base` with `changes`, which has no blocks in memory, after every merge that is due, however large. Its runs

@@ -1,9 +1,11 @@
 //! The usage of a sequence of manifests. Consecutive manifests share their oldest runs, so each costs only as much as
 //! the runs in which it differs from the one before.
 
+use std::collections::BTreeMap;
+
 use futures::future::try_join_all;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
-use wakedisk_format::{ManifestRef, PackUsage, RunRef};
+use wakedisk_format::{ManifestRef, PackId, PackUsage, RunRef, RunUsage, Spread};
 use wakedisk_store::Requester;
 
 use super::run::load_run_usage;
@@ -11,11 +13,14 @@ use crate::error::Result;
 use crate::packs::page_cache::PageCache;
 
 /// How a manifest differs from the one before.
+#[derive(Default)]
 pub(crate) struct UsageChange {
     /// The manifest's live bytes in each pack in which they may differ. Zero means that it does not reference the pack.
     pub live_bytes: PackUsage,
     /// The runs that the manifest before does not have, each with the sum of its live bytes.
     pub run_bytes: Vec<(RunRef, u64)>,
+    /// The sum of those runs' spreads.
+    pub spreads: BTreeMap<PackId, Spread>,
     /// The usage pages that were not cached.
     pub request_count: usize,
 }
@@ -35,10 +40,18 @@ pub(crate) fn stream_usage_changes(
             let runs = &manifest.runs[shared_count..];
             let request_count = runs.iter().filter(|run| !pages.contains_page(run.usage)).count();
             let loads: Vec<_> = runs.iter().map(|run| load_run_usage(pages, requester, run)).collect();
-            let mut usages = try_join_all(loads).await?;
-            let run_bytes = runs.iter().zip(&usages).map(|(run, usage)| (*run, usage.values().sum())).collect();
+            let (mut usages, mut change) = (Vec::new(), UsageChange { request_count, ..UsageChange::default() });
+            for (run, RunUsage { live_bytes, spreads }) in runs.iter().zip(try_join_all(loads).await?) {
+                change.run_bytes.push((*run, live_bytes.values().sum()));
+                usages.push(live_bytes);
+                for (pack, spread) in spreads {
+                    let sum = change.spreads.entry(pack).or_default();
+                    sum.window_count = sum.window_count.saturating_add(spread.window_count);
+                    sum.block_count = sum.block_count.saturating_add(spread.block_count);
+                }
+            }
             usages.extend(manifest.history.map(|location| [(location.pack, location.length.into())].into()));
-            Ok((shared_count, usages, UsageChange { live_bytes: PackUsage::new(), run_bytes, request_count }))
+            Ok((shared_count, usages, change))
         }
     };
     let (mut stack, mut total) = (Vec::<PackUsage>::new(), PackUsage::new());

@@ -1,9 +1,14 @@
 //! Writes extents to packs as a run.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use wakedisk_format::{Directory, Location, PackBuilder, PackId, PackUsage, RunLayout, RunRef};
+use rustc_hash::FxHashMap;
+use wakedisk_format::{
+    ChangeSet, Directory, Location, PackBuilder, PackId, PackUsage, RunLayout, RunRef, RunUsage, Spread,
+    WINDOW_CHUNK_COUNT,
+};
 
 use super::extents::Extents;
 use super::policy::RunSize;
@@ -91,7 +96,24 @@ impl<'a> PackSink<'a> {
 struct RunSummary {
     directory_rows: Vec<(u32, Location, u32)>,
     usage: PackUsage,
+    /// Each with the last window that it counts.
+    spreads: FxHashMap<PackId, (Spread, Option<u32>)>,
     size: RunSize,
+}
+
+impl RunSummary {
+    /// Pages must be added in ascending order of chunk.
+    fn add_page(&mut self, chunks: Range<u32>, location: Location, page: &ChangeSet) {
+        self.directory_rows.push((chunks.start, location, chunks.end - chunks.start));
+        add_usage(&mut self.usage, iter_page_usage(location, page));
+        self.size += page.into();
+        for (chunk, location, masks) in page.fragments.iter() {
+            let ((spread, last_window), window) =
+                (self.spreads.entry(location.pack).or_default(), chunk / WINDOW_CHUNK_COUNT);
+            spread.window_count += u32::from(last_window.replace(window) != Some(window));
+            spread.block_count = spread.block_count.saturating_add(masks.live.count_ones());
+        }
+    }
 }
 
 /// Writes the batches of `scan` as one run, each after `edit_batch`. Returns `None` if no extent remains.
@@ -108,9 +130,7 @@ pub(super) async fn write_run(
             let mut pages = Vec::new();
             for (chunks, page) in extents.iter_pages(page_extent_count) {
                 let location = builder.append_page(&page);
-                summary.directory_rows.push((chunks.start, location, chunks.end - chunks.start));
-                add_usage(&mut summary.usage, iter_page_usage(location, &page));
-                summary.size += (&page).into();
+                summary.add_page(chunks, location, &page);
                 pages.push((location, page));
             }
             (summary, pages)
@@ -119,12 +139,14 @@ pub(super) async fn write_run(
         (summary, pages) = sink.append_entries(append_pages).await;
         sink.cache_pages(pages);
     }
-    let RunSummary { directory_rows, usage, size: RunSize { extent_count, block_count } } = summary;
+    let RunSummary { directory_rows, usage, spreads, size: RunSize { extent_count, block_count } } = summary;
     if directory_rows.is_empty() {
         return Ok(None);
     }
     let append_summary = move |builder: &mut PackBuilder| {
         let directory = Directory::from_iter(directory_rows);
+        let spreads = spreads.into_iter().map(|(pack, (spread, _))| (pack, spread)).collect();
+        let usage = RunUsage { live_bytes: usage, spreads };
         ((builder.append_page(&directory), directory), (builder.append_page(&usage), usage))
     };
     let (directory, usage) = sink.append_entries(append_summary).await;
