@@ -21,24 +21,32 @@ const MAX_INLINE_ENCODE_COUNT: usize = 64;
 const LARGE_FLUSH_SIZE: u64 = 4 << 20;
 /// On a full link, a larger flush saves more by crossing it once, in a pack, than the pack's round trip costs.
 const MEDIUM_FLUSH_SIZE: u64 = 2 << 20;
+/// The weight of a flush in `mean_flush_bytes` is one in this many.
+const MEAN_FLUSH_COUNT: u64 = 8;
 
 impl Disk {
     /// Returns whether the open layer's blocks go into the record. A pack of their own adds a round trip, except
     /// while other packs are uploading, which the record may have to wait for anyway.
     fn try_admit_inline(&self, state: &State) -> bool {
         let byte_count = state.layers.open.get_memory_bytes();
+        // After a stall, many small flushes arrive as one. A further round trip would only make the next group as large.
+        let is_medium = byte_count.min(state.mean_flush_bytes * MEAN_FLUSH_COUNT) > MEDIUM_FLUSH_SIZE;
         byte_count <= self.services.config.inline_limit
-            && (byte_count <= MEDIUM_FLUSH_SIZE || !self.services.store.uploads().is_link_full())
+            && (!is_medium || !self.services.store.uploads().is_link_full())
             && (byte_count <= LARGE_FLUSH_SIZE
                 || state.layers.get_uploading_bytes() == 0 && state.log.try_admit_large_record(byte_count))
     }
 
     /// Ends the current generation if it has any changes. Returns the newest generation.
     pub(super) fn cut_generation(&self, mut state: MutexGuard<'_, State>) -> u64 {
-        if !state.layers.has_unflushed_changes() {
+        let has_changes = state.layers.has_unflushed_changes();
+        let needs_pack = has_changes && !self.try_admit_inline(&state);
+        state.mean_flush_bytes =
+            (state.mean_flush_bytes * (MEAN_FLUSH_COUNT - 1) + state.layers.open.get_memory_bytes()) / MEAN_FLUSH_COUNT;
+        if !has_changes {
             return state.layers.generation;
         }
-        if !self.try_admit_inline(&state) {
+        if needs_pack {
             self.start_upload(&mut state);
         }
         state.layers.cut_generation();

@@ -142,6 +142,7 @@ impl Disk {
                 next_pack: PackPosition { epoch: head.epoch, sequence: 0 },
                 is_checkpoint_queued: false,
                 is_spill_queued: false,
+                mean_flush_bytes: 0,
                 watched_blocks: BTreeMap::new(),
                 tracker: ReadTracker::new(services.prefetcher.limits),
             }),

@@ -60,6 +60,8 @@ pub(super) struct State {
     pub is_checkpoint_queued: bool,
     /// The same for `Request::Spill`.
     pub is_spill_queued: bool,
+    /// The moving average of the bytes that the previous flushes found in memory, empty ones included.
+    pub mean_flush_bytes: u64,
     /// Its epoch is the disk's current epoch.
     pub next_pack: PackPosition,
     /// The blocks that running read-modify-write requests have read.

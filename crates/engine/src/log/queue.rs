@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use az::SaturatingAs;
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
@@ -17,7 +18,9 @@ use crate::pacing::zonal::RecentBytes;
 /// A record counts as at least this many retained bytes, which bounds the index that a recoverer builds in memory.
 const MIN_RETAINED_SIZE: u64 = 1 << 10;
 /// In a log that is nearly full, a batch has room only for the lightest disks. The others wait for checkpoints.
-const NEARLY_FULL_BATCH_BYTES: usize = 64 << 10;
+/// It gets what the log has left divided by this, so that lasts for many seconds, but at least the minimum.
+const NEARLY_FULL_BATCH_DIVISOR: u64 = 1024;
+const MIN_NEARLY_FULL_BATCH_BYTES: usize = 64 << 10;
 
 /// Numbers the records of a log in order of submission.
 pub(super) type Sequence = u64;
@@ -43,6 +46,8 @@ struct PendingRecord {
     entry: CommitEntry,
     bytes: Bytes,
     progress: Arc<Progress>,
+    /// The recent bytes of its disk when it arrived.
+    disk_bytes: f64,
     checkpoint_rank: Sequence,
 }
 
@@ -180,12 +185,15 @@ impl LogQueue {
         self.next_sequence += 1;
         member.sequence_by_generation.insert(id.generation, sequence);
         self.uncheckpointed.insert(sequence);
-        let route = choose_route(member.recent_bytes.get_sum(now));
+        let disk_bytes = member.recent_bytes.get_sum(now);
+        let route = choose_route(disk_bytes);
         member.recent_bytes.add_bytes(byte_count as f64, now);
         let entry = CommitEntry::new(member.disk_key.clone(), id, &bytes, false);
         let checkpoint_rank = *member.checkpoint_rank.get_or_insert(sequence);
-        self.pending
-            .insert(sequence, PendingRecord { entry, bytes, progress: member.progress.clone(), checkpoint_rank });
+        self.pending.insert(
+            sequence,
+            PendingRecord { entry, bytes, progress: member.progress.clone(), disk_bytes, checkpoint_rank },
+        );
         self.enqueue_record(sequence, route, now);
         Some(route)
     }
@@ -193,7 +201,8 @@ impl LogQueue {
     /// Returns false if the record is no longer pending.
     fn enqueue_record(&mut self, sequence: Sequence, Route { destination, is_large }: Route, now: Instant) -> bool {
         let Some(record) = self.pending.get(&sequence) else { return false };
-        let candidate = Candidate { sequence, byte_count: record.bytes.len(), is_large, sends: Sends::new(now) };
+        let (byte_count, disk_bytes) = (record.bytes.len(), record.disk_bytes);
+        let candidate = Candidate { sequence, byte_count, is_large, disk_bytes, sends: Sends::new(now) };
         let queue = &mut self.waiters[destination as usize].records[usize::from(is_large)];
         queue.push(record.entry.id.disk_id.into(), candidate.byte_count as u64, candidate);
         true
@@ -233,7 +242,12 @@ impl LogQueue {
     /// Lists the next records of `route` in a fair order, until they have `max_bytes`. The last may exceed that.
     pub fn list_new_records(&mut self, route: Route, max_bytes: usize) -> Vec<Candidate> {
         let is_nearly_full = self.retained_bytes > self.max_retained_bytes / 8 * 7;
-        let limit = if is_nearly_full { NEARLY_FULL_BATCH_BYTES } else { MAX_NEW_BYTES };
+        let share = self.max_retained_bytes.saturating_sub(self.retained_bytes) / NEARLY_FULL_BATCH_DIVISOR;
+        let limit = if is_nearly_full {
+            share.saturating_as::<usize>().clamp(MIN_NEARLY_FULL_BATCH_BYTES, MAX_NEW_BYTES)
+        } else {
+            MAX_NEW_BYTES
+        };
         let mut free_bytes = if self.is_full() || is_nearly_full && route.is_large { 0 } else { max_bytes.min(limit) };
         let queue = &mut self.waiters[route.destination as usize].records[usize::from(route.is_large)];
         let is_pending = |record: &Candidate| self.pending.contains_key(&record.sequence);

@@ -12,6 +12,7 @@ use tokio::sync::Mutex as AsyncMutex;
 use tokio::time::Instant;
 use wakedisk_store::{Direction, MAX_KEYS_PER_REQUEST, Store};
 
+use super::MIN_THROTTLE_FACTOR;
 use super::gc_rate::GcPriority;
 use crate::util::rate_meter::RateMeter;
 use crate::util::token_bucket::TokenBucket;
@@ -26,8 +27,6 @@ const MAX_SPARE_RATE: f64 = 100_000.0;
 const MAX_THROTTLED_SPARE_RATE: f64 = 200.0;
 const SPARE_RATE_DOUBLING_SECONDS: f64 = 2.0;
 const SPARE_RATE_HALVING_SECONDS: f64 = 0.5;
-/// Sporadic 503s leave the throttle factor below this.
-const MIN_THROTTLE_FACTOR: f64 = 1.15;
 /// One request deletes the keys of this interval. The store refuses all writes until it has absorbed them.
 const BATCH_INTERVAL: Duration = Duration::from_millis(50);
 

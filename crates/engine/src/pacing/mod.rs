@@ -9,3 +9,6 @@ pub mod hedging;
 pub(crate) mod wakes;
 pub(crate) mod window;
 pub(crate) mod zonal;
+
+/// Sporadic 503s leave the throttle factor below this.
+const MIN_THROTTLE_FACTOR: f64 = 1.15;

@@ -9,6 +9,9 @@ use wakedisk_format::WRITE_QUORUM;
 const BYTES_PER_PUT_PRICE: f64 = 380e3;
 /// Bytes may take this share of the budget. The records beyond it go to the main bucket, where bytes are free.
 const MAX_BYTE_SHARE: f64 = 2.0 / 3.0;
+/// A record crosses the link once for each log store, so records get this share of an overloaded link. Those beyond it
+/// go to the main bucket too.
+const MAX_LINK_SHARE: f64 = 0.6;
 /// The batches that can be saved. They absorb the granularity of timers.
 const MAX_SAVED_BATCHES: f64 = 3.0;
 /// Guests that are acknowledged together tend to flush again together. A batch waits this long for all of them.
@@ -35,6 +38,8 @@ pub(crate) struct ZonalPacer {
     /// The unspent bytes of the last second.
     saved_bytes: f64,
     spent_bytes: RecentBytes,
+    /// The bytes per second of an overloaded link.
+    pub link_capacity: Option<f64>,
     /// The number of waiting records once the guests of the latest acknowledgement have flushed again, and when that was.
     acknowledgement: Option<(usize, Instant)>,
     updated_at: Instant,
@@ -47,6 +52,7 @@ impl ZonalPacer {
             saved_batches: MAX_SAVED_BATCHES,
             saved_bytes: put_budget as f64 / WRITE_QUORUM as f64 * MAX_BYTE_SHARE * BYTES_PER_PUT_PRICE,
             spent_bytes: RecentBytes::default(),
+            link_capacity: None,
             acknowledgement: None,
             updated_at: now,
         }
@@ -60,7 +66,8 @@ impl ZonalPacer {
 
     fn advance_time(&mut self, now: Instant) {
         let elapsed = (now - std::mem::replace(&mut self.updated_at, now)).as_secs_f64();
-        let byte_rate = self.batch_rate * MAX_BYTE_SHARE * BYTES_PER_PUT_PRICE;
+        let link_byte_rate = self.link_capacity.unwrap_or(f64::INFINITY) * MAX_LINK_SHARE / WRITE_QUORUM as f64;
+        let byte_rate = link_byte_rate.min(self.batch_rate * MAX_BYTE_SHARE * BYTES_PER_PUT_PRICE);
         self.saved_bytes = (self.saved_bytes + elapsed * byte_rate).min(byte_rate);
         self.saved_batches = (self.saved_batches + elapsed * self.get_batch_rate()).min(MAX_SAVED_BATCHES);
     }
@@ -134,4 +141,25 @@ fn keeps_the_budget_and_refuses_only_the_busiest_disks() {
     let puts_per_second = put_cost / f64::from(SECONDS);
     assert!((390.0..410.0).contains(&puts_per_second), "puts_per_second={puts_per_second}");
     assert!(refused_disks.len() >= 15 && !refused_disks.contains(&0), "refused_disks={refused_disks:?}");
+}
+
+#[test]
+fn refuses_the_busiest_disk_while_the_link_is_overloaded() {
+    let mut now = Instant::now();
+    let (mut pacer, mut disks) = (ZonalPacer::new(400, now), <[RecentBytes; 2]>::default());
+    // The disks write 1 and 15 MB/s. Returns the MB that each gets into the log stores in the last of five seconds.
+    let mut measure_admitted = |link_capacity| {
+        pacer.link_capacity = link_capacity;
+        let mut admitted_bytes = [0; 2];
+        for millisecond in 0..5000 {
+            now += Duration::from_millis(1);
+            for (index, byte_count) in [1000, 15_000].into_iter().enumerate() {
+                let is_admitted = pacer.try_admit_record(byte_count, false, disks[index].get_sum(now), now);
+                admitted_bytes[index] += if is_admitted && millisecond >= 4000 { byte_count } else { 0 };
+                disks[index].add_bytes(byte_count as f64, now);
+            }
+        }
+        admitted_bytes.map(|byte_count| byte_count / 1_000_000)
+    };
+    assert_eq!([None, Some(25e6), None].map(&mut measure_admitted), [[1, 15], [1, 0], [1, 15]]);
 }

@@ -102,6 +102,8 @@ impl PackReader {
         let (pack, start) = (range[0].0.pack, range[0].0.offset);
         let bytes = get_span(range);
         let range_size = bytes.end - bytes.start;
+        // Waiting for the link must not hold memory that a checkpoint's reads wait for.
+        let _permit = self.store.uploads().acquire_download_permit(requester, range_size).await;
         let reservation = self.memory.reserve(MemoryPool::Scans, range_size).await;
         // A slice would keep the gaps between the entries in memory.
         let has_gaps = range.iter().map(|(location, _)| u64::from(location.length)).sum::<u64>() < range_size;

@@ -55,6 +55,28 @@ async fn light_guest_does_not_wait_behind_the_backlog_of_a_heavy_one() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn only_repeated_medium_flushes_go_to_packs_on_a_full_link() {
+    let cluster = Cluster::default();
+    let (host, heavy, disk) = start_host(&cluster, |config| config.inline_limit = config.pack_size).await;
+    let link_rate = Some("100Mbit".parse().unwrap());
+    host.connection.set_profile(NetworkProfile { link_rate, ..NetworkProfile::default() });
+    let count_streamed_packs = || {
+        let metrics = host.engine.get_metrics().into_iter().filter(|metric| metric.name == "store_requests");
+        metrics.filter(|metric| metric.labels.contains(&("class", "stream"))).map(|metric| metric.value).sum::<f64>()
+    };
+    let flush_twice = async {
+        sleep_seconds(3).await;
+        for expected_count in [0.0, 1.0] {
+            assert_eq!(host.get_metric("upload_link_full"), 1.0);
+            Image::default().write_blocks(&disk, 0..600).await;
+            disk.flush().await.unwrap();
+            assert_eq!(count_streamed_packs(), expected_count);
+        }
+    };
+    tokio::join!(run_guest(&heavy, 128, Duration::from_millis(20), Duration::from_secs(5)), flush_twice);
+}
+
+#[tokio::test(start_paused = true)]
 async fn records_beyond_the_budget_of_the_log_stores_go_to_the_main_bucket() {
     const PUT_BUDGET: usize = 40;
     let cluster = Cluster::default();

@@ -1,6 +1,9 @@
 //! What a PUT to one store takes when nothing is queued on the link. All times are in seconds.
 
 use az::SaturatingAs;
+use tokio::time::Instant;
+
+use super::PutSample;
 
 /// A PUT up to this size hardly waits for a full link: it is admitted at once, and fits into one round of fair sharing.
 pub const SMALL_PUT_BYTES: u64 = 32 << 10;
@@ -10,18 +13,18 @@ pub const CONNECTION_BYTES_PER_SECOND: f64 = 100e6;
 const SIZE_CLASS_COUNT: usize = 10;
 /// The weight, in samples, of the next lower class in the estimate of a class.
 const PRIOR_WEIGHT: f64 = 4.0;
-/// An excess below this share of the latency is noise.
-const NOISE_FRACTION: f64 = 0.1;
+/// An excess below this share of the latency can be the noise of the first samples.
+const NOISE_FRACTION: f64 = 0.3;
 /// An underestimate looks like a queue and costs copies for good, so a store whose latency grows with size gets a margin.
-const EXCESS_MARGIN: f64 = 1.75;
-/// No store is taken to add more than this multiple of its latency for size, plus a transfer at this rate.
+const EXCESS_MARGIN: f64 = 2.5;
+/// No store is taken to add more than this multiple of its latency for size, plus a transfer at this rate of the bytes
+/// beyond those of a commit object.
 const MAX_EXCESS_RATIO: f64 = 2.0;
+const COMMIT_BYTES: u64 = 2 << 20;
 const MIN_BYTES_PER_SECOND: f64 = 20e6;
 /// Applies to the weight of each class, for each PUT that completes while a window is full.
 const DISCOUNT_FACTOR: f64 = 0.8;
-/// A class counts as measured once it and the two below it have this weight.
-const FIRST_SAMPLE_COUNT: f64 = 32.0;
-/// Each class also takes this many samples of its own, which correct an underestimate of the classes below it.
+/// Each class takes this many samples whether or not the link is idle.
 const OWN_SAMPLE_COUNT: f64 = 16.0;
 const SMALL_SAMPLE_COUNT: f64 = 256.0;
 const LONG_SAMPLE_COUNT: f64 = 64.0;
@@ -53,7 +56,10 @@ struct SizeClass {
 #[derive(Default)]
 pub struct IdleLatency {
     small: Mean,
+    /// Covers the last second, and at least `SHORT_SAMPLE_COUNT` PUTs. Simultaneous ones complete in order of
+    /// latency, so the last few alone would look like a slower store.
     recent_small: Mean,
+    small_completed_at: Option<Instant>,
     classes: [SizeClass; SIZE_CLASS_COUNT],
 }
 
@@ -69,8 +75,12 @@ impl IdleLatency {
             let Mean { value, weight } = class.idle_excess;
             ((value * weight + lower_excess * PRIOR_WEIGHT) / (weight + PRIOR_WEIGHT)).max(lower_excess)
         });
-        let excess = EXCESS_MARGIN * (excess - NOISE_FRACTION * self.small.value).max(0.0);
-        let excess = excess.min(MAX_EXCESS_RATIO * self.small.value + byte_count as f64 / MIN_BYTES_PER_SECOND);
+        // With enough samples, even a small excess is no noise.
+        let means = self.classes[..class_count].iter().map(|class| class.idle_excess);
+        let min_excess = means.map(|mean| mean.value * mean.weight / LONG_SAMPLE_COUNT).fold(0.0, f64::max);
+        let excess = (EXCESS_MARGIN * (excess - NOISE_FRACTION * self.small.value)).max(min_excess);
+        let slow_transfer_time = byte_count.saturating_sub(COMMIT_BYTES) as f64 / MIN_BYTES_PER_SECOND;
+        let excess = excess.min(MAX_EXCESS_RATIO * self.small.value + slow_transfer_time);
         (self.small.weight > 0.0).then(|| self.small.value + byte_count as f64 / CONNECTION_BYTES_PER_SECOND + excess)
     }
 
@@ -83,32 +93,31 @@ impl IdleLatency {
         self.classes[get_class_index(byte_count)].idle_excess.weight >= OWN_SAMPLE_COUNT
     }
 
-    pub(super) fn is_measured(&self, byte_count: u64) -> bool {
-        let index = get_class_index(byte_count);
-        let classes = &self.classes[index.saturating_sub(2)..=index];
-        classes.iter().map(|class| class.idle_excess.weight).sum::<f64>() >= FIRST_SAMPLE_COUNT
-    }
-
     /// `is_link_idle` says that the delay of this PUT is the store's own.
-    pub(super) fn record_put(&mut self, byte_count: u64, latency: f64, is_link_idle: bool) {
+    pub(super) fn record_put(&mut self, sample: &PutSample, is_link_idle: bool) {
+        let (byte_count, latency, now) =
+            (sample.byte_count, sample.latency.as_secs_f64(), sample.sent_at + sample.latency);
         let expected = self.estimate_latency(byte_count);
         let latency = expected.map_or(latency, |expected| latency.min(expected * MAX_LATENCY_RATIO));
         let store_time = (latency - byte_count as f64 / CONNECTION_BYTES_PER_SECOND).max(1e-4);
         if byte_count <= SMALL_PUT_BYTES {
             self.small.add_sample(store_time, SMALL_SAMPLE_COUNT);
-            self.recent_small.add_sample(store_time, SHORT_SAMPLE_COUNT);
+            let elapsed = now.saturating_duration_since(self.small_completed_at.replace(now).unwrap_or(now));
+            let recent_count = self.recent_small.weight * (-elapsed.as_secs_f64()).exp() + 1.0;
+            self.recent_small.add_sample(store_time, recent_count.max(SHORT_SAMPLE_COUNT));
             // The store has changed, so the older samples are useless.
             if !(0.5..1.75).contains(&(self.recent_small.value / self.small.value)) {
-                self.small = self.recent_small;
+                self.small = Mean { weight: 1.0, ..self.recent_small };
             }
             return;
         }
         let (class, excess) = (&mut self.classes[get_class_index(byte_count)], store_time - self.small.value);
-        let margin = NOISE_FRACTION * (self.small.value + class.idle_excess.value);
         class.recent_excess.add_sample(excess, LONG_SAMPLE_COUNT);
         if is_link_idle {
             class.idle_excess.add_sample(excess, LONG_SAMPLE_COUNT);
-        } else if class.idle_excess.weight > 0.0 && class.recent_excess.value + margin < class.idle_excess.value {
+        } else if class.idle_excess.weight > 0.0
+            && class.recent_excess.value < (1.0 - NOISE_FRACTION) * class.idle_excess.value
+        {
             class.idle_excess.add_sample(class.recent_excess.value, LONG_SAMPLE_COUNT);
         }
     }

@@ -16,9 +16,9 @@ use tokio::time::Instant;
 
 pub use self::idle_latency::{CONNECTION_BYTES_PER_SECOND, IdleLatency, SMALL_PUT_BYTES};
 pub use self::windows::{Allowance, UploadId, Windows};
-use crate::{Class, FairQueue, Priority};
+use crate::{Class, FairQueue, Priority, Requester};
 
-/// One successful PUT request. Earlier attempts and waits for admission are not part of `latency`.
+/// One PUT request. Earlier attempts and waits for admission are not part of `latency`.
 #[derive(Debug, Clone, Copy)]
 pub struct PutSample {
     pub class: Class,
@@ -114,6 +114,19 @@ impl UploadScheduler {
         receiver.await.ok()
     }
 
+    /// Waits until `requester` may download `byte_count` bytes. Only GC waits, in the window of its uploads: a burst of
+    /// its downloads would overflow the queue that the acknowledgements and responses of commits pass through.
+    pub async fn acquire_download_permit(
+        self: &Arc<Self>,
+        requester: Requester,
+        byte_count: u64,
+    ) -> Option<UploadPermit> {
+        if requester.class != Class::Gc {
+            return None;
+        }
+        self.acquire_permit(Priority::Background, requester.owner, byte_count).await
+    }
+
     pub fn get_allowance(&self) -> Allowance {
         let state = self.state.lock();
         let allowance = state.windows.get_allowance();
@@ -137,7 +150,16 @@ impl UploadScheduler {
         self.update_state(|state| state.windows.record_put(store, sample));
     }
 
+    pub(crate) fn record_refusal(self: &Arc<Self>, store: &IdleLatency, sample: &PutSample) {
+        self.update_state(|state| state.windows.record_refusal(store, sample));
+    }
+
     /// Returns whether work that no guest waits for should be postponed.
+    pub fn is_link_overloaded(&self) -> bool {
+        self.state.lock().windows.is_link_overloaded()
+    }
+
+    /// Returns whether flushes should take the paths with the fewest bytes.
     pub fn is_link_full(&self) -> bool {
         self.state.lock().windows.is_link_full()
     }

@@ -19,36 +19,42 @@ const FLOW_SECONDS: f64 = 0.5;
 const QUEUE_RATIO: f64 = 1.2;
 /// Copies fill the link up to this multiple.
 const COPY_RATIO: f64 = 1.1;
-/// Their target while the link is full. No PUT reaches it, so they give way to packs that wait behind them.
-const FULL_COPY_RATIO: f64 = 0.5;
 /// The gate hides a full link from commits, which it sends first. Their latency then counts as at least this multiple.
 const GATE_RATIO: f64 = 1.25;
 /// Once a priority has queued, its window is this multiple of what it needs.
 const WINDOW_GAIN: f64 = 1.5;
-/// Background work resumes once the link has not been full for this long.
-const FULL_SECONDS: f64 = 2.0;
-/// For this long after that, delays are not attributed to the store unless nothing is left to cut.
+/// The link counts as full for this long after a window was. The cheaper paths that large flushes then take relieve it,
+/// so with a shorter time they would fill it again and again.
+const FULL_SECONDS: f64 = 10.0;
+/// The link is overloaded once it has been full for this share of the recent time, which takes a second. Any burst of
+/// packs fills it for a moment.
+const OVERLOAD_FRACTION: f64 = 0.85;
+/// It stays overloaded for this long.
+const OVERLOAD_SECONDS: f64 = 2.0;
+/// Bursts are kept small for this long after the gate was full, and little is learned for this long after a window was.
 const SCARCE_SECONDS: f64 = 30.0;
-/// Above this multiple, copies alone cannot explain the queue, so the link is full.
-const FULL_RATIO: f64 = 1.5;
 /// A smaller queue is noise.
 const QUEUE_SLACK_BYTES: f64 = MIB;
-const MIN_OBJECT_COUNT: f64 = 4.0;
 /// The window of a priority that has not queued is this multiple of what it needs.
 const OPEN_WINDOW_GAIN: f64 = 4.0;
+/// The same for small commits on a scarce link.
+const SCARCE_WINDOW_GAIN: f64 = 2.0;
 /// The relative change of the copy window per round trip and unit of latency ratio.
 const COPY_WINDOW_GAIN: f64 = 0.5;
 const MIN_COPY_WINDOW: f64 = MIB;
 /// The copy window grows beyond this only while it is used.
 const INITIAL_COPY_WINDOW: f64 = 13.0 * MIB;
-/// The copy window, in MiB, while the idle latency of a size is first measured.
-const PROBE_MIB: f64 = 5.0;
+/// Copies fill at most this fraction of the window of small commits.
+const MAX_COPY_FRACTION: f64 = 0.8;
 /// The share of the copy window that packs can take. A window that does not bind is twice what is in flight.
 const MAX_PACK_SHARE: f64 = 0.5;
 /// On a full link, small records and their copies may still take this share of it.
-const COPY_SHARE: f64 = 0.33;
-/// The share of a full link that each of background uploads and hedges in log stores still gets.
+const COPY_SHARE: f64 = 0.45;
+/// The share of an overloaded link that each of background transfers and hedges in log stores still gets.
 const MIN_SHARE: f64 = 0.05;
+/// On a link without spare capacity, background transfers have this share of the bytes in flight, or the minimum.
+const BACKGROUND_SHARE: f64 = 0.125;
+const MIN_BACKGROUND_WINDOW: f64 = 2.0 * MIB;
 /// An upload is stuck in the store, not queued on the link, once one that was sent this many latencies later has completed.
 const OVERTAKING_RATIO: f64 = 2.0;
 
@@ -72,12 +78,6 @@ struct Flow {
     is_queued: bool,
 }
 
-impl Flow {
-    fn exceeds_ratio(&self, ratio: f64) -> bool {
-        self.actual_bytes > ratio * self.needed_bytes + QUEUE_SLACK_BYTES
-    }
-}
-
 #[derive(Clone, Copy)]
 struct Upload {
     priority: Priority,
@@ -92,12 +92,16 @@ pub struct UploadId(u64);
 #[derive(Debug, Clone, Copy, Default)]
 pub struct Allowance {
     pub small_bytes: usize,
+    /// The whole window, of which `small_bytes` are free.
+    pub small_window: f64,
     pub large_bytes: usize,
     /// The size up to which copies may fill an object.
     pub copy_bytes: usize,
     /// The seconds by which small commits exceed their idle latency.
     pub queueing_delay: f64,
     pub is_link_full: bool,
+    /// The bytes per second that the link carries, while it is overloaded.
+    pub link_capacity: Option<f64>,
 }
 
 pub struct Windows {
@@ -115,11 +119,13 @@ pub struct Windows {
     /// Whether the latest PUT found the link full, and when one last did.
     is_full_now: bool,
     full_at: Option<Instant>,
+    /// The moving average of `is_full_now`, and when it last exceeded `OVERLOAD_FRACTION`.
+    full_fraction: f64,
+    overloaded_at: Option<Instant>,
+    gate_full_at: Option<Instant>,
     /// When the window of small commits was last full.
     commits_waited_at: Option<Instant>,
     packs_overlapped_at: Option<Instant>,
-    /// Whether commits of the current size have yet to be measured without a queue.
-    is_probing: bool,
 }
 
 impl Windows {
@@ -135,20 +141,28 @@ impl Windows {
             background_credit: 0.0,
             is_full_now: false,
             full_at: None,
+            full_fraction: 0.0,
+            overloaded_at: None,
+            gate_full_at: None,
             commits_waited_at: None,
             packs_overlapped_at: None,
-            is_probing: false,
         }
     }
 
-    /// Returns whether the uploads that guests need have recently filled the link, as of the latest PUT.
+    /// Returns whether the uploads that guests need have recently filled the link, which is not idle now.
     pub fn is_link_full(&self) -> bool {
-        self.is_recent(self.full_at, FULL_SECONDS)
+        self.is_link_overloaded()
+            || self.is_recent(self.full_at, FULL_SECONDS) && self.get_total_bytes() > QUEUE_SLACK_BYTES
     }
 
-    /// Returns whether the link was full so recently that it is likely to be again.
+    /// Returns whether they have recently needed more than it carries.
+    pub fn is_link_overloaded(&self) -> bool {
+        self.is_recent(self.overloaded_at, OVERLOAD_SECONDS)
+    }
+
+    /// Returns whether uploads have waited at the gate so recently that a burst would too.
     fn is_link_scarce(&self) -> bool {
-        self.is_recent(self.full_at, SCARCE_SECONDS)
+        self.is_recent(self.gate_full_at, SCARCE_SECONDS)
     }
 
     fn is_recent(&self, time: Option<Instant>, seconds: f64) -> bool {
@@ -165,16 +179,21 @@ impl Windows {
 
     pub fn get_window(&self, priority: Priority) -> f64 {
         let flow = self.flows[priority as usize];
-        let window = if flow.is_queued {
+        let has_spare_capacity = !(self.is_link_scarce() || self.is_link_full() || self.is_copy_window_binding());
+        let window = if priority == Priority::Background && !has_spare_capacity {
+            (BACKGROUND_SHARE * self.get_total_flow().needed_bytes).max(MIN_BACKGROUND_WINDOW)
+        } else if flow.is_queued {
             WINDOW_GAIN * flow.needed_bytes + QUEUE_SLACK_BYTES
-        } else if priority >= Priority::Pack && self.is_copy_window_binding() {
-            // Copies have taken what the link has to spare, so a burst of packs would queue.
-            self.copy_window.max(OPEN_WINDOW_GAIN * flow.needed_bytes)
+        } else if priority == Priority::SmallCommit && self.is_link_scarce() {
+            // A burst would queue in front of light disks for the round trips that it takes to notice.
+            (SCARCE_WINDOW_GAIN * flow.needed_bytes).max(self.get_total_flow().needed_bytes) + QUEUE_SLACK_BYTES
         } else {
             get_initial_window(priority).max(OPEN_WINDOW_GAIN * flow.needed_bytes)
         };
         // Copies share their objects with new records, and must not keep those waiting.
-        if priority == Priority::SmallCommit { window.max(1.25 * self.copy_window) } else { window }
+        // The gate confirms a queue sooner than the copy window shrinks.
+        let has_copies = priority == Priority::SmallCommit && !(flow.is_queued && self.is_link_scarce());
+        if has_copies { window.max(self.copy_window / MAX_COPY_FRACTION) } else { window }
     }
 
     /// Returns the mean seconds by which recent uploads of `priority` exceeded their idle latency.
@@ -192,27 +211,28 @@ impl Windows {
     }
 
     pub fn get_allowance(&self) -> Allowance {
-        let copy_window = if self.is_probing { self.copy_window.min(PROBE_MIB * MIB) } else { self.copy_window };
+        let small_window = self.get_window(Priority::SmallCommit);
+        let copy_window = self.copy_window.min(MAX_COPY_FRACTION * small_window);
         // Copies make room for a burst of packs at once, before its responses show a queue.
         let pack_bytes = (self.get_total_bytes() - self.get_commit_bytes()).min(MAX_PACK_SHARE * copy_window);
         let small = self.flows[Priority::SmallCommit as usize];
         let small_latency = small.actual_bytes / small.bytes_per_second.max(1.0);
         let guaranteed_bytes = COPY_SHARE * self.get_total_flow().bytes_per_second * small_latency;
         let guaranteed_bytes = guaranteed_bytes - self.get_unanswered_bytes(Priority::SmallCommit) as f64;
-        // A light disk's record waits for the next object, so a full window must consist of several.
-        let max_object_bytes = self.get_window(Priority::SmallCommit) / MIN_OBJECT_COUNT;
         Allowance {
-            small_bytes: self.get_free_bytes(Priority::SmallCommit).min(max_object_bytes).saturating_as(),
+            small_bytes: self.get_free_bytes(Priority::SmallCommit).saturating_as(),
+            small_window,
             large_bytes: self.get_free_bytes(Priority::LargeCommit).saturating_as(),
             copy_bytes: (copy_window - self.get_commit_bytes() - pack_bytes).max(guaranteed_bytes).saturating_as(),
             queueing_delay: self.get_queueing_delay(Priority::SmallCommit),
             is_link_full: self.is_full_now,
+            link_capacity: self.is_link_overloaded().then(|| self.get_total_flow().bytes_per_second),
         }
     }
 
     /// Returns whether another upload of `priority` may start, whatever its size.
     pub fn may_start(&self, priority: Priority) -> bool {
-        let yields = priority == Priority::Background && self.is_link_full() && !self.uploads.is_empty();
+        let yields = priority == Priority::Background && self.is_link_overloaded() && !self.uploads.is_empty();
         self.get_free_bytes(priority) > 0.0 && (!yields || self.background_credit > 0.0)
     }
 
@@ -227,7 +247,7 @@ impl Windows {
     }
 
     pub fn start_upload(&mut self, priority: Priority, byte_count: u64, now: Instant) -> UploadId {
-        if priority == Priority::Background && self.is_link_full() {
+        if priority == Priority::Background && self.is_link_overloaded() {
             self.background_credit -= byte_count as f64;
         }
         self.next_id += 1;
@@ -246,16 +266,13 @@ impl Windows {
     pub fn record_put(&mut self, store: &mut IdleLatency, sample: &PutSample) {
         let (size, latency) = (sample.byte_count as f64, sample.latency.as_secs_f64());
         let idle_latency = store.estimate_latency(sample.byte_count).unwrap_or(latency).max(1e-4);
-        if sample.priority == Priority::SmallCommit && sample.byte_count > super::SMALL_PUT_BYTES {
-            self.is_probing = !store.is_measured(sample.byte_count) && !self.is_link_scarce();
-        }
-        let is_new_size = !store.has_own_samples(sample.byte_count) && !self.is_link_scarce();
-        let is_probe = (self.is_probing || is_new_size) && sample.priority == Priority::SmallCommit;
         if self.uploads.values().filter(|upload| upload.priority != Priority::SmallCommit).count() > 1 {
             self.packs_overlapped_at = Some(sample.sent_at + sample.latency);
         }
-        let is_link_idle = is_probe || self.is_at_minimum(sample) || self.is_window_unused(sample);
-        store.record_put(sample.byte_count, latency, is_link_idle && !sample.is_gate_full);
+        let is_new_size = sample.priority == Priority::SmallCommit && !store.has_own_samples(sample.byte_count);
+        let is_link_idle = self.is_at_minimum(sample)
+            || (is_new_size || self.is_window_unused(sample)) && !self.is_recent(self.full_at, SCARCE_SECONDS);
+        store.record_put(sample, is_link_idle && !sample.is_gate_full);
         self.release_overtaken_uploads(sample, latency.max(idle_latency));
         let ratio = (latency / idle_latency).min(MAX_LATENCY_RATIO);
         self.update_flows(sample, idle_latency, ratio);
@@ -269,6 +286,13 @@ impl Windows {
         }
     }
 
+    /// Counts a PUT that the store refused. It has used the link, and its upload stays unanswered.
+    pub fn record_refusal(&mut self, store: &IdleLatency, sample: &PutSample) {
+        let latency = sample.latency.as_secs_f64();
+        let idle_latency = store.estimate_latency(sample.byte_count).unwrap_or(latency).max(1e-4);
+        self.update_flows(sample, idle_latency, (latency / idle_latency).min(MAX_LATENCY_RATIO));
+    }
+
     fn is_copy_window_binding(&self) -> bool {
         WINDOW_GAIN * self.flows[Priority::SmallCommit as usize].actual_bytes > self.copy_window
     }
@@ -278,7 +302,6 @@ impl Windows {
         // Bulk writes raise the window far beyond what a link that has since slowed down carries.
         let max_window = if sample.priority == Priority::SmallCommit { f64::INFINITY } else { INITIAL_COPY_WINDOW };
         WINDOW_GAIN * self.get_total_bytes().max(self.get_total_flow().actual_bytes) < self.copy_window.min(max_window)
-            && !self.is_link_scarce()
     }
 
     fn get_total_bytes(&self) -> f64 {
@@ -288,7 +311,7 @@ impl Windows {
     /// Returns whether `sample` ran beside no copies and at most one pack, and yet no new records waited.
     fn is_at_minimum(&self, sample: &PutSample) -> bool {
         self.copy_window < 2.0 * MIN_COPY_WINDOW
-            && !self.is_recent(self.commits_waited_at, FULL_SECONDS)
+            && !self.is_recent(self.commits_waited_at, OVERLOAD_SECONDS)
             && self.packs_overlapped_at.is_none_or(|time| time <= sample.sent_at)
     }
 
@@ -323,13 +346,20 @@ impl Windows {
         flow.actual_bytes += rate * idle_latency * ratio;
         // The smaller PUTs between two large ones say nothing about their queue.
         if sample.byte_count > super::SMALL_PUT_BYTES {
-            flow.is_queued = flow.exceeds_ratio(QUEUE_RATIO) || flow.is_queued && is_window_full;
+            flow.is_queued = flow.actual_bytes > QUEUE_RATIO * flow.needed_bytes + QUEUE_SLACK_BYTES
+                || flow.is_queued && (is_window_full || ratio > QUEUE_RATIO);
         }
-        self.is_full_now = self.has_full_window()
-            || sample.is_gate_full && sample.priority == Priority::LargeCommit
-            || self.get_total_flow().exceeds_ratio(FULL_RATIO);
+        self.is_full_now = self.has_full_window() || sample.is_gate_full && sample.priority == Priority::LargeCommit;
+        if sample.is_gate_full {
+            self.gate_full_at = Some(now);
+        }
         if self.is_full_now {
             self.full_at = Some(now);
+        }
+        // One PUT after a pause does not speak for all of it.
+        self.full_fraction += (1.0 - decay).min(0.5) * (f64::from(self.is_full_now) - self.full_fraction);
+        if self.full_fraction > OVERLOAD_FRACTION {
+            self.overloaded_at = Some(now);
         }
     }
 
@@ -348,11 +378,10 @@ impl Windows {
         })
     }
 
-    /// Integrates the difference between the target ratio and the latency ratio of all uploads, weighted by their bytes.
+    /// Integrates the difference between `COPY_RATIO` and the latency ratio of all uploads, weighted by their bytes.
     fn update_copy_window(&mut self, size: f64, ratio: f64) {
         let total_bytes = self.get_total_bytes();
-        let target_ratio = if self.is_full_now { FULL_COPY_RATIO } else { COPY_RATIO };
-        let change = COPY_WINDOW_GAIN * size / total_bytes.max(self.copy_window).max(size) * (target_ratio - ratio);
+        let change = COPY_WINDOW_GAIN * size / total_bytes.max(self.copy_window).max(size) * (COPY_RATIO - ratio);
         let max_window = self.copy_window.max(INITIAL_COPY_WINDOW).max(2.0 * total_bytes);
         self.copy_window = (self.copy_window * change.exp()).clamp(MIN_COPY_WINDOW, max_window);
     }

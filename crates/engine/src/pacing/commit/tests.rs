@@ -85,7 +85,13 @@ fn get_conditions(windows: &Windows) -> Conditions {
 }
 
 fn create_record(sequence: u64, byte_count: usize, now: Instant) -> Candidate {
-    Candidate { sequence, byte_count, is_large: byte_count > LARGE_RECORD_BYTES, sends: Sends::new(now) }
+    Candidate {
+        sequence,
+        byte_count,
+        is_large: byte_count > LARGE_RECORD_BYTES,
+        disk_bytes: 0.0,
+        sends: Sends::new(now),
+    }
 }
 
 impl Model {
@@ -197,7 +203,7 @@ impl Model {
     fn plan_commit(&mut self) -> Plan {
         let conditions = get_conditions(&self.windows);
         self.controller.advance_time(self.now, &[], conditions);
-        let mut free_bytes = conditions.allowance.small_bytes.min(MAX_NEW_BYTES);
+        let mut free_bytes = self.controller.get_new_byte_limit().min(MAX_NEW_BYTES);
         let is_listed = |record: &Candidate| {
             let has_room = free_bytes > 0;
             free_bytes = free_bytes.saturating_sub(if record.sends.count == 0 { record.byte_count } else { 0 });
@@ -353,4 +359,49 @@ fn resends_an_overdue_record_whatever_the_limits_on_copies() {
 fn gives_large_records_an_object_of_their_own() {
     let size = LARGE_RECORD_BYTES + 1;
     assert_eq!(list_objects(&[10, size, 10, size], 1, Duration::ZERO)[..2], [vec![1, 3], vec![0, 2]]);
+}
+
+#[test]
+fn fewer_requests_can_still_fill_the_window() {
+    let (now, latency) = (Instant::now(), Duration::from_millis(100));
+    let (class, priority) = (Class::Control, Priority::LargeCommit);
+    let sample = PutSample { class, priority, byte_count: 0, sent_at: now, latency, is_gate_full: false };
+    let limits = [1.0, 10.0].map(|throttle_factor| {
+        let mut controller = CommitController::new(&EngineConfig::default(), now);
+        let allowance = Allowance { small_bytes: 8_000_000, small_window: 8e6, ..Allowance::default() };
+        controller.advance_time(now, &[sample], Conditions { allowance, throttle_factor, is_secondary: false });
+        controller.get_new_byte_limit() / 1_000_000
+    });
+    assert_eq!(limits, [1, 8]);
+}
+
+#[test]
+fn copies_the_records_of_the_lightest_disks_while_the_store_throttles() {
+    let selections = [1.0, 4.0].map(|throttle_factor| {
+        let now = Instant::now();
+        let mut controller = CommitController::new(&EngineConfig::default(), now);
+        // The link has no room for copies.
+        controller.advance_time(
+            now,
+            &[],
+            Conditions { allowance: Allowance::default(), throttle_factor, is_secondary: false },
+        );
+        let mut records = vec![create_record(3, 1000, now)];
+        for (sequence, disk_bytes) in [(0, 5e6), (1, 5e4), (2, 5e5)] {
+            let sends = Sends { count: 1, ..Sends::new(now) };
+            records.push(Candidate { disk_bytes, sends, ..create_record(sequence, 100, now) });
+        }
+        controller.select_records(&records, 0).0.sequences
+    });
+    assert_eq!(selections, [vec![3], vec![3, 1]]);
+}
+
+#[test]
+fn resends_one_object_at_a_time_into_a_full_window() {
+    let start = Instant::now();
+    let (mut controller, now) = (CommitController::new(&EngineConfig::default(), start), start + 2 * MIN_RESEND_DELAY);
+    let conditions = Conditions { allowance: Allowance::default(), throttle_factor: 1.0, is_secondary: false };
+    controller.advance_time(now, &[], conditions);
+    let records = [Candidate { sends: Sends { count: 1, ..Sends::new(start) }, ..create_record(0, 100, start) }];
+    assert_eq!([(); 2].map(|()| matches!(controller.plan_commit(&records, 0), Plan::Send(_))), [true, false]);
 }

@@ -131,3 +131,69 @@ fn waiting_sleeps_do_not_keep_large_records_out_of_their_window() {
     assert!((&mut waiter).now_or_never().is_none());
     assert!(uploads.get_allowance().large_bytes > 0);
 }
+
+#[test]
+fn one_slow_burst_does_not_overload_the_link() {
+    let mut host = Host::new();
+    host.upload_together(Priority::Pack, PACK_BYTES, 2, 4 * PACK_LATENCY);
+    assert!(host.windows.full_at.is_some() && !host.windows.is_link_full());
+    assert_eq!(host.windows.get_allowance().link_capacity, None);
+    host.upload_packs(125e6);
+    let capacity = host.windows.get_allowance().link_capacity.unwrap();
+    assert!((60e6..250e6).contains(&capacity), "capacity={capacity}");
+}
+
+#[test]
+fn admits_few_downloads_of_gc_after_the_gate_was_full() {
+    let uploads = UploadScheduler::new();
+    let count_admitted = |class: Class| {
+        let acquire_permit = |_| uploads.acquire_download_permit(class.into(), 1 << 20).now_or_never();
+        (0..32).map_while(acquire_permit).collect::<Vec<_>>().len()
+    };
+    assert_eq!(count_admitted(Class::Gc), 32);
+    let mut host = Host::new();
+    let (class, priority, latency) = (Class::Commit, Priority::SmallCommit, SMALL_LATENCY);
+    let sample = PutSample { class, priority, byte_count: 1000, sent_at: host.now, latency, is_gate_full: true };
+    host.windows.record_put(&mut host.store, &sample);
+    uploads.state.lock().windows = host.windows;
+    assert_eq!([Class::Gc, Class::DemandRead].map(count_admitted), [2, 32]);
+}
+
+#[test]
+fn simultaneous_puts_do_not_distort_the_idle_latency() {
+    let (mut store, sent_at) = (IdleLatency::default(), Instant::now());
+    // They complete in order of latency. The mean is 40 ms.
+    for milliseconds in [20; 80].into_iter().chain([120; 20]) {
+        let (class, priority, latency) = (Class::Control, Priority::LargeCommit, Duration::from_millis(milliseconds));
+        store.record_put(&PutSample { class, priority, byte_count: 0, sent_at, latency, is_gate_full: false }, true);
+    }
+    let latency = store.estimate_latency(0).unwrap();
+    assert!((0.035..0.045).contains(&latency), "latency={latency}");
+}
+
+#[test]
+fn refused_puts_keep_their_share_of_the_window() {
+    let measure_window = |refusal_count| {
+        let mut host = Host::new();
+        for _ in 0..20 {
+            let (class, priority, latency) = (Class::Commit, Priority::SmallCommit, 2 * SMALL_LATENCY);
+            let sample =
+                PutSample { class, priority, byte_count: 1 << 20, sent_at: host.now, latency, is_gate_full: true };
+            host.now += latency;
+            (0..refusal_count).for_each(|_| host.windows.record_refusal(&host.store, &sample));
+            (0..8).for_each(|_| host.windows.record_put(&mut host.store, &sample));
+        }
+        host.windows.get_window(Priority::SmallCommit)
+    };
+    assert!(measure_window(8) > 1.6 * measure_window(0));
+}
+
+#[test]
+fn late_upload_does_not_reopen_a_window_that_has_drained() {
+    let mut host = Host::new();
+    host.windows.gate_full_at = Some(host.now);
+    host.windows.full_at = Some(host.now);
+    host.upload_together(Priority::LargeCommit, 1 << 20, 32, 30 * SMALL_LATENCY);
+    host.upload_together(Priority::LargeCommit, 100 << 10, 1, 30 * SMALL_LATENCY);
+    assert!(host.windows.get_window(Priority::LargeCommit) < 4.0 * MIB);
+}
