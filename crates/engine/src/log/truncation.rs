@@ -17,7 +17,7 @@ use crate::config::EngineConfig;
 
 const ROUND_INTERVAL: Duration = Duration::from_millis(500);
 /// Floors rise in steps. Each round deletes only this share of the backlog, so that the store sees an even rate.
-const BACKLOG_DIVISOR: u64 = 16;
+const BACKLOG_DIVISOR: u64 = 8;
 const MIN_ROUND_SIZE: u64 = 8;
 /// A log's slots are deleted at most at this multiple of the PUT budget, which is less than a busy log's PUTs and
 /// deletions together.
