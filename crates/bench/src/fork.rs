@@ -54,6 +54,16 @@ pub(crate) async fn import_disk(client: &Client, name: &str, size: u64, data_siz
     Ok(client.finish_import(id).await?)
 }
 
+/// Returns the name of a sleeping aged disk whose first block is that of an imported one.
+async fn prepare_aged_parent(setup: &Setup) -> Result<String> {
+    let (client, name) = (setup.get_client(0)?, setup.create_disks(1, 0).await?.remove(0));
+    let device = wakedisk_nbd::Client::connect(&client.wake_disk(&name, &Default::default()).await?.uri).await?;
+    device.write(0, generate_imported_data(0, BLOCK_SIZE as u64)).await?;
+    device.disconnect().await;
+    client.sleep_disk(&name).await?;
+    Ok(name)
+}
+
 /// Wakes a fork of an imported disk, verifies one block, writes another and sleeps it.
 pub(crate) async fn use_fork(setup: &Setup, name: &str, host_index: usize) -> Result<()> {
     let client = setup.get_client(host_index)?;
@@ -82,12 +92,18 @@ async fn measure_latency<T>(request: impl Future<Output = Result<T, ApiError>>) 
 pub async fn run(args: ForkArgs) -> Result<Report> {
     ensure!(args.data_size <= args.disk_size, "--data-size exceeds --disk-size");
     let setup = Setup::start(&args.setup).await?;
-    let (client, parent) = (&setup.get_client(0)?, &format!("bench-{:08x}", rand::random::<u32>()));
+    let client = &setup.get_client(0)?;
     let (data_size, disk_size) = (format_size(args.data_size), format_size(args.disk_size));
-    let mut report = Report::new(format!("fork: {data_size} of data in {disk_size}; {}", setup.describe()));
-    let start_time = Instant::now();
-    import_disk(client, parent, args.disk_size, args.data_size).await?;
-    report.add_value("import_mb_per_second", args.data_size as f64 / 1e6 / start_time.elapsed().as_secs_f64());
+    let (parent, mut report) = if args.setup.aged.is_some() {
+        (prepare_aged_parent(&setup).await?, Report::new(format!("fork: {}", setup.describe())))
+    } else {
+        let (name, start_time) = (format!("bench-{:08x}", rand::random::<u32>()), Instant::now());
+        import_disk(client, &name, args.disk_size, args.data_size).await?;
+        let mut report = Report::new(format!("fork: {data_size} of data in {disk_size}; {}", setup.describe()));
+        report.add_value("import_mb_per_second", args.data_size as f64 / 1e6 / start_time.elapsed().as_secs_f64());
+        (name, report)
+    };
+    let parent = &parent;
 
     let mut latencies = [Vec::new(), Vec::new(), Vec::new()];
     for index in 0..SAMPLE_COUNT {
@@ -117,7 +133,8 @@ pub async fn run(args: ForkArgs) -> Result<Report> {
     report.add_usage(&start_sample, &setup.take_sample().await?, "fork");
 
     collect_concurrently(names.iter().map(|name| use_fork(&setup, name, 0))).await?;
-    check_disks(client, true).await?;
+    // Each fork of an aged disk would have all its data read again.
+    check_disks(client, args.setup.aged.is_none()).await?;
     device.disconnect().await;
     client.sleep_disk(parent).await?;
     collect_concurrently(names.iter().chain([parent]).map(async |name| Ok(client.purge_disk(name, None).await?)))
