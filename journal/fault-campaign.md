@@ -23,22 +23,29 @@ documentation, independently of the engine.
 | Restore, resize, delete and forks have their documented effect, and `sleep` ends the guest's session | The same model. After three sessions in ten, the guest stays connected through the `sleep`, and its next flush must fail |
 | A snapshot has unflushed writes, unless the holder is taken over | An operator restores and reads it. The flushed content is accepted only if the host does not report the session's epoch afterwards |
 | Peers that share a takeover only save time | The checks of promises 1 and 2, while peers are killed, paused or cut off within 200 ms of a share's arrival |
+| Promise 3 within the commit lease of 0.5 s, and with `--no-lease` | `--race-percent`: one machine partitions its host, forces a wake on a peer, and flushes when that returns |
+| Promise 5 with `--request-deadline` | A request may fail only after it has waited that long, and the checks of promises 1 and 2 still apply |
+| All of these on vhost-user-blk and block devices; a block device continues through a restart, and fails after a crash | `--protocols` |
+| A new release opens and recovers what an old one stored; guests that reconnect continue through the upgrade | `--previous-binary` |
+| A host on a copy of the bucket, or on a wrong one, cannot affect the original | `--stray-host-interval`. Its actions are not recorded, so any effect is a violation or an unexplained error |
+| A host and one zone can be lost together; a zone that has lost anything does not count | `--zone-loss`, in five forms |
 
-A second comparison of this list with [guarantees.md](../docs/guarantees.md), at 754ed2b, found a check for each of the
-five promises. The campaign does not cover the following:
+The campaign does not cover the following:
 
 | Not covered | Covered by |
 |---|---|
-| vhost-user-blk, FUA, partial blocks, any store but `dev-store` | Guest, protocol and end-to-end tests, and [a second client](#a-second-client); MinIO is the only other store |
-| `--request-deadline` (the second half of promise 5), `--no-lease`, clock *rates* | The simulator; end-to-end tests pass both flags to the daemon |
-| Import, export, `limit` and `drain`; two operators on one disk; clients without a deadline, or that give up early | The simulator, engine tests and the `late_requests` tests; the second client imports, exports and drains |
-| Two releases in one cluster | The stored format has a compatibility test |
+| FUA, partial blocks, any store but `dev-store` | Guest, protocol and end-to-end tests, and [a second client](#a-second-client); MinIO is the only other store |
+| Block devices on separate machines, whose kernels had no NBD driver; the page cache above a block device | Small campaigns in an emulated guest, with `O_DIRECT`; the guest tests |
+| Clock *rates* | The simulator |
+| Import, export, `limit`, `drain` and `accept-checkpoint`; two operators on one disk; clients without a deadline, or that give up early | The simulator, engine tests and the `late_requests` tests; the second client imports, exports and drains |
+| The death of either process during an upgrade in place | The `handover` tests |
+| With two releases: operators, proxy faults, and the errors and sleeps of guests on the old hosts | The `upgrade` tests cover requests between releases. The old releases lose flushes behind a faulty proxy |
+| A host of another store at a holder's address | The `peer_binding` tests |
 | That `fsck` finds a damaged commit log. It runs once, after the last fault | Engine tests |
-| Damaged packs, records and heads; `--memory-limit` as a bound | Engine tests |
+| Damaged packs, records and heads; `--memory-limit` as a bound; full disks | Engine tests, the memory tests and the benchmarks on aged disks |
 | A damaged header of a commit object | The simulator checks that no wrong data is read, but not that a restored object unblocks the wakes |
-| Durations: 13 s to a wake after a crash, a stall of a second after a seal, latency with a slow cache. Progress is required only after the last fault | Benchmarks measure takeovers |
+| Durations, such as the time to a wake after a crash or the stall after a seal. Progress is required only after the last fault | Benchmarks measure takeovers |
 | A host refuses a store that ignores `If-None-Match` or `If-Match` | The store's `probe` tests |
-| Writes fail after 4 million unflushed extents | An engine test |
 
 ## Design
 
@@ -373,13 +380,69 @@ Round 1 found these. The causes are inferred from the record, the logs and the c
 
 A host also exited at start with "object store is incompatible" when a proxy corrupted the response to its probe.
 
-**The campaign does not check the commit lease.** A build whose recoverer does not wait for it passed 4 minutes with the
+**These rounds did not check the commit lease.** A build whose recoverer does not wait for it passed 4 minutes with the
 churn settings: 163 faults, 565,330 flushes and 5,946 zombie flushes. The window is at most 0.5 s, and the takeover's own
-requests probably fill most of it. That rule rests on the model and the project's other tests.
+requests probably fill most of it.
 
-These rounds also lack vhost-user-blk and block devices, mixed releases, hosts on a wrong or copied bucket, `--no-lease`,
+They also lack vhost-user-blk and block devices, mixed releases, hosts on a wrong or copied bucket, `--no-lease`,
 `--request-deadline`, kills during an upgrade, zones that return with old content, and `accept-checkpoint`. Partitions came from
 the campaign's relays and from `dev-store`, not from the network. No counter shows how many lanes were replaced.
+
+## Protocols, releases, copied buckets and the lease
+
+| Gap | Rejected | Chosen |
+|---|---|---|
+| Random guests almost never force a wake within 0.5 s of a partition, and on the standard store a takeover's own requests outlast the lease | More forced wakes: the earlier run with the defect had 5,946 zombie flushes, and passed | One machine partitions its host, wakes on a peer and flushes, on one clock. The store answers in 1 to 5 ms |
+| libblkio waits for ever when the server closes its socket | Polling for the socket's file, which would turn a wrong disconnection into a stall that the next kill hides | A relay of the control messages, which sees the hang-up |
+| A block device waits through a graceful restart, which cuts a generation without any error | | The restart is recorded as a flush of unknown outcome |
+| Upgraded hosts convert each disk that they wake, so the old hosts would soon have none | | The upgraded hosts' guests get a share of the disks that grows with time |
+| A copy with the original's URL *and* endpoint is the hardest case | A second `dev-store`, whose endpoint differs | `dev-store` shows one access key id a copy of the bucket |
+
+Hosts with one planted defect each; 4 hosts for 60 to 200 s on a machine with a load of over 100:
+
+| Defect | Option | Result |
+|---|---|---|
+| The recoverer does not wait for the commit lease | `--race-percent 100` | 1 `ZombieFlush` in 14 races, of which 3 woke within a second |
+| The holder ignores the end of its commit lease | The same | 2 in 12 races |
+| With `--no-lease`, an empty flush asks nobody | The same | 2 in 13 races |
+| A vhost-user flush returns at once | `--protocols vhost-user-blk` | 2,336 violations |
+| A block device does not offer flushes | `--protocols block-device`, 3 hosts | 105 violations, and flushes that succeeded after a kill |
+| The takeover of an old release's log omits a disk | `--previous-binary` | 156 violations |
+| A host accepts requests from another store | `--stray-host-interval 3s` | 12 unexplained guest errors |
+| Every host counts as a witness | The same, with log stores | **Missed** at first. Then 25 of 64 disks could not be read, but that build also had the bug below |
+| A takeover counts an incomplete log store | `--zone-loss rollback` | **Missed**: it still read all three, and each record is in two |
+| It also stops at the first two that answer | The same | 1,663 violations |
+
+The lease's window stays narrow: on the standard store no raced wake returned within a second, so only runs on a fast
+store check it.
+
+The witness defect was missed because the original's hosts recover a failed peer within seconds, before the copy does.
+The original's main bucket is therefore down while a host runs on a copy at the same URL.
+
+**With that outage, the build without any defect lost data too (fixed in 5854c08).** 12 of 64 disks could not be woken:
+a host on a copy had deleted their records from the log stores. A host that could not read its store answered a probe after
+1.5 s without having verified it, so that `hosts` would not list it as unreachable. The sender took any answer for a
+verified one, and so for proof that it serves the original. Each of the two rules had its tests, and no test had both a
+copy and a slow original.
+
+Each round ran ten campaigns at once, with 4 hosts each on different machines. 12 machines had the hosts, 4 the stores
+and 2 the recorders.
+
+| Campaign | Guests per host; disks | Options |
+|---|---|---|
+| All | 75; 420 | The options of the previous section with `--cache-size=384M`, and `--protocols nbd,nbd,vhost-user-blk --race-percent 20` |
+| Standard | 130; 720 | `--stray-host-interval 20s` |
+| Fast store | 30; 170 | `--latency 1ms..5ms --race-percent 100` |
+| Five with log stores | | One for each `--zone-loss`; `erasure` also with `--stray-host-interval 20s` |
+| `--no-lease` | | Log stores, `erasure` |
+| From 0.1.0; from 0.2.0 | | `--previous-binary`, with a rollout in the first half, and no operators. The second has log stores |
+
+Round 5 ran the hosts of d636a3c for 240 s, without the outage during a copy, and passed: 988 faults, 9,001,814
+acknowledged flushes and 32,778 zombie flushes. The network also had three partitions, one of them one-way, one machine was
+destroyed, and one lost power. It contained the witness bug.
+
+In that round an operator took 55 s of the 90 s that it may take after the last fault, mostly in timeouts of requests to
+the destroyed machine. Operators now send their requests to their own host once the faults have stopped.
 
 ## Findings
 
