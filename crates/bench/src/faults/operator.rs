@@ -56,6 +56,7 @@ pub struct Operator {
     host: Arc<SupervisedHost>,
     stream: Arc<RecordStream>,
     api_urls: ApiUrls,
+    stop: CancellationToken,
     /// Part of the disk's name, and the disk id in its blocks.
     id: u32,
     /// A fork replaces its parent under the other one of two names.
@@ -77,6 +78,7 @@ impl Operator {
                 host: host.clone(),
                 stream: stream.clone(),
                 api_urls: api_urls.clone(),
+                stop: stop.clone(),
                 id,
                 has_second_name: false,
                 state: EMPTY_STATE,
@@ -90,7 +92,7 @@ impl Operator {
                 bail!("no progress within {PROGRESS_TIMEOUT:?} after the faults stopped")
             };
             let result = tokio::select! {
-                result = operator.run_steps(&stop) => result,
+                result = operator.run_steps() => result,
                 result = wait_for_timeout => result,
             };
             if let Err(error) = result {
@@ -100,9 +102,9 @@ impl Operator {
         }
     }
 
-    async fn run_steps(&mut self, stop: &CancellationToken) -> Result<()> {
+    async fn run_steps(&mut self) -> Result<()> {
         self.create_disk().await?;
-        while !stop.is_cancelled() {
+        while !self.stop.is_cancelled() {
             let snapshot = SNAPSHOT_NAMES[random_range(0..SNAPSHOT_NAMES.len())];
             let has_snapshot = self.snapshots.contains_key(snapshot);
             match random_range(0..18) {
@@ -144,7 +146,9 @@ impl Operator {
         let mut timeout = Duration::from_millis(random_range(200..2000));
         let mut is_repetition = false;
         loop {
-            let api_url = self.api_urls.lock().iter().choose(&mut rand::rng()).cloned();
+            // After the faults, other hosts shut down. Waiting for them would count towards `PROGRESS_TIMEOUT`.
+            let api_url =
+                self.api_urls.lock().iter().choose(&mut rand::rng()).filter(|_| !self.stop.is_cancelled()).cloned();
             let client = self.host.get_client().with_timeout(timeout);
             let client = api_url.map_or(Ok(client.clone()), |api_url| client.with_api_url(&api_url))?;
             self.append(format!("{verb} {} at {} within {timeout:?}", self.get_name(), client.api_url()));
