@@ -266,11 +266,11 @@ impl<'a> AwakeCollection<'a> {
     }
 
     /// While the store throttles, compaction runs less often and moves more each time, which takes fewer requests.
-    /// So it does on a full link, where that takes fewer bytes.
+    /// So it does on an overloaded link, where that takes fewer bytes.
     fn is_compaction_postponed(&self) -> bool {
         let store = &self.collection.collector.store;
         let throttle_excess = store.get_throttle_factor(Direction::Write) - 1.0;
-        let excess = if store.uploads().is_link_full() { MAX_COMPACTION_PAUSE_FACTOR } else { throttle_excess };
+        let excess = if store.uploads().is_link_overloaded() { MAX_COMPACTION_PAUSE_FACTOR } else { throttle_excess };
         self.compacted_at.elapsed() < COMPACTION_PAUSE.mul_f64(excess.min(MAX_COMPACTION_PAUSE_FACTOR))
     }
 

@@ -59,6 +59,8 @@ struct Member {
     /// The records above `checkpoint_generation`.
     sequence_by_generation: BTreeMap<u64, Sequence>,
     recent_bytes: RecentBytes,
+    /// Within one second, a light disk often writes as much as one with twice its rate.
+    sustained_bytes: RecentBytes<8>,
     /// The first record since the disk's last checkpoint began. Disks get their next checkpoints in this order.
     checkpoint_rank: Option<Sequence>,
 }
@@ -142,6 +144,7 @@ impl LogQueue {
             checkpoint_generation: id.generation,
             sequence_by_generation,
             recent_bytes,
+            sustained_bytes: RecentBytes::default(),
             checkpoint_rank,
         };
         self.members.insert((id.disk_id, id.epoch), member);
@@ -185,8 +188,8 @@ impl LogQueue {
         self.next_sequence += 1;
         member.sequence_by_generation.insert(id.generation, sequence);
         self.uncheckpointed.insert(sequence);
-        let disk_bytes = member.recent_bytes.get_sum(now);
-        let route = choose_route(disk_bytes);
+        let (route, disk_bytes) = (choose_route(member.recent_bytes.get_sum(now)), member.sustained_bytes.get_sum(now));
+        member.sustained_bytes.add_bytes(byte_count as f64, now);
         member.recent_bytes.add_bytes(byte_count as f64, now);
         let entry = CommitEntry::new(member.disk_key.clone(), id, &bytes, false);
         let checkpoint_rank = *member.checkpoint_rank.get_or_insert(sequence);

@@ -17,13 +17,13 @@ const MAX_SAVED_BATCHES: f64 = 3.0;
 /// Guests that are acknowledged together tend to flush again together. A batch waits this long for all of them.
 const MAX_LINGER: Duration = Duration::from_millis(3);
 
-/// A sum of bytes that decays with a time constant of one second, and so equals their rate per second.
+/// A sum of bytes that decays with a time constant of `SECONDS`. With one second, it equals their rate per second.
 #[derive(Default)]
-pub(crate) struct RecentBytes(Option<(f64, Instant)>);
+pub(crate) struct RecentBytes<const SECONDS: u32 = 1>(Option<(f64, Instant)>);
 
-impl RecentBytes {
+impl<const SECONDS: u32> RecentBytes<SECONDS> {
     pub fn get_sum(&self, now: Instant) -> f64 {
-        self.0.map_or(0.0, |(sum, updated_at)| sum * (-(now - updated_at).as_secs_f64()).exp())
+        self.0.map_or(0.0, |(sum, updated_at)| sum * (-(now - updated_at).as_secs_f64() / f64::from(SECONDS)).exp())
     }
 
     pub fn add_bytes(&mut self, byte_count: f64, now: Instant) {
