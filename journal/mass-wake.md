@@ -130,3 +130,105 @@ target on three machines. The p99 is 1.25 to 1.94 times the usual, and **misses*
 
 Forks show no clear change. On three machines each, they took 5.9, 8.0 and 7.3 s at a p99 of **279**, 234 and **239** ms (184,
 212 and 185 before), and with f96b031 5.8, 8.1 and 7.7 s at 271, 225 and 325 ms (176, 178 and 174 before).
+
+## What delayed the flushes
+
+The sections above never found the exhausted resource, because they looked only at the storm. Sampling the host's
+metrics and each process's run-queue wait every second, from the start of the flush load, showed three causes. All runs
+below are on two 8-core machines that also ran the store and the generator. Their speed varied by a third with the
+load of the physical host, so single runs rank options only roughly. Every read was verified.
+
+### A burst of checkpoints
+
+The benchmark wakes its disks 13 s after the load begins, which is when 5,000 flushes/s first fill `--log-size-target`.
+With a baseline of 25 s, the same disturbance came 16 s before the wakes: 110 MB of packs in one second instead of 30,
+`upload_link_full`, and a copy window that fell from 63 MB to 5-13 and took seconds to recover. Flushes then had hardly
+any copies, and their p50 was 150 ms instead of 99. The prefetch window saw slow commits and left the link half idle for
+3 s. The forks themselves raised the p99 only to 208.
+
+The pacer earned checkpoints at `disks / interval`. The interval follows a rate meter with a time constant of 3 s, so it
+was too long at first, and a quarter of the disks reached their deadline in one tick. This happened whenever many disks
+became busy together. The pace is now the lowest constant one that meets every deadline, recomputed in each tick.
+
+| | Forks: p99 during / before | Unrelated: the same | Unrelated: time / the link's |
+|---|---|---|---|
+| d636a3c | 1.58, 1.52, 1.34, 1.45 | 1.14, 1.24, 1.29 | 1.28, 1.23, 1.20 |
+| Paced by deadline | 1.14 | 1.20, 1.48 | 1.16, 1.41 |
+
+### 200 indexes at once
+
+Without admission, the first second still has a p50 of 340-390 ms, and the whole storm a p99 of 2.5-2.9 times the usual.
+The host sends 2,600 demand GETs in that second and takes 4.2 cores, with 8 threads waiting for one. Decoding the pages
+at low priority changed nothing. That leaves the requests and the planning, which run on the runtime's threads, and
+`dev-store`, whose threads waited too; they were not told apart. A mass takeover, which bypassed admission, was
+therefore the worst case, and `--takeover` now measures it.
+
+A takeover cannot wait in a queue of wake requests. So the queue now holds the histories, and every wake returns at
+once. A guest that ran meanwhile would send a GET for each read, so its reads wait for admission, for 1 to 2 s each.
+
+| 200 unrelated disks | Time / the link's | p99 during / before |
+|---|---|---|
+| `--takeover`, which bypassed the queue | 1.42 | 3.48 |
+| **`--takeover`, with queued histories** | 1.22 | 1.19 |
+| Asleep, with queued histories | 1.33, 1.27 | 1.32, 1.15 |
+| 16 wakes at a time instead of 4 (with the low priorities below) | 1.35, 1.37 | 1.14, 1.29 |
+
+With 16, all histories are soon planned and share the link, so they all end together. The guests' last reads then take
+3 s in which the link is idle. With 4, early disks finish while later ones download. Four admit about 12 disks per
+second, so on a link above 4 Gbit/s they, and not the link, limit a busy host's mass wake; 8 cores are then full too.
+
+### Allocating the page cache
+
+In the second half of the unrelated storm, the host's system time rose from 1.5 to 3.7 cores, the machine had 5% idle
+time, and 15 threads waited for a core. The cache's writes allocate 10 GB of page cache, and on these virtual machines
+memory that was not recently used faults in the hypervisor: `post_alloc_hook` was 10% of the whole storm. The
+low-priority threads had only the decoding, and these writes ran on 16 threads at normal priority.
+
+| Option | Time / the link's | p99 during / before |
+|---|---|---|
+| None (the rows above) | 1.16, 1.41, 1.33, 1.22, 1.27 | 1.20, 1.48, 1.32, 1.19, 1.15 |
+| **Prefetch writes the cache at nice +5** (pages were decoded there too) | 1.22, 1.27 | 1.16, 1.17 |
+| Its downloads also run on a second runtime at nice +10 | 1.71, 1.24, 1.21, 1.12 | 1.20, 1.15, 1.16, 1.09 |
+| Nice +5, and reads wait 3 to 6 s for admission | 1.14, 1.20, 1.16 | 1.09, 1.12, 1.06 |
+| Nice +5, and a compressed frame is cached decompressed after 1,000 reads instead of 16 | 1.09, 1.13 | 1.12, 1.13 |
+
+The last two rows ran while the physical hosts were quieter. The second runtime was not kept: a connection that it opens
+would later carry commits, whose responses would then wait for a low-priority thread. The longer wait was not worth
+reads that stall for 6 s. The last option saves about 0.3 cores, but hot frames would stay compressed for long.
+
+## Unseen starts, again
+
+s3backer (76bab14) takes 5.0 s for `python-plot`, of which 0.45 s open the disk. The three tuning traces took 2.60 s on
+average after the wake: 0.6 s in 1,400 reads that hit, and 1.9 s in 39 reads that waited for the store. Each cluster of
+data costs one miss and then about three reads that overtake its read-around, until that arrives 200 ms later.
+
+| Option; six runs each, on one machine | s | GETs | MiB |
+|---|---|---|---|
+| None | 2.60 | 583 | 811 |
+| 8 copies of each read | 2.62 | 718 | 823 |
+| A demand GET covers 1 MiB | 2.53 | 572 | 810 |
+| **A backlog of 256-300 MiB from the first miss** | 2.26, 2.24 | 590 | 890 |
+| That, in ranges of 4 MiB; of 2 MiB | 2.26; 2.27 | 959; 1,492 | 893 |
+| That (4 MiB), with the radius growing one miss earlier | 2.36 | 946 | 893 |
+| **That (4 MiB), with 12 copies of each read** | 2.05 | 1,234 | 918 |
+| A radius of 256 MiB and a backlog of 512 MiB to 2 GiB | 2.20 | 646 | 1,160 |
+| A radius of 256 MiB, a backlog of 512 MiB to 1 GiB, and 12 copies | 2.10 | 1,348 | 1,158 |
+
+A model promised 8% for smaller ranges and 20% for the wide radius, and neither came. In that model, fetching the whole
+disk at the first miss still takes 1.55 s.
+
+A fixed large backlog costs a sixth on 1 Gbit/s in the model. The old limit followed the delivery rate, but that
+decayed to zero between starts, so every start began as if on a slow link. The rate now changes only under a backlog,
+and begins at 850 MiB/s. Twelve copies go only to frames: a wake's metadata takes 15 requests, which would use up the
+hedging budget of three wakes. They gain little on a store whose latency has a narrow body, such as `lognormal`.
+
+## Placement through real hosts
+
+Eight hosts, three bursts of each kind. The cells are the fewest and most disks that a host got.
+
+| `wake --on auto` | Disks per host |
+|---|---|
+| 200 unrelated disks through one host | 23-26 |
+| The same through all eight | 23-27 |
+| 5 forks of an awake parent | All on the parent's host |
+| 200 forks | 29-30 on the parent's host, and 24-25 on the others |
