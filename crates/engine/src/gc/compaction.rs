@@ -149,7 +149,7 @@ impl Collection<'_> {
     /// Waits until the rate limit allows moving the live bytes of `victims`, and returns their number.
     pub(super) async fn charge_step(self, victims: &[Victim]) -> u64 {
         let live_bytes: u64 = victims.iter().map(|victim| victim.live_bytes).sum();
-        self.charge_operations(victims.len() + (live_bytes / MOVED_BYTES_PER_OPERATION).strict_as::<usize>()).await;
+        self.charge_writes(victims.len() + (live_bytes / MOVED_BYTES_PER_OPERATION).strict_as::<usize>()).await;
         live_bytes
     }
 

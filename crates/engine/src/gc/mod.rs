@@ -48,7 +48,7 @@ const MAX_OBSERVATION_COUNT: u64 = 1 << 17;
 /// Requests beyond this are left to the next pass.
 const MAX_REQUEST_COUNT: usize = 1 << 16;
 const MAX_REPORTED_ERROR_COUNT: usize = 100;
-/// The most by which throttling divides the rate limit for sleeping disks.
+/// The most by which throttling multiplies the cost of the PUTs for sleeping disks.
 const MAX_THROTTLED_COST: f64 = 16.0;
 /// A PUT costs about ten times as much as a GET, and competes with commits.
 const PUT_COST: usize = 10;
@@ -204,7 +204,13 @@ impl<'a> Collection<'a> {
         self.update_reports(|report| report.add_error(format!("disk {}: {error}", key.name)));
     }
 
+    /// Charges reads, which the store limits apart from writes, or deletions, which `Deleter` paces.
     async fn charge_operations(self, count: usize) {
+        self.collector.state.limiter.take_tokens(self.priority, count).await;
+    }
+
+    /// Like [`Self::charge_operations`], for work that sends PUTs.
+    async fn charge_writes(self, count: usize) {
         // Sleeping disks make no new garbage, so they are the first to give way when the store throttles.
         let factor = self.collector.store.get_throttle_factor(Direction::Write);
         let multiplier = if self.priority == GcPriority::Sleeping {
@@ -212,7 +218,7 @@ impl<'a> Collection<'a> {
         } else {
             1
         };
-        self.collector.state.limiter.take_tokens(self.priority, count * multiplier).await;
+        self.charge_operations(count * multiplier).await;
     }
 
     /// Returns whether the object version `version` was first seen at least `timeout` ago.

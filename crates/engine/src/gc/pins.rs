@@ -106,7 +106,7 @@ impl<'a> Collection<'a> {
             None if self.is_dry_run || !is_abandoned() => return Ok(Some(NeededPin { successor: None })),
             None => {
                 // The fork may only be slow. Occupying its key makes its create fail, and it then starts again.
-                self.charge_operations(PUT_COST).await;
+                self.charge_writes(PUT_COST).await;
                 let tombstone = Head::new_final_tombstone(collector.environment.generate_id());
                 collector.heads.create_head(requester, key.clone(), tombstone).await?.into_current().head
             }

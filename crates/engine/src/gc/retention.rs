@@ -60,7 +60,7 @@ impl Collection<'_> {
             self.charge_operations(2).await;
             collector.heads.mark_final_tombstone(requester, &stored.key).await?;
         } else if elapsed >= collector.config.gc.grace_period {
-            self.charge_operations(2 * PUT_COST).await;
+            self.charge_writes(2 * PUT_COST).await;
             let tombstone = Head::new_final_tombstone(collector.environment.generate_id());
             collector.heads.decide_undelete(requester, stored, tombstone).await?;
         }

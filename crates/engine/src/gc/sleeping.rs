@@ -201,7 +201,7 @@ impl<'a> Collection<'a> {
             stored.head = head;
             return Ok(true);
         }
-        self.charge_operations(PUT_COST).await;
+        self.charge_writes(PUT_COST).await;
         let HeadWrite::Written(written) = self.collector.heads.swap_head(self.get_requester(), stored, head).await?
         else {
             return Ok(false);
@@ -244,7 +244,7 @@ impl<'a> Collection<'a> {
     }
 
     async fn publish_substitution(self, stored: &mut StoredHead, substitution: &Substitution) -> Result<bool> {
-        self.charge_operations(2 * PUT_COST).await;
+        self.charge_writes(2 * PUT_COST).await;
         let (mut head, wake_nonce) = (stored.head.clone(), self.collector.environment.generate_random());
         protocol::head::publish_maintenance(&mut head, stored.head.manifest.clone(), wake_nonce);
         protocol::head::substitute_runs(&mut head, substitution);
@@ -312,7 +312,7 @@ impl<'a> Collection<'a> {
             manifest.history = Some(sink.append_payload(history));
         }
         if manifest != base.reference {
-            self.charge_operations(2 * PUT_COST).await;
+            self.charge_writes(2 * PUT_COST).await;
         }
         sink.finish().await;
         protocol::head::publish_maintenance(&mut head, manifest, collector.environment.generate_random());

@@ -68,7 +68,8 @@ impl Collection<'_> {
             self.swap_head(&mut stored, Head::new_final_tombstone(head.id)).await?;
         }
         if !self.is_dry_run {
-            self.charge_operations(if head.is_final_tombstone() { 2 } else { 2 + PUT_COST }).await;
+            self.charge_operations(2).await;
+            self.charge_writes(if head.is_final_tombstone() { 0 } else { PUT_COST }).await;
             self.collector.heads.mark_final_tombstone(self.get_requester(), &stored.key).await?;
         }
         outcome.affected_disks.extend(head.parent.map(|parent| parent.key));

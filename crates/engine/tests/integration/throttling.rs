@@ -44,9 +44,14 @@ async fn throttled_hosts_share_the_limit_and_delete_as_fast_as_they_create() {
 
 #[tokio::test(start_paused = true)]
 async fn garbage_of_sleeping_disks_shrinks_while_the_store_throttles() {
-    let fleet = start_loaded_host(Conditions { write_rate: Some(WRITE_RATE_PER_HOST), ..Conditions::default() }).await;
+    let fleet = start_loaded_host(Conditions::default()).await;
     let (cluster, host) = (&fleet.cluster, &fleet.hosts[0]);
+    // A pass examines these disks first, which have no garbage.
+    let names: Vec<String> = (0..500).map(|index| format!("clean-{index}")).collect();
+    join_all(names.iter().map(|name| host.create_filled_disk(name, 1))).await;
     host.create_filled_disk("sleeping", 1).await;
+    sleep_seconds(30).await;
+    fleet.set_conditions(Conditions { write_rate: Some(WRITE_RATE_PER_HOST), ..Conditions::default() });
     let disk_id = host.engine.get_disk_info(&parse_name("sleeping")).await.unwrap().id.parse().unwrap();
     let format_key =
         |sequence| keys::format_pack_key(PackId { disk_id, position: PackPosition { epoch: 0, sequence } });
