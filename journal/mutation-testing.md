@@ -178,3 +178,11 @@ It now keeps the default. Scripted races and one test of dense packs set the lim
 | Placement of a burst, and of forks | Placement skips a host that answers 250 ms late | Paused clock |
 | A copied bucket, a lost log and a shared takeover | An automatic takeover could begin before the test's own step | No host that could begin it |
 | The simulator reaches rare paths | 17 of 2,500 seeds transferred packs, so 500 seeds missed that after 3% of all changes | An operation purges a fork's parent, and up to 1,500 seeds run |
+
+## A false report of damage
+
+With the new operation, seed 1751 of 10,000 failed: a forced wake reported two intact log stores as incomplete. Two addresses
+were swapped while the takeover listed them, and swapped back before it checked their markers. No response but a marker
+shows which bucket answers, so a check before and after each read would only narrow the window. The takeover now repeats
+the whole attempt, and reports damage when two attempts agree. If two stores seem to lose their seals in such a swap, the
+wake still fails, and the next one succeeds.
