@@ -70,8 +70,33 @@ The first budget never went below zero. Checkpoints start in bursts, every 100 m
 
 Four further runs, made two at a time while the machine was most loaded, did not keep up: with 1,000 disks the p99 was
 2.5 and 8 s at 132 and 177 PUT/s, and with 3,000 it was 1.9 and 27 s at 240 and 782. The worst p99 of 781bcb7 under
-similar load was 1.1 s. The cause was not found. Memory now runs at its threshold, with 3 s of slack instead of 6, and
-those builds also have the upload scheduler, which may take a starved machine for a full link.
+similar load was 1.1 s. Memory now runs at its threshold, with 3 s of slack instead of 6. The cause was
+[found later](flush-cpu.md#when-cpu-is-short).
 
 While the store throttles, the share is divided by the throttle factor, and the log stretches by up to 1.4. Either alone
 makes the p99 at 57 writes/s pass its limit of 380 ms, from 388. A stretch of 2 left 732 slots, against a limit of 600.
+
+## A log that fills within seconds
+
+On an idle 32-core machine, `peak-rate` then had a p99 of 4.6 to 5.3 s and carried 45,000 of its 50,000 flushes/s. Before
+interim checkpoints its p99 was 323-495 ms. I had blamed the CPU, but the log's size showed a sawtooth up to its limit.
+
+The interval ignored how long a checkpoint takes to release records. An interim one waits for the next table, for the
+heartbeat that names it, and for the heartbeat after that: up to 4 s. At 400 MB/s that is three times the size target before
+any interval, and new records wait from 3.5 times. A head swap needs up to 2 s.
+
+| Option | Outcome |
+|---|---|
+| Raise the floors in the swap that names the table | Not built. It saves one of the four seconds, and changes a rule of the protocol |
+| A higher limit on the log | Not built. The limit is what bounds a takeover |
+| Swap heads while the log is large | Not built. Interim checkpoints that start while it is small still hold the floors |
+| **The interval plus the delay spans at most three targets; above 134 MB/s no checkpoint is interim** | Chosen |
+
+A model of two fifths of the size, 400 disks at 20,000 flushes/s with `--log-size-target=205M`, one run each on a busy machine:
+
+| | p50 / p99, ms | Log after the first 5 s, MB | PUT/s in one second, after those |
+|---|---|---|---|
+| Before | 211 / 1,930 | 337-759 | 214-753 |
+| After | 186 / 248 | 322-518 | 381-525 |
+
+The price is the heads' PUTs on such a host. A checkpoint that waits up to 3 s for compaction is still not counted.

@@ -51,9 +51,74 @@ saved 0-5%. A run on a machine with a load average of 90 showed 3-9%, which was 
 
 [Fair shares of memory](memory-shares.md) halve the CPU time per flush, but only while writes wait for memory.
 
+## Threads, and zstd's hash table
+
+The second round began from profiles by system call, in which a third of the time was not work on data. The machine had a load
+average of 90 to 170, so variants ran at once, and only figures within a row compare.
+
+| Change | Load | Without, µs per flush | With | Outcome |
+|---|---|---|---|---|
+| A pool whose idle threads park at once, instead of rayon's, which spent 6-9% of the samples in `sched_yield` | 5,000/s; 20,000/s | 342, 278; 196 | 333, 280; 191 | Kept. The gain is at most 3%, less than the profile promised |
+| Connections bound to 2 single-threaded runtimes; to 8 | 5,000/s | 333 | 307; 352 | Rejected: it gains only with so few threads that one busy disk delays the others |
+| The same with 4 | 20,000/s | 191 | 169 | |
+| 8 threads per runtime instead of 32, on an idle machine | 50,000/s | 212 | 166 | Kept |
+| 2 threads, on an idle machine | 5,000/s | 208 | 177 | Too few for a default |
+| Transparent huge pages, now by `madvise`: the variable above is compiled out | 5,000/s | 333 | 330-337 | No gain, and 400 MiB more RSS |
+| An allocator that never returns memory | 5,000/s; 50,000/s | 322; 212 | 307; 196 | Rejected: an idle host would keep its peak |
+| NBD sockets registered only for reading, again | 5,000/s | 176, 178 | 187, 179 | No gain, although 10% fewer context switches |
+
+A record took twice as long to compress as a pack's frame of the same size. Its thread runs other tasks in between, so zstd's
+hash table is never in the cache. Compressing 16 KiB with one context, and with 64 in turn, in µs:
+
+| Hash table | Generated data, warm / cold | C headers, warm / cold | Ratio of the headers |
+|---|---|---|---|
+| 128 KiB, zstd's choice up to 16 KiB | 13.5 / 79 | 61 / 159 | 4.437 |
+| 32 KiB, its choice just above | 13.3 / 51 | 58 / 90 | 4.433 |
+| **16 KiB** | 14.1 / 22 | 58 / 76 | 4.427 |
+| 8 KiB | 13.6 / 22 | 58 / 68 | 4.406 |
+
+An executable lost 0.7% of its ratio. Records with a dictionary keep zstd's choice, since that call takes no parameters.
+
+## When CPU is short
+
+Runs with many disks on a starved machine had a p99 of 2 to 27 s. There were two causes. The second is in
+[checkpoint-cost.md](checkpoint-cost.md#a-log-that-fills-within-seconds).
+
+The first was receive livelock. Guests and uploads shared one run queue. A guest's task takes up to 128 requests in one
+poll, whereas an upload needs a poll for every 128 KiB, each behind all busy guests. In the worst run the host accepted
+2.7 GB of writes in 5 s and committed 60 MB. The upload scheduler took the delay for a full link, and heartbeats were late
+too. Guests now have a runtime of their own, so the kernel divides the CPU between the two.
+
+The host alone was confined by `taskset`, and each row's variants ran at once, one time. Latencies count from the scheduled
+start, so they include the backlog that no host could avoid.
+
+| Load | Variant | p50 / p99, ms | Peak RSS, MiB | Usual p99 again, after the burst |
+|---|---|---|---|---|
+| 400 disks on 3 cores; 4,800 flushes/s, and 38,400 for 8 s | One runtime | 3,236 / 12,214 | 3,364 | Not in 12 s |
+| | **Two** | 689 / 6,652 | 2,591 | 6 s |
+| | Two, with guests at nice 3 | 473 / 3,934 | 2,179 | 4 s |
+| 3,000 disks on 2 cores; 5,000 flushes/s, and 20,000 for 10 s | One runtime | 9,353 / 35,501 | 5,163 | Not in 35 s |
+| | **Two** | 986 / 17,868 | 3,477 | 15 s |
+
+The lower priority was not kept. A thread inherits it from the one that creates it, so through the blocking pool it would
+reach the next process of an upgrade, and add up.
+
+The second runtime costs context switches: together with the small hash table, 298 µs against 280 at 5,000 flushes/s on the
+busy machine.
+
 ## What remains
 
-The gain from fewer threads suggests that the rest is cache misses: a flush's write, its flush request and its
-acknowledgement each wake whichever worker is idle. Binding connections to a few single-threaded runtimes would address
-that at any rate, and was not built. Nor was reusing a record's compressed bytes in its pack, which needs a frame for each
-chunk in records, and so gives up their [references](record-references.md).
+Shares of the host's samples at 5,000 flushes/s, on the busy machine:
+
+| Work | Share |
+|---|---|
+| Sleeping and waking, 2.5 times per flush; a write and its flush need two | 20% |
+| The guest's socket, in the kernel | 13% |
+| TCP and checksums for the commit log, four fifths of it copies | 10% |
+| tokio and futures | 9% |
+| zstd | 8% |
+| The allocator | 6% |
+
+The roofline omits the first three. Reusing a record's compressed bytes in its pack would save about 1% here and 5 to 10% at
+50,000 flushes/s. It needs a frame for each chunk in records, and so gives up their [references](record-references.md), which
+matter for real data. It was not built.

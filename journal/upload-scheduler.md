@@ -75,7 +75,12 @@ sends them together, which is a medium flush, whose further round trip makes it 
 second, and the rest for the host, HTTP and their own writes. The target of 2.4 s means 12 ms. Waiting 1, 3, 5 or 8 ms for
 the acknowledged guests gave 3.09, 2.89, 2.95 and 3.05 s. Waiting for those in flight too, so that the two cohorts merge,
 gave 2.78 s with 4 ms and 3.15 s with 7: the guests' own 3 ms between flushes vary too much. That was not kept, since it
-delays every open-loop batch. What remains is a higher budget.
+delays every open-loop batch.
+
+Batches are uneven, from one record to 224 KiB, so another idea was the main bucket's rule: a batch with fewer records needs more
+saved requests. In a model of the guests and the stores at 170 batches per second, a flush of 100 such guests took 11.0 ms instead
+of 11.2, but that of 2 to 300 guests without pauses 10 to 11.5 instead of 8.5. It was not built. The same model puts 206 flushes
+at 2.3 s without the round trips of their 300 writes. What remains is a higher budget.
 
 ## Throttling
 
