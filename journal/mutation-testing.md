@@ -186,3 +186,10 @@ were swapped while the takeover listed them, and swapped back before it checked 
 shows which bucket answers, so a check before and after each read would only narrow the window. The takeover now repeats
 the whole attempt, and reports damage when two attempts agree. If two stores seem to lose their seals in such a swap, the
 wake still fails, and the next one succeeds.
+
+## A flush that was acknowledged too early
+
+Seed 36,275, one of 40,000, found a loss in the re-attachment that publishes a checkpoint in the same swap. A record had landed
+in the old log ahead of its ancestor. The checkpoint supplied the ancestor, which completed the chain and acknowledged the
+record's flush, although the head had left the record's epoch. A crash before the next checkpoint would have lost it. The
+records of the old epoch are now forgotten first. No release had that kind of re-attachment.

@@ -191,7 +191,13 @@ impl Checkpointer {
     /// Switches reads to the manifest of `self.stored`.
     async fn install_checkpoint(&mut self, is_spill_published: bool) {
         let Head { id: disk_id, epoch, generation, size, .. } = self.stored.head;
-        self.disk.progress.record_checkpoint(generation);
+        // A swap that changes the epoch must not complete the chain of a later record in the old log.
+        let is_same_epoch = epoch == self.disk.state.lock().epoch();
+        if is_same_epoch {
+            self.disk.progress.record_checkpoint(generation);
+        } else {
+            self.disk.progress.begin_epoch(epoch, generation);
+        }
         self.services.counters.checkpoint_count.fetch_add(1, Relaxed);
         let update_state = |state: &mut State| {
             (state.checkpoint_generation, state.layers.interim) = (generation, None);
@@ -203,7 +209,10 @@ impl Checkpointer {
         };
         drop(self.install_manifest(&self.stored.head.manifest, update_state));
         self.disk.size.store(size, Relaxed);
-        self.start_due_merge().await;
+        // The caller moves the state to a new epoch, which must follow `progress` without an await.
+        if is_same_epoch {
+            self.start_due_merge().await;
+        }
     }
 
     /// Runs `update_state` and switches reads to `checkpointed` and the spilled runs, at a single point.

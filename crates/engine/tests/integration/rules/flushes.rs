@@ -146,3 +146,31 @@ async fn empty_flush_ignores_a_slot_that_was_issued_before_it() {
     };
     assert_eq!(tokio::join!(try_flush(&scenario.disk), flush_after_takeover), (true, false));
 }
+
+#[tokio::test(start_paused = true)]
+async fn checkpoint_that_reattaches_the_disk_acknowledges_no_later_record_of_the_old_log() {
+    let mut scenario = Scenario::start_configured(|config| {
+        (config.flush_hedge_count, config.max_record_copies, config.pack_size) = (1, 1, 16 << 20);
+        config.checkpoint_interval = Duration::from_secs(2);
+    })
+    .await;
+    let (slot, head_swap) = (Gate::default(), Gate::default());
+    let steps = [hold_first_key(SLOT_PUT, &slot), hold_after(HEAD_PUT, 0, &head_swap), lose_requests(DESCRIPTOR_PUT)];
+    set_script(&scenario.holder, steps);
+    // Generation 1 is too large to be resent, so only the held checkpoint has it. The record of generation 2 lands.
+    for blocks in [0..768, 1..2] {
+        scenario.write_blocks(blocks).await;
+        assert!(!try_flush(&scenario.disk).await);
+        head_swap.wait_until_reached().await;
+    }
+    scenario.recover_log().await;
+    set_script(&scenario.holder, [lose_requests(PACK_PUT)]);
+    release_requests(&head_swap).await;
+    let status = scenario.disk.get_status();
+    assert_eq!((status.epoch, status.checkpoint_generation), (2, 1));
+    assert!(!try_flush(&scenario.disk).await, "generation 2 was acknowledged by a record of epoch 1");
+    scenario.holder.connection.clear_interceptor();
+    sleep_seconds(30).await;
+    assert!(try_flush(&scenario.disk).await);
+    scenario.assert_durable().await;
+}
