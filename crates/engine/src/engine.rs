@@ -23,6 +23,7 @@ use crate::gc::{Collector, GcOptions, GcReport, GcState, start_collector};
 use crate::lifecycle::DiskManager;
 use crate::log::{LogCleaner, LogWriter, OwnLogs, run_logs};
 use crate::metrics::Counters;
+use crate::pacing::backlog::Backlog;
 use crate::pacing::checkpoints::CheckpointBudget;
 use crate::pacing::hedging::HedgeBudget;
 use crate::pacing::window::Window;
@@ -91,8 +92,8 @@ impl Engine {
         let counters = Arc::new(Counters::default());
         let memory = Arc::new(MemoryBudget::new(config.memory_limit));
         let store = Arc::new(Store::new(backend, environment.clone()));
-        let window = Window::new();
-        let hedges = HedgeBudget::new(config.read_hedge_count, store.clone(), window.clone());
+        let (window, backlog) = (Window::new(), Backlog::new());
+        let hedges = HedgeBudget::new(config.read_hedge_count, store.clone(), window.clone(), backlog.clone());
 
         let deleter = Deleter::new(store.clone());
         let heads =
@@ -139,6 +140,7 @@ impl Engine {
             supervisor.clone(),
             store.clone(),
             window.clone(),
+            backlog,
             packs.clone(),
         ));
         let recoverer = Arc::new(Recoverer {

@@ -14,6 +14,8 @@ const MAX_BACKLOG_LIMIT: u64 = 512 << 20;
 const DELIVERY_WINDOW: Duration = Duration::from_millis(300);
 /// With a smaller backlog, the delivery rate shows the demand and not the link's capacity.
 const MIN_MEASURED_BACKLOG: u64 = MIN_BACKLOG_LIMIT / 2;
+/// A link that delivers less in `DELIVERY_WINDOW` is slow. It has about 1.5 Gbit/s for typical data.
+const MIN_FAST_LINK_BYTES: f64 = (128 << 20) as f64;
 /// A backlog above this is a mass wake. Rewrites wait for `MASS_WAKE_COOLDOWN` after it, since other hosts are probably
 /// in one too, and the guests are still starting.
 const MASS_WAKE_BACKLOG: u64 = 1 << 30;
@@ -43,6 +45,7 @@ impl State {
     }
 }
 
+#[derive(Clone)]
 pub(crate) struct Backlog(Arc<Mutex<State>>);
 
 impl Backlog {
@@ -53,6 +56,11 @@ impl Backlog {
 
     pub fn get_byte_count(&self) -> u64 {
         self.0.lock().queued_bytes
+    }
+
+    /// Returns whether the link, and not the store's latency, limited the latest cold starts.
+    pub fn is_link_slow(&self) -> bool {
+        self.0.lock().delivered_bytes < MIN_FAST_LINK_BYTES
     }
 
     pub fn is_idle(&self) -> bool {
@@ -115,6 +123,7 @@ async fn spare_size_follows_the_delivery_rate_under_a_backlog_and_survives_light
         deliver_for_two_seconds(mebibytes_per_second).await;
         let limit = backlog.get_spare_size() + MIN_BACKLOG_LIMIT.cast_signed();
         assert!(expected_mebibytes.contains(&(limit >> 20)), "limit={limit}");
+        assert_eq!(backlog.is_link_slow(), mebibytes_per_second < 5000);
         drop(charge);
         let spare_size = backlog.get_spare_size();
         deliver_for_two_seconds(1).await;

@@ -6,6 +6,7 @@ use az::SaturatingAs;
 use parking_lot::Mutex;
 use wakedisk_store::{Class, Direction, Store};
 
+use super::backlog::Backlog;
 use super::window::Window;
 use crate::util::token_bucket::TokenBucket;
 
@@ -23,15 +24,16 @@ const MIN_UNCONGESTED_WINDOW: f64 = (48 << 20) as f64;
 pub(crate) struct HedgeBudget {
     store: Arc<Store>,
     window: Arc<Window>,
+    backlog: Backlog,
     hedge_count: usize,
     hedges: Mutex<TokenBucket>,
 }
 
 impl HedgeBudget {
     /// `hedge_count` is the most identical requests for one read.
-    pub fn new(hedge_count: usize, store: Arc<Store>, window: Arc<Window>) -> Arc<Self> {
+    pub fn new(hedge_count: usize, store: Arc<Store>, window: Arc<Window>, backlog: Backlog) -> Arc<Self> {
         let hedges = Mutex::new(TokenBucket::new(HEDGES_PER_SECOND, MAX_HEDGE_BURST));
-        Arc::new(Self { store, window, hedge_count, hedges })
+        Arc::new(Self { store, window, backlog, hedge_count, hedges })
     }
 
     /// Returns how many identical requests to send for a read of `byte_count` bytes. The count falls as the host's
@@ -40,9 +42,13 @@ impl HedgeBudget {
         self.take_copies(class, byte_count, self.hedge_count.min(MAX_METADATA_COPY_COUNT))
     }
 
-    /// Like [`Self::choose_copy_count`], for the frames of a guest's read.
+    /// Like [`Self::choose_copy_count`], for the frames of a guest's read. On a slow link, further copies would
+    /// delay the prefetch by more than they gain.
     pub fn choose_frame_copy_count(&self, class: Class, byte_count: u64) -> usize {
-        self.take_copies(class, byte_count, self.hedge_count)
+        match self.backlog.is_link_slow() {
+            true => self.choose_copy_count(class, byte_count),
+            false => self.take_copies(class, byte_count, self.hedge_count),
+        }
     }
 
     fn take_copies(&self, class: Class, byte_count: u64, max_count: usize) -> usize {

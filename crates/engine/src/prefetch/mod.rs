@@ -114,6 +114,7 @@ impl Prefetcher {
         supervisor: Arc<Supervisor>,
         store: Arc<Store>,
         window: Arc<Window>,
+        backlog: Backlog,
         packs: Arc<PackStore>,
     ) -> Self {
         let memory_block_count = (config.memory_limit / 2 / BLOCK_SIZE as u64).clamp(1, 1 << 18) as u32;
@@ -128,7 +129,7 @@ impl Prefetcher {
             memory: Arc::new(Semaphore::new(memory_block_count as usize)),
             memory_block_count,
             claims: Arc::new(Semaphore::new((config.memory_limit / 4 / CLAIM_SIZE).strict_as::<usize>())),
-            backlog: Backlog::new(),
+            backlog,
             rewrites: Semaphore::new(MAX_CONCURRENT_REWRITES),
             history_saves: Mutex::new(TokenBucket::new(HISTORY_SAVES_PER_SECOND, 4.0 * HISTORY_SAVES_PER_SECOND)),
         }
