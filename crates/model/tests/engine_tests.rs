@@ -64,7 +64,7 @@ fn maps_each_rule_of_takeover_to_an_engine_test() {
             "rules::eviction::holder_does_not_reattach_a_disk_that_its_undecided_sleep_released",
         CheckpointAfterReattach: "rules::reattachment::flush_that_missed_the_old_log_waits_for_a_checkpoint",
         RepeatOnlyNewerCheckpoint:
-            "rules::reattachment::reattachment_discards_a_checkpoint_older_than_the_recovered_generation",
+            "rules::reattachment::background_checkpoint_does_not_replace_a_newer_recovered_generation",
         DiscardCheckpointOnReattach:
             "rules::reattachment::reattachment_discards_a_checkpoint_older_than_the_recovered_generation",
         IgnoreAbandonedRecords: "rules::abandonment::flush_waits_for_the_log_switch",

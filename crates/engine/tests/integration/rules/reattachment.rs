@@ -95,6 +95,21 @@ async fn reattachment_discards_a_checkpoint_older_than_the_recovered_generation(
 }
 
 #[tokio::test(start_paused = true)]
+async fn background_checkpoint_does_not_replace_a_newer_recovered_generation() {
+    let mut scenario = Scenario::start_configured(|config| config.checkpoint_interval = Duration::from_secs(1)).await;
+    let upload = Gate::default();
+    set_script(&scenario.holder, [hold_first_key(PACK_PUT, &upload)]);
+    scenario.write_and_flush([0]).await;
+    upload.wait_until_reached().await;
+    scenario.write_and_flush([1]).await;
+    scenario.recover_log().await;
+    sleep_seconds(10).await;
+    release_requests(&upload).await;
+    scenario.write_and_flush([2]).await;
+    scenario.assert_durable().await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn holder_does_not_reattach_a_restored_disk() {
     let mut scenario = Scenario::start().await;
     scenario.holder.create_snapshot("disk", "empty").await;
