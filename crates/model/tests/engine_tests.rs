@@ -63,6 +63,8 @@ fn maps_each_rule_of_takeover_to_an_engine_test() {
         SkipSleepingDiskOnReattach:
             "rules::eviction::holder_does_not_reattach_a_disk_that_its_undecided_sleep_released",
         CheckpointAfterReattach: "rules::reattachment::flush_that_missed_the_old_log_waits_for_a_checkpoint",
+        BeginEpochBeforeAcknowledging:
+            "rules::flushes::checkpoint_that_reattaches_the_disk_acknowledges_no_later_record_of_the_old_log",
         RepeatOnlyNewerCheckpoint:
             "rules::reattachment::background_checkpoint_does_not_replace_a_newer_recovered_generation",
         DiscardCheckpointOnReattach:

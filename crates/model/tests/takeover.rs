@@ -106,6 +106,10 @@ const REATTACHMENT: TakeoverModel = TakeoverModel {
     ..BASE
 };
 
+/// A record can land before its parent.
+const REATTACHMENT_WITH_GAP: TakeoverModel =
+    TakeoverModel { lane_count: 2, sealable_log_count: 1, recoverer_count: 1, ..REATTACHMENT };
+
 const REATTACHMENT_RACES_WAKE: TakeoverModel = TakeoverModel {
     host_count: 2,
     log_count: 3,
@@ -194,6 +198,11 @@ const ALL_FEATURES: TakeoverModel = TakeoverModel {
 #[test]
 fn verifies_reattachment_of_two_disks() {
     assert_properties(TWO_DISK_REATTACHMENT);
+}
+
+#[test]
+fn verifies_reattachment_after_a_gap() {
+    assert_properties(REATTACHMENT_WITH_GAP);
 }
 
 #[test]
@@ -312,6 +321,7 @@ define_rule_tests! {
     requires_checkpoint_after_reattach: CheckpointAfterReattach, REATTACHMENT, NO_FALSE_SUCCESS;
     requires_discard_checkpoint_on_reattach: DiscardCheckpointOnReattach, REATTACHMENT, NO_FALSE_SUCCESS;
     requires_repeat_only_newer_checkpoint: RepeatOnlyNewerCheckpoint, REATTACHMENT, FLUSHED_WRITES_SURVIVE;
+    requires_begin_epoch_before_acknowledging: BeginEpochBeforeAcknowledging, REATTACHMENT_WITH_GAP, NO_FALSE_SUCCESS;
     requires_ignore_abandoned_records: IgnoreAbandonedRecords, LOG_SWITCH, NO_FALSE_SUCCESS;
     requires_ignore_abandoned_slots: IgnoreAbandonedSlots, LOG_SWITCH_RACES_WAKE, OLD_HOLDER_IS_FENCED;
     requires_revoke_abandoned_lease: RevokeAbandonedLease, LOG_SWITCH_RACES_WAKE, OLD_HOLDER_IS_FENCED;

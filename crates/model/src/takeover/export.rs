@@ -179,6 +179,9 @@ impl TakeoverModel {
                     CheckpointKind::Ordinary => {}
                     CheckpointKind::Sleep | CheckpointKind::Eviction => export.disconnect(),
                     CheckpointKind::LogSwitch(log) => {
+                        if !self.has_rule(Rule::BeginEpochBeforeAcknowledging) {
+                            self.extend_durable_writes(export);
+                        }
                         self.begin_epoch(export, export.epoch + 1, log, checkpoint.content)
                     }
                     // The successor trusts the head that it is sent, however much has happened since.
@@ -246,18 +249,23 @@ impl TakeoverModel {
         }
     }
 
+    /// Adds the records that have landed, and whose ancestors are durable.
+    fn extend_durable_writes(&self, export: &mut Export) {
+        while !export.needs_checkpoint && export.landed_writes & !export.durable_writes != 0 {
+            // Write ids increase with the generation number.
+            let next_write = 1 << (export.content & !export.durable_writes).trailing_zeros();
+            if export.landed_writes & next_write == 0 && self.has_rule(Rule::AcknowledgeUnbrokenChain) {
+                break;
+            }
+            export.durable_writes |= next_write;
+        }
+        export.landed_writes &= !export.durable_writes;
+    }
+
     /// Acknowledges every flush that the protocol permits. Acknowledging later cannot violate an additional property.
     pub(super) fn acknowledge_flushes(&self, state: &mut State) {
         for export in state.exports.iter_mut().flatten().filter(|export| export.is_open()) {
-            while !export.needs_checkpoint && export.landed_writes & !export.durable_writes != 0 {
-                // Write ids increase with the generation number.
-                let next_write = 1 << (export.content & !export.durable_writes).trailing_zeros();
-                if export.landed_writes & next_write == 0 && self.has_rule(Rule::AcknowledgeUnbrokenChain) {
-                    break;
-                }
-                export.durable_writes |= next_write;
-            }
-            export.landed_writes &= !export.durable_writes;
+            self.extend_durable_writes(export);
             state.history.acknowledged_writes |= export.durable_writes;
 
             let Some(flush) = &mut export.empty_flush else { continue };

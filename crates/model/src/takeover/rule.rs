@@ -69,6 +69,8 @@ pub enum Rule {
     DiscardCheckpointOnReattach,
     /// A checkpoint replaces a recoverer's manifest only if it has the recovered generation.
     RepeatOnlyNewerCheckpoint,
+    /// A checkpoint that begins an epoch does not complete the chain of a record that landed in the previous one.
+    BeginEpochBeforeAcknowledging,
     /// A record that lands in an abandoned log acknowledges no flush.
     IgnoreAbandonedRecords,
     /// A slot of an abandoned log acknowledges no empty flush.
