@@ -24,9 +24,8 @@ const COMMIT_BYTES: u64 = 2 << 20;
 const MIN_BYTES_PER_SECOND: f64 = 20e6;
 /// Applies to the weight of each class, for each PUT that completes while a window is full.
 const DISCOUNT_FACTOR: f64 = 0.8;
-/// Each class takes this many samples whether or not the link is idle.
-const OWN_SAMPLE_COUNT: f64 = 16.0;
 const SMALL_SAMPLE_COUNT: f64 = 256.0;
+/// The samples of a size class. The first are taken whether or not the link is idle.
 const LONG_SAMPLE_COUNT: f64 = 64.0;
 const SHORT_SAMPLE_COUNT: f64 = 8.0;
 /// No sample counts as more than this multiple of the expected latency, so that a hanging request distorts nothing.
@@ -90,7 +89,7 @@ impl IdleLatency {
     }
 
     pub(super) fn has_own_samples(&self, byte_count: u64) -> bool {
-        self.classes[get_class_index(byte_count)].idle_excess.weight >= OWN_SAMPLE_COUNT
+        self.classes[get_class_index(byte_count)].idle_excess.weight >= LONG_SAMPLE_COUNT
     }
 
     /// `is_link_idle` says that the delay of this PUT is the store's own.

@@ -53,8 +53,9 @@ const COPY_SHARE: f64 = 0.45;
 /// The share of an overloaded link that each of background transfers and hedges in log stores still gets.
 const MIN_SHARE: f64 = 0.05;
 /// On a link without spare capacity, background transfers have this share of the bytes in flight, or the minimum.
-const BACKGROUND_SHARE: f64 = 0.125;
-const MIN_BACKGROUND_WINDOW: f64 = 2.0 * MIB;
+/// With much less, compaction falls behind the overwrites of a storm.
+const BACKGROUND_SHARE: f64 = 0.33;
+const MIN_BACKGROUND_WINDOW: f64 = 4.0 * MIB;
 /// An upload is stuck in the store, not queued on the link, once one that was sent this many latencies later has completed.
 const OVERTAKING_RATIO: f64 = 2.0;
 

@@ -156,7 +156,7 @@ fn admits_few_downloads_of_gc_after_the_gate_was_full() {
     let sample = PutSample { class, priority, byte_count: 1000, sent_at: host.now, latency, is_gate_full: true };
     host.windows.record_put(&mut host.store, &sample);
     uploads.state.lock().windows = host.windows;
-    assert_eq!([Class::Gc, Class::DemandRead].map(count_admitted), [2, 32]);
+    assert_eq!([Class::Gc, Class::DemandRead].map(count_admitted), [4, 32]);
 }
 
 #[test]
