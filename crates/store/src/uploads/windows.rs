@@ -220,11 +220,13 @@ impl Windows {
         let small_latency = small.actual_bytes / small.bytes_per_second.max(1.0);
         let guaranteed_bytes = COPY_SHARE * self.get_total_flow().bytes_per_second * small_latency;
         let guaranteed_bytes = guaranteed_bytes - self.get_unanswered_bytes(Priority::SmallCommit) as f64;
+        let copy_bytes = (copy_window - self.get_commit_bytes() - pack_bytes).max(guaranteed_bytes);
+        let have_records_waited = self.is_recent(self.commits_waited_at, OVERLOAD_SECONDS);
         Allowance {
             small_bytes: self.get_free_bytes(Priority::SmallCommit).saturating_as(),
             small_window,
             large_bytes: self.get_free_bytes(Priority::LargeCommit).saturating_as(),
-            copy_bytes: (copy_window - self.get_commit_bytes() - pack_bytes).max(guaranteed_bytes).saturating_as(),
+            copy_bytes: if have_records_waited { 0 } else { copy_bytes.saturating_as() },
             queueing_delay: self.get_queueing_delay(Priority::SmallCommit),
             is_link_full: self.is_full_now,
             link_capacity: self.is_link_overloaded().then(|| self.get_total_flow().bytes_per_second),
