@@ -53,6 +53,7 @@ class Measurement:
     wakedisk: str
     system: System
     figures: Figures
+    can_fill: bool
 
     def run_wakedisk(self, *arguments: str, timeout: float) -> Figures:
         output = self.system.context.run_command(
@@ -103,7 +104,6 @@ class Measurement:
         self.run_benchmark("flush", "--rate=50", timeout=OPEN_LOOP_TIMEOUT_SECONDS)
 
     def measure_jobs(self) -> None:
-        self.fill_disks()
         traces = f"--trace={','.join(JOB_TRACES)}"
         self.run_benchmark("jobs", traces, timeout=JOBS_TIMEOUT_SECONDS)
 
@@ -112,7 +112,8 @@ class Measurement:
 
     def measure_flushes_and_crash(self) -> None:
         """Times the first read on a new host, which must return the last flushed write."""
-        self.fill_disks()
+        if self.can_fill:
+            self.fill_disks()
         [uri] = self.run_benchmark("flush")
         run_command = self.system.context.run_command
         run_command("qemu-io", "-f", "raw", "-c", f"write {MARKER}", "-c", "flush", uri)
@@ -161,6 +162,7 @@ def run_scenario(wakedisk: str, settings: dict[str, Any], scenario: str) -> Figu
     disk_count, measure = SCENARIOS[scenario]
     options = settings.get("options", {}) | settings.get(scenario, {})
     driver = options.pop("driver", settings["driver"])
+    can_fill = options.pop("can_fill", True)
     result: Figures = {
         "driver": driver,
         "options": options,
@@ -180,7 +182,7 @@ def run_scenario(wakedisk: str, settings: dict[str, Any], scenario: str) -> Figu
         context = Context(endpoint, Path(directory), disk_names)
         system = DRIVERS[driver](context, settings["program"], options)
         try:
-            measure(Measurement(wakedisk, system, result["figures"]))
+            measure(Measurement(wakedisk, system, result["figures"], can_fill))
         except subprocess.TimeoutExpired as error:
             step = [str(argument) for argument in error.cmd[1:3]]
             result["outcome"] = f"timeout of {error.timeout:.0f} s in {' '.join(step)}"
