@@ -222,18 +222,34 @@ class Wake(Flush):
     preparation_seconds = 50
     cold_start_seconds = 24
 
+    def count_starts(self) -> int:
+        return int(self.args.aged_disks - self.args.disks)
+
     def prepare_disks(self, machine: Machine) -> None:
-        args = self.args
+        args, count = self.args, self.count_starts()
+        if count == 0:
+            return
         machine.wait_until(args.store_start_seconds)
         machine.start_host("spare", "--gc-rate 0")
         machine.wait_until(args.store_start_seconds + 2)
         machine.start_process(
             "wake",
             "bench wake --json --case cold-start --condition clean --previous same --trace node-build --fill reads"
-            f" --disks {args.aged_disks - args.disks} --aged . --first-aged-disk {self.index * args.aged_disks + args.disks}"
+            f" --disks {count} --aged . --first-aged-disk {(self.index + 1) * args.aged_disks - count}"
             f" --api {machine.get_api_url('spare')} --standby-api {machine.get_api_url('host')}"
             f" --start-at {machine.start_time + self.load_time + self.cold_start_seconds}",
         )
+
+
+class IdleWake(Wake):
+    """A third of the hosts have only the open loop, and the others only start node-build on as many disks."""
+
+    def count_starts(self) -> int:
+        return int(self.args.disks) if self.index >= len(self.args.hosts) // 3 else 0
+
+    def run_load(self, machine: Machine, options: str = "") -> None:
+        if self.count_starts() == 0:
+            super().run_load(machine)
 
 
 class Upgrade(Flush):
@@ -336,6 +352,7 @@ SCENARIOS = {
     "destroyed-host": DestroyedHost,
     "zone-loss": ZoneLoss,
     "wake": Wake,
+    "wake-idle": IdleWake,
     "upgrade": Upgrade,
     "overload": Overload,
 }
