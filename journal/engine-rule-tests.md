@@ -75,6 +75,9 @@ runs failed an assertion.
 | `SkipSleepingDiskOnReattach` | A resumable head is re-attached | `holder_does_not_reattach_a_disk_that_its_undecided_sleep_released` |
 | `CheckpointAfterReattach` | Re-attachment counts every generation as durable | `flush_that_missed_the_old_log_waits_for_a_checkpoint` |
 | `DiscardCheckpointOnReattach` | The conflicting checkpoint is published after the re-attachment | `reattachment_discards_a_checkpoint_older_than_the_recovered_generation` |
+| `RepeatOnlyNewerCheckpoint` | The generations are not compared | `background_checkpoint_does_not_replace_a_newer_recovered_generation` |
+| `BeginEpochBeforeAcknowledging` | The checkpoint is recorded in the old epoch | `checkpoint_that_reattaches_the_disk_acknowledges_no_later_record_of_the_old_log` |
+| `WaitForLeaseOfLastCommit` | A commit that the listing lacks does not restart the wait | `commit_just_before_the_seals_grants_no_lease_beyond_the_takeover` |
 | `IgnoreAbandonedRecords` | An abandoned log keeps its committer and its records | `flush_waits_for_the_log_switch` |
 | `IgnoreAbandonedSlots` | The same, and an empty flush waits for one of its slots | `empty_flush_waits_for_the_log_switch` |
 | `RevokeAbandonedLease` | The lease of an abandoned log counts | `empty_flush_waits_for_the_log_switch` |

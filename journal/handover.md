@@ -39,10 +39,14 @@ The two changes of the second row were measured only together. The median disk's
 
 - **Reads were slowest at first.** The cache directory passes to the successor before the disks do, so the runs and
   frames of the last two checkpoints were in neither cache. They now stay in memory and move with their disk.
-- **With log stores the target is missed in two runs of three.** These guests flush ten times as often, so the log turns
+- **With log stores the target was missed in two runs of three.** These guests flush ten times as often, so the log turns
   over every few seconds, and a background checkpoint ran ahead of the last one: with `--log-size-target 16G` the figure
-  was 449 instead of 812 (debug build). Waiting for queued checkpoints removed most of that. What remains was not
-  profiled; the likely cause is the larger last pack, which waits behind other disks' uploads.
+  was 449 instead of 812 (debug build). Waiting for queued checkpoints removed most of that. The guess that the rest was the
+  larger last pack was wrong: it has 80 to 320 KiB, and takes one round trip. In a trace, the one disk over 500 ms had
+  begun a background checkpoint during the 13 ms of its drain, and so waited for four requests instead of two. The
+  checkpointer now postpones such work for a second once a hand-over prepares the disk. On aged disks of 4 GiB and an idle
+  8-core machine: 908, 658, 775 and 432 ms at d636a3c, 508 and 419 at bf055ae, and 416, 380 and 396 with the postponement.
+  The first of those two gains was not traced.
 - **Bulk writers miss it:** 1,650 ms with 100 disks that write 1 MiB per flush, where flushes take up to 460 ms anyway.
   Throttling guests before their pause, as live migration does, was not tried.
 - **500 disks:** 565 ms in a debug build and 835 ms in a release build, one run each, in 10 to 12 s.
@@ -61,6 +65,8 @@ kernel's side of the socket is not involved.
 
 - The `vhost` crate keeps the negotiated features private. The successor replays three messages on a socket pair, and then
   puts the VMM's socket under the handler's descriptor with `dup3`.
+- A vhost-user message is read only once all of it is in the socket, so a part of one passes to the successor. The crate's
+  blocking read had let such a part stop an upgrade for ever.
 - NBD passes the unread and unsent bytes, so a hand-over never waits for a client.
 - The cache is saved with a random nonce that only the successor is told. After an abandoned hand-over the old process
   keeps inserting, so no later process may trust that header.
