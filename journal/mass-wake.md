@@ -232,3 +232,49 @@ Eight hosts, three bursts of each kind. The cells are the fewest and most disks 
 | The same through all eight | 23-27 |
 | 5 forks of an awake parent | All on the parent's host |
 | 200 forks | 29-30 on the parent's host, and 24-25 on the others |
+
+## GC through a real host
+
+One host with 300 aged disks carried 5,000 flushes/s for two minutes on a thirtieth of a partition, beside 10,000 dead
+objects on 20 sleeping disks. It deleted 1.7 of them per second, where the simulation had promised 8. That simulation had
+only one sleeping disk. Throttling multiplied the cost of all of a pass's operations by 16, so the pass spent minutes
+reading disks without garbage. Only PUTs cost more now.
+
+| Build | Dead objects deleted per second | Growth of the bucket, objects per second | Flush p99, ms |
+|---|---|---|---|
+| f96b031 | 2.9, 0, 0 | 5.7, 10.6, 10.3 | 254, 260, 246 |
+| Only PUTs cost more | 11.1, 11.4, 11.6, 11.5 | -0.8, -0.8, -0.8, -2.6 | 266, 262, 259, 266 |
+
+The growth includes the log, which was still short when the measurement began.
+
+## Results
+
+One 8-core machine, alternating builds, each on its own image. The first three new runs are of 78fde56 with the changes
+to GC and hedging, and the last three of 784775a. The link carries the unrelated disks' 8.2 GB in 21.8 s.
+
+| Case | Build | Slowest start, s | Flush p99 during / before; target 1.25 |
+|---|---|---|---|
+| 200 forks; target 15 s | f96b031 | 6.7, 6.7, 6.4, 9.6, 8.9, 7.3 | 1.59, 1.55, 1.42, 1.47, 1.62, 1.65 |
+| | New | 5.3, 6.1, 6.4, 8.3, 9.5, 7.1 | 1.12, 1.11, 1.03, 1.22, 1.23, 1.17 |
+| 200 unrelated; target 28.4 s | f96b031 | 31.6, 29.5, 30.8, 33.9, 35.3, 30.4 | 1.98, 1.58, 2.09, 2.00, 2.04, 1.31 |
+| | New | **29.6**, 25.8, 26.5, 26.7, **44.3**, 25.7 | 1.11, 1.14, 1.24, 1.25, 1.13, 1.13 |
+| The same with `--takeover` | f96b031 | 29.4 | 1.14 |
+| | New | 27.0, 24.8, 26.4 | 1.18, 1.10, 1.16 |
+
+In the fifth round the machine was slower: the flush load alone left 4.1-4.6 cores idle instead of 5.4-6.2, with both
+builds. The prefetch window then fell so far that the link carried a third to a half of its rate, while the flushes kept their
+latency. The run of 29.6 s was not examined.
+
+| `python-plot`, never run; three alternating rounds | From the launch, s | Of that, until the disk is open | After that | MiB |
+|---|---|---|---|---|
+| s3backer | 4.17, 4.55, 4.26 | 0.26, 0.50, 0.31 | 3.9-4.1 | 542 |
+| f96b031 | 4.45, 4.44, 4.10 | 0.72, 0.91, 0.75 | 3.4-3.7 | 510 |
+| New | 3.56, 3.75, 3.84 | 1.34, 1.34, 1.47 | 2.2-2.4 | 890 |
+
+The target of twice s3backer's speed is **missed**: 1.7 times once the disk is open, and 1.1 times from the launch,
+which includes the six round trips of the host's check of the store. All four held-out traces wait 1.7-2.5 s for 925 MiB,
+against 3.1-5.0 s for 503 MiB with f96b031.
+
+A slow link loses. On 1 Gbit/s, two tuning traces took 5.8 s with d636a3c, 6.05 s with the larger first backlog, 6.5 s with
+twelve copies too, and 5.4 s with twelve copies and a radius of 16 MiB. Twelve copies therefore apply only while the
+backlog shows a fast link. `python-plot` there takes 5.8 s with that change, 6.1 s without, and 5.0 s with f96b031.
