@@ -159,8 +159,17 @@ and 720,326 verified flushes. d636a3c was not run there, so the two results diff
 3.8 million requests, and flush p99 was 37 s.
 
 The bucket grew to 10.3 GiB for 320 MiB of working sets. A second run, with 150 writes/s, sealed nobody either, but ended
-after 30 minutes when its in-memory store was killed at 8 GB; the 51-minute run above had ended with 242 MiB. The cause
-was not traced, nor the test repeated on a later build. Probably, deletions of commit objects fall behind.
+after 30 minutes when its in-memory store was killed at 8 GB; the 51-minute run above had ended with 242 MiB. The same load for four
+minutes, without the busy loops, shows why. Retries took the store's whole allowance, and deletions got none of it:
+
+| Build | Limit, writes/s | PUT/s attempted at the end | Stored MiB after 1 and 4 minutes | Flush p99, ms |
+|---|---|---|---|---|
+| d636a3c | 150 | 1,237 | 122, 662 | 967 |
+| fd511f8, with [drained retries](throttling.md) | 150 | 76 | 89, 108 | 274 |
+| fd511f8 | 80 | 238 | 102, 372 | 598 |
+
+At 20 writes/s for each host, the slowdown factor stays at its limit of 10 and the bucket still grows. A higher limit would
+lengthen the recovery from short bursts of 503s, and was not tried again.
 
 ## Results
 

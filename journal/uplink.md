@@ -93,6 +93,10 @@ and commits waited 22 ms. So the larger size adds half of the overdue bytes inst
 | First path | 107-117 | 122-124 | 3.9-4.8 / 8-15 | 5.1-5.5 / 9-10 |
 | Second path, with the added jitter | 89-103 | 114-119 | 9.3-13.0 / 18-48 | 10.5-11.9 / 20-24 |
 
+The target changes only while uploads wait. In a ten-minute storm on a loopback device, where compaction's downloads share
+the queue, the gate was full for 0-2% of the time after 180 s although the link was. The likely cause is a target that rose
+against those downloads and then stayed. The storm's worst 5 s had a p99 of 271 ms, and nothing was changed.
+
 ## The gate, the response window, or both
 
 The response window is the scheduler in `crates/store/src/uploads`. These are builds of ea54f62 with one of the two
