@@ -89,3 +89,17 @@ fn charges_an_owner_that_has_one_item_at_a_time() {
     }
     assert_eq!(serial_count, 10);
 }
+
+#[test]
+fn forgets_past_owners_while_a_backlog_lasts() {
+    let mut queue = FairQueue::default();
+    (0..2000).for_each(|_| queue.push(0, 10, "backlog"));
+    for owner in 1..=1000 {
+        queue.push(owner, 10, "single");
+        assert!([queue.pop(), queue.pop()].contains(&Some("single")), "owner={owner}");
+        assert!(queue.finish_tags.len() <= 16, "owner={owner} tag_count={}", queue.finish_tags.len());
+    }
+    while queue.pop().is_some() {}
+    queue.push(1, 10, "single");
+    assert_eq!(queue.finish_tags.len(), 1);
+}

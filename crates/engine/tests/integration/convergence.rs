@@ -1,5 +1,7 @@
 //! GC ends in every state, and what it leaves is bounded.
 
+use std::time::Duration;
+
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use wakedisk_block::{BLOCK_SIZE, BlockDevice};
@@ -58,25 +60,31 @@ async fn stops_compacting_snapshots_that_consist_mostly_of_pages() {
 
 #[tokio::test(start_paused = true)]
 async fn reports_and_repeats_a_failed_merge_of_an_awake_disk() {
-    let cluster = Cluster::default();
-    let configure = |config: &mut EngineConfig| {
-        (config.index.inline_merge_extent_count, config.page_cache_size) = (0, 0);
-    };
-    let host = cluster.start_configured_host(configure).await;
-    let mut image = host.create_filled_disk("disk", 512).await;
-    let (disk, expected_bytes) = (host.wake_disk("disk").await, cluster.get_pack_bytes());
-    let key = keys::format_pack_key(read_head(&cluster, "disk").manifest.runs[0].directory.pack);
-    let pack = cluster.store.get_object(&key);
-    // A pack that is absent when the holder lists its packs would be collected only after the next audit.
-    cluster.store.set_object(&key, pack.as_ref().map(|pack| vec![0; pack.len()].into()));
-    image.write_blocks(&disk, 0..512).await;
-    disk.flush().await.unwrap();
-    sleep_seconds(60).await;
-    assert!(host.get_metric("gc_errors") > 0.0);
-    cluster.store.set_object(&key, pack);
-    sleep_seconds(120).await;
-    assert!(cluster.get_pack_bytes() < expected_bytes * 5 / 4, "{} bytes", cluster.get_pack_bytes());
-    cluster.assert_content("disk", &image).await;
+    for is_missing in [false, true] {
+        let cluster = Cluster::default();
+        let configure = |config: &mut EngineConfig| {
+            (config.index.inline_merge_extent_count, config.page_cache_size) = (0, 0);
+            // A pack that was missing when the holder listed its packs is collected only after the next audit.
+            if is_missing {
+                config.gc.audit_interval = Duration::from_secs(90);
+            }
+        };
+        let host = cluster.start_configured_host(configure).await;
+        let mut image = host.create_filled_disk("disk", 512).await;
+        let (disk, expected_bytes) = (host.wake_disk("disk").await, cluster.get_pack_bytes());
+        let key = keys::format_pack_key(read_head(&cluster, "disk").manifest.runs[0].directory.pack);
+        let pack = cluster.store.get_object(&key);
+        cluster.store.set_object(&key, pack.as_ref().filter(|_| !is_missing).map(|pack| vec![0; pack.len()].into()));
+        image.write_blocks(&disk, 0..512).await;
+        disk.flush().await.unwrap();
+        sleep_seconds(60).await;
+        assert!(host.get_metric("gc_errors") > 0.0, "is_missing={is_missing}");
+        cluster.store.set_object(&key, pack);
+        sleep_seconds(120).await;
+        let stored_bytes = cluster.get_pack_bytes();
+        assert!(stored_bytes < expected_bytes * 5 / 4, "is_missing={is_missing} stored_bytes={stored_bytes}");
+        cluster.assert_content("disk", &image).await;
+    }
 }
 
 #[tokio::test(start_paused = true)]
