@@ -100,3 +100,28 @@ The baseline was 91a18e4, and s3backer was its commit `76bab14`.
 | First read after a crash, s | 3.8, 3.9, 4.0 | 3.7, 3.9, 4.0 | 3.7, 3.9, 4.0 |
 
 The last row is the price of the commit log and its lease: the baseline, which has neither, takes 1.2 s.
+
+## Release 0.3.0, and filled disks
+
+The published figures are now of 1a882da. The peers were rebuilt at the same versions and rerun, except ZeroFS 2, which
+keeps its earlier runs. The baseline's column was dropped: it had 214 ms for one disk, 344 / 619 ms in the open loop,
+47 s for `sqlite-wal` and 87 s for a cold start. All runs of the earlier round are in `results.jsonl` at d636a3c.
+
+| | 95163ce | 1a882da |
+|---|---|---|
+| 1 disk, p50 ms | 49-51, empty | 50-53, filled |
+| Open loop, p99 ms | 187-194 | 184, at worst 187 |
+| First cold start, s | 4.3-4.4 | 3.6-3.7 |
+| Second cold start, s | 1.4-1.5 | **2.0-2.3** |
+| First read after a crash, s | 3.7-4.0 | 2.3 |
+
+The second start became slower. 1.3-1.5 s of it pass before the disk is open, while the host starts and checks its store,
+and the guest's reads take 0.5-0.9 s. The host's start was not profiled.
+
+Filling mattered to one peer: ZeroFS 1's flush went from 110 ms and one PUT to 212 ms and 2.5 PUTs, while it downloaded
+50 MB/s, presumably to compact. The six jobs were tried on filled disks too. nbdkit finished them, ZeroFS 1 did not fill
+the disks in 8 minutes, and s3backer timed out twice with the machine idle. I blamed the filling, but on empty disks it then
+timed out twice in three runs, and four of eight more had not finished after three minutes, when the others had taken
+under one. This may be the unexplained timeout above.
+
+s3backer's open loop saturated the machine in all three runs: the store sent 12,678 to 93,861 of its responses late.
