@@ -1,6 +1,46 @@
 # The fleet on separate machines
 
-The figures are in `docs/benchmarks.md`. This is what bent, and what was tried.
+This is what bent in release 0.1.0, and what was tried. [aged-fleet.md](aged-fleet.md) continues with 0.3.0.
+
+## Figures of 0.1.0
+
+Release 0.1.0. 30 hosts on 8-core virtual machines, each with its load generator and a `dev-store` router, and 40 store
+shards on 3-core machines: of 78 machines, the 70 with the least stolen CPU time beforehand. Their processors differ by up
+to 2x, and their network is tunnelled. With all transferring at once, a host had 266–585 MB/s up, of which the open loop
+takes 210, and 137–285 MB/s down, 230 on average.
+
+Each scenario had a new store with 37,020 sleeping disks of 30 to 200 GiB, each with 256 KiB of data, and at least 1.85
+million dead objects, which GC was deleting. The store's limits were lifted only to fill it and after the measurement.
+
+A range covers two runs; other figures are from one. Rows marked † had 6-core hosts. Flush loads are read back on another
+host, a lost host's disks are checked against its acknowledged flushes, and every read of a cold start is verified.
+
+| Scenario | Measured |
+|---|---|
+| 3,000 disks, 150,000 flushes/s open loop for 30 s | 3,367–3,371 PUT/s, p50 107–113, p99 194–218 (latency: three runs) |
+| 3,000 serial guests, on 4-core hosts | 40,069 flushes/s, 3,142 PUT/s, mean 75, p99 153 |
+| Recorded jobs, `--disk-skew 0.5` | −6% to −3% against one host alone, by trace; 3,344 PUT/s |
+| Recorded jobs on all 3,000 disks at once (†) | −3% to +5%; 3,677 PUT/s |
+| The open loop on one partition for 2 minutes | All carried at 1,790 PUT/s; p99 302, and 618 in the worst 2 s |
+| A host killed at peak; `wake --force` of its 100 disks on a busy host (29 hosts) | 3.6 s |
+| The other hosts' p99 in the next 10 s | 205–293, from 198–215 |
+| The host's machine destroyed instead; or `wake --force --on auto` (†) | 4.3 s; 4.1 s |
+| 20 hosts killed; 2,000 disks start `node-build` on 20 idle hosts | 27.7–28.6 s |
+| The other 1,000 disks' p99 meanwhile | 193–195, from 203–211 |
+| The same starts on the 10 busy survivors, `--cache-size=20G` | 46–91 s by survivor, median 55; the network needs 35 |
+| The same with the default 10G, which is less than their disks need | 52–107 s, median 66 |
+| The survivors' p99 in the next 76–80 s | 380, from 198; with 10G, 315, from 193 |
+| 30, then 300 hosts, each with 10 disks and 5 flushes/s (†) | 21.3, then 20.4 PUT/s; 17.1, then 3.2 GET/s |
+| Peak RSS of those hosts (†) | 45–50, then 42–51 MiB |
+
+- One slow host sets the fleet's p99. In the runs with 218 and 293, the median host had 195 and 192.
+- Takeover times count from the wake request; noticing the failure takes another 0.1–1.0 s.
+- On this network, a takeover takes 3.7–4.2 s among ten hosts, and 5.0–5.6 s without peers.
+- On one partition, log deletion keeps pace. In a simulation of 0.3.0, GC's backlog then shrinks by 8 objects per second and host.
+- A busy survivor downloads 7.9 GB with its processors 80% busy, which it shares with 200 new guests and the tunnel. Its
+  flushes are slowest in the 2 s in which those disks open. Starts that took over 81 s ended with the store's limits lifted.
+- One slow shard raises every host's p99. With one of six shards capped at 80% of its share, p99 was 421–553.
+- The 300 hosts ran 50 to a machine, and the 30 hosts ten to a machine, during a GC pass.
 
 ## What worked unchanged
 
