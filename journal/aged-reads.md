@@ -55,7 +55,7 @@ are in fact due at once, while the previous sweep's frames are still needed. GET
 
 ## Defragmenting
 
-This was not built. Its result was emulated by writing each of ten rounds of overwrites in ascending order, which is
+This was at first not built; [the last section](#defragmentation-in-030) has what was. Its result was emulated by writing each of ten rounds of overwrites in ascending order, which is
 what sorting each snapshot's small frames would leave (1.6 GiB at 2:1, verified, one run each):
 
 | Layout | Old readahead | With the extension |
@@ -112,3 +112,36 @@ stream of 23 GiB took 3,200 per GiB. Cold starts were not measured again for thi
 
 The target of three times remains out of reach of prefetch. A GiB has 150 MiB of small fragments in 1,000 packs, and this
 cache holds 128 MiB of them, so a stream reads each pack more than once per GiB. Only moving the data helps.
+
+## Defragmentation in 0.3.0
+
+GC now sorts scattered packs by chunk. The earlier estimate of 80,000 GETs assumed that all 1,000 packs are merged at once.
+Sorting about 85 at a time leaves a dozen sorted groups, which the extension of readahead covers in a few GETs each.
+
+| Question | Option | Verdict |
+|---|---|---|
+| Finding scattered packs | Scan the index in each pass | 45 MB for each changed disk |
+| | Scan after each large merge, or note it when a pack is written | The knowledge is lost with a sleep, and disks sleep often |
+| | Sample a page of each run | Cannot tell whether sorting would gain, so it may repeat for ever |
+| | **Count windows and blocks for each pack in the usage page** | No further request, on awake and sleeping disks. Older readers skip the columns |
+| Publishing | Append the moved blocks as a run | Works only without snapshots, and needs a lookup for each block and then a merge |
+| | **Relocate and substitute runs** | The code and the modelled rules of snapshot compaction, unchanged |
+| Snapshots | Sort across them | The new packs would look sparse to the usage of any one manifest, and be split again |
+| | **Sort within the oldest manifest that has the blocks** | Up to 15 packs for each snapshot stay scattered |
+
+Only the chosen options were built. One run each on a machine with a load average of over 100, with all reads verified.
+The first five rows are of a disk of 100 GiB with 4 million overwrites at 30,000 to 40,000 a second, 20 s of rest, and a new host
+with a cache of 1 GiB.
+
+| | Before (d636a3c) | With defragmentation |
+|---|---|---|
+| GETs for 1,000 cold random reads of 64 KiB | 13,420 | 4,573 |
+| GETs and seconds for the following sequential GiB (488 GETs before ageing) | 8,172; 14.2 | 1,233; 4.0 |
+| GETs and MiB for 40 cold random reads of 4 KiB, prefetch included | 3,789; 50 | 1,812; 159 |
+| Uploaded bytes per overwrite, with data that compresses to about 25 | 98 | 175 |
+| Host CPU seconds and peak RSS in MiB during the overwrites | 77; 728 | 115; 1,070 |
+| GETs of `bench index --case sequential-read` | 2,355 | 1,353 |
+
+Defragmentation kept pace with those writes, at 6,500 GETs in all. A first read takes the same round trips as before, and
+a takeover is unaffected, since neither the log nor the number of runs changes; neither was timed for this change alone.
+The 40 random reads download more because hydration now gets through its credit within them, which is a guess.

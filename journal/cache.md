@@ -149,3 +149,8 @@ readahead shrinks with the share.
 | A 16th under contention | 6.6% | 31.9 | 34.9 | 35.3 | 4.7 | 0 |
 
 It costs up to 1.7 points of misses where traffic shifts.
+
+Through NBD, with a cache of 1 GiB and a scan of 4 GiB, a working set of 700 MiB lost nothing. One of 960 MiB lost **12.6%**
+(0.1.0: 14.6%), because readahead grows to a quarter while there is free space, before any eviction shows the contention.
+Not sparing unread readahead did not help: the stream fetches it again, and its ghost entry then promotes it (138 GETs
+instead of 165 to read the working set again, in a test). From 8 GiB, readahead is at most a 16th of the cache anyway.

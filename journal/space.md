@@ -88,3 +88,39 @@ Stored per needed byte, by the [documented method](../docs/benchmarks.md#space),
 | The same, each overwriting 1% | 10 GiB | 2 | 3.60 | 1.62 after 465 s, when the run ended |
 | 1,000 forks of a purged base, each overwriting 0.1% | 256 MiB | 1.5 | 1.12 | 1.02 |
 | The same, each overwriting 0.01% | 10 GiB | 1.5 | 1.16 | 1.04 |
+
+## Compaction that stalled
+
+Sampling the bucket every second showed that the peaks came from periods without any compaction. There were four causes,
+each of which now has a test that fails without its fix.
+
+| Cause | Fix |
+|---|---|
+| Compaction waited while a merge was due, and under heavy writes the next one always is | It waits for one merge |
+| It waited for a background checkpoint, whose timer each snapshot resets | It waits for at most one interval then |
+| A full link postponed it, and an idle disk was next examined five minutes later. 575 MiB stayed for 81 | It resumes when the postponement ends |
+| A holder looked for inherited packs only after a checkpoint, so forks that lived under 30 s never compacted | It reads the parent's head at doubling intervals after the wake: up to eight GETs for each wake of a fork |
+
+None changes first reads or takeovers. Write amplification rises to what the thresholds always implied.
+
+With 6% of 256 MiB overwritten every second, a round of compaction takes 3 to 4 s of dependent requests, and its garbage is
+deleted up to 2 s later. The peak is then about 1.23 + 0.3 to 0.5 for the copies + 6 s of writes, or 2.1 to 2.5 in the samples.
+On an overloaded machine the loopback link counts as full for up to 20 s, which gave **2.9 to 3.5**. A peak of 1.5 at that rate
+would need a round within about a second, which a store with 110 ms per request does not allow.
+
+A chain whose forks live for under about 10 s still keeps its garbage until one lives longer: the transfer of the packs,
+the merge and the copy all need that fork's head, and its own fork pins it first.
+
+## Overwritten bytes that counted as live
+
+A disk with 450,000 very compressible blocks and 64 MiB of random data kept 168 MiB for 81 after that data was overwritten.
+The overwrites were under an eighth of the blocks, so no merge found them.
+
+| Option | Verdict |
+|---|---|
+| Merge once the newer blocks could hide an eighth of the bytes, at 4 KiB each | A true bound, but 128 times as many merges on data that compresses 128:1 |
+| Add the bytes to `RunRef`, for the checkpoint's policy | Old runs lack them, and the usage pages already have them |
+| GC merges by the runs' bytes before it compacts | Built first. It delays compaction for a merge that may find nothing |
+| **The same when there is nothing to compact** | 93 to 95 MiB. The pages cost at most an eighth of the new bytes |
+
+Trimming such data, or overwriting it with data that compresses better, is still bounded only by an eighth of the blocks.
