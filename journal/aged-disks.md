@@ -87,6 +87,24 @@ One run each of a development build on a busy machine:
 | A busy disk beside 50 idle ones in a cache of 1 GiB | Follows use | 301 GETs in its first 12 s, and then none |
 | A working set of 3 GiB after a graceful restart | 90% kept | 365 MiB downloaded in the first 15 s, during a copy of its history, and then nothing |
 
+## With defragmentation
+
+Hosts of f96b031 and 784775a, by the same method with runs of 15 to 45 s. [Benchmarks](../docs/benchmarks.md#aged-disks) has the
+other figures of 784775a.
+
+| Figure | f96b031 | 784775a |
+|---|---|---|
+| Sequential GETs per GiB, 100 GiB; 10 GiB at 2:1 | 42,448–43,123; 1,857–2,564 | 1,318–1,451; 977–1,002 |
+| Bytes per scattered write; drain in ms | 28,530–28,580; 5,200–6,551 | 410–416; 702–718 |
+| PUT/s of 1,000 disks | 219–220 | 117 |
+| Empty disk, thousands of 4 KiB reads and writes per second at depth 1 | 14.5–17.2; 14.8–17.1 | **11.1–12.6; 13.2–13.7** |
+| The same at depth 32 | 95–105; 86–91 | 124–136; 96–102 |
+| Empty disk, sequential write in MB/s | 1,335–1,528 | **1,299–1,362** |
+
+The slower figures were not profiled. Two benchmarks of 784775a exceeded their timeouts in all three runs, for an unknown cause:
+`cached-read` (85 s), and 15 s of scattered flushes on aged disks with their read-back (35 s), which f96b031 finished in time.
+Both send many cold random reads.
+
 ## Forks
 
 0.2.0 lists the name of a new fork, because an absent first incarnation may be a lost tombstone, and a LIST is not hedged.
