@@ -97,3 +97,25 @@ on three idle 8-core machines, one run each of 781bcb7 and 1f3651b:
 The zonal maxima have the duration of a pack and a record, so the log seems to refuse a few large records even on an idle
 host; that was not traced. The standard log has no step left: see [the sizes](../docs/benchmarks.md#large-flushes). The
 zonal log still has one at the limit, because packs go to the main bucket.
+
+## Where the rest goes
+
+Timestamps in the host, for 26 flushes of 16 MiB on a busy machine: the writes arrive in 13 to 50 ms, encoding takes 12 to 27, and
+the two zonal PUTs 24 to 39. Each flush touches about 28 MB of pages that the allocator had returned. Never returning them saved
+6 of 56 ms on an idle machine. That also bounds the gain from sending the parts without joining them, which was not built.
+
+On the standard log, a record of 8 MiB takes 84 ms to transfer, after the lowest latency of its copies: 80 ms for two, and 65 for
+three. With 30 ms for the writes and the encoding, the target of 180 needs three copies every time. The copy window starts with
+room for two, and a link of 1 Gbit/s would be slower with more. Dividing a record among objects would shorten the transfer, but
+changes the format, and must wait for the slowest part.
+
+Two of 12 flushes went to packs because one slow PUT, a second earlier, had marked the link as full. Since fc6c5e1 an idle link
+does not count as full. Three runs at a load average of 60 to 90, with both builds at once:
+
+| Mean, ms | Target | 781bcb7 | 784775a | Its slowest flush |
+|---|---|---|---|---|
+| Standard log | 180 | 328-354 | **214-219** | 310-328 |
+| Zonal log | 60 | 257-284 | **80-88** | 169-442 |
+
+The zonal log thus still has outliers, which were not traced. That build did not run on an idle machine. There, f5f7843 had means
+of 185, 196 and 289, and of 64, 66 and 91; one run of 122f9b3 without an outlier had 56.

@@ -65,6 +65,7 @@ average of 90 to 170, so variants ran at once, and only figures within a row com
 | 2 threads, on an idle machine | 5,000/s | 208 | 177 | Too few for a default |
 | Transparent huge pages, now by `madvise`: the variable above is compiled out | 5,000/s | 333 | 330-337 | No gain, and 400 MiB more RSS |
 | An allocator that never returns memory | 5,000/s; 50,000/s | 322; 212 | 307; 196 | Rejected: an idle host would keep its peak |
+| Thin link-time optimization, three runs on an idle machine | 5,000/s | 232, 227, 204 | 228, 224, 202 | 1%, not worth the build time |
 | NBD sockets registered only for reading, again | 5,000/s | 176, 178 | 187, 179 | No gain, although 10% fewer context switches |
 
 A record took twice as long to compress as a pack's frame of the same size. Its thread runs other tasks in between, so zstd's
@@ -105,6 +106,29 @@ reach the next process of an upgrade, and add up.
 
 The second runtime costs context switches: together with the small hash table, 298 µs against 280 at 5,000 flushes/s on the
 busy machine.
+
+## Results
+
+**Both CPU targets are still missed.** Three runs of each build on 32 cores at a load average of 60 to 115, with all blocks
+verified. The builds alternated, except in `unlimited-storm`, where they ran at once. The last column has no matching runs of
+781bcb7, which cannot open an image that the new build made.
+
+| Scenario | Figure | Target | 781bcb7 | 784775a | f5f7843, idle machine |
+|---|---|---|---|---|---|
+| `unlimited-storm` | µs per flush | 150 | 191, 238, 220 | **188, 240, 228** | **204-232** |
+| `peak-rate` | Cores | 5 | 5.9, 7.5, 8.2 | **5.3, 5.6, 5.6** | **7.5-7.9** |
+| | p99, ms | | 452-538 | 350-480 | 306-419 |
+| | PUT/s | | 1,270-1,297 | 1,026-1,063 | 1,099-1,114 |
+| 1,000 disks at 5 flushes/s | PUT/s | 130 | 220-221 | 116-117 | |
+| | µs per flush | | 265-308 | 218-270 | |
+| `many-disks` | PUT/s | | 503-507 | 188-189 | |
+| | µs per flush | | 397-434 | 257-294 | |
+| `sqlite-jobs`, empty disks | Wait, s | 2.4 | 3.11-3.27 | **2.92-3.10** | **2.81, 2.86** (122f9b3) |
+| | Dollars a month | | 1,316-1,335 | 1,431-1,439 | |
+| `large-flush-cost` | Dollars for the log stores; the host | 1,700 | 5,010-6,250; 6,347-7,929 | 1,201-1,204; **2,038-2,054** | |
+| | The flushers' p50, ms | | 32-40 | 137-154 | |
+
+At 5,000 flushes/s the round gained nothing: the second runtime's wake-ups take what the other changes save.
 
 ## What remains
 
