@@ -193,3 +193,12 @@ Seed 36,275, one of 40,000, found a loss in the re-attachment that publishes a c
 in the old log ahead of its ancestor. The checkpoint supplied the ancestor, which completed the chain and acknowledged the
 record's flush, although the head had left the record's epoch. A crash before the next checkpoint would have lost it. The
 records of the old epoch are now forgotten first. No release had that kind of re-attachment.
+
+## 110,000 seeds
+
+At fd511f8, two of the seeds 0 to 109,999 failed. Neither shows lost or wrong data, and neither is fixed.
+
+| Seed | Failure | Cause |
+|---|---|---|
+| 12453 | fsck reports that a disk changes too fast to be checked | Its head changed twice a second, and each of 20 attempts took about 4 s on a store with up to 600 ms of latency |
+| 68786 | A forced wake reports damage | Two zones exchanged addresses four times during one takeover, so one seemed to have lost a seal. An audit recovered a copy from after the last exchange |
