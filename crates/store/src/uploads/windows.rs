@@ -200,7 +200,9 @@ impl Windows {
     /// Returns the mean seconds by which recent uploads of `priority` exceeded their idle latency.
     pub fn get_queueing_delay(&self, priority: Priority) -> f64 {
         let flow = self.flows[priority as usize];
-        if flow.is_queued { (flow.actual_bytes - flow.needed_bytes) / flow.bytes_per_second.max(1.0) } else { 0.0 }
+        // A full window keeps `is_queued` set, even when the latest uploads were faster than their idle latency.
+        let queued_bytes = if flow.is_queued { (flow.actual_bytes - flow.needed_bytes).max(0.0) } else { 0.0 };
+        queued_bytes / flow.bytes_per_second.max(1.0)
     }
 
     fn get_free_bytes(&self, priority: Priority) -> f64 {

@@ -197,3 +197,15 @@ fn late_upload_does_not_reopen_a_window_that_has_drained() {
     host.upload_together(Priority::LargeCommit, 100 << 10, 1, 30 * SMALL_LATENCY);
     assert!(host.windows.get_window(Priority::LargeCommit) < 4.0 * MIB);
 }
+
+#[test]
+fn queueing_delay_is_not_negative_after_a_pause_with_a_full_window() {
+    let mut host = Host::new();
+    host.upload_packs(125e6);
+    assert!(host.windows.get_queueing_delay(Priority::Pack) > 0.0);
+    host.windows.start_upload(Priority::Pack, 16 * PACK_BYTES, host.now);
+    host.now += Duration::from_secs(14);
+    host.upload_together(Priority::Pack, PACK_BYTES, 1, SMALL_LATENCY);
+    assert!(host.windows.flows[Priority::Pack as usize].is_queued);
+    assert_eq!(host.windows.get_queueing_delay(Priority::Pack), 0.0);
+}
