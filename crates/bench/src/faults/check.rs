@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io::Write;
+use std::ops::Range;
 use std::path::Path;
 
 use anyhow::{Result, ensure};
@@ -24,6 +25,9 @@ struct Source {
 
 /// For each stream, the position of each batch and the stream's time after the acknowledgement of that batch.
 type Acknowledgements = FxHashMap<u64, Vec<(usize, u64)>>;
+
+/// For each stream, the position of the start of each upgrade in place, and of its host's next fault, which follows its end.
+type Upgrades = FxHashMap<u64, Vec<Range<usize>>>;
 
 #[derive(Default)]
 struct Findings {
@@ -258,6 +262,23 @@ impl<'a> DiskRecord<'a> {
         }
     }
 
+    /// Allows each session a generation during an upgrade of its host, whose hand-over is a sleep and a resume in one.
+    fn mark_upgrades(&mut self, upgrades: &Upgrades, acknowledgements: &Acknowledgements) {
+        for ((_, stream_id), Session { history, .. }) in &mut self.sessions {
+            let times = &acknowledgements[stream_id];
+            let find_index = |position| times.partition_point(|&(acknowledged, _)| acknowledged < position);
+            let last_time = history.events.iter().map(|event| event.start_time).max().unwrap_or(0);
+            for upgrade in upgrades.get(stream_id).into_iter().flatten() {
+                // An entry is created after the batch before the previous one was acknowledged.
+                let start_time = find_index(upgrade.start).checked_sub(2).map_or(0, |index| times[index].1);
+                let end_time = times.get(find_index(upgrade.end)).map_or(u64::MAX, |&(_, time)| time);
+                if start_time < last_time && end_time > history.open_time {
+                    history.events.push(build_event(EventKind::Flush, Outcome::Failed, start_time, end_time));
+                }
+            }
+        }
+    }
+
     /// Marks in each session the first time that is known to follow the return of a later wake.
     fn mark_superseded_sessions(&mut self, disk: u32, acknowledgements: &Acknowledgements, findings: &mut Findings) {
         let mut later_open_position = NEVER;
@@ -305,12 +326,14 @@ fn check_disk(
     disk: u32,
     entries: &[(Source, DiskEntry)],
     acknowledgements: &Acknowledgements,
+    upgrades: &Upgrades,
     findings: &mut Findings,
 ) {
     let mut record = DiskRecord::build(disk, entries, findings);
     record.check_errors_and_calls(disk, entries, findings);
     check_snapshots(disk, entries, findings);
     record.mark_superseded_sessions(disk, acknowledgements, findings);
+    record.mark_upgrades(upgrades, acknowledgements);
     record.mark_killed_sessions(entries, findings);
     let sessions = record.sessions.into_values().map(|session| session.history).collect();
     let report = check_history(&History { sessions });
@@ -348,6 +371,7 @@ pub fn check_record(path: &Path) -> Result<Report> {
     let mut findings = Findings::default();
     let mut disks: BTreeMap<u32, Vec<(Source, DiskEntry)>> = BTreeMap::new();
     let mut acknowledgements = Acknowledgements::default();
+    let mut upgrades = Upgrades::default();
     let mut last_positions = FxHashMap::default();
     let mut position = 0;
     read_batches(path, |batch| {
@@ -357,7 +381,14 @@ pub fn check_record(path: &Path) -> Result<Report> {
         for entry in batch.entries {
             match entry {
                 Entry::Disk(disk, entry) => disks.entry(disk).or_default().push((source, entry)),
-                Entry::Count(name) => findings.add_count(&name, 1),
+                Entry::Count(name) => {
+                    findings.add_count(&name, 1);
+                    let upgrades = upgrades.entry(batch.stream_id).or_default();
+                    if let Some(upgrade) = upgrades.last_mut().filter(|_| name.starts_with("fault_")) {
+                        upgrade.end = upgrade.end.min(position);
+                    }
+                    upgrades.extend((name == "fault_upgrade").then_some(position..NEVER));
+                }
                 Entry::Sum(name, count) => findings.add_count(&name, count),
                 Entry::Problem(description) => findings.problems.push(description),
                 Entry::Operator(..) => {}
@@ -368,7 +399,7 @@ pub fn check_record(path: &Path) -> Result<Report> {
     findings.add_count("stream", acknowledgements.len() as u64);
     findings.add_count("disk", disks.len() as u64);
     for (disk, entries) in disks {
-        check_disk(disk, &entries, &acknowledgements, &mut findings);
+        check_disk(disk, &entries, &acknowledgements, &upgrades, &mut findings);
     }
 
     let Findings { counts, mut problems, longest_flush_nanoseconds } = findings;

@@ -137,6 +137,29 @@ async fn refuses_an_unflushed_write_that_survives_a_kill() {
 }
 
 #[tokio::test]
+async fn accepts_a_generation_between_two_writes_only_during_an_upgrade() {
+    for is_upgraded in [false, true] {
+        let result = check_script(async |first, second, _| {
+            if is_upgraded {
+                first.stream.append_and_wait(Entry::Count("fault_upgrade".into())).await;
+            }
+            let mut write_numbers = Vec::new();
+            for _ in 0..2 {
+                let write = first.start_request(Request::Write { first_block: 0, block_count: 1 }).await;
+                first.complete_request(write).await;
+                write_numbers.push(write.0);
+            }
+            second.wake_disk().await;
+            second.read_block(Content::Written(write_numbers[0])).await;
+        });
+        match is_upgraded {
+            true => drop(result.await.unwrap()),
+            false => assert_problem(result.await, "MixedGeneration"),
+        }
+    }
+}
+
+#[tokio::test]
 async fn refuses_an_error_before_any_takeover() {
     let result = check_script(async |first, second, _| {
         first.report_error().await;
