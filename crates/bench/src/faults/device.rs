@@ -4,7 +4,7 @@ use std::fs::File;
 use std::io::{self, IoSlice};
 use std::mem::MaybeUninit;
 use std::os::fd::AsFd;
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -29,7 +29,17 @@ pub enum Device {
     /// The token is cancelled when either side closes the socket.
     Vhost(DropGuard, wakedisk_vhost::Client),
     /// A host block device, opened with `O_DIRECT`.
-    Kernel(Arc<File>),
+    Kernel(Arc<DeviceFile>),
+}
+
+/// Opening or closing a device can block until its host starts again, so neither may use a thread of the runtime.
+pub struct DeviceFile(Option<File>);
+
+impl Drop for DeviceFile {
+    fn drop(&mut self) {
+        let file = self.0.take();
+        std::thread::spawn(move || drop(file));
+    }
 }
 
 /// Forwards one vhost-user message with its descriptors.
@@ -78,11 +88,12 @@ async fn run_until_hang_up<T>(
 }
 
 async fn run_system_call<T: Send + 'static>(
-    file: &Arc<File>,
+    file: &Arc<DeviceFile>,
     call: impl FnOnce(&File) -> io::Result<T> + Send + 'static,
 ) -> Result<T, BlockError> {
     let file = file.clone();
-    let result = tokio::task::spawn_blocking(move || call(&file)).await.expect("a system call does not panic");
+    let run_call = move || call(file.0.as_ref().expect("only a drop takes the file"));
+    let result = tokio::task::spawn_blocking(run_call).await.expect("a system call does not panic");
     result.map_err(|error| BlockError::Io(error.to_string()))
 }
 
@@ -101,8 +112,9 @@ impl Device {
             Protocol::VhostUserBlk => connect_vhost(path).await,
             Protocol::BlockDevice => {
                 let flags = OFlags::DIRECT.bits().strict_as();
-                let file = File::options().read(true).write(true).custom_flags(flags).open(path);
-                Ok(Self::Kernel(Arc::new(file.with_context(|| format!("cannot open {}", path.display()))?)))
+                let file = tokio::fs::File::options().read(true).write(true).custom_flags(flags).open(path).await;
+                let file = file.with_context(|| format!("cannot open {}", path.display()))?.into_std().await;
+                Ok(Self::Kernel(Arc::new(DeviceFile(Some(file)))))
             }
         }
     }
