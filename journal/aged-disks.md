@@ -105,6 +105,24 @@ The slower figures were not profiled. Two benchmarks of 784775a exceeded their t
 `cached-read` (85 s), and 15 s of scattered flushes on aged disks with their read-back (35 s), which f96b031 finished in time.
 Both send many cold random reads.
 
+Neither hangs. On fd511f8, with 100 disks of 30 GiB on a busy machine, `cached-read` for 20 s took about 35 s in all. The
+scattered flushes had a p99 of 140 ms, and took about 42 s with their read-back, against 126 ms and 32 s for d636a3c on the
+same image, in one run each. The slower read-back was not profiled.
+
+`bench io --size 2G --rounds 2` alone on an idle machine, three alternating runs:
+
+| | f96b031 | fd511f8 |
+|---|---|---|
+| Thousands of reads per second at depth 1 | 14.8–16.3 | **8.3–9.2** |
+| At depth 32 | 99–117 | 129–141 |
+| Thousands of writes per second at depth 1 | 13.9–14.6 | 13.8–16.3 |
+| At depth 32 | 74–77 | 95–109 |
+| Sequential write, MB/s | 1,298–1,514 | 1,090–1,427 |
+| Cold sequential read, MB/s | 1,630–1,701 | 1,586–1,655 |
+
+With `--size 256M --latency 0` on a busy machine, reads at depth 1 were not slower (26.0–26.9 against 25.1–25.3), so the
+loss is not in the path of a request itself. With 2G, d636a3c was as slow as fd511f8.
+
 ## Forks
 
 0.2.0 lists the name of a new fork, because an absent first incarnation may be a lost tombstone, and a LIST is not hedged.
