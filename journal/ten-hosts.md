@@ -81,4 +81,40 @@ which nothing schedules.
 
 If the gate took the tunnel's jitter for a queue, a longer target delay would fill the link. On the same five pairs, a
 target of 8 ms instead of 2 ms changed the link's use from 30, 54, 61, 57 and 98% to 64, 56, 67, 56 and 95%, in one run
-each. That is no fix, and it was not kept. The cause of the unused half is still unknown.
+each. That is no fix, and it was not kept. [uplink.md](uplink.md#real-paths) has the cause of the unused half, and its fix.
+
+## After the fixes
+
+d969d1c, on ten other pairs of 6 and 3 cores, with the same method. 781bcb7 ran `bulk-neighbours` directly after it. The paths were
+measured once, about two minutes before the first run, with 16 connections and no limit. They were faster than above, so only the first two rows compare builds.
+
+| Scenario and log | Build | Hosts | p50 | p99 | p99 of the worst 5 s | % of 1 Gbit/s | Flushes or bulk writes |
+|---|---|---|---|---|---|---|---|
+| `bulk-neighbours`, standard | d969d1c | 8 | 73–82 (77) | 134–162 (147) | 146–195 (160) | 79–97 (92) | 95–117 (110) MB/s |
+| `bulk-neighbours`, standard | 781bcb7 | 10 | 101–665 (366) | 650–3,800 (1,848) | 701–4,295 (2,126) | 85–98 (89) | 126–140 (134) MB/s |
+| `bulk-neighbours`, zonal | d969d1c | 9 | 15–23 (16) | 25–270 (31) | 29–394 (44) | 74–97 (96) | 111–140 (139) MB/s |
+| `storm`, zonal | d969d1c | 10 | 19–201 (20) | 33–6,367 (121) | 39–7,147 (206) | 65–78 (78) | 4,738–5,013 (4,978)/s |
+| `long-storm`, standard | d969d1c | 10 | 161–169 (163) | 222–443 (279) | 335–1,100 (542) | 60–85 (66) | 4,994–5,002 (4,999)/s |
+
+Each cell has the p99, the share of 1 Gbit/s in use, and the share of the time in which the gate was full (`uplink_full_seconds`).
+
+| Host | Path, MB/s | Bulk, standard | Bulk, zonal | Zonal `storm` | `long-storm`, worst 5 s |
+|---|---|---|---|---|---|
+| 1 | 373 | Over 95 s | 30 at 96%; 98% | 33 at 78%; 29% | 455 at 65%; 24% |
+| 2 | 213 | Over 95 s | 41 at 94%; 98% | 2,735 at 73%; 60% | 729 at 85%; 6% |
+| 3 | 137 | 162 at 87%; 77% | 270 at 74%; 52% | 6,367 at 65%; 49% | 1,100 at 79%; 4% |
+| 4 | 376 | 134 at 97%; 97% | 36 at 96%; 98% | 36 at 78%; 36% | 335 at 67%; 25% |
+| 5 | 140 | 149 at 86%; 97% | 31 at 87%; 97% | 2,890 at 73%; 58% | 555 at 66%; 19% |
+| 6 | 262 | 142 at 97%; 98% | 28 at 96%; 98% | 161 at 77%; 45% | 386 at 63%; 26% |
+| 7 | 152 | 150 at 84%; 98% | Over 95 s | 618 at 77%; 30% | 903 at 68%; 17% |
+| 8 | 135 | 142 at 96%; 97% | 26 at 96%; 98% | 80 at 78%; 22% | 812 at 64%; 25% |
+| 9 | 361 | 145 at 97%; 97% | 25 at 97%; 98% | 41 at 78%; 26% | 366 at 63%; 27% |
+| 10 | 156 | 150 at 79%; 95% | 35 at 90%; 98% | 69 at 78%; 24% | 530 at 60%; 25% |
+
+- Beside bulk writers on the standard log, the median host now meets the target: 160 ms with 90% of the link. The bulk
+  writers get 18% less than with 781bcb7, although the link is as full. On the zonal log the median **misses 30 ms by one**.
+- **The zonal storm misses 40 ms on eight hosts.** It leaves a fifth of the link spare, and the latency follows the path.
+- **`long-storm` misses 280 ms in its worst 5 s on every host**, but none fell behind, and the median went from 15,772 to
+  542. Even on the three fastest paths, 10 to 16 of the 120 intervals were over 280, with a third of the link unused. That was not profiled.
+- Three runs exceeded my time limit of 95 s and gave no figures. A read-back takes up to a minute on these paths, which is
+  the likely cause, but they may be the slowest runs. A first attempt allowed 57 s, in which only two hosts finished, with 136 and 144 ms.
