@@ -41,6 +41,7 @@ The campaign does not cover the following:
 | The death of either process during an upgrade in place | The `handover` tests |
 | With two releases: operators, proxy faults, and the errors and sleeps of guests on the old hosts | The `upgrade` tests cover requests between releases. The old releases lose flushes behind a faulty proxy |
 | A host of another store at a holder's address | The `peer_binding` tests |
+| Defragmentation, which needs far more packs than these disks have | Engine tests |
 | That `fsck` finds a damaged commit log. It runs once, after the last fault | Engine tests |
 | Damaged packs, records and heads; `--memory-limit` as a bound; full disks | Engine tests, the memory tests and the benchmarks on aged disks |
 | A damaged header of a commit object | The simulator checks that no wrong data is read, but not that a restored object unblocks the wakes |
@@ -413,7 +414,7 @@ Hosts with one planted defect each; 4 hosts for 60 to 200 s on a machine with a 
 | A takeover counts an incomplete log store | `--zone-loss rollback` | **Missed**: it still read all three, and each record is in two |
 | It also stops at the first two that answer | The same | 1,663 violations |
 
-The lease's window stays narrow: on the standard store no raced wake returned within a second, so only runs on a fast
+The lease's window stays narrow: on the standard store few raced wakes return within a second, so only runs on a fast
 store check it.
 
 The witness defect was missed because the original's hosts recover a failed peer within seconds, before the copy does.
@@ -443,6 +444,34 @@ destroyed, and one lost power. It contained the witness bug.
 
 In that round an operator took 55 s of the 90 s that it may take after the last fault, mostly in timeouts of requests to
 the destroyed machine. Operators now send their requests to their own host once the faults have stopped.
+
+Rounds 6 and 7 ran for 360 s with the same seeds. Each also had five partitions of the network, three destroyed machines, two
+power losses, 25 s of packet loss and a clock that was 3 days ahead for a minute. Round 7 added 73 pauses of 14 s, and a campaign
+with `--request-deadline 3s`, which a wrong command line had kept from starting in round 6.
+
+| Round | Commit | Faults | Acknowledged flushes | Zombie flushes; none succeeded | Result |
+|---|---|---|---|---|---|
+| 6 | fd511f8 | 1,376 | 15,395,781 | 41,962 | **Four of ten failed** |
+| 7 | b61800c | 1,454 | 15,929,481 | 49,093 | All eleven passed |
+
+Round 7 had 76 raced takeovers, of which 24 woke within a second, 96 upgrades in place, 184 reconnections to a new release,
+731 verified snapshots, 196 forks and 589 undeletes. The longest flush took 76 s. The failures of round 6:
+
+- **A host exited 2 s after a pause of 14 s (`permanent`; fixed in 2b7e5ea).** Its guests were disconnected, and no flush was
+  lost. A power loss then erased its log. 15 campaigns with random extra pauses did not reproduce it. 15 more, with 300 pauses that
+  began during a recovery, gave one panic: a negative number of seconds. That binary had no symbols, so the cause is inferred from
+  the code. The uploads' queueing delay could be negative while their window was full, and a new log computed its resend delay from it. At that
+  rate, round 7 alone does not show that it is fixed.
+- **Two disks showed a generation that no flush had cut (fast store and `rollback`); the check was wrong.** An upgrade in place
+  publishes the completed writes, and both hosts were lost or cut off before the guest's next flush. The check now allows one cut
+  between the start of an upgrade and that host's next fault, which is slightly longer than the upgrade. Both records then had no violation.
+- **Two suspensions seemed to have been ended by a normal wake (`--no-lease`); the check is still wrong.** The logs show that both
+  disks were resumed, and that another host woke them 2 s later, during a partition and before their guests had reconnected.
+  The check cannot see a resumption that no guest used, so this false alarm can recur.
+
+Block devices ran in a QEMU guest with 3 hosts, 9 guests and 15 disks. A run at fd511f8 hung. The suspected cause is that the
+campaign opened and closed devices on its runtime's threads, which can block until a host starts again. It no longer does, and
+the two runs since passed, at fd511f8 and b61800c, with 107 and 110 faults.
 
 ## Findings
 
