@@ -82,3 +82,11 @@ With a server that fails every flush, `fsync` failed on Debian's 6.1.0-61. The t
 those mount options.
 
 60,000 connections with mutated rings caused no panic and no hang. That run preceded the change to the control thread.
+
+## One boot that printed nothing
+
+At 0d36b9a, `vhost_guest_keeps_its_commits_after_host_loss` failed once: after the takeover, the second guest printed nothing
+for 300 s. The new host had woken the disk, and logged no stall and no error. The guest boots with `quiet`, so its empty
+console does not tell a request that was never answered from a hang of the emulated kernel. The test then passed 160 times,
+20 at once. Reading the two recent changes on that path, `wait_for_message` and the pool of compute threads, showed no lost
+wake-up. The cause is unknown, and nothing was changed.
