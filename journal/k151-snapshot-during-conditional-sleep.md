@@ -11,4 +11,4 @@ before or after the sleep.
 
 **Cost.** An edit waits for the guest's requests in flight, and the comparison waits for a running edit.
 
-**Test.** `history/snapshot_refused_during_conditional_sleep.py`.
+**Tests.** `snapshot_succeeds_while_a_conditional_sleep_drains_the_export` and `history/snapshot_refused_during_conditional_sleep.py`.

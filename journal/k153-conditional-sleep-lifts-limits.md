@@ -6,4 +6,4 @@
 
 **Fix.** The limits apply during that wait.
 
-**Test.** `leads/refused_conditional_sleep_lifts_limits.py`.
+**Tests.** `limits_apply_and_can_change_while_a_conditional_sleep_waits_for_a_snapshot` and `leads/refused_conditional_sleep_lifts_limits.py`.

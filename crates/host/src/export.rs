@@ -60,11 +60,12 @@ impl Export {
 
     fn begin_draining(&self, phase: Phase) {
         *self.phase.lock() = phase;
-        self.device.limiter.set_limits(Limits::default());
+        self.device.limiter.bypass_permanently();
     }
 
     /// Removes the socket and completes the requests in flight. Afterwards the guest cannot change the disk.
     pub async fn close(&self) {
+        self.device.limiter.bypass_permanently();
         if let Err(error) = self.run_page_cache_flush(self.socket.clone().close_page_cache()).await {
             tracing::error!(disk = %self.disk().name(), error = %error.into_api_error(), "cannot close the page cache");
             self.disk().abandon_attachment().await;
@@ -73,12 +74,14 @@ impl Export {
         self.socket.clone().close().await;
     }
 
-    /// Like [`Self::close`], but the guest can continue once the next process has resumed the disk.
-    pub async fn suspend(&self) -> anyhow::Result<()> {
+    /// Like [`Self::close`], but the guest can continue once the next process has resumed the disk. Returns the result
+    /// of `get_time` from just before the connection closed.
+    pub async fn suspend(&self, get_time: impl FnOnce() -> Duration) -> anyhow::Result<Duration> {
         // A flush process would wait for the next daemon, which a service manager starts only once that has exited.
         let _guard = self.page_cache_lock.write().await;
         self.begin_draining(Phase::Closing);
-        self.socket.clone().suspend().await
+        let suspended_at = get_time();
+        self.socket.clone().suspend().await.map(|()| suspended_at)
     }
 
     /// Completes the requests in flight. The guest waits until another process serves the result.
@@ -109,10 +112,9 @@ impl Export {
     /// The caller runs exclusively.
     pub async fn announce_size(&self) -> HostResult<()> {
         // Linux 6.12 waits for the requests in flight, uninterruptibly and with the machine's generic netlink lock.
-        self.device.limiter.set_bypass(self.device.has_page_cache);
+        let _bypass = self.device.has_page_cache.then(|| self.device.limiter.begin_bypass());
         let result =
             if self.get_phase() == Phase::Serving { self.socket.clone().announce_size().await } else { Ok(()) };
-        self.device.limiter.set_bypass(false);
         let describe_error =
             |error| format!("disk {} has grown, but its guest was not told: {error:#}", self.disk().name());
         result.map_err(|error| HostError::new(ErrorKind::Internal, describe_error(error)))

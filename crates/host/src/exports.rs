@@ -403,31 +403,27 @@ impl Exports {
         export: &Arc<Export>,
         expected_version: Option<ContentVersion>,
     ) -> HostResult<DiskInfo> {
-        let limits = export.device.limiter.get_limits();
-        export.device.limiter.set_limits(Limits::default());
-        // The flush can outlast the request, whose caller then expects the guest to continue.
-        let result = export.flush_page_cache().await.and_then(|()| Ok(self.engine.check_request_scope()?));
-        let result = result.and_then(|()| match (expected_version, export.options.protocol) {
-            // The device's page cache can still pass completed writes to the disk while it closes.
-            (Some(version), Protocol::BlockDevice) => {
-                Ok(export.disk().check_content_version(version).map(|()| None)?)
+        let info = match expected_version {
+            Some(version) if !export.device.has_page_cache => {
+                let (device, closing_export) = (export.device.clone(), export.clone());
+                let finish_requests = async move { device.finish_delayed_requests().await };
+                let drain_export = async move { closing_export.close().await };
+                self.engine.sleep_disk_conditionally(export.disk(), version, finish_requests, drain_export).await?
             }
-            _ => Ok(expected_version),
-        });
-        let unchecked_version = result.inspect_err(|_| export.device.limiter.set_limits(limits))?;
-        let info = if let Some(version) = unchecked_version {
-            let closing_export = export.clone();
-            let drain_export = async move {
-                closing_export.device.limiter.set_limits(Limits::default());
-                closing_export.close().await
-            };
-            // The comparison of versions can wait for other operations.
-            export.device.limiter.set_limits(limits);
-            let result = self.engine.sleep_disk_conditionally(export.disk(), version, drain_export).await;
-            result.inspect_err(|_| export.device.limiter.set_limits(limits))?
-        } else {
-            export.close().await;
-            self.engine.sleep_disk(export.disk().name()).await?
+            // A page cache can still pass completed writes to the disk while it closes, so the disk must accept them.
+            _ => {
+                let check_version =
+                    || expected_version.map_or(Ok(()), |version| export.disk().check_content_version(version));
+                // A sleep that is refused from the start lets no request exceed the limits.
+                check_version()?;
+                let _bypass = export.device.limiter.begin_bypass();
+                export.flush_page_cache().await?;
+                // The flush can outlast the request, whose caller then expects the guest to continue.
+                self.engine.check_request_scope()?;
+                check_version()?;
+                export.close().await;
+                self.engine.sleep_disk(export.disk().name()).await?
+            }
         };
         self.remove_export(export);
         tracing::info!(disk = %info.name, generation = info.generation, "disk is asleep");

@@ -1,7 +1,7 @@
 //! Per-disk limits on IOPS and bandwidth, by the generic cell rate algorithm.
 
 use std::num::NonZeroU64;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -18,11 +18,20 @@ const BURST_DURATION: Duration = Duration::from_millis(100);
 /// A request is charged when it starts, so one that is cancelled while it waits delays no other.
 pub struct Limiter {
     is_limited: AtomicBool,
-    is_bypassed: AtomicBool,
+    bypass_count: AtomicUsize,
     state: Mutex<State>,
     /// Held by the request that starts next. The others wait for it in their order of arrival.
     queue: tokio::sync::Mutex<()>,
     limits_changed: Notify,
+}
+
+#[must_use]
+pub struct BypassGuard<'a>(&'a Limiter);
+
+impl Drop for BypassGuard<'_> {
+    fn drop(&mut self) {
+        self.0.bypass_count.fetch_sub(1, Ordering::SeqCst);
+    }
 }
 
 struct State {
@@ -58,7 +67,7 @@ impl Limiter {
     pub fn new(limits: Limits) -> Self {
         Self {
             is_limited: AtomicBool::new(limits != Limits::default()),
-            is_bypassed: false.into(),
+            bypass_count: 0.into(),
             state: Mutex::new(State::new(limits)),
             queue: tokio::sync::Mutex::default(),
             limits_changed: Notify::new(),
@@ -79,29 +88,39 @@ impl Limiter {
         }
     }
 
-    /// While `is_bypassed`, [`Self::acquire`] neither delays nor charges requests. The limits stay as they are.
-    pub fn set_bypass(&self, is_bypassed: bool) {
-        self.is_bypassed.store(is_bypassed, Ordering::SeqCst);
+    /// Until the result is dropped, [`Self::acquire`] neither delays nor charges requests. The limits stay as they are.
+    pub fn begin_bypass(&self) -> BypassGuard<'_> {
+        self.bypass_permanently();
+        BypassGuard(self)
+    }
+
+    pub fn bypass_permanently(&self) {
+        self.bypass_count.fetch_add(1, Ordering::SeqCst);
         self.limits_changed.notify_waiters();
+    }
+
+    #[inline]
+    pub fn is_limited(&self) -> bool {
+        self.is_limited.load(Ordering::Relaxed)
     }
 
     /// Whether a request that arrived now would wait.
     #[inline]
     pub fn is_throttling(&self) -> bool {
-        self.is_limited.load(Ordering::Relaxed) && !self.state.lock().get_delay(Instant::now()).is_zero()
+        self.is_limited() && !self.state.lock().get_delay(Instant::now()).is_zero()
     }
 
     /// Accounts for a request that ran without [`Self::acquire`].
     #[inline]
     pub fn charge_request(&self, byte_count: usize) {
-        if self.is_limited.load(Ordering::Relaxed) {
+        if self.is_limited() {
             self.state.lock().charge_request(Instant::now(), byte_count);
         }
     }
 
     /// Waits until a request of `byte_count` bytes may start. Returns whether it had to wait.
     pub async fn acquire(&self, byte_count: usize) -> bool {
-        if !self.is_limited.load(Ordering::Relaxed) {
+        if !self.is_limited() {
             return false;
         }
         let (_queue_guard, mut has_waited) = match self.queue.try_lock() {
@@ -110,7 +129,7 @@ impl Limiter {
         };
         loop {
             let limits_changed = self.limits_changed.notified();
-            if self.is_bypassed.load(Ordering::SeqCst) {
+            if self.bypass_count.load(Ordering::SeqCst) > 0 {
                 return has_waited;
             }
             let delay = self.state.lock().get_delay(Instant::now());
@@ -175,10 +194,11 @@ mod tests {
         let limiter = create_limiter(1, 0);
         let start_bypass = async {
             tokio::time::sleep(Duration::from_millis(5)).await;
-            limiter.set_bypass(true);
+            limiter.begin_bypass()
         };
-        assert_eq!(tokio::join!(measure_milliseconds(&limiter, 100, 0), start_bypass).0, 5);
-        limiter.set_bypass(false);
+        let (milliseconds, bypass) = tokio::join!(measure_milliseconds(&limiter, 100, 0), start_bypass);
+        assert_eq!(milliseconds, 5);
+        drop(bypass);
         assert_eq!(measure_milliseconds(&limiter, 1, 0).await, 895);
     }
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -16,6 +16,9 @@ use crate::activity::{ActivityWindow, MAX_TIME_WITHOUT_FLUSH};
 use crate::limiter::Limiter;
 use crate::metrics::{GuestCounter, GuestCounters, Metrics};
 
+/// Bounds [`MeteredDevice::finish_delayed_requests`], during which new requests wait.
+const DELAYED_REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
+
 pub struct MeteredDevice {
     pub disk: Arc<Disk>,
     pub limiter: Limiter,
@@ -26,6 +29,8 @@ pub struct MeteredDevice {
     flush_duration: Histogram,
     /// Each running flush shares it.
     flush_lock: tokio::sync::RwLock<()>,
+    /// Each request that the limiter may delay shares it.
+    request_lock: tokio::sync::RwLock<()>,
     opened_at: Instant,
     activity: Mutex<ActivityWindow>,
 }
@@ -41,6 +46,7 @@ impl MeteredDevice {
             counters,
             flush_duration,
             flush_lock: tokio::sync::RwLock::default(),
+            request_lock: tokio::sync::RwLock::default(),
             opened_at: Instant::now(),
             activity: Mutex::default(),
         }
@@ -55,12 +61,19 @@ impl MeteredDevice {
         self.flush_lock.write().await
     }
 
+    /// Starts the requests that the limiter delays, and waits until they have finished or stalled.
+    pub async fn finish_delayed_requests(&self) {
+        let _bypass = self.limiter.begin_bypass();
+        drop(tokio::time::timeout(DELAYED_REQUEST_TIMEOUT, self.request_lock.write()).await);
+    }
+
     /// Waits for the limiter, then runs the request that `start_request` returns.
     async fn run_request<T, F: Future<Output = Result<T, BlockError>>>(
         &self,
         byte_count: usize,
         start_request: impl FnOnce() -> F,
     ) -> Result<T, BlockError> {
+        let _guard = if self.limiter.is_limited() { Some(self.request_lock.read().await) } else { None };
         if self.limiter.acquire(byte_count).await {
             self.counters.add(GuestCounter::ThrottledRequests, 1);
         }

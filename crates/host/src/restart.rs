@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use futures::future::join_all;
-use wakedisk_api::{ErrorKind, Limits, Protocol};
+use wakedisk_api::{ErrorKind, Protocol};
 use wakedisk_engine::{AttachmentId, DiskName, WakeMode};
 
 use crate::block_device::MAX_SUSPENSION_TIME;
@@ -51,15 +51,13 @@ async fn suspend_export(exports: Arc<Exports>, export: Arc<Export>) -> HostResul
 
 async fn suspend_and_record(exports: &Exports, export: &Export) -> HostResult<()> {
     let disk = export.disk();
-    let limits = export.device.limiter.get_limits();
-    export.device.limiter.set_limits(Limits::default());
+    export.device.limiter.bypass_permanently();
     // The machine may be about to power off. After a failure the page cache keeps its writes for the next process.
     if let Err(error) = export.flush_page_cache().await {
         tracing::error!(disk = %disk.name(), error = %error.into_api_error(), "cannot flush the page cache");
     }
-    let suspended_at =
-        (export.options.protocol == Protocol::BlockDevice).then(|| exports.engine.get_boot_time().as_secs());
-    export.suspend().await.map_err(|error| HostError::new(ErrorKind::Internal, format!("{error:#}")))?;
+    let suspension = export.suspend(|| exports.engine.get_boot_time()).await;
+    let suspended_at = suspension.map_err(|error| HostError::new(ErrorKind::Internal, format!("{error:#}")))?;
     let info = match export.device.has_page_cache {
         true => exports.engine.suspend_disk_with_page_cache(disk.name()).await?,
         false => exports.engine.suspend_disk(disk.name()).await?,
@@ -68,10 +66,10 @@ async fn suspend_and_record(exports: &Exports, export: &Export) -> HostResult<()
     let record = ResumeRecord {
         disk: disk.name().to_string(),
         options: export.options,
-        limits,
+        limits: export.device.limiter.get_limits(),
         store: Some(exports.config.store_name.clone()),
         generation: Some(info.generation),
-        suspended_at,
+        suspended_at: export.device.has_page_cache.then_some(suspended_at.as_secs()),
     };
     let result = export.save_record(serde_json::to_string(&record).expect("records always serialize")).await;
     result.map_err(|error| HostError::new(ErrorKind::Internal, format!("cannot save the resume record: {error:#}")))

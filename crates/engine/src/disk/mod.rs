@@ -131,6 +131,7 @@ impl Disk {
             size: AtomicU64::new(head.size),
             state: Mutex::new(State {
                 phase: Phase::Open,
+                is_read_only: false,
                 layers: Layers::new(head.generation),
                 manifest,
                 log,
@@ -196,10 +197,19 @@ impl Disk {
 
     /// Fails unless the disk has `expected_version`. Otherwise refuses writes from now on, and the caller must sleep it.
     pub(crate) fn begin_conditional_sleep(&self, expected_version: ContentVersion) -> Result<()> {
-        let mut state = self.lock_open_state()?;
-        check_content_version(self.name(), Some(expected_version), self.compute_content_version(&state.layers))?;
-        state.phase = Phase::Closing;
+        self.lock_state_with_version(expected_version)?.is_read_only = true;
         Ok(())
+    }
+
+    /// Fails unless the disk is open and has `expected_version`.
+    pub(crate) fn check_open_version(&self, expected_version: ContentVersion) -> Result<()> {
+        self.lock_state_with_version(expected_version).map(drop)
+    }
+
+    fn lock_state_with_version(&self, expected_version: ContentVersion) -> Result<MutexGuard<'_, State>> {
+        let state = self.lock_open_state()?;
+        check_content_version(self.name(), Some(expected_version), self.compute_content_version(&state.layers))?;
+        Ok(state)
     }
 
     /// Fails unless the disk has `expected_version`.
@@ -292,6 +302,14 @@ impl Disk {
         match state.phase.describe_failure(self.name()) {
             Some(reason) => Err(EngineError::Fenced(reason)),
             None => Ok(state),
+        }
+    }
+
+    fn lock_writable_state(&self) -> Result<MutexGuard<'_, State>> {
+        let state = self.lock_open_state()?;
+        match state.is_read_only {
+            true => Err(EngineError::Fenced(format!("disk {} is going to sleep", self.name()))),
+            false => Ok(state),
         }
     }
 

@@ -48,6 +48,8 @@ impl Phase {
 
 pub(super) struct State {
     pub phase: Phase,
+    /// A conditional sleep has compared the content version, and waits for the requests in flight. Only writes fail.
+    pub is_read_only: bool,
     pub layers: Layers,
     /// The runs of the head's manifest, followed by the spilled runs.
     pub manifest: Arc<Manifest>,

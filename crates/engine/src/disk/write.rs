@@ -130,7 +130,7 @@ impl Disk {
         let blocks = get_block_range(&(offset..offset + data.len() as u64));
         let mut changes = Changes::new();
         self.append_blocks(&mut changes, blocks.start, data);
-        self.lock_open_state().map(|mut state| self.apply_changes(&mut state, blocks, changes)).is_ok()
+        self.lock_writable_state().map(|mut state| self.apply_changes(&mut state, blocks, changes)).is_ok()
     }
 
     /// The result must be kept until the write's memory is charged.
@@ -227,7 +227,7 @@ impl Disk {
                     None => changes.push(Change::Zeroes(whole_blocks.clone())),
                 }
             }
-            let mut state = self.lock_open_state()?;
+            let mut state = self.lock_writable_state()?;
             if is_end_whole == zeroes_disk_end() && watch.as_ref().is_none_or(|watch| !watch.has_conflict(&state)) {
                 self.apply_changes(&mut state, blocks, changes);
                 return Ok(());

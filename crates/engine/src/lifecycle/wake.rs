@@ -101,16 +101,19 @@ impl DiskManager {
         self.describe_disk(&stored.await?).await
     }
 
-    /// Fails unless `disk` has `expected_version`. Otherwise refuses its writes, awaits `drain_export`, and sleeps it.
-    /// Holds the name lock throughout, because other operations would treat a disk that refuses writes as released.
+    /// Fails unless `disk` has `expected_version` before and after `finish_requests`. Otherwise refuses its writes,
+    /// awaits `drain_export`, and sleeps it. Holds the name lock throughout, so that no edit changes the version.
     pub async fn sleep_disk_conditionally(
         &self,
         disk: &Arc<Disk>,
         expected_version: ContentVersion,
+        finish_requests: impl Future<Output = ()> + Send + 'static,
         drain_export: impl Future<Output = ()> + Send + 'static,
     ) -> Result<DiskInfo> {
         let (name, disk) = (disk.name(), disk.clone());
         let stored = self.run_exclusively(name, async move |manager, _| {
+            disk.check_open_version(expected_version)?;
+            finish_requests.await;
             check_request_scope(&*manager.environment)?;
             disk.begin_conditional_sleep(expected_version)?;
             drain_export.await;

@@ -3,13 +3,15 @@
 use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use async_trait::async_trait;
 use axum::Router;
 use axum::body::{Body, Bytes, to_bytes};
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
+use tokio_util::sync::CancellationToken;
 use tower::ServiceExt;
 use wakedisk_api::{Client, ClientOptions, Protocol, Transport, TransportError};
 use wakedisk_block::BlockDevice;
@@ -26,6 +28,12 @@ const TOKEN_FILE: &str = "token host\nowner prefix=disk\ntenant prefix=other";
 #[derive(Default)]
 pub struct MockSocket {
     pub page_cache_flush_count: AtomicUsize,
+    /// Only the next flush of the page cache waits for this.
+    pub next_flush_gate: Mutex<Option<CancellationToken>>,
+    /// A close waits while a test holds this.
+    pub close_gate: tokio::sync::Mutex<()>,
+    pub is_suspended: AtomicBool,
+    pub saved_record: Mutex<String>,
 }
 
 #[async_trait]
@@ -46,9 +54,12 @@ impl GuestSocket for MockSocket {
         Ok(())
     }
 
-    async fn close(self: Arc<Self>) {}
+    async fn close(self: Arc<Self>) {
+        drop(self.close_gate.lock().await);
+    }
 
     async fn suspend(self: Arc<Self>) -> anyhow::Result<()> {
+        self.is_suspended.store(true, Relaxed);
         Ok(())
     }
 
@@ -58,6 +69,8 @@ impl GuestSocket for MockSocket {
 
     async fn flush_page_cache(self: Arc<Self>) -> anyhow::Result<()> {
         self.page_cache_flush_count.fetch_add(1, Relaxed);
+        let gate = self.next_flush_gate.lock().take();
+        OptionFuture::from(gate.map(CancellationToken::cancelled_owned)).await;
         Ok(())
     }
 
@@ -65,7 +78,8 @@ impl GuestSocket for MockSocket {
         Ok(())
     }
 
-    async fn save_record(self: Arc<Self>, _: String) -> anyhow::Result<()> {
+    async fn save_record(self: Arc<Self>, text: String) -> anyhow::Result<()> {
+        *self.saved_record.lock() = text;
         Ok(())
     }
 }

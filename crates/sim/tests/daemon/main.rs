@@ -5,6 +5,7 @@ mod deadlines;
 mod fixture;
 mod host_states;
 mod names;
+mod sleeps;
 mod tenants;
 mod transfer_limits;
 

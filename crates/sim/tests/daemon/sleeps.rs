@@ -1,0 +1,170 @@
+//! Sleeps and suspensions that race other requests, or the guest's requests that a limit delays.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+use tokio_util::sync::CancellationToken;
+use wakedisk_api::{ApiError, DiskState, ErrorKind, Limits, Protocol, SleepQuery, WakeRequest};
+use wakedisk_block::{BLOCK_SIZE, BlockDevice};
+use wakedisk_host::shut_down;
+use wakedisk_sim::{Fault, Method};
+use wakedisk_store::StoreError;
+
+use crate::DISK_SIZE;
+use crate::fixture::{Cluster, Host};
+
+const DATA: &[u8] = &[7; BLOCK_SIZE];
+/// On the paused clock, a delay ends only once every task waits.
+const STEP_DELAY: Duration = Duration::from_millis(100);
+
+fn create_limits(iops: u64) -> Limits {
+    Limits { iops: iops.try_into().ok(), bandwidth: None }
+}
+
+/// Wakes the new disk `disk` with a limit of 1 IOPS. Returns its guest's device, and a sleep for its content version.
+async fn create_limited_disk(host: &Host, protocol: Protocol) -> (Arc<dyn BlockDevice>, SleepQuery) {
+    let if_content_version = host.client.create_disk("disk", DISK_SIZE).await.unwrap().disk.content_version;
+    let request = WakeRequest { protocol, limits: create_limits(1), ..WakeRequest::default() };
+    host.client.wake_disk("disk", &request).await.unwrap();
+    let export = host.daemon.exports.get_export(&"disk".parse().unwrap()).unwrap();
+    (export.device.clone(), SleepQuery { if_content_version, ..SleepQuery::default() })
+}
+
+async fn run_at_step<T>(step_index: u32, future: impl Future<Output = T>) -> T {
+    sleep(step_index * STEP_DELAY).await;
+    future.await
+}
+
+fn get_error_kind<T>(result: Result<T, ApiError>) -> Option<ErrorKind> {
+    result.err().map(|error| error.kind)
+}
+
+/// Holds the swaps of heads until the result is cancelled.
+fn hold_head_swaps(host: &Host) -> CancellationToken {
+    let gate = CancellationToken::new();
+    let fault = Fault::Hold(gate.clone());
+    host.connection.set_interceptor(move |request| {
+        (request.method == Method::Put && request.key.starts_with("heads/")).then(|| fault.clone())
+    });
+    gate
+}
+
+#[tokio::test(start_paused = true)]
+async fn refused_conditional_sleep_keeps_the_state_of_the_limiter() {
+    for protocol in [Protocol::Nbd, Protocol::BlockDevice] {
+        let [host] = Cluster::default().start_hosts().await;
+        let (device, query) = create_limited_disk(&host, protocol).await;
+        device.write(0, DATA.into()).await.unwrap();
+        let start = Instant::now();
+        let measure_read = async { device.read(0, BLOCK_SIZE).await.map(|_| start.elapsed()).unwrap() };
+        let (delay, result) = tokio::join!(measure_read, run_at_step(1, host.client.sleep_attachment("disk", &query)));
+        assert_eq!(get_error_kind(result), Some(ErrorKind::ContentChanged));
+        assert!(delay >= Duration::from_millis(800), "protocol={protocol} delay={delay:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn limits_apply_and_can_change_while_a_conditional_sleep_waits_for_a_snapshot() {
+    let [host] = Cluster::default().start_hosts().await;
+    let ((device, query), client) = (create_limited_disk(&host, Protocol::Nbd).await, &host.client);
+    device.write(0, DATA.into()).await.unwrap();
+    let (gate, start) = (hold_head_swaps(&host), Instant::now());
+    let read_and_set_limits = async {
+        device.read(0, BLOCK_SIZE).await.unwrap();
+        let delay = start.elapsed();
+        client.set_limits("disk", create_limits(5)).await.unwrap();
+        gate.cancel();
+        delay
+    };
+    let (snapshot, result, delay) = tokio::join!(
+        client.create_snapshot("disk", "snapshot"),
+        run_at_step(1, client.sleep_attachment("disk", &query)),
+        run_at_step(2, read_and_set_limits),
+    );
+    assert_eq!((get_error_kind(snapshot), get_error_kind(result)), (None, Some(ErrorKind::ContentChanged)));
+    assert!(delay >= Duration::from_millis(800), "delay={delay:?}");
+    assert_eq!(client.get_disk_status("disk").await.unwrap().export.unwrap().limits, create_limits(5));
+}
+
+#[tokio::test(start_paused = true)]
+async fn conditional_sleep_fails_no_request_that_a_limit_delays() {
+    for is_write in [false, true] {
+        let [host] = Cluster::default().start_hosts().await;
+        let (device, query) = create_limited_disk(&host, Protocol::Nbd).await;
+        device.read(0, BLOCK_SIZE).await.unwrap();
+        let request = async {
+            if is_write { device.write(0, DATA.into()).await } else { device.read(0, BLOCK_SIZE).await.map(drop) }
+        };
+        let (request_result, flush_result, sleep_result) =
+            tokio::join!(request, device.flush(), run_at_step(1, host.client.sleep_attachment("disk", &query)));
+        assert!(request_result.is_ok() && flush_result.is_ok(), "{request_result:?} {flush_result:?}");
+        assert_eq!(get_error_kind(sleep_result), is_write.then_some(ErrorKind::ContentChanged));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn conditional_sleep_refuses_only_writes_while_its_export_drains() {
+    let [host] = Cluster::default().start_hosts().await;
+    let (device, query) = create_limited_disk(&host, Protocol::Nbd).await;
+    let close_guard = host.socket.close_gate.lock().await;
+    let send_requests = async {
+        let _guard = close_guard;
+        assert!(!device.try_write(0, DATA));
+        [device.read(0, 512).await.is_ok(), device.flush().await.is_ok(), device.write(0, DATA.into()).await.is_ok()]
+    };
+    let (disk, successes) = tokio::join!(host.client.sleep_attachment("disk", &query), run_at_step(1, send_requests));
+    assert_eq!((disk.unwrap().content_version, successes), (query.if_content_version, [true, true, false]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn snapshot_succeeds_while_a_conditional_sleep_drains_the_export() {
+    let [host] = Cluster::default().start_hosts().await;
+    let (_, query) = create_limited_disk(&host, Protocol::Nbd).await;
+    let close_guard = host.socket.close_gate.lock().await;
+    let (disk, snapshot, ()) = tokio::join!(
+        host.client.sleep_attachment("disk", &query),
+        run_at_step(1, host.client.create_snapshot("disk", "snapshot")),
+        run_at_step(2, async { drop(close_guard) }),
+    );
+    assert_eq!((disk.unwrap().state, get_error_kind(snapshot)), (DiskState::Asleep, None));
+}
+
+#[tokio::test(start_paused = true)]
+async fn conditional_sleep_on_a_former_holder_leaves_the_suspension_of_another_host() {
+    let [holder, peer] = Cluster::default().start_hosts().await;
+    let (_, query) = create_limited_disk(&holder, Protocol::Nbd).await;
+    holder.connection.set_interceptor(|_| Some(Fault::Refuse(StoreError::Unavailable("outage".to_owned()))));
+    peer.client.wake_disk("disk", &WakeRequest { force: true, ..WakeRequest::default() }).await.unwrap();
+    peer.daemon.engine.suspend_disk(&"disk".parse().unwrap()).await.unwrap();
+    let end_outage = async { holder.connection.clear_interceptor() };
+    let (result, ()) = tokio::join!(holder.client.sleep_attachment("disk", &query), run_at_step(1, end_outage));
+    assert_eq!(get_error_kind(result), Some(ErrorKind::Conflict));
+    assert_eq!(peer.client.get_disk_status("disk").await.unwrap().disk.state, DiskState::Suspended);
+}
+
+#[tokio::test(start_paused = true)]
+async fn suspension_waits_for_the_page_cache_flush_of_a_snapshot() {
+    const FLUSH_DURATION: Duration = Duration::from_secs(30);
+    let [host] = Cluster::default().start_hosts().await;
+    create_limited_disk(&host, Protocol::BlockDevice).await;
+    let gate = CancellationToken::new();
+    *host.socket.next_flush_gate.lock() = Some(gate.clone());
+    let end_flush = async {
+        host.client.set_limits("disk", create_limits(5)).await.unwrap();
+        sleep(FLUSH_DURATION).await;
+        assert!(!host.socket.is_suspended.load(Relaxed), "the connection closed under the snapshot's flush");
+        gate.cancel();
+        host.daemon.engine.get_boot_time().as_secs()
+    };
+    let (_, result, flushed_at) = tokio::join!(
+        host.client.create_snapshot("disk", "snapshot"),
+        run_at_step(1, shut_down(&host.daemon.exports)),
+        run_at_step(2, end_flush),
+    );
+    result.unwrap();
+    let record: serde_json::Value = serde_json::from_str(&host.socket.saved_record.lock()).unwrap();
+    assert_eq!(record["suspended_at"], flushed_at);
+    assert_eq!(record["limits"]["iops"], 5);
+}
