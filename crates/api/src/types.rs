@@ -114,6 +114,9 @@ pub struct SleepQuery {
     pub discard_unflushed: bool,
     /// Sleeps the disk only if it is awake, and fails with `content_changed` unless it has this `content_version`.
     pub if_content_version: Option<String>,
+    /// Sent by a forced wake with `if_content_version`: the guest only pauses, and continues unless a wake follows.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub provisional: bool,
 }
 
 #[derive(Debug, Clone, Copy, Default, Serialize, Deserialize, IntoParams)]

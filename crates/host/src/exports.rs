@@ -36,7 +36,8 @@ pub struct Exports {
     pub incoming_attachments: Mutex<BTreeSet<AttachmentId>>,
     /// One for each disk that is being resumed or adopted.
     pub open_permits: Arc<tokio::sync::Semaphore>,
-    environment: Arc<dyn Environment>,
+    pub environment: Arc<dyn Environment>,
+    drain_changed: tokio::sync::Notify,
     metrics: Arc<Metrics>,
     state: Mutex<State>,
 }
@@ -81,6 +82,9 @@ fn check_conditional_sleep(
         (ErrorKind::Conflict, "is suspended")
     } else if info.content_version != expected_version {
         (ErrorKind::ContentChanged, "is asleep, and has been written or restored since")
+    } else if attachment_id.is_some_and(|id| Some(id) != info.details.slept_attachment_id) {
+        // `last_holder` outlasts a discard, an eviction and a restore.
+        return Ok(DiskInfo { content_version: None, ..info });
     } else {
         return Ok(info);
     };
@@ -118,6 +122,7 @@ impl Exports {
             sockets,
             environment,
             metrics,
+            drain_changed: tokio::sync::Notify::new(),
             cordon: Arc::default(),
             predecessor_log_id: Mutex::default(),
             incoming_attachments: Mutex::default(),
@@ -171,6 +176,10 @@ impl Exports {
 
     pub fn get_export(&self, name: &DiskName) -> Option<Arc<Export>> {
         self.state.lock().exports.get(name).cloned()
+    }
+
+    pub fn list_exports(&self) -> Vec<Arc<Export>> {
+        self.state.lock().exports.values().cloned().collect()
     }
 
     pub fn list_attachments(&self) -> BTreeSet<AttachmentId> {
@@ -361,7 +370,7 @@ impl Exports {
                     this.finish_fenced_sleep(&name, attachment_id, may_discard_unflushed).await
                 }
             }
-            Some(_) if this.engine.get_owned_disk(&name).await.is_some() => {
+            Some(_) if this.engine.get_unpurged_disk(&name).await.is_some() => {
                 Ok(this.engine.get_disk_info(&name).await?)
             }
             _ if expected_version.is_some() => {
@@ -370,6 +379,32 @@ impl Exports {
             _ => Ok(this.engine.end_attachment(&name, attachment_id, may_discard_unflushed).await?),
         })
         .await
+    }
+
+    /// Like [`Self::sleep_disk`] with `expected_version`, but the guest continues unless a forced wake follows.
+    pub async fn release_disk_provisionally(
+        self: &Arc<Self>,
+        name: &DiskName,
+        attachment_id: Option<AttachmentId>,
+        expected_version: ContentVersion,
+    ) -> HostResult<DiskInfo> {
+        let release = self.run_exclusively(name, async move |this, name| {
+            // A page cache would go on completing writes that the wake discards.
+            let export = this.get_export(&name).filter(|export| {
+                attachment_id.is_none_or(|id| id == export.disk().attachment_id()) && !export.device.has_page_cache
+            });
+            let Some(export) = export else { return Ok(None) };
+            let device = export.device.clone();
+            let finish_requests = async move { device.finish_delayed_requests().await };
+            match this.engine.release_disk_provisionally(export.disk(), expected_version, finish_requests).await {
+                Err(_) if export.disk().is_fenced() => Ok(None),
+                result => Ok(Some(result?)),
+            }
+        });
+        match release.await? {
+            Some(info) => Ok(info),
+            None => self.sleep_disk(name, attachment_id, false, Some(expected_version)).await,
+        }
     }
 
     /// Resolves `name` again after a sleep found its disk lost: by now it may belong to another attachment or disk.
@@ -434,7 +469,18 @@ impl Exports {
         // The lock orders this with `admit_wake`.
         let state = self.state.lock();
         self.engine.set_draining(is_draining || state.is_shutting_down);
+        self.drain_changed.notify_waiters();
         tracing::info!(is_draining, "drain state changed");
+    }
+
+    pub async fn wait_until_not_draining(&self) {
+        loop {
+            let drain_changed = self.drain_changed.notified();
+            if !self.engine.is_draining() {
+                return;
+            }
+            drain_changed.await;
+        }
     }
 
     /// Refuses wakes from now on.

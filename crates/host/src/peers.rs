@@ -9,9 +9,12 @@ use axum::body::Bytes;
 use futures::future::select_ok;
 use parking_lot::Mutex;
 use wakedisk_api::{ApiError, Client, ClientOptions, ErrorKind, SleepQuery, Transport, is_cleartext_network_url};
-use wakedisk_engine::{AttachmentId, AttachmentProbe, ContentVersion, DiskName, EngineError, Peer, Peers};
+use wakedisk_engine::{
+    AttachmentId, AttachmentProbe, ContentVersion, DiskName, EngineError, Peer, Peers, SleepOutcome,
+};
 
 use crate::config::DaemonConfig;
+use crate::error::is_upgrade_refusal;
 
 /// How long another host has to describe itself before it counts as unreachable.
 pub const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -112,9 +115,12 @@ impl PeerClients {
         attachment_id: AttachmentId,
         expected_version: Option<ContentVersion>,
     ) -> Result<(), ApiError> {
-        let if_content_version = expected_version.map(|version| version.to_string());
-        let query =
-            SleepQuery { attachment: Some(attachment_id.to_string()), if_content_version, discard_unflushed: false };
+        let query = SleepQuery {
+            attachment: Some(attachment_id.to_string()),
+            if_content_version: expected_version.map(|version| version.to_string()),
+            provisional: expected_version.is_some(),
+            discard_unflushed: false,
+        };
         let request_sleep = async {
             let (client, probe_client) = (self.get_takeover_client(peer)?, self.get_client(peer)?);
             tokio::select! {
@@ -155,22 +161,24 @@ impl Peers for PeerClients {
         self.send_sleep(peer, name, attachment_id, None).await.is_ok()
     }
 
-    async fn request_conditional_sleep(
+    async fn request_release(
         &self,
         peer: &Peer,
         name: &DiskName,
         attachment_id: AttachmentId,
-        version: ContentVersion,
-    ) -> Result<bool, EngineError> {
-        match self.send_sleep(peer, name, attachment_id, Some(version)).await {
-            Err(ApiError { kind: ErrorKind::ContentChanged, message }) => Err(EngineError::ContentChanged(message)),
-            // The host has released the disk, so the caller must read the head again.
-            Err(ApiError { kind: ErrorKind::UnflushedWrites | ErrorKind::Conflict, .. }) => Ok(true),
+        expected_version: Option<ContentVersion>,
+    ) -> Result<SleepOutcome, EngineError> {
+        let is_conditional = expected_version.is_some();
+        let Err(ApiError { kind, message }) = self.send_sleep(peer, name, attachment_id, expected_version).await else {
+            return Ok(if is_conditional { SleepOutcome::Confirmed } else { SleepOutcome::HeadChanged });
+        };
+        match kind {
+            _ if is_upgrade_refusal(&message) => Ok(SleepOutcome::HandingOver),
+            ErrorKind::ContentChanged => Err(EngineError::ContentChanged(message)),
+            ErrorKind::UnflushedWrites | ErrorKind::Conflict => Ok(SleepOutcome::HeadChanged),
             // A host of release 0.3.0 does not know the condition.
-            Err(ApiError { kind: ErrorKind::InvalidArgument, .. }) => {
-                Ok(self.request_sleep(peer, name, attachment_id).await)
-            }
-            result => Ok(result.is_ok()),
+            ErrorKind::InvalidArgument if is_conditional => self.request_release(peer, name, attachment_id, None).await,
+            _ => Ok(SleepOutcome::Failed),
         }
     }
 

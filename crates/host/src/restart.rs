@@ -7,27 +7,30 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
-use futures::future::join_all;
-use wakedisk_api::{ErrorKind, Protocol};
+use futures::future::{BoxFuture, join_all};
+use wakedisk_api::{ApiError, ErrorKind, Protocol};
 use wakedisk_engine::{AttachmentId, DiskName, WakeMode};
 
 use crate::block_device::MAX_SUSPENSION_TIME;
 use crate::error::{HostError, HostResult};
-use crate::export::Export;
+use crate::export::{Export, Phase};
 use crate::exports::{ExportSource, Exports};
 use crate::host_directory::DEAD_HOST_RETENTION;
 use crate::resume_record::ResumeRecord;
 
 /// Guests wait for a restart, and the markers of earlier logs only affect the list of hosts.
 const SUPERSEDE_TIMEOUT: Duration = Duration::from_secs(5);
+const DRAIN_REFUSAL: &str = "the host is draining or shutting down";
 
 /// Makes every completed write durable, suspends every disk and retires the host.
 pub async fn shut_down(exports: &Arc<Exports>) -> anyhow::Result<()> {
     // A process that has handed its disks over is draining, and its successor's log is active.
     let has_no_successor = !exports.engine.is_draining();
     exports.begin_shutdown();
+    let mut skipped_exports = exports.list_exports();
     let mut failure_count = 0;
     for (name, result) in exports.run_on_exports(suspend_export).await {
+        skipped_exports.retain(|export| *export.disk().name() != name);
         if let Err(error) = result {
             tracing::error!(disk = %name, error = %error.into_api_error(), "cannot suspend the disk");
             failure_count += 1;
@@ -37,6 +40,8 @@ pub async fn shut_down(exports: &Arc<Exports>) -> anyhow::Result<()> {
     tokio::join!(biased; exports.engine.shut_down(), tokio::time::timeout(SUPERSEDE_TIMEOUT, supersede_logs)).0?;
     // The engine's shutdown has waited for the end of any outage, so that does not count against the timeout.
     let cordon_result = exports.cordon.flush_with_timeout(&exports.engine).await;
+    // These were lost while their suspension waited for another operation.
+    failure_count += skipped_exports.iter().filter(|export| export.get_phase() == Phase::Lost).count();
     anyhow::ensure!(failure_count == 0, "{failure_count} disks were not suspended and will not be resumed");
     cordon_result
 }
@@ -78,14 +83,22 @@ async fn suspend_and_record(exports: &Exports, export: &Export) -> HostResult<()
 /// Serves again the disks that the previous process suspended, unless they have been woken or changed since.
 pub async fn resume_exports(exports: Arc<Exports>) -> anyhow::Result<()> {
     let records = exports.sockets.list_records().await?;
-    let exports = &exports;
-    join_all(records.into_iter().map(async |attachment_id| {
-        if let Err(error) = resume_export(exports, attachment_id).await {
-            tracing::warn!(%attachment_id, error = format!("{error:#}"), "disk was not resumed");
-        }
-    }))
-    .await;
+    join_all(records.into_iter().map(|attachment_id| resume_or_defer(exports.clone(), attachment_id))).await;
     Ok(())
+}
+
+/// Repeats a resumption that a drain refused once that drain is undone.
+fn resume_or_defer(exports: Arc<Exports>, attachment_id: AttachmentId) -> BoxFuture<'static, ()> {
+    Box::pin(async move {
+        let Err(error) = resume_export(&exports, attachment_id).await else { return };
+        tracing::warn!(%attachment_id, error = format!("{error:#}"), "disk was not resumed");
+        if error.downcast_ref::<ApiError>().is_some_and(|error| error.message == DRAIN_REFUSAL) {
+            exports.environment.clone().spawn(async move {
+                exports.wait_until_not_draining().await;
+                resume_or_defer(exports, attachment_id).await;
+            });
+        }
+    })
 }
 
 pub async fn resume_export(exports: &Arc<Exports>, attachment_id: AttachmentId) -> anyhow::Result<()> {
@@ -111,7 +124,7 @@ pub async fn resume_export(exports: &Arc<Exports>, attachment_id: AttachmentId) 
         }
         // A drain or shutdown that has begun would miss this disk. The record stays for the next process.
         if exports.engine.is_draining() {
-            return Err(HostError::new(ErrorKind::HostUnavailable, "the host is draining or shutting down"));
+            return Err(HostError::new(ErrorKind::HostUnavailable, DRAIN_REFUSAL));
         }
         // If the process is killed from here on, its successor finds no record and the guest is refused.
         let claim = exports.sockets.claim_record(attachment_id).await;

@@ -9,7 +9,9 @@ use std::time::Duration;
 
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
-use wakedisk_api::{ApiError, DiskState, DrainQuery, ErrorKind, ExportRequest, ForkRequest, Limits, WakeRequest};
+use wakedisk_api::{
+    ApiError, DiskState, DrainQuery, ErrorKind, ExportRequest, ForkRequest, Limits, Protocol, WakeRequest,
+};
 use wakedisk_block::{BLOCK_SIZE, BlockDevice};
 use wakedisk_engine::Disk;
 use wakedisk_sim::{Fault, Method};
@@ -236,7 +238,12 @@ async fn conditional_wake_that_a_change_overtakes_leaves_the_guest_running() {
 async fn conditional_wake_that_has_ended_the_guest_is_not_refused() {
     let [holder, peer] = Cluster::default().start_hosts().await;
     let version = holder.client.create_disk("disk", DISK_SIZE).await.unwrap().disk.content_version;
-    wake_disk(&holder, "disk").await;
+    // A block device sleeps at once, because its page cache cannot be paused.
+    holder
+        .client
+        .wake_disk("disk", &WakeRequest { protocol: Protocol::BlockDevice, ..WakeRequest::default() })
+        .await
+        .unwrap();
     let gate = CancellationToken::new();
     let fault = Fault::Hold(gate.clone());
     peer.connection.set_interceptor(move |request| {

@@ -11,7 +11,7 @@ use wakedisk_store::Pool;
 
 use super::Disk;
 use super::layers::Layers;
-use super::state::State;
+use super::state::{Access, State};
 use crate::error::Result;
 use crate::log::Log;
 
@@ -154,8 +154,9 @@ impl Disk {
     async fn confirm_with_log<F: Future<Output = bool>>(&self, confirm: impl Fn(Arc<Log>) -> F) -> Result<()> {
         loop {
             // Only the log that this disk's head names says anything about this disk.
-            let (log, epoch) = self.lock_open_state().map(|state| (state.log.clone(), state.epoch()))?;
-            if confirm(log).await {
+            let (log, epoch, access) =
+                self.lock_open_state().map(|state| (state.log.clone(), state.epoch(), state.access))?;
+            if access != Access::Paused && confirm(log).await {
                 return Ok(());
             }
             self.run_until_closed(self.progress.wait_for_epoch_after(epoch)).await?;

@@ -33,6 +33,8 @@ pub struct DiskDetails {
     pub last_holder: Option<LastHolder>,
     /// The `last_holder` of a sleeping disk, if it was taken over and nothing has ended its attachment since.
     pub interrupted_holder: Option<LastHolder>,
+    /// The attachment whose completed writes are exactly the content of a sleeping disk, unless it has been ended since.
+    pub slept_attachment_id: Option<AttachmentId>,
     pub parent: Option<ParentInfo>,
 }
 
@@ -52,7 +54,14 @@ impl From<&Head> for DiskDetails {
             snapshot_name: head.parent_snapshot_name.clone(),
         });
         let interrupted_holder = find_interrupted_attachment(head).filter(|_| head.holder.is_none());
-        Self { labels: head.labels.clone(), last_holder: head.last_holder.clone(), interrupted_holder, parent }
+        let slept_attachment_id = (head.is_resumable && interrupted_holder.is_none()).then_some(head.attachment_id);
+        Self {
+            labels: head.labels.clone(),
+            last_holder: head.last_holder.clone(),
+            interrupted_holder,
+            slept_attachment_id,
+            parent,
+        }
     }
 }
 

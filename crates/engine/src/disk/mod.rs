@@ -39,7 +39,7 @@ pub(crate) use self::head_edit::HeadEdit;
 pub use self::info::{DiskDetails, DiskInfo, ParentInfo};
 use self::layers::Layers;
 pub(crate) use self::registry::OpenDisks;
-use self::state::{CloseCause, Phase, State};
+use self::state::{Access, CloseCause, Phase, State};
 pub(crate) use self::writeback::{WritebackServices, run_writeback};
 use crate::bucket::{ContentVersion, HeadStore, StoredHead, check_content_version};
 use crate::config::EngineConfig;
@@ -131,7 +131,7 @@ impl Disk {
             size: AtomicU64::new(head.size),
             state: Mutex::new(State {
                 phase: Phase::Open,
-                is_read_only: false,
+                access: Access::ReadWrite,
                 layers: Layers::new(head.generation),
                 manifest,
                 log,
@@ -197,8 +197,16 @@ impl Disk {
 
     /// Fails unless the disk has `expected_version`. Otherwise refuses writes from now on, and the caller must sleep it.
     pub(crate) fn begin_conditional_sleep(&self, expected_version: ContentVersion) -> Result<()> {
-        self.lock_state_with_version(expected_version)?.is_read_only = true;
+        self.lock_state_with_version(expected_version)?.access = Access::ReadOnly;
         Ok(())
+    }
+
+    /// Returns once a provisional release has ended, if one is running.
+    pub(crate) async fn wait_until_unpaused(&self) {
+        if self.state.lock().access == Access::Paused {
+            // The checkpointer serves no request until then.
+            drop(self.get_head().await);
+        }
     }
 
     /// Fails unless the disk is open and has `expected_version`.
@@ -231,6 +239,7 @@ impl Disk {
         let (health, reader) = (self.services.store.health(), self.get_requester(Class::DemandRead));
         let stall_reason = match health.get_stall_cause() {
             _ if state.phase != Phase::Open => None,
+            _ if state.access == Access::Paused => Some("the disk is released to a forced wake".to_owned()),
             _ if state.log.is_sealed() => Some("this host's log was sealed; the disk is being re-attached".to_owned()),
             Some(error) if !self.memory.has_capacity() => Some(format!("writes wait for memory: {error}")),
             None if !self.memory.has_capacity() => Some("writes wait for uploads to free memory".to_owned()),
@@ -302,14 +311,6 @@ impl Disk {
         match state.phase.describe_failure(self.name()) {
             Some(reason) => Err(EngineError::Fenced(reason)),
             None => Ok(state),
-        }
-    }
-
-    fn lock_writable_state(&self) -> Result<MutexGuard<'_, State>> {
-        let state = self.lock_open_state()?;
-        match state.is_read_only {
-            true => Err(EngineError::Fenced(format!("disk {} is going to sleep", self.name()))),
-            false => Ok(state),
         }
     }
 

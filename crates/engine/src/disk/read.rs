@@ -10,6 +10,7 @@ use wakedisk_format::{BLOCK_SIZE, CHUNK_SIZE};
 use wakedisk_store::Class;
 
 use super::Disk;
+use super::state::Access;
 use crate::error::{EngineError, Result};
 use crate::packs::layer::{
     ChunkAllocation, ChunkView, get_block_bit, get_block_mask, get_chunk_blocks, get_chunk_range,
@@ -42,7 +43,8 @@ impl Disk {
         for chunk in get_chunk_range(&blocks) {
             let mut view = ChunkView::new(chunk, get_block_mask(chunk, &blocks));
             {
-                let state = self.lock_open_state().ok().filter(|state| state.log.has_valid_leases())?;
+                let state = self.lock_open_state().ok()?;
+                (state.access != Access::Paused && state.log.has_valid_leases()).then_some(())?;
                 state.layers.resolve_view(&mut view);
                 state.manifest.try_resolve_view(&self.services.packs.pages, &mut view)?;
             }

@@ -14,7 +14,7 @@ use super::checkpointer::{Reply, Request};
 use super::compaction::PendingRewrite;
 use super::head_edit::HeadEdit;
 use super::state::{Phase, State};
-use crate::bucket::{SnapshotLoad, SnapshotQuery, StoredHead};
+use crate::bucket::{ContentVersion, SnapshotLoad, SnapshotQuery, StoredHead};
 use crate::error::{EngineError, Result};
 use crate::packs::manifest::Manifest;
 use crate::packs::rewrite::UnflushedExtents;
@@ -181,6 +181,12 @@ impl Disk {
                     .await,
             );
         }
+    }
+
+    /// Fails unless the disk has `expected_version`. Otherwise pauses it, and returns its released head.
+    pub(crate) async fn release_provisionally(&self, expected_version: ContentVersion) -> Result<StoredHead> {
+        let scope = RequestScope::get_current();
+        self.call_checkpointer(|reply| Request::ReleaseProvisionally(expected_version, scope, reply)).await
     }
 
     /// Makes every completed write durable and applies the transition `release`. Must not be cancelled.

@@ -21,6 +21,16 @@ pub(super) enum Phase {
     Closed(CloseCause),
 }
 
+/// Keeps the content version of an open disk, once that has been compared.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Access {
+    ReadWrite,
+    /// A conditional sleep waits for the requests in flight. Writes fail.
+    ReadOnly,
+    /// The head may be released, so the log proves nothing about the disk. Every request waits for the next epoch.
+    Paused,
+}
+
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub(super) enum CloseCause {
     /// The head has every completed write, and no holder.
@@ -48,8 +58,7 @@ impl Phase {
 
 pub(super) struct State {
     pub phase: Phase,
-    /// A conditional sleep has compared the content version, and waits for the requests in flight. Only writes fail.
-    pub is_read_only: bool,
+    pub access: Access,
     pub layers: Layers,
     /// The runs of the head's manifest, followed by the spilled runs.
     pub manifest: Arc<Manifest>,

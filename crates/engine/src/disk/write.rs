@@ -14,7 +14,7 @@ use wakedisk_store::Class;
 
 use super::Disk;
 use super::read::get_block_range;
-use super::state::State;
+use super::state::{Access, State};
 use crate::error::{EngineError, Result};
 use crate::packs::layer::Layer;
 use crate::packs::writer::PackWriter;
@@ -130,7 +130,8 @@ impl Disk {
         let blocks = get_block_range(&(offset..offset + data.len() as u64));
         let mut changes = Changes::new();
         self.append_blocks(&mut changes, blocks.start, data);
-        self.lock_writable_state().map(|mut state| self.apply_changes(&mut state, blocks, changes)).is_ok()
+        let state = self.lock_open_state().ok().filter(|state| state.access == Access::ReadWrite);
+        state.map(|mut state| self.apply_changes(&mut state, blocks, changes)).is_some()
     }
 
     /// The result must be kept until the write's memory is charged.
@@ -196,7 +197,7 @@ impl Disk {
             })
         };
 
-        // An attempt is repeated only if a resize or another write has succeeded. Its read is then served from memory.
+        // An attempt is repeated only after a resize, another write or a pause. Its read is then served from memory.
         loop {
             let is_end_whole = zeroes_disk_end();
             let whole_blocks =
@@ -207,7 +208,7 @@ impl Disk {
             let watch = (!partial_blocks.is_empty()).then(|| BlockWatch::new(self, &partial_blocks));
             let reads = partial_blocks.iter().map(|block| self.read_bytes(block * BLOCK_BYTES, BLOCK_SIZE));
             let old_blocks = futures::future::try_join_all(reads).await?;
-            let _admission = self.wait_for_memory().await?;
+            let admission = self.wait_for_memory().await?;
             let mut changes = Changes::new();
             for (block, old_data) in partial_blocks.iter().zip(old_blocks) {
                 let block_start = block * BLOCK_BYTES;
@@ -227,11 +228,24 @@ impl Disk {
                     None => changes.push(Change::Zeroes(whole_blocks.clone())),
                 }
             }
-            let mut state = self.lock_writable_state()?;
-            if is_end_whole == zeroes_disk_end() && watch.as_ref().is_none_or(|watch| !watch.has_conflict(&state)) {
-                self.apply_changes(&mut state, blocks, changes);
-                return Ok(());
-            }
+            let paused_epoch = {
+                let mut state = self.lock_open_state()?;
+                let is_current =
+                    is_end_whole == zeroes_disk_end() && watch.as_ref().is_none_or(|watch| !watch.has_conflict(&state));
+                match state.access {
+                    Access::ReadWrite if is_current => {
+                        self.apply_changes(&mut state, blocks, changes);
+                        return Ok(());
+                    }
+                    Access::ReadWrite => continue,
+                    Access::ReadOnly => {
+                        return Err(EngineError::Fenced(format!("disk {} is going to sleep", self.name())).into());
+                    }
+                    Access::Paused => state.epoch(),
+                }
+            };
+            drop((changes, admission));
+            self.run_until_closed(self.progress.wait_for_epoch_after(paused_epoch)).await?;
         }
     }
 

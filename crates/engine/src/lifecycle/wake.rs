@@ -16,7 +16,7 @@ use crate::packs::manifest::Manifest;
 use crate::prefetch::{Admission, WakePrefetch};
 use crate::protocol;
 use crate::protocol::head::Attachment;
-use crate::takeover::{DamagePolicy, Release};
+use crate::takeover::{DamagePolicy, Release, SleepOutcome, SleepRequest};
 use crate::util::request_scope::check_request_scope;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -52,6 +52,26 @@ impl From<InterruptionPolicy> for ReleaseOptions {
 
 fn refuse_held_disk(name: &DiskName, holder: &Holder) -> EngineError {
     EngineError::HeldElsewhere { name: name.clone(), holder: holder.clone().into() }
+}
+
+/// Awaits `finish_requests` only if `disk` has `expected_version`.
+async fn finish_requests_if(
+    disk: &Disk,
+    expected_version: ContentVersion,
+    finish_requests: impl Future<Output = ()>,
+) -> Result<()> {
+    disk.wait_until_unpaused().await;
+    disk.check_open_version(expected_version)?;
+    finish_requests.await;
+    Ok(())
+}
+
+/// What a forced wake has learned about the attachment that it tries to end.
+#[derive(Default)]
+struct ReleaseProgress {
+    contested_attachment: Option<AttachmentId>,
+    /// The epoch that its holder has released with every completed write.
+    confirmed_epoch: Option<u64>,
 }
 
 impl DiskManager {
@@ -112,8 +132,7 @@ impl DiskManager {
     ) -> Result<DiskInfo> {
         let (name, disk) = (disk.name(), disk.clone());
         let stored = self.run_exclusively(name, async move |manager, _| {
-            disk.check_open_version(expected_version)?;
-            finish_requests.await;
+            finish_requests_if(&disk, expected_version, finish_requests).await?;
             check_request_scope(&*manager.environment)?;
             disk.begin_conditional_sleep(expected_version)?;
             drain_export.await;
@@ -125,15 +144,31 @@ impl DiskManager {
         self.describe_disk(&stored.await?).await
     }
 
+    /// Like [`Self::sleep_disk_conditionally`], but the guest only pauses, and continues unless a forced wake takes
+    /// the disk within seconds.
+    pub async fn release_disk_provisionally(
+        &self,
+        disk: &Arc<Disk>,
+        expected_version: ContentVersion,
+        finish_requests: impl Future<Output = ()> + Send + 'static,
+    ) -> Result<DiskInfo> {
+        let (name, disk) = (disk.name(), disk.clone());
+        let stored = self.run_exclusively(name, async move |_, _| {
+            finish_requests_if(&disk, expected_version, finish_requests).await?;
+            disk.release_provisionally(expected_version).await
+        });
+        Ok(DiskInfo::from(&stored.await?))
+    }
+
     /// Finishes any takeover of the disk, or begins one if `options.is_forced`, and returns the head once nobody holds
     /// the disk. The head may still name a `Recovered` log.
     pub(crate) async fn ensure_released(&self, name: &DiskName, options: ReleaseOptions) -> Result<StoredHead> {
-        let mut stored = self.wait_for_release(name, options, &mut None).await?;
+        let mut stored = self.wait_for_release(name, options, &mut ReleaseProgress::default()).await?;
         while options.attachment_id.is_none_or(|id| id == stored.head.attachment_id)
             && let Err(error) = self.check_interruption(&stored, options.interruption_policy).await
         {
             // The holder may have re-attached and slept the disk before it was asked.
-            let current = self.wait_for_release(name, options, &mut None).await?;
+            let current = self.wait_for_release(name, options, &mut ReleaseProgress::default()).await?;
             if current.etag == stored.etag {
                 return Err(error);
             }
@@ -142,17 +177,15 @@ impl DiskManager {
         Ok(stored)
     }
 
-    /// Sets `contested_attachment` to the attachment that it tries to end.
     async fn wait_for_release(
         &self,
         name: &DiskName,
         options: ReleaseOptions,
-        contested_attachment: &mut Option<AttachmentId>,
+        progress: &mut ReleaseProgress,
     ) -> Result<StoredHead> {
         let ReleaseOptions { is_forced, damage_policy, expected_version, .. } = options;
         let (mut recovered_log, mut changed_head, mut eviction) = (None, None::<StoredHead>, None);
-        // Until a first takeover has shown the holder's flushes, the wake may still be refused.
-        let mut may_evict = expected_version.is_none();
+        let mut has_attempted_takeover = false;
         loop {
             let stored = match changed_head.take().filter(|stored| stored.head.state == DiskState::Live) {
                 Some(stored) => check_request_scope(&*self.environment).map(|()| stored)?,
@@ -160,7 +193,7 @@ impl DiskManager {
             };
             if let Err(error) = check_content_version(name, expected_version, Some((&stored.head).into())) {
                 let has_ended = |id| id != stored.head.attachment_id || stored.head.is_resumable;
-                return Err(match contested_attachment.is_some_and(has_ended) {
+                return Err(match progress.contested_attachment.is_some_and(has_ended) {
                     true => EngineError::Fenced(format!("the previous attachment has ended, but now {error}")),
                     false => error,
                 });
@@ -184,13 +217,21 @@ impl DiskManager {
                     check_content_version(name, expected_version, None)?;
                 }
                 check_request_scope(&*self.environment)?;
-                *contested_attachment = Some(stored.head.attachment_id);
-                if !self.recoverer.prepare_eviction(&stored, &mut observed, expected_version).await? {
-                    continue;
+                progress.contested_attachment = Some(stored.head.attachment_id);
+                let request = SleepRequest { expected_version, has_survived_takeover: has_attempted_takeover };
+                match self.recoverer.prepare_eviction(&stored, &mut observed, request).await? {
+                    SleepOutcome::Confirmed => {
+                        progress.confirmed_epoch = Some(stored.head.epoch);
+                        continue;
+                    }
+                    SleepOutcome::HeadChanged | SleepOutcome::HandingOver => continue,
+                    SleepOutcome::Failed => {}
                 }
             }
+            // Until a first takeover has shown the holder's flushes, the wake may still be refused.
+            let may_evict = expected_version.is_none() || has_attempted_takeover;
             let evicted_attachment = (is_forced && may_evict).then_some(stored.head.attachment_id);
-            may_evict = true;
+            has_attempted_takeover = true;
             // A holder that is alive may move the disk to its next log first. Any seal of that log then evicts it.
             drop(eviction.take());
             if is_forced && expected_version.is_none() {
@@ -230,16 +271,14 @@ impl DiskManager {
         let policy = InterruptionPolicy::DiscardWrites;
         let options = ReleaseOptions { is_forced: mode == WakeMode::Force, expected_version, ..policy.into() };
         // A swap that landed has ended the previous attachment, so the wake can no longer be reported as refused.
-        let (mut may_have_landed, mut contested_attachment) = (false, None);
+        let (mut may_have_landed, mut progress) = (false, ReleaseProgress::default());
         loop {
             let result = match mode {
                 WakeMode::Normal => {
                     let result = self.ensure_released(name, options).await;
                     result.and_then(|stored| self.check_not_suspended_elsewhere(name, &stored.head).map(|()| stored))
                 }
-                WakeMode::Force | WakeMode::Resume(_) => {
-                    self.wait_for_release(name, options, &mut contested_attachment).await
-                }
+                WakeMode::Force | WakeMode::Resume(_) => self.wait_for_release(name, options, &mut progress).await,
             };
             let stored = match result {
                 Err(error @ (EngineError::HeldElsewhere { .. } | EngineError::Suspended(_))) if may_have_landed => {
@@ -267,6 +306,10 @@ impl DiskManager {
 
             let log = self.logs.wait_for_active().await;
             let mut head = stored.head.clone();
+            if (progress.contested_attachment, progress.confirmed_epoch) == (Some(head.attachment_id), Some(head.epoch))
+            {
+                protocol::head::confirm_release(&mut head);
+            }
             protocol::head::wake_disk(&mut head, log.allocate_holder(), attachment);
             let (epoch, wake_nonce) = (head.epoch, head.wake_nonce);
             match self.heads.swap_head(Class::Control.into(), &stored, head).await? {

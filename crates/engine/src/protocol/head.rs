@@ -146,6 +146,11 @@ pub(crate) fn wake_disk(head: &mut Head, holder: Holder, attachment: Attachment)
     begin_epoch(head, holder);
 }
 
+/// Is combined with the wake that takes a head from a provisional release, which lost no completed write.
+pub(crate) fn confirm_release(head: &mut Head) {
+    head.last_holder.iter_mut().for_each(|last| last.reason = ReleaseReason::Sleep);
+}
+
 /// What a former holder may do with a head that another swap has changed.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Reattachment {

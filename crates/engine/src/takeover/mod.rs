@@ -32,9 +32,9 @@ use tokio::sync::Semaphore;
 use wakedisk_format::{AttachmentId, LogId};
 use wakedisk_store::Environment;
 
-pub use self::peers::{AttachmentProbe, BindingError, Peer, PeerBinding, Peers};
+pub use self::peers::{AttachmentProbe, BindingError, Peer, PeerBinding, Peers, SleepOutcome};
 use self::progress::Takeover;
-pub(crate) use self::release::{DamagePolicy, Release};
+pub(crate) use self::release::{DamagePolicy, Release, SleepRequest};
 pub(crate) use self::watcher::run_watcher;
 use crate::bucket::{DescriptorStore, HeadStore, LogStores, SlotStore, StoredDescriptor};
 use crate::config::EngineConfig;

@@ -23,15 +23,17 @@ pub trait Peers: Send + Sync + 'static {
     /// may arrive at any later time, so it must not affect another attachment.
     async fn request_sleep(&self, peer: &Peer, name: &DiskName, attachment_id: AttachmentId) -> bool;
 
-    /// Like [`Self::request_sleep`], but fails if `peer` keeps the attachment because it does not have `version`.
-    async fn request_conditional_sleep(
+    /// Like [`Self::request_sleep`]. With `expected_version`, `peer` may release the disk provisionally instead, and
+    /// the request fails if it keeps the attachment because it does not have that version.
+    async fn request_release(
         &self,
         peer: &Peer,
         name: &DiskName,
         attachment_id: AttachmentId,
-        _version: ContentVersion,
-    ) -> Result<bool> {
-        Ok(self.request_sleep(peer, name, attachment_id).await)
+        _expected_version: Option<ContentVersion>,
+    ) -> Result<SleepOutcome> {
+        let has_ended = self.request_sleep(peer, name, attachment_id).await;
+        Ok(if has_ended { SleepOutcome::HeadChanged } else { SleepOutcome::Failed })
     }
 
     /// Returns whether `peer` promptly accepts a request, which shows that both hosts serve the same store.
@@ -58,6 +60,18 @@ pub trait Peers: Send + Sync + 'static {
     async fn request_repack(&self, _peer: &Peer, _request: Bytes) -> Option<Bytes> {
         None
     }
+}
+
+/// The result of [`Peers::request_release`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum SleepOutcome {
+    /// The holder has released the attachment, with every completed write and the expected version.
+    Confirmed,
+    /// The caller must read the head again.
+    HeadChanged,
+    /// The holder is moving its disks to its next process, and did not run the request.
+    HandingOver,
+    Failed,
 }
 
 /// The result of [`Peers::probe_attachment`].

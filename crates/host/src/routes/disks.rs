@@ -206,7 +206,15 @@ async fn sleep_disk(
 ) -> HostResult<Json<Disk>> {
     let attachment_id = query.attachment.as_deref().map(parse_attachment_id).transpose()?;
     let expected_version = query.if_content_version.as_deref().map(str::parse).transpose()?;
-    let sleep = daemon.exports.sleep_disk(&name, attachment_id, query.discard_unflushed, expected_version);
+    let sleep = async {
+        match (query.provisional, expected_version) {
+            (true, Some(version)) => daemon.exports.release_disk_provisionally(&name, attachment_id, version).await,
+            (true, None) => Err(HostError::invalid_argument("`provisional` requires `if_content_version`")),
+            (false, _) => {
+                daemon.exports.sleep_disk(&name, attachment_id, query.discard_unflushed, expected_version).await
+            }
+        }
+    };
     let result = daemon.run_with_timeout(sleep).await.map(describe_disk);
     // A holder has nothing to discard, and one of release 0.3.0 refuses the parameter.
     let query = SleepQuery { discard_unflushed: false, ..query };

@@ -15,7 +15,7 @@ use crate::daemon::{Daemon, QUEUE_TIME};
 use crate::error::{HostError, HostResult};
 
 /// These depend on no disk.
-const UNGATED_PATHS: [&str; 2] = ["/healthz", "/v1/host"];
+const UNGATED_PATHS: [&str; 3] = ["/healthz", "/v1/host", "/v1/host/store"];
 
 /// An extension of the requests that must wait.
 #[derive(Clone, Default)]

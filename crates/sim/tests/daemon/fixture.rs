@@ -34,6 +34,8 @@ pub struct MockSocket {
     pub close_gate: tokio::sync::Mutex<()>,
     pub is_suspended: AtomicBool,
     pub saved_record: Mutex<String>,
+    /// The attachment whose record is listed, and can be claimed.
+    pub resumable_attachment: Mutex<Option<AttachmentId>>,
 }
 
 #[async_trait]
@@ -108,7 +110,7 @@ impl Sockets for MockSockets {
     }
 
     async fn list_records(&self) -> anyhow::Result<Vec<AttachmentId>> {
-        Ok(Vec::new())
+        Ok(Vec::from_iter(*self.0.resumable_attachment.lock()))
     }
 
     async fn read_record(&self, _: AttachmentId) -> anyhow::Result<String> {
@@ -116,7 +118,7 @@ impl Sockets for MockSockets {
     }
 
     async fn claim_record(&self, _: AttachmentId) -> anyhow::Result<()> {
-        anyhow::bail!("the record was claimed")
+        self.0.resumable_attachment.lock().take().map(drop).ok_or_else(|| anyhow::anyhow!("the record was claimed"))
     }
 
     async fn release_record(&self, _: AttachmentId) -> anyhow::Result<()> {
@@ -209,6 +211,13 @@ impl Cluster {
         let router = build_router(daemon.clone(), AcceptedTokens::from_table(parse_token_file(TOKEN_FILE).unwrap()));
         self.network.0.lock().insert(name.clone(), (process.clone(), router));
         Host { daemon, client: self.create_client(&name, "token"), process, socket, connection, zone_connections }
+    }
+
+    /// Passes the requests for `host_name` to `successor`, as a hand-over does with the listener.
+    pub fn pass_listener(&self, host_name: &str, successor: &Host) {
+        let mut hosts = self.network.0.lock();
+        let target = hosts[successor.client.api_url().trim_start_matches("http://")].clone();
+        hosts.insert(host_name.to_owned(), target);
     }
 
     pub fn get_probe_count(&self) -> usize {

@@ -3,6 +3,7 @@
 mod cordons;
 mod deadlines;
 mod fixture;
+mod forced_wakes;
 mod host_states;
 mod names;
 mod sleeps;

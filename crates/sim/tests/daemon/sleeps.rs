@@ -8,23 +8,30 @@ use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 use wakedisk_api::{ApiError, DiskState, ErrorKind, Limits, Protocol, SleepQuery, WakeRequest};
 use wakedisk_block::{BLOCK_SIZE, BlockDevice};
-use wakedisk_host::shut_down;
+use wakedisk_engine::WakeMode;
+use wakedisk_host::{resume_exports, shut_down};
 use wakedisk_sim::{Fault, Method};
 use wakedisk_store::StoreError;
 
 use crate::DISK_SIZE;
 use crate::fixture::{Cluster, Host};
 
-const DATA: &[u8] = &[7; BLOCK_SIZE];
-/// On the paused clock, a delay ends only once every task waits.
+pub const DATA: &[u8] = &[7; BLOCK_SIZE];
+/// Longer than any operation of [`start_fast_hosts`] that nothing holds.
 const STEP_DELAY: Duration = Duration::from_millis(100);
+
+pub async fn start_fast_hosts<const N: usize>(cluster: &Cluster) -> [Host; N] {
+    let hosts = cluster.start_hosts().await;
+    hosts.iter().for_each(|host| host.connection.set_latency(1..2));
+    hosts
+}
 
 fn create_limits(iops: u64) -> Limits {
     Limits { iops: iops.try_into().ok(), bandwidth: None }
 }
 
 /// Wakes the new disk `disk` with a limit of 1 IOPS. Returns its guest's device, and a sleep for its content version.
-async fn create_limited_disk(host: &Host, protocol: Protocol) -> (Arc<dyn BlockDevice>, SleepQuery) {
+pub async fn create_limited_disk(host: &Host, protocol: Protocol) -> (Arc<dyn BlockDevice>, SleepQuery) {
     let if_content_version = host.client.create_disk("disk", DISK_SIZE).await.unwrap().disk.content_version;
     let request = WakeRequest { protocol, limits: create_limits(1), ..WakeRequest::default() };
     host.client.wake_disk("disk", &request).await.unwrap();
@@ -32,17 +39,17 @@ async fn create_limited_disk(host: &Host, protocol: Protocol) -> (Arc<dyn BlockD
     (export.device.clone(), SleepQuery { if_content_version, ..SleepQuery::default() })
 }
 
-async fn run_at_step<T>(step_index: u32, future: impl Future<Output = T>) -> T {
+pub async fn run_at_step<T>(step_index: u32, future: impl Future<Output = T>) -> T {
     sleep(step_index * STEP_DELAY).await;
     future.await
 }
 
-fn get_error_kind<T>(result: Result<T, ApiError>) -> Option<ErrorKind> {
+pub fn get_error_kind<T>(result: Result<T, ApiError>) -> Option<ErrorKind> {
     result.err().map(|error| error.kind)
 }
 
 /// Holds the swaps of heads until the result is cancelled.
-fn hold_head_swaps(host: &Host) -> CancellationToken {
+pub fn hold_head_swaps(host: &Host) -> CancellationToken {
     let gate = CancellationToken::new();
     let fault = Fault::Hold(gate.clone());
     host.connection.set_interceptor(move |request| {
@@ -54,7 +61,7 @@ fn hold_head_swaps(host: &Host) -> CancellationToken {
 #[tokio::test(start_paused = true)]
 async fn refused_conditional_sleep_keeps_the_state_of_the_limiter() {
     for protocol in [Protocol::Nbd, Protocol::BlockDevice] {
-        let [host] = Cluster::default().start_hosts().await;
+        let [host] = start_fast_hosts(&Cluster::default()).await;
         let (device, query) = create_limited_disk(&host, protocol).await;
         device.write(0, DATA.into()).await.unwrap();
         let start = Instant::now();
@@ -67,7 +74,7 @@ async fn refused_conditional_sleep_keeps_the_state_of_the_limiter() {
 
 #[tokio::test(start_paused = true)]
 async fn limits_apply_and_can_change_while_a_conditional_sleep_waits_for_a_snapshot() {
-    let [host] = Cluster::default().start_hosts().await;
+    let [host] = start_fast_hosts(&Cluster::default()).await;
     let ((device, query), client) = (create_limited_disk(&host, Protocol::Nbd).await, &host.client);
     device.write(0, DATA.into()).await.unwrap();
     let (gate, start) = (hold_head_swaps(&host), Instant::now());
@@ -91,7 +98,7 @@ async fn limits_apply_and_can_change_while_a_conditional_sleep_waits_for_a_snaps
 #[tokio::test(start_paused = true)]
 async fn conditional_sleep_fails_no_request_that_a_limit_delays() {
     for is_write in [false, true] {
-        let [host] = Cluster::default().start_hosts().await;
+        let [host] = start_fast_hosts(&Cluster::default()).await;
         let (device, query) = create_limited_disk(&host, Protocol::Nbd).await;
         device.read(0, BLOCK_SIZE).await.unwrap();
         let request = async {
@@ -106,7 +113,7 @@ async fn conditional_sleep_fails_no_request_that_a_limit_delays() {
 
 #[tokio::test(start_paused = true)]
 async fn conditional_sleep_refuses_only_writes_while_its_export_drains() {
-    let [host] = Cluster::default().start_hosts().await;
+    let [host] = start_fast_hosts(&Cluster::default()).await;
     let (device, query) = create_limited_disk(&host, Protocol::Nbd).await;
     let close_guard = host.socket.close_gate.lock().await;
     let send_requests = async {
@@ -120,7 +127,7 @@ async fn conditional_sleep_refuses_only_writes_while_its_export_drains() {
 
 #[tokio::test(start_paused = true)]
 async fn snapshot_succeeds_while_a_conditional_sleep_drains_the_export() {
-    let [host] = Cluster::default().start_hosts().await;
+    let [host] = start_fast_hosts(&Cluster::default()).await;
     let (_, query) = create_limited_disk(&host, Protocol::Nbd).await;
     let close_guard = host.socket.close_gate.lock().await;
     let (disk, snapshot, ()) = tokio::join!(
@@ -133,7 +140,7 @@ async fn snapshot_succeeds_while_a_conditional_sleep_drains_the_export() {
 
 #[tokio::test(start_paused = true)]
 async fn conditional_sleep_on_a_former_holder_leaves_the_suspension_of_another_host() {
-    let [holder, peer] = Cluster::default().start_hosts().await;
+    let [holder, peer] = start_fast_hosts(&Cluster::default()).await;
     let (_, query) = create_limited_disk(&holder, Protocol::Nbd).await;
     holder.connection.set_interceptor(|_| Some(Fault::Refuse(StoreError::Unavailable("outage".to_owned()))));
     peer.client.wake_disk("disk", &WakeRequest { force: true, ..WakeRequest::default() }).await.unwrap();
@@ -147,7 +154,7 @@ async fn conditional_sleep_on_a_former_holder_leaves_the_suspension_of_another_h
 #[tokio::test(start_paused = true)]
 async fn suspension_waits_for_the_page_cache_flush_of_a_snapshot() {
     const FLUSH_DURATION: Duration = Duration::from_secs(30);
-    let [host] = Cluster::default().start_hosts().await;
+    let [host] = start_fast_hosts(&Cluster::default()).await;
     create_limited_disk(&host, Protocol::BlockDevice).await;
     let gate = CancellationToken::new();
     *host.socket.next_flush_gate.lock() = Some(gate.clone());
@@ -167,4 +174,69 @@ async fn suspension_waits_for_the_page_cache_flush_of_a_snapshot() {
     let record: serde_json::Value = serde_json::from_str(&host.socket.saved_record.lock()).unwrap();
     assert_eq!(record["suspended_at"], flushed_at);
     assert_eq!(record["limits"]["iops"], 5);
+}
+
+#[tokio::test(start_paused = true)]
+async fn resumption_that_a_drain_refused_follows_its_undo() {
+    let ([Host { daemon, client, socket, .. }], name) =
+        (start_fast_hosts(&Cluster::default()).await, "disk".parse().unwrap());
+    daemon.engine.create_disk(&name, DISK_SIZE).await.unwrap();
+    let attachment_id = daemon.engine.wake_disk(&name, WakeMode::Normal).await.unwrap().attachment_id();
+    daemon.engine.suspend_disk(&name).await.unwrap();
+    *socket.resumable_attachment.lock() = Some(attachment_id);
+    daemon.exports.set_draining(true);
+    resume_exports(daemon.exports.clone()).await.unwrap();
+    assert_eq!(run_at_step(1, client.get_disk_status("disk")).await.unwrap().disk.state, DiskState::Suspended);
+    client.cancel_drain().await.unwrap();
+    sleep(STEP_DELAY).await;
+    assert_eq!(daemon.exports.list_attachments(), [attachment_id].into());
+}
+
+#[tokio::test(start_paused = true)]
+async fn sleep_of_another_attachment_on_the_holder_of_a_purged_disk_reaches_the_new_disk() {
+    let cluster = Cluster::default();
+    let [holder, peer] = start_fast_hosts(&cluster).await;
+    create_limited_disk(&holder, Protocol::Nbd).await;
+    cluster.store.set_object(&cluster.store.list_keys("heads/disk/")[0], Some("damaged".into()));
+    peer.client.purge_damaged_heads("disk").await.unwrap();
+    peer.client.create_disk("disk", DISK_SIZE).await.unwrap();
+    let attachment = peer.client.wake_disk("disk", &WakeRequest::default()).await.unwrap();
+    let query = SleepQuery { attachment: Some(attachment.id), ..SleepQuery::default() };
+    holder.client.sleep_attachment("disk", &query).await.unwrap();
+    assert_eq!(peer.daemon.exports.get_awake_count(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn conditional_sleep_returns_no_version_for_an_attachment_whose_write_is_gone() {
+    let [host] = start_fast_hosts(&Cluster::default()).await;
+    let ((device, query), client) = (create_limited_disk(&host, Protocol::Nbd).await, &host.client);
+    let attachment = client.get_disk_status("disk").await.unwrap().export.map(|export| export.attachment);
+    client.create_snapshot("disk", "base").await.unwrap();
+    device.write(0, DATA.into()).await.unwrap();
+    let written_version = client.sleep_disk("disk").await.unwrap().content_version;
+    let written_query = SleepQuery { attachment, if_content_version: written_version.clone(), ..SleepQuery::default() };
+    assert_eq!(client.sleep_attachment("disk", &written_query).await.unwrap().content_version, written_version);
+    client.restore_snapshot("disk", "base").await.unwrap();
+    let restored_query = SleepQuery { attachment: written_query.attachment, ..query };
+    assert_eq!(client.sleep_attachment("disk", &restored_query).await.unwrap().content_version, None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn stop_fails_if_it_loses_a_disk_while_it_waits_for_another_operation() {
+    let [holder, peer] = start_fast_hosts(&Cluster::default()).await;
+    create_limited_disk(&holder, Protocol::Nbd).await;
+    let (exports, name) = (&holder.daemon.exports, "disk".parse().unwrap());
+    let wait_for_loss = exports.run_exclusively(&name, async |exports, name| {
+        exports.get_export(&name).unwrap().disk().wait_until_closed().await;
+        sleep(STEP_DELAY).await;
+        Ok(())
+    });
+    let request = WakeRequest { force: true, ..WakeRequest::default() };
+    let (_, result, wake) = tokio::join!(
+        wait_for_loss,
+        run_at_step(1, shut_down(exports)),
+        run_at_step(2, peer.client.wake_disk("disk", &request)),
+    );
+    wake.unwrap();
+    assert!(result.unwrap_err().to_string().contains("1 disks were not suspended"));
 }

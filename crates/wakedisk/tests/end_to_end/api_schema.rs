@@ -57,7 +57,12 @@ async fn routes_of_the_first_release_take_no_input_that_it_would_ignore() {
         ("delete", "/v1/disks/{name}", false, &["purge", "id"]),
         ("post", "/v1/disks/{name}/wake", true, &[]),
         // Release 0.1.0 checks this query.
-        ("post", "/v1/disks/{name}/sleep", false, &["attachment", "discard_unflushed", "if_content_version"]),
+        (
+            "post",
+            "/v1/disks/{name}/sleep",
+            false,
+            &["attachment", "discard_unflushed", "if_content_version", "provisional"],
+        ),
         ("put", "/v1/disks/{name}/limits", true, &[]),
         ("put", "/v1/disks/{name}/size", true, &[]),
         ("put", "/v1/disks/{name}/snapshots/{snapshot}", false, &[]),

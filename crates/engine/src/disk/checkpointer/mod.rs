@@ -6,6 +6,7 @@
 mod checkpoint;
 mod interim;
 mod merge;
+mod provisional_release;
 mod reattach;
 mod spill;
 mod unflushed;
@@ -28,7 +29,7 @@ use super::compaction::PendingRewrite;
 use super::head_edit::HeadEdit;
 use super::layers::Layers;
 use super::state::{CloseCause, Phase};
-use crate::bucket::{HeadStore, SnapshotLoad, SnapshotQuery, StoredHead};
+use crate::bucket::{ContentVersion, HeadStore, SnapshotLoad, SnapshotQuery, StoredHead};
 use crate::config::EngineConfig;
 use crate::error::{EngineError, Result};
 use crate::log::OwnLogs;
@@ -38,6 +39,7 @@ use crate::packs::PackStore;
 use crate::packs::manifest::Manifest;
 use crate::packs::rewrite::{UnflushedExtents, select_unchanged};
 use crate::takeover::Recoverer;
+use crate::util::request_scope::RequestScope;
 use crate::util::supervisor::Supervisor;
 
 /// The longest that a due checkpoint waits for compaction to upload its packs.
@@ -74,6 +76,8 @@ pub(super) enum Request {
     RefreshManifest(Arc<Manifest>, Reply<bool>),
     /// Closes a disk whose head has been replaced by a tombstone with another disk id.
     ClosePurged(Reply<()>),
+    /// Replies once the head is released, and re-attaches the disk unless a wake takes it soon.
+    ReleaseProvisionally(ContentVersion, RequestScope, Reply<StoredHead>),
     /// Publishes the last checkpoint of a disk in [`Phase::Closing`], and closes it.
     Release(Box<dyn Fn(&mut Head) + Send + Sync>, Reply<StoredHead>),
 }
@@ -170,6 +174,9 @@ impl Checkpointer {
             }
             Request::RefreshManifest(manifest, reply) => drop(reply.send(self.refresh_manifest(&manifest).await)),
             Request::ClosePurged(reply) => drop(reply.send(Err(self.close_disk(CloseCause::Fenced)))),
+            Request::ReleaseProvisionally(version, scope, reply) => {
+                self.release_provisionally(version, scope, reply).await
+            }
             Request::Release(transition, reply) => drop(reply.send(self.release_head(transition).await)),
         }
     }

@@ -15,7 +15,7 @@ use wakedisk_store::Class;
 use crate::bucket::{HeadStore, HeadWrite, StoredHead};
 use crate::disk::checkpointer::Checkpointer;
 use crate::disk::checkpointer::checkpoint::{CheckpointExtras, UploadedCheckpoint};
-use crate::disk::state::CloseCause;
+use crate::disk::state::{Access, CloseCause};
 use crate::error::{EngineError, Result};
 use crate::log::Log;
 use crate::packs::manifest::Manifest;
@@ -25,12 +25,21 @@ use crate::takeover::{DamagePolicy, Release};
 
 const POLL_DELAY: Duration = Duration::from_millis(50);
 
-/// Sets `changed` to the first other version of `stored` that it reads. A swap that finds one costs two round trips.
-async fn poll_head(heads: &HeadStore, stored: &StoredHead, changed: &mut Option<StoredHead>) -> ! {
-    while changed.is_none() {
+/// Returns the first other version of `stored` that it reads.
+pub(super) async fn wait_for_head_change(heads: &HeadStore, stored: &StoredHead) -> StoredHead {
+    loop {
         sleep(POLL_DELAY).await;
-        let current = heads.read_existing_head(Class::Checkpoint.into(), &stored.key).await;
-        *changed = current.ok().filter(|current| current.etag != stored.etag);
+        match heads.read_existing_head(Class::Checkpoint.into(), &stored.key).await {
+            Ok(current) if current.etag != stored.etag => return current,
+            _ => {}
+        }
+    }
+}
+
+/// Sets `changed` to another version of `stored`. A swap that finds one costs two round trips.
+async fn poll_head(heads: &HeadStore, stored: &StoredHead, changed: &mut Option<StoredHead>) -> ! {
+    if changed.is_none() {
+        *changed = Some(wait_for_head_change(heads, stored).await);
     }
     std::future::pending().await
 }
@@ -138,7 +147,7 @@ impl Checkpointer {
         self.reattach_disk(current).await.map(|()| false)
     }
 
-    /// Reclaims the head in a new epoch, or closes the disk. `current` is a newer version than `self.stored`.
+    /// Reclaims the head in a new epoch, or closes the disk. `current` is newer than `self.stored`, or that released head.
     pub(super) async fn reattach_disk(&mut self, current: StoredHead) -> Result<()> {
         // The checkpoint that ends the guest's stall needs the recoverer's run.
         let (services, manifest) = (self.services.clone(), Manifest::new(current.head.manifest.clone()));
@@ -163,6 +172,9 @@ impl Checkpointer {
             state.log.remove_disk(self.disk.id, state.epoch());
             log.add_disk(self.disk.key.clone(), head, self.disk.progress.clone());
             state.log = log;
+            if state.access == Access::Paused {
+                state.access = Access::ReadWrite;
+            }
             state.next_pack = PackPosition::choose_first(head.epoch, head.nonce);
             state.replace_manifest(&head.manifest);
             (state.checkpoint_generation, state.layers.interim) = (head.generation, None);

@@ -1,0 +1,147 @@
+//! What a forced wake does to the guest of a holder that answers.
+
+use std::time::Duration;
+
+use futures::FutureExt;
+use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
+use wakedisk_api::{ErrorKind, Limits, Protocol, ReleaseReason, SleepQuery, WakeRequest};
+use wakedisk_block::{BLOCK_SIZE, BlockDevice};
+use wakedisk_host::{ExportSource, SocketOptions};
+use wakedisk_sim::{Fault, Method};
+
+use crate::DISK_SIZE;
+use crate::fixture::{Cluster, Host};
+use crate::sleeps::{DATA, create_limited_disk, get_error_kind, hold_head_swaps, run_at_step, start_fast_hosts};
+
+fn create_forced_wake(query: &SleepQuery) -> WakeRequest {
+    WakeRequest { force: true, if_content_version: query.if_content_version.clone(), ..WakeRequest::default() }
+}
+
+async fn read_first_block(host: &Host) -> Vec<u8> {
+    let disk = host.daemon.engine.get_open_disk(&"disk".parse().unwrap()).unwrap();
+    disk.read(0, BLOCK_SIZE).await.unwrap().into()
+}
+
+async fn get_release_reason(host: &Host) -> ReleaseReason {
+    host.client.get_disk_status("disk").await.unwrap().disk.last_holder.unwrap().reason
+}
+
+#[tokio::test(start_paused = true)]
+async fn conditional_wake_that_a_change_overtakes_after_the_release_leaves_the_guest_running() {
+    for is_resized in [true, false] {
+        let [holder, waker, observer] = start_fast_hosts(&Cluster::default()).await;
+        let (device, query) = create_limited_disk(&holder, Protocol::Nbd).await;
+        holder.client.create_snapshot("disk", "base").await.unwrap();
+        let (gate, request) = (hold_head_swaps(&waker), create_forced_wake(&query));
+        let change = async {
+            let restore = observer.client.restore_snapshot("disk", "base").await;
+            assert_eq!(get_error_kind(restore), Some(ErrorKind::Conflict));
+            match is_resized {
+                true => drop(observer.client.resize_disk("disk", 2 * DISK_SIZE).await.unwrap()),
+                false => device.write(0, DATA.into()).await.unwrap(),
+            }
+            gate.cancel();
+        };
+        let (result, ()) = tokio::join!(waker.client.wake_disk("disk", &request), run_at_step(1, change));
+        assert_eq!(get_error_kind(result), Some(ErrorKind::ContentChanged), "is_resized={is_resized}");
+        device.flush().await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn conditional_wake_that_times_out_without_its_swap_leaves_the_guest_running() {
+    let [holder, waker] = start_fast_hosts(&Cluster::default()).await;
+    let (device, query) = create_limited_disk(&holder, Protocol::Nbd).await;
+    let gate = hold_head_swaps(&waker);
+    let result = waker.client.wake_disk("disk", &create_forced_wake(&query)).await;
+    assert_eq!(get_error_kind(result), Some(ErrorKind::Timeout));
+    gate.cancel();
+    device.write(0, DATA.into()).await.unwrap();
+    device.flush().await.unwrap();
+    // The record of the new epoch is in the same log as those of the released one.
+    holder.process.crash();
+    waker.client.wake_disk("disk", &create_forced_wake(&SleepQuery::default())).await.unwrap();
+    assert!(read_first_block(&waker).await == DATA);
+    assert_eq!(get_release_reason(&waker).await, ReleaseReason::Takeover);
+}
+
+#[tokio::test(start_paused = true)]
+async fn holder_serves_no_request_between_its_provisional_release_and_the_wake() {
+    let [holder, waker] = start_fast_hosts(&Cluster::default()).await;
+    let (device, query) = create_limited_disk(&holder, Protocol::Nbd).await;
+    holder.client.set_limits("disk", Limits::default()).await.unwrap();
+    // The holder has a valid lease throughout, and does not see the wake's swap.
+    let gate = CancellationToken::new();
+    let fault = Fault::Hold(gate.clone());
+    holder.connection.set_interceptor(move |request| {
+        (request.method == Method::Get && request.key.starts_with("heads/")).then(|| fault.clone())
+    });
+    waker.client.wake_disk("disk", &create_forced_wake(&query)).await.unwrap();
+    assert_eq!(get_release_reason(&waker).await, ReleaseReason::Sleep);
+    assert!(!device.try_read(0, &mut [0; BLOCK_SIZE]) && !device.try_write(0, DATA));
+    let (read, write, flush, ()) = tokio::join!(
+        device.read(0, BLOCK_SIZE),
+        device.write(0, DATA.into()),
+        device.flush(),
+        run_at_step(1, async { gate.cancel() }),
+    );
+    assert!(read.is_err() && write.is_err() && flush.is_err(), "{write:?} {flush:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn provisional_release_whose_swap_is_repeated_leaves_the_guest_running() {
+    let [holder] = start_fast_hosts(&Cluster::default()).await;
+    let (device, query) = create_limited_disk(&holder, Protocol::Nbd).await;
+    holder.connection.set_interceptor(|request| {
+        (request.method == Method::Put && request.key.starts_with("heads/")).then_some(Fault::AnswerDuplicate)
+    });
+    let query = SleepQuery { provisional: true, ..query };
+    holder.client.sleep_attachment("disk", &query).await.unwrap();
+    assert!(device.flush().now_or_never().is_none());
+    device.write(0, DATA.into()).await.unwrap();
+    device.flush().await.unwrap();
+    assert_eq!(get_error_kind(holder.client.sleep_attachment("disk", &query).await), Some(ErrorKind::ContentChanged));
+}
+
+#[tokio::test(start_paused = true)]
+async fn conditional_wake_waits_for_a_slow_holder_that_has_survived_its_takeover() {
+    let [holder, waker] = start_fast_hosts(&Cluster::default()).await;
+    let (device, query) = create_limited_disk(&holder, Protocol::Nbd).await;
+    // The holder wins the race for the head, and compares the version only after its guest has written.
+    let (gate, request) = (hold_head_swaps(&waker), create_forced_wake(&query));
+    let (name, guest_device) = ("disk".parse().unwrap(), device.clone());
+    let write_late = holder.daemon.exports.run_exclusively(&name, async move |_, _| {
+        sleep(Duration::from_secs(15)).await;
+        let result = guest_device.write(0, DATA.into()).await;
+        gate.cancel();
+        Ok(result)
+    });
+    let (write, result) = tokio::join!(write_late, waker.client.wake_disk("disk", &request));
+    assert!(matches!(write, Ok(Ok(()))), "the guest was evicted");
+    assert_eq!(get_error_kind(result), Some(ErrorKind::ContentChanged));
+    device.flush().await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn forced_wake_during_a_handover_keeps_the_unflushed_writes() {
+    let cluster = Cluster::default();
+    let [holder, successor, waker] = start_fast_hosts(&cluster).await;
+    let (device, _) = create_limited_disk(&holder, Protocol::Nbd).await;
+    device.write(0, DATA.into()).await.unwrap();
+    *successor.daemon.exports.predecessor_log_id.lock() = Some(holder.daemon.engine.get_receiving_log().await.id());
+    cluster.pass_listener(&holder.daemon.name, &successor);
+    let name = "disk".parse().unwrap();
+    let hand_over = async {
+        let (old_engine, exports) = (&holder.daemon.engine, &successor.daemon.exports);
+        let log = exports.engine.get_receiving_log().await;
+        let head = old_engine.hand_over_disk(&name, old_engine.resolve_handover_target(log.id()).await.unwrap()).await;
+        let disk = exports.engine.adopt_disk(&name, log, head.unwrap()).await.unwrap();
+        let options = SocketOptions { protocol: Protocol::Nbd, user_id: None };
+        assert!(exports.open_export(disk, options, Limits::default(), ExportSource::Resumption).await.is_ok());
+    };
+    let request = create_forced_wake(&SleepQuery::default());
+    tokio::join!(waker.client.wake_disk("disk", &request), run_at_step(5, hand_over)).0.unwrap();
+    assert!(read_first_block(&waker).await == DATA);
+    assert_eq!(get_release_reason(&waker).await, ReleaseReason::Sleep);
+}
