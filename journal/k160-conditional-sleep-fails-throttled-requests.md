@@ -11,3 +11,4 @@ and the sleep is refused. From then until the export has drained, the disk refus
 
 **Tests.** `conditional_sleep_fails_no_request_that_a_limit_delays`, `conditional_sleep_refuses_only_writes_while_its_export_drains` and
 `history/conditional_sleep_fails_throttled_read.py`.
+That script sent its read from another thread, which on a loaded machine got `EPIPE` because it ran only after the sleep. It now sends the read first.
