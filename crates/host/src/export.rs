@@ -70,6 +70,21 @@ impl Export {
             tracing::error!(disk = %self.disk().name(), error = %error.into_api_error(), "cannot close the page cache");
             self.disk().abandon_attachment().await;
         }
+        self.close_socket().await;
+    }
+
+    /// Like [`Self::close`], but fails if the page cache cannot be flushed. That keeps its writes, and the guest continues.
+    pub async fn try_close(&self) -> HostResult<()> {
+        let result = self.run_page_cache_flush(self.socket.clone().close_page_cache()).await;
+        if result.is_ok() {
+            self.close_socket().await;
+        } else if let Err(error) = self.socket.clone().reopen_page_cache().await {
+            tracing::error!(disk = %self.disk().name(), error = format!("{error:#}"), "the device may stay read-only");
+        }
+        result
+    }
+
+    async fn close_socket(&self) {
         self.begin_draining(Phase::Closing);
         self.socket.clone().close().await;
     }

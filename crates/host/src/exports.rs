@@ -456,7 +456,7 @@ impl Exports {
                 // The flush can outlast the request, whose caller then expects the guest to continue.
                 self.engine.check_request_scope()?;
                 check_version()?;
-                export.close().await;
+                export.try_close().await?;
                 self.engine.sleep_disk(export.disk().name()).await?
             }
         };

@@ -102,6 +102,11 @@ pub trait GuestSocket: Send + Sync {
         Ok(())
     }
 
+    /// Makes that kernel accept writes again, after [`Self::close_page_cache`] has failed.
+    async fn reopen_page_cache(self: Arc<Self>) -> anyhow::Result<()> {
+        Ok(())
+    }
+
     /// Tells the guest the disk's size, if the protocol can.
     async fn announce_size(self: Arc<Self>) -> anyhow::Result<()>;
 

@@ -337,6 +337,12 @@ impl GuestSocket for UnixSocket {
         device.end_writes_in_child().await
     }
 
+    async fn reopen_page_cache(self: Arc<Self>) -> anyhow::Result<()> {
+        let (Some(device), user_id) = (&self.host_device, self.user_id) else { return Ok(()) };
+        self.run_device_job(move |device| device.create_node(user_id)).await?;
+        device.allow_writes_in_child().await
+    }
+
     async fn announce_size(self: Arc<Self>) -> anyhow::Result<()> {
         if let Server::Vhost(server) = &self.server {
             server.announce_size();

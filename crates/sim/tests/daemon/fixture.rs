@@ -32,6 +32,9 @@ pub struct MockSocket {
     pub next_flush_gate: Mutex<Option<CancellationToken>>,
     /// A close waits while a test holds this.
     pub close_gate: tokio::sync::Mutex<()>,
+    /// The next close of the page cache fails after it has set `is_read_only`.
+    pub is_next_close_failing: AtomicBool,
+    pub is_read_only: AtomicBool,
     pub is_suspended: AtomicBool,
     pub saved_record: Mutex<String>,
     /// The attachment whose record is listed, and can be claimed.
@@ -73,6 +76,17 @@ impl GuestSocket for MockSocket {
         self.page_cache_flush_count.fetch_add(1, Relaxed);
         let gate = self.next_flush_gate.lock().take();
         OptionFuture::from(gate.map(CancellationToken::cancelled_owned)).await;
+        Ok(())
+    }
+
+    async fn close_page_cache(self: Arc<Self>) -> anyhow::Result<()> {
+        self.is_read_only.store(true, Relaxed);
+        anyhow::ensure!(!self.is_next_close_failing.swap(false, Relaxed), "cannot start a process");
+        Ok(())
+    }
+
+    async fn reopen_page_cache(self: Arc<Self>) -> anyhow::Result<()> {
+        self.is_read_only.store(false, Relaxed);
         Ok(())
     }
 

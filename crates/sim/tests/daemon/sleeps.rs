@@ -240,3 +240,15 @@ async fn stop_fails_if_it_loses_a_disk_while_it_waits_for_another_operation() {
     wake.unwrap();
     assert!(result.unwrap_err().to_string().contains("1 disks were not suspended"));
 }
+
+#[tokio::test(start_paused = true)]
+async fn sleep_whose_second_page_cache_flush_fails_leaves_the_disk_awake() {
+    let [host] = start_fast_hosts(&Cluster::default()).await;
+    let (device, _) = create_limited_disk(&host, Protocol::BlockDevice).await;
+    device.write(0, DATA.into()).await.unwrap();
+    host.socket.is_next_close_failing.store(true, Relaxed);
+    assert_eq!(get_error_kind(host.client.sleep_disk("disk").await), Some(ErrorKind::Internal));
+    assert!(!host.socket.is_read_only.load(Relaxed));
+    assert!(device.read(0, BLOCK_SIZE).await.unwrap() == DATA);
+    assert_eq!(host.client.sleep_disk("disk").await.unwrap().state, DiskState::Asleep);
+}
