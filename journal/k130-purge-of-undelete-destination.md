@@ -11,6 +11,8 @@ name reduces the source to a redirect, which deletes no pack. That is not automa
 The purge cannot see a source that is damaged too and restored later. Its tombstone therefore has a reserved id prefix, and an
 undelete with that destination ends as a redirect.
 
+[K157](k157-purge-destroys-retained-disk.md) later limited both to a disk that is known to have moved.
+
 **Cost.** A second command in that state.
 
 **Remainder.** Hosts of 0.3.0 do not know the prefix, and cancel the undelete of such a restored source.

@@ -5,16 +5,25 @@ that disk's damaged head also reduced the intact retained disk to a redirect.
 
 **Cause.** Only the head at the destination showed that the undelete had failed, until GC recorded that after its grace period.
 
-**Partial fix.** A create, fork or import records the outcome in the previous incarnation of its name, which it has read anyway.
+**First fix.** A create, fork or import records the outcome in the previous incarnation of its name, which it has read anyway, with one
+more PUT. That missed an older incarnation, another name, a second undelete and a crash of the creating host.
 
-**Cost.** One more PUT in that state.
+**Fix.** A replacement tombstone no longer decides an undelete. The source is reduced to a redirect only with proof that the disk has
+moved: another head with its id and no destination, or a pack of a later epoch. Otherwise it stays soft-deleted with its destination, so
+GC deletes nothing for it. Its purge or expiry makes it a redirect, which leaves the packs. Only an `undelete` cancels the old one,
+after it has read every head and found none that is damaged or has the id.
 
-**Open.** The source is not found if it is an older incarnation or has another name. The outcome also stays unrecorded if another
-undelete takes the key, or the creating host crashes before the swap. The packs stay stored in each case.
+**Cost.** One scan of all heads for each such source, in the purge and in the undelete.
 
-**Rejected.** Cancelling the undelete during the purge restores K130: the damaged head may have been the same disk. A refusal would
-block the name and still not make the retained disk usable.
+**Remainder.** If the damaged head was the same disk and left no pack, the undelete returns the disk as of its earlier deletion. The
+scan also misses a head that does not exist yet: that takes a second undelete, from the damaged head, whose PUT is delayed until after
+the purge and the scan. Collectors of 0.3.0 cancel the undelete without a scan.
 
-**Tests.** `fencing/purge_of_damaged_head_destroys_retained_disk.py`, and
-`purge_of_a_damaged_head_keeps_the_disk_whose_undelete_it_preempted`. `fencing/purge_of_damaged_head_destroys_older_retained_disk.py`
-shows the open case.
+**Rejected.** Cancelling the undelete during the purge restores K130: the damaged head may have been the same disk, and the expiry
+would then delete the packs of a live one. A refusal would block the name and still not make the retained disk usable. A marker that
+leads a create to the source leaves the crash between the two writes.
+
+**Tests.** `fencing/purge_of_damaged_head_destroys_retained_disk.py`, `fencing/purge_of_damaged_head_destroys_older_retained_disk.py`,
+`purge_of_a_damaged_head_keeps_the_disk_whose_undelete_it_preempted`, `purge_of_a_damaged_head_keeps_a_retained_disk_of_another_name`,
+`source_of_an_undelete_is_not_retained_once_its_destination_has_been_written` and
+`undelete_with_an_unknown_outcome_never_gives_packs_a_second_owner`.

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use futures::future::join_all;
-use wakedisk_format::{DiskId, keys};
+use wakedisk_format::{DiskId, PackId, PackPosition, keys};
 use wakedisk_store::{ListPage, ListedObject, Requester, Store};
 
 use crate::error::{EngineError, Result};
@@ -44,12 +44,23 @@ pub(crate) async fn list_confirmed_page(
 
 /// Returns false only if `disk_id` has no pack.
 pub(crate) async fn has_confirmed_packs(store: &Store, requester: Requester, disk_id: DiskId) -> Result<bool> {
-    let (prefix, mut after) = (keys::format_packs_prefix(disk_id), None);
+    Ok(find_confirmed_pack(store, requester, disk_id, None).await?.is_some())
+}
+
+/// Returns the position of the first pack of `disk_id` above `after`.
+pub(crate) async fn find_confirmed_pack(
+    store: &Store,
+    requester: Requester,
+    disk_id: DiskId,
+    after: Option<PackPosition>,
+) -> Result<Option<PackPosition>> {
+    let prefix = keys::format_packs_prefix(disk_id);
+    let mut after = after.map(|position| keys::format_pack_key(PackId { disk_id, position }));
     loop {
         let mut page = list_confirmed_page(store, requester, &prefix, after.as_deref(), 1, |_, _| true).await?;
-        let has_pack = page.objects.iter().any(|object| keys::parse_pack_key(&object.key).is_some());
-        if has_pack || !page.is_truncated {
-            return Ok(has_pack);
+        let pack = page.objects.iter().find_map(|object| keys::parse_pack_key(&object.key));
+        if pack.is_some() || !page.is_truncated {
+            return Ok(pack.map(|pack| pack.position));
         }
         after = page.objects.pop().map(|object| object.key).or(after);
     }

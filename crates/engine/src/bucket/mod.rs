@@ -19,7 +19,7 @@ pub(crate) use self::deleter::Deleter;
 pub(crate) use self::descriptors::{DescriptorStore, DescriptorWrite, StoredDescriptor};
 pub use self::export_id::ExportId;
 pub(crate) use self::heads::{HeadCursor, HeadStore, HeadWrite, ListedHead, SnapshotLoad, StoredHead};
-pub(crate) use self::listing::has_confirmed_packs;
+pub(crate) use self::listing::{find_confirmed_pack, has_confirmed_packs};
 pub use self::log_stores::LogStoreConnector;
 pub(crate) use self::log_stores::{LogStore, LogStores};
 pub(crate) use self::pins::{PinCursor, PinStore};
@@ -27,3 +27,4 @@ pub(crate) use self::slots::{
     IndexedCommit, RecordCopy, RecordLocation, SlotId, SlotStore, estimate_decoding_size, get_span,
 };
 pub(crate) use self::snapshot_pages::SnapshotQuery;
+pub(crate) use self::undeletion::{HeadSearch, UndeleteOutcome};

@@ -1,11 +1,34 @@
 //! Following and deciding undeletes, which move a disk's head to another key.
 
-use wakedisk_format::{DiskKey, Head};
+use std::collections::{BTreeMap, BTreeSet};
+use std::future::ready;
+
+use futures::{StreamExt, stream};
+use wakedisk_format::{DiskId, DiskKey, DiskState, Head};
 use wakedisk_store::Requester;
 
 use super::{HeadStore, StoredHead};
-use crate::error::Result;
+use crate::error::{EngineError, Result};
 use crate::protocol::soft_deletion;
+use crate::util::reread::read_until_confirmed;
+
+const CONCURRENT_HEAD_READS: usize = 256;
+
+pub(crate) enum UndeleteOutcome {
+    /// The head of the undeleted disk.
+    Moved(Box<StoredHead>),
+    Cancelled,
+    /// The destination has a replacement tombstone. The source is unchanged.
+    Unknown,
+}
+
+#[derive(Default)]
+pub(crate) struct HeadSearch {
+    /// The heads with the id that are no redirect and lead to no other.
+    pub heads: BTreeMap<DiskKey, Head>,
+    /// Describes a damaged head, which may have the id too.
+    pub damage: Option<String>,
+}
 
 impl HeadStore {
     /// Returns the head that undeletes have moved `stored` to, or else `stored`.
@@ -24,20 +47,59 @@ impl HeadStore {
         self.follow_destinations(requester, self.read_existing_head(requester, key).await?).await
     }
 
-    /// Creates `proposed` at the destination of `source` unless a head exists there, and records the outcome in
-    /// `source`. Returns the head at the destination if it is that of the undeleted disk.
+    /// Reads every head in the bucket to find those of `disk_id`. No redirect leads past a replacement tombstone.
+    pub async fn search_heads(&self, requester: Requester, disk_id: DiskId) -> Result<HeadSearch> {
+        // One listing may be corrupted in transit.
+        let list_heads = || self.stream_heads(requester.class, || ready(())).map(|listed| listed.key);
+        let keys: BTreeSet<_> = list_heads().chain(list_heads()).collect().await;
+        let resolve_key = |key: DiskKey| async move {
+            let read_head =
+                || async { self.resolve_head(requester, &key).await.map(|stored| (stored.key, stored.head)) };
+            read_until_confirmed(read_head, Result::is_ok).await
+        };
+        let mut results = stream::iter(keys).map(resolve_key).buffered(CONCURRENT_HEAD_READS).boxed();
+        let mut search = HeadSearch::default();
+        while let Some(result) = results.next().await {
+            match result {
+                Ok((key, head)) if head.id == disk_id && head.state != DiskState::Moved => {
+                    search.heads.insert(key, head);
+                }
+                Ok(_) => {}
+                Err(EngineError::Damaged(cause)) => search.damage = Some(cause),
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(search)
+    }
+
+    /// Creates `proposed` at the destination of `source` unless a head exists there, and records a known outcome in
+    /// `source`.
     pub async fn decide_undelete(
         &self,
         requester: Requester,
         source: &StoredHead,
         proposed: Head,
-    ) -> Result<Option<StoredHead>> {
+    ) -> Result<UndeleteOutcome> {
         let destination = source.head.destination.clone().expect("only a head with a destination is being undeleted");
         let occupant = self.create_head(requester, destination, proposed).await?.into_current();
+        if soft_deletion::is_replacement_tombstone(&occupant.head) {
+            return Ok(UndeleteOutcome::Unknown);
+        }
         let mut head = source.head.clone();
         soft_deletion::end_undelete(&mut head, &occupant.head);
         // A conflicting swap has recorded the same outcome.
         self.swap_head(requester, source, head).await?;
-        Ok(Some(occupant).filter(|occupant| occupant.head.id == source.head.id))
+        Ok(match occupant.head.id == source.head.id {
+            true => UndeleteOutcome::Moved(occupant.into()),
+            false => UndeleteOutcome::Cancelled,
+        })
+    }
+
+    /// Gives up the disk `source`, whose undelete has an unknown outcome. Its packs and its pin stay stored, because
+    /// another head may own them. Returns the newest known version of `source`.
+    pub async fn reduce_to_redirect(&self, requester: Requester, source: &StoredHead) -> Result<StoredHead> {
+        let mut head = source.head.clone();
+        soft_deletion::reduce_to_redirect(&mut head);
+        Ok(self.swap_head(requester, source, head).await?.into_current())
     }
 }

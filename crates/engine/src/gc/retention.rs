@@ -8,7 +8,7 @@ use std::time::Duration;
 use wakedisk_format::{DiskState, Head};
 
 use super::{Collection, Outcome, PUT_COST};
-use crate::bucket::StoredHead;
+use crate::bucket::{StoredHead, UndeleteOutcome};
 use crate::error::Result;
 use crate::protocol;
 
@@ -51,6 +51,7 @@ impl Collection<'_> {
     }
 
     /// Cancels an undelete that has made no progress for `elapsed`, or lets listings skip the head of a finished one.
+    /// A disk whose undelete has an unknown outcome is retained like any other.
     async fn complete_move(self, stored: &StoredHead, elapsed: Duration) -> Result<()> {
         let (collector, requester) = (self.collector, self.get_requester());
         if self.is_dry_run {
@@ -62,7 +63,11 @@ impl Collection<'_> {
         } else if elapsed >= collector.config.gc.grace_period {
             self.charge_writes(2 * PUT_COST).await;
             let tombstone = Head::new_final_tombstone(collector.environment.generate_id());
-            collector.heads.decide_undelete(requester, stored, tombstone).await?;
+            if let UndeleteOutcome::Unknown = collector.heads.decide_undelete(requester, stored, tombstone).await?
+                && elapsed >= Duration::from_millis(stored.head.retention_millis)
+            {
+                collector.heads.reduce_to_redirect(requester, stored).await?;
+            }
         }
         Ok(())
     }

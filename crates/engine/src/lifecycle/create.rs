@@ -95,6 +95,7 @@ impl DiskManager {
         if let Some(source) = previous
             && source.head.state == DiskState::SoftDeleted
             && source.head.destination.as_ref() == Some(&stored.key)
+            && !protocol::soft_deletion::is_replacement_tombstone(&stored.head)
         {
             let mut head = source.head.clone();
             protocol::soft_deletion::end_undelete(&mut head, &stored.head);

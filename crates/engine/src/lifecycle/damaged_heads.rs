@@ -1,8 +1,8 @@
 //! Replacing damaged heads by final tombstones.
 //!
 //! The tombstone has a new disk id, so it ends every chain of redirects through its key. No scan can rule out that the
-//! disk is live at another key. The purge therefore leaves GC nothing to delete: it keeps the disk's pin, and leaves no
-//! soft-deleted head whose `destination` it replaces.
+//! disk is live at another key. The purge therefore leaves GC nothing to delete: it keeps the disk's pin, and its
+//! tombstone cancels no undelete.
 
 use std::collections::BTreeSet;
 use std::future::ready;
@@ -49,26 +49,36 @@ fn refuse_changed_head(key: &DiskKey) -> EngineError {
 }
 
 impl DiskManager {
-    /// Irreversibly deletes each incarnation of `name` whose head is damaged or is being undeleted to a damaged head, and
-    /// no other. Its packs and its pin stay stored. Reads every head and every pin in the bucket.
+    /// Irreversibly deletes each incarnation of `name` whose head is damaged or is known to have moved to a damaged
+    /// head, and no other. Its packs and its pin stay stored. Reads every head and every pin in the bucket.
     pub async fn purge_damaged_heads(&self, name: &DiskName) -> Result<()> {
         self.run_exclusively(name, async |manager, name| manager.replace_damaged_heads(&name).await).await
     }
 
     async fn replace_damaged_heads(&self, name: &DiskName) -> Result<()> {
         let (requester, mut versions, mut sources) = (Class::Control.into(), Vec::new(), Vec::new());
+        let mut damaged_destination = None;
         for key in self.heads.list_incarnations(requester, name).await? {
             if let Some(etag) = self.find_damaged_version(&key).await {
                 versions.push((key, etag));
             } else if let Some((source, destination)) = self.find_unfinished_undelete(&key).await?
                 && self.find_damaged_version(&destination).await.is_some()
             {
-                sources.push(source);
+                match self.confirm_move(&source.head).await? {
+                    true => sources.push(source),
+                    false => damaged_destination = Some(destination),
+                }
             }
         }
         check_request_scope(&*self.environment)?;
         if versions.is_empty() && sources.is_empty() {
-            return Err(EngineError::NotFound(format!("no head of disk {name} is damaged")));
+            return Err(match damaged_destination {
+                Some(DiskKey { name: destination, .. }) => EngineError::Conflict(format!(
+                    "disk {name} is intact, but has an unfinished undelete to a damaged head; \
+                     restore that head, or run `wakedisk delete {destination} --purge --damaged`"
+                )),
+                None => EngineError::NotFound(format!("no head of disk {name} is damaged")),
+            });
         }
         // Damaged forks are checked before intact ones, so that one of the scans finds a head that is restored meanwhile.
         let owners = self.list_damaged_owners().await?;
@@ -87,9 +97,7 @@ impl DiskManager {
         }
 
         for source in sources {
-            let destination = source.head.destination.clone().expect("an unfinished undelete has a destination");
-            let redirect = soft_deletion::create_redirect(source.head.id, destination);
-            if self.heads.swap_head(requester, &source, redirect).await?.into_current().head.state != DiskState::Moved {
+            if self.heads.reduce_to_redirect(requester, &source).await?.head.state != DiskState::Moved {
                 return Err(refuse_changed_head(&source.key));
             }
         }
@@ -164,11 +172,15 @@ impl DiskManager {
                  export and purge the forks of damaged disks, and run `wakedisk gc` first"
             ))),
             Err(EngineError::Damaged(_)) => match self.find_unfinished_undelete(&key).await? {
-                Some((_, destination)) if damaged_keys.contains(&destination) => Err(EngineError::Conflict(format!(
-                    "cannot purge disk {name}: its head is the destination of an unfinished undelete of {source}; \
+                Some((source, destination))
+                    if damaged_keys.contains(&destination) && self.confirm_move(&source.head).await? =>
+                {
+                    Err(EngineError::Conflict(format!(
+                        "cannot purge disk {name}: its head is the destination of an unfinished undelete of {source}; \
                      restore that head, or run `wakedisk delete {source} --purge --damaged` first",
-                    source = key.name
-                ))),
+                        source = key.name
+                    )))
+                }
                 _ => Ok(None),
             },
             result => result.map(|head| Some(head.id)),

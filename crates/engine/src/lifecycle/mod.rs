@@ -16,6 +16,7 @@ mod lost_log;
 mod snapshots;
 mod suspension;
 mod undelete;
+mod unknown_undeletes;
 mod usage;
 mod wake;
 

@@ -11,7 +11,7 @@ use super::DiskManager;
 use super::catalog::skip_damaged;
 use super::create::{Creation, NameState};
 use super::interruption::InterruptionPolicy::DiscardWrites;
-use crate::bucket::{HeadCursor, SnapshotQuery, StoredHead};
+use crate::bucket::{HeadCursor, SnapshotQuery, StoredHead, UndeleteOutcome};
 use crate::error::{EngineError, Result};
 use crate::protocol::{self, soft_deletion};
 use crate::util::request_scope::check_request_scope;
@@ -109,7 +109,12 @@ impl DiskManager {
             // Rules `PurgeOnlyWithoutDestination` and `FenceAbsentDestination`.
             if stored.head.destination.is_some() {
                 let tombstone = Head::new_final_tombstone(self.environment.generate_id());
-                self.heads.decide_undelete(requester, &stored, tombstone).await?;
+                if let UndeleteOutcome::Unknown = self.heads.decide_undelete(requester, &stored, tombstone).await?
+                    && self.heads.reduce_to_redirect(requester, &stored).await?.head.destination
+                        == stored.head.destination
+                {
+                    return Ok(());
+                }
                 stored = self.heads.read_existing_head(requester, &stored.key).await?;
                 continue;
             }
@@ -157,10 +162,13 @@ impl DiskManager {
             if source.head.destination.is_some() {
                 // The destination may be that of another request, whose host has crashed.
                 let proposed = soft_deletion::create_undeleted_head(&source.head);
-                let undeleted = self.heads.decide_undelete(requester, &source, proposed).await?;
-                if let Some(undeleted) = undeleted {
-                    source = undeleted;
-                    break;
+                match self.heads.decide_undelete(requester, &source, proposed).await? {
+                    UndeleteOutcome::Moved(undeleted) => {
+                        source = *undeleted;
+                        break;
+                    }
+                    UndeleteOutcome::Cancelled => {}
+                    UndeleteOutcome::Unknown => self.end_unknown_undelete(&source).await?,
                 }
                 source = self.heads.read_existing_head(requester, &key).await?;
                 continue;

@@ -60,11 +60,19 @@ pub(crate) fn create_redirect(disk_id: DiskId, destination: DiskKey) -> Head {
     Head { state: DiskState::Moved, destination: Some(destination), ..Head::new(disk_id, 0) }
 }
 
-/// Rules `CompareDestinationId` and `FenceAbsentDestination`: `occupant` is stored at `head.destination`.
+/// Rules `CompareDestinationId` and `FenceAbsentDestination`: `occupant` is stored at `head.destination`. A replacement
+/// tombstone decides nothing, because the head that it replaced may have had any id.
 pub(crate) fn end_undelete(head: &mut Head, occupant: &Head) {
-    let destination = head.destination.take();
-    // A replaced head may have had `head.id`. Cancelling would then leave two heads that own the same packs.
-    if occupant.id == head.id || is_replacement_tombstone(occupant) {
-        *head = Head { state: DiskState::Moved, destination, ..Head::new(head.id, 0) };
-    }
+    assert!(!is_replacement_tombstone(occupant), "disk {}", head.id);
+    if occupant.id == head.id { reduce_to_redirect(head) } else { cancel_undelete(head) }
+}
+
+/// Ends the undelete of `head` without making any pack garbage.
+pub(crate) fn reduce_to_redirect(head: &mut Head) {
+    *head = create_redirect(head.id, head.destination.take().expect("an unfinished undelete has a destination"));
+}
+
+/// No other head may own the packs of `head.id`.
+pub(crate) fn cancel_undelete(head: &mut Head) {
+    head.destination = None;
 }

@@ -3,7 +3,7 @@
 use wakedisk_engine::EngineError;
 use wakedisk_store::Method;
 
-use crate::fixture::{Cluster, Host, Image, parse_name};
+use crate::fixture::{Cluster, Host, Image, parse_name, sleep_seconds};
 
 fn flip_bit(cluster: &Cluster, key: &str) {
     let mut bytes = cluster.store.get_object(key).unwrap().to_vec();
@@ -450,5 +450,92 @@ async fn purge_of_a_damaged_head_keeps_the_disk_whose_undelete_it_preempted() {
         host.engine.purge_damaged_heads(&name).await.unwrap();
         host.engine.undelete_disk(&name, None, &name).await.unwrap();
         image.assert_equal(&*host.wake_disk("disk").await).await;
+    }
+}
+
+/// Deletes the disk `source`, and crashes its undelete as `middle` before or after the creation of that head.
+async fn crash_undelete(cluster: &Cluster, is_destination_created: bool) {
+    let (undeleter, [source, middle]) = (cluster.start_host().await, ["source", "middle"].map(parse_name));
+    undeleter.engine.soft_delete_disk(&source).await.unwrap();
+    let destination_gate = undeleter.hold_requests(Method::Put, "heads/middle/");
+    let wait_for_crash_point = async {
+        destination_gate.wait_until_reached().await;
+        if is_destination_created {
+            let source_gate = undeleter.hold_requests(Method::Put, "heads/source/");
+            destination_gate.open();
+            source_gate.wait_until_reached().await;
+        }
+    };
+    tokio::select! {
+        biased;
+        result = undeleter.engine.undelete_disk(&source, None, &middle) => panic!("result={result:?}"),
+        () = wait_for_crash_point => undeleter.process.crash(),
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn purge_of_a_damaged_head_keeps_a_retained_disk_of_another_name() {
+    let (cluster, [source, middle]) = (Cluster::default(), ["source", "middle"].map(parse_name));
+    let host = cluster.start_host().await;
+    let image = create_fork_of_purged_disk(&host, "source").await;
+    let image = host.update_disk("source", &image, [0]).await;
+    crash_undelete(&cluster, false).await;
+    host.engine.create_disk(&middle, 1 << 20).await.unwrap();
+    flip_bit(&cluster, "heads/middle/00000000");
+    let result = host.engine.purge_damaged_heads(&source).await;
+    assert!(matches!(result, Err(EngineError::Conflict(_))), "result={result:?}");
+    host.engine.purge_damaged_heads(&middle).await.unwrap();
+    for _ in 0..2 {
+        host.collect_garbage().await;
+    }
+    assert_eq!(host.engine.list_deleted_disks(None).await.unwrap().disks.len(), 1);
+    host.engine.undelete_disk(&source, None, &source).await.unwrap();
+    cluster.assert_content("source", &image).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn source_of_an_undelete_is_not_retained_once_its_destination_has_been_written() {
+    let (cluster, [source, middle]) = (Cluster::default(), ["source", "middle"].map(parse_name));
+    let host = cluster.start_host().await;
+    let image = host.create_filled_disk("source", 4).await;
+    crash_undelete(&cluster, true).await;
+    host.update_disk("middle", &image, [0]).await;
+    flip_bit(&cluster, "heads/middle/00000000");
+    host.engine.purge_damaged_heads(&source).await.unwrap();
+    host.engine.purge_damaged_heads(&middle).await.unwrap();
+    let result = host.engine.undelete_disk(&source, None, &source).await;
+    assert!(matches!(result, Err(EngineError::NotFound(_))), "result={result:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn undelete_with_an_unknown_outcome_never_gives_packs_a_second_owner() {
+    for ending in ["undelete", "purge", "expiry"] {
+        let (cluster, [source, middle, last]) = (Cluster::default(), ["source", "middle", "last"].map(parse_name));
+        let host = cluster.start_host().await;
+        let image = create_fork_of_purged_disk(&host, "source").await;
+        let image = host.update_disk("source", &image, [0]).await;
+        crash_undelete(&cluster, true).await;
+        host.engine.soft_delete_disk(&middle).await.unwrap();
+        host.engine.undelete_disk(&middle, None, &last).await.unwrap();
+        flip_bit(&cluster, "heads/middle/00000000");
+        flip_bit(&cluster, "heads/last/00000000");
+        host.engine.purge_damaged_heads(&middle).await.unwrap();
+        let result = host.engine.undelete_disk(&source, None, &source).await;
+        assert!(matches!(result, Err(EngineError::Conflict(_))), "result={result:?}");
+        flip_bit(&cluster, "heads/last/00000000");
+        host.collect_garbage().await;
+        match ending {
+            "undelete" => {
+                let result = host.engine.undelete_disk(&source, None, &source).await;
+                assert!(matches!(result, Err(EngineError::NotFound(_))), "result={result:?}");
+            }
+            "purge" => host.engine.purge_disk(&source, None).await.unwrap(),
+            _ => sleep_seconds(wakedisk_engine::GcConfig::default().delete_retention.as_secs()).await,
+        }
+        for _ in 0..2 {
+            host.collect_garbage().await;
+        }
+        assert_eq!(host.engine.list_deleted_disks(None).await.unwrap().disks, [], "ending={ending}");
+        cluster.assert_content("last", &image).await;
     }
 }
