@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, OnceLock};
 
-use wakedisk_format::{AttachmentId, DiskName, DiskState, Head};
+use wakedisk_format::{AttachmentId, DiskName, DiskState, Head, Holder};
 use wakedisk_store::Class;
 
 use super::DiskManager;
@@ -15,6 +15,12 @@ use crate::disk::{DiskInfo, HeadEdit};
 use crate::error::{EngineError, HolderInfo, Result};
 use crate::protocol;
 use crate::takeover::DamagePolicy;
+
+fn is_end_of_attachment(old: &Head, new: &Head) -> bool {
+    let mut ended = old.clone();
+    protocol::head::end_attachment(&mut ended);
+    ended == *new
+}
 
 impl DiskManager {
     /// Grows a disk that sleeps or is awake on this host.
@@ -158,6 +164,7 @@ impl DiskManager {
                     let Some(mut head) = apply_edit(&loaded)? else { return Ok(loaded) };
                     protocol::head::clear_recovered_holder(&mut head);
                     let is_deletion = head.state != DiskState::Live;
+                    let is_sleep = is_end_of_attachment(&loaded.head, &head);
                     let write = self.heads.swap_head(requester, &loaded, head).await?;
                     if let Some(holder) =
                         loaded.head.holder.as_ref().filter(|_| options.damage_policy == DamagePolicy::Ignore)
@@ -174,7 +181,20 @@ impl DiskManager {
                     let is_complete = matches!(current.head.state, DiskState::Live | DiskState::SoftDeleted);
                     if (is_complete || is_deletion) && apply_edit(&current) == Ok(None) {
                         return Ok(current);
-                    } else if options.is_repetition_unsafe && may_have_landed {
+                    }
+                    let is_outcome_unknown = may_have_landed
+                        && match current.head.state {
+                            _ if options.is_repetition_unsafe => true,
+                            DiskState::Live => false,
+                            _ if is_deletion => false,
+                            // Nobody can observe the sleep of a disk that had slept with every write.
+                            _ if is_sleep => !loaded.head.is_resumable || loaded.head.suspended_by.is_some(),
+                            _ => {
+                                let last = self.read_retained_head(current.clone(), query).await;
+                                !last.is_some_and(|last| matches!(apply_edit(&last), Ok(Some(_))))
+                            }
+                        };
+                    if is_outcome_unknown {
                         return Err(EngineError::from_unknown_outcome(name));
                     } else if !is_complete && may_have_landed {
                         // After `HeldElsewhere`, the caller would repeat the edit on a later incarnation of the name.
@@ -191,5 +211,12 @@ impl DiskManager {
                 return Err(EngineError::from_missing_disk(name));
             }
         }
+    }
+
+    /// Returns the head that describes the deleted disk `stored`, if that is retained or undeleted, and readable.
+    async fn read_retained_head(&self, stored: StoredHead, query: &SnapshotQuery) -> Option<StoredHead> {
+        let stored = self.heads.follow_destinations(Class::Control.into(), stored).await.ok()?;
+        let stored = self.heads.load_snapshots(Class::Control.into(), stored, query).await.ok()?;
+        matches!(stored.head.state, DiskState::Live | DiskState::SoftDeleted).then_some(stored)
     }
 }

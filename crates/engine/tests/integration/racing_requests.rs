@@ -127,6 +127,41 @@ async fn snapshot_deletion_is_not_repeated_on_a_later_incarnation() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn edit_that_took_effect_before_a_deletion_does_not_report_a_missing_disk() {
+    for (edit, is_undeleted) in
+        ["restore", "delete snapshot", "sleep"].into_iter().flat_map(|edit| [(edit, true), (edit, false)])
+    {
+        let (cluster, name, snapshot) = (Cluster::default(), parse_name("disk"), parse_name("base"));
+        let (slow, peer) = start_with_sleeping_disk(&cluster).await;
+        peer.create_snapshot("disk", "base").await;
+        if edit == "sleep" {
+            peer.wake_disk("disk").await;
+            peer.engine.suspend_disk(&name).await.unwrap();
+        }
+        let request = async {
+            match edit {
+                "restore" => slow.engine.restore_snapshot(&name, &snapshot).await.map(drop),
+                "sleep" => slow.engine.end_attachment(&name, None, false).await.map(drop),
+                _ => slow.engine.delete_snapshot(&name, &snapshot).await,
+            }
+        };
+        let delete = async {
+            sleep_seconds(1).await;
+            peer.engine.soft_delete_disk(&name).await.unwrap();
+            match is_undeleted {
+                true => drop(peer.engine.undelete_disk(&name, None, &name).await.unwrap()),
+                false => peer.engine.purge_disk(&name, None).await.unwrap(),
+            }
+        };
+        let result = run_overtaken(lose_swap_response(&slow), request, delete).await;
+        assert!(
+            matches!(result, Err(EngineError::Conflict(_))),
+            "edit={edit} is_undeleted={is_undeleted} result={result:?}"
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn fork_and_export_of_the_current_content_succeed_after_a_late_refusal() {
     for is_export in [false, true] {
         let (cluster, name) = (Cluster::default(), parse_name("disk"));
