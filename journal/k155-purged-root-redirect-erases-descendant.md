@@ -12,7 +12,7 @@ would block it, and two names could block each other.
 
 **Cost.** The descendants do not inherit the parent's packs, so the unused ones stay as long as they do.
 
-**Remainder.** `fsck` cannot reach the parent either, and says that it has dropped the pinned snapshot. Collectors of 0.3.0 have the bug.
+**Remainder.** Collectors of 0.3.0 have the bug. `fsck` could not reach the parent either: [K172](k172-fsck-misses-moved-parent.md).
 
 **Tests.** `fencing/purge_of_damaged_root_redirect_erases_descendant.py`, and
 `tombstone_keeps_its_pin_if_its_parent_key_has_a_replacement_tombstone`.

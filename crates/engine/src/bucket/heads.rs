@@ -363,6 +363,13 @@ impl HeadStore {
         Ok(())
     }
 
+    /// Returns whether any version of the head at `key` has a marker, which shows that the head has existed.
+    pub async fn has_marker(&self, requester: Requester, key: &DiskKey) -> bool {
+        let mut prefix = keys::format_final_marker_key(key, "");
+        prefix.truncate(prefix.rfind('-').expect("a '-' precedes the hash of the ETag") + 1);
+        !self.store.list_page(requester, &prefix, None, 1).await.objects.is_empty()
+    }
+
     /// Makes listings skip the version `etag` of the head at `key`.
     pub async fn write_marker(&self, requester: Requester, key: &DiskKey, etag: &ETag) {
         let marker_key = keys::format_final_marker_key(key, &etag.0);

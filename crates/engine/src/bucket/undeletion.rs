@@ -88,7 +88,11 @@ impl HeadStore {
         let mut head = source.head.clone();
         soft_deletion::end_undelete(&mut head, &occupant.head);
         // A conflicting swap has recorded the same outcome.
-        self.swap_head(requester, source, head).await?;
+        let current = self.swap_head(requester, source, head).await?.into_current();
+        // A fork's pin names its first key. If that head is lost, only the marker tells it from an abandoned fork.
+        if current.head.state == DiskState::Moved && source.head.parent.is_some() {
+            self.write_marker(requester, &current.key, &current.etag).await;
+        }
         Ok(match occupant.head.id == source.head.id {
             true => UndeleteOutcome::Moved(occupant.into()),
             false => UndeleteOutcome::Cancelled,

@@ -2,12 +2,13 @@
 
 use std::collections::BTreeSet;
 
-use wakedisk_format::{DiskId, Head};
+use wakedisk_format::{DiskId, DiskState, Head, Pin, PinId};
 
 use super::{Checker, REQUESTER};
-use crate::bucket::PinStore;
+use crate::bucket::{HeadStore, PinStore};
 use crate::error::{EngineError, Result};
 use crate::packs::inventory::Inventory;
+use crate::protocol::soft_deletion::is_replacement_tombstone;
 
 impl Checker<'_> {
     /// Lists the packs that count for `head`. Those of a tombstone that has a successor count for the successor.
@@ -33,6 +34,21 @@ impl Checker<'_> {
         Ok(())
     }
 
+    /// Checks that the head which `body` names makes GC keep `pin`. After an undelete, that head is a redirect.
+    async fn check_pin_owner(&self, pin: PinId, body: &Pin) -> Result<()> {
+        let (Pin::Fork(key) | Pin::Format1Fork(key)) = body else { return Ok(()) };
+        let state = match self.heads.read_head(REQUESTER, key).await {
+            Ok(None) => "is missing",
+            Ok(Some(stored)) if stored.head.id != pin.owner_id && !is_replacement_tombstone(&stored.head) => {
+                "belongs to another disk"
+            }
+            // An unreadable head is reported by its own check.
+            _ => return Ok(()),
+        };
+        let (pin_key, head_key) = (PinStore::format_key(pin), HeadStore::format_key(key));
+        Err(EngineError::Damaged(format!("the pin {pin_key} names {head_key}, which {state}")))
+    }
+
     /// Checks the pin of `head`. Returns the head of the parent, unless `head` does not need it.
     async fn check_parent(&self, head: &Head, has_ancestor_packs: bool) -> Result<Option<Head>> {
         let (Some(parent), Some(pin), true) = (&head.parent, head.get_parent_pin(), head.is_pin_needed()) else {
@@ -40,12 +56,24 @@ impl Checker<'_> {
         };
         // GC removes a successor before it deletes that successor's pin, so the reads are in the opposite order.
         let body = PinStore { store: &self.fsck.store, requester: REQUESTER }.read_pin(pin).await?;
-        let stored = self.heads.resolve_head(REQUESTER, &parent.key).await?;
+        let mut stored = self.heads.resolve_head(REQUESTER, &parent.key).await?;
+        // The purge of a damaged head has ended the redirects, but the parent may have a head at another key.
+        if is_replacement_tombstone(&stored.head) || stored.head.state == DiskState::Moved {
+            match self.heads.search_heads(REQUESTER, parent.disk_id).await?.heads.pop_first() {
+                Some((key, _)) => stored = self.heads.resolve_head(REQUESTER, &key).await?,
+                None if has_ancestor_packs => {
+                    let message = format!("its ancestor {} has no intact head, but it needs packs", parent.key.name);
+                    return Err(EngineError::Damaged(message));
+                }
+                None => return Ok(None),
+            }
+        }
         let parent_head = self.heads.load_snapshot_by_id(REQUESTER, stored, parent.snapshot_id).await?.head;
         if !parent_head.is_pin_needed() && !has_ancestor_packs {
             return Ok(None);
         }
-        body.ok_or_else(|| EngineError::from_missing_object(&PinStore::format_key(pin)))?;
+        let (body, _) = body.ok_or_else(|| EngineError::from_missing_object(&PinStore::format_key(pin)))?;
+        self.check_pin_owner(pin, &body).await?;
         let is_successor = parent_head.successor.as_ref().is_some_and(|successor| successor.disk_id == head.id);
         if is_successor || parent_head.find_snapshot(parent.snapshot_id).is_some() {
             return Ok(Some(parent_head));

@@ -9,7 +9,7 @@ use wakedisk_format::{DiskId, DiskState, PackId, PackPosition, Pin, PinId, Succe
 use wakedisk_store::MAX_KEYS_PER_REQUEST;
 
 use super::{CONCURRENT_DISK_COUNT, Fsck, REQUESTER};
-use crate::bucket::{HeadStore, ListedHead, PinStore, has_confirmed_packs};
+use crate::bucket::{HeadStore, ListedHead, PinStore, StoredHead, has_confirmed_packs};
 use crate::error::EngineError;
 use crate::protocol::soft_deletion::is_replacement_tombstone;
 
@@ -24,10 +24,17 @@ impl Fsck {
         let check_chain = |mut successor: Successor| async move {
             while !checked_ids.contains(&successor.disk_id) {
                 // An unreadable head is reported by its own check.
-                let Some(stored) = self.heads.read_head(REQUESTER, &successor.key).await.ok()? else {
+                let mut stored = self.heads.read_head(REQUESTER, &successor.key).await.ok()?;
+                let is_lost = |stored: &mut StoredHead| {
+                    stored.head.id != successor.disk_id && !is_replacement_tombstone(&stored.head)
+                };
+                let state = if stored.take_if(is_lost).is_some() { "has been replaced" } else { "is missing" };
+                let Some(stored) = stored else {
                     let (name, key) = (&successor.key.name, HeadStore::format_key(&successor.key));
                     return Some(format!(
-                        "disk {name}: {key} is missing, but has inherited the packs of a purged disk"
+                        "disk {name}: {key} {state}, but has inherited the packs of a purged disk, which \
+                         pins/*/*/{} keeps",
+                        successor.disk_id
                     ));
                 };
                 let head = self.heads.follow_destinations(REQUESTER, stored).await.ok()?.head;

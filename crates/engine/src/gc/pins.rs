@@ -6,7 +6,7 @@ use wakedisk_format::{DiskId, Head, Pin, PinId, Snapshot, SnapshotId, Successor}
 use wakedisk_store::MAX_KEYS_PER_REQUEST;
 
 use super::{Collection, PUT_COST};
-use crate::bucket::{PinCursor, PinStore};
+use crate::bucket::{PinCursor, PinStore, has_confirmed_packs};
 use crate::error::Result;
 use crate::protocol::head::Release;
 use crate::protocol::soft_deletion::is_replacement_tombstone;
@@ -46,7 +46,7 @@ impl<'a> Collection<'a> {
         self.charge_operations(2 + pinned_ids.len()).await;
         pinned_ids.retain(|id| ids.is_none_or(|ids| ids.contains(id)));
         for id in pinned_ids.clone() {
-            if self.find_needed_pins(PinCursor::from_snapshot(disk_id, id), 1).await?.is_empty() {
+            if self.find_needed_pins(PinCursor::from_snapshot(disk_id, id), 1, None).await?.is_empty() {
                 pinned_ids.remove(&id);
             }
         }
@@ -54,13 +54,19 @@ impl<'a> Collection<'a> {
     }
 
     /// Returns the first `max_count` needed pins after `cursor`, and deletes the other pins before them.
-    pub(super) async fn find_needed_pins(self, cursor: PinCursor, max_count: usize) -> Result<Vec<NeededPin>> {
+    /// `successor_id` is that of the pinned disk.
+    pub(super) async fn find_needed_pins(
+        self,
+        cursor: PinCursor,
+        max_count: usize,
+        successor_id: Option<DiskId>,
+    ) -> Result<Vec<NeededPin>> {
         let (mut needed_pins, mut next_cursor) = (Vec::new(), Some(cursor));
         while let Some(cursor) = next_cursor {
             let pins;
             (pins, next_cursor) = self.list_pins(cursor, PINS_PER_PAGE).await?;
             for pin in pins {
-                match self.check_pin(pin).await? {
+                match self.check_pin(pin, successor_id).await? {
                     Some(needed_pin) => needed_pins.push(needed_pin),
                     None => self.delete_pins(&[pin]).await?,
                 }
@@ -81,7 +87,7 @@ impl<'a> Collection<'a> {
             let pins;
             (pins, after) = self.get_pin_store().list_export_pins(after.as_deref()).await;
             for pin in pins.into_iter().filter(|pin| is_selected(pin.disk_id)) {
-                let result = match self.check_pin(pin).await {
+                let result = match self.check_pin(pin, None).await {
                     Ok(None) => self.delete_pins(&[pin]).await,
                     result => result.map(drop),
                 };
@@ -119,7 +125,7 @@ impl<'a> Collection<'a> {
     }
 
     /// Returns `None` if `pin` may be deleted.
-    async fn check_pin(self, pin: PinId) -> Result<Option<NeededPin>> {
+    async fn check_pin(self, pin: PinId, successor_id: Option<DiskId>) -> Result<Option<NeededPin>> {
         let (collector, requester) = (self.collector, self.get_requester());
         self.charge_operations(2).await;
         let Some((body, etag)) = self.get_pin_store().read_pin(pin).await? else { return Ok(None) };
@@ -127,9 +133,17 @@ impl<'a> Collection<'a> {
         let (Pin::Fork(key) | Pin::Format1Fork(key)) = &body else {
             return Ok((!is_abandoned()).then_some(NeededPin { successor: None }));
         };
-        let fork = match collector.heads.read_head(requester, key).await? {
+        let stored = collector.heads.read_head(requester, key).await?;
+        // Heads are never deleted, so the owner's is lost. It may be restored, and its own forks need this pin too.
+        if stored.as_ref().is_none_or(|stored| stored.head.id != pin.owner_id)
+            && (successor_id == Some(pin.owner_id) || self.has_packs_or_pins(pin.owner_id).await?)
+        {
+            return Ok(Some(NeededPin { successor: None }));
+        }
+        let fork = match stored {
             Some(stored) => collector.heads.follow_destinations(requester, stored).await?.head,
             None if self.is_dry_run || !is_abandoned() => return Ok(Some(NeededPin { successor: None })),
+            None if collector.heads.has_marker(requester, key).await => return Ok(Some(NeededPin { successor: None })),
             None => {
                 // The fork may only be slow. Occupying its key makes its create fail, and it then starts again.
                 self.charge_writes(PUT_COST).await;
@@ -142,6 +156,13 @@ impl<'a> Collection<'a> {
         }
         let successor = matches!(body, Pin::Fork(_)).then(|| Successor { key: key.clone(), disk_id: fork.id });
         Ok((fork.id == pin.owner_id && fork.is_pin_needed()).then_some(NeededPin { successor }))
+    }
+
+    /// Both are created only after the disk's head.
+    async fn has_packs_or_pins(self, disk_id: DiskId) -> Result<bool> {
+        self.charge_operations(2).await;
+        Ok(has_confirmed_packs(&self.collector.store, self.get_requester(), disk_id).await?
+            || !self.list_pins(PinCursor::from_disk(disk_id), 1).await?.0.is_empty())
     }
 }
 

@@ -1,9 +1,9 @@
 //! A damaged head or snapshot directory affects only what needs it.
 
 use wakedisk_engine::EngineError;
-use wakedisk_store::Method;
+use wakedisk_sim::{Fault, Method};
 
-use crate::fixture::{Cluster, Host, Image, parse_name, sleep_seconds};
+use crate::fixture::{Cluster, Gate, Host, Image, parse_name, sleep_seconds};
 
 fn flip_bit(cluster: &Cluster, key: &str) {
     let mut bytes = cluster.store.get_object(key).unwrap().to_vec();
@@ -538,4 +538,138 @@ async fn undelete_with_an_unknown_outcome_never_gives_packs_a_second_owner() {
         assert_eq!(host.engine.list_deleted_disks(None).await.unwrap().disks, [], "ending={ending}");
         cluster.assert_content("last", &image).await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn collection_keeps_the_pin_of_a_fork_whose_head_is_lost() {
+    for evidence in ["successor", "packs", "pins"] {
+        for is_name_reused in [false, true] {
+            let (cluster, key) = (Cluster::default(), "heads/fork/00000000");
+            let host = cluster.start_host().await;
+            let mut image = host.create_filled_disk("base", 4).await;
+            host.create_snapshot("base", "v1").await;
+            host.create_fork("fork", "base", "v1").await;
+            match evidence {
+                "successor" => {
+                    host.delete_disk("base").await;
+                    host.collect_garbage().await;
+                }
+                "packs" => image = host.update_disk("fork", &image, [0]).await,
+                _ => {
+                    host.create_snapshot("fork", "v1").await;
+                    host.create_fork("descendant", "fork", "v1").await;
+                }
+            }
+            let head = cluster.store.get_object(key);
+            cluster.store.set_object(key, None);
+            if is_name_reused {
+                host.engine.create_disk(&parse_name("fork"), 1 << 20).await.unwrap();
+            }
+            if evidence != "successor" {
+                host.delete_disk("base").await;
+            }
+            for _ in 0..3 {
+                host.run_collection(Default::default()).await;
+            }
+            let problems = host.check_disks().await.problems;
+            cluster.store.set_object(key, head);
+            cluster.assert_content("fork", &image).await;
+            assert!(!problems.is_empty(), "evidence={evidence} is_name_reused={is_name_reused}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn data_of_a_lost_successor_is_collected_once_its_pin_is_deleted() {
+    let cluster = Cluster::default();
+    let host = cluster.start_host().await;
+    create_fork_of_purged_disk(&host, "fork").await;
+    host.collect_garbage().await;
+    cluster.store.set_object("heads/fork/00000000", None);
+    let pin_key = cluster.store.list_keys("pins/").remove(0);
+    let problems = host.check_disks().await.problems;
+    assert!(problems.len() == 1 && problems[0].contains(pin_key.rsplit('/').next().unwrap()), "problems={problems:?}");
+    cluster.store.set_object(&pin_key, None);
+    host.run_collection(Default::default()).await;
+    cluster.assert_no_data();
+    host.collect_garbage().await;
+    assert_eq!(host.check_disks().await.problems, [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn fsck_finds_a_parent_whose_redirect_was_purged() {
+    let (cluster, [base, renamed]) = (Cluster::default(), ["base", "renamed"].map(parse_name));
+    let host = cluster.start_host().await;
+    let image = host.create_filled_disk("base", 4).await;
+    host.create_snapshot("base", "v1").await;
+    host.create_fork("child", "base", "v1").await;
+    host.engine.soft_delete_disk(&base).await.unwrap();
+    host.engine.undelete_disk(&base, None, &renamed).await.unwrap();
+    flip_bit(&cluster, "heads/base/00000000");
+    flip_bit(&cluster, "heads/child/00000000");
+    host.engine.purge_damaged_heads(&base).await.unwrap();
+    flip_bit(&cluster, "heads/child/00000000");
+    cluster.assert_content("child", &image).await;
+
+    cluster.store.set_object("heads/renamed/00000000", None);
+    let problems = host.check_disks().await.problems;
+    assert!(
+        problems.iter().any(|problem| problem.contains("ancestor base has no intact head")),
+        "problems={problems:?}"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn fork_keeps_its_pin_if_its_new_head_is_purged_before_the_response() {
+    let (cluster, [fork, renamed]) = (Cluster::default(), ["fork", "renamed"].map(parse_name));
+    let (host, slow) = (cluster.start_host().await, cluster.start_host().await);
+    let image = host.create_filled_disk("base", 4).await;
+    host.create_snapshot("base", "v1").await;
+    let (gate, mut is_created) = (Gate::default(), false);
+    let shared = gate.clone();
+    slow.connection.set_interceptor(move |request| {
+        if !request.key.starts_with("heads/fork/") {
+            return None;
+        } else if is_created {
+            return Some(shared.hold_request());
+        }
+        is_created = request.method == Method::Put;
+        is_created.then_some(Fault::LoseResponse)
+    });
+    let purge_redirect = async {
+        gate.wait_until_reached().await;
+        host.engine.soft_delete_disk(&fork).await.unwrap();
+        host.engine.undelete_disk(&fork, None, &renamed).await.unwrap();
+        flip_bit(&cluster, "heads/fork/00000000");
+        flip_bit(&cluster, "heads/renamed/00000000");
+        host.engine.purge_damaged_heads(&fork).await.unwrap();
+        flip_bit(&cluster, "heads/renamed/00000000");
+        gate.open();
+    };
+    let [base, snapshot] = ["base", "v1"].map(parse_name);
+    futures::join!(slow.engine.create_fork(&fork, &base, &snapshot), purge_redirect).0.unwrap();
+    for name in ["fork", "base"] {
+        host.delete_disk(name).await;
+        host.collect_garbage().await;
+    }
+    cluster.assert_content("renamed", &image).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn lost_redirect_of_a_fork_is_reported_and_keeps_its_pin() {
+    let (cluster, [old, new], key) = (Cluster::default(), ["old", "new"].map(parse_name), "heads/old/00000000");
+    let host = cluster.start_host().await;
+    let image = host.create_filled_disk("base", 4).await;
+    host.create_snapshot("base", "v1").await;
+    host.create_fork("old", "base", "v1").await;
+    host.engine.soft_delete_disk(&old).await.unwrap();
+    host.engine.undelete_disk(&old, None, &new).await.unwrap();
+    cluster.store.set_object(key, None);
+    host.delete_disk("base").await;
+    for _ in 0..3 {
+        host.collect_garbage().await;
+    }
+    image.assert_equal(&*cluster.start_host().await.wake_disk("new").await).await;
+    let problems = host.check_disks().await.problems;
+    assert!(problems.len() == 1 && problems[0].contains(key), "problems={problems:?}");
 }

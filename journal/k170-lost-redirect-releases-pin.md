@@ -1,0 +1,17 @@
+# K170: a lost redirect released the pin of a live fork
+
+**Found by** an independent test of `fsck`. The first head of an undeleted fork, a redirect, was deleted. `fsck` was clean, and after the
+grace period GC deleted the fork's data.
+
+**Cause.** The pin names the fork's first key. `fsck` checked only that the pin exists, and GC took the absent head for an abandoned fork.
+
+**Fix.** `fsck` reports a needed pin whose key has no head, or that of another disk. GC keeps the pin if the absent head has a marker,
+which the undelete of a fork now writes itself, or with the evidence of [K171](k171-lost-head-releases-pin.md).
+
+**Rejected.** A search of all heads before each release would cost 40,000 GETs for each fork that a crash interrupts.
+
+**Cost.** A GET and a PUT for each undelete of a fork, and a GET for each fork in `fsck`.
+
+**Remainder.** Only `fsck` notices it if the marker is lost too or a new disk takes the key, and the fork has no packs or pins.
+
+**Tests.** `fencing/fsck_misses_lost_redirect_of_fork.py`, and `lost_redirect_of_a_fork_is_reported_and_keeps_its_pin`.
