@@ -144,6 +144,20 @@ impl DiskManager {
         }
     }
 
+    /// Like [`Self::ensure_released`]. An edit that needs no record does not need the log's descriptor either.
+    async fn release_for_edit(&self, name: &DiskName, options: ReleaseOptions) -> Result<StoredHead> {
+        match self.ensure_released(name, options).await {
+            Err(EngineError::Damaged(_)) if options.damage_policy == DamagePolicy::Ignore => {}
+            result => return result,
+        }
+        if let Some(Holder { log_id, .. }) = self.heads.read_live_head(Class::Control.into(), name).await?.head.holder
+            && let Err(EngineError::Damaged(_)) = self.descriptors.read_descriptor(Class::Control, log_id).await
+        {
+            self.recoverer.abandon_lost_descriptor(log_id).await?;
+        }
+        self.ensure_released(name, options).await
+    }
+
     pub(super) async fn edit_released_head(
         &self,
         name: &DiskName,
@@ -155,7 +169,7 @@ impl DiskManager {
             let mut head = stored.head.clone();
             edit(&mut head).map(|()| Some(head).filter(|head| *head != stored.head))
         };
-        let mut stored = self.ensure_released(name, options).await?;
+        let mut stored = self.release_for_edit(name, options).await?;
         let requester = Class::Control.into();
         loop {
             let current = match self.heads.try_load_snapshots(requester, stored, query).await? {
@@ -206,7 +220,7 @@ impl DiskManager {
                     current
                 }
             };
-            stored = self.ensure_released(name, options).await?;
+            stored = self.release_for_edit(name, options).await?;
             if stored.key != current.key {
                 return Err(EngineError::from_missing_disk(name));
             }

@@ -7,10 +7,12 @@ use std::sync::Arc;
 
 use futures::future::join_all;
 use futures::{StreamExt, stream};
-use wakedisk_format::{LogDescriptor, LogId, LogState, RecoveryOutcome};
+use tokio::time::sleep;
+use wakedisk_format::{LogDescriptor, LogId, LogState, LogStoreAddress, RecoveryOutcome};
 use wakedisk_store::Class;
 
 use super::Recoverer;
+use super::lost_descriptor::is_replacement_descriptor;
 use super::seal::{HEADER_READS_PER_LANE, MAX_SEAL_SIZE};
 use crate::bucket::SlotId;
 use crate::error::Result;
@@ -47,7 +49,9 @@ impl Recoverer {
             return Ok(());
         }
         let clean_up_log_stores = async {
-            if descriptor.log_stores.is_empty() || self.logs.contains(log_id) {
+            if self.list_log_stores(&descriptor).is_empty()
+                || self.logs.get_newest().is_some_and(|log| log.id == log_id)
+            {
             } else if self.confirm_same_bucket(log_id).await {
                 self.clean_up_log_stores(Class::Gc, log_id, &descriptor).await;
             } else {
@@ -91,14 +95,23 @@ impl Recoverer {
         self.descriptors.delete_marker(class, log_id).await;
     }
 
+    /// Returns the log stores that may have slots of the log. Those of a lost descriptor can be any that this host knows.
+    fn list_log_stores(&self, descriptor: &LogDescriptor) -> Vec<LogStoreAddress> {
+        match is_replacement_descriptor(descriptor) {
+            true => self.log_stores.connected.lock().keys().cloned().collect(),
+            false => descriptor.log_stores.clone(),
+        }
+    }
+
     /// Waits for log stores that are down.
     async fn clean_up_log_stores(&self, class: Class, log_id: LogId, descriptor: &LogDescriptor) {
-        let clean_up = async |index| {
-            if let Err(error) = self.clean_up_log_store(class, log_id, descriptor, index).await {
+        let addresses = self.list_log_stores(descriptor);
+        let clean_up = async |index: usize| {
+            if let Err(error) = self.clean_up_log_store(class, log_id, descriptor, &addresses[index]).await {
                 tracing::warn!(log = %log_id, %error, "leaving the log's records in a log store");
             }
         };
-        let indices = 0..descriptor.log_stores.len();
+        let indices = 0..addresses.len();
         join_all(indices.map(|index| self.run_once((log_id, Some(index)), clean_up(index)))).await;
     }
 
@@ -108,13 +121,16 @@ impl Recoverer {
         class: Class,
         log_id: LogId,
         descriptor: &LogDescriptor,
-        store_index: usize,
+        address: &LogStoreAddress,
     ) -> Result<()> {
-        let slots = &self.log_stores.connect(&descriptor.log_stores[store_index])?.slots;
+        let slots = &self.log_stores.connect(address)?.slots;
         // Covers all stores, so that two addresses of one bucket do not delete each other's seals.
         let lanes = descriptor.lane_groups.iter().flat_map(|group| group.iter_lanes());
-        let floors = BTreeMap::from_iter(lanes.map(|lane| (lane.number, lane.slots.start)));
+        let mut floors = BTreeMap::from_iter(lanes.map(|lane| (lane.number, lane.slots.start)));
         let listed = slots.list_slot_sizes(class, log_id).await;
+        if is_replacement_descriptor(descriptor) {
+            floors.extend(listed.iter().map(|(id, _)| (id.lane, 0)));
+        }
         let find_tail = |(id, _): &(SlotId, u64)| Some((id.lane, id.slot.max(*floors.get(&id.lane)?)));
         let tails: BTreeMap<usize, u64> = listed.iter().filter_map(find_tail).collect();
         let seal_lane = |(lane, mut slot)| async move {

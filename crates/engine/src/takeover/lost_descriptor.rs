@@ -15,6 +15,11 @@ use crate::util::request_scope::check_request_scope;
 /// No such table is ever written, so no release replays a log whose floors and lane groups are unknown.
 const LOST_CHECKPOINT_TABLE: u64 = u64::MAX;
 
+/// Returns whether `descriptor` has replaced a lost one, so that the log's stores and lane groups are unknown.
+pub(super) fn is_replacement_descriptor(descriptor: &LogDescriptor) -> bool {
+    descriptor.checkpoint_table == Some(LOST_CHECKPOINT_TABLE)
+}
+
 impl Recoverer {
     /// Replaces a descriptor that stays lost by one that lists all the log's disks as damaged.
     pub async fn abandon_lost_descriptor(self: &Arc<Self>, log_id: LogId) -> Result<()> {

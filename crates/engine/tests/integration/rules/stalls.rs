@@ -201,3 +201,53 @@ async fn sweep_neither_marks_nor_cleans_up_a_log_that_is_active_or_holds_a_damag
         assert!(!scenario.cluster.store.list_keys("logs/").iter().any(|key| key.ends_with("/witnessed")));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn restore_and_purge_need_no_descriptor_and_keep_the_flushes_of_other_disks() {
+    for (is_purge, replacement) in [(false, Some("damaged".into())), (true, None)] {
+        let (mut scenario, name) = (Scenario::start().await, parse_name("discarded"));
+        let snapshot_image = scenario.holder.create_filled_disk("discarded", 1).await;
+        scenario.holder.create_snapshot("discarded", "v1").await;
+        let disk = scenario.holder.wake_disk("discarded").await;
+        Image::default().write_blocks(&disk, [0]).await;
+        wakedisk_block::BlockDevice::flush(&*disk).await.unwrap();
+        scenario.write_and_flush([0]).await;
+        scenario.holder.process.crash();
+        sleep_seconds(1).await;
+        let (store, host) = (&scenario.cluster.store, &scenario.peer);
+        let descriptor = store.get_object(&scenario.descriptor_key);
+        store.set_object(&scenario.descriptor_key, replacement);
+        if is_purge {
+            host.engine.purge_disk(&name, None).await.unwrap();
+        } else {
+            host.engine.restore_snapshot(&name, &parse_name("v1")).await.unwrap();
+            snapshot_image.assert_equal(&*host.wake_disk("discarded").await).await;
+        }
+        sleep_seconds(60).await;
+        host.engine.sweep_logs().await;
+        let result = host.engine.wake_disk(&parse_name("disk"), WakeMode::Force).await;
+        assert!(matches!(result, Err(EngineError::Damaged(_))));
+        store.set_object(&scenario.descriptor_key, descriptor);
+        scenario.image.assert_equal(&*start_forced_wake(host, "disk").await).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn records_behind_a_lost_descriptor_are_deleted_with_the_last_disk() {
+    let configure = |config: &mut wakedisk_engine::EngineConfig| config.log_stores = Zones::list_addresses();
+    let mut scenario = Scenario::start_configured(configure).await;
+    let host = scenario.cluster.start_configured_host(configure).await;
+    sleep_seconds(5).await;
+    scenario.write_and_flush([0]).await;
+    scenario.holder.process.crash();
+    let zones = &scenario.cluster.zones.0;
+    let list_all_commits = || Vec::from_iter(zones.iter().flat_map(list_commits));
+    let commits = list_all_commits();
+    assert!(!commits.is_empty());
+    scenario.cluster.store.set_object(&scenario.descriptor_key, None);
+    for (name, expected) in [("other", commits), ("disk", Vec::new())] {
+        host.engine.purge_disk(&parse_name(name), None).await.unwrap();
+        sleep_seconds(30).await;
+        assert_eq!(list_all_commits(), expected, "name={name}");
+    }
+}
