@@ -31,9 +31,12 @@ pub fn observe_zonal_seals(world: &Arc<World>) {
         if world.scenario.erasable_zone == Some(zone) && world.scenario.zone_loss != ZoneLoss::Swap {
             continue;
         }
+        // The guests of the first wakes have flushed before the observer is set.
+        let is_stored_commit = |key: &String| store.get_object(key).is_some_and(|bytes| is_commit(key, &bytes));
+        commit_keys.lock().extend(store.list_keys("logs/").into_iter().filter(is_stored_commit));
         let (weak_world, commit_keys) = (Arc::downgrade(world), commit_keys.clone());
         store.set_observer(move |key, old, new| {
-            if new.is_some_and(|new| matches!(CommitHeader::decode(key, new), Ok((CommitHeader::Records { .. }, _)))) {
+            if new.is_some_and(|new| is_commit(key, new)) {
                 commit_keys.lock().insert(key.to_owned());
             }
             if let (Some(world), Some(old), None) = (weak_world.upgrade(), old, new)
@@ -48,6 +51,10 @@ pub fn observe_zonal_seals(world: &Arc<World>) {
             }
         });
     }
+}
+
+fn is_commit(key: &str, bytes: &[u8]) -> bool {
+    matches!(CommitHeader::decode(key, bytes), Ok((CommitHeader::Records { .. }, _)))
 }
 
 /// Returns whether an exchange of addresses or a misrouting has occurred. Both need `ZoneLoss::Swap`.
