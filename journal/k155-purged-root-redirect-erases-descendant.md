@@ -10,7 +10,7 @@ The redirect was purged and the fork restored. Once both disks were purged, GC d
 **Rejected.** Refusing the purge. A damaged head without a pin may be the redirect of any root disk, so every unrelated damaged fork
 would block it, and two names could block each other.
 
-**Cost.** The descendants do not inherit the parent's packs, so the unused ones stay as long as they do.
+**Cost.** The descendants did not inherit the parent's packs until the fix of [K173](k173-purged-redirect-stops-erasure.md).
 
 **Remainder.** Collectors of 0.3.0 have the bug. `fsck` could not reach the parent either: [K172](k172-fsck-misses-moved-parent.md).
 

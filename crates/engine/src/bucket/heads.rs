@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::{Stream, StreamExt, stream};
 use wakedisk_format::{
-    DiskKey, DiskName, DiskState, FORMAT_1_FINAL_TOMBSTONE_SIZE, Head, Marker, SnapshotId, SnapshotName,
+    DiskId, DiskKey, DiskName, DiskState, FORMAT_1_FINAL_TOMBSTONE_SIZE, Head, Marker, SnapshotId, SnapshotName,
     SnapshotObjectId, encode_object, keys,
 };
 use wakedisk_store::{
@@ -19,10 +19,12 @@ use crate::error::{EngineError, Result};
 use crate::pacing::hedging::HedgeBudget;
 use crate::protocol;
 use crate::protocol::snapshot_pages::{IdentifiedPage, extract_pages, inline_pages, restore_unchanged_pages};
+use crate::util::bounded_map::{BoundedMap, create_bounded_map};
 use crate::util::request_scope::check_request_scope;
 
 /// A proxy may have sent a refused PUT twice. That matters only if other hosts had the time to see and undo its effect.
 const MAX_PROMPT_REFUSAL_DURATION: Duration = Duration::from_secs(1);
+const MAX_ANCESTOR_KEY_COUNT: u64 = 1024;
 
 /// One version of a head.
 #[derive(Debug, Clone)]
@@ -120,6 +122,8 @@ pub(crate) struct HeadStore {
     environment: Arc<dyn Environment>,
     snapshot_pages: SnapshotPageStore,
     snapshots_per_page: usize,
+    /// The keys that [`Self::resolve_ancestor`] has found by a search.
+    pub(super) ancestor_keys: BoundedMap<DiskId, DiskKey>,
 }
 
 impl HeadStore {
@@ -134,7 +138,8 @@ impl HeadStore {
         snapshots_per_page: usize,
     ) -> Arc<Self> {
         let snapshot_pages = SnapshotPageStore::new(store.clone());
-        Arc::new(Self { store, hedges, environment, snapshot_pages, snapshots_per_page })
+        let ancestor_keys = create_bounded_map(MAX_ANCESTOR_KEY_COUNT);
+        Arc::new(Self { store, hedges, environment, snapshot_pages, snapshots_per_page, ancestor_keys })
     }
 
     /// Returns a copy that has no page of snapshots cached.
@@ -311,7 +316,7 @@ impl HeadStore {
         loop {
             let child = inherited.last().map_or(head, |stored| &stored.head);
             let Some(link) = child.shortcut.as_ref().or(child.parent.as_ref()) else { return Ok(inherited) };
-            let ancestor = self.resolve_head(requester, &link.key).await?;
+            let Some(ancestor) = self.resolve_ancestor(requester, link).await? else { return Ok(inherited) };
             match &ancestor.head.successor {
                 Some(successor) if successor.disk_id == child.id || child.shortcut.is_some() => {
                     inherited.push(ancestor)

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::future::ready;
 
 use futures::{StreamExt, stream};
-use wakedisk_format::{DiskId, DiskKey, DiskState, Head};
+use wakedisk_format::{DiskId, DiskKey, DiskState, Head, Parent};
 use wakedisk_store::Requester;
 
 use super::{HeadStore, StoredHead};
@@ -45,6 +45,31 @@ impl HeadStore {
     /// Reads the current head of the disk that has or had a head at `key`.
     pub async fn resolve_head(&self, requester: Requester, key: &DiskKey) -> Result<StoredHead> {
         self.follow_destinations(requester, self.read_existing_head(requester, key).await?).await
+    }
+
+    /// Reads the current head of the disk that `link` names. If the purge of a damaged head has ended its redirects, this
+    /// searches the bucket, and returns `None` unless an intact head has `link.disk_id`.
+    pub async fn resolve_ancestor(&self, requester: Requester, link: &Parent) -> Result<Option<StoredHead>> {
+        let is_unresolved =
+            |head: &Head| soft_deletion::is_replacement_tombstone(head) || head.state == DiskState::Moved;
+        let is_ancestor = |stored: &StoredHead| stored.head.id == link.disk_id && !is_unresolved(&stored.head);
+        let stored = self.resolve_head(requester, &link.key).await?;
+        if !is_unresolved(&stored.head) {
+            return Ok(Some(stored));
+        }
+        let cached_key = self.ancestor_keys.lock().get(&link.disk_id).cloned();
+        if let Some(key) = cached_key
+            && let Some(stored) = self.resolve_head(requester, &key).await.ok().filter(is_ancestor)
+        {
+            return Ok(Some(stored));
+        }
+        // A head with a destination may be the source of an undelete that has taken effect.
+        let heads = self.search_heads(requester, link.disk_id).await?.heads;
+        let Some((key, _)) = heads.into_iter().min_by_key(|(_, head)| head.destination.is_some()) else {
+            return Ok(None);
+        };
+        self.ancestor_keys.lock().insert(link.disk_id, key.clone());
+        Ok(Some(self.resolve_head(requester, &key).await?).filter(is_ancestor))
     }
 
     /// Reads every head in the bucket to find those of `disk_id`. No redirect leads past a replacement tombstone.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use wakedisk_format::{DiskId, DiskState, Head, Pin, PinId};
+use wakedisk_format::{DiskId, Head, Pin, PinId};
 
 use super::{Checker, REQUESTER};
 use crate::bucket::{HeadStore, PinStore};
@@ -56,18 +56,10 @@ impl Checker<'_> {
         };
         // GC removes a successor before it deletes that successor's pin, so the reads are in the opposite order.
         let body = PinStore { store: &self.fsck.store, requester: REQUESTER }.read_pin(pin).await?;
-        let mut stored = self.heads.resolve_head(REQUESTER, &parent.key).await?;
-        // The purge of a damaged head has ended the redirects, but the parent may have a head at another key.
-        if is_replacement_tombstone(&stored.head) || stored.head.state == DiskState::Moved {
-            match self.heads.search_heads(REQUESTER, parent.disk_id).await?.heads.pop_first() {
-                Some((key, _)) => stored = self.heads.resolve_head(REQUESTER, &key).await?,
-                None if has_ancestor_packs => {
-                    let message = format!("its ancestor {} has no intact head, but it needs packs", parent.key.name);
-                    return Err(EngineError::Damaged(message));
-                }
-                None => return Ok(None),
-            }
-        }
+        let Some(stored) = self.heads.resolve_ancestor(REQUESTER, parent).await? else {
+            let message = format!("its ancestor {} has no intact head, but it needs packs", parent.key.name);
+            return if has_ancestor_packs { Err(EngineError::Damaged(message)) } else { Ok(None) };
+        };
         let parent_head = self.heads.load_snapshot_by_id(REQUESTER, stored, parent.snapshot_id).await?.head;
         if !parent_head.is_pin_needed() && !has_ancestor_packs {
             return Ok(None);

@@ -77,8 +77,8 @@ impl Collection<'_> {
     pub(super) async fn is_parent_transferred(self, head: &Head) -> Result<bool> {
         let Some(parent) = &head.parent else { return Ok(false) };
         self.charge_operations(1).await;
-        let stored = self.collector.heads.resolve_head(self.get_requester(), &parent.key).await?;
-        Ok(stored.head.successor.is_some_and(|successor| successor.disk_id == head.id))
+        let stored = self.collector.heads.resolve_ancestor(self.get_requester(), parent).await?;
+        Ok(stored.and_then(|stored| stored.head.successor).is_some_and(|successor| successor.disk_id == head.id))
     }
 
     /// An inventory comes from one listing, which may be corrupted, and no pass lists a skipped ancestor again.

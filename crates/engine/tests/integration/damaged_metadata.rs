@@ -1,9 +1,13 @@
 //! A damaged head or snapshot directory affects only what needs it.
 
+use std::time::Duration;
+
 use wakedisk_engine::EngineError;
 use wakedisk_sim::{Fault, Method};
 
 use crate::fixture::{Cluster, Gate, Host, Image, parse_name, sleep_seconds};
+
+const SOURCE_RETENTION: Duration = Duration::from_secs(600);
 
 fn flip_bit(cluster: &Cluster, key: &str) {
     let mut bytes = cluster.store.get_object(key).unwrap().to_vec();
@@ -455,7 +459,8 @@ async fn purge_of_a_damaged_head_keeps_the_disk_whose_undelete_it_preempted() {
 
 /// Deletes the disk `source`, and crashes its undelete as `middle` before or after the creation of that head.
 async fn crash_undelete(cluster: &Cluster, is_destination_created: bool) {
-    let (undeleter, [source, middle]) = (cluster.start_host().await, ["source", "middle"].map(parse_name));
+    let undeleter = cluster.start_configured_host(|config| config.gc.delete_retention = SOURCE_RETENTION).await;
+    let [source, middle] = ["source", "middle"].map(parse_name);
     undeleter.engine.soft_delete_disk(&source).await.unwrap();
     let destination_gate = undeleter.hold_requests(Method::Put, "heads/middle/");
     let wait_for_crash_point = async {
@@ -530,7 +535,7 @@ async fn undelete_with_an_unknown_outcome_never_gives_packs_a_second_owner() {
                 assert!(matches!(result, Err(EngineError::NotFound(_))), "result={result:?}");
             }
             "purge" => host.engine.purge_disk(&source, None).await.unwrap(),
-            _ => sleep_seconds(wakedisk_engine::GcConfig::default().delete_retention.as_secs()).await,
+            _ => sleep_seconds(SOURCE_RETENTION.as_secs()).await,
         }
         for _ in 0..2 {
             host.collect_garbage().await;
@@ -672,4 +677,36 @@ async fn lost_redirect_of_a_fork_is_reported_and_keeps_its_pin() {
     image.assert_equal(&*cluster.start_host().await.wake_disk("new").await).await;
     let problems = host.check_disks().await.problems;
     assert!(problems.len() == 1 && problems[0].contains(key), "problems={problems:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn fork_inherits_the_packs_of_a_parent_whose_redirect_was_purged() {
+    for purged_name in ["base", "middle"] {
+        let (cluster, [base, middle, last]) = (Cluster::default(), ["base", "middle", "last"].map(parse_name));
+        let host = cluster.start_host().await;
+        let image = host.create_filled_disk("base", 4).await;
+        host.create_snapshot("base", "v1").await;
+        host.create_fork("child", "base", "v1").await;
+        let child_image = host.update_disk("child", &image, [0]).await;
+        let child_pack_keys = cluster.store.list_keys("packs/");
+        host.update_disk("base", &image, [1, 2]).await;
+        let mut unused_pack_keys = cluster.store.list_keys("packs/");
+        unused_pack_keys.retain(|key| !child_pack_keys.contains(key));
+        assert!(!unused_pack_keys.is_empty());
+        for (source, destination) in [(&base, &middle), (&middle, &last)] {
+            host.engine.soft_delete_disk(source).await.unwrap();
+            host.engine.undelete_disk(source, None, destination).await.unwrap();
+        }
+        flip_bit(&cluster, &format!("heads/{purged_name}/00000000"));
+        flip_bit(&cluster, "heads/child/00000000");
+        host.engine.purge_damaged_heads(&parse_name(purged_name)).await.unwrap();
+        flip_bit(&cluster, "heads/child/00000000");
+        host.delete_disk("last").await;
+        for _ in 0..2 {
+            host.collect_garbage().await;
+        }
+        unused_pack_keys.retain(|key| cluster.store.get_object(key).is_some());
+        assert_eq!(unused_pack_keys, [""; 0], "purged_name={purged_name}");
+        cluster.assert_content("child", &child_image).await;
+    }
 }
