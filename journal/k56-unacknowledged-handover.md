@@ -21,5 +21,15 @@ live log whose process had never opened the disk, and nothing released it.
 
 **Tests.** Those in `handover/adoption.rs`. Only `hung_cache_during_upgrade.py` covers the cache device.
 
-**Open.** A disk that the successor cannot serve is not handed back. That needs the whole hand-over in reverse, since one
-process must end up with all disks.
+## A longer shortage
+
+After 30 s without a free descriptor, the successor dropped the disk and ended its guest. It now waits without a timeout, as for the store, and
+also until the server can duplicate what it has received. The operator can end the wait with `prlimit`, which the log says.
+
+Handing the disk back was rejected: the process that cannot receive a descriptor cannot pass its other guests back either, and one process must end
+up with all disks. If the successor dies, its guests end as in any crash. The predecessor cannot continue them, since it does not know
+which of their writes the successor has completed.
+
+**Cost.** API requests and a stop wait too. **Tests.** `disk_waits_for_free_descriptors_in_the_successor` now holds the shortage for 35 s, and
+`upgrade/unserved_disk_is_not_handed_back.py` for 40 s. `command_reports_a_disk_that_the_successor_could_not_receive` relied on the timeout, and
+now kills the waiting successor.

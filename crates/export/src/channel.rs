@@ -1,10 +1,12 @@
 //! Messages with file descriptors between two processes.
 
+use std::future::ready;
 use std::io::{self, IoSlice, IoSliceMut};
 use std::mem::MaybeUninit;
 use std::os::fd::AsFd;
 use std::time::Duration;
 
+use rustix::io::Errno;
 use rustix::net::{
     RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, ReturnFlags, SendAncillaryBuffer, SendAncillaryMessage,
     SendFlags, recvmsg, sendmsg,
@@ -21,8 +23,8 @@ const MAX_BATCH_SIZE: usize = 253;
 const CONTROL_SIZE: usize = rustix::cmsg_space!(ScmRights(MAX_BATCH_SIZE));
 const BATCH_MARKER: u8 = b'D';
 const VALUE_MARKER: u8 = b'V';
-/// How long a batch waits for free descriptors. A message whose batch has waited this long is dropped.
-const DESCRIPTOR_TIMEOUT: Duration = Duration::from_secs(30);
+/// What a server opens for a connection that it continues.
+const SPARE_DESCRIPTOR_COUNT: usize = 8;
 const DESCRIPTOR_RETRY_DELAY: Duration = Duration::from_millis(20);
 
 /// Sends one `BATCH_MARKER` for each batch of descriptors, then `VALUE_MARKER`, a length and the encoded `message`.
@@ -42,14 +44,11 @@ pub async fn send_message(stream: &mut UnixStream, message: &impl Serialize) -> 
     stream.write_all(&[&[VALUE_MARKER][..], &(bytes.len() as u64).to_be_bytes(), &bytes].concat()).await
 }
 
-/// After an error of the kind `InvalidData`, only this message is lost. Not cancel-safe.
+/// Waits for free descriptors without a timeout. After an error of the kind `InvalidData`, only this message is lost. Not cancel-safe.
 pub async fn receive_message<T: DeserializeOwned>(stream: &mut UnixStream) -> io::Result<T> {
-    let (mut descriptors, mut limit_error) = (Vec::new(), None);
+    let mut descriptors = Vec::new();
     loop {
-        match peek_descriptors(stream).await {
-            Err(error) if error.kind() == io::ErrorKind::QuotaExceeded => limit_error = Some(error),
-            batch => descriptors.extend(batch?),
-        }
+        descriptors.extend(peek_descriptors(stream).await?);
         match stream.read_u8().await? {
             BATCH_MARKER => {}
             VALUE_MARKER => break,
@@ -60,24 +59,39 @@ pub async fn receive_message<T: DeserializeOwned>(stream: &mut UnixStream) -> io
     if stream.take(length).read_to_end(&mut bytes).await? as u64 != length {
         return Err(io::ErrorKind::UnexpectedEof.into());
     }
-    let value = limit_error.map_or_else(|| decode_value(&bytes, descriptors), Err);
-    value.map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
+    decode_value(&bytes, descriptors).map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
 }
 
 /// Returns the descriptors of the next byte. A read would discard those that exceed the open-file limit.
 async fn peek_descriptors(stream: &UnixStream) -> io::Result<Vec<Descriptor>> {
-    let mut retry_time = Duration::ZERO;
+    let receive = || receive_with_descriptors::<1>(stream, RecvFlags::PEEK);
+    let is_shortage = |error: &io::Error| error.kind() == io::ErrorKind::QuotaExceeded;
+    Ok(retry_during_shortage(|| stream.async_io(Interest::READABLE, receive), is_shortage).await?.1)
+}
+
+/// Waits until this process can duplicate the descriptors of `value`, and open [`SPARE_DESCRIPTOR_COUNT`] more.
+pub async fn wait_for_free_descriptors(value: &impl Serialize) {
+    let count = encode_value(value).map_or(0, |(_, descriptors)| descriptors.len()) + SPARE_DESCRIPTOR_COUNT;
+    let open_descriptors = || ready((0..count).map(|_| io::stderr().as_fd().try_clone_to_owned()).collect());
+    let is_shortage = |error: &io::Error| Errno::from_io_error(error) == Some(Errno::MFILE);
+    drop(retry_during_shortage::<Vec<_>, _>(open_descriptors, is_shortage).await);
+}
+
+async fn retry_during_shortage<T, F: Future<Output = io::Result<T>>>(
+    operation: impl Fn() -> F,
+    is_shortage: impl Fn(&io::Error) -> bool,
+) -> io::Result<T> {
+    let mut has_warned = false;
     loop {
-        match stream.async_io(Interest::READABLE, || receive_with_descriptors::<1>(stream, RecvFlags::PEEK)).await {
-            Err(error) if error.kind() == io::ErrorKind::QuotaExceeded && retry_time < DESCRIPTOR_TIMEOUT => {
-                if retry_time.is_zero() {
-                    tracing::warn!(%error, "waiting for free descriptors");
+        match operation().await {
+            Err(error) if is_shortage(&error) => {
+                if !std::mem::replace(&mut has_warned, true) {
+                    tracing::warn!(%error, "waiting for free descriptors; `prlimit --nofile` raises the limit");
                 }
             }
-            result => return result.map(|(_, descriptors)| descriptors),
+            result => return result,
         }
         tokio::time::sleep(DESCRIPTOR_RETRY_DELAY).await;
-        retry_time += DESCRIPTOR_RETRY_DELAY;
     }
 }
 

@@ -10,7 +10,7 @@ mod transmission_lock;
 mod uri;
 
 pub use budget::MemoryBudget;
-pub use channel::{receive_message, receive_with_descriptors, send_message};
+pub use channel::{receive_message, receive_with_descriptors, send_message, wait_for_free_descriptors};
 pub use descriptor::Descriptor;
 pub use hang_up::wait_for_hang_up;
 pub use listener::{Connection, DetachedServer, Listener, SessionState, Shutdown};

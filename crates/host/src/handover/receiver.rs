@@ -11,7 +11,7 @@ use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use wakedisk_cache::Cache;
 use wakedisk_engine::{DiskName, ReceivingLog};
-use wakedisk_export::{receive_message, send_message};
+use wakedisk_export::{receive_message, send_message, wait_for_free_descriptors};
 
 use super::container::refuse_main_process;
 use super::descriptor_limit::check_descriptor_limit;
@@ -165,6 +165,8 @@ async fn adopt_disk(
             .await
         };
         drop(tokio::time::timeout(CACHE_INSERTION_TIMEOUT, insertion).await);
+        // A server that cannot duplicate its connection disconnects the guest.
+        wait_for_free_descriptors(&socket).await;
         exports.open_export(disk, options, limits, ExportSource::Adoption(socket.into())).await.map(drop)
     });
     adoption.await

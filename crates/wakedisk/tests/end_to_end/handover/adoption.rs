@@ -71,6 +71,8 @@ async fn disk_waits_for_free_descriptors_in_the_successor() {
     set_descriptor_limit(get_pid(&successor), Some(3));
     fixture.get_store_control().clear_faults().await.unwrap();
     wait_until("a receive without descriptors", async || successor.read_log_tail().contains("open-file limit")).await;
+    // An earlier version dropped the disk after 30 s.
+    tokio::time::sleep(Duration::from_secs(35)).await;
     set_descriptor_limit(get_pid(&successor), getrlimit(Resource::Nofile).maximum);
     host.switch_to(successor).await.unwrap();
     for (_, client) in [moved, stalled] {
@@ -98,12 +100,14 @@ async fn command_reports_a_disk_that_the_successor_could_not_receive() {
     set_descriptor_limit(successor.0, Some(3));
     fixture.get_store_control().clear_faults().await.unwrap();
 
-    let output = upgrade.await.unwrap();
-    set_descriptor_limit(successor.0, getrlimit(Resource::Nofile).maximum);
-    let report: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
-    assert_eq!((output.status.code(), &report["lost_disks"]), (Some(1), &serde_json::json!([stalled.disk])));
+    wait_until("a receive without descriptors", async || predecessor.read_log_tail().contains("open-file limit")).await;
     assert_eq!(moved.read(0, DATA.len()).await.unwrap(), DATA);
-    let attachment = fixture.wake_disk(&stalled.disk, 0, false).await;
+    drop(successor);
+
+    let output = upgrade.await.unwrap();
+    let message = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.code() == Some(1) && message.contains("2 disks (nbd, vhost-user-blk)"), "{message}");
+    let attachment = fixture.wake_disk(&stalled.disk, 0, true).await;
     let client = wakedisk_nbd::Client::connect(&attachment.uri).await.unwrap();
     assert_eq!(client.read(0, DATA.len()).await.unwrap(), DATA);
 }
