@@ -13,9 +13,10 @@ store. The predecessor's death ends the transfer.
 
 **Limit.** While a predecessor of 0.3.0 finishes its API requests, for up to 5 s, no process answers the probe.
 
-**Still open.** An independent test of the fix changed `listen` in the upgrade. The predecessor has then stopped its API, and the successor
-serves only the new address, so nothing answers at the one in the heads. The successor would have to serve both until the transfer ends,
-which is not built. `upgrade/forced_wake_during_address_change_exposes_disk.py` is an expected failure.
+**Another address.** An independent test of the fix changed `listen` in the upgrade. The predecessor had stopped its API, and the successor
+served only the new address, so nothing answered at the one in the heads. It now serves the inherited listener too, until the transfer ends.
+That does not help if the upgrade also turns TLS on or off, or if the new settings would expose tokens at the previous address.
 
-**Tests.** `successor_confirms_the_attachments_that_its_predecessor_still_serves` and
-`upgrade/forced_wake_during_stalled_upgrade_exposes_disk.py`.
+**Tests.** `successor_confirms_the_attachments_that_its_predecessor_still_serves`,
+`successor_with_another_address_serves_the_previous_one_until_the_transfer_ends`,
+`upgrade/forced_wake_during_stalled_upgrade_exposes_disk.py` and `upgrade/forced_wake_during_address_change_exposes_disk.py`.

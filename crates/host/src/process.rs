@@ -72,6 +72,12 @@ pub async fn run(args: HostArgs) -> anyhow::Result<()> {
     };
     let address = listener.local_addr()?;
     settings.check_token_protection(address)?;
+    // The heads of the disks that the predecessor still serves name its address, which it stops serving.
+    let previous_listener = inherited.filter(|resources| resources.api_address != settings.listen);
+    let previous_listener = previous_listener.map(|resources| resources.api_listener.duplicate()).transpose()?;
+    let mut previous_listener = previous_listener.filter(|listener: &TcpListener| {
+        listener.local_addr().is_ok_and(|address| settings.check_token_protection(address).is_ok())
+    });
 
     let token = tokens.get_host_token();
     let (daemon, shared) = tokio::select! {
@@ -85,24 +91,35 @@ pub async fn run(args: HostArgs) -> anyhow::Result<()> {
     let mut control = ControlSocket::open(&settings.socket_dir, control_listener, daemon.exports.clone(), shared)?;
     let (listener, gate) = (Arc::new(listener), RequestGate::default());
     let router = routes::build_router(daemon.clone(), tokens).layer(axum::Extension(gate.clone()));
-    let start_server = || {
+    let serve_listener = |listener| {
         let handle = ServerHandle::default();
-        let (listener, tls_config, router, server_handle) =
-            (listener.clone(), tls_config.clone(), router.clone(), handle.clone());
+        let (tls_config, router, server_handle) = (tls_config.clone(), router.clone(), handle.clone());
         let server = tokio::spawn(async move {
             let listener = duplicate_listener(listener).await;
             serve_api(listener, tls_config, router, server_handle, wakedisk_api::IDLE_TIMEOUT).await
         });
         (handle, server)
     };
+    let start_server = || serve_listener(listener.clone());
+    let mut serve_previous_address = || {
+        let Some(listener) = previous_listener.take() else { return };
+        let ((handle, _), transfer_end) = (serve_listener(Arc::new(listener)), gate.has_transfer_ended.clone());
+        tokio::spawn(
+            transfer_end.cancelled_owned().then(async move |()| handle.stop_gracefully(HANDOVER_RESPONSE_GRACE).await),
+        );
+    };
     let mut early_server = None;
     let transfer = match predecessor {
         Some(predecessor) => {
-            let start_early_server = &mut || early_server = Some(start_server());
+            let start_early_server = &mut || {
+                early_server = Some(start_server());
+                serve_previous_address();
+            };
             Some(predecessor.begin_transfer(daemon.exports.clone(), sockets, cache, start_early_server).await?)
         }
         None => None,
     };
+    serve_previous_address();
     // Until this completes, disks can arrive that a shutdown or another hand-over would miss.
     let transfer = tokio::spawn(OptionFuture::from(transfer)).map(drop).shared();
     let (exports, transfer_end, has_transfer_ended) =

@@ -12,12 +12,16 @@ use super::*;
 
 /// Starts an upgrade of the first host, and returns its successor once that waits only for the disk `disk-1`.
 async fn start_stalled_upgrade(fixture: &Fixture, arguments: &[&str]) -> Arc<wakedisk_dev_cluster::Process> {
-    let fault =
-        Fault::new(FaultKind::Disconnect).with_request_kind(RequestKind::Put).with_key_containing("heads/disk-1/");
-    fixture.get_store_control().add_fault(&fault).await.unwrap();
+    stall_second_disk(fixture).await;
     let successor = fixture.get_host(0).spawn_successor(arguments).unwrap();
     wait_until("the move of one disk", async || successor.read_log_tail().contains("epoch=2")).await;
     successor
+}
+
+async fn stall_second_disk(fixture: &Fixture) {
+    let fault =
+        Fault::new(FaultKind::Disconnect).with_request_kind(RequestKind::Put).with_key_containing("heads/disk-1/");
+    fixture.get_store_control().add_fault(&fault).await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -262,4 +266,19 @@ async fn successor_confirms_the_attachments_that_its_predecessor_still_serves() 
     host.kill();
     fixture.get_store_control().clear_faults().await.unwrap();
     wait_until("the refusal of the probe", async || host.client().probe_attachment(&id).await.is_err()).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn successor_with_another_address_serves_the_previous_one_until_the_transfer_ends() {
+    let fixture = Fixture::start(StoreKind::DevStore, 1).await;
+    let (host, _guests) = (fixture.get_host(0), create_guests(&fixture, 2).await);
+    let id = host.client().get_disk_status("disk-1").await.unwrap().export.unwrap().attachment;
+    let mut command = crate::restart::HostCommand::read(&host.get_process());
+    let index = command.arguments.iter().position(|argument| argument == "--listen").unwrap();
+    command.arguments.splice(index..index + 2, ["--replace", "--listen=127.0.0.1:0"].map(String::from));
+    stall_second_disk(&fixture).await;
+    let _successor = command.start_with_wrapper(&["env"]).await;
+    host.client().probe_attachment(&id).await.unwrap();
+    fixture.get_store_control().clear_faults().await.unwrap();
+    wait_until("the closing of the previous address", async || host.client().check_health().await.is_err()).await;
 }
