@@ -11,7 +11,8 @@ and the refusal stands. A later release answers, and makes its own check.
 That check had the same mistake if the parent exited before the daemon had started, as in `docker exec sh -c 'nohup ... &'`. Such a
 daemon is in its shell's session, which a child of PID 1 cannot be, so it now counts as adopted.
 
-**Limit.** A daemon whose parent exits at once, and that is in the session of PID 1 or in its own (`setsid -f`), looks like the child
-of an init that waits for it. It is refused, and `wakedisk host --replace` upgrades it. `api/upgrade_refuses_session_leader.py` shows that.
+A daemon that was started with `setsid -f` still looked like the child of an init that waits for it. No check can tell them apart, since only
+init's program decides whether it exits. The [fix of K181](k181-upgrade-under-entrypoint-script.md) removes the check, and with it the refusal.
 
-**Tests.** `daemon_that_the_init_of_a_container_has_adopted_is_upgraded` and `api/upgrade_refuses_reparented_daemon.py`.
+**Tests.** `daemon_that_the_init_of_a_container_has_adopted_is_upgraded`, `api/upgrade_refuses_reparented_daemon.py` and
+`api/upgrade_refuses_session_leader.py`.

@@ -4,8 +4,7 @@ Found by an independent test of open leads.
 
 The kernel kills a PID namespace when its first process exits, and the successor with it.
 
-**Fix.** PID 1 refuses a hand-over within its namespace. So does, for `wakedisk upgrade`, a direct child of that process
-without `NOTIFY_SOCKET`. Longer chains of wrappers that each exit with their child are not detected.
+**Fix.** PID 1 refuses a hand-over within its namespace. Its descendants [outlive their successors](k181-upgrade-under-entrypoint-script.md) instead.
 
 **Test.** `main_process_of_a_container_refuses_an_upgrade`.
 

@@ -6,7 +6,7 @@ use std::net::TcpListener;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, bail};
+use anyhow::{Context, anyhow, bail};
 use futures::FutureExt;
 use futures::future::OptionFuture;
 use tokio::net::TcpSocket;
@@ -22,7 +22,9 @@ use crate::config::{DaemonConfig, DaemonDependencies};
 use crate::config_file::HostArgs;
 use crate::credentials::Credentials;
 use crate::daemon::Daemon;
-use crate::handover::{ControlSocket, Predecessor, Resources, SharedResources, close_leaked_descriptors};
+use crate::handover::{
+    ControlSocket, Predecessor, Resources, SharedResources, close_leaked_descriptors, supervise_successors,
+};
 use crate::log_stores::{create_connector, normalize_url};
 use crate::routes::RequestGate;
 use crate::settings::Settings;
@@ -176,6 +178,7 @@ pub async fn run(args: HostArgs) -> anyhow::Result<()> {
         }
     };
     let successor = control.started_process.take();
+    let must_outlive_successor = successor.is_some() && control.is_awaited_by_init;
     let mut is_successor_stopping = false;
     let wait_for_abort = async {
         if is_replaced {
@@ -193,8 +196,13 @@ pub async fn run(args: HostArgs) -> anyhow::Result<()> {
         () = wait_for_abort => bail!("stopped by a second signal; writes that were not flushed may be lost"),
         result = transfer.then(|()| restart::shut_down(&daemon.exports)) => result,
         () = report_shutdown_progress(&daemon) => Ok(()),
-        failure = daemon.engine.wait_for_failure() => bail!("the engine stopped: {failure}"),
+        failure = daemon.engine.wait_for_failure() => Err(anyhow!("the engine stopped: {failure}")),
     };
+    if must_outlive_successor {
+        let error = result.err().map(|error| format!("{error:#}"));
+        tracing::info!(error, "waiting for the new process, since the container's init may exit with this one");
+        return supervise_successors(&mut signals).await;
+    }
     // A supervisor may kill the remaining processes once this one has exited.
     if let Some(process) = successor.filter(|_| is_successor_stopping) {
         process.wait_for_exit().await;

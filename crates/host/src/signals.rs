@@ -75,6 +75,14 @@ impl TerminationSignals {
     }
 }
 
+/// Returns the signal that [`TerminationSignals::receive`] calls `name`.
+pub(crate) fn get_signal(name: &str) -> rustix::process::Signal {
+    let entry = TERMINATION_SIGNALS.into_iter().find(|entry| entry.1 == name);
+    entry
+        .and_then(|(number, _)| rustix::process::Signal::from_named_raw(number))
+        .unwrap_or(rustix::process::Signal::HUP)
+}
+
 fn is_ignored(number: c_int) -> bool {
     // SAFETY: all zeros are a valid `sigaction`, and with a null new action the call only writes to `action`.
     unsafe {

@@ -53,3 +53,26 @@ impl Drop for Orphan {
         let _ = pidfd_send_signal(&self.0, Signal::KILL);
     }
 }
+
+/// Returns the process that adopts the orphans of this one, which Linux shows only to an orphan. Blocks.
+pub fn find_reaper_pid() -> io::Result<libc::pid_t> {
+    let (mut pid_reader, pid_writer) = io::pipe()?;
+    let mut command = Command::new("/proc/self/exe");
+    // SAFETY: the closure runs in a process with one thread, makes only system calls, and does not allocate.
+    unsafe {
+        command.pre_exec(move || {
+            let parent_pid = libc::getpid();
+            if libc::fork() == 0 {
+                while libc::getppid() == parent_pid {
+                    libc::usleep(100);
+                }
+                let _ = (&pid_writer).write_all(&libc::getppid().to_ne_bytes());
+            }
+            libc::_exit(0)
+        });
+    }
+    command.spawn()?.wait()?;
+    drop(command);
+    let mut pid = [0; size_of::<libc::pid_t>()];
+    pid_reader.read_exact(&mut pid).map(|()| libc::pid_t::from_ne_bytes(pid))
+}

@@ -6,6 +6,7 @@ use std::mem::ManuallyDrop;
 use std::os::fd::AsFd;
 use std::os::unix::fs::FileExt;
 use std::os::unix::net::UnixListener;
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
@@ -22,7 +23,7 @@ use wakedisk_engine::{Disk, HandoverTarget, LogId};
 use wakedisk_export::{Descriptor, SocketFile, is_peer_closed, receive_message, send_message};
 
 use super::command::UpgradeReport;
-use super::container::{check_successor_survives, is_child_of_container_init};
+use super::container::{is_awaited_by_init, refuse_main_process};
 use super::descriptor_limit::check_descriptor_limit;
 use super::messages::{
     AdoptionReport, MovedDisk, PROTOCOL_VERSION, Ready, Reply, Request, Resources, Transfer, get_control_path,
@@ -56,8 +57,8 @@ pub struct ControlSocket {
     listener: tokio::net::UnixListener,
     exports: Arc<Exports>,
     resources: SharedResources,
-    /// Whether the init of a container started this process, and may exit with it.
-    is_awaited_by_init: bool,
+    /// Whether the init of a container may exit with this process, which then stays as the subreaper of its successors.
+    pub is_awaited_by_init: bool,
     /// The successor that this process started, once it has the disks.
     pub started_process: Option<ManuallyDrop<Orphan>>,
 }
@@ -87,14 +88,13 @@ impl ControlSocket {
         resources: SharedResources,
     ) -> anyhow::Result<Self> {
         let path = get_control_path(socket_directory);
-        let is_awaited_by_init = inherited_listener.is_none() && is_child_of_container_init();
         let listener = inherited_listener.map_or_else(|| bind_listener(&path), |listener| listener.duplicate())?;
         Ok(Self {
             path,
             listener: tokio::net::UnixListener::from_std(listener)?,
             exports,
             resources,
-            is_awaited_by_init,
+            is_awaited_by_init: false,
             started_process: None,
         })
     }
@@ -138,10 +138,17 @@ impl ControlSocket {
         let flag = OsString::from(format!("--{REPLACE_FLAG}"));
         let args = std::env::args_os().skip(1).filter(|arg| *arg != flag).chain([flag.clone()]).collect::<Vec<_>>();
         let start = async {
-            check_successor_survives(self.is_awaited_by_init)?;
+            refuse_main_process(std::process::id() == 1)?;
             check_descriptor_limit(std::process::id())?;
             let mut command = Command::new(binary);
             command.args(args);
+            // After a failed upgrade, this process is the reaper itself.
+            self.is_awaited_by_init |= tokio::task::spawn_blocking(is_awaited_by_init).await?;
+            if self.is_awaited_by_init {
+                rustix::process::set_child_subreaper(Some(rustix::process::getpid()))?;
+                // A signal to this process's group would otherwise reach the successor twice, which aborts its stop.
+                command.process_group(0);
+            }
             let child = tokio::task::spawn_blocking(move || Orphan::spawn(command)).await?;
             let child = child.with_context(|| format!("cannot run {}", binary.display()))?;
             let prepare = async {
@@ -193,7 +200,7 @@ impl ControlSocket {
         };
         // The process id of a peer outside this PID namespace is 0.
         if stream.peer_cred()?.pid() != Some(0) {
-            check_successor_survives(false)?;
+            refuse_main_process(std::process::id() == 1)?;
         }
         let expected = &self.exports.config.store_name;
         ensure!(store_name == *expected, "the running host uses {expected}, not {store_name}");

@@ -430,6 +430,10 @@ mod privileged {
             PreviousRelease { version: "0.3.0", binary_variable: "WAKEDISK_LATEST_RELEASE_BINARY", refusal: None };
         let Some(cluster) = MixedCluster::start(release).await else { return };
         cluster.add_hosts(Release::Previous, 1).await;
-        crate::handover::check_refusal_in_container(&cluster.fixture).await;
+        crate::handover::check_refusal_in_container(
+            &cluster.fixture,
+            &[r#"exec "$@""#, r#""$@"; exit"#, r#"sh -c '"$@"; exit' sh "$@"; exit"#],
+        )
+        .await;
     }
 }

@@ -62,12 +62,12 @@ async fn core_dumps_exclude_guest_memory() {
     assert!(!flags.is_empty() && flags.iter().all(|flags| flags.contains(" dd")), "{flags:?}");
 }
 
-/// Restarts the first host as the main process of a container, and tries to upgrade it. Needs root.
-pub async fn check_refusal_in_container(fixture: &Fixture) {
+/// Restarts the first host in a container with each of `init_scripts`, and tries to upgrade it. Needs root.
+pub async fn check_refusal_in_container(fixture: &Fixture, init_scripts: &[&str]) {
     let host = fixture.get_host(0);
     let host_command = HostCommand::read(&host.get_process());
     host.terminate().await.unwrap();
-    for init_script in [r#"exec "$@""#, r#""$@"; exit"#] {
+    for init_script in init_scripts {
         let wrapper = ["unshare", "--pid", "--kill-child", "--mount-proc", "sh", "-c", init_script, "sh"];
         let process = host_command.start_with_wrapper(&wrapper).await;
         assert_fails_with(&mut build_upgrade_command(fixture), "PID namespace");
@@ -88,7 +88,35 @@ mod privileged {
 
     #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
     async fn main_process_of_a_container_refuses_an_upgrade() {
-        check_refusal_in_container(&Fixture::start(StoreKind::DevStore, 1).await).await;
+        check_refusal_in_container(&Fixture::start(StoreKind::DevStore, 1).await, &[r#"exec "$@""#]).await;
+    }
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn daemon_in_a_container_outlives_its_successors_and_passes_signals_to_them() {
+        let fixture = Fixture::start(StoreKind::DevStore, 1).await;
+        let host = fixture.get_host(0);
+        let host_command = HostCommand::read(&host.get_process());
+        host.terminate().await.unwrap();
+        let read_child_pid = |pid: u32| -> u32 {
+            fs::read_to_string(format!("/proc/{pid}/task/{pid}/children")).unwrap().trim().parse().unwrap()
+        };
+        let init_script = r#"sh -c 'setsid "$@"; exit' sh "$@"; exit"#;
+        let wrapper = ["unshare", "--pid", "--kill-child", "--mount-proc", "sh", "-c", init_script, "sh"];
+        let process = host_command.start_with_wrapper(&wrapper).await;
+        let first_pid =
+            Pid::from_raw((0..3).fold(process.pid(), |pid, _| read_child_pid(pid)).try_into().unwrap()).unwrap();
+        let (attachment, client) = write_unflushed(&fixture, Protocol::Nbd).await;
+        for _ in 0..2 {
+            read_stdout(&mut build_upgrade_command(&fixture));
+        }
+        wait_until("the first process's retirement", async || process.read_log_tail().contains("waiting for the new"))
+            .await;
+        client.write(DATA.len() as u64, DATA).await.unwrap();
+        kill_process(first_pid, Signal::TERM).unwrap();
+        assert!(process.wait_for_exit(TIMEOUT).await.unwrap().success(), "{}", process.read_log_tail());
+        host.restart().await.unwrap();
+        wait_until_resumed(&fixture, &attachment).await;
+        assert_eq!(connect_client(&attachment).await.read(DATA.len() as u64, DATA.len()).await.unwrap(), DATA);
     }
 
     #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
