@@ -31,10 +31,11 @@ pub(crate) fn prepare_swap(old: &LogDescriptor, new: &mut LogDescriptor, nonce: 
 /// Rule `WaitForLeaseExpiry`: recoverers learn `lease_duration` from the descriptor, so it is rounded up.
 pub(crate) fn open_log(config: &EngineConfig, nonce: u64, status: HostStatus) -> LogDescriptor {
     let round_up = |duration: Duration| duration.as_nanos().div_ceil(1_000_000).try_into().unwrap_or(u64::MAX);
+    let lease_offset = if config.log_stores.is_empty() { 0 } else { super::lease::LEASE_OFFSET_MILLISECONDS };
     LogDescriptor {
         nonce,
         floors: vec![0; config.lane_count],
-        lease_milliseconds: round_up(config.lease_duration),
+        lease_milliseconds: round_up(config.lease_duration).saturating_add(lease_offset),
         commit_lease_milliseconds: Some(round_up(config.get_commit_lease_duration())),
         host_name: config.host_name.clone(),
         api_url: config.api_url.clone(),

@@ -13,6 +13,9 @@ use crate::config::EngineConfig;
 
 /// A recoverer waits this much longer than a lease, to allow for clocks that run at different rates.
 const LEASE_MARGIN: f64 = 1.1;
+/// Is added to the `lease_milliseconds` of a log with log stores. Release 0.3.0 cannot read such a log's commits, and would
+/// abandon it as lost on request. It takes this for 35 years of lease, which it waits out first.
+pub(super) const LEASE_OFFSET_MILLISECONDS: u64 = 1 << 40;
 
 /// The leases of one log, as its host sees them.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -63,8 +66,14 @@ impl Lease {
 /// `Active` version of `descriptor`, or any later version. Rules `WaitForLeaseExpiry` and `AbandonBeforeOwnRecovery`:
 /// only the log's own host can know that the lease `is_revoked`.
 pub(crate) fn compute_lease_expiry(descriptor: &LogDescriptor, observed_at: Duration, is_revoked: bool) -> Duration {
-    let lease_duration = Duration::from_millis(if is_revoked { 0 } else { descriptor.lease_milliseconds });
+    let milliseconds = descriptor.lease_milliseconds - get_lease_offset(descriptor);
+    let lease_duration = Duration::from_millis(if is_revoked { 0 } else { milliseconds });
     observed_at + lease_duration.saturating_mul_f64(LEASE_MARGIN)
+}
+
+/// Returns the part of `lease_milliseconds` for which only a recoverer of release 0.3.0 waits.
+pub(crate) fn get_lease_offset(descriptor: &LogDescriptor) -> u64 {
+    if descriptor.lease_milliseconds >= LEASE_OFFSET_MILLISECONDS { LEASE_OFFSET_MILLISECONDS } else { 0 }
 }
 
 /// Shortens `lease_end`, the result of [`compute_lease_expiry`], once the log is known to accept no commit that is first

@@ -22,13 +22,13 @@ use tokio::time::sleep;
 use wakedisk_format::{AttachmentId, Claim, LogDescriptor, LogState, RecoveryOutcome};
 use wakedisk_store::Class;
 
-use super::progress::Takeover;
+use super::progress::{LEASE_WAIT_STATUS, Takeover};
 use super::seal::LaneListings;
 use super::{Goal, Recoverer, TakeoverRequest, damage, replay};
 use crate::bucket::{DescriptorWrite, StoredDescriptor};
 use crate::error::{EngineError, Result};
-use crate::protocol::compute_lease_expiry;
 use crate::protocol::descriptor::{claim_recovery, evict_other_attachments, finish_recovery};
+use crate::protocol::{compute_lease_expiry, get_lease_offset};
 
 /// A claim that has not been renewed for this many heartbeat intervals is taken over.
 const CLAIM_INTERVAL_COUNT: u32 = 4;
@@ -121,9 +121,14 @@ impl Machine<'_> {
             LogState::Recovered(_) => return State::Recovered(stored.descriptor),
             LogState::Sealing => _ = self.lease_start.get_or_insert(stored.observed_at),
         }
-        let claim_end = stored.observed_at + self.recoverer.config.heartbeat_interval * CLAIM_INTERVAL_COUNT;
-        let is_claim_over = self.recoverer.environment.get_boot_time() >= claim_end
-            || stored.descriptor.claim.as_ref().is_some_and(|claim| claim.is_stalled);
+        let claim_duration = self.recoverer.config.heartbeat_interval * CLAIM_INTERVAL_COUNT;
+        let now = self.recoverer.environment.get_boot_time();
+        // A recoverer of release 0.3.0 renews its claim while it waits for the offset.
+        let is_lease_wait_over =
+            get_lease_offset(&stored.descriptor) > 0 && now >= self.get_lease_end(&stored) + claim_duration;
+        let is_stalled = |claim: &Claim| claim.is_stalled || is_lease_wait_over && claim.status == LEASE_WAIT_STATUS;
+        let is_claim_over =
+            now >= stored.observed_at + claim_duration || stored.descriptor.claim.as_ref().is_some_and(is_stalled);
         // The log's own host has no lease to wait out, so it does not defer to a claim.
         if is_claim_over || self.is_own || self.goal == Goal::Abandon {
             State::Claiming(stored)

@@ -16,7 +16,7 @@ async fn start_fixture(host_count: usize) -> Fixture {
 }
 
 /// Flushes until the log stores alone have acknowledged 30 flushes in a row.
-async fn flush_to_log_stores(fixture: &Fixture, guest: &Guest) {
+pub async fn flush_to_log_stores(fixture: &Fixture, guest: &Guest) {
     let host = fixture.get_host(guest.disk.host_index);
     wait_until("a run of zonal flushes", async || {
         let initial_count = read_metric(host.client(), "commit_objects_total").await;

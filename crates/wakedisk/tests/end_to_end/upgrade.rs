@@ -29,7 +29,7 @@ struct PreviousRelease {
 macro_rules! define_tests {
     ($module:ident, $release:expr, $($name:ident),*) => {
         mod $module {
-            const RELEASE: super::PreviousRelease = $release;
+            pub const RELEASE: super::PreviousRelease = $release;
             define_tests!(
                 @tests
                 rolling_upgrade_under_load_survives_a_crash_of_each_release,
@@ -99,6 +99,10 @@ struct MixedCluster {
 impl MixedCluster {
     /// Starts a store without hosts, or returns `None` if the previous release is not available.
     async fn start(previous: PreviousRelease) -> Option<Self> {
+        Self::start_with_log_stores(previous, 0).await
+    }
+
+    async fn start_with_log_stores(previous: PreviousRelease, log_store_count: usize) -> Option<Self> {
         let variable = previous.binary_variable;
         let Some(previous_binary) = std::env::var_os(variable) else {
             assert!(std::env::var_os("CI").is_none(), "{variable} must be set in CI");
@@ -109,6 +113,7 @@ impl MixedCluster {
         let config = ClusterConfig {
             host_binary: link_directory.path().join("wakedisk"),
             host_count: 0,
+            log_store_count,
             host_args: ["--gc-interval=1s", "--gc-grace-period=5s", "--checkpoint-interval=2s"]
                 .map(String::from)
                 .into(),
@@ -396,6 +401,27 @@ async fn previous_release_recovers_a_host_of_this_one(cluster: MixedCluster) {
     let (guests, load) = cluster.start_guests(1).await;
     cluster.crash_host(&guests, load, 0).await;
     cluster.assert_bucket_is_intact(0).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn release_0_3_0_cannot_discard_an_intact_log_in_log_stores() {
+    let Some(cluster) = MixedCluster::start_with_log_stores(from_0_3_0::RELEASE, 3).await else { return };
+    let fixture = &cluster.fixture;
+    cluster.install_release(Release::Previous);
+    fixture.cluster.add_host(&["--api-timeout=10s"]).await.unwrap();
+    cluster.add_hosts(Release::Current, 1).await;
+    let guests = fixture.create_guests(1, 1).await;
+    crate::log_stores::flush_to_log_stores(fixture, &guests[0]).await;
+    fixture.destroy_host(&guests);
+    let (client, name) = (cluster.get_client(0), &guests[0].disk.name);
+    let error = client.wake_disk(name, &WakeRequest { force: true, ..Default::default() }).await.unwrap_err();
+    assert_eq!(error.kind, ErrorKind::UnsupportedFormat, "{error}");
+    let request = wakedisk_api::AcceptCheckpointRequest { discard_flushes: true };
+    let error = client.accept_checkpoint(name, request).await.unwrap_err();
+    assert_eq!(error.kind, ErrorKind::Timeout, "{error}");
+    // The previous release keeps renewing its claim.
+    cluster.add_hosts(Release::Current, 1).await;
+    fixture.take_over(&guests, 2).await;
 }
 
 /// No guest here can reconnect.
