@@ -7,6 +7,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail};
+use axum::extract::{Request, State};
+use axum::middleware::map_request_with_state;
 use futures::FutureExt;
 use futures::future::OptionFuture;
 use tokio::net::TcpSocket;
@@ -35,7 +37,7 @@ use crate::{restart, routes};
 
 /// Thousands of wakes can arrive at once. The kernel caps this at `net.core.somaxconn`.
 const LISTEN_BACKLOG: u32 = 4096;
-/// The API starts after this long even if some disks have not been resumed yet.
+/// API requests run after this long even if some disks have not been resumed yet.
 const RESUME_WAIT: Duration = Duration::from_secs(10);
 /// The host starts after this long even if the cache device has not responded.
 const CACHE_OPEN_TIMEOUT: Duration = Duration::from_secs(5);
@@ -92,7 +94,10 @@ pub async fn run(args: HostArgs) -> anyhow::Result<()> {
     let cache = shared.cache.clone();
     let mut control = ControlSocket::open(&settings.socket_dir, control_listener, daemon.exports.clone(), shared)?;
     let (listener, gate) = (Arc::new(listener), RequestGate::default());
-    let router = routes::build_router(daemon.clone(), tokens).layer(axum::Extension(gate.clone()));
+    let mut router = routes::build_router(daemon.clone(), tokens).layer(axum::Extension(gate.clone()));
+    if !has_predecessor {
+        router = router.layer(map_request_with_state(gate.clone(), hold_health_check));
+    }
     let serve_listener = |listener| {
         let handle = ServerHandle::default();
         let (tls_config, router, server_handle) = (tls_config.clone(), router.clone(), handle.clone());
@@ -119,7 +124,13 @@ pub async fn run(args: HostArgs) -> anyhow::Result<()> {
             };
             Some(predecessor.begin_transfer(daemon.exports.clone(), sockets, cache, start_early_server).await?)
         }
-        None => None,
+        None => {
+            // Guests continue as their disks are resumed, and a peer takes those of a host that answers no probe.
+            *daemon.exports.incoming_attachments.lock() =
+                daemon.exports.sockets.list_records().await?.into_iter().collect();
+            early_server = Some(start_server());
+            None
+        }
     };
     serve_previous_address();
     // Until this completes, disks can arrive that a shutdown or another hand-over would miss.
@@ -144,6 +155,7 @@ pub async fn run(args: HostArgs) -> anyhow::Result<()> {
         });
     } else {
         wait_for_resumption.await?;
+        daemon.exports.incoming_attachments.lock().clear();
         announce_readiness(&daemon, &gate, &url);
     }
 
@@ -214,6 +226,14 @@ pub async fn run(args: HostArgs) -> anyhow::Result<()> {
         None => server.await?,
     }
     .context("the API server failed")
+}
+
+/// After a start, a response from `/healthz` means that the suspended disks have been resumed.
+async fn hold_health_check(State(gate): State<RequestGate>, request: Request) -> Request {
+    if request.uri().path() == "/healthz" {
+        gate.is_ready.cancelled().await;
+    }
+    request
 }
 
 fn announce_readiness(daemon: &Daemon, gate: &RequestGate, url: &str) {

@@ -282,3 +282,19 @@ async fn successor_with_another_address_serves_the_previous_one_until_the_transf
     fixture.get_store_control().clear_faults().await.unwrap();
     wait_until("the closing of the previous address", async || host.client().check_health().await.is_err()).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn restarted_host_confirms_a_resumed_attachment_while_another_is_stalled() {
+    let fixture = Fixture::start(StoreKind::DevStore, 1).await;
+    let (host, _guests) = (fixture.get_host(0), create_guests(&fixture, 2).await);
+    let id = host.client().get_disk_status("disk-0").await.unwrap().export.unwrap().attachment;
+    assert!(host.terminate().await.unwrap().success());
+    stall_second_disk(&fixture).await;
+    // Without a running host, this is a plain start.
+    let process = host.spawn_successor(&[]).unwrap();
+    wait_until("the resumption of one disk", async || process.read_log_tail().contains("epoch=2")).await;
+    host.client().probe_attachment(&id).await.unwrap();
+    // The log starts with that of the first process.
+    let log = process.read_log_tail();
+    assert!(log.rfind("host is ready") <= log.rfind("shutting down"), "{log}");
+}
