@@ -8,13 +8,17 @@ had started with `--replace`. In the other direction, it [refused daemons for wh
 **Fix.** In a PID namespace, the replaced process does not exit. It becomes the subreaper of its successor, passes signals to its children, and
 exits with the last. The successor gets its own process group, since a second SIGINT would abort its stop.
 
-It still exits if a service manager follows the successor: systemd, which must be the parent of its main process, or another subreaper. A
+It still exits under systemd, which must be the parent of its main process, and under a subreaper that has also started the command. A
 short-lived orphan reports who has adopted it. A later successor thus finds the first process, so only one ever waits.
 
-A daemon of 0.3.0 always exits. The command refuses it if no process between it and PID 1 has another child.
+A daemon of 0.3.0 always exits. The command refuses it if it descends from the container's PID 1, unless that is systemd or the command shares
+a closer ancestor with it. `SO_PEERCRED` names the process that created the control socket, so the command takes the daemon's process id
+from the credentials of a reply. That daemon logs the request as a failed hand-over.
 
-**Cost.** The first process keeps its idle memory. **Limits.** A subreaper that is not PID 1 and exits with the daemon, such as `tini -s`, is taken for a
-service manager. `host --replace` always makes the daemon exit, as documented.
+The first version trusted every subreaper, also `tini -s`. For 0.3.0 it still trusted `NOTIFY_SOCKET`, a replacement, and a script with a second child.
+
+**Cost.** The first process keeps its idle memory. **Limits.** A subreaper, or for 0.3.0 any script, that runs the command itself and then exits with
+the daemon still ends the container. `host --replace` always makes the daemon exit, as documented.
 
 **Tests.** `daemon_in_a_container_outlives_its_successors_and_passes_signals_to_them`, which replaces the refusal of init's child in
 `main_process_of_a_container_refuses_an_upgrade`; `upgrade_of_0_3_0_as_the_main_process_of_a_container_is_refused`; and

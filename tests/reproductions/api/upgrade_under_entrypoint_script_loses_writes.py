@@ -6,7 +6,8 @@ in the foreground, without `exec`. The daemon's parent is thus not PID 1, so the
 exits, the script and PID 1 follow, and the kernel kills the new process.
 
 With --notify-socket, PID 1 starts the daemon itself, with `NOTIFY_SOCKET` set. With --replacement, it starts the daemon
-itself as `host --replace`, which takes over from one outside the container. In the control, PID 1 outlives its child.
+itself as `host --replace`, which takes over from one outside the container. With --subreaper, the entrypoint is a
+subreaper, like `tini -s`. In the control, PID 1 outlives its child.
 Needs root.
 """
 
@@ -18,6 +19,8 @@ import time
 from api_cluster import Cluster, NbdClient, SetupError, call_api, get_binary, run_check
 
 BLOCK_SIZE = 4096
+# 36 is PR_SET_CHILD_SUBREAPER.
+SUBREAPER_PROGRAM = "import ctypes, subprocess, sys; ctypes.CDLL(None).prctl(36, 1); subprocess.run(sys.argv[1:])"
 
 
 def create_block(index):
@@ -29,6 +32,8 @@ def check(is_control):
         entrypoint = """sh -c '"$@"; exit' sh "$@" """
         if "--notify-socket" in sys.argv:
             entrypoint = f'NOTIFY_SOCKET={cluster.directory}/notify "$@"'
+        elif "--subreaper" in sys.argv:
+            entrypoint = f'{sys.executable} -c "{SUBREAPER_PROGRAM}" "$@"'
         elif "--replacement" in sys.argv:
             entrypoint = '"$@" --replace'
             cluster.start_host("host-1")

@@ -12,12 +12,19 @@ use crate::signals::{TerminationSignals, get_signal};
 
 /// The kernel's `PROC_PID_INIT_INO`.
 const INITIAL_NAMESPACE_INODE: u64 = 0xefff_fffc;
+/// Tells the successors of a process in [`supervise_successors`] its process id.
+pub const SUBREAPER_VARIABLE: &str = "_WAKEDISK_SUBREAPER_PID";
 
-/// Returns whether the init of a container may exit with this process, however many others are between them. That is not
-/// so if a service manager follows the successor: systemd, or a subreaper such as [`supervise_successors`]. Blocks.
-pub fn is_awaited_by_init() -> bool {
+/// Returns whether the init of a container may exit with this process, however many others are between them. Blocks.
+///
+/// That is not so if the successor's parent will be systemd, [`supervise_successors`], or a subreaper that has also started
+/// the process `command_pid`. Any other subreaper, such as `tini -s`, may exit with this process.
+pub fn is_awaited_by_init(command_pid: i32) -> bool {
     let has_systemd = std::env::var_os("NOTIFY_SOCKET").is_some() && sd_notify::booted().unwrap_or(false);
-    is_in_container("self") && !has_systemd && find_reaper_pid().unwrap_or(1) == 1
+    let is_supervisor = |pid: i32| {
+        std::env::var(SUBREAPER_VARIABLE) == Ok(pid.to_string()) || list_ancestors(command_pid).contains(&pid)
+    };
+    is_in_container("self") && !has_systemd && !find_reaper_pid().is_ok_and(|pid| pid != 1 && is_supervisor(pid))
 }
 
 /// Passes signals to the children of this process until the last has exited. Fails if that one has failed.
@@ -57,31 +64,46 @@ fn signal_children(signal: Signal) {
     }
 }
 
-/// Makes the checks of an upgrade for the daemon `pid`, since release 0.3.0 does not. Succeeds if `pid` has exited.
+/// Refuses to upgrade the daemon `pid` of release 0.3.0, which always exits, if the init of a container may exit with it.
+/// An ancestor below that init that has also started this process is taken for a shell that outlives the daemon.
 pub fn check_upgraded_process(pid: i32) -> anyhow::Result<()> {
-    let read_last_value = |pid: &str, field: &str| {
-        let status = std::fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
-        Some(status.lines().find_map(|line| line.strip_prefix(field))?.split_whitespace().last()?.to_owned())
+    let is_init = |pid: i32| read_status_field(pid, "NSpid:").is_some_and(|inner_pid| inner_pid == "1");
+    let has_notify_socket =
+        |text: Vec<u8>| text.split(|&byte| byte == 0).any(|entry| entry.starts_with(b"NOTIFY_SOCKET="));
+    let has_systemd = |init_pid| {
+        read_status_field(init_pid, "Name:").is_some_and(|name| name == "systemd")
+            && std::fs::read(format!("/proc/{pid}/environ")).map_or(true, has_notify_socket)
     };
-    let is_init = |pid: &str| read_last_value(pid, "NSpid:").is_some_and(|inner_pid| inner_pid == "1");
-    let pid = pid.to_string();
-    let lacks_notify_socket =
-        |text: Vec<u8>| !text.split(|&byte| byte == 0).any(|entry| entry.starts_with(b"NOTIFY_SOCKET="));
-    // An entrypoint script that waits for the daemon has no other child.
-    let has_one_child = |pid: &str| {
-        std::fs::read_to_string(format!("/proc/{pid}/task/{pid}/children"))
-            .is_ok_and(|text| text.split_whitespace().count() == 1)
-    };
-    let read_parent = |pid: &String| read_last_value(pid, "PPid:");
-    let mut ancestors = std::iter::successors(read_parent(&pid), read_parent);
-    let is_awaited_by_init = ancestors.find(|pid| is_init(pid) || !has_one_child(pid)).is_some_and(|pid| is_init(&pid))
-        && std::fs::read(format!("/proc/{pid}/environ")).is_ok_and(lacks_notify_socket)
-        && is_in_container(&pid);
-    refuse_main_process(is_init(&pid) || is_awaited_by_init)
+    let own_ancestors = list_ancestors(rustix::process::getpid().as_raw_pid());
+    let ancestor = list_ancestors(pid).into_iter().find(|pid| is_init(*pid) || own_ancestors.contains(pid));
+    let is_awaited_by_init =
+        ancestor.is_some_and(|pid| is_init(pid) && !has_systemd(pid)) && is_in_container(&pid.to_string());
+    refuse_main_process(is_init(pid) || is_awaited_by_init)
+}
+
+/// Returns the last word of the line of `/proc/PID/status` that starts with `field`.
+fn read_status_field(pid: i32, field: &str) -> Option<String> {
+    let status = std::fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
+    Some(status.lines().find_map(|line| line.strip_prefix(field))?.split_whitespace().last()?.to_owned())
+}
+
+/// Starts with the parent of `pid`.
+fn list_ancestors(pid: i32) -> Vec<i32> {
+    let read_parent = |pid: &i32| read_status_field(*pid, "PPid:")?.parse().ok().filter(|pid| *pid != 0);
+    std::iter::successors(read_parent(&pid), read_parent).collect()
+}
+
+/// Returns false if `process` has exited.
+pub fn is_outside_container(process: &str) -> bool {
+    read_namespace_inode(process) == Some(INITIAL_NAMESPACE_INODE)
 }
 
 fn is_in_container(process: &str) -> bool {
-    std::fs::metadata(format!("/proc/{process}/ns/pid")).is_ok_and(|metadata| metadata.ino() != INITIAL_NAMESPACE_INODE)
+    read_namespace_inode(process).is_some_and(|inode| inode != INITIAL_NAMESPACE_INODE)
+}
+
+fn read_namespace_inode(process: &str) -> Option<u64> {
+    std::fs::metadata(format!("/proc/{process}/ns/pid")).ok().map(|metadata| metadata.ino())
 }
 
 pub fn refuse_main_process(is_main_process: bool) -> anyhow::Result<()> {

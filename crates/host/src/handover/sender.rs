@@ -23,7 +23,7 @@ use wakedisk_engine::{Disk, HandoverTarget, LogId};
 use wakedisk_export::{Descriptor, SocketFile, is_peer_closed, receive_message, send_message};
 
 use super::command::UpgradeReport;
-use super::container::{is_awaited_by_init, refuse_main_process};
+use super::container::{SUBREAPER_VARIABLE, is_awaited_by_init, refuse_main_process};
 use super::descriptor_limit::check_descriptor_limit;
 use super::messages::{
     AdoptionReport, MovedDisk, PROTOCOL_VERSION, Ready, Reply, Request, Resources, Transfer, get_control_path,
@@ -142,12 +142,13 @@ impl ControlSocket {
             check_descriptor_limit(std::process::id())?;
             let mut command = Command::new(binary);
             command.args(args);
+            let command_pid = client.peer_cred()?.pid().unwrap_or_default();
             // After a failed upgrade, this process is the reaper itself.
-            self.is_awaited_by_init |= tokio::task::spawn_blocking(is_awaited_by_init).await?;
+            self.is_awaited_by_init |= tokio::task::spawn_blocking(move || is_awaited_by_init(command_pid)).await?;
             if self.is_awaited_by_init {
                 rustix::process::set_child_subreaper(Some(rustix::process::getpid()))?;
                 // A signal to this process's group would otherwise reach the successor twice, which aborts its stop.
-                command.process_group(0);
+                command.process_group(0).env(SUBREAPER_VARIABLE, std::process::id().to_string());
             }
             let child = tokio::task::spawn_blocking(move || Orphan::spawn(command)).await?;
             let child = child.with_context(|| format!("cannot run {}", binary.display()))?;

@@ -456,10 +456,14 @@ mod privileged {
             PreviousRelease { version: "0.3.0", binary_variable: "WAKEDISK_LATEST_RELEASE_BINARY", refusal: None };
         let Some(cluster) = MixedCluster::start(release).await else { return };
         cluster.add_hosts(Release::Previous, 1).await;
-        crate::handover::check_refusal_in_container(
-            &cluster.fixture,
-            &[r#"exec "$@""#, r#""$@"; exit"#, r#"sh -c '"$@"; exit' sh "$@"; exit"#],
-        )
-        .await;
+        let init_scripts = [
+            r#"exec "$@""#,
+            r#""$@"; exit"#,
+            r#"sh -c '"$@"; exit' sh "$@"; exit"#,
+            r#"sh -c 'sleep infinity & "$@"; exit' sh "$@"; exit"#,
+            r#"NOTIFY_SOCKET=/nonexistent "$@"; exit"#,
+        ];
+        crate::handover::check_refusal_in_container(&cluster.fixture, &init_scripts).await;
+        crate::handover::check_refusal_of_replacement_in_container(&cluster.fixture).await;
     }
 }

@@ -76,6 +76,19 @@ pub async fn check_refusal_in_container(fixture: &Fixture, init_scripts: &[&str]
     }
 }
 
+/// Starts the first host, replaces it from a container, and tries to upgrade that process. Needs root.
+pub async fn check_refusal_of_replacement_in_container(fixture: &Fixture) {
+    let host = fixture.get_host(0);
+    host.restart().await.unwrap();
+    let predecessor = host.get_process();
+    let wrapper = ["unshare", "--pid", "--kill-child", "--mount-proc", "sh", "-c", r#""$@" --replace; exit"#, "sh"];
+    let process = HostCommand::read(&predecessor).start_with_wrapper(&wrapper).await;
+    predecessor.wait_for_exit(TIMEOUT).await.unwrap();
+    assert_fails_with(&mut build_upgrade_command(fixture), "PID namespace");
+    host.client().get_host().await.unwrap();
+    kill_container(&process).await;
+}
+
 /// Kills the init that `unshare_process` has started.
 async fn kill_container(unshare_process: &wakedisk_dev_cluster::Process) {
     let children = fs::read_to_string(format!("/proc/{0}/task/{0}/children", unshare_process.pid())).unwrap();
