@@ -7,3 +7,4 @@
 **Fix.** The resumption is repeated once the host no longer drains. If the drain has slept the disk by then, that only removes the record.
 
 **Tests.** `resumption_that_a_drain_refused_follows_its_undo` and `upgrade/undone_drain_leaves_disks_suspended.py`.
+A hand-over drains too: `resumption_that_a_failed_upgrade_has_skipped_is_retried`.

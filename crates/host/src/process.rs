@@ -94,23 +94,24 @@ pub async fn run(args: HostArgs) -> anyhow::Result<()> {
     let cache = shared.cache.clone();
     let mut control = ControlSocket::open(&settings.socket_dir, control_listener, daemon.exports.clone(), shared)?;
     let (listener, gate) = (Arc::new(listener), RequestGate::default());
-    let mut router = routes::build_router(daemon.clone(), tokens).layer(axum::Extension(gate.clone()));
+    let mut router = routes::build_router(daemon.clone(), tokens);
     if !has_predecessor {
         router = router.layer(map_request_with_state(gate.clone(), hold_health_check));
     }
-    let serve_listener = |listener| {
-        let handle = ServerHandle::default();
-        let (tls_config, router, server_handle) = (tls_config.clone(), router.clone(), handle.clone());
+    let serve_listener = |listener, gate: RequestGate| {
+        let (handle, router) = (ServerHandle::default(), router.clone().layer(axum::Extension(gate)));
+        let (tls_config, server_handle) = (tls_config.clone(), handle.clone());
         let server = tokio::spawn(async move {
             let listener = duplicate_listener(listener).await;
             serve_api(listener, tls_config, router, server_handle, wakedisk_api::IDLE_TIMEOUT).await
         });
         (handle, server)
     };
-    let start_server = || serve_listener(listener.clone());
+    let start_server = || serve_listener(listener.clone(), gate.clone());
     let mut serve_previous_address = || {
         let Some(listener) = previous_listener.take() else { return };
-        let ((handle, _), transfer_end) = (serve_listener(Arc::new(listener)), gate.has_transfer_ended.clone());
+        let ((handle, _), transfer_end) =
+            (serve_listener(Arc::new(listener), gate.clone()), gate.has_transfer_ended.clone());
         tokio::spawn(
             transfer_end.cancelled_owned().then(async move |()| handle.stop_gracefully(HANDOVER_RESPONSE_GRACE).await),
         );
@@ -179,7 +180,10 @@ pub async fn run(args: HostArgs) -> anyhow::Result<()> {
         let hand_over = async {
             tokio::join!(biased; handle.stop_gracefully(HANDOVER_RESPONSE_GRACE), control.pass_api_listener(&mut successor));
             drop(server.await);
-            control.hand_over(successor).await
+            let gate = RequestGate { is_ready: gate.is_ready.clone(), ..RequestGate::default() };
+            let _guard = gate.has_transfer_ended.clone().drop_guard();
+            let start_early_server = &mut || early_server = Some(serve_listener(listener.clone(), gate.clone()));
+            control.hand_over(successor, start_early_server).await
         };
         tokio::select! {
             is_complete = hand_over => if is_complete {

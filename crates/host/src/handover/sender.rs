@@ -1,26 +1,30 @@
 //! The predecessor's side of a hand-over.
 
 use std::collections::BTreeSet;
+use std::convert::Infallible;
 use std::ffi::OsString;
+use std::future::pending;
 use std::mem::ManuallyDrop;
 use std::os::fd::AsFd;
 use std::os::unix::fs::FileExt;
 use std::os::unix::net::UnixListener;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
+use std::pin::pin;
 use std::process::Command;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use tokio::io::AsyncReadExt;
+use tokio::io::unix::AsyncFd;
+use tokio::io::{AsyncReadExt, Interest};
 use tokio::net::UnixStream;
 use tokio::sync::{Mutex, Semaphore};
 use tokio::time::{Instant, timeout};
 use wakedisk_api::ErrorKind;
 use wakedisk_cache::{Cache, FileStorage, StoreVersion};
 use wakedisk_engine::{Disk, HandoverTarget, LogId};
-use wakedisk_export::{Descriptor, SocketFile, is_peer_closed, receive_message, send_message};
+use wakedisk_export::{Descriptor, SocketFile, is_peer_closed, receive_message, send_message, wait_for_hang_up};
 
 use super::command::UpgradeReport;
 use super::container::{SUBREAPER_VARIABLE, is_awaited_by_init, refuse_main_process};
@@ -249,15 +253,25 @@ impl ControlSocket {
     }
 
     /// Moves every disk to `successor`. The API must have stopped. Returns false if the successor died, and this
-    /// process must continue with the disks that it still has.
-    pub async fn hand_over(&mut self, successor: Successor) -> bool {
+    /// process must continue with the disks that it still has. Calls `start_server` if it dies while disks still move.
+    pub async fn hand_over(&mut self, successor: Successor, start_server: &mut (dyn FnMut() + Send)) -> bool {
         let Successor { stream, target, ready, upgrade } = successor;
         let is_draining = self.exports.engine.is_draining();
         // Refuses the wakes of API requests that outlast the server.
         self.exports.set_draining(true);
         let result = async {
-            self.exports.cordon.flush_with_timeout(&self.exports.engine).await?;
-            self.move_exports(stream, target, ready, is_draining).await
+            let flush_cordon = self.exports.cordon.flush_with_timeout(&self.exports.engine);
+            let descriptor = stream.as_fd().try_clone_to_owned()?;
+            // SAFETY: an `OwnedFd` stays open and unchanged until it is dropped.
+            let socket = unsafe { AsyncFd::register_with_interest(descriptor, Interest::READABLE) }?;
+            // A peer takes the disks of a host that answers no probe.
+            let mut monitor = pin!(async {
+                wait_for_hang_up(&socket).await;
+                start_server();
+                pending().await
+            });
+            run_with_monitor(flush_cordon, monitor.as_mut()).await?;
+            self.move_exports(stream, target, ready, is_draining, monitor).await
         }
         .await;
         if let Err(error) = &result {
@@ -285,6 +299,7 @@ impl ControlSocket {
         target: HandoverTarget,
         Ready { version, has_adoption_report, .. }: Ready,
         is_draining: bool,
+        monitor: impl Future<Output = Infallible>,
     ) -> anyhow::Result<UpgradeReport> {
         let pid = stream.peer_cred()?.pid().unwrap_or_default();
         send_message(&mut stream, &Transfer::Begin { is_draining }).await.context("the new process died")?;
@@ -298,7 +313,7 @@ impl ControlSocket {
         let results =
             self.exports.run_on_exports(move |exports, export| shared_mover.clone().move_export(exports, export));
         let (mut moved_disks, mut lost_disks) = (BTreeSet::new(), Vec::new());
-        for (name, result) in results.await {
+        for (name, result) in run_with_monitor(results, monitor).await {
             match result {
                 Ok(is_moved) => moved_disks.extend(is_moved.then(|| name.to_string())),
                 Err(error) => {
@@ -324,6 +339,13 @@ impl ControlSocket {
         let report = UpgradeReport { pid, version, moved_disk_count: adopted_disks.len(), lost_disks };
         tracing::info!(pid, report.moved_disk_count, "handed over");
         Ok(report)
+    }
+}
+
+async fn run_with_monitor<T>(operation: impl Future<Output = T>, monitor: impl Future<Output = Infallible>) -> T {
+    tokio::select! {
+        result = operation => result,
+        never = monitor => match never {},
     }
 }
 

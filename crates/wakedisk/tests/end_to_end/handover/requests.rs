@@ -298,3 +298,36 @@ async fn restarted_host_confirms_a_resumed_attachment_while_another_is_stalled()
     let log = process.read_log_tail();
     assert!(log.rfind("host is ready") <= log.rfind("shutting down"), "{log}");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn predecessor_confirms_its_attachments_after_the_death_of_its_successor() {
+    let fixture = Fixture::start(StoreKind::DevStore, 1).await;
+    let (host, _guests) = (fixture.get_host(0), create_guests(&fixture, 2).await);
+    let id = host.client().get_disk_status("disk-1").await.unwrap().export.unwrap().attachment;
+    start_stalled_upgrade(&fixture, &[]).await.kill();
+    host.client().probe_attachment(&id).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn resumption_that_a_failed_upgrade_has_skipped_is_retried() {
+    let fixture = Fixture::start(StoreKind::DevStore, 1).await;
+    let (host, control) = (fixture.get_host(0), fixture.get_store_control());
+    let mut attachments = Vec::new();
+    // The limit on descriptors below allows fewer concurrent resumptions than this.
+    for name in (0..4).map(|index| format!("disk-{index}")) {
+        host.client().create_disk(&name, DISK_SIZE).await.unwrap();
+        attachments.push(host.client().wake_disk(&name, &WakeRequest::default()).await.unwrap());
+    }
+    let command = crate::restart::HostCommand::read(&host.get_process());
+    assert!(host.terminate().await.unwrap().success());
+    control.add_fault(&Fault::new(FaultKind::Disconnect).with_key_containing("heads/disk-")).await.unwrap();
+    let _process = command.start_with_wrapper(&["prlimit", "--nofile=256"]).await;
+    let successor = host.spawn_successor(&[]).unwrap();
+    // The second line follows `Transfer::Begin`.
+    wait_until("the transfer", async || successor.read_log_tail().matches("drain state changed").count() == 2).await;
+    successor.kill();
+    control.clear_faults().await.unwrap();
+    for attachment in &attachments {
+        crate::restart::wait_until_resumed(&fixture, attachment).await;
+    }
+}
