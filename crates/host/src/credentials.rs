@@ -1,9 +1,10 @@
 //! The API's tokens and TLS files, which a running host reads again when they change.
 
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, anyhow, bail};
+use anyhow::{Context, anyhow, bail, ensure};
 use axum_server::tls_rustls::RustlsConfig;
 use tokio::signal::unix::Signal;
 use wakedisk_api::{TOKEN_VARIABLE, read_token_variable, validate_token};
@@ -13,7 +14,9 @@ use crate::settings::Settings;
 use crate::tls::{Problems, TlsFiles, read_text_file};
 use crate::tokens::{AcceptedTokens, Principal, TokenTable, parse_token_file};
 
-const POLL_INTERVAL: Duration = Duration::from_secs(2);
+const POLL_INTERVAL: Duration = Duration::from_millis(1800);
+/// A changed token file is read again after this delay.
+const CONFIRMATION_DELAY: Duration = Duration::from_millis(100);
 
 #[derive(Clone)]
 pub struct Credentials {
@@ -58,8 +61,10 @@ impl Credentials {
 
     async fn reload_tokens(&mut self, daemon: &Daemon, settings: &Settings) -> anyhow::Result<()> {
         let token_file = read_text_file(&settings.token_file).await;
-        if token_file != self.token_file {
-            self.tokens.replace_table(load_tokens(settings, &token_file)?);
+        if let Some((path, text)) = settings.token_file.as_ref().zip(token_file.clone())
+            && token_file != self.token_file
+        {
+            reload_token_file(&self.tokens, path, text).await.with_context(|| describe_token_file_error(path))?;
             daemon.peers.replace_token(self.tokens.get_host_token());
             self.token_file = token_file;
             tracing::info!("reloaded the API tokens");
@@ -92,6 +97,20 @@ impl Credentials {
     }
 }
 
+/// `text` is the result of a read of `path`. A read during a write in place can mix the old and the new content.
+async fn reload_token_file(tokens: &AcceptedTokens, path: &Path, text: Result<String, String>) -> anyhow::Result<()> {
+    let text = text.map_err(|cause| anyhow!(cause))?;
+    tokio::time::sleep(CONFIRMATION_DELAY).await;
+    let is_unchanged =
+        read_text_file(&Some(PathBuf::from(path))).await.is_some_and(|result| result == Ok(text.clone()));
+    ensure!(is_unchanged, "the file has changed between two reads");
+    tokens.reload_table(&text)
+}
+
+fn describe_token_file_error(path: &Path) -> String {
+    format!("cannot use --token-file {}", path.display())
+}
+
 /// Logs `error` unless it repeats `previous`. The text for an expired certificate contains the current time.
 fn report_error(error: &str, previous: Option<&str>, is_requested: bool) {
     let remove_time = |text: &str| text.split("verification time").next().map(str::to_owned);
@@ -115,5 +134,18 @@ fn load_tokens(settings: &Settings, token_file: &Option<Result<String, String>>)
         return Ok(vec![(token, Principal::Host)]);
     };
     let table = text.map_err(|cause| anyhow!(cause)).and_then(|text| parse_token_file(&text));
-    table.with_context(|| format!("cannot use --token-file {}", path.display()))
+    table.with_context(|| describe_token_file_error(path))
+}
+
+#[cfg(test)]
+#[tokio::test(start_paused = true)]
+async fn read_that_mixes_two_versions_of_the_token_file_is_not_loaded() {
+    let (file, text) = (tempfile::NamedTempFile::new().unwrap(), "second # new\n");
+    std::fs::write(&file, text).unwrap();
+    let tokens = AcceptedTokens::new(vec!["first".to_owned()]);
+    let mixed_text = format!("first\n{}", &text["second #".len()..]);
+    reload_token_file(&tokens, file.path(), Ok(mixed_text)).await.unwrap_err();
+    assert_eq!(tokens.find_principal("new"), None);
+    reload_token_file(&tokens, file.path(), Ok(text.to_owned())).await.unwrap();
+    assert_eq!(tokens.get_host_token(), "second");
 }

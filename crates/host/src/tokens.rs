@@ -113,6 +113,14 @@ pub fn parse_token_file(text: &str) -> anyhow::Result<TokenTable> {
     Ok(table)
 }
 
+/// Returns the entry of `table`, the result of parsing `text`, that a longer text could narrow or remove. A truncated line
+/// can lack its scope or the end of its token or prefix, and a truncated file can consist of a comment of one word.
+fn find_ambiguous_entry<'a>(text: &str, table: &'a TokenTable) -> Option<&'a (String, Principal)> {
+    let unterminated_line = trim_setting(text.rsplit(['\n', '\r']).next().unwrap_or_default());
+    let has_unterminated_entry = !unterminated_line.is_empty() && !unterminated_line.starts_with('#');
+    table.last().filter(|(token, _)| has_unterminated_entry || token.starts_with('#'))
+}
+
 fn find_host_token(table: &TokenTable) -> Option<&str> {
     table.iter().find(|(_, principal)| *principal == Principal::Host).map(|(token, _)| token.as_str())
 }
@@ -130,8 +138,15 @@ impl AcceptedTokens {
         Arc::new(Self(RwLock::new(table)))
     }
 
-    pub(crate) fn replace_table(&self, table: TokenTable) {
-        *self.0.write() = table;
+    /// Replaces the tokens by those of the token file `text`. Fails if `text` may be truncated, unless that grants nothing new.
+    pub(crate) fn reload_table(&self, text: &str) -> anyhow::Result<()> {
+        let (table, mut current_table) = (parse_token_file(text)?, self.0.write());
+        ensure!(
+            find_ambiguous_entry(text, &table).is_none_or(|entry| current_table.contains(entry)),
+            "the file may be truncated: expected a line ending after its last token, which must not start with `#`"
+        );
+        *current_table = table;
+        Ok(())
     }
 
     pub(crate) fn find_principal(&self, token: &str) -> Option<Principal> {
@@ -164,6 +179,31 @@ mod tests {
         );
         assert_eq!(find_host_token(&table), Some("b"));
         assert_eq!(parse_token_file("#a\n").unwrap(), [("#a".to_owned(), Principal::Host)]);
+    }
+
+    #[test]
+    fn truncated_file_grants_nothing_that_the_complete_file_does_not() {
+        for line_ending in ["\n", "\r\n"] {
+            let lines = ["####", "first host", "second prefix=team-a. fork-from=base- # team A", "third metrics", ""];
+            let text = lines.join(line_ending);
+            let complete_table = parse_token_file(&text).unwrap();
+            for length in 0..=text.len() {
+                let tokens = AcceptedTokens::new(vec!["previous".to_owned()]);
+                let previous_table = tokens.0.read().clone();
+                let (result, table) = (tokens.reload_table(&text[..length]), tokens.0.read());
+                assert!(result.is_ok() || length < text.len());
+                let is_safe =
+                    if result.is_ok() { complete_table.starts_with(&table) } else { *table == previous_table };
+                assert!(is_safe, "length={length} table={table:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn reloads_an_unterminated_line_that_is_in_use() {
+        let tokens = AcceptedTokens::from_table(parse_token_file("old\ntenant prefix=a").unwrap());
+        tokens.reload_table("new\ntenant prefix=a").unwrap();
+        assert_eq!(tokens.get_host_token(), "new");
     }
 
     #[test]

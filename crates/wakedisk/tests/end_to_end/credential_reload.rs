@@ -52,6 +52,10 @@ async fn running_hosts_use_new_tokens_and_certificates() {
     wait_until("the report of the invalid file", async || process.read_log_tail().contains("line 2")).await;
     count_healthy_hosts("third").await.unwrap();
     assert_eq!(count_healthy_hosts("fourth").await, Err(ErrorKind::Unauthorized));
+
+    fs::write(&tokens, "third\nfourth").unwrap();
+    wait_until("the report of the truncated file", async || process.read_log_tail().contains("truncated")).await;
+    assert_eq!(count_healthy_hosts("fourth").await, Err(ErrorKind::Unauthorized));
 }
 
 #[tokio::test]
