@@ -7,7 +7,8 @@ use axum::http::StatusCode;
 use axum::{Extension, Json};
 use utoipa_axum::routes;
 use wakedisk_api::{
-    ApiError, Creation, DeleteQuery, DeletedDisk, DeletedDiskPage, DeletedDiskQuery, PurgeRequest, UndeleteRequest,
+    ApiError, Creation, DeleteQuery, DeletedDisk, DeletedDiskPage, DeletedDiskQuery, ErrorKind, PurgeRequest,
+    UndeleteRequest,
 };
 use wakedisk_engine::{DeletedDiskInfo, DiskId, DiskKey};
 
@@ -40,6 +41,14 @@ fn parse_cursor(text: String) -> HostResult<DiskKey> {
     key.ok_or_else(|| HostError::invalid_argument(format!("after is {text:?}: expected the `next_after` of a page")))
 }
 
+/// Gives a `prefix=` token `message` in place of that of an error of `kind`, which can name any disk.
+fn redact_error(error: HostError, principal: &Principal, kind: ErrorKind, message: String) -> HostError {
+    match (error, principal) {
+        (HostError::Other(error), Principal::Disks { .. }) if error.kind == kind => HostError::new(kind, message),
+        (error, _) => error,
+    }
+}
+
 /// Delete a sleeping disk and its snapshots
 ///
 /// The name is free at once. The disk can be undeleted for 24 hours by default. Its forks are not affected.
@@ -59,11 +68,18 @@ async fn delete_disk(State(daemon): State<Arc<Daemon>>, NamePath(name): NamePath
 async fn purge_disk(
     State(daemon): State<Arc<Daemon>>,
     NamePath(name): NamePath,
+    Extension(principal): Extension<Principal>,
     JsonBody(PurgeRequest { id, damaged }): JsonBody<PurgeRequest>,
 ) -> HostResult<StatusCode> {
     match (id.map(parse_disk_id).transpose()?, damaged) {
         (id, false) => daemon.run_with_timeout(daemon.engine.purge_disk(&name, id)).await?,
-        (None, true) => daemon.run_with_timeout(daemon.engine.purge_damaged_heads(&name)).await?,
+        (None, true) => daemon.run_with_timeout(daemon.engine.purge_damaged_heads(&name)).await.map_err(|error| {
+            let message = format!(
+                "cannot purge disk {name}: a fork or an unfinished undelete depends on a damaged head, or a head has \
+                 changed; the same request with the scope `admin` gets the details, which can name other disks"
+            );
+            redact_error(error, &principal, ErrorKind::Conflict, message)
+        })?,
         (Some(_), true) => return Err(HostError::invalid_argument("id is not valid with damaged=true")),
     }
     tracing::info!(disk = %name, "disk was purged");
@@ -79,10 +95,11 @@ async fn purge_disk(
 async fn delete_or_purge_disk(
     daemon: State<Arc<Daemon>>,
     name: NamePath,
+    principal: Extension<Principal>,
     QueryParameters(DeleteQuery { purge, id }): QueryParameters<DeleteQuery>,
 ) -> HostResult<StatusCode> {
     match (purge, id) {
-        (true, id) => purge_disk(daemon, name, JsonBody(PurgeRequest { id, damaged: false })).await,
+        (true, id) => purge_disk(daemon, name, principal, JsonBody(PurgeRequest { id, damaged: false })).await,
         (false, None) => delete_disk(daemon, name).await,
         (false, Some(_)) => Err(HostError::invalid_argument("id is valid only with purge=true")),
     }
@@ -102,7 +119,13 @@ async fn undelete_disk(
     let new_name = request.name.as_deref().map_or(Ok(name.clone()), parse_new_name)?;
     principal.check_disk_name(&new_name)?;
     let id = request.id.map(parse_disk_id).transpose()?;
-    let creation = daemon.run_with_timeout(daemon.engine.undelete_disk(&name, id, &new_name)).await?;
+    let creation =
+        daemon.run_with_timeout(daemon.engine.undelete_disk(&name, id, &new_name)).await.map_err(|error| {
+            let qualifier = id.map(|id| format!(" with the id {id}")).unwrap_or_default();
+            let message =
+                format!("no deleted disk {name}{qualifier} is retained; it may have been purged or undeleted");
+            redact_error(error, &principal, ErrorKind::NotFound, message)
+        })?;
     tracing::info!(disk = %new_name, previous_name = %name, "disk was undeleted");
     Ok(Json(describe_creation(creation)))
 }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use axum::body::Bytes;
+use tokio_util::sync::CancellationToken;
 use wakedisk_api::{ByteRange, Client, ErrorKind, ExportRequest, UndeleteRequest, WakeRequest, encode_extents};
 use wakedisk_sim::{Fault, Method};
 
@@ -87,4 +88,46 @@ async fn store_failure_shows_a_tenant_no_foreign_key() {
     ] {
         assert!(text.contains("heads/") && !text.contains("secret"), "{text}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn refused_purge_shows_a_tenant_no_foreign_fork() {
+    let cluster = Cluster::default();
+    let [host] = cluster.start_hosts().await;
+    host.client.create_disk("other", DISK_SIZE).await.unwrap();
+    host.client.create_snapshot("other", "v1").await.unwrap();
+    host.client.create_fork("disk-secret", "other", "v1").await.unwrap();
+    for name in ["other", "disk-secret"] {
+        let key = format!("heads/{name}/00000000");
+        let mut head = cluster.store.get_object(&key).unwrap().to_vec();
+        *head.last_mut().unwrap() ^= 1;
+        cluster.store.set_object(&key, Some(head.into()));
+    }
+    for (token, is_name_expected) in [("token", true), ("tenant", false)] {
+        let error = cluster.create_client("host-0", token).purge_damaged_heads("other").await.unwrap_err();
+        assert_eq!((error.kind, error.message.contains("secret")), (ErrorKind::Conflict, is_name_expected), "{error}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_undelete_shows_a_tenant_no_foreign_name() {
+    let cluster = Cluster::default();
+    let [host, peer] = cluster.start_hosts().await;
+    let tenant = cluster.create_client("host-0", "tenant");
+    tenant.create_disk("other", DISK_SIZE).await.unwrap();
+    tenant.delete_disk("other").await.unwrap();
+    let (held, released) = (CancellationToken::new(), CancellationToken::new());
+    let (on_hold, hold) = (held.clone(), released.clone());
+    host.connection.set_interceptor(move |request| {
+        (request.method == Method::Put && request.key.starts_with("heads/")).then(|| {
+            on_hold.cancel();
+            Fault::Hold(hold.clone())
+        })
+    });
+    let undelete = tokio::spawn(async move { tenant.undelete_disk("other", &UndeleteRequest::default()).await });
+    held.cancelled().await;
+    peer.client.undelete_disk("other", &UndeleteRequest { name: Some("disk-secret".into()), id: None }).await.unwrap();
+    released.cancel();
+    let error = undelete.await.unwrap().unwrap_err();
+    assert!(error.kind == ErrorKind::NotFound && !error.message.contains("secret"), "{error}");
 }
