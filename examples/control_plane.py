@@ -8,7 +8,8 @@
 It stores no state: a label marks the fleet's disks, and each disk records why it was
 released. Every step can be repeated, so the process may be killed at any time.
 `--vmm PROGRAM` is run as `PROGRAM start|stop DISK`, with the API's description of the
-disk on standard input. Both actions must be idempotent.
+disk on standard input. Both actions must be idempotent. After a takeover, `stop` is
+for the guest on `last_holder.host`, and may fail, because that machine may be dead.
 """
 
 import argparse
@@ -149,10 +150,23 @@ class Fleet:
         # By disk: the last attachment whose guest this process has started, and when.
         self.starts: dict[str, tuple[str, float]] = {}
 
-    def run_vmm(self, action: str, disk: str, description: Json) -> None:
+    def run_vmm(
+        self, action: str, disk: str, description: Json, timeout: float | None = None
+    ) -> None:
         if self.vmm is not None:
-            text = json.dumps(description)
-            subprocess.run([self.vmm, action, disk], input=text, text=True, check=True)
+            command, text = [self.vmm, action, disk], json.dumps(description)
+            subprocess.run(command, input=text, text=True, check=True, timeout=timeout)
+
+    def stop_fenced_guest(self, status: Json) -> None:
+        """Stops the guest of the last holder in `status`, if that was taken over."""
+        if (status["last_holder"] or {}).get("reason") != "takeover":
+            return
+        self.starts.pop(status["name"], None)
+        try:
+            self.run_vmm("stop", status["name"], status, TIMEOUT_SECONDS)
+        except subprocess.SubprocessError as error:
+            # That guest cannot write to the disk, so the recovery continues.
+            log_event("stop_failed", status["name"], error=str(error))
 
     def start_agent(self, name: str, base: str) -> None:
         """Forks `name` from `base` unless it exists, and starts its guest."""
@@ -164,8 +178,17 @@ class Fleet:
 
     def wake_agent(self, name: str, event: str, known_id: str | None = None) -> None:
         """Wakes `name` unless it is awake. Logs `event` unless it has `known_id`."""
-        path = f"/v1/disks/{quote(name)}/wake"
-        attachment = self.api.send_request("POST", path, {"on": "auto"})
+        path = f"/v1/disks/{quote(name)}"
+        previous = self.api.send_request("GET", path)
+        if previous["state"] == "asleep":
+            # A guest can outlive its host process, and `start` would have no effect.
+            self.stop_fenced_guest(previous)
+        attachment = self.api.send_request("POST", f"{path}/wake", {"on": "auto"})
+        if previous["state"] != "asleep" and attachment["id"] != known_id:
+            # The wake may have waited for a takeover.
+            status = self.api.send_request("GET", path)
+            if status["last_holder"] != previous["last_holder"]:
+                self.stop_fenced_guest(status)
         self.run_vmm("start", name, attachment)
         self.starts[name] = (attachment["id"], time.monotonic())
         if attachment["id"] != known_id:

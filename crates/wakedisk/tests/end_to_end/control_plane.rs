@@ -117,7 +117,13 @@ async fn example_starts_agents_recovers_those_of_a_killed_host_and_sleeps_idle_o
     let base_block = base.session.device().read(0, 4096).await.unwrap();
     client.create_snapshot("base", "v1").await.unwrap();
     let vmm = directory.join("vmm");
-    fs::write(&vmm, "#!/bin/sh\ncat >\"$0.$1.$2\"\n").unwrap();
+    // `start` has no effect on a running guest. `stop` fails while `vmm.fail` exists, as it does on a dead machine.
+    let script = r#"#!/bin/sh
+        if [ "$1" = start ] && [ -e "$0.start.$2" ]; then exit; fi
+        cat >"$0.$1.$2"
+        if [ "$1" = stop ]; then rm -f "$0.start.$2"; [ ! -e "$0.fail" ]; fi"#;
+    fs::write(&vmm, script).unwrap();
+    fs::write(directory.join("vmm.fail"), "").unwrap();
     fs::set_permissions(&vmm, fs::Permissions::from_mode(0o755)).unwrap();
     let urls = [0, 1].map(|index| fixture.get_host(index).client().api_url().to_owned()).join(",");
     let build_command = |args: &[&str]| {
@@ -151,6 +157,10 @@ async fn example_starts_agents_recovers_those_of_a_killed_host_and_sleeps_idle_o
     wait_until("the recovery of the agents", async || count_events("\"recovered\"") == lost_count).await;
     assert_eq!(count_events("\"slept\""), 0);
     supervisor.kill();
+    let stop_count =
+        names.iter().filter(|name| fs::remove_file(directory.join(format!("vmm.stop.{name}"))).is_ok()).count();
+    assert_eq!(stop_count, lost_count);
+    fs::remove_file(directory.join("vmm.fail")).unwrap();
     for name in names {
         let data = connect_to_agent(name).await.read(0, 8192).await.unwrap();
         assert!(data.starts_with(&base_block) && data[4096..].starts_with(name.as_bytes()), "{name}");
