@@ -48,6 +48,23 @@ pub async fn collect_api_urls(host: Arc<SupervisedHost>, api_urls: ApiUrls) {
     }
 }
 
+/// Returns the URL of a request's next attempt, or `None` for the operator's own host. `failure` has the URL and the
+/// error kind of the previous attempt.
+///
+/// After the faults, every live host must complete requests. A repetition on another one would hide a hang or a
+/// persistent error. Only other machines' hosts may be unavailable, because they shut down.
+pub async fn choose_api_url(
+    api_urls: &ApiUrls,
+    have_faults_stopped: bool,
+    failure: Option<(String, ErrorKind)>,
+) -> Option<String> {
+    match (have_faults_stopped, failure) {
+        (false, _) => api_urls.lock().keys().choose(&mut rand::rng()).cloned(),
+        (true, Some((_, ErrorKind::HostUnavailable))) => None,
+        (true, failure) => choose_live_url(api_urls, failure.map(|(api_url, _)| api_url)).await,
+    }
+}
+
 /// Returns `preferred_url` or else a random URL, but none of a dead machine. A machine's relay accepts connections
 /// whatever its host does, so a host that hangs is not left out.
 pub async fn choose_live_url(api_urls: &ApiUrls, mut preferred_url: Option<String>) -> Option<String> {
@@ -170,18 +187,15 @@ impl Operator {
         use ErrorKind::{Conflict, Fenced, HeldElsewhere, HostUnavailable, HostUnreachable, Store, Timeout};
         let mut timeout = Duration::from_millis(random_range(200..2000));
         let mut is_repetition = false;
-        let mut timed_out_url = None;
+        let mut failure = None;
         loop {
-            // After the faults, every live host must answer. A repetition on another one would hide a hang.
-            let api_url = match (self.stop.is_cancelled(), timed_out_url.take()) {
-                (true, preferred_url) => choose_live_url(&self.api_urls, preferred_url).await,
-                (false, _) => self.api_urls.lock().keys().choose(&mut rand::rng()).cloned(),
-            };
+            let api_url = choose_api_url(&self.api_urls, self.stop.is_cancelled(), failure).await;
             let client = self.host.get_client().with_timeout(timeout);
             let client = api_url.map_or(Ok(client.clone()), |api_url| client.with_api_url(&api_url))?;
             self.append(format!("{verb} {} at {} within {timeout:?}", self.get_name(), client.api_url()));
             let result = send_request(&client).await;
             self.append(format!("{verb}: {result:?}"));
+            failure = result.as_ref().err().map(|error| (client.api_url().to_owned(), error.kind));
             match result {
                 Ok(response) => {
                     self.stream.add_count(format!("operator_{verb}"));
@@ -191,10 +205,7 @@ impl Operator {
                     self.stream.add_count("operator_effect_after_error");
                     return Ok(None);
                 }
-                Err(ApiError { kind: Timeout | HostUnreachable, .. }) => {
-                    self.stream.add_count("operator_timeout");
-                    timed_out_url = Some(client.api_url().to_owned());
-                }
+                Err(ApiError { kind: Timeout | HostUnreachable, .. }) => self.stream.add_count("operator_timeout"),
                 Err(ApiError { kind: Conflict | Fenced | HeldElsewhere | HostUnavailable | Store, .. }) => {}
                 Err(ApiError { kind: ErrorKind::UnflushedWrites, .. }) if VERBS_THAT_NEED_WRITES.contains(&verb) => {
                     self.discard_writes_of_ended_guest(&client).await

@@ -4,9 +4,10 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use tokio::net::TcpListener;
+use wakedisk_api::ErrorKind;
 
 use super::check::check_record;
-use super::operator::{ApiUrls, choose_live_url};
+use super::operator::{ApiUrls, choose_api_url, choose_live_url};
 use super::record::{Call, CallOutcome, Content, DiskEntry, Entry, RecordStream, Recorder, Request};
 
 /// A scripted guest of disk 0.
@@ -316,6 +317,20 @@ async fn operators_leave_out_a_dead_machine_but_no_silent_host() {
         assert_eq!(choose_live_url(&api_urls, preferred_url).await, Some(silent_url.clone()));
     }
     assert!(api_urls.lock()[&dead_url]);
+}
+
+#[tokio::test]
+async fn operators_repeat_a_failed_request_on_the_same_host_after_the_faults() {
+    let listeners = [TcpListener::bind("127.0.0.1:0").await.unwrap(), TcpListener::bind("127.0.0.1:0").await.unwrap()];
+    let [listed_url, failed_url] =
+        listeners.each_ref().map(|listener| format!("http://{}", listener.local_addr().unwrap()));
+    let api_urls = ApiUrls::default();
+    api_urls.lock().insert(listed_url.clone(), false);
+    assert_eq!(choose_api_url(&api_urls, true, None).await, Some(listed_url));
+    for kind in [ErrorKind::Timeout, ErrorKind::Store, ErrorKind::Conflict, ErrorKind::HostUnavailable] {
+        let expected = (kind != ErrorKind::HostUnavailable).then(|| failed_url.clone());
+        assert_eq!(choose_api_url(&api_urls, true, Some((failed_url.clone(), kind))).await, expected, "kind={kind:?}");
+    }
 }
 
 #[tokio::test]
