@@ -393,7 +393,13 @@ impl<'a> AwakeCollection<'a> {
 impl Collection<'_> {
     /// Deletes the expired snapshots of a disk that is awake on this host, whose own collection may be turned off.
     pub(super) async fn expire_awake_snapshots(self, disk: &Disk) {
-        let describe_timeout = |_| EngineError::Store(format!("its head was not swapped within {EXPIRY_TIMEOUT:?}"));
+        // A stall leaves the pass incomplete, but it is no damage, so it stays out of the host's totals.
+        let report_timeout = || {
+            let message = format!("disk {}: its head was not swapped within {EXPIRY_TIMEOUT:?}", disk.key().name);
+            tracing::warn!("GC skips {message}");
+            self.report.inspect(|report| report.lock().add_error(message));
+            Ok(())
+        };
         let expire_snapshots = async {
             // The disk returns its head only between checkpoints.
             self.charge_operations(1).await;
@@ -401,14 +407,15 @@ impl Collection<'_> {
             let mut head = self.load_all_snapshots(stored).await?.head;
             if let Some(now) = self.find_due_expiry(&head) {
                 let edit = disk.edit_roots(move |head| protocol::head::mark_expired_snapshots(head, now));
-                let stored = timeout(EXPIRY_TIMEOUT, edit).await.map_err(describe_timeout)??;
-                head = self.load_all_snapshots(stored).await?.head;
+                let Ok(stored) = timeout(EXPIRY_TIMEOUT, edit).await else { return report_timeout() };
+                head = self.load_all_snapshots(stored?).await?.head;
             }
             let mut releases = self.find_released_snapshots(&head).await?;
             releases.retain(|_, release| *release == Release::MarkedSnapshot);
             if !releases.is_empty() {
                 let edit = disk.edit_roots(move |head| protocol::head::release_snapshots(head, &releases));
-                timeout(EXPIRY_TIMEOUT, edit).await.map_err(describe_timeout)??;
+                let Ok(result) = timeout(EXPIRY_TIMEOUT, edit).await else { return report_timeout() };
+                result?;
             }
             Ok(())
         };

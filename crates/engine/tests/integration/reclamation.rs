@@ -336,6 +336,7 @@ async fn requested_pass_does_not_wait_for_a_stalled_checkpoint() {
         upload.wait_until_reached().await;
         let report = tokio::time::timeout(Duration::from_secs(60), host.run_collection(GcOptions::default())).await;
         assert_eq!(report.unwrap().error_count, u64::from(has_expired_snapshot));
+        assert_eq!(host.get_metric("gc_errors"), 0.0);
         cluster.assert_no_data();
     }
 }
