@@ -176,10 +176,11 @@ pub fn match_zone_problems(world: &World) -> impl Fn(&str) -> bool + Send + use<
         };
         let is_erasable = problem.starts_with(&Zones::list_addresses()[zone].url);
         let is_unreachable = ["object store is", "does not respond"].iter().any(|cause| problem.contains(cause));
+        let is_marker_missing = problem.contains("it has no marker");
         is_unreachable
             || match zone_loss {
-                ZoneLoss::Erasure | ZoneLoss::Permanent => is_erasable && problem.contains("it has no marker"),
-                ZoneLoss::Gradual => is_erasable,
+                ZoneLoss::Erasure | ZoneLoss::Permanent => is_erasable && is_marker_missing,
+                ZoneLoss::Gradual => is_erasable && (is_marker_missing || problem.ends_with("is missing or truncated")),
                 ZoneLoss::Swap => problem.contains("its address reaches the bucket of log store"),
             }
     }
