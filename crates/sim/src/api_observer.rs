@@ -205,6 +205,7 @@ fn begin_trace(host: &Host, record: &Arc<DiskRecord>, kind: &DiskRequest) -> Req
         // A repeated sleep also reports the result of an earlier one whose caller disconnected.
         DiskRequest::Sleep { attachment_id: None, .. } => {
             trace.closed_sockets.get_mut().extend(host.sockets.get_socket(record).filter(|socket| socket.is_closed()));
+            trace.is_repeated_sleep = !trace.closed_sockets.get_mut().is_empty();
         }
         DiskRequest::Sleep { attachment_id, .. } => trace.attachment_id = attachment_id,
         DiskRequest::Resize | DiskRequest::CreateSnapshot(_) | DiskRequest::DeleteSnapshot => {
@@ -245,7 +246,10 @@ fn check_result(
         }
         (DiskRequest::Sleep { attachment_id, .. }, ..) => {
             world.recorder.record_event(if error.is_none() { "sleep.succeeded" } else { "sleep.failed" }, &record.name);
-            for socket in trace.closed_sockets.lock().drain(..) {
+            // A sleep that was meant for an earlier process is not run, so it has no result for the earlier sleep's socket.
+            let is_refused = error.is_some_and(|error| error.message.contains("has been replaced"));
+            for socket in trace.closed_sockets.lock().drain(..).skip(usize::from(is_refused && trace.is_repeated_sleep))
+            {
                 ensure!(
                     attachment_id.is_none_or(|id| id == socket.get_attachment_id()),
                     "a sleep ended another attachment"

@@ -30,6 +30,8 @@ pub struct RequestTrace {
     pub attempt: Arc<Mutex<Option<AttemptIndex>>>,
     pub edit: Mutex<Option<Arc<OpenEdit>>>,
     pub closed_sockets: Mutex<Vec<Arc<MemorySocket>>>,
+    /// Whether an earlier request closed the first of `closed_sockets`.
+    pub is_repeated_sleep: bool,
     ended: CancellationToken,
 }
 
