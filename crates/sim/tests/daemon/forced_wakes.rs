@@ -128,11 +128,15 @@ async fn forced_wake_during_a_handover_keeps_the_unflushed_writes() {
     let cluster = Cluster::default();
     let [holder, successor, waker] = start_fast_hosts(&cluster).await;
     let (device, _) = create_limited_disk(&holder, Protocol::Nbd).await;
-    device.write(0, DATA.into()).await.unwrap();
+    holder.client.set_limits("disk", Limits::default()).await.unwrap();
     *successor.daemon.exports.predecessor_log_id.lock() = Some(holder.daemon.engine.get_receiving_log().await.id());
     cluster.pass_listener(&holder.daemon.name, &successor);
     let name = "disk".parse().unwrap();
     let hand_over = async {
+        // This flush makes the holder notice an eviction.
+        device.write(BLOCK_SIZE as u64, DATA.into()).await.unwrap();
+        device.flush().await.unwrap();
+        device.write(0, DATA.into()).await.unwrap();
         let (old_engine, exports) = (&holder.daemon.engine, &successor.daemon.exports);
         let log = exports.engine.get_receiving_log().await;
         let head = old_engine.hand_over_disk(&name, old_engine.resolve_handover_target(log.id()).await.unwrap()).await;
