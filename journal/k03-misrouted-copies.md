@@ -42,3 +42,6 @@ A store can now have a seal where another has a commit. In seed 12281, the clean
 misrouted, and removed the seal. The store with the commit keeps its own seal in the next slot, and an acknowledgement
 needs that store, so the simulator allows exactly this deletion, once an address has changed and while another store has
 a seal in that lane.
+
+That check at first knew only the commits that were stored after the faults began. Seed 521 showed the same deletion for an earlier
+commit, so the check now starts from the commits that the stores already have. Its other conditions are unchanged.
