@@ -23,10 +23,15 @@ for requests that only the daemon can answer. After a crash the daemon cannot ex
 **Mitigation.** The disk's limits are bypassed during that call, which now lasts for one request instead of the whole
 throttled queue. `crash_during_resize_leaves_unkillable_daemon.py` covers that.
 
-**Open.** A crash within that time, which a read that waits for the store prolongs: `crash_during_stalled_resize.py`.
+A read that waited for the store prolonged that time: `crash_during_stalled_resize.py`. The daemon now first waits for the requests in flight
+itself, where a signal can end it. It repeats that until the device is idle, at most eight times, since a busy one never is. A stalled resize
+thus no longer holds the netlink lock either. Test: `resize_reaches_the_kernel_only_after_a_stalled_read`.
+
+**Open.** A request that arrives during or after the last of those waits, if the daemon crashes before its reply:
+`crash_during_resize_with_late_read.py`. No interface makes the kernel hold new requests before the call, and NBD has no reply that makes it repeat one.
 
 | Option | Why not |
 |---|---|
 | Make the call in a child process | It holds the same lock, which a disconnection needs |
 | Give the device a timeout during the call | A stalled request would then end the connection of a live daemon, and lose cached writes |
-| Let a child fail the requests after a crash | It needs the cookie of each, so it must relay the whole connection. Not tried |
+| Let a child fail the requests after a crash | It needs the cookie of each, so it must relay the whole connection. Its own death would then corrupt the connection of a live daemon. Not built |

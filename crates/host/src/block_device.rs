@@ -3,12 +3,15 @@
 //! The kernel gives `/dev/nbdN` to another disk after a sleep, so that path is never handed out.
 
 mod flush_process;
+mod request_monitor;
+mod volume;
 
 use std::fs::{self, DirBuilder, Permissions};
 use std::io;
 use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
@@ -18,6 +21,7 @@ use wakedisk_engine::AttachmentId;
 use wakedisk_nbd::KernelDevice;
 
 pub use self::flush_process::*;
+pub use self::request_monitor::RequestMonitor;
 use crate::access::{allow_search, grant_access};
 
 /// `--socket-dir` is usually below `/run`, which is mounted with `nodev`.
@@ -32,6 +36,7 @@ pub struct HostDevice {
     kernel_device: KernelDevice,
     pub node_path: PathBuf,
     crash_pipe: Mutex<CrashPipe>,
+    is_removed: AtomicBool,
 }
 
 fn get_node_path(attachment_id: AttachmentId) -> PathBuf {
@@ -49,7 +54,12 @@ fn create_node_directory() -> anyhow::Result<()> {
 
 impl HostDevice {
     fn new(kernel_device: KernelDevice, attachment_id: AttachmentId) -> Self {
-        Self { kernel_device, node_path: get_node_path(attachment_id), crash_pipe: Mutex::default() }
+        Self {
+            kernel_device,
+            node_path: get_node_path(attachment_id),
+            crash_pipe: Mutex::default(),
+            is_removed: false.into(),
+        }
     }
 
     /// Checks that this process can create devices.

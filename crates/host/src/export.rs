@@ -66,27 +66,29 @@ impl Export {
     /// Removes the socket and completes the requests in flight. Afterwards the guest cannot change the disk.
     pub async fn close(&self) {
         self.device.limiter.bypass_permanently();
-        if let Err(error) = self.run_page_cache_flush(self.socket.clone().close_page_cache()).await {
+        self.finish_close(self.run_page_cache_flush(self.socket.clone().close_page_cache()).await).await;
+    }
+
+    /// Ends the attachment as a crash does if `page_cache_result` is an error.
+    async fn finish_close(&self, page_cache_result: HostResult<()>) {
+        if let Err(error) = page_cache_result {
             tracing::error!(disk = %self.disk().name(), error = %error.into_api_error(), "cannot close the page cache");
             self.disk().abandon_attachment().await;
         }
-        self.close_socket().await;
+        self.begin_draining(Phase::Closing);
+        self.socket.clone().close().await;
     }
 
-    /// Like [`Self::close`], but fails if the page cache cannot be flushed. That keeps its writes, and the guest continues.
+    /// Like [`Self::close`], but fails if the page cache cannot be flushed and still has its device. The guest then continues.
     pub async fn try_close(&self) -> HostResult<()> {
         let result = self.run_page_cache_flush(self.socket.clone().close_page_cache()).await;
-        if result.is_ok() {
-            self.close_socket().await;
+        if result.is_ok() || self.socket.is_page_cache_disconnected() {
+            self.finish_close(result).await;
+            return Ok(());
         } else if let Err(error) = self.socket.clone().reopen_page_cache().await {
             tracing::error!(disk = %self.disk().name(), error = format!("{error:#}"), "the device may stay read-only");
         }
         result
-    }
-
-    async fn close_socket(&self) {
-        self.begin_draining(Phase::Closing);
-        self.socket.clone().close().await;
     }
 
     /// Like [`Self::close`], but the guest can continue once the next process has resumed the disk. Returns the result

@@ -102,6 +102,11 @@ pub trait GuestSocket: Send + Sync {
         Ok(())
     }
 
+    /// Returns whether [`Self::close_page_cache`] has cut that cache off from the disk, even if it has failed.
+    fn is_page_cache_disconnected(&self) -> bool {
+        false
+    }
+
     /// Makes that kernel accept writes again, after [`Self::close_page_cache`] has failed.
     async fn reopen_page_cache(self: Arc<Self>) -> anyhow::Result<()> {
         Ok(())

@@ -16,7 +16,7 @@ use wakedisk_engine::{AttachmentId, Disk};
 use wakedisk_export::DetachedServer;
 
 use crate::access::{grant_access, resolve_user};
-use crate::block_device::HostDevice;
+use crate::block_device::{HostDevice, RequestMonitor};
 use crate::resume_record::{RECORD_EXTENSION, RESERVATION_EXTENSION, RecordReservation};
 use crate::runtime::build_runtime;
 use crate::socket_directory::{DEVICE_EXTENSION, SocketDirectory};
@@ -174,6 +174,8 @@ struct UnixSocket {
     reservation: RecordReservation,
     server: Server,
     host_device: Option<HostDevice>,
+    /// Is in front of the disk of `host_device`.
+    monitor: Option<Arc<RequestMonitor>>,
     /// Whether the files are no longer this value's to remove: a later socket of the attachment may have the same ones.
     are_files_released: AtomicBool,
 }
@@ -213,9 +215,12 @@ impl UnixSocket {
         if user_id.is_some() && host_device.is_none() {
             check_file_creation(directory.create_user_directory(id))?;
         }
+        let monitor = host_device.is_some().then(|| Arc::new(RequestMonitor::new(device.clone(), id)));
+        let device = monitor.clone().map_or(device, |monitor| monitor);
         let server = Server::start(&path, name, protocol, device, predecessor)?;
+        let are_files_released = false.into();
         let socket =
-            Self { sockets, disk, user_id, path, reservation, server, host_device, are_files_released: false.into() };
+            Self { sockets, disk, user_id, path, reservation, server, host_device, monitor, are_files_released };
         check_file_creation(socket.create_file()).map(|()| socket)
     }
 
@@ -337,6 +342,10 @@ impl GuestSocket for UnixSocket {
         device.end_writes_in_child().await
     }
 
+    fn is_page_cache_disconnected(&self) -> bool {
+        self.host_device.as_ref().is_some_and(HostDevice::is_removed)
+    }
+
     async fn reopen_page_cache(self: Arc<Self>) -> anyhow::Result<()> {
         let (Some(device), user_id) = (&self.host_device, self.user_id) else { return Ok(()) };
         self.run_device_job(move |device| device.create_node(user_id)).await?;
@@ -346,6 +355,10 @@ impl GuestSocket for UnixSocket {
     async fn announce_size(self: Arc<Self>) -> anyhow::Result<()> {
         if let Server::Vhost(server) = &self.server {
             server.announce_size();
+        }
+        // Linux 6.12 waits uninterruptibly for the requests in flight, which nothing answers after a crash.
+        if let Some(monitor) = &self.monitor {
+            monitor.drain_requests().await;
         }
         let size = self.disk.size();
         self.run_device_job(move |device| device.set_size(size)).await

@@ -46,12 +46,13 @@ echo "VERDICT BUG 45 s after SIGKILL, the daemon still has threads in state D, a
 """
 
 
-def check_exit(script=SCRIPT):
+def check_exit(script=SCRIPT, programs=()):
     with tempfile.TemporaryDirectory() as directory:
         guest_directory = os.path.abspath(os.environ["WAKEDISK_GUEST_DIR"])
         subprocess.run(["sh", "-ec", PREPARE_KERNEL, "sh", guest_directory], cwd=directory, check=True)
         return run_host_scenario(
             script,
+            programs=programs,
             qemu_arguments=[
                 "-kernel",
                 f"{directory}/vmlinuz",

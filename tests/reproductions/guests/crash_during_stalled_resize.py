@@ -23,4 +23,5 @@ printf 'PUT /_control/faults/1 HTTP/1.1\r\nHost: store\r\nConnection: close\r\nC
 dd if="$device" of=/dev/null bs=1M skip=100 count=1 iflag=direct &
 """
 
-run_check(lambda: check_exit(STALLED_READ + SCRIPT[SCRIPT.index("sleep 2\n") :]))
+if __name__ == "__main__":
+    run_check(lambda: check_exit(STALLED_READ + SCRIPT[SCRIPT.index("sleep 2\n") :]))

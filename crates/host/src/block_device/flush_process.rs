@@ -10,11 +10,14 @@ use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::process::Stdio;
+use std::sync::atomic::Ordering;
 
 use anyhow::{Context, bail, ensure};
-use rustix::fs::{CWD, FileType, Mode};
+use rustix::fs::{Dev, Mode, OFlags};
+use wakedisk_engine::AttachmentId;
 
 use super::HostDevice;
+use super::volume::{Volume, read_written_sector_count};
 
 const BLKROSET: libc::Ioctl = 0x125d;
 const BLKFLSBUF: libc::Ioctl = 0x1261;
@@ -24,6 +27,12 @@ pub const FLUSH_DEVICE_FLAG: &str = "flush-device";
 pub const READ_ONLY_FLAG: &str = "set-device-read-only";
 /// A child that a signal kills is started again.
 const MAX_ATTEMPT_COUNT: usize = 5;
+/// Before a removal, the flush is repeated until it writes nothing, or has run this many times.
+const MAX_FLUSH_COUNT: usize = 4;
+/// A child prints this before it removes the device. sysfs shows a removed device as connected while it is open.
+const REMOVAL_MARKER: &str = "removing the device\n";
+const SYNC_RANGE_FLAGS: libc::c_uint =
+    libc::SYNC_FILE_RANGE_WAIT_BEFORE | libc::SYNC_FILE_RANGE_WRITE | libc::SYNC_FILE_RANGE_WAIT_AFTER;
 
 /// The standard input of one device's children. Its end without data tells them that the daemon has crashed.
 #[derive(Default)]
@@ -61,9 +70,14 @@ impl HostDevice {
         run_child(self, None).await
     }
 
-    /// Makes further writes to the device fail, and flushes it.
+    /// Makes further writes to the device fail, flushes it and removes it. Fails if it lacks a completed write.
     pub async fn end_writes_in_child(&self) -> anyhow::Result<()> {
         run_child(self, Some(true)).await
+    }
+
+    /// Returns whether [`Self::end_writes_in_child`] has begun the removal, even if it has failed.
+    pub fn is_removed(&self) -> bool {
+        self.is_removed.load(Ordering::Relaxed)
     }
 
     pub async fn allow_writes_in_child(&self) -> anyhow::Result<()> {
@@ -86,6 +100,7 @@ async fn run_child(device: &HostDevice, is_read_only: Option<bool>) -> anyhow::R
     }
     for _ in 0..MAX_ATTEMPT_COUNT {
         let output = command.output().await.context("cannot start a process")?;
+        device.is_removed.fetch_or(output.stdout.starts_with(REMOVAL_MARKER.as_bytes()), Ordering::Relaxed);
         if output.status.code().is_some() {
             let message = String::from_utf8_lossy(&output.stderr);
             ensure!(output.status.success(), "{} ({})", message.trim().trim_start_matches("error: "), output.status);
@@ -95,52 +110,76 @@ async fn run_child(device: &HostDevice, is_read_only: Option<bool>) -> anyhow::R
     bail!("signals killed the process that flushes {} {MAX_ATTEMPT_COUNT} times", node_path.display())
 }
 
-/// Makes durable what the page cache has for the block device at `path`, and for a filesystem that is mounted from it.
-/// First sets the device's flag to `is_read_only`, if given. Clearing the flag flushes nothing.
+/// Makes durable what the page cache has for the block device at `path`, and for the devices and filesystems above it.
+/// First sets the device's flag to `is_read_only`, if given. Setting the flag also removes the device, and clearing it
+/// flushes nothing.
 pub fn flush_device(path: &Path, is_read_only: Option<bool>) -> anyhow::Result<()> {
     let node_path = path.to_owned();
     std::thread::Builder::new().spawn(move || remove_device_after_crash(&node_path))?;
     let flush = || {
-        let device = File::open(path)?;
-        // Each partition has its own flag, page cache and filesystem.
-        for volume in open_partitions(path, device.metadata()?.rdev())?.iter().chain([&device]) {
-            if let Some(is_read_only) = is_read_only {
-                send_ioctl(volume, BLKROSET, is_read_only.into())?;
+        let (number, mut volumes) = (fs::metadata(path)?.rdev(), Vec::new());
+        for volume in Volume::list_all(number)? {
+            let file = volume.open_beside(path)?;
+            // Each partition has its own flag. A stacked device can outlast this one.
+            if let Some(is_read_only) = is_read_only.filter(|_| !volume.is_stacked) {
+                send_ioctl(&file, BLKROSET, is_read_only.into())?;
             }
-            if is_read_only != Some(false) {
-                sync_btrfs(volume.metadata()?.rdev())?;
-                // This reports no I/O errors, but `fsync` then does.
-                send_ioctl(volume, BLKFLSBUF, 0)?;
-                volume.sync_all()?;
-            }
+            volumes.push((volume, file));
         }
-        anyhow::Ok(())
+        match is_read_only {
+            None => flush_volumes(&volumes),
+            Some(true) => remove_flushed_device(path, number, &volumes),
+            Some(false) => Ok(()),
+        }
     };
     flush().with_context(|| format!("cannot flush {}", path.display()))
 }
 
-/// Opens the partitions of `device_number` through temporary nodes beside `node_path`, since only root may open theirs.
-fn open_partitions(node_path: &Path, device_number: u64) -> anyhow::Result<Vec<File>> {
-    let (mut partitions, node_path) = (Vec::new(), node_path.with_extension(std::process::id().to_string()));
-    for entry in fs::read_dir(format_sysfs_path(device_number))? {
-        let path = entry?.path();
-        if path.join("partition").exists() {
-            let text = fs::read_to_string(path.join("dev"))?;
-            let (major, minor) = text.trim().split_once(':').context("sysfs has an invalid device number")?;
-            let number = rustix::fs::makedev(major.parse()?, minor.parse()?);
-            // A process with the same id may have been killed here.
-            let _ = fs::remove_file(&node_path);
-            rustix::fs::mknodat(CWD, &node_path, FileType::BlockDevice, Mode::RUSR, number)?;
-            let partition = File::open(&node_path);
-            fs::remove_file(&node_path)?;
-            partitions.push(partition?);
-        }
+fn flush_volumes(volumes: &[(Volume, File)]) -> anyhow::Result<()> {
+    for (volume, file) in volumes {
+        volume.sync_btrfs()?;
+        // This reports no I/O errors, but `fsync` then does.
+        send_ioctl(file, BLKFLSBUF, 0)?;
+        file.sync_all()?;
     }
-    Ok(partitions)
+    Ok(())
 }
 
-fn format_sysfs_path(device_number: u64) -> String {
-    format!("/sys/dev/block/{}:{}", rustix::fs::major(device_number), rustix::fs::minor(device_number))
+/// Flushes and removes the device `number`. Fails if it lacks a write that completed before its removal.
+///
+/// The read-only flag stops neither a mapping, a filesystem, a stacked device nor a `write` that has begun.
+fn remove_flushed_device(path: &Path, number: Dev, volumes: &[(Volume, File)]) -> anyhow::Result<()> {
+    // A filesystem opens its device exclusively.
+    let is_claimed = volumes.iter().any(|(volume, _)| volume.is_stacked)
+        || rustix::fs::open(path, OFlags::RDONLY | OFlags::EXCL, Mode::empty()).is_err();
+    let mut sector_count = read_written_sector_count(number)?;
+    for _ in 0..MAX_FLUSH_COUNT {
+        flush_volumes(volumes)?;
+        if mem::replace(&mut sector_count, read_written_sector_count(number)?) == sector_count {
+            break;
+        }
+    }
+    let attachment_id = parse_attachment_id(path).context("its name is no attachment id")?;
+    io::stdout().write_all(REMOVAL_MARKER.as_bytes())?;
+    io::stdout().flush()?;
+    HostDevice::remove(attachment_id)?;
+    // Every request fails from here on. So would `fsync`, which always sends one.
+    for (volume, file) in volumes {
+        // The sector count covers filesystems.
+        let _ = (volume.sync_btrfs(), send_ioctl(file, BLKFLSBUF, 0));
+        // SAFETY: the call accesses no memory.
+        if unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, SYNC_RANGE_FLAGS) } != 0 {
+            bail!("{} was written during its removal: {}", volume.name, io::Error::last_os_error());
+        }
+    }
+    // Without a claim, the count can only have grown by direct writes, whose callers got their results.
+    let late_count = if is_claimed { read_written_sector_count(number)? - sector_count } else { 0 };
+    ensure!(late_count == 0, "a filesystem or stacked device wrote {late_count} sectors during its removal");
+    Ok(())
+}
+
+fn parse_attachment_id(node_path: &Path) -> Option<AttachmentId> {
+    node_path.file_name()?.to_str()?.parse().ok()
 }
 
 fn send_ioctl(device: &File, request: libc::Ioctl, argument: libc::c_int) -> io::Result<()> {
@@ -154,25 +193,6 @@ fn remove_device_after_crash(node_path: &Path) -> Option<()> {
     let mut input = libc::pollfd { fd: libc::STDIN_FILENO, events: libc::POLLIN, revents: 0 };
     // SAFETY: `input` is one valid `pollfd`.
     unsafe { libc::poll(&mut input, 1, -1) };
-    let attachment_id = node_path.file_name()?.to_str()?.parse().ok().filter(|_| input.revents == libc::POLLHUP)?;
+    let attachment_id = parse_attachment_id(node_path).filter(|_| input.revents == libc::POLLHUP)?;
     HostDevice::remove(attachment_id).ok()
-}
-
-/// Writes out the btrfs that uses `device_number`, if there is one. `BLKFLSBUF` does not find it.
-fn sync_btrfs(device_number: u64) -> anyhow::Result<()> {
-    let find_filesystem = |number| {
-        let name = fs::canonicalize(format_sysfs_path(number)).ok()?.file_name()?.to_owned();
-        let mut paths = fs::read_dir("/sys/fs/btrfs").ok()?.flatten().map(|entry| entry.path());
-        paths.find(|path| path.join("devices").join(&name).exists())
-    };
-    let Some(filesystem) = find_filesystem(device_number) else { return Ok(()) };
-    for line in String::from_utf8_lossy(&fs::read("/proc/self/mounts")?).lines() {
-        if let [source, target, "btrfs", ..] = line.split(' ').collect::<Vec<_>>()[..]
-            && fs::metadata(source).is_ok_and(|metadata| find_filesystem(metadata.rdev()).as_ref() == Some(&filesystem))
-            && let Ok(directory) = File::open(target.replace("\\040", " "))
-        {
-            return Ok(rustix::fs::syncfs(directory)?);
-        }
-    }
-    bail!("it has a mounted btrfs, and the host daemon can open none of its mount points")
 }

@@ -238,3 +238,30 @@ async fn page_cache_of_a_mounted_ext4_survives_an_outage_beyond_the_request_dead
 async fn page_cache_is_in_a_fork_that_arrives_during_the_resumption() {
     Machine::run_host_scenario("SCENARIO=page-cache CASE=slow-resumption", &[], &[]).await;
 }
+
+#[tokio::test]
+#[ignore = "needs the guest that prepare.sh builds"]
+async fn page_cache_of_stacked_devices_is_in_a_fork_and_survives_a_sleep() {
+    let modules = format!("{REPOSITORY}/target/guest/stacked-modules");
+    let inputs = ["dmsetup", "--", &modules].map(AsRef::as_ref);
+    Machine::run_host_scenario("SCENARIO=page-cache CASE=stacked", &inputs, &[]).await;
+}
+
+#[tokio::test]
+#[ignore = "needs the guest that prepare.sh builds"]
+async fn page_cache_that_is_written_during_a_sleep_fails_it() {
+    let writer = format!("{REPOSITORY}/target/guest/mapped-writer");
+    Machine::run_host_scenario("SCENARIO=page-cache CASE=late-writes", &[writer.as_ref()], &[]).await;
+}
+
+#[tokio::test]
+#[ignore = "needs the guest that prepare.sh builds"]
+async fn failed_read_ends_the_attachment_only_below_a_writable_filesystem() {
+    Machine::run_host_scenario("SCENARIO=page-cache CASE=failed-read", &[], &[]).await;
+}
+
+#[tokio::test]
+#[ignore = "needs the guest that prepare.sh builds"]
+async fn resize_reaches_the_kernel_only_after_a_stalled_read() {
+    Machine::run_host_scenario("SCENARIO=page-cache CASE=stalled-resize", &[], &[]).await;
+}

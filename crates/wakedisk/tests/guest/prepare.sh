@@ -35,7 +35,9 @@ if [ ! -e udev/bin/udevadm ]; then
   dpkg --extract udev_*.deb udev
   rm udev_*.deb
 fi
-mkdir -p btrfs-modules
+mkdir -p btrfs-modules stacked-modules
+find root/lib/modules \( -name dm-mod.ko -o -name loop.ko \) -exec cp {} stacked-modules \;
+cc -o mapped-writer "$source_directory/mapped-writer.c"
 for index in "${!btrfs_modules[@]}"; do
   find root/lib/modules -name "${btrfs_modules[index]}.ko" -exec cp {} "btrfs-modules/$index.ko" \;
 done

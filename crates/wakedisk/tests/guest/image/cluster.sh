@@ -21,9 +21,9 @@ expect_failure() {
   fi
 }
 
-# Sets store_pid.
+# Sets store_pid. The arguments are flags.
 start_store() {
-  wakedisk dev-store --listen 127.0.0.1:9000 --latency 2ms >/tmp/store.log 2>&1 &
+  wakedisk dev-store --listen 127.0.0.1:9000 --latency 2ms "$@" >/tmp/store.log 2>&1 &
   # shellcheck disable=SC2034 # Scenarios read it.
   store_pid=$!
   wait_until grep http:// /tmp/store.log

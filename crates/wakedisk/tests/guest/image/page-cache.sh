@@ -24,7 +24,7 @@ send_fault_request() {
 }
 
 echo 0 >/proc/sys/vm/dirty_writeback_centisecs
-start_store
+if [ "$CASE" = failed-read ]; then start_store --dir /tmp/store; else start_store; fi
 case $CASE in
 deadline | journal) start_host 1 --request-deadline 5s --memory-limit 64M ;;
 *) start_host 1 ;;
@@ -157,6 +157,97 @@ btrfs)
   umount /mnt
   mount "$(wake_device fork)" /mnt
   grep data /mnt/file
+  ;;
+stacked)
+  for module in /files/stacked-modules/*; do insmod "$module"; done
+  printf '%s\n' o n p 1 2048 '' w | fdisk -u "$device" >/dev/null
+  echo '0 262144 linear /dev/nbd0p1 0' | dmsetup create --noudevsync volume
+  losetup /dev/loop0 /dev/dm-0
+  /bin/mke2fs -q -t ext4 -E lazy_itable_init=0 /dev/loop0
+  mount /dev/loop0 /mnt
+  echo first >/mnt/file
+  wakedisk create fork --from disk
+  echo second >/mnt/file
+  wakedisk sleep disk
+  mkdir /second
+  for pair in fork:first disk:second; do
+    losetup -o 1048576 /dev/loop1 "$(wake_device "${pair%:*}")"
+    mount /dev/loop1 /second
+    grep "${pair#*:}" /second/file
+    umount /second
+    losetup -d /dev/loop1 || true
+  done
+  ;;
+late-writes)
+  mapped-writer "$device" &
+  wait_until test -e /tmp/is-writing
+  wakedisk sleep disk 2>&1 | grep discard-unflushed
+  grep 'was written during its removal' /tmp/host-1.log
+  kill $!
+  wakedisk sleep disk --discard-unflushed
+
+  echo '# An idle mapping does not fail a sleep'
+  rm /tmp/is-writing
+  mapped-writer "$(wake_device disk)" &
+  wait_until test -e /tmp/is-writing
+  kill -STOP $!
+  wakedisk sleep disk
+  kill -KILL $!
+
+  echo '# A filesystem is written during the sleep'
+  rm /tmp/is-writing
+  device=$(wake_device disk)
+  /bin/mke2fs -q -F -t ext4 "$device" 64M
+  mount "$device" /mnt
+  head -c 4096 /dev/zero >/mnt/file
+  mapped-writer /mnt/file &
+  wait_until test -e /tmp/is-writing
+  wakedisk sleep disk 2>&1 | grep discard-unflushed
+  # The failed write can be one of a file, or one of the device's own cache, such as the superblock.
+  test "$(grep -c 'during its removal' /tmp/host-1.log)" = 2
+  ;;
+failed-read)
+  /bin/mke2fs -q -t ext4 -E lazy_itable_init=0 "$device" 64M
+  dd if=/dev/urandom of=/tmp/part bs=4k count=1 status=none
+  printf damaged-block | dd of=/tmp/part bs=1 seek=2000 conv=notrunc status=none
+  dd if=/tmp/part of="$device" bs=4k seek=230400 conv=fsync status=none
+  wakedisk sleep disk
+  grep -rl damaged-block /tmp/store | while read -r path; do
+    offset=$(strings -t d "$path" | awk '/damaged-block/ { print $1; exit }')
+    dd if=/dev/zero of="$path" bs=1 seek="$offset" count=8 conv=notrunc status=none
+  done
+  start_host 2 --history-size 0 --read-around-size 0 --readahead-size 0
+  export WAKEDISK_API=http://127.0.0.1:7002
+  device=$(wake_device disk --on host-2)
+  read_damaged_block() {
+    expect_failure dd if="$device" of=/dev/null bs=4k skip=230400 count=1 iflag=direct
+  }
+  echo '# Without a writable filesystem, only the read fails'
+  mount -r "$device" /mnt
+  read_damaged_block
+  mount -o remount,rw /mnt
+  echo data >/mnt/file
+  wakedisk snapshot create disk@first
+  read_damaged_block
+  wakedisk sleep disk 2>&1 | grep discard-unflushed
+  ;;
+stalled-resize)
+  dd if=/dev/urandom of="$device" bs=1M seek=900 count=1 conv=fsync status=none
+  wakedisk sleep disk
+  start_host 2 --history-size 0
+  export WAKEDISK_API=http://127.0.0.1:7002
+  device=$(wake_device disk --on host-2)
+  wait_until send_fault_request PUT '{"kind": "disconnect", "request_kind": "get", "key_contains": "packs/"}'
+  dd if="$device" of=/dev/null bs=4k skip=230400 count=1 iflag=direct &
+  wait_until sh -c 'wakedisk metrics | grep "guest_reads_total [1-9]"'
+  wakedisk resize disk 2G &
+  wait_until sh -c 'wakedisk status disk --json | grep 2147483648'
+  sleep 2
+  # Linux 6.1 would change the size at once, and 6.12 would wait for the read uninterruptibly.
+  test "$(blockdev --getsize64 "$device")" = 1073741824
+  wait_until send_fault_request DELETE ''
+  wait $!
+  test "$(blockdev --getsize64 "$device")" = 2147483648
   ;;
 sleep)
   exec 3<>"$device"
