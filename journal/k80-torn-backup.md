@@ -25,6 +25,10 @@ flushes that are in no copied object.
 - A hand-over by 0.3.0 writes holder number 0, which was not tracked. The log and the reader now both derive a number from the disk's
   random id and its epoch, so the head needs no swap. Two such disks in one log have the same number with probability 2^-63.
 
+**A third gap**, found by reading: a swap that conflicted kept its holder's number at generation 0, between released ones. Each lost
+wake race or re-attachment so added two ranges, and 4,096 of them pushed a log's oldest holders out. Such a number now counts as
+released, unless the conflicting head has it: the swap can no longer land.
+
 **Why an intact bucket is never reported.** Each entry records a swap that has already happened, generations and epochs never
 fall, and the head is read again after the descriptor. An absent entry states nothing, so a release that drops the fields only
 disables the check. No object has a new version.
@@ -37,10 +41,26 @@ its records are still there: the log does not keep its last generation.
 **Still silent.**
 
 - A host of 0.3.0 or earlier held the disk when its head was copied, claimed its log, or serves the copy.
-- The descriptor is copied before the slots, and a flush followed the last heartbeat before the copy. The copy then equals the intact
-  bucket of a host that crashed before this flush. The model has that counterexample, and
-  `leads/unordered_backup_loses_earlier_flushes.py` shows it.
-- The oldest holders of a log with more than 8,192 ranges. An awake disk takes at most two, and so does a wake whose swap conflicted.
+- The descriptor is copied before the slots, and a flush followed the last heartbeat before the copy.
+  `leads/unordered_backup_loses_earlier_flushes.py` shows it, and the proof is below.
+- The oldest holders of a log with more than 8,192 ranges, which takes more than 4,096 disks that are awake on one host at once.
+
+**No reader can detect an unordered copy.** Take two histories that are equal until a host sends the PUTs of a flush's commit objects.
+
+1. The PUTs land, and the flush is acknowledged. A copy lists the bucket, and reads every object but those. The disk is checkpointed,
+   truncation deletes them, and the copy skips them as deleted.
+2. The PUTs are lost, and the host crashes. No flush was acknowledged, and the disk must wake.
+
+The copy of the first equals the intact bucket of the second, byte for byte, which
+`copy_that_reads_the_slots_last_equals_the_bucket_of_an_unacknowledged_flush` checks on the engine. The script's copy lists the bucket
+again, so it also has the sleep's pack. That is no evidence: in the second history, the host may begin a sleep and crash before its swap.
+
+| Change of the writer | Why it is no fix |
+|---|---|
+| Truncation leaves a marker, or keeps each lane's last slot | A new key is not in the copy's listing, an existing one can be read first, and a later commit displaces the last slot |
+| Slots are deleted later | A copy can take longer than any delay |
+| Slots are replaced by empty objects instead of deleted | The bucket gains a key for each commit, for ever |
+| A flush also waits for a write to a key that stays, such as the descriptor | This would work. It doubles the latency of each flush, and serializes a host's commits on one key |
 
 **Tests.** The `backup` model, the engine's tests in `rules/recovery/backups.rs` and `rules/interim.rs`, and in `leads/` the scripts
 `backup_by_keys_loses_earlier_flushes.py`, `backup_loses_interim_checkpoints.py` and `backup_after_upgrade_loses_earlier_flushes.py`.

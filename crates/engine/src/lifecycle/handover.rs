@@ -126,11 +126,15 @@ impl DiskManager {
                     break;
                 }
                 log = manager.logs.wait_for_active().await;
-                let mut head = stored.head.clone();
-                protocol::head::reattach_disk(&mut head, log.allocate_holder(), attachment);
-                let (HeadWrite::Written(current) | HeadWrite::Conflict(current)) =
-                    manager.heads.swap_head(Class::Control.into(), &stored, head).await?;
-                stored = current;
+                let (mut head, holder) = (stored.head.clone(), log.allocate_holder());
+                protocol::head::reattach_disk(&mut head, holder.clone(), attachment);
+                stored = match manager.heads.swap_head(Class::Control.into(), &stored, head).await? {
+                    HeadWrite::Written(written) => written,
+                    HeadWrite::Conflict(conflicting) => {
+                        log.record_swap_conflict(&holder, &conflicting.head);
+                        conflicting
+                    }
+                };
             }
             let manifest = Manifest::new(stored.head.manifest.clone());
             let prefetch =

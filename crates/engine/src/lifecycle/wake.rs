@@ -305,18 +305,19 @@ impl DiskManager {
             let prefetch = WakePrefetch::start(&self.prefetcher, stored.head.id, manifest.clone(), Admission::Queued);
 
             let log = self.logs.wait_for_active().await;
-            let mut head = stored.head.clone();
+            let (mut head, holder) = (stored.head.clone(), log.allocate_holder());
             if (progress.contested_attachment, progress.confirmed_epoch) == (Some(head.attachment_id), Some(head.epoch))
             {
                 protocol::head::confirm_release(&mut head);
             }
-            protocol::head::wake_disk(&mut head, log.allocate_holder(), attachment);
+            protocol::head::wake_disk(&mut head, holder.clone(), attachment);
             let (epoch, wake_nonce) = (head.epoch, head.wake_nonce);
             match self.heads.swap_head(Class::Control.into(), &stored, head).await? {
                 HeadWrite::Written(stored) => {
                     return Ok(self.start_disk(stored, manifest, log, prefetch));
                 }
                 HeadWrite::Conflict(StoredHead { head, .. }) => {
+                    log.record_swap_conflict(&holder, &head);
                     may_have_landed |= head.epoch > epoch || head.wake_nonce == wake_nonce;
                 }
             }

@@ -35,6 +35,11 @@ impl Holders {
         }
     }
 
+    /// No head has `number`, and none will. Otherwise it would keep the ranges on both sides of it from merging.
+    pub fn discard_number(&mut self, number: u64) {
+        self.generations.set_generation(number, HeadGenerations::RELEASED);
+    }
+
     pub fn get_generations(&self) -> HeadGenerations {
         self.generations.clone()
     }

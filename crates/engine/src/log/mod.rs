@@ -106,6 +106,13 @@ impl Log {
         Holder { number: self.holders.lock().allocate_number(), ..self.get_holder() }
     }
 
+    /// The swap for which `holder` was allocated has conflicted with `current`, which may have followed that swap.
+    pub fn record_swap_conflict(&self, holder: &Holder, current: &Head) {
+        if current.holder.as_ref() != Some(holder) {
+            self.holders.lock().discard_number(holder.number);
+        }
+    }
+
     /// Accepts the records that follow the generation of `head`, which names this log.
     pub fn add_disk(&self, disk_key: DiskKey, head: &Head, progress: Arc<Progress>) {
         let id = RecordId { disk_id: head.id, epoch: head.epoch, generation: head.generation };

@@ -78,18 +78,20 @@ impl Checkpointer {
             }
         };
         let (environment, log) = (self.services.environment.clone(), self.services.logs.wait_for_active().await);
+        let holder = (!is_evicted).then(|| log.allocate_holder());
         let move_head = |head: &mut Head| {
-            if is_evicted && is_descriptor_lost {
+            if let Some(holder) = &holder {
+                protocol::head::switch_log(head, holder.clone());
+            } else if is_descriptor_lost {
                 // No wake is known to have accepted the loss of unflushed writes, so the attachment counts as interrupted.
                 protocol::head::clear_recovered_holder(head);
-            } else if is_evicted {
-                protocol::head::release_evicted(head, environment.generate_id());
             } else {
-                protocol::head::switch_log(head, log.allocate_holder());
+                protocol::head::release_evicted(head, environment.generate_id());
             }
             Ok(())
         };
         if let Some(conflicting) = self.swap_checkpoint(requester, &checkpoint, None, &move_head).await? {
+            holder.inspect(|holder| log.record_swap_conflict(holder, &conflicting.head));
             // That swap keeps the attachment id, so a later version of the head would allow a re-attachment.
             if is_evicted && is_descriptor_lost && conflicting.may_follow_own_swap {
                 return Err(self.close_disk(CloseCause::Fenced));
@@ -132,8 +134,9 @@ impl Checkpointer {
             let old_log = self.disk.state.lock().log.clone();
             old_log.mark_sealed();
             let log = self.services.logs.wait_for_active().await;
+            let holder = log.allocate_holder();
             let reattach = |head: &mut Head| {
-                protocol::head::reattach_disk(head, log.allocate_holder(), attachment);
+                protocol::head::reattach_disk(head, holder.clone(), attachment);
                 Ok(())
             };
             let Some(conflicting) = self.swap_checkpoint(requester, checkpoint, Some(&current), &reattach).await?
@@ -141,6 +144,7 @@ impl Checkpointer {
                 self.begin_epoch(&self.stored.head, log);
                 return Ok(true);
             };
+            log.record_swap_conflict(&holder, &conflicting.head);
             current = conflicting;
         }
         self.disk.state.lock().layers.restore_frozen();
@@ -218,14 +222,17 @@ impl Checkpointer {
             }
             self.check_recovered_generation(&current.head)?;
             let log = services.logs.wait_for_active().await;
-            let mut head = current.head.clone();
-            protocol::head::reattach_disk(&mut head, log.allocate_holder(), attachment);
+            let (mut head, holder) = (current.head.clone(), log.allocate_holder());
+            protocol::head::reattach_disk(&mut head, holder.clone(), attachment);
             match services.heads.swap_head(requester, &current, head).await? {
                 HeadWrite::Written(written) => {
                     self.stored = written;
                     return Ok(Some(log));
                 }
-                HeadWrite::Conflict(conflicting) => current = conflicting,
+                HeadWrite::Conflict(conflicting) => {
+                    log.record_swap_conflict(&holder, &conflicting.head);
+                    current = conflicting;
+                }
             }
         }
     }

@@ -1,12 +1,16 @@
 //! A head that is older than its log, as in a bucket that was copied key by key, is reported. No other head is.
 
+use std::collections::BTreeMap;
+use std::time::Duration;
+
 use bytes::Bytes;
+use wakedisk_block::BlockDevice;
 use wakedisk_engine::{EngineError, TakeoverState, WakeMode};
-use wakedisk_format::{Head, decode_peer_message, encode_peer_message};
-use wakedisk_sim::Method;
+use wakedisk_format::{Head, HeadGenerations, decode_peer_message, encode_peer_message, keys};
+use wakedisk_sim::{Fault, Method};
 
 use super::support::*;
-use crate::fixture::{Cluster, Gate, Image, parse_name, sleep_seconds};
+use crate::fixture::{Cluster, Gate, Image, generate_block, parse_name, sleep_seconds};
 use crate::rules::script::*;
 
 const HEAD_KEY: &str = "heads/disk/00000000";
@@ -182,4 +186,74 @@ async fn descriptor_does_not_grow_with_the_count_of_sleeps() {
     }
     sleep_seconds(2).await;
     assert!(scenario.get_descriptor_bytes().len() < initial_size + 64, "{:?}", read_descriptor(&scenario));
+}
+
+#[tokio::test(start_paused = true)]
+async fn lost_wake_races_leave_no_ranges_in_the_descriptor() {
+    let scenario = Scenario::start().await;
+    let (holder, peer) = (&scenario.holder, &scenario.peer);
+    holder.sleep_disk("other").await;
+    for _ in 0..10 {
+        let swap = holder.hold_requests(Method::Put, "heads/other/");
+        let win_race = async {
+            swap.wait_until_reached().await;
+            peer.wake_disk("other").await;
+            swap.open();
+        };
+        let name = parse_name("other");
+        assert!(tokio::join!(holder.engine.wake_disk(&name, WakeMode::Normal), win_race).0.is_err());
+        peer.sleep_disk("other").await;
+        holder.wake_disk("other").await;
+        holder.sleep_disk("other").await;
+    }
+    sleep_seconds(3).await;
+    // Number 1 is that of `disk`, which is still awake.
+    let mut expected = HeadGenerations::default();
+    (2..=22).for_each(|number| expected.set_generation(number, HeadGenerations::RELEASED));
+    assert_eq!(read_descriptor(&scenario).head_generations, expected);
+}
+
+/// The swap is applied, and another version with the same holder replaces it before the response is decided.
+#[tokio::test(start_paused = true)]
+async fn conflict_with_a_head_that_has_the_new_holder_does_not_release_it() {
+    let scenario = Scenario::start().await;
+    let (holder, store, sent) = (&scenario.holder, &scenario.cluster.store, Gate::default());
+    holder.sleep_disk("disk").await;
+    set_script(holder, [inject_once(HEAD_PUT, Fault::LoseResponse, &sent)]);
+    let wake = start_forced_wake(holder, "disk");
+    sent.wait_until_reached().await;
+    tokio::time::sleep(Duration::from_millis(100)).await;
+    let mut head = Head::decode(HEAD_KEY, &store.get_object(HEAD_KEY).unwrap()).unwrap();
+    head.swap_count += 1;
+    store.set_object(HEAD_KEY, Some(head.encode(HEAD_KEY)));
+    wake.await;
+    assert!(head.holder.is_some() && !read_descriptor(&scenario).is_head_outdated(&head));
+}
+
+/// The proof in `journal/k80-torn-backup.md`. The same seeds give both histories the same ids and nonces.
+#[tokio::test(start_paused = true)]
+async fn copy_that_reads_the_slots_last_equals_the_bucket_of_an_unacknowledged_flush() {
+    let mut buckets = Vec::new();
+    for is_acknowledged in [true, false] {
+        let scenario = Scenario::start().await;
+        let store = &scenario.cluster.store;
+        scenario.disk.write(0, generate_block(1)).await.unwrap();
+        if !is_acknowledged {
+            set_script(&scenario.holder, [lose_requests(SLOT_PUT)]);
+        }
+        let flush = tokio::time::timeout(Duration::from_millis(100), scenario.disk.flush());
+        assert_eq!(flush.await.is_ok(), is_acknowledged);
+        let keys = store.list_keys("");
+        let mut bucket = BTreeMap::from_iter(keys.into_iter().map(|key| (key.clone(), store.get_object(&key))));
+        if is_acknowledged {
+            scenario.holder.sleep_disk("disk").await;
+            sleep_seconds(60).await;
+            let slots = bucket.iter_mut().filter(|(key, _)| keys::parse_slot_key(key).is_some());
+            slots.for_each(|(key, object)| *object = store.get_object(key));
+        }
+        bucket.retain(|_, object| object.is_some());
+        buckets.push(bucket);
+    }
+    assert!(buckets[0].contains_key(HEAD_KEY));
+    assert_eq!(buckets[0], buckets[1]);
 }
