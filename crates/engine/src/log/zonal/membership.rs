@@ -8,12 +8,14 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::{join_all, select_all};
+use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep, timeout};
-use wakedisk_format::{LOG_STORE_COUNT, keys};
+use wakedisk_format::{CommitHeader, LANES_PER_RANGE, LOG_STORE_COUNT, encode_object, keys};
 use wakedisk_store::{Class, Method};
 
 use super::group::Group;
 use super::state::SharedGroup;
+use crate::bucket::SlotId;
 use crate::log::{Log, LogWriter};
 
 /// A store that leaves a request undecided for this long is excluded from its group.
@@ -25,7 +27,10 @@ const MAX_GROUP_COUNT: usize = 3;
 /// A store's failures are forgotten once it has worked for this long after its quarantine.
 const MAX_QUARANTINE: Duration = Duration::from_secs(300);
 /// A store that has failed joins a group only after this many writes, each within `FAILURE_TIMEOUT`.
-const TEST_WRITE_COUNT: usize = 64;
+const TEST_WRITE_COUNT: u64 = 64;
+const CONCURRENT_TEST_WRITES: usize = 16;
+/// Below the lanes of every group, so no takeover reads it in a log store.
+const TEST_LANE: usize = LANES_PER_RANGE - 1;
 /// The error responses to PUTs that those writes may get. At that rate, the retries of a commit succeed in time.
 const MAX_TEST_ERROR_COUNT: u64 = 8;
 
@@ -108,7 +113,7 @@ async fn mark_store(
     timeout(FAILURE_TIMEOUT, log_store.probe_once()).await.ok()?.ok()?;
     let is_marked = timeout(FAILURE_TIMEOUT, log_store.write_marker(log.id, group_number, store_index)).await.ok()?;
     if is_marked && quarantine.needs_write_test {
-        if let Err(cause) = test_writes(writer, log, group_number, store_index).await {
+        if let Err(cause) = test_writes(writer, log, store_index).await {
             tracing::warn!(log_store = %log_store.address, cause, "this log store still fails some requests");
             quarantine.record_failure(Instant::now());
             return None;
@@ -118,24 +123,34 @@ async fn mark_store(
     Some(is_marked)
 }
 
-/// Repeats the write of an existing marker, which changes no object. A store that fails only some requests soon accepts
-/// one marker, and each group in which it then fails costs a checkpoint of every disk.
-async fn test_writes(writer: &LogWriter, log: &Log, group_number: u32, store_index: usize) -> Result<(), String> {
-    let log_store = &writer.log_stores[store_index];
+/// Creates empty commit objects in `TEST_LANE`, and deletes them. A store that fails only some requests soon accepts one
+/// marker, and each group in which it then fails costs a checkpoint of every disk.
+async fn test_writes(writer: &LogWriter, log: &Log, store_index: usize) -> Result<(), String> {
+    let (log_store, log_id) = (&writer.log_stores[store_index], log.id);
     let counters = log_store.store.get_counters(Class::Control, Method::Put);
     let count_errors = || counters.error_count.load(Relaxed) + counters.throttled_count.load(Relaxed);
     let initial_error_count = count_errors();
-    for _ in 0..TEST_WRITE_COUNT {
-        let write = timeout(FAILURE_TIMEOUT, log_store.write_marker(log.id, group_number, store_index));
-        if !write.await.map_err(|_| log_store.describe_stall())? {
-            return Err(format!("its marker of lane group {group_number} has changed"));
+    let test_write = |slot: SlotId| async move {
+        let key = slot.format_key(log_id);
+        // With `ends`, it is larger than a seal, so that a sweep finds one that arrives after the log's clean-up.
+        let header = CommitHeader::Records { entries: Vec::new(), ends: vec![0], store_index: None };
+        let write = log_store.store.create(Class::Control.into(), &key, vec![encode_object(&key, &header)]);
+        timeout(FAILURE_TIMEOUT, write).await.map_err(|_| log_store.describe_stall())?;
+        match count_errors() - initial_error_count {
+            ..=MAX_TEST_ERROR_COUNT => Ok(()),
+            error_count => Err(format!("{error_count} PUTs failed, expected at most {MAX_TEST_ERROR_COUNT}")),
         }
-        let error_count = count_errors() - initial_error_count;
-        if error_count > MAX_TEST_ERROR_COUNT {
-            return Err(format!("{error_count} PUTs failed, expected at most {MAX_TEST_ERROR_COUNT}"));
-        }
-    }
-    Ok(())
+    };
+    let first_slot = writer.environment.generate_random() / 2;
+    let slots = Vec::from_iter((0..TEST_WRITE_COUNT).map(|index| SlotId { lane: TEST_LANE, slot: first_slot + index }));
+    let result =
+        stream::iter(slots.clone()).map(test_write).buffer_unordered(CONCURRENT_TEST_WRITES).try_collect().await;
+    let store = log_store.slots.clone();
+    writer.supervisor.spawn_task("test deletion", async move {
+        // The log's clean-up deletes those that remain.
+        _ = timeout(MAX_QUARANTINE, store.delete_slots(Class::Gc, log_id, &slots)).await;
+    });
+    result
 }
 
 /// Excludes the member `store_index` unless it returns its marker.

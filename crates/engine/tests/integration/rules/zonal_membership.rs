@@ -113,6 +113,52 @@ async fn zone_is_used_within_seconds_after_a_long_outage() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn slow_zone_is_used_within_seconds_and_keeps_no_test_object() {
+    let scenario = start_scenario().await;
+    let zone = &scenario.holder.zone_connections.0[0];
+    zone.set_interceptor(lose_requests(ANY_REQUEST));
+    sleep_seconds(20).await;
+    assert_eq!(scenario.holder.get_metric("log_store_usable"), 0.0);
+    zone.set_latency(120..121);
+    zone.clear_interceptor();
+    sleep_seconds(6).await;
+    assert_eq!(scenario.holder.get_metric("log_store_usable"), 1.0);
+    sleep_seconds(10).await;
+    assert!(scenario.cluster.zones.0[0].list_keys("logs/").iter().all(|key| key.contains("/group-")));
+}
+
+#[tokio::test(start_paused = true)]
+async fn zone_that_accepts_markers_but_no_commit_causes_one_checkpoint() {
+    let mut scenario = start_scenario().await;
+    let is_commit: Matcher = |request| LOG_PUT(request) && !request.key.contains("group-");
+    scenario.holder.zone_connections.0[0].set_interceptor(lose_requests(is_commit));
+    for _ in 0..600 {
+        scenario.write_and_flush([0]).await;
+        sleep(Duration::from_millis(100)).await;
+    }
+    assert_eq!(scenario.holder.get_metric("checkpoints"), 1.0);
+    scenario.assert_durable().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn takeover_ignores_and_deletes_remaining_test_objects() {
+    let mut scenario = start_scenario().await;
+    let zone = scenario.holder.zone_connections.0[0].clone();
+    zone.set_interceptor(lose_requests(ANY_REQUEST));
+    sleep_seconds(10).await;
+    zone.set_interceptor(lose_requests(DELETE));
+    sleep_seconds(10).await;
+    assert_flush_uses_log_stores(&mut scenario).await;
+    let store = scenario.cluster.zones.0[0].clone();
+    let count_test_objects = || store.list_keys("logs/").iter().filter(|key| key.contains("/ff/")).count();
+    assert_eq!(count_test_objects(), 64);
+    scenario.holder.process.crash();
+    scenario.image.assert_equal(&*start_forced_wake(&scenario.peer, "disk").await).await;
+    sleep_seconds(60).await;
+    assert_eq!(count_test_objects(), 0);
+}
+
+#[tokio::test(start_paused = true)]
 async fn host_uses_the_zones_again_after_two_exchanged_addresses_while_the_third_was_down() {
     let mut scenario = start_scenario().await;
     let zones = scenario.cluster.zones.0.clone();
