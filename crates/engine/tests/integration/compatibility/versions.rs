@@ -3,8 +3,8 @@
 use wakedisk_block::BlockDevice;
 use wakedisk_engine::{EngineError, GcOptions, WakeMode};
 use wakedisk_format::{
-    CommitHeader, FORMAT_VERSION, Head, LogDescriptor, LogId, LogState, Marker, RecoveryOutcome, decode_object,
-    encode_object, keys,
+    CheckpointTable, CommitHeader, FORMAT_VERSION, Head, LogDescriptor, LogId, LogState, Marker, RecoveryOutcome,
+    decode_object, encode_object, keys,
 };
 use wakedisk_sim::{MemoryStore, Method, Zones};
 
@@ -216,4 +216,35 @@ async fn reports_no_loss_for_commit_objects_of_a_newer_version() {
 #[tokio::test(start_paused = true)]
 async fn reports_no_loss_for_group_markers_of_a_newer_version() {
     assert_newer_log_is_kept(|key| key.contains("/group-")).await;
+}
+
+/// A damaged commit object fails the takeover first, so that only `accept_checkpoint` itself finds the table's version.
+#[tokio::test(start_paused = true)]
+async fn reports_no_loss_for_a_checkpoint_table_of_a_newer_version() {
+    for is_commit_damaged in [false, true] {
+        let (cluster, name, head_key) = (Cluster::default(), parse_name("disk"), "heads/disk/00000000");
+        let host = cluster.start_host().await;
+        let (disk, log_id, store) = (host.create_awake_disk("disk").await, list_logs(&cluster)[0], &cluster.store);
+        Image::default().write_blocks(&disk, [0]).await;
+        disk.flush().await.unwrap();
+        host.process.crash();
+        sleep_seconds(1).await;
+        let (table_key, descriptor_key) =
+            (keys::format_checkpoint_table_key(log_id, 0), keys::format_descriptor_key(log_id));
+        let descriptor = LogDescriptor { checkpoint_table: Some(0), ..read_descriptor(&cluster, log_id) };
+        store.set_object(&descriptor_key, Some(encode_object(&descriptor_key, &descriptor)));
+        store.set_object(&table_key, Some(encode_object(&table_key, &CheckpointTable::default())));
+        set_section_version(store, &table_key, 0, table_key.as_bytes(), NEWER_VERSION);
+        for key in
+            store.list_keys("logs/").iter().filter(|key| is_commit_damaged && keys::parse_slot_key(key).is_some())
+        {
+            store.set_object(key, Some(vec![0xff; 1000].into()));
+        }
+        let (host, head) = (cluster.start_host().await, store.get_object(head_key));
+        let error = host.engine.wake_disk(&name, WakeMode::Force).await.err();
+        assert_eq!(matches!(error, Some(EngineError::Damaged(_))), is_commit_damaged, "error={error:?}");
+        assert_unsupported(host.engine.accept_checkpoint(&name, false).await);
+        assert_unsupported(host.engine.accept_checkpoint(&name, true).await);
+        assert_eq!((read_descriptor(&cluster, log_id).state, store.get_object(head_key)), (LogState::Sealing, head));
+    }
 }
