@@ -10,7 +10,7 @@ use super::PackStore;
 use super::fetcher::{Frames, get_frame_key};
 use super::layer::{Layer, get_block_bit, get_chunk_index};
 
-const MAX_CONCURRENT_PACKS: usize = 8;
+pub(crate) const MAX_CONCURRENT_PACKS: usize = 8;
 
 #[derive(Clone, Copy)]
 pub(crate) struct PackWriter<'a> {
@@ -47,7 +47,10 @@ impl PackWriter<'_> {
     }
 
     pub async fn upload_pack(self, builder: PackBuilder) {
-        let (id, bytes) = (builder.id(), builder.into_bytes());
+        self.upload_bytes(builder.id(), builder.into_bytes()).await;
+    }
+
+    pub async fn upload_bytes(self, id: PackId, bytes: Bytes) {
         let size = bytes.len() as u64;
         if size == 0 {
             return;
@@ -63,9 +66,8 @@ impl PackWriter<'_> {
         fragments
     }
 
-    /// Moves the layer's blocks from memory to packs. The last pack is returned unfinished, so that metadata can
-    /// share its PUT: the returned layer must not be published before that pack is uploaded.
-    pub async fn store_layer(self, layer: &Layer, allocate_pack: impl Fn() -> PackId) -> (Layer, PackBuilder) {
+    /// Returns the layer's blocks in ascending order, divided at the first chunk boundary after each `pack_size` bytes.
+    pub fn split_into_packs(self, layer: &Layer) -> Vec<Vec<(u64, Bytes)>> {
         let blocks_per_pack = (self.packs.config.pack_size.strict_as::<usize>() / BLOCK_SIZE).max(1);
         let mut groups: Vec<Vec<(u64, Bytes)>> = Vec::new();
         for (block, data) in layer.iter_blocks() {
@@ -79,6 +81,13 @@ impl PackWriter<'_> {
                 _ => groups.push(vec![(block, data)]),
             }
         }
+        groups
+    }
+
+    /// Moves the layer's blocks from memory to packs. The last pack is returned unfinished, so that metadata can
+    /// share its PUT: the returned layer must not be published before that pack is uploaded.
+    pub async fn store_layer(self, layer: &Layer, allocate_pack: impl Fn() -> PackId) -> (Layer, PackBuilder) {
+        let mut groups = self.split_into_packs(layer);
         let last_group = groups.pop().unwrap_or_default();
         let uploads: Vec<_> = groups.into_iter().map(|group| self.upload_blocks(allocate_pack(), group)).collect();
         let (fragments, (builder, last_fragments)) = futures::join!(

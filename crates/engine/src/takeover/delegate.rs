@@ -2,7 +2,8 @@
 //!
 //! Peers only save time: whatever one fails to repack, the recoverer repacks itself.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
@@ -17,6 +18,7 @@ use wakedisk_store::{Class, Requester};
 use super::Recoverer;
 use super::peers::Peer;
 use super::repack::{LoggedRecord, RepackShare, RepackedRecords, Repacker, group_by_slot, split_into_sequences};
+use super::uploads::PackUploads;
 use crate::bucket::{SlotId, get_span};
 use crate::error::{EngineError, Result};
 
@@ -155,7 +157,7 @@ pub(super) fn check_packs(
 
 impl Recoverer {
     /// Answers the `request` of [`Peers::request_repack`](crate::Peers::request_repack).
-    pub async fn repack_share(&self, request: &[u8]) -> Result<Bytes> {
+    pub async fn repack_share(self: &Arc<Self>, request: &[u8]) -> Result<Bytes> {
         let _permit = self.recoveries.peer_shares.try_acquire().map_err(|_| {
             EngineError::Conflict(format!("this host is at its limit of {MAX_SHARES_PER_PEER} concurrent shares"))
         })?;
@@ -169,7 +171,11 @@ impl Recoverer {
                 return Err(EngineError::InvalidArgument(message));
             }
         }
-        let repacked = share.repack(self, None, None).await.into_iter().collect::<Result<Vec<_>>>()?.concat();
+        let uploads = PackUploads::new(None);
+        let repacked = share.repack(self, &uploads, None).await.into_iter().collect::<Result<Vec<_>>>()?.concat();
+        for disk_id in BTreeSet::from_iter(repacked.iter().map(|(id, _)| id.disk_id)) {
+            uploads.wait_for_disk(disk_id).await?;
+        }
         self.counters.peer_share_count.fetch_add(1, Relaxed);
         Ok(encode_peer_message(RESPONSE_CONTEXT, &repacked))
     }

@@ -19,7 +19,7 @@ use wakedisk_store::{Class, Requester};
 
 use super::Recoverer;
 use super::stalled_reads::StalledReads;
-use super::uploads::PackUploads;
+use super::uploads::{EncodedPacks, PackUploads, upload_packs};
 use crate::bucket::{RecordLocation, SlotId, estimate_decoding_size};
 use crate::error::{EngineError, Result};
 use crate::packs::layer::{ChunkView, Layer, get_block_bit, get_chunk_index};
@@ -59,8 +59,8 @@ impl RepackShare {
     /// whose change sets are too large gets an error, and is left to [`Repacker::stream_chain`].
     pub async fn repack(
         &self,
-        recoverer: &Recoverer,
-        uploads: Option<&PackUploads>,
+        recoverer: &Arc<Recoverer>,
+        uploads: &PackUploads,
         stalled_reads: Option<&StalledReads>,
     ) -> Vec<Result<RepackedRecords>> {
         let repacker =
@@ -111,11 +111,11 @@ type GroupStream<'a> = BoxStream<'a, Result<(RepackedRecords, Reservation)>>;
 /// Both consist of whole sequences.
 #[derive(Clone, Copy)]
 pub(super) struct Repacker<'a> {
-    pub recoverer: &'a Recoverer,
+    pub recoverer: &'a Arc<Recoverer>,
     pub log_id: LogId,
     pub log_stores: &'a [LogStoreAddress],
-    /// If given, results are returned before their packs are stored.
-    pub uploads: Option<&'a PackUploads>,
+    /// Results are returned before their packs are stored.
+    pub uploads: &'a PackUploads,
     pub stalled_reads: Option<&'a StalledReads>,
 }
 
@@ -180,9 +180,7 @@ impl<'a> Repacker<'a> {
 
     /// Takes what the change sets need beyond [`RESULT_SIZE_PER_RECORD`] from `spare_bytes`, or fails.
     async fn collect_disk(self, records: Vec<EncodedRecord<'a>>, spare_bytes: &AtomicU64) -> Result<RepackedRecords> {
-        if let Some(uploads) = self.uploads {
-            uploads.yield_to_urgent_disk(records[0].record.id.disk_id).await;
-        }
+        self.uploads.yield_to_urgent_disk(records[0].record.id.disk_id).await;
         let (mut groups, mut repacked) = (self.stream_groups(records), Vec::new());
         while let Some((group, _reservation)) = groups.try_next().await? {
             let size = compute_result_size(&group);
@@ -219,10 +217,44 @@ impl<'a> Repacker<'a> {
 
     async fn repack_group(
         self,
+        records: Vec<EncodedRecord<'a>>,
+        reservation: Reservation,
+    ) -> Result<(RepackedRecords, Reservation)> {
+        let (logged, RecordId { disk_id, epoch, .. }) =
+            (Vec::from_iter(records.iter().map(|encoded| encoded.record)), records[0].record.id);
+        let ids = std::iter::repeat_with(|| allocate_pack(self.recoverer, disk_id, epoch));
+        let (repacked, result_reservation, encoded) = self.encode_group(records, reservation, ids).await?;
+        if encoded.packs.is_empty() {
+            return Ok((repacked, result_reservation));
+        }
+        let (log_id, log_stores, records) =
+            (self.log_id, self.log_stores.to_vec(), logged.into_iter().cloned().collect());
+        let (group, recoverer, stalled_reads) =
+            (RepackShare { log_id, log_stores, records }, self.recoverer.clone(), self.stalled_reads.cloned());
+        self.uploads.start_upload(self.recoverer, disk_id, async move {
+            let (recoverer, log_stores, uploads) = (&recoverer, &group.log_stores, &PackUploads::new(None));
+            let repacker = Repacker { recoverer, log_id, log_stores, uploads, stalled_reads: stalled_reads.as_ref() };
+            upload_packs(recoverer, encoded, |ids| repacker.encode_group_again(&group.records, ids)).await
+        });
+        Ok((repacked, result_reservation))
+    }
+
+    /// Reads the `records` of a group from the log again, and returns their packs under `ids`.
+    async fn encode_group_again(self, records: &'a [LoggedRecord], ids: Vec<PackId>) -> Result<EncodedPacks> {
+        let records = self.read_batch(records.iter().collect()).await;
+        let size = records.iter().map(|encoded| estimate_decoding_size(&encoded.bytes)).sum();
+        let reservation = self.recoverer.memory.reserve(MemoryPool::DecodedRecords, size).await;
+        Ok(self.encode_group(records, reservation, ids.into_iter()).await?.2)
+    }
+
+    /// Returns the group's change sets with their part of `reservation`, and its packs, which take their ids from `ids`.
+    async fn encode_group(
+        self,
         mut records: Vec<EncodedRecord<'a>>,
         mut reservation: Reservation,
-    ) -> Result<(RepackedRecords, Reservation)> {
-        let (recoverer, RecordId { disk_id, epoch, .. }) = (self.recoverer, records[0].record.id);
+        ids: impl Iterator<Item = PackId>,
+    ) -> Result<(RepackedRecords, Reservation, EncodedPacks)> {
+        let (recoverer, disk_id) = (self.recoverer, records[0].record.id.disk_id);
         let requester = Requester { class: Class::Control, owner: disk_id.into() };
         let (blocks, outlines) = loop {
             let input: Vec<_> = records.iter().map(|encoded| (encoded.record.id, encoded.bytes.clone())).collect();
@@ -244,17 +276,16 @@ impl<'a> Repacker<'a> {
         };
         drop(records);
         let writer = PackWriter { packs: &recoverer.packs, requester, is_cached: false };
-        let (stored, builder) = writer.store_layer(&blocks, || allocate_pack(recoverer, disk_id, epoch)).await;
+        let groups = writer.split_into_packs(&blocks).into_iter().zip(ids);
+        let (builders, fragments): (Vec<_>, Vec<_>) =
+            join_all(groups.map(|(group, id)| writer.encode_blocks(id, group))).await.into_iter().unzip();
+        let stored = blocks.with_stored_blocks(fragments.into_iter().flatten());
         drop(blocks);
         let repacked = outlines.into_iter().map(|outline| (outline.id, outline.locate_blocks(&stored))).collect();
-        reservation.resize(builder.get_size() + compute_result_size(&repacked));
-        if let Some(uploads) = self.uploads {
-            uploads.start_upload(recoverer, requester, builder, reservation);
-            let result_reservation = recoverer.memory.charge(compute_result_size(&repacked));
-            return Ok((repacked, result_reservation));
-        }
-        writer.upload_pack(builder).await;
-        Ok((repacked, reservation))
+        let packs = Vec::from_iter(builders.into_iter().map(|builder| (builder.id(), builder.into_bytes())));
+        let result_size = compute_result_size(&repacked);
+        reservation.resize(packs.iter().map(|(_, bytes)| bytes.len() as u64).sum::<u64>() + result_size);
+        Ok((repacked, reservation.split_off(result_size), EncodedPacks { packs, _reservation: reservation }))
     }
 
     async fn read_intact_copy(self, requester: Requester, record: &LoggedRecord) -> Result<Bytes> {

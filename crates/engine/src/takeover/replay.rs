@@ -321,7 +321,7 @@ async fn check_changes(recoverer: &Recoverer, head: &Head, changes: &ChangeSet) 
 }
 
 struct Replay<'a> {
-    recoverer: &'a Recoverer,
+    recoverer: &'a Arc<Recoverer>,
     takeover: &'a Takeover,
     log_id: LogId,
     descriptor: &'a LogDescriptor,
@@ -344,7 +344,7 @@ impl Replay<'_> {
             recoverer: self.recoverer,
             log_id: self.log_id,
             log_stores: self.log_stores,
-            uploads: None,
+            uploads: &self.uploads,
             stalled_reads: Some(self.stalled_reads),
         }
     }
@@ -366,13 +366,7 @@ impl Replay<'_> {
         let (log_id, disk_count) = (self.log_id, disks.len());
         let records: Vec<_> = disks.iter().flat_map(|disk| self.iter_needed_records(disk)).collect();
         let get_age = |SlotId { lane, slot }| self.seals[&lane].saturating_sub(slot);
-        let repacked = repack_records(
-            Repacker { uploads: Some(&self.uploads), ..self.get_repacker() },
-            &records,
-            &self.peers,
-            get_age,
-        )
-        .await;
+        let repacked = repack_records(self.get_repacker(), &records, &self.peers, get_age).await;
         tracing::debug!(log = %log_id, disk_count, record_count = records.len(), "repacked the records");
         let _reservation =
             self.recoverer.memory.charge(repacked.values().map(|changes| changes.get_memory_size() as u64).sum());
@@ -426,7 +420,11 @@ impl Replay<'_> {
         let requester = Requester { class: Class::Control, owner: stored.head.id.into() };
         while is_held_by(&stored.head, self.log_id) {
             let mut head = self.table.advance_head(&stored.head);
-            let (generation, manifest) = match self.write_run(requester, &stored.key, &head, records, repacked).await {
+            let store_run = async {
+                let run = self.write_run(requester, &stored.key, &head, records, repacked).await?;
+                self.uploads.wait_for_disk(head.id).await.map(|()| run)
+            };
+            let (generation, manifest) = match store_run.await {
                 Ok(run) => run,
                 // The holder may have grown the disk, or replaced the records' packs, since the head was read.
                 Err(error) => {
@@ -440,7 +438,6 @@ impl Replay<'_> {
             let is_evicted = self.descriptor.is_evicted(head.attachment_id);
             let replacement_id = is_evicted.then(|| self.recoverer.environment.generate_id());
             recover_disk(&mut head, self.log_id, generation, manifest, replacement_id);
-            self.uploads.wait_for_disk(head.id).await;
             self.wait_for_lease_end().await;
             stored = self.recoverer.heads.swap_head(requester, &stored, head).await?.into_current();
         }

@@ -1,32 +1,50 @@
 //! Packs of a takeover that are uploaded while the runs that name them are written.
 
 use std::collections::BTreeMap;
+use std::hash::BuildHasher;
+use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
+use bytes::Bytes;
+use futures::{StreamExt, stream};
 use parking_lot::Mutex;
-use tokio::time::timeout;
+use rustc_hash::FxBuildHasher;
+use tokio::sync::SetOnce;
+use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
-use wakedisk_format::{DiskId, PackBuilder};
-use wakedisk_store::Requester;
+use wakedisk_format::{BLOCK_SIZE, DiskId, PackId, keys};
+use wakedisk_store::{Class, Failure, Method, Requester};
 
 use super::Recoverer;
-use crate::packs::writer::PackWriter;
-use crate::util::memory::Reservation;
+use super::repack::allocate_pack;
+use crate::error::{EngineError, Result};
+use crate::packs::writer::{MAX_CONCURRENT_PACKS, PackWriter};
+use crate::util::memory::{MemoryPool, Reservation};
 
+const FAILURE_POLL_DELAY: Duration = Duration::from_millis(500);
+/// Doubles each time that a group's packs are dropped again, as on a store that fails only large objects.
+const FIRST_RETRY_DELAY: Duration = Duration::from_secs(1);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
 /// The urgent disk may need memory that the others hold, so they wait for it no longer than this.
 const MAX_YIELD_TIME: Duration = Duration::from_millis(300);
 
+/// Set when the packs of one group are stored, or cannot be encoded again.
+type UploadResult = Arc<SetOnce<Result<()>>>;
+
 pub(super) struct PackUploads {
-    /// Each token is cancelled when its pack is stored.
-    tokens: Mutex<BTreeMap<DiskId, Vec<CancellationToken>>>,
+    results: Mutex<BTreeMap<DiskId, Vec<UploadResult>>>,
+    cancellation: CancellationToken,
     /// The disk that is released before the others, with a token that is cancelled once all its uploads have begun.
     urgent_disk: Option<(DiskId, CancellationToken)>,
 }
 
 impl PackUploads {
     pub fn new(urgent_disk_id: Option<DiskId>) -> Self {
-        Self { tokens: Mutex::default(), urgent_disk: urgent_disk_id.map(|id| (id, CancellationToken::new())) }
+        Self {
+            results: Mutex::default(),
+            cancellation: CancellationToken::new(),
+            urgent_disk: urgent_disk_id.map(|id| (id, CancellationToken::new())),
+        }
     }
 
     /// Keeps the jobs and uploads of `disk_id` from queueing ahead of those of the urgent disk.
@@ -40,26 +58,85 @@ impl PackUploads {
         self.urgent_disk.iter().filter(|(id, _)| *id == disk_id).for_each(|(_, is_uploading)| is_uploading.cancel());
     }
 
-    /// Keeps `reservation` until the upload has finished.
+    /// Runs `upload` until it ends, or `self` is dropped.
     pub fn start_upload(
         &self,
         recoverer: &Recoverer,
-        requester: Requester,
-        builder: PackBuilder,
-        reservation: Reservation,
+        disk_id: DiskId,
+        upload: impl Future<Output = Result<()>> + Send + 'static,
     ) {
-        let (packs, is_stored) = (recoverer.packs.clone(), CancellationToken::new());
-        self.tokens.lock().entry(builder.id().disk_id).or_default().push(is_stored.clone());
+        let (result, cancellation) = (Arc::new(SetOnce::new()), self.cancellation.clone());
+        self.results.lock().entry(disk_id).or_default().push(result.clone());
         recoverer.supervisor.spawn_task("takeover upload", async move {
-            PackWriter { packs: &packs, requester, is_cached: false }.upload_pack(builder).await;
-            is_stored.cancel();
-            drop(reservation);
+            cancellation.run_until_cancelled(async { drop(result.set(upload.await)) }).await;
         });
     }
 
     /// Rule `UploadBeforeSwap`.
-    pub async fn wait_for_disk(&self, disk_id: DiskId) {
-        let tokens = self.tokens.lock().get(&disk_id).cloned().unwrap_or_default();
-        join_all(tokens.iter().map(CancellationToken::cancelled)).await;
+    pub async fn wait_for_disk(&self, disk_id: DiskId) -> Result<()> {
+        let results = self.results.lock().get(&disk_id).cloned().unwrap_or_default();
+        for result in results {
+            result.wait().await.clone()?;
+        }
+        Ok(())
+    }
+}
+
+impl Drop for PackUploads {
+    fn drop(&mut self) {
+        self.cancellation.cancel();
+    }
+}
+
+/// The packs of one group of records, with their memory.
+pub(super) struct EncodedPacks {
+    pub packs: Vec<(PackId, Bytes)>,
+    pub _reservation: Reservation,
+}
+
+/// Uploads `encoded`, which is not empty. While the store fails the disk's packs and other records wait for memory, they
+/// are dropped. `encode_again` gets their ids once the store accepts a pack of that disk, and must return the same bytes.
+pub(super) async fn upload_packs<F: Future<Output = Result<EncodedPacks>>>(
+    recoverer: &Recoverer,
+    mut encoded: EncodedPacks,
+    encode_again: impl Fn(Vec<PackId>) -> F,
+) -> Result<()> {
+    let ids = Vec::from_iter(encoded.packs.iter().map(|(id, _)| *id));
+    let (disk_id, epoch) = (ids[0].disk_id, ids[0].position.epoch);
+    let requester = Requester { class: Class::Control, owner: disk_id.into() };
+    let (writer, mut delay) = (PackWriter { packs: &recoverer.packs, requester, is_cached: false }, Duration::ZERO);
+    loop {
+        let uploads = Vec::from_iter(encoded.packs.iter().map(|(id, bytes)| writer.upload_bytes(*id, bytes.clone())));
+        tokio::select! {
+            biased;
+            () = stream::iter(uploads).buffer_unordered(MAX_CONCURRENT_PACKS).collect() => return Ok(()),
+            () = wait_for_blocking_failure(recoverer, disk_id) => {}
+        }
+        tracing::warn!(%disk_id, "dropping the failing packs of a takeover until the store accepts them");
+        let expected_hash = FxBuildHasher.hash_one(&encoded.packs);
+        drop(encoded);
+        sleep(delay).await;
+        delay = (delay * 2).clamp(FIRST_RETRY_DELAY, MAX_RETRY_DELAY);
+        // Nothing refers to this pack, so GC deletes it.
+        writer.upload_blocks(allocate_pack(recoverer, disk_id, epoch), vec![(0, vec![0; BLOCK_SIZE].into())]).await;
+        encoded = encode_again(ids.clone()).await?;
+        // Change sets already name locations in these packs.
+        if FxBuildHasher.hash_one(&encoded.packs) != expected_hash {
+            return Err(EngineError::Conflict(format!("the records of disk {disk_id} gave other packs than before")));
+        }
+    }
+}
+
+/// Returns once a pack of `disk_id` fails persistently while the pool of decoded records is exhausted.
+async fn wait_for_blocking_failure(recoverer: &Recoverer, disk_id: DiskId) {
+    let prefix = keys::format_packs_prefix(disk_id);
+    let is_pack_upload = |failure: &Failure| failure.method == Method::Put && failure.key.starts_with(&prefix);
+    loop {
+        sleep(FAILURE_POLL_DELAY).await;
+        if recoverer.memory.is_exhausted(MemoryPool::DecodedRecords)
+            && recoverer.slots.get_store().health().find_failure(is_pack_upload).is_some()
+        {
+            return;
+        }
     }
 }

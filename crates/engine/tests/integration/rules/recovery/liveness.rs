@@ -4,11 +4,13 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tokio::time::{sleep, timeout};
+use wakedisk_engine::{EngineError, WakeMode};
 use wakedisk_format::{LogState, keys};
 use wakedisk_sim::{Fault, Method};
+use wakedisk_store::StoreError;
 
 use super::support::*;
-use crate::fixture::{Cluster, Gate, Image, sleep_seconds};
+use crate::fixture::{Cluster, Gate, Host, Image, parse_name, sleep_seconds};
 use crate::rules::script::*;
 
 const WAKE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -155,4 +157,65 @@ async fn concurrent_takeovers_keep_their_indexes_within_the_memory_limit() {
     for (wake, (_, image)) in wakes.into_iter().zip(&disks) {
         image.assert_equal(&*wake.await).await;
     }
+}
+
+/// Crashes a host whose log has 4 MiB of stored records of the disk `failing`, and a record of `intact`. Returns their
+/// images, and a host with 1 MiB for decoded records, for which the store fails the packs of `failing`.
+async fn start_recoverer_with_failing_packs(cluster: &Cluster) -> (Host, [Image; 2]) {
+    let holder = start_passive_host(cluster, |_| {}).await;
+    let (mut images, failing) = (<[Image; 2]>::default(), holder.create_awake_disk("failing").await);
+    for first_block in (0..2048).step_by(16) {
+        images[0].write_blocks(&failing, first_block..first_block + 16).await;
+        assert!(try_flush(&failing).await);
+    }
+    let intact = holder.create_awake_disk("intact").await;
+    images[1].write_blocks(&intact, [0]).await;
+    assert!(try_flush(&intact).await);
+    holder.process.crash();
+    assert_eq!(cluster.count_objects("packs/"), 0);
+    let host =
+        start_passive_host(cluster, |config| (config.memory_limit, config.pack_size) = (4 << 20, 64 << 10)).await;
+    let prefix = keys::format_packs_prefix(failing.id());
+    host.connection.set_interceptor(move |request| {
+        let is_failing = request.method == Method::Put && request.key.starts_with(&prefix);
+        is_failing.then(|| Fault::Refuse(StoreError::Unavailable("internal error".to_owned())))
+    });
+    (host, images)
+}
+
+#[tokio::test(start_paused = true)]
+async fn failing_packs_of_one_disk_block_neither_its_log_nor_another_takeover() {
+    let cluster = Cluster::default();
+    let (host, [failing_image, intact_image]) = start_recoverer_with_failing_packs(&cluster).await;
+    let failing_wake = start_forced_wake(&host, "failing");
+    sleep_seconds(1).await;
+    let other_holder = start_passive_host(&cluster, |_| {}).await;
+    let (disk, mut other_image) = (other_holder.create_awake_disk("other").await, Image::default());
+    other_image.write_blocks(&disk, 0..200).await;
+    assert!(try_flush(&disk).await);
+    other_holder.process.crash();
+    for (name, image) in [("other", other_image), ("intact", intact_image)] {
+        image.assert_equal(&timeout(WAKE_TIMEOUT, start_forced_wake(&host, name)).await.expect(name)).await;
+    }
+    let reserved_bytes = host.get_metric("reserved_bytes");
+    assert!(reserved_bytes < f64::from(2 << 20), "reserved_bytes={reserved_bytes}");
+    host.connection.clear_interceptor();
+    failing_image.assert_equal(&*failing_wake.await).await;
+    host.process.crash();
+    cluster.assert_content("failing", &failing_image).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn disk_whose_dropped_packs_cannot_be_encoded_again_is_not_released() {
+    let cluster = Cluster::default();
+    let (host, [image, _]) = start_recoverer_with_failing_packs(&cluster).await;
+    start_forced_wake(&host, "intact").await;
+    let commits = list_seals_and_commits(&cluster.store).1;
+    let originals = Vec::from_iter(commits.iter().map(|key| (key, cluster.store.get_object(key))));
+    commits.iter().for_each(|key| cluster.store.set_object(key, None));
+    host.connection.clear_interceptor();
+    let error = host.engine.wake_disk(&parse_name("failing"), WakeMode::Force).await.err();
+    assert!(matches!(error, Some(EngineError::Damaged(_))), "error={error:?}");
+    originals.into_iter().for_each(|(key, original)| cluster.store.set_object(key, original));
+    cluster.assert_content("failing", &image).await;
 }
