@@ -15,6 +15,7 @@ use super::index::LogIndex;
 use super::progress::{Phase, Takeover};
 use super::quorum::ZonalRecovery;
 use super::replay::{release_disks, wait_for_boot_time};
+use super::selection::DiskSelection;
 use super::{Goal, Recoverer, TakeoverRequest};
 use crate::bucket::SlotId;
 use crate::error::{EngineError, Result};
@@ -32,7 +33,8 @@ pub(super) async fn abandon_disks(
     let log_id = takeover.log_id;
     if descriptor.lease_milliseconds == 0 && descriptor.host_format_version < 3 {
         // Without a lease, only seals stop the zonal commits of release 0.2.0.
-        let index = Mutex::new(LogIndex::new(&recoverer.memory).0);
+        let selection = DiskSelection::new(recoverer, BTreeSet::new(), BTreeSet::new());
+        let index = Mutex::new(LogIndex::new(&recoverer.memory, Arc::new(selection.into())).0);
         ZonalRecovery::new(recoverer, takeover, descriptor).seal_groups(&index).await?;
     }
     // Rule `CheckMainEnds`: a seal in the place of a lost commit would hide the loss from a repair.

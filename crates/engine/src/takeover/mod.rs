@@ -17,6 +17,7 @@ mod release;
 mod repack;
 mod replay;
 mod seal;
+mod selection;
 mod stalled_reads;
 mod sweep;
 mod uploads;
@@ -25,7 +26,7 @@ mod witness;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
@@ -79,6 +80,8 @@ pub(crate) struct Recoveries {
     running_clean_ups: Mutex<BTreeSet<clean_up::CleanUpKey>>,
     witnessed_logs: witness::WitnessedLogs,
     pub pending_evictions: evictions::PendingEvictions,
+    /// The memory of the indexes of all takeovers.
+    index_bytes: Arc<AtomicU64>,
     peer_shares: Semaphore,
     streamed_disks: Semaphore,
     /// Bounds the wakes that poll their head or their holder's descriptor.
@@ -92,6 +95,7 @@ impl Default for Recoveries {
             running_clean_ups: Mutex::default(),
             witnessed_logs: Default::default(),
             pending_evictions: Default::default(),
+            index_bytes: Arc::default(),
             peer_shares: Semaphore::new(delegate::MAX_SHARES_PER_PEER),
             streamed_disks: Semaphore::new(MAX_STREAMED_DISKS),
             polling_wakes: Semaphore::new(4),

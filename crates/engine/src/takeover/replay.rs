@@ -24,6 +24,7 @@ use super::progress::{Phase, Takeover};
 use super::quorum::{Depth, Quorum, ZonalRecovery};
 use super::repack::{LoggedRecord, Repacker, allocate_pack};
 use super::seal::{LaneListings, check_ends};
+use super::selection::DiskSelection;
 use super::stalled_reads::StalledReads;
 use super::uploads::PackUploads;
 use super::{Goal, Recoverer};
@@ -69,13 +70,47 @@ pub(super) async fn release_disks(
     listings: LaneListings,
     lease_end: Duration,
 ) -> Result<RecoveryOutcome> {
-    let log_id = takeover.log_id;
-    let (zonal, mut marker_timeout) = (ZonalRecovery::new(recoverer, takeover, descriptor), FIRST_MARKER_TIMEOUT);
+    let zonal = ZonalRecovery::new(recoverer, takeover, descriptor);
+    let (mut finished_disks, mut damaged_disks, mut released_epochs) = (BTreeSet::new(), Vec::new(), BTreeSet::new());
+    loop {
+        let pass = run_pass(recoverer, takeover, descriptor, &listings, lease_end, &zonal, &finished_disks).await?;
+        damaged_disks.extend(pass.outcome.damaged_disks);
+        released_epochs.extend(pass.outcome.released_epochs);
+        if pass.deferred_count == 0 {
+            let released_epochs = released_epochs.into_iter().collect();
+            return Ok(RecoveryOutcome { seals: pass.outcome.seals, damaged_disks, released_epochs });
+        }
+        tracing::info!(log = %takeover.log_id, pass.deferred_count, "reading the log again for disks that did not fit");
+        finished_disks.extend(pass.disks);
+        takeover.record_progress();
+    }
+}
+
+/// The result of a complete takeover of some of a log's disks.
+struct Pass {
+    outcome: RecoveryOutcome,
+    disks: Vec<DiskKey>,
+    /// The disks that are left to later passes.
+    deferred_count: usize,
+}
+
+/// Releases as many of the disks other than `finished_disks` as one index holds.
+async fn run_pass(
+    recoverer: &Arc<Recoverer>,
+    takeover: &Takeover,
+    descriptor: &LogDescriptor,
+    listings: &LaneListings,
+    lease_end: Duration,
+    zonal: &ZonalRecovery<'_>,
+    finished_disks: &BTreeSet<DiskKey>,
+) -> Result<Pass> {
+    let (log_id, mut marker_timeout) = (takeover.log_id, FIRST_MARKER_TIMEOUT);
     // The log stores at which any attempt could not read records.
     let (mut failed_stores, mut read_timeout, mut _stall) = (BTreeSet::new(), FIRST_READ_TIMEOUT, None);
     loop {
         takeover.set_phase(Phase::Sealing);
-        let Some((quorum, sealed)) = seal_log(recoverer, takeover, descriptor, &listings, &zonal).await? else {
+        let Some((quorum, sealed)) = seal_log(recoverer, takeover, descriptor, listings, zonal, finished_disks).await?
+        else {
             tracing::info!(log = %log_id, "the takeover waits for the memory of another");
             while !recoverer.try_admit_large_index(takeover) {
                 sleep(ADMISSION_POLL_DELAY).await;
@@ -91,7 +126,7 @@ pub(super) async fn release_disks(
             () = watch_seals(recoverer, log_id, sealed.seals.clone(), lease_end, sealed.seals_verified.clone()) => {}
             () = stalled_reads.wait_for_stall() => {}
             result = replay_log(recoverer, takeover, descriptor, lease_end, &quorum, stalled_reads, sealed) => {
-                if descriptor.lane_groups.is_empty() || result.as_ref().is_ok_and(|outcome| outcome.damaged_disks.is_empty()) {
+                if descriptor.lane_groups.is_empty() || result.as_ref().is_ok_and(|pass| pass.outcome.damaged_disks.is_empty()) {
                     return result;
                 }
                 // Records that vanished from a failing log store are not damaged.
@@ -170,8 +205,11 @@ async fn seal_log<'a>(
     descriptor: &LogDescriptor,
     listings: &LaneListings,
     zonal: &'a ZonalRecovery<'a>,
+    finished_disks: &BTreeSet<DiskKey>,
 ) -> Result<Option<(Quorum<'a>, SealedLog)>> {
-    let (log_id, (index, new_disks)) = (takeover.log_id, LogIndex::new(&recoverer.memory));
+    let awaited_disks = takeover.list_awaited_disks().into_iter().collect();
+    let selection = Arc::new(DiskSelection::new(recoverer, finished_disks.clone(), awaited_disks).into());
+    let (log_id, (index, new_disks)) = (takeover.log_id, LogIndex::new(&recoverer.memory, selection));
     let (is_large, index) = (index.is_large.clone(), Mutex::new(index));
     let is_admitted = is_large.cancelled().map(|()| recoverer.try_admit_large_index(takeover));
     let lanes = listings.iter().map(async |listing| recoverer.seal_lane(log_id, listing.clone().await, &index).await);
@@ -193,6 +231,7 @@ async fn seal_log<'a>(
     };
     tracing::debug!(log = %log_id, "sealed and indexed the lanes");
     let ((quorum, fenced_at), lanes) = (quorum?, lanes?);
+    index.lock().drop_deferred_disks();
     if is_large.is_cancelled() && !recoverer.try_admit_large_index(takeover) {
         return Ok(None);
     }
@@ -209,13 +248,15 @@ async fn replay_log(
     lease_end: Duration,
     quorum: &Quorum<'_>,
     stalled_reads: &StalledReads,
-    SealedLog { seals, seals_verified, index, table, mut early_heads, peers, .. }: SealedLog,
-) -> Result<RecoveryOutcome> {
-    let log_id = takeover.log_id;
+    SealedLog { seals, seals_verified, index, mut table, mut early_heads, peers, .. }: SealedLog,
+) -> Result<Pass> {
+    let (log_id, selection) = (takeover.log_id, index.lock().selection.clone());
+    table.entries.retain(|entry| selection.lock().select_disk(&entry.disk_key));
     takeover.set_phase(Phase::Copying);
     let mut records_by_disk = BTreeMap::from_iter(std::mem::take(&mut index.lock().disks));
     table.entries.iter().for_each(|entry| _ = records_by_disk.entry(entry.disk_key.clone()).or_default());
-    let logged_disks = BTreeSet::from_iter(records_by_disk.keys().cloned());
+    let excluded_disks = selection.lock().list_excluded_disks();
+    let logged_disks = BTreeSet::from_iter(records_by_disk.keys().cloned().chain(excluded_disks));
     let mut logged_epochs = BTreeMap::new();
     for (key, records) in &records_by_disk {
         for &RecordId { disk_id, epoch, .. } in records.keys() {
@@ -288,7 +329,9 @@ async fn replay_log(
     // Disks without records are released by the `Recovered` state itself, so that must wait for the lease too.
     takeover.set_phase(Phase::WaitingForLease);
     replay.wait_for_lease_end().await;
-    Ok(RecoveryOutcome { seals, damaged_disks, released_epochs: logged_epochs.into_keys().collect() })
+    let outcome = RecoveryOutcome { seals, damaged_disks, released_epochs: logged_epochs.into_keys().collect() };
+    let selection = selection.lock();
+    Ok(Pass { outcome, disks: selection.list_selected_disks(), deferred_count: selection.get_deferred_count() })
 }
 
 pub(super) async fn wait_for_boot_time(recoverer: &Recoverer, boot_time: Duration) {

@@ -4,6 +4,7 @@ mod backups;
 mod damage;
 mod discards;
 mod liveness;
+mod passes;
 mod seals;
 mod support;
 

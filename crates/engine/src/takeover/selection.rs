@@ -1,0 +1,92 @@
+//! Divides the disks of a log among *passes* over its headers, so that the index of each pass fits in memory.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use wakedisk_format::DiskKey;
+
+use super::Recoverer;
+
+/// An index may always have the pool size divided by this.
+const MIN_LIMIT_DIVISOR: u64 = 64;
+
+/// The disks of one attempt at a pass. A disk is never selected again once it is excluded, so each index of the attempt
+/// has all records that it was given of each selected disk.
+pub(super) struct DiskSelection {
+    pool_size: u64,
+    /// The sum of `byte_count` over this host's selections.
+    total_bytes: Arc<AtomicU64>,
+    byte_count: u64,
+    /// The bytes of each selected disk in all indexes of the attempt.
+    sizes: BTreeMap<DiskKey, u64>,
+    /// The disks of earlier passes, and those that are deferred to later ones.
+    excluded_disks: BTreeSet<DiskKey>,
+    deferred_count: usize,
+    /// Are deferred last.
+    awaited_disks: BTreeSet<DiskKey>,
+}
+
+impl DiskSelection {
+    pub fn new(recoverer: &Recoverer, finished_disks: BTreeSet<DiskKey>, awaited_disks: BTreeSet<DiskKey>) -> Self {
+        Self {
+            pool_size: recoverer.memory.get_pool_size(),
+            total_bytes: recoverer.recoveries.index_bytes.clone(),
+            byte_count: 0,
+            sizes: BTreeMap::new(),
+            excluded_disks: finished_disks,
+            deferred_count: 0,
+            awaited_disks,
+        }
+    }
+
+    /// Returns whether `key` belongs to this pass, and makes it so unless it is excluded.
+    pub fn select_disk(&mut self, key: &DiskKey) -> bool {
+        self.sizes.contains_key(key) || !self.is_excluded(key) && self.sizes.insert(key.clone(), 0).is_none()
+    }
+
+    pub fn is_excluded(&self, key: &DiskKey) -> bool {
+        self.excluded_disks.contains(key)
+    }
+
+    pub fn get_deferred_count(&self) -> usize {
+        self.deferred_count
+    }
+
+    pub fn list_selected_disks(&self) -> Vec<DiskKey> {
+        self.sizes.keys().cloned().collect()
+    }
+
+    pub fn list_excluded_disks(&self) -> Vec<DiskKey> {
+        self.excluded_disks.iter().cloned().collect()
+    }
+
+    /// `key` is selected.
+    pub fn add_bytes(&mut self, key: &DiskKey, byte_count: u64) {
+        *self.sizes.get_mut(key).expect("key is selected") += byte_count;
+        self.byte_count += byte_count;
+        self.total_bytes.fetch_add(byte_count, Relaxed);
+    }
+
+    /// Defers disks until the rest fit, or one is left. Each takeover gets half of what the others leave of 1.5 times
+    /// `pool_size`, so one that has stalled with its index slows the next, but does not block it.
+    pub fn defer_excess_disks(&mut self) {
+        let other_bytes = self.total_bytes.load(Relaxed).saturating_sub(self.byte_count);
+        let limit = ((self.pool_size / 2 * 3).saturating_sub(other_bytes) / 2).max(self.pool_size / MIN_LIMIT_DIVISOR);
+        while self.byte_count > limit && self.sizes.len() > 1 {
+            let mut keys = self.sizes.keys().rev();
+            let key = keys.clone().find(|key| !self.awaited_disks.contains(key)).or(keys.next()).cloned();
+            let (key, size) = key.and_then(|key| self.sizes.remove_entry(&key)).expect("sizes is not empty");
+            self.excluded_disks.insert(key);
+            self.deferred_count += 1;
+            self.byte_count -= size;
+            self.total_bytes.fetch_sub(size, Relaxed);
+        }
+    }
+}
+
+impl Drop for DiskSelection {
+    fn drop(&mut self) {
+        self.total_bytes.fetch_sub(self.byte_count, Relaxed);
+    }
+}

@@ -1,0 +1,130 @@
+//! Logs whose index does not fit in memory are taken over in several passes.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use tokio::time::sleep;
+use wakedisk_engine::{EngineError, WakeMode};
+use wakedisk_format::{LogDescriptor, LogState, decode_object, keys};
+use wakedisk_sim::{Method, Zones};
+
+use crate::commit_log::damage_records;
+use crate::fixture::{Cluster, Gate, Host, Image, parse_name, sleep_seconds};
+use crate::rules::script::*;
+
+const MEMORY_LIMIT: u64 = 2 << 20;
+
+/// Crashes a host whose disks `<prefix>-<index>` have `record_count` records each, and returns their names and images.
+async fn crash_busy_host(
+    cluster: &Cluster,
+    prefix: &str,
+    (disk_count, record_count): (usize, u64),
+    has_log_stores: bool,
+) -> Vec<(String, Image)> {
+    let log_stores = if has_log_stores { Zones::list_addresses() } else { Vec::new() };
+    let (host, mut disks) = (start_passive_host(cluster, |config| config.log_stores = log_stores).await, Vec::new());
+    for name in (0..disk_count).map(|index| format!("{prefix}-{index:02}")) {
+        let (disk, mut image, mut flushes) = (host.create_awake_disk(&name).await, Image::default(), Vec::new());
+        for index in 0..record_count {
+            if index % 50 == 0 {
+                image.write_blocks(&disk, [index / 50]).await;
+            } else {
+                image.trim_blocks(&disk, 1000 + index..1001 + index).await;
+            }
+            let disk = disk.clone();
+            flushes.push(tokio::spawn(async move { try_flush(&disk).await }));
+            tokio::task::yield_now().await;
+        }
+        assert!(join_all(flushes).await.into_iter().all(Result::unwrap));
+        disks.push((name, image));
+    }
+    host.process.crash();
+    assert_eq!(host.get_metric("checkpoints"), 0.0);
+    sleep_seconds(1).await;
+    disks
+}
+
+async fn start_small_host(cluster: &Cluster) -> Host {
+    start_passive_host(cluster, |config| config.memory_limit = MEMORY_LIMIT).await
+}
+
+/// Wakes all `disks`, checks their content, and returns the highest value of `reserved_bytes` until they were awake.
+async fn wake_and_measure(host: &Host, disks: &[(String, Image)]) -> f64 {
+    let mut peak_bytes = 0.0;
+    let measure = async {
+        loop {
+            peak_bytes = host.get_metric("reserved_bytes").max(peak_bytes);
+            sleep(Duration::from_millis(2)).await;
+        }
+    };
+    let awake_disks: Vec<Arc<_>> = tokio::select! {
+        disks = join_all(disks.iter().map(|(name, _)| start_forced_wake(host, name))) => disks,
+        disks = measure => disks,
+    };
+    for (disk, (_, image)) in awake_disks.iter().zip(disks) {
+        image.assert_equal(disk).await;
+    }
+    peak_bytes
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_takeover_keeps_its_index_within_the_memory_limit() {
+    for has_log_stores in [false, true] {
+        let cluster = Cluster::default();
+        let disks = crash_busy_host(&cluster, "disk", (30, 400), has_log_stores).await;
+        let peak_bytes = wake_and_measure(&start_small_host(&cluster).await, &disks).await;
+        assert!(peak_bytes < MEMORY_LIMIT as f64, "peak_bytes={peak_bytes} has_log_stores={has_log_stores}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn stalled_takeovers_keep_their_indexes_within_the_memory_limit() {
+    let (cluster, mut logs) = (Cluster::default(), Vec::new());
+    for index in 0..8 {
+        logs.push(crash_busy_host(&cluster, &format!("log-{index}"), (20, 60), false).await);
+    }
+    let host = start_small_host(&cluster).await;
+    let (swaps, mut wakes) = (host.hold_requests(Method::Put, "heads/"), Vec::new());
+    for disks in &logs {
+        wakes.push(start_forced_wake(&host, &disks[0].0));
+        sleep_seconds(15).await;
+    }
+    let reserved_bytes = host.get_metric("reserved_bytes");
+    assert!(reserved_bytes < MEMORY_LIMIT as f64, "reserved_bytes={reserved_bytes}");
+    swaps.open();
+    join_all(wakes).await;
+    wake_and_measure(&host, &logs.concat()).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn deferred_disk_is_not_released_as_idle_while_an_earlier_pass_stalls() {
+    let cluster = Cluster::default();
+    let disks = crash_busy_host(&cluster, "disk", (10, 400), false).await;
+    let (host, swap) = (start_small_host(&cluster).await, Gate::default());
+    set_script(&host, [hold_first_key(HEAD_PUT, &swap)]);
+    let first_wake = start_forced_wake(&host, &disks[0].0);
+    swap.wait_until_reached().await;
+    let last_wake = start_forced_wake(&host, &disks[9].0);
+    sleep_seconds(30).await;
+    swap.open();
+    disks[0].1.assert_equal(&*first_wake.await).await;
+    disks[9].1.assert_equal(&*last_wake.await).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn outcome_has_the_damaged_disks_and_released_epochs_of_every_pass() {
+    let cluster = Cluster::default();
+    let disks = crash_busy_host(&cluster, "disk", (10, 400), false).await;
+    let key = keys::format_descriptor_key(keys::parse_log_marker_key(&cluster.store.list_keys("hosts/")[0]).unwrap());
+    damage_records(&cluster, "disk-00");
+    let host = start_small_host(&cluster).await;
+    let error = host.engine.wake_disk(&parse_name("disk-00"), WakeMode::Force).await.err();
+    assert!(matches!(error, Some(EngineError::Damaged(_))), "error={error:?}");
+    let LogDescriptor { state, .. } = decode_object(&key, &cluster.store.get_object(&key).unwrap()).unwrap();
+    let LogState::Recovered(outcome) = state else { panic!("state={state:?}") };
+    let damaged_names = BTreeSet::from_iter(outcome.damaged_disks.iter().map(|key| key.name.as_str()));
+    assert_eq!((damaged_names, outcome.released_epochs.len()), (["disk-00"].into(), 9));
+    wake_and_measure(&host, &disks[1..]).await;
+}
