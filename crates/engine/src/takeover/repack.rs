@@ -13,13 +13,13 @@ use futures::{StreamExt, TryStreamExt, stream};
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use wakedisk_format::{
-    ChangeSet, DiskId, FormatError, LogId, LogStoreAddress, PackId, PackPosition, Record, RecordDecoder, RecordId,
+    ChangeSet, DiskId, FormatError, LogId, LogStoreAddress, PackId, Record, RecordDecoder, RecordId,
 };
 use wakedisk_store::{Class, Requester};
 
 use super::Recoverer;
 use super::stalled_reads::StalledReads;
-use super::uploads::{EncodedPacks, PackUploads, upload_packs};
+use super::uploads::{EncodedPacks, PackUploads, allocate_pack, upload_packs};
 use crate::bucket::{RecordLocation, SlotId, estimate_decoding_size};
 use crate::error::{EngineError, Result};
 use crate::packs::layer::{ChunkView, Layer, get_block_bit, get_chunk_index};
@@ -337,12 +337,6 @@ pub(super) fn group_by_slot<'a>(
     let mut slots: BTreeMap<_, Vec<_>> = BTreeMap::new();
     records.into_iter().for_each(|record| slots.entry(record.location.slot).or_default().push(record));
     slots
-}
-
-/// The pack lies above any watermark of `epoch`, and its name is unique among racing hosts.
-pub(super) fn allocate_pack(recoverer: &Recoverer, disk_id: DiskId, epoch: u64) -> PackId {
-    let sequence = recoverer.environment.generate_random() | PackPosition::FIRST_RECOVERY_SEQUENCE;
-    PackId { disk_id, position: PackPosition { epoch, sequence } }
 }
 
 /// A record without its data.

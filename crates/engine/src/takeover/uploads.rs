@@ -12,11 +12,10 @@ use rustc_hash::FxBuildHasher;
 use tokio::sync::SetOnce;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
-use wakedisk_format::{BLOCK_SIZE, DiskId, PackId, keys};
+use wakedisk_format::{BLOCK_SIZE, DiskId, PackId, PackPosition, keys};
 use wakedisk_store::{Class, Failure, Method, Requester};
 
 use super::Recoverer;
-use super::repack::allocate_pack;
 use crate::error::{EngineError, Result};
 use crate::packs::writer::{MAX_CONCURRENT_PACKS, PackWriter};
 use crate::util::memory::{MemoryPool, Reservation};
@@ -139,4 +138,10 @@ async fn wait_for_blocking_failure(recoverer: &Recoverer, disk_id: DiskId) {
             return;
         }
     }
+}
+
+/// The pack lies above any watermark of `epoch`, and its name is unique among racing hosts.
+pub(super) fn allocate_pack(recoverer: &Recoverer, disk_id: DiskId, epoch: u64) -> PackId {
+    let sequence = recoverer.environment.generate_random() | PackPosition::FIRST_RECOVERY_SEQUENCE;
+    PackId { disk_id, position: PackPosition { epoch, sequence } }
 }
