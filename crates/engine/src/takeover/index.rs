@@ -1,6 +1,5 @@
 //! The locations of a log's records, by disk.
 
-use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -8,8 +7,10 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
-use wakedisk_format::{DiskKey, RecordId};
+use wakedisk_format::DiskKey;
 
+use super::outline::DiskOutline;
+use super::records::{COPY_SIZE, DiskRecords, RECORD_SIZE, insert_copy};
 use super::repack::LoggedRecord;
 use super::selection::DiskSelection;
 use crate::bucket::{RecordCopy, RecordLocation};
@@ -17,24 +18,22 @@ use crate::util::memory::{MemoryBudget, Reservation};
 
 /// The index and the shares each hold every record.
 const INDEX_COPY_COUNT: usize = 2;
-const RECORD_SIZE: usize = size_of::<(RecordId, LoggedRecord)>();
-const COPY_SIZE: usize = size_of::<RecordLocation>();
 /// An index of more than the pool size divided by this is large while all reservations together exceed the pool size.
 const LARGE_INDEX_DIVISOR: u64 = 64;
-
-pub(super) type DiskRecords = BTreeMap<RecordId, LoggedRecord>;
 
 /// Slot headers are merged into this as they arrive, so they are never all in memory.
 pub(super) struct LogIndex {
     pub disks: FxHashMap<DiskKey, DiskRecords>,
+    /// Of the disks that are not in `disks` because they have too many records.
+    pub outlines: BTreeMap<DiskKey, DiskOutline>,
     /// The highest ends of the main bucket's lanes that any commit lists.
     pub main_ends: Vec<u64>,
     /// Cancelled once this index or a partial one is large.
     pub is_large: CancellationToken,
     /// Shared with the partial indexes.
     pub selection: Arc<Mutex<DiskSelection>>,
-    /// That of `selection` when this index last dropped the deferred disks.
-    deferred_count: usize,
+    /// That of `selection` at the last call of `apply_selection`.
+    change_count: usize,
     memory: Arc<MemoryBudget>,
     byte_count: usize,
     reservation: Reservation,
@@ -48,15 +47,16 @@ impl LogIndex {
         selection: Arc<Mutex<DiskSelection>>,
     ) -> (Self, mpsc::UnboundedReceiver<DiskKey>) {
         let (new_disks, receiver) = mpsc::unbounded_channel();
-        let (disks, main_ends, is_large, deferred_count) = Default::default();
+        let (disks, outlines, main_ends, is_large, change_count) = Default::default();
         let (memory, reservation) = (memory.clone(), memory.charge(0));
         (
             Self {
                 disks,
+                outlines,
                 main_ends,
                 is_large,
                 selection,
-                deferred_count,
+                change_count,
                 memory,
                 byte_count: 0,
                 reservation,
@@ -75,16 +75,27 @@ impl LogIndex {
         }
     }
 
-    /// Drops the records of the disks that were deferred since the last call, and updates the reservation.
-    pub fn drop_deferred_disks(&mut self) {
+    /// Drops the records of the disks that were deferred or outlined since the last call, and updates the reservation.
+    pub fn apply_selection(&mut self) {
         let selection = self.selection.lock();
-        if std::mem::replace(&mut self.deferred_count, selection.get_deferred_count()) != self.deferred_count {
-            let deferred = self.disks.extract_if(|key, _| selection.is_excluded(key));
-            let records = deferred.flat_map(|(_, records)| records.into_values());
-            self.byte_count -= records.map(|record| RECORD_SIZE + record.other_copies.len() * COPY_SIZE).sum::<usize>();
+        if std::mem::replace(&mut self.change_count, selection.get_change_count()) != self.change_count {
+            for (key, records) in
+                self.disks.extract_if(|key, _| selection.is_excluded(key) || selection.is_outlined(key))
+            {
+                let mut outline = selection.is_outlined(&key).then(|| self.outlines.entry(key).or_default());
+                for LoggedRecord { id, dependency_count, location, other_copies } in records.into_values() {
+                    self.byte_count -= RECORD_SIZE + other_copies.len() * COPY_SIZE;
+                    if let Some(outline) = &mut outline {
+                        let locations = std::iter::once(location).chain(other_copies);
+                        locations.for_each(|location| outline.add_copy(id, dependency_count, location));
+                    }
+                }
+            }
         }
         drop(selection);
-        let (byte_count, pool_size) = ((self.byte_count * INDEX_COPY_COUNT) as u64, self.memory.get_pool_size());
+        let outline_bytes: usize = self.outlines.values().map(DiskOutline::get_memory_size).sum();
+        let (byte_count, pool_size) =
+            ((self.byte_count * INDEX_COPY_COUNT + outline_bytes) as u64, self.memory.get_pool_size());
         self.reservation.resize(byte_count);
         if byte_count > pool_size / LARGE_INDEX_DIVISOR && self.memory.get_reserved_bytes() > pool_size {
             self.is_large.cancel();
@@ -100,6 +111,9 @@ impl LogIndex {
         let mut selection = self.selection.lock();
         for RecordCopy { entry, location } in copies {
             if !selection.select_disk(&entry.disk_key) {
+                continue;
+            } else if selection.is_outlined(&entry.disk_key) {
+                self.outlines.entry(entry.disk_key).or_default().add_copy(entry.id, entry.dependency_count, location);
                 continue;
             }
             let add_disk = |key: &DiskKey| {
@@ -118,13 +132,14 @@ impl LogIndex {
         }
         selection.defer_excess_disks();
         drop(selection);
-        self.drop_deferred_disks();
+        self.apply_selection();
     }
 
     /// Makes each record's location one outside `store_indices`, if it has such a copy.
     pub fn avoid_stores(&mut self, store_indices: &BTreeSet<usize>) {
         let is_avoided =
             |location: &RecordLocation| location.store_index.is_some_and(|index| store_indices.contains(&index.into()));
+        self.outlines.values_mut().for_each(|outline| outline.avoided_stores.clone_from(store_indices));
         let records = self.disks.values_mut().flat_map(DiskRecords::values_mut);
         for record in records.filter(|record| is_avoided(&record.location)) {
             if let Some(copy) = record.other_copies.iter_mut().find(|copy| !is_avoided(copy)) {
@@ -133,17 +148,24 @@ impl LogIndex {
         }
     }
 
+    /// Is false if `other` has records of an outlined disk, since an outline does not show which those are.
     pub fn contains_all(&self, other: &Self) -> bool {
         let selection = self.selection.lock();
-        other.disks.iter().filter(|(disk_key, _)| !selection.is_excluded(disk_key)).all(|(disk_key, other_records)| {
-            self.disks.get(disk_key).is_some_and(|records| other_records.keys().all(|id| records.contains_key(id)))
-        })
+        other.outlines.is_empty()
+            && other.disks.iter().filter(|(disk_key, _)| !selection.is_excluded(disk_key)).all(
+                |(disk_key, other_records)| {
+                    self.disks
+                        .get(disk_key)
+                        .is_some_and(|records| other_records.keys().all(|id| records.contains_key(id)))
+                },
+            )
     }
 
     /// Adds the records of another bucket. One that is known already keeps its location.
     pub fn merge(&mut self, mut other: Self) {
-        other.drop_deferred_disks();
+        other.apply_selection();
         self.raise_main_ends(&other.main_ends);
+        other.outlines.into_iter().for_each(|(key, outline)| self.outlines.entry(key).or_default().merge(outline));
         for (disk_key, other_records) in other.disks {
             let records = self.disks.entry(disk_key).or_default();
             for LoggedRecord { id, dependency_count, location, other_copies } in other_records.into_values() {
@@ -152,30 +174,6 @@ impl LogIndex {
                 }
             }
         }
-        self.drop_deferred_disks();
-    }
-}
-
-/// Returns the bytes that this adds to `records`.
-fn insert_copy(
-    records: &mut DiskRecords,
-    id: RecordId,
-    dependency_count: u32,
-    mut location: RecordLocation,
-    is_copy: bool,
-) -> usize {
-    match records.entry(id) {
-        Entry::Vacant(vacant) => {
-            vacant.insert(LoggedRecord { id, dependency_count, location, other_copies: Vec::new() });
-            RECORD_SIZE
-        }
-        Entry::Occupied(occupied) => {
-            let record = occupied.into_mut();
-            if !is_copy {
-                std::mem::swap(&mut record.location, &mut location);
-            }
-            record.other_copies.push(location);
-            COPY_SIZE
-        }
+        self.apply_selection();
     }
 }

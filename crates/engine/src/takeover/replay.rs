@@ -18,10 +18,12 @@ use wakedisk_format::{
 use wakedisk_store::{Class, Requester};
 
 use super::delegate::{check_packs, find_peers, fits_in_one_share, is_repacked, repack_records};
-use super::index::{DiskRecords, LogIndex};
+use super::index::LogIndex;
+use super::outline::{DiskOutline, get_epoch};
 use super::peers::Peer;
 use super::progress::{Phase, Takeover};
 use super::quorum::{Depth, Quorum, ZonalRecovery};
+use super::records::DiskRecords;
 use super::repack::{LoggedRecord, Repacker};
 use super::seal::{LaneListings, check_ends};
 use super::selection::DiskSelection;
@@ -59,6 +61,8 @@ struct LoggedDisk {
     key: DiskKey,
     stored: Result<StoredHead>,
     records: DiskRecords,
+    /// If it is given, `records` is empty.
+    outline: Option<DiskOutline>,
 }
 
 /// Seals every lane, and swaps the head of each disk with records to its newest generation with no holder. No head
@@ -231,7 +235,7 @@ async fn seal_log<'a>(
     };
     tracing::debug!(log = %log_id, "sealed and indexed the lanes");
     let ((quorum, fenced_at), lanes) = (quorum?, lanes?);
-    index.lock().drop_deferred_disks();
+    index.lock().apply_selection();
     if is_large.is_cancelled() && !recoverer.try_admit_large_index(takeover) {
         return Ok(None);
     }
@@ -254,13 +258,15 @@ async fn replay_log(
     table.entries.retain(|entry| selection.lock().select_disk(&entry.disk_key));
     takeover.set_phase(Phase::Copying);
     let mut records_by_disk = BTreeMap::from_iter(std::mem::take(&mut index.lock().disks));
+    let mut outlines = std::mem::take(&mut index.lock().outlines);
+    records_by_disk.extend(outlines.keys().map(|key| (key.clone(), DiskRecords::new())));
     table.entries.iter().for_each(|entry| _ = records_by_disk.entry(entry.disk_key.clone()).or_default());
     let excluded_disks = selection.lock().list_excluded_disks();
     let logged_disks = BTreeSet::from_iter(records_by_disk.keys().cloned().chain(excluded_disks));
     let mut logged_epochs = BTreeMap::new();
     for (key, records) in &records_by_disk {
-        for &RecordId { disk_id, epoch, .. } in records.keys() {
-            logged_epochs.entry(DiskEpoch { disk_id, epoch }).or_insert_with(|| key.clone());
+        for epoch in iter_epochs(records, outlines.get(key)) {
+            logged_epochs.entry(epoch).or_insert_with(|| key.clone());
         }
     }
     // Truncation may have deleted every record of a disk with an interim checkpoint.
@@ -271,16 +277,17 @@ async fn replay_log(
 
     // Rule `SealBeforeReadingHeads`. An earlier read will do if it leads to a swap, which then shows that it is current.
     let read_disk = |(key, records): (DiskKey, DiskRecords)| {
-        let early_head = OptionFuture::from(early_heads.remove(&key));
+        let (early_head, outline) = (OptionFuture::from(early_heads.remove(&key)), outlines.remove(&key));
         async move {
             let is_usable = |StoredHead { head, .. }: &StoredHead| {
-                is_held_by(head, log_id) && records.keys().all(|id| id.disk_id == head.id && id.epoch <= head.epoch)
+                is_held_by(head, log_id)
+                    && iter_epochs(&records, outline.as_ref()).all(|id| id.disk_id == head.id && id.epoch <= head.epoch)
             };
             let stored = match early_head.await.and_then(Result::ok).filter(is_usable) {
                 Some(stored) => Ok(stored),
                 None => recoverer.heads.read_existing_head(Class::Control.into(), &key).await,
             };
-            LoggedDisk { key, stored, records }
+            LoggedDisk { key, stored, records, outline }
         }
     };
     let (mut reads, mut disks) = (FuturesUnordered::from_iter(records_by_disk.into_iter().map(read_disk)), Vec::new());
@@ -338,6 +345,11 @@ pub(super) async fn wait_for_boot_time(recoverer: &Recoverer, boot_time: Duratio
     while recoverer.environment.get_boot_time() < boot_time {
         tokio::time::sleep(boot_time.saturating_sub(recoverer.environment.get_boot_time())).await;
     }
+}
+
+/// Iterates, with repetitions, over the epochs in which a disk has records.
+fn iter_epochs(records: &DiskRecords, outline: Option<&DiskOutline>) -> impl Iterator<Item = DiskEpoch> {
+    records.keys().copied().map(get_epoch).chain(outline.into_iter().flat_map(DiskOutline::iter_epochs))
 }
 
 /// Iterates over the unbroken chain of records after the head's generation.
@@ -414,8 +426,7 @@ impl Replay<'_> {
         let _reservation =
             self.recoverer.memory.charge(repacked.values().map(|changes| changes.get_memory_size() as u64).sum());
         let release = async |disk: &LoggedDisk| {
-            let error =
-                async { self.release_disk(disk.stored.clone()?, &disk.records, &repacked).await }.await.err()?;
+            let error = self.release_disk(disk, &repacked).await.err()?;
             // Slots are also missing if another host has finished the recovery meanwhile.
             tracing::warn!(disk = %disk.key.name, log = %log_id, %error, "cannot replay the disk's records");
             Some((disk.key.clone(), error))
@@ -428,8 +439,9 @@ impl Replay<'_> {
     /// Releases the awaited disks other than `known_disks`, if the log is slow to become `Recovered`.
     async fn release_idle_disks(&self, mut known_disks: BTreeSet<DiskKey>) -> ! {
         let release = |key: DiskKey| async move {
-            let stored = self.recoverer.heads.read_existing_head(Class::Control.into(), &key).await?;
-            self.release_disk(stored, &DiskRecords::new(), &ChangesByRecord::new()).await
+            let stored = self.recoverer.heads.read_existing_head(Class::Control.into(), &key).await;
+            let disk = LoggedDisk { key, stored, records: DiskRecords::new(), outline: None };
+            self.release_disk(&disk, &ChangesByRecord::new()).await
         };
         let (mut releases, mut deadline) = (FuturesUnordered::new(), Instant::now() + OTHER_DISKS_TIMEOUT);
         loop {
@@ -454,17 +466,13 @@ impl Replay<'_> {
 
     /// The head is swapped even if no record extends it. Otherwise the old holder could close a gap in its chain
     /// with a checkpoint, and acknowledge later records that this recovery has discarded.
-    async fn release_disk(
-        &self,
-        mut stored: StoredHead,
-        records: &DiskRecords,
-        repacked: &ChangesByRecord,
-    ) -> Result<()> {
+    async fn release_disk(&self, disk: &LoggedDisk, repacked: &ChangesByRecord) -> Result<()> {
+        let mut stored = disk.stored.clone()?;
         let requester = Requester { class: Class::Control, owner: stored.head.id.into() };
         while is_held_by(&stored.head, self.log_id) {
             let mut head = self.table.advance_head(&stored.head);
             let store_run = async {
-                let run = self.write_run(requester, &stored.key, &head, records, repacked).await?;
+                let run = self.write_run(requester, disk, &head, repacked).await?;
                 self.uploads.wait_for_disk(head.id).await.map(|()| run)
             };
             let (generation, manifest) = match store_run.await {
@@ -488,19 +496,46 @@ impl Replay<'_> {
         Ok(())
     }
 
-    /// Merges the changes of the head's chain, and streams those that `repacked` lacks from the log. The old holder had
-    /// the same changes in memory, so its budget bounds the result.
+    /// Returns the last generation of the head's chain, and its merged changes. The old holder had the same changes in
+    /// memory, so its budget bounds them.
     async fn merge_chain(
         &self,
         head: &Head,
-        records: &DiskRecords,
+        disk: &LoggedDisk,
         repacked: &ChangesByRecord,
-    ) -> Result<(Layer, Reservation)> {
+    ) -> Result<(u64, Layer, Reservation)> {
+        let (mut merged, mut reservation) = (Layer::default(), self.recoverer.memory.charge(0));
+        let mut generation = head.generation;
+        let Some(outline) = &disk.outline else {
+            let chain = Vec::from_iter(iter_chain(head, &disk.records));
+            generation += chain.len() as u64;
+            return Ok((generation, self.merge_records(chain, repacked, merged, &mut reservation).await?, reservation));
+        };
+        loop {
+            let first = RecordId { disk_id: head.id, epoch: head.epoch, generation: generation + 1 };
+            let window = outline.read_window(self.get_repacker(), first).await?;
+            if window.is_empty() {
+                return Ok((generation, merged, reservation));
+            }
+            let _window_reservation = self.recoverer.memory.charge(size_of_val(&window[..]) as u64);
+            generation += window.len() as u64;
+            merged = self.merge_records(window.iter().collect(), repacked, merged, &mut reservation).await?;
+            self.takeover.record_progress();
+        }
+    }
+
+    /// Applies the changes of `records` to `merged`, and streams those that `repacked` lacks from the log.
+    async fn merge_records(
+        &self,
+        records: Vec<&LoggedRecord>,
+        repacked: &ChangesByRecord,
+        mut merged: Layer,
+        reservation: &mut Reservation,
+    ) -> Result<Layer> {
         let recoverer = self.recoverer;
         let (available, missing): (Vec<_>, Vec<_>) =
-            iter_chain(head, records).partition(|record| repacked.contains_key(&record.id));
+            records.into_iter().partition(|record| repacked.contains_key(&record.id));
         let mut available = available.into_iter().peekable();
-        let (mut merged, mut reservation) = (Layer::default(), recoverer.memory.charge(0));
         if !missing.is_empty() {
             let _permit = recoverer.recoveries.streamed_disks.acquire().await;
             let mut groups = self.get_repacker().stream_chain(missing);
@@ -522,7 +557,7 @@ impl Replay<'_> {
         }
         available.for_each(|record| merged.apply_change_set(&repacked[&record.id]));
         reservation.resize(merged.get_metadata_count() as u64 * EXTENT_SIZE);
-        Ok((merged, reservation))
+        Ok(merged)
     }
 
     /// Stores the changes of the head's chain as a run. Returns the chain's last generation with its manifest.
@@ -532,20 +567,17 @@ impl Replay<'_> {
     async fn write_run(
         &self,
         requester: Requester,
-        key: &DiskKey,
+        disk: &LoggedDisk,
         head: &Head,
-        records: &DiskRecords,
         repacked: &ChangesByRecord,
     ) -> Result<(u64, ManifestRef)> {
         let recoverer = self.recoverer;
-        let last = iter_chain(head, records).last();
-        if last.map_or(head.generation, |record| record.id.generation) < self.descriptor.get_min_generation(head) {
-            return Err(EngineError::from_outdated_head(&key.name, self.log_id));
+        let (generation, changes, mut reservation) = self.merge_chain(head, disk, repacked).await?;
+        if generation < self.descriptor.get_min_generation(head) {
+            return Err(EngineError::from_outdated_head(&disk.key.name, self.log_id));
+        } else if generation == head.generation {
+            return Ok((generation, head.manifest.clone()));
         }
-        let Some(last) = last else {
-            return Ok((head.generation, head.manifest.clone()));
-        };
-        let (changes, mut reservation) = self.merge_chain(head, records, repacked).await?;
         let changes = recoverer.environment.run_blocking(move || changes.to_change_set()).await;
         reservation.resize(changes.get_memory_size() as u64);
         if !self.log_stores.is_empty() {
@@ -558,6 +590,6 @@ impl Replay<'_> {
         self.uploads.record_last_upload(head.id);
         sink.finish().await;
         let manifest = ManifestRef { runs, history: head.manifest.history };
-        Ok((last.id.generation, manifest))
+        Ok((generation, manifest))
     }
 }

@@ -10,6 +10,8 @@ use super::Recoverer;
 
 /// An index may always have the pool size divided by this.
 const MIN_LIMIT_DIVISOR: u64 = 64;
+/// A disk with a smaller index is never outlined: that would save little, and peers do not repack an outlined disk.
+const MIN_OUTLINED_SIZE: u64 = 256 << 10;
 
 /// The disks of one attempt at a pass. A disk is never selected again once it is excluded, so each index of the attempt
 /// has all records that it was given of each selected disk.
@@ -23,6 +25,8 @@ pub(super) struct DiskSelection {
     /// The disks of earlier passes, and those that are deferred to later ones.
     excluded_disks: BTreeSet<DiskKey>,
     deferred_count: usize,
+    /// The selected disks that have only an outline, and are not in `sizes`.
+    outlined_disks: BTreeSet<DiskKey>,
     /// Are deferred last.
     awaited_disks: BTreeSet<DiskKey>,
 }
@@ -36,17 +40,29 @@ impl DiskSelection {
             sizes: BTreeMap::new(),
             excluded_disks: finished_disks,
             deferred_count: 0,
+            outlined_disks: BTreeSet::new(),
             awaited_disks,
         }
     }
 
     /// Returns whether `key` belongs to this pass, and makes it so unless it is excluded.
     pub fn select_disk(&mut self, key: &DiskKey) -> bool {
-        self.sizes.contains_key(key) || !self.is_excluded(key) && self.sizes.insert(key.clone(), 0).is_none()
+        self.sizes.contains_key(key)
+            || self.is_outlined(key)
+            || !self.is_excluded(key) && self.sizes.insert(key.clone(), 0).is_none()
     }
 
     pub fn is_excluded(&self, key: &DiskKey) -> bool {
         self.excluded_disks.contains(key)
+    }
+
+    pub fn is_outlined(&self, key: &DiskKey) -> bool {
+        self.outlined_disks.contains(key)
+    }
+
+    /// Rises whenever a disk is deferred or outlined.
+    pub fn get_change_count(&self) -> usize {
+        self.deferred_count + self.outlined_disks.len()
     }
 
     pub fn get_deferred_count(&self) -> usize {
@@ -54,31 +70,35 @@ impl DiskSelection {
     }
 
     pub fn list_selected_disks(&self) -> Vec<DiskKey> {
-        self.sizes.keys().cloned().collect()
+        self.sizes.keys().chain(&self.outlined_disks).cloned().collect()
     }
 
     pub fn list_excluded_disks(&self) -> Vec<DiskKey> {
         self.excluded_disks.iter().cloned().collect()
     }
 
-    /// `key` is selected.
+    /// `key` is selected, and not outlined.
     pub fn add_bytes(&mut self, key: &DiskKey, byte_count: u64) {
         *self.sizes.get_mut(key).expect("key is selected") += byte_count;
         self.byte_count += byte_count;
         self.total_bytes.fetch_add(byte_count, Relaxed);
     }
 
-    /// Defers disks until the rest fit, or one is left. Each takeover gets half of what the others leave of 1.5 times
+    /// Defers disks until the rest fit, and outlines the last if it does not. Each takeover gets half of what the others leave of 1.5 times
     /// `pool_size`, so one that has stalled with its index slows the next, but does not block it.
     pub fn defer_excess_disks(&mut self) {
         let other_bytes = self.total_bytes.load(Relaxed).saturating_sub(self.byte_count);
         let limit = ((self.pool_size / 2 * 3).saturating_sub(other_bytes) / 2).max(self.pool_size / MIN_LIMIT_DIVISOR);
-        while self.byte_count > limit && self.sizes.len() > 1 {
+        while self.byte_count > limit && (self.sizes.len() > 1 || self.byte_count >= MIN_OUTLINED_SIZE) {
             let mut keys = self.sizes.keys().rev();
             let key = keys.clone().find(|key| !self.awaited_disks.contains(key)).or(keys.next()).cloned();
             let (key, size) = key.and_then(|key| self.sizes.remove_entry(&key)).expect("sizes is not empty");
-            self.excluded_disks.insert(key);
-            self.deferred_count += 1;
+            if self.sizes.is_empty() {
+                self.outlined_disks.insert(key);
+            } else {
+                self.excluded_disks.insert(key);
+                self.deferred_count += 1;
+            }
             self.byte_count -= size;
             self.total_bytes.fetch_sub(size, Relaxed);
         }

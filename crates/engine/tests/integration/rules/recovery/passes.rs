@@ -10,6 +10,7 @@ use wakedisk_engine::{EngineError, WakeMode};
 use wakedisk_format::{LogDescriptor, LogState, decode_object, keys};
 use wakedisk_sim::{Method, Zones};
 
+use super::support::list_seals_and_commits;
 use crate::commit_log::damage_records;
 use crate::fixture::{Cluster, Gate, Host, Image, parse_name, sleep_seconds};
 use crate::rules::script::*;
@@ -31,7 +32,7 @@ async fn crash_busy_host(
             if index % 50 == 0 {
                 image.write_blocks(&disk, [index / 50]).await;
             } else {
-                image.trim_blocks(&disk, 1000 + index..1001 + index).await;
+                image.trim_blocks(&disk, 1000 + index % 100..1001 + index % 100).await;
             }
             let disk = disk.clone();
             flushes.push(tokio::spawn(async move { try_flush(&disk).await }));
@@ -71,11 +72,14 @@ async fn wake_and_measure(host: &Host, disks: &[(String, Image)]) -> f64 {
 
 #[tokio::test(start_paused = true)]
 async fn one_takeover_keeps_its_index_within_the_memory_limit() {
-    for has_log_stores in [false, true] {
+    for (counts, has_log_stores) in [((30, 400), false), ((30, 400), true), ((1, 10_000), false), ((2, 5000), true)] {
         let cluster = Cluster::default();
-        let disks = crash_busy_host(&cluster, "disk", (30, 400), has_log_stores).await;
+        let disks = crash_busy_host(&cluster, "disk", counts, has_log_stores).await;
         let peak_bytes = wake_and_measure(&start_small_host(&cluster).await, &disks).await;
-        assert!(peak_bytes < MEMORY_LIMIT as f64, "peak_bytes={peak_bytes} has_log_stores={has_log_stores}");
+        assert!(
+            peak_bytes < MEMORY_LIMIT as f64,
+            "peak_bytes={peak_bytes} counts={counts:?} has_log_stores={has_log_stores}"
+        );
     }
 }
 
@@ -127,4 +131,24 @@ async fn outcome_has_the_damaged_disks_and_released_epochs_of_every_pass() {
     let damaged_names = BTreeSet::from_iter(outcome.damaged_disks.iter().map(|key| key.name.as_str()));
     assert_eq!((damaged_names, outcome.released_epochs.len()), (["disk-00"].into(), 9));
     wake_and_measure(&host, &disks[1..]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn outlined_disk_is_not_released_if_a_slot_vanishes_before_its_window() {
+    let cluster = Cluster::default();
+    let disks = crash_busy_host(&cluster, "disk", (1, 3000), false).await;
+    let (host, name) = (start_small_host(&cluster).await, parse_name("disk-00"));
+    let commits = list_seals_and_commits(&cluster.store).1;
+    let originals = Vec::from_iter(commits.iter().map(|key| (key, cluster.store.get_object(key))));
+    // The first pack is that of the first window.
+    let (store, deleted_keys) = (cluster.store.clone(), commits.clone());
+    host.connection.set_interceptor(move |request| {
+        deleted_keys.iter().filter(|_| PACK_PUT(request)).for_each(|key| store.set_object(key, None));
+        None
+    });
+    let error = host.engine.wake_disk(&name, WakeMode::Force).await.err();
+    assert!(matches!(error, Some(EngineError::Damaged(_))), "error={error:?}");
+    host.connection.clear_interceptor();
+    originals.into_iter().for_each(|(key, original)| cluster.store.set_object(key, original));
+    wake_and_measure(&host, &disks).await;
 }
