@@ -362,6 +362,9 @@ impl Exports {
         self.run_exclusively(name, async move |this, name| match this.get_export(&name) {
             Some(export) if attachment_id.is_none_or(|id| id == export.disk().attachment_id()) => {
                 let info = this.sleep_export_if(&export, expected_version).await?;
+                if attachment_id.is_none() {
+                    export.disk().check_sleep_repeatable()?;
+                }
                 if !export.disk().is_fenced() {
                     Ok(info)
                 } else if expected_version.is_some() {

@@ -140,6 +140,7 @@ impl Disk {
                 next_pack: PackPosition::choose_first(head.epoch, head.nonce),
                 is_checkpoint_queued: false,
                 is_spill_queued: false,
+                may_have_slept: false,
                 mean_flush_bytes: 0,
                 watched_blocks: BTreeMap::new(),
                 tracker: ReadTracker::new(services.prefetcher.limits),
@@ -273,6 +274,15 @@ impl Disk {
     /// Returns whether the disk was closed because another host had opened or changed it.
     pub fn is_fenced(&self) -> bool {
         self.state.lock().phase == Phase::Closed(CloseCause::Fenced)
+    }
+
+    /// Fails if the swap of a sleep that found the disk fenced may have landed. A repetition of that sleep could end an
+    /// attachment that only the sleep has allowed.
+    pub fn check_sleep_repeatable(&self) -> Result<()> {
+        match self.state.lock().may_have_slept {
+            true => Err(EngineError::from_unknown_outcome(self.name())),
+            false => Ok(()),
+        }
     }
 
     /// Fails if the disk is closed while `future` is pending.

@@ -71,6 +71,8 @@ pub(super) struct State {
     pub is_checkpoint_queued: bool,
     /// The same for `Request::Spill`.
     pub is_spill_queued: bool,
+    /// See [`super::Disk::check_sleep_repeatable`].
+    pub may_have_slept: bool,
     /// The moving average of the bytes that the previous flushes found in memory, empty ones included.
     pub mean_flush_bytes: u64,
     /// Its epoch is the disk's current epoch.

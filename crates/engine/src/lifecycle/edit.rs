@@ -19,7 +19,16 @@ use crate::takeover::DamagePolicy;
 fn is_end_of_attachment(old: &Head, new: &Head) -> bool {
     let mut ended = old.clone();
     protocol::head::end_attachment(&mut ended);
+    protocol::head::clear_recovered_holder(&mut ended);
     ended == *new
+}
+
+/// Returns whether the end of the attachment of the released `old` may have allowed the changes that led to `current`,
+/// such that a repetition would end a later attachment or return the version of its writes.
+fn may_follow_end_of_guest(old: &Head, current: &Head) -> bool {
+    let has_guest = old.suspended_by.is_some() || protocol::head::find_interrupted_attachment(old).is_some();
+    let is_only_ended = current.attachment_id == 0.into() && ContentVersion::from(current) == ContentVersion::from(old);
+    has_guest && current.state == DiskState::Live && current.attachment_id != old.attachment_id && !is_only_ended
 }
 
 impl DiskManager {
@@ -190,6 +199,13 @@ impl DiskManager {
                         HeadWrite::Conflict(current) => current,
                     };
                     let may_have_landed = current.may_follow_own_swap;
+                    if may_have_landed
+                        && is_sleep
+                        && options.attachment_id.is_none()
+                        && may_follow_end_of_guest(&loaded.head, &current.head)
+                    {
+                        return Err(EngineError::from_unknown_outcome(name));
+                    }
                     let current = self.heads.load_snapshots(requester, current, query).await?;
                     // A tombstone or a redirect has lost the fields that describe the disk.
                     let is_complete = matches!(current.head.state, DiskState::Live | DiskState::SoftDeleted);

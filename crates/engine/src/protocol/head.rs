@@ -207,6 +207,32 @@ pub(crate) fn sleep_disk(head: &mut Head) {
     close_epoch(head);
 }
 
+/// What a later version of a head shows about a swap with [`sleep_disk`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum SleepOutcome {
+    Applied,
+    /// Also the outcome of a swap that is no sleep.
+    NotApplied,
+    /// The `last_holder` that would show the outcome has been replaced.
+    Unknown,
+}
+
+/// `proposed` has passed [`prepare_swap`], and its swap has conflicted with `current`.
+pub(crate) fn find_sleep_outcome(proposed: &Head, current: &Head) -> SleepOutcome {
+    let is_sleep = proposed.is_resumable && proposed.suspended_by.is_none();
+    let is_still_held = current.holder.is_some() && current.attachment_id == proposed.attachment_id;
+    if !is_sleep || is_still_held {
+        return SleepOutcome::NotApplied;
+    }
+    match current.last_holder.as_ref().filter(|last| last.attachment_id == proposed.attachment_id) {
+        None => SleepOutcome::Unknown,
+        last if last == proposed.last_holder.as_ref() && current.generation >= proposed.generation => {
+            SleepOutcome::Applied
+        }
+        Some(_) => SleepOutcome::NotApplied,
+    }
+}
+
 /// A sleep after which the guest still runs. The model allows every step after it that it allows after a sleep.
 pub(crate) fn suspend_disk(head: &mut Head) {
     head.suspended_by = head.holder.clone();

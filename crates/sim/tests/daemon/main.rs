@@ -5,6 +5,7 @@ mod deadlines;
 mod fixture;
 mod forced_wakes;
 mod host_states;
+mod lost_responses;
 mod names;
 mod sleeps;
 mod tenants;

@@ -17,6 +17,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::OptionFuture;
+use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
 use wakedisk_format::{Head, PackId};
@@ -38,6 +39,8 @@ use crate::pacing::checkpoints::CheckpointBudget;
 use crate::packs::PackStore;
 use crate::packs::manifest::Manifest;
 use crate::packs::rewrite::{UnflushedExtents, select_unchanged};
+use crate::protocol;
+use crate::protocol::head::SleepOutcome;
 use crate::takeover::Recoverer;
 use crate::util::request_scope::RequestScope;
 use crate::util::supervisor::Supervisor;
@@ -266,13 +269,25 @@ impl Checkpointer {
             assert_eq!(state.phase, Phase::Closing, "a disk must refuse writes before its head is released");
             assert!(state.layers.is_fully_committed(), "the last checkpoint must include every completed write");
         }
+        let proposed_head = Mutex::new(None);
         let release = |head: &mut Head| {
             transition(head);
+            *proposed_head.lock() = Some(head.clone());
             Ok(())
         };
         let requester = self.disk.get_requester(Class::Control);
         let extras = &mut CheckpointExtras { history: self.disk.take_final_history(), ..CheckpointExtras::default() };
         while let Some(conflicting) = self.attempt_checkpoint(requester, extras, &release).await? {
+            let mut proposed = proposed_head.lock().take().expect("each attempt applies `release`");
+            protocol::head::prepare_swap(&self.stored.head, &mut proposed, 0);
+            let outcome = protocol::head::find_sleep_outcome(&proposed, &conflicting.head);
+            if outcome == SleepOutcome::Applied {
+                // The result only describes the disk as of the sleep: its `etag` is that of the previous version.
+                self.disk.progress.record_checkpoint(proposed.generation);
+                self.stored.head = proposed;
+                break;
+            }
+            self.disk.state.lock().may_have_slept = outcome == SleepOutcome::Unknown && conflicting.may_follow_own_swap;
             self.reattach_disk(conflicting).await?;
         }
         self.close_disk(CloseCause::Released);

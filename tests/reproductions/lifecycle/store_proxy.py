@@ -1,0 +1,1 @@
+../races/store_proxy.py
