@@ -23,7 +23,10 @@ cp -r /tmp/store /tmp/intact
 pack_paths=$(grep -rl '"key":"[^"]*packs/' /tmp/store)
 if [ "$IS_CONTROL" = 0 ]; then
   # The object's metadata follows its body.
-  for path in $pack_paths; do dd if=/dev/zero of="$path" bs=256 count=$(($(stat -c %s "$path") / 256 - 2)) conv=notrunc status=none; done
+  for path in $pack_paths; do
+    count=$(($(stat -c %s "$path") / 256 - 2))
+    if [ "$count" -gt 0 ]; then dd if=/dev/zero of="$path" bs=256 count="$count" conv=notrunc status=none; fi
+  done
 fi
 sync
 for path in $pack_paths; do if [ -e "$path" ]; then cp "/tmp/intact${path#/tmp/store}" "$path"; fi; done
@@ -38,4 +41,5 @@ else
 fi
 """
 
-run_check(lambda: run_host_scenario(SCRIPT))
+# With damaged packs, `sync` takes over a minute.
+run_check(lambda: run_host_scenario(SCRIPT, timeout=380))
