@@ -9,6 +9,10 @@ use crate::bucket::SlotId;
 
 /// A slot that is still undecided at this many heartbeats, while others are decided, is stuck in a part of the store.
 const STUCK_HEARTBEAT_COUNT: u32 = 2;
+/// For each stuck slot, up to this many undecided ones count as stuck: the younger ones take two heartbeats to show it.
+const SUSPECTED_SLOT_FACTOR: usize = 4;
+/// At the default PUT budget, this leaves about one commit per second.
+const MAX_SLOWDOWN_FACTOR: f64 = 100.0;
 
 #[derive(Default)]
 struct Lane {
@@ -33,8 +37,8 @@ pub(super) struct Lanes {
     /// The lanes below this index are in the descriptor.
     published_count: usize,
     free_lanes: VecDeque<usize>,
-    /// Whether a slot was decided since the previous heartbeat.
-    has_progress: bool,
+    /// Lanes are added up to this count. It rises only when a slot is decided, so an outage adds few.
+    max_lane_count: usize,
 }
 
 impl Lanes {
@@ -45,7 +49,7 @@ impl Lanes {
             lanes: (0..lane_count).map(|_| Lane::default()).collect(),
             published_count: lane_count,
             free_lanes: (0..lane_count).collect(),
-            has_progress: false,
+            max_lane_count: lane_count,
         }
     }
 
@@ -67,7 +71,7 @@ impl Lanes {
         self.lanes[index].sequence_ends.push_back(sequence_end);
         self.lanes[index].busy_heartbeat_count = None;
         self.free_lanes.push_back(index);
-        self.has_progress = true;
+        self.max_lane_count = (self.lanes.len() + self.working_count).min(LANES_PER_RANGE);
     }
 
     /// Iterates over the slot below which each lane is known to have records.
@@ -88,16 +92,27 @@ impl Lanes {
 
     /// Adds a lane for each one that is stuck. Call it before [`Self::raise_floors`] for each heartbeat.
     pub fn replace_stuck_lanes(&mut self) {
-        let busy_counts = self.lanes.iter_mut().filter_map(|lane| lane.busy_heartbeat_count.as_mut());
-        let mut stuck_count = 0;
-        for count in busy_counts {
-            *count += 1;
-            stuck_count += usize::from(*count >= STUCK_HEARTBEAT_COUNT);
+        let mut busy_count = 0;
+        for heartbeat_count in self.lanes.iter_mut().filter_map(|lane| lane.busy_heartbeat_count.as_mut()) {
+            *heartbeat_count += 1;
+            busy_count += 1;
         }
-        let lane_count = (self.working_count + stuck_count).min(LANES_PER_RANGE);
-        if std::mem::take(&mut self.has_progress) && lane_count > self.lanes.len() {
+        let suspected_count = (SUSPECTED_SLOT_FACTOR * self.count_stuck_lanes()).min(busy_count);
+        let lane_count = (self.working_count + suspected_count).min(self.max_lane_count);
+        if lane_count > self.lanes.len() {
             self.lanes.resize_with(lane_count, Lane::default);
         }
+    }
+
+    fn count_stuck_lanes(&self) -> usize {
+        self.lanes.iter().filter(|lane| lane.busy_heartbeat_count >= Some(STUCK_HEARTBEAT_COUNT)).count()
+    }
+
+    /// Returns the factor, at least 1, by which commits should become fewer and larger. Each one risks a lane while a
+    /// part of the store is silent, so at the full rate `LANES_PER_RANGE` would last only seconds.
+    pub fn get_slowdown_factor(&self) -> f64 {
+        let remaining_fraction = 1.0 - self.count_stuck_lanes() as f64 / LANES_PER_RANGE as f64;
+        remaining_fraction.powi(-3).min(MAX_SLOWDOWN_FACTOR)
     }
 
     /// Notes that the descriptor has `lane_count` lanes. A takeover seals no others, so only those may get slots.
@@ -129,8 +144,11 @@ mod tests {
         lanes.complete_slot(other, 1);
         lanes.take_slot();
         lanes.replace_stuck_lanes();
-        assert_eq!((lanes.raise_floors(0).len(), lanes.has_free_lane(false)), (3, false));
+        // The younger undecided slot counts as stuck too.
+        assert_eq!((lanes.raise_floors(0).len(), lanes.has_free_lane(false)), (4, false));
         lanes.record_heartbeat(3);
-        assert_eq!(lanes.take_slot().lane, 2);
+        assert_eq!((lanes.take_slot().lane, lanes.has_free_lane(false)), (2, false));
+        (0..3).for_each(|_| lanes.replace_stuck_lanes());
+        assert_eq!(lanes.raise_floors(0).len(), 4);
     }
 }
