@@ -60,10 +60,13 @@ impl Deleter {
     ) -> Result<(), StoreError> {
         self.admit_batches(priority, keys.len())
             .map(Ok)
-            .try_for_each_concurrent(CONCURRENT_BATCH_COUNT, |batch| {
-                self.count_request(self.store.try_delete(requester, &keys[batch]))
-            })
+            .try_for_each_concurrent(CONCURRENT_BATCH_COUNT, |batch| self.try_delete_batch(requester, &keys[batch]))
             .await
+    }
+
+    /// Deletes `keys`, which [`Self::admit_batches`] has admitted.
+    pub async fn try_delete_batch(&self, requester: Requester, keys: &[String]) -> Result<(), StoreError> {
+        self.count_request(self.store.try_delete(requester, keys)).await
     }
 
     async fn count_request<T>(&self, request: impl Future<Output = T>) -> T {
@@ -72,7 +75,7 @@ impl Deleter {
     }
 
     /// Yields consecutive index ranges of `key_count` keys, each when it may be deleted.
-    fn admit_batches(&self, priority: GcPriority, key_count: usize) -> impl Stream<Item = Range<usize>> {
+    pub fn admit_batches(&self, priority: GcPriority, key_count: usize) -> impl Stream<Item = Range<usize>> {
         stream::unfold(0, move |start: usize| async move {
             if start == key_count {
                 return None;

@@ -11,7 +11,7 @@ use tokio::time::{Instant, timeout};
 use wakedisk_format::{Head, ManifestRef, RunRef, SnapshotId, SnapshotObjectId};
 use wakedisk_store::{Class, Direction, SaturatingDuration};
 
-use super::compaction::{Victim, is_relocation_needed};
+use super::compaction::{Victim, is_relocation_needed, measure_usage};
 use super::inheritance::{find_erasure_pack, find_unmerged_pack};
 use super::pins::get_pending_releases;
 use super::roots::{Roots, get_own_runs};
@@ -20,6 +20,7 @@ use super::unflushed::extract_unflushed_garbage;
 use super::{AWAKE_STEP_COUNT, Collection, Collector};
 use crate::disk::{Disk, PendingRewrite};
 use crate::error::{EngineError, Result};
+use crate::pacing::compaction::DiskExcess;
 use crate::pacing::gc_rate::GcPriority;
 use crate::packs::index::PackSink;
 use crate::packs::inventory::Inventory;
@@ -49,6 +50,7 @@ struct AwakeCollection<'a> {
     /// When pins were last checked, and the releases that they prevented.
     pin_check: Option<(Instant, BTreeMap<SnapshotId, Release>)>,
     compacted_at: Instant,
+    excess: DiskExcess<'a>,
     /// The last collection has postponed its compaction. An idle disk has no later checkpoint that would start another.
     is_compaction_pending: bool,
     /// The last collection found no permit for a relocation or a merge of snapshots.
@@ -79,6 +81,7 @@ pub(crate) async fn run_awake_collection(collector: Arc<Collector>, disk: Arc<Di
         listing: None,
         pin_check: None,
         compacted_at: Instant::now(),
+        excess: DiskExcess::new(&collector.state.excess, collector.store.uploads(), collector.config.pack_size),
         is_compaction_pending: false,
         is_relocation_pending: false,
         is_erasure_pending: false,
@@ -125,6 +128,7 @@ impl<'a> AwakeCollection<'a> {
                 && self.is_head_current(&head).await
             {
                 self.collection.report_error(&stored.key, &error);
+                self.excess.clear_excess();
                 tokio::time::sleep(config.pass_interval).await;
             }
         }
@@ -247,6 +251,7 @@ impl<'a> AwakeCollection<'a> {
         let inventory = self.with_inventory(|inventory| inventory.clone());
         let victims = collection.select_victims(head, &self.roots, &inventory, &mut self.pinned_ids).await?;
         if victims.is_empty() {
+            self.excess.clear_excess();
             // These merges may find no garbage, and a compaction's own merges often replace them, so they come last.
             return match self.roots.find_outweighed_pack(&collector.config, &head.manifest) {
                 Some(pack) => self.disk.request_merge([pack].into()).await,
@@ -281,11 +286,14 @@ impl<'a> AwakeCollection<'a> {
     }
 
     /// While the store throttles, compaction runs less often and moves more each time, which takes fewer requests.
-    /// So it does on an overloaded link, where that takes fewer bytes.
+    /// So it does on an overloaded link, where that takes fewer bytes, and while other disks need compaction more.
     fn is_compaction_postponed(&self) -> bool {
         let store = &self.collection.collector.store;
         let throttle_excess = store.get_throttle_factor(Direction::Write) - 1.0;
-        let excess = if store.uploads().is_link_overloaded() { MAX_COMPACTION_PAUSE_FACTOR } else { throttle_excess };
+        let uploads = store.uploads();
+        let yields =
+            if uploads.is_compaction_lagging() { !self.excess.has_excess() } else { uploads.is_link_overloaded() };
+        let excess = if yields { MAX_COMPACTION_PAUSE_FACTOR } else { throttle_excess };
         self.compacted_at.elapsed() < COMPACTION_PAUSE.saturating_mul_f64(excess.min(MAX_COMPACTION_PAUSE_FACTOR))
     }
 
@@ -386,6 +394,8 @@ impl<'a> AwakeCollection<'a> {
         self.collection.update_roots(&mut self.roots, head).await?;
         let garbage = self.with_inventory(|inventory| self.roots.extract_garbage(head, inventory));
         self.collection.collector.state.pending_deletions.lock().extend(garbage);
+        let (stored_bytes, live_bytes) = self.with_inventory(|inventory| measure_usage(&self.roots, inventory));
+        self.excess.record_usage(stored_bytes, live_bytes);
         Ok(())
     }
 }

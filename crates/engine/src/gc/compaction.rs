@@ -13,6 +13,7 @@ use super::roots::Roots;
 use crate::config::EngineConfig;
 use crate::error::{EngineError, Result};
 use crate::packs::index::RunScan;
+use crate::packs::inventory::Inventory;
 use crate::packs::reader::decode_entry;
 use crate::packs::rewrite::{FRAGMENT_OVERHEAD, Rewrite};
 use crate::util::batches::split_batches;
@@ -62,6 +63,12 @@ impl Victim {
 /// Bounds the memory of one relocation.
 pub(super) fn get_max_fragment_count(config: &EngineConfig) -> u64 {
     config.memory_limit / PLAN_SIZE_DIVISOR / size_of::<Fragment>() as u64
+}
+
+/// Returns the stored and the live bytes of the packs of `inventory` that `roots` reference.
+pub(super) fn measure_usage(roots: &Roots, inventory: &Inventory) -> (u64, u64) {
+    let usages = inventory.iter().filter_map(|(&pack, &size)| Some((size, roots.get_live_bytes(pack)?.min(size))));
+    usages.fold((0, 0), |(stored_sum, live_sum), (size, live_bytes)| (stored_sum + size, live_sum + live_bytes))
 }
 
 /// Returns whether a snapshot references one of `victims`.

@@ -39,6 +39,7 @@ use crate::config::{EngineConfig, GcConfig};
 use crate::error::{EngineError, Result};
 use crate::log::OwnLogs;
 use crate::metrics::Metric;
+use crate::pacing::compaction::HostExcess;
 use crate::pacing::gc_rate::{GcPriority, RateLimiter};
 use crate::packs::PackStore;
 use crate::util::bounded_map::{BoundedMap, create_bounded_map};
@@ -111,6 +112,7 @@ pub(crate) struct GcState {
     maintenance_requested: Notify,
     /// The keys and sizes of awake disks' garbage, which is deleted in shared requests.
     pending_deletions: Mutex<Vec<(String, u64)>>,
+    excess: HostExcess,
     /// Bound the memory of compaction.
     awake_steps: Semaphore,
     sleeping_steps: Semaphore,
@@ -130,6 +132,7 @@ impl GcState {
             maintenance_requests: Mutex::default(),
             maintenance_requested: Notify::new(),
             pending_deletions: Mutex::default(),
+            excess: HostExcess::default(),
             awake_steps: Semaphore::new(AWAKE_STEP_COUNT),
             sleeping_steps: Semaphore::new(4),
             relocations: Semaphore::new(4),
@@ -268,6 +271,13 @@ impl<'a> Collection<'a> {
         }
     }
 
+    fn report_deletions(self, objects: &[(String, u64)]) {
+        self.update_reports(|report| {
+            report.deleted_object_count += objects.len() as u64;
+            report.deleted_bytes += objects.iter().map(|(_, size)| size).sum::<u64>();
+        });
+    }
+
     /// Deletes objects, given by key and size. Fails if the store rejects a request.
     async fn delete_objects(self, objects: &[(String, u64)]) -> Result<()> {
         let delete_batch = async |batch: &[(String, u64)]| {
@@ -277,10 +287,7 @@ impl<'a> Collection<'a> {
                 let result = self.collector.deleter.try_delete_keys(self.get_requester(), self.priority, &keys).await;
                 result.map_err(|error| EngineError::Store(format!("cannot delete garbage: {error}")))?;
             }
-            self.update_reports(|report| {
-                report.deleted_object_count += batch.len() as u64;
-                report.deleted_bytes += batch.iter().map(|(_, size)| size).sum::<u64>();
-            });
+            self.report_deletions(batch);
             Ok::<_, EngineError>(())
         };
         // Eight batches are enough for one disk to use the whole rate at the store's usual latency.

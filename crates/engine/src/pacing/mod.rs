@@ -3,6 +3,7 @@
 pub mod backlog;
 pub mod checkpoints;
 pub mod commit;
+pub mod compaction;
 pub mod deletion;
 pub mod gc_rate;
 pub mod hedging;

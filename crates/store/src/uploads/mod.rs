@@ -154,6 +154,15 @@ impl UploadScheduler {
         self.update_state(|state| state.windows.record_refusal(store, sample));
     }
 
+    /// See [`Windows::set_compaction_lag`].
+    pub fn set_compaction_lag(self: &Arc<Self>, lag: f64) {
+        self.update_state(|state| state.windows.set_compaction_lag(lag));
+    }
+
+    pub fn is_compaction_lagging(&self) -> bool {
+        self.state.lock().windows.is_compaction_lagging()
+    }
+
     /// Returns whether work that no guest waits for should be postponed.
     pub fn is_link_overloaded(&self) -> bool {
         self.state.lock().windows.is_link_overloaded()

@@ -56,6 +56,8 @@ const MIN_SHARE: f64 = 0.05;
 /// With much less, compaction falls behind the overwrites of a storm.
 const BACKGROUND_SHARE: f64 = 0.33;
 const MIN_BACKGROUND_WINDOW: f64 = 4.0 * MIB;
+/// Background transfers get at most this many further windows while compaction lags. They then fill the link.
+const MAX_COMPACTION_LAG: f64 = 4.0;
 /// An upload is stuck in the store, not queued on the link, once one that was sent this many latencies later has completed.
 const OVERTAKING_RATIO: f64 = 2.0;
 
@@ -117,6 +119,8 @@ pub struct Windows {
     /// The bytes that the guaranteed shares have earned.
     hedge_credit: f64,
     background_credit: f64,
+    /// See [`Self::set_compaction_lag`].
+    compaction_lag: f64,
     /// Whether the latest PUT found the link full, and when one last did.
     is_full_now: bool,
     full_at: Option<Instant>,
@@ -140,6 +144,7 @@ impl Windows {
             copy_window: INITIAL_COPY_WINDOW,
             hedge_credit: 0.0,
             background_credit: 0.0,
+            compaction_lag: 0.0,
             is_full_now: false,
             full_at: None,
             full_fraction: 0.0,
@@ -148,6 +153,15 @@ impl Windows {
             commits_waited_at: None,
             packs_overlapped_at: None,
         }
+    }
+
+    /// While `lag` is positive, background transfers yield to no others, and get `1 + lag` times their smallest window.
+    pub fn set_compaction_lag(&mut self, lag: f64) {
+        self.compaction_lag = lag.min(MAX_COMPACTION_LAG);
+    }
+
+    pub fn is_compaction_lagging(&self) -> bool {
+        self.compaction_lag > 0.0
     }
 
     /// Returns whether the uploads that guests need have recently filled the link, which is not idle now.
@@ -182,7 +196,7 @@ impl Windows {
         let flow = self.flows[priority as usize];
         let has_spare_capacity = !(self.is_link_scarce() || self.is_link_full() || self.is_copy_window_binding());
         let window = if priority == Priority::Background && !has_spare_capacity {
-            (BACKGROUND_SHARE * self.get_total_flow().needed_bytes).max(MIN_BACKGROUND_WINDOW)
+            self.get_background_share()
         } else if flow.is_queued {
             WINDOW_GAIN * flow.needed_bytes + QUEUE_SLACK_BYTES
         } else if priority == Priority::SmallCommit && self.is_link_scarce() {
@@ -191,10 +205,23 @@ impl Windows {
         } else {
             get_initial_window(priority).max(OPEN_WINDOW_GAIN * flow.needed_bytes)
         };
+        if priority == Priority::Background && self.is_compaction_lagging() {
+            // Behind a proxy, a priority's share of the link is that of its bytes in flight, and packs add the garbage.
+            return window.max(self.get_background_share()).max(self.get_unanswered_bytes(Priority::Pack) as f64);
+        }
         // Copies share their objects with new records, and must not keep those waiting.
         // The gate confirms a queue sooner than the copy window shrinks.
         let has_copies = priority == Priority::SmallCommit && !(flow.is_queued && self.is_link_scarce());
         if has_copies { window.max(self.copy_window / MAX_COPY_FRACTION) } else { window }
+    }
+
+    fn get_background_share(&self) -> f64 {
+        (BACKGROUND_SHARE * self.get_total_flow().needed_bytes).max(MIN_BACKGROUND_WINDOW) * (1.0 + self.compaction_lag)
+    }
+
+    /// Returns whether transfers of `priority` are limited to `MIN_SHARE` of the link.
+    fn is_rationed(&self, priority: Priority) -> bool {
+        priority == Priority::Background && self.is_link_overloaded() && !self.is_compaction_lagging()
     }
 
     /// Returns the mean seconds by which recent uploads of `priority` exceeded their idle latency.
@@ -237,7 +264,7 @@ impl Windows {
 
     /// Returns whether another upload of `priority` may start, whatever its size.
     pub fn may_start(&self, priority: Priority) -> bool {
-        let yields = priority == Priority::Background && self.is_link_overloaded() && !self.uploads.is_empty();
+        let yields = self.is_rationed(priority) && !self.uploads.is_empty();
         self.get_free_bytes(priority) > 0.0 && (!yields || self.background_credit > 0.0)
     }
 
@@ -252,7 +279,7 @@ impl Windows {
     }
 
     pub fn start_upload(&mut self, priority: Priority, byte_count: u64, now: Instant) -> UploadId {
-        if priority == Priority::Background && self.is_link_overloaded() {
+        if self.is_rationed(priority) {
             self.background_credit -= byte_count as f64;
         }
         self.next_id += 1;

@@ -211,3 +211,13 @@ fn queueing_delay_is_not_negative_after_a_pause_with_a_full_window() {
     assert!(host.windows.flows[Priority::Pack as usize].is_queued);
     assert_eq!(host.windows.get_queueing_delay(Priority::Pack), 0.0);
 }
+
+#[test]
+fn lagging_compaction_gets_as_many_bytes_in_flight_as_packs() {
+    let mut host = Host::new();
+    host.upload_packs(125e6);
+    (0..8).for_each(|_| _ = host.windows.start_upload(Priority::Pack, PACK_BYTES, host.now));
+    assert!(host.count_admitted(Priority::Background) <= 1);
+    host.windows.set_compaction_lag(0.1);
+    assert_eq!(host.count_admitted(Priority::Background), 8);
+}

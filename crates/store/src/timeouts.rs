@@ -1,0 +1,43 @@
+//! Chooses how long a request may go without progress. See `journal/k200-slow-uploads-time-out.md`.
+
+use std::time::Duration;
+
+use crate::Method;
+
+/// Counts from a request's latest progress, so a slow link fails no request.
+const BASE_TIMEOUT: Duration = Duration::from_secs(4);
+/// A request is given one more second for each of these bytes, since a proxy that buffers them hides their progress.
+const MIN_BYTES_PER_SECOND: u64 = 1 << 20;
+const MAX_MULTIPLIER: u32 = 4;
+const LARGE_PUT_BYTES: u64 = 1 << 20;
+/// A large PUT is slow if it takes this fraction of its shortest timeout.
+const SLOW_PUT_FRACTION: f64 = 0.5;
+/// After so many slow PUTs in a row, the link is slow. Fewer can be stragglers of the store.
+const SLOW_PUT_COUNT: u32 = 2;
+
+fn get_shortest_timeout(byte_count: u64) -> Duration {
+    BASE_TIMEOUT + Duration::from_secs(byte_count / MIN_BYTES_PER_SECOND)
+}
+
+#[derive(Default)]
+pub(crate) struct Timeouts {
+    /// How many of the latest successful large PUTs in a row were slow.
+    slow_put_count: u32,
+}
+
+impl Timeouts {
+    /// Notes a successful PUT.
+    pub fn record_put(&mut self, byte_count: u64, latency: Duration) {
+        if byte_count >= LARGE_PUT_BYTES {
+            let is_slow = latency.div_duration_f64(get_shortest_timeout(byte_count)) >= SLOW_PUT_FRACTION;
+            self.slow_put_count = if is_slow { self.slow_put_count.saturating_add(1) } else { 0 };
+        }
+    }
+
+    /// On a slow link, a large PUT starts with the longest timeout: its shorter attempts would only fill the link.
+    pub fn choose_timeout(&self, method: Method, byte_count: u64, attempt: u32) -> Duration {
+        let is_slow = method == Method::Put && byte_count >= LARGE_PUT_BYTES && self.slow_put_count >= SLOW_PUT_COUNT;
+        let multiplier = if is_slow { MAX_MULTIPLIER } else { attempt.saturating_add(1).min(MAX_MULTIPLIER) };
+        get_shortest_timeout(byte_count) * multiplier
+    }
+}
