@@ -22,6 +22,7 @@ expect_failure() {
 }
 
 # Sets store_pid. The arguments are flags.
+# shellcheck disable=SC2120 # The flags are optional.
 start_store() {
   wakedisk dev-store --listen 127.0.0.1:9000 --latency 2ms "$@" >/tmp/store.log 2>&1 &
   # shellcheck disable=SC2034 # Scenarios read it.
