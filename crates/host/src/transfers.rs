@@ -1,6 +1,7 @@
 //! The imports that run on this host, and the bound on the memory of all transfers.
 
 use std::collections::{BTreeMap, HashMap};
+use std::ops::Deref;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -24,9 +25,35 @@ const IMPORT_IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 
 struct RunningImport {
     import: Arc<Import>,
-    /// The time of its latest request.
-    used_at: Instant,
+    /// When its latest request ended. Each running request has a reference.
+    used_at: Arc<Mutex<Instant>>,
     _permit: OwnedSemaphorePermit,
+}
+
+impl RunningImport {
+    fn get_idle_duration(&self) -> Duration {
+        if Arc::strong_count(&self.used_at) > 1 { Duration::ZERO } else { self.used_at.lock().elapsed() }
+    }
+}
+
+/// An import, which is not idle until this is dropped.
+pub struct ImportGuard {
+    import: Arc<Import>,
+    used_at: Arc<Mutex<Instant>>,
+}
+
+impl Deref for ImportGuard {
+    type Target = Import;
+
+    fn deref(&self) -> &Import {
+        &self.import
+    }
+}
+
+impl Drop for ImportGuard {
+    fn drop(&mut self) {
+        *self.used_at.lock() = Instant::now();
+    }
 }
 
 /// Must be held for as long as the data of a request or of its response is in memory.
@@ -72,15 +99,14 @@ impl Transfers {
     }
 
     /// Fails unless the import's disk is within the scope of `principal`.
-    pub fn get_import(&self, id: &str, principal: &Principal) -> HostResult<Arc<Import>> {
-        let mut imports = self.imports.lock();
-        let RunningImport { import, used_at, .. } = imports.get_mut(id).ok_or_else(|| {
+    pub fn get_import(&self, id: &str, principal: &Principal) -> HostResult<ImportGuard> {
+        let imports = self.imports.lock();
+        let RunningImport { import, used_at, .. } = imports.get(id).ok_or_else(|| {
             HostError::new(ErrorKind::NotFound, format!("import {id:?} has ended, or was begun on another host"))
         })?;
         // The caller knows only the id, so the error must not name the disk.
         principal.check_disk_name(import.get_disk_name()).map_err(|_| principal.refuse_request("this import"))?;
-        *used_at = Instant::now();
-        Ok(import.clone())
+        Ok(ImportGuard { import: import.clone(), used_at: used_at.clone() })
     }
 
     pub fn remove_import(&self, id: &str) {
@@ -95,21 +121,21 @@ impl Transfers {
         environment: &Arc<dyn Environment>,
     ) -> String {
         let (transfers, id) = (self.clone(), import.get_disk_id());
-        self.imports
-            .lock()
-            .insert(id.clone(), RunningImport { import: import.into(), used_at: Instant::now(), _permit: permit });
+        let used_at = Arc::new(Mutex::new(Instant::now()));
+        self.imports.lock().insert(id.clone(), RunningImport { import: import.into(), used_at, _permit: permit });
         let task_id = id.clone();
         environment.spawn(async move {
-            let get_entry =
-                || transfers.imports.lock().get(&task_id).map(|entry| (entry.import.clone(), entry.used_at));
-            while let Some((import, used_at)) = get_entry() {
-                if used_at.elapsed() >= IMPORT_IDLE_TIMEOUT {
+            let get_entry = || {
+                transfers.imports.lock().get(&task_id).map(|entry| (entry.import.clone(), entry.get_idle_duration()))
+            };
+            while let Some((import, idle_duration)) = get_entry() {
+                if idle_duration >= IMPORT_IDLE_TIMEOUT {
                     transfers.remove_import(&task_id);
                     let error = import.cancel().await.err();
                     return tracing::warn!(id = task_id, ?error, "cancelled an idle import");
                 }
                 drop(import);
-                tokio::time::sleep_until(used_at + IMPORT_IDLE_TIMEOUT).await;
+                tokio::time::sleep(IMPORT_IDLE_TIMEOUT.saturating_sub(idle_duration)).await;
             }
         });
         id

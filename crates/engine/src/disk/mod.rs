@@ -271,6 +271,14 @@ impl Disk {
         self.closed.is_cancelled()
     }
 
+    /// Like [`DiskStatus::failure`], but `None` for a disk that is being released or has been.
+    pub fn get_loss_reason(&self) -> Option<String> {
+        match &self.state.lock().phase {
+            Phase::Closing | Phase::Closed(CloseCause::Released) => None,
+            phase => phase.describe_failure(self.name()),
+        }
+    }
+
     /// Returns whether the disk was closed because another host had opened or changed it.
     pub fn is_fenced(&self) -> bool {
         self.state.lock().phase == Phase::Closed(CloseCause::Fenced)

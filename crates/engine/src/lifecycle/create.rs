@@ -21,6 +21,13 @@ pub(super) fn check_disk_size(size: u64) -> Result<()> {
     Err(EngineError::InvalidArgument(format!("size of {size} bytes {problem}")))
 }
 
+/// Returns `stored` as its creator wrote it, since other requests may have changed or deleted the disk before the store's
+/// response arrived. The result only describes the disk, and must not be swapped.
+pub(super) fn restore_first_version(mut stored: StoredHead, first_version: Head) -> StoredHead {
+    stored.head = first_version;
+    stored
+}
+
 /// The result of a request that creates a disk unless it exists.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Creation {
@@ -45,13 +52,14 @@ impl DiskManager {
         check_labels(&labels)?;
         let mut head = self.build_empty_head(size);
         protocol::head::set_labels(&mut head, labels);
-        let id = head.id;
-        let stored = self.claim_name(name, head).await?;
-        if stored.head.size != size || stored.head.state != DiskState::Live {
+        let stored = self.claim_name(name, head.clone()).await?;
+        if stored.head.id == head.id {
+            return Ok(Creation { disk: DiskInfo::from(&restore_first_version(stored, head)), already_existed: false });
+        } else if stored.head.size != size || stored.head.state != DiskState::Live {
             let message = format!("disk {name} already exists with a size of {} bytes", stored.head.size);
             return Err(EngineError::AlreadyExists(message));
         }
-        Ok(Creation { disk: self.describe_disk(&stored).await?, already_existed: stored.head.id != id })
+        Ok(Creation { disk: self.describe_disk(&stored).await?, already_existed: true })
     }
 
     pub(super) fn build_empty_head(&self, size: u64) -> Head {

@@ -8,7 +8,7 @@ use std::time::Duration;
 use wakedisk_format::{DiskId, DiskKey, DiskName, DiskState, Head, Labels, Parent, Pin, PinId, Snapshot, SnapshotName};
 use wakedisk_store::Class;
 
-use super::create::{Creation, NameState};
+use super::create::{Creation, NameState, restore_first_version};
 use super::snapshots::{get_snapshot, refuse_missing_snapshot};
 use super::{DiskManager, check_labels};
 use crate::bucket::{PinStore, StoredHead};
@@ -72,6 +72,18 @@ impl DiskManager {
         parent_name: &DiskName,
         labels: Labels,
     ) -> Result<Creation> {
+        self.fork_and_report_snapshot(name, parent_name, labels, &mut None).await
+    }
+
+    /// Like [`Self::fork_current_content`]. Sets `remaining_snapshot` to the temporary snapshot if another host has
+    /// woken the parent meanwhile, so that only that host can delete it.
+    pub async fn fork_and_report_snapshot(
+        &self,
+        name: &DiskName,
+        parent_name: &DiskName,
+        labels: Labels,
+        remaining_snapshot: &mut Option<SnapshotName>,
+    ) -> Result<Creation> {
         check_labels(&labels)?;
         let snapshot_name = loop {
             let snapshot_name = format!("fork-{:016x}", self.environment.generate_random());
@@ -86,8 +98,12 @@ impl DiskManager {
         let fork =
             ForkSpecification { parent_name: parent_name.clone(), snapshot_name, is_snapshot_temporary: true, labels };
         let result = self.run_fork(name, fork.clone()).await;
-        if let Err(error) = self.delete_snapshot(parent_name, &fork.snapshot_name).await {
-            tracing::warn!(disk = %parent_name, snapshot = %fork.snapshot_name, %error, "the snapshot is left to expire");
+        match self.delete_snapshot(parent_name, &fork.snapshot_name).await {
+            Ok(()) => {}
+            Err(EngineError::HeldElsewhere { .. }) => *remaining_snapshot = Some(fork.snapshot_name),
+            Err(error) => {
+                tracing::warn!(disk = %parent_name, snapshot = %fork.snapshot_name, %error, "the snapshot is left to expire");
+            }
         }
         result
     }
@@ -187,9 +203,9 @@ impl DiskManager {
             None => self.pin_snapshot(&source, snapshot_name, disk_id, &Pin::Fork(key.clone())).await?,
         };
         let head = protocol::head::create_fork(empty, parent, &confirmed);
-        let stored = self.create_next_head(existing, key, head).await?;
+        let stored = self.create_next_head(existing, key, head.clone()).await?;
         if stored.head.id == pin.owner_id {
-            return Ok(Some((stored, false)));
+            return Ok(Some((restore_first_version(stored, head), false)));
         }
         // A replacement tombstone may have replaced the head that an earlier PUT of this attempt created.
         if !protocol::soft_deletion::is_replacement_tombstone(&stored.head) {

@@ -42,6 +42,8 @@ pub struct Import {
     name: DiskName,
     id: DiskId,
     size: u64,
+    /// Describes the disk as `finish` publishes it.
+    info: DiskInfo,
     next_sequence: AtomicU64,
     state: AsyncMutex<ImportState>,
 }
@@ -56,7 +58,7 @@ impl DiskManager {
         if stored.head.id != id {
             return Err(EngineError::AlreadyExists(format!("disk {name} already exists")));
         }
-        let manifest = ManifestRef::default();
+        let (info, manifest) = (DiskInfo::from(&stored), ManifestRef::default());
         let state = ImportState {
             stored,
             swapped_at: Instant::now(),
@@ -69,6 +71,7 @@ impl DiskManager {
             name: name.clone(),
             id,
             size,
+            info,
             next_sequence: 0.into(),
             state: state.into(),
         })
@@ -119,8 +122,14 @@ impl Import {
         let publish = |head: &mut Head| protocol::head::finish_import(head, manifest.clone());
         self.swap_head(&mut state, publish).await?;
         self.collect_if_cancelled(&state.stored);
-        check_state(&state.stored, DiskState::Live)?;
-        Ok(DiskInfo::from(&state.stored))
+        // The swap may have landed without a response, and other requests may have deleted the disk since.
+        match state.stored.head.state {
+            DiskState::SoftDeleted | DiskState::Moved => Ok(self.info.clone()),
+            DiskState::Deleted if !state.stored.head.was_never_live => {
+                Err(EngineError::from_unknown_outcome(&self.name))
+            }
+            _ => check_state(&state.stored, DiskState::Live).map(|()| self.info.clone()),
+        }
     }
 
     /// Discards the import, unless it has finished.

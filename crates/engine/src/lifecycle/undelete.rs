@@ -83,10 +83,21 @@ impl DiskManager {
             Err(EngineError::NotFound(_)) => self.delete_import(name).await,
             result => return result,
         };
-        match self.find_last_disk(name).await? {
+        let result = match self.find_last_disk(name).await? {
             Some(stored) if stored.head.state == DiskState::SoftDeleted => self.purge_head(stored).await,
             _ => import_result,
+        };
+        // An undelete or a create may have moved the name's last disk between the reads above.
+        let has_disk = |StoredHead { head, .. }: StoredHead| match head.state {
+            DiskState::Moved => head.destination.is_some_and(|destination| destination.name == *name),
+            state => state != DiskState::Deleted,
+        };
+        if matches!(result, Err(EngineError::NotFound(_))) && self.find_last_disk(name).await?.is_some_and(has_disk) {
+            return Err(EngineError::Conflict(format!(
+                "another request undeleted or created disk {name} during the purge; repeat it to purge that disk"
+            )));
         }
+        result
     }
 
     /// Returns the newest incarnation of `name` that is or was a disk.

@@ -337,3 +337,20 @@ async fn disk_with_a_damaged_record_has_no_content_version() {
     assert_eq!(host.engine.get_disk_info(&name).await.unwrap().content_version, None);
     assert_eq!(host.engine.list_disks(None, 10).await.unwrap().disks[0].content_version, None);
 }
+
+#[tokio::test(start_paused = true)]
+async fn purge_does_not_deny_a_disk_that_is_undeleted_meanwhile() {
+    for method in [Method::List, Method::Put] {
+        let (cluster, name) = (Cluster::default(), parse_name("disk"));
+        let (slow, peer) = start_with_sleeping_disk(&cluster).await;
+        peer.engine.soft_delete_disk(&name).await.unwrap();
+        let undelete = async { drop(peer.engine.undelete_disk(&name, None, &name).await.unwrap()) };
+        let gate = slow.hold_requests(method, "heads/disk/");
+        let result = run_overtaken(gate, slow.engine.purge_disk(&name, None), undelete).await;
+        let is_live = peer.engine.get_disk_info(&name).await.is_ok();
+        assert!(
+            matches!((&result, is_live), (Ok(()), false) | (Err(EngineError::Conflict(_)), true)),
+            "method={method:?} result={result:?} is_live={is_live}"
+        );
+    }
+}

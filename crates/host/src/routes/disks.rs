@@ -11,7 +11,7 @@ use wakedisk_api::{
     AUTO_HOST, ApiError, Attachment, CreateRequest, Creation, Disk, DiskState, DiskStatus, ErrorKind, LabelUpdate,
     LastHolder, Limits, Parent, ReleaseReason, SleepQuery, WakeRequest,
 };
-use wakedisk_engine::{self as engine, AttachmentId, Claim, DiskInfo, ParentInfo, TakeoverState};
+use wakedisk_engine::{self as engine, AttachmentId, Claim, DiskInfo, DiskName, ParentInfo, TakeoverState};
 
 use super::Routes;
 use super::extract::{JsonBody, NamePath, Origin, PathSegments, QueryParameters, parse_new_name};
@@ -152,7 +152,7 @@ async fn get_disk_status(
             status.stall_reason =
                 Some(format!("host {} cannot confirm that it still holds the disk{cause}", daemon.name));
         }
-        status.failure = engine_status.failure;
+        status.failure = export.disk().get_loss_reason();
         status.cache_error = daemon.engine.get_cache_error();
     } else if let Some(TakeoverState::Running(claim)) = &takeover {
         status.stall_reason = Some(describe_takeover(claim.as_ref()));
@@ -243,21 +243,35 @@ async fn set_limits(
     origin: Origin,
     JsonBody(limits): JsonBody<Limits>,
 ) -> HostResult<Json<Limits>> {
-    let is_owned =
-        daemon.run_query(async { HostResult::Ok(daemon.engine.get_unpurged_disk(&name).await.is_some()) }).await?;
-    daemon.engine.check_request_scope()?;
-    let result = match daemon.exports.get_export(&name) {
-        Some(export) if export.get_phase() == Phase::Closing => {
-            Err(HostError::new(ErrorKind::Conflict, format!("disk {name} is going to sleep")))
-        }
-        Some(export) if is_owned => {
-            export.device.limiter.set_limits(limits);
-            Ok(limits)
-        }
-        _ => Err(describe_missing_export(&daemon.run_query(daemon.engine.get_disk_info(&name)).await?)),
-    };
+    let result = apply_limits(&daemon, &name, limits).await;
     origin
         .forward_to_holder(&daemon, result, async |client| client.set_limits(name.as_str(), limits).await)
         .await
         .map(Json)
+}
+
+async fn apply_limits(daemon: &Daemon, name: &DiskName, limits: Limits) -> HostResult<Limits> {
+    let mut awaited_epoch = None;
+    loop {
+        let is_owned =
+            daemon.run_query(async { HostResult::Ok(daemon.engine.get_unpurged_disk(name).await.is_some()) }).await?;
+        daemon.engine.check_request_scope()?;
+        match daemon.exports.get_export(name) {
+            Some(export) if export.get_phase() == Phase::Closing => {
+                return Err(HostError::new(ErrorKind::Conflict, format!("disk {name} is going to sleep")));
+            }
+            Some(export) if is_owned => {
+                export.device.limiter.set_limits(limits);
+                return Ok(limits);
+            }
+            _ => {}
+        }
+        let info = daemon.run_query(daemon.engine.get_disk_info(name)).await?;
+        let names_this_host = info.holder.as_ref().is_some_and(|holder| holder.api_url == daemon.api_url);
+        if !names_this_host || awaited_epoch.replace(info.epoch) == Some(info.epoch) {
+            return Err(describe_missing_export(&info));
+        }
+        // The head names this host before a wake has opened the export, which it does under the disk's lock.
+        daemon.run_query(daemon.exports.run_exclusively(name, async |_, _| Ok(()))).await?;
+    }
 }

@@ -2,12 +2,13 @@
 
 use tokio::time::{Duration, sleep};
 use tokio_util::sync::CancellationToken;
-use wakedisk_api::{DiskState, ErrorKind, Protocol, SleepQuery, WakeRequest};
+use wakedisk_api::{DiskState, ErrorKind, ForkRequest, Limits, Protocol, SleepQuery, WakeRequest};
 use wakedisk_block::BlockDevice;
 use wakedisk_sim::{Fault, Method};
 
+use crate::DISK_SIZE;
 use crate::fixture::{Cluster, Host};
-use crate::sleeps::{DATA, create_limited_disk, get_error_kind, start_fast_hosts};
+use crate::sleeps::{DATA, create_limited_disk, get_error_kind, run_at_step, start_fast_hosts};
 
 /// Runs `request`, and loses the response to the first PUT of `host` below `key_prefix`. Holds the later requests for
 /// those keys until `rival` has run.
@@ -89,4 +90,75 @@ async fn sleep_with_an_unknown_outcome_is_not_repeated() {
             "is_suspended={is_suspended} is_awake={is_awake}"
         );
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn create_succeeds_although_its_disk_has_changed() {
+    for is_deleted in [false, true] {
+        let [host, peer] = start_fast_hosts(&Cluster::default()).await;
+        let change_disk = async {
+            peer.client.resize_disk("disk", 2 * DISK_SIZE).await.unwrap();
+            if is_deleted {
+                peer.daemon.engine.soft_delete_disk(&"disk".parse().unwrap()).await.unwrap();
+            }
+        };
+        let request = host.client.create_disk("disk", DISK_SIZE);
+        let creation = run_with_lost_response(&host, "heads/", request, change_disk).await.unwrap();
+        assert_eq!((creation.disk.size, creation.already_existed), (DISK_SIZE, false));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn finished_import_is_not_reported_as_cancelled() {
+    for is_purged in [false, true] {
+        let ([host, peer], name) = (start_fast_hosts(&Cluster::default()).await, "disk".parse().unwrap());
+        let id = host.client.begin_import("disk", DISK_SIZE).await.unwrap().id;
+        let delete = async {
+            peer.daemon.engine.soft_delete_disk(&name).await.unwrap();
+            if is_purged {
+                peer.daemon.engine.purge_disk(&name, None).await.unwrap();
+            }
+        };
+        match run_with_lost_response(&host, "heads/", host.client.finish_import(&id), delete).await {
+            Ok(disk) => assert_eq!((disk.size, is_purged), (DISK_SIZE, false)),
+            Err(error) => assert!(is_purged && error.message.contains("may have taken effect"), "{error}"),
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn fork_describes_no_redirect() {
+    let ([host, peer], name) = (start_fast_hosts(&Cluster::default()).await, "fork".parse().unwrap());
+    host.client.create_disk("disk", DISK_SIZE).await.unwrap();
+    host.client.create_snapshot("disk", "base").await.unwrap();
+    let rename = async {
+        peer.daemon.engine.soft_delete_disk(&name).await.unwrap();
+        peer.daemon.engine.undelete_disk(&name, None, &"renamed".parse().unwrap()).await.unwrap();
+    };
+    let request = host.client.create_fork("fork", "disk", "base");
+    assert_eq!(run_with_lost_response(&host, "heads/fork/", request, rename).await.unwrap().disk.size, DISK_SIZE);
+}
+
+#[tokio::test(start_paused = true)]
+async fn fork_deletes_its_snapshot_on_the_new_holder_of_its_parent() {
+    let [host, peer] = start_fast_hosts(&Cluster::default()).await;
+    host.client.create_disk("disk", DISK_SIZE).await.unwrap();
+    let fork = ForkRequest { name: "fork".to_owned(), labels: Default::default() };
+    let request = host.client.fork_disk("disk", None, &fork);
+    run_with_lost_response(&host, "heads/fork/", request, wake_disk(&peer)).await.unwrap();
+    assert_eq!(peer.daemon.engine.list_snapshots(&"disk".parse().unwrap()).await.unwrap(), []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn limits_wait_for_a_wake_on_their_host() {
+    let [host] = start_fast_hosts(&Cluster::default()).await;
+    host.client.create_disk("disk", DISK_SIZE).await.unwrap();
+    host.connection.set_interceptor(|request| {
+        let is_swap = request.method == Method::Put && request.key.starts_with("heads/");
+        is_swap.then_some(Fault::DelayResponse(Duration::from_secs(2)))
+    });
+    let limits = Limits { iops: 5.try_into().ok(), bandwidth: None };
+    let ((), result) = tokio::join!(wake_disk(&host), run_at_step(1, host.client.set_limits("disk", limits)));
+    result.unwrap();
+    assert_eq!(host.client.get_disk_status("disk").await.unwrap().export.unwrap().limits, limits);
 }

@@ -256,3 +256,16 @@ async fn sleep_whose_second_page_cache_flush_fails_leaves_the_disk_awake() {
     assert!(device.read(0, BLOCK_SIZE).await.unwrap() == DATA);
     assert_eq!(host.client.sleep_disk("disk").await.unwrap().state, DiskState::Asleep);
 }
+
+#[tokio::test(start_paused = true)]
+async fn status_shows_no_failure_during_a_sleep() {
+    let [host] = start_fast_hosts(&Cluster::default()).await;
+    create_limited_disk(&host, Protocol::Nbd).await;
+    let gate = hold_head_swaps(&host);
+    let get_status = async {
+        let _guard = gate.drop_guard();
+        host.client.get_disk_status("disk").await.unwrap()
+    };
+    let (result, status) = tokio::join!(host.client.sleep_disk("disk"), run_at_step(1, get_status));
+    assert_eq!((get_error_kind(result), status.disk.state, status.failure), (None, DiskState::Awake, None));
+}

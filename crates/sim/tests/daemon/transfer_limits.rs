@@ -62,3 +62,22 @@ async fn import_refuses_data_after_a_finish_whose_outcome_is_unknown() {
     assert_eq!(result.unwrap_err().kind, ErrorKind::Conflict);
     host.client.finish_import(&id).await.unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn import_is_idle_only_between_its_requests() {
+    let [host] = Cluster::default().start_hosts().await;
+    let id = host.client.begin_import("disk", DISK_SIZE).await.unwrap().id;
+    let write_block =
+        async |offset| host.client.write_import(&id, encode_extents(&[(offset, Bytes::from(vec![1; 4096]))])).await;
+    tokio::time::sleep(Duration::from_secs(100)).await;
+    let gate = crate::sleeps::hold_head_swaps(&host);
+    let release_swap = async {
+        tokio::time::sleep(Duration::from_secs(40)).await;
+        gate.cancel();
+    };
+    tokio::join!(write_block(0), release_swap).0.unwrap();
+    tokio::time::sleep(Duration::from_secs(110)).await;
+    write_block(4096).await.unwrap();
+    tokio::time::sleep(Duration::from_secs(121)).await;
+    assert_eq!(write_block(8192).await.unwrap_err().kind, ErrorKind::NotFound);
+}

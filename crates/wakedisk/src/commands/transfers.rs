@@ -41,8 +41,9 @@ async fn run_transfer(
     let renew_regularly = async {
         loop {
             tokio::time::sleep(RENEWAL_INTERVAL).await;
-            // A renewal can wait behind batches, whose own timeouts end a transfer that has stalled.
-            renew().await.or_else(|error| if error.kind == ErrorKind::Timeout { Ok(()) } else { Err(error) })?;
+            // A renewal can wait behind batches, whose own errors end a transfer that has stalled or lost its host.
+            let is_transient = |error: &ApiError| matches!(error.kind, ErrorKind::Timeout | ErrorKind::HostUnreachable);
+            renew().await.or_else(|error| if is_transient(&error) { Ok(()) } else { Err(error) })?;
         }
     };
     tokio::select! {
@@ -222,5 +223,22 @@ impl Action for ExportArgs {
     fn format_output(&self, image: &ExportedImage) -> String {
         let (size, data_size) = (format_size(image.size), format_size(image.data_bytes));
         format!("exported {} to {} ({size}, of which {data_size} is data)", self.source, image.file)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn transfer_outlasts_only_transient_errors_of_its_renewals() {
+        for (kind, is_transient) in [(ErrorKind::HostUnreachable, true), (ErrorKind::NotFound, false)] {
+            let transfer = async {
+                tokio::time::sleep(3 * RENEWAL_INTERVAL).await;
+                Ok(())
+            };
+            let result = run_transfer(transfer, async || Err(ApiError::new(kind, "renewal failed"))).await;
+            assert_eq!(result.is_ok(), is_transient, "kind={kind:?}");
+        }
     }
 }
