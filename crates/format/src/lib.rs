@@ -38,7 +38,8 @@ pub use ids::{
 pub use invariants::Invariants;
 pub use log::{Claim, CommitEntry, CommitHeader, LogDescriptor, LogState, RecordId, RecoveryOutcome};
 pub use log_stores::{
-    GroupLane, GroupMarker, LANES_PER_RANGE, LOG_STORE_COUNT, LaneGroup, LogStoreAddress, WRITE_QUORUM, get_first_lane,
+    GroupEnds, GroupLane, GroupMarker, LANES_PER_RANGE, LOG_STORE_COUNT, LaneGroup, LogStoreAddress, WRITE_QUORUM,
+    get_first_lane,
 };
 pub use manifest::{BlockMask, ChangeSet, Fragment, FragmentTable, LocationTable, ManifestRef, Masks, PackUsage};
 pub use object::{CordonState, Marker, StoredObject, decode_object, encode_object};

@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::object::decode_leading_object;
 use crate::{
-    AttachmentId, DiskEpoch, DiskId, DiskKey, FormatError, Head, HeadGenerations, LaneGroup, LogStoreAddress, Record,
+    AttachmentId, DiskEpoch, DiskId, DiskKey, FormatError, GroupEnds, Head, HeadGenerations, LaneGroup,
+    LogStoreAddress, Record,
 };
 
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -167,6 +168,8 @@ pub enum CommitHeader {
         ends: Vec<u64>,
         /// In a mirrored group, the log store to which it was sent. It makes the copies of a slot differ.
         store_index: Option<u8>,
+        /// Of the log's lane groups when it was sent, except its own. Releases before 0.4.0 ignore them.
+        group_ends: Vec<GroupEnds>,
     },
     Seal,
 }

@@ -68,6 +68,13 @@ impl LogDescriptor {
     }
 }
 
+/// The [`LaneGroup::ends`] of the group `number`, in a commit object outside that group.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct GroupEnds {
+    pub number: u32,
+    pub ends: Vec<u64>,
+}
+
 /// One lane of a [`LaneGroup`].
 pub struct GroupLane {
     pub number: usize,

@@ -156,9 +156,15 @@ fn log_objects_round_trip_and_refuse_newer_versions() {
     assert_object_round_trip(CommitHeader::Records {
         store_index: None,
         ends: vec![0, 7],
+        group_ends: vec![GroupEnds { number: 1, ends: vec![0, 4] }],
         entries: vec![CommitEntry { disk_key: create_disk_key(), id, length: 5, dependency_count: 3, is_copy: true }],
     });
-    assert_object_round_trip(CommitHeader::Records { entries: Vec::new(), ends: Vec::new(), store_index: None });
+    assert_object_round_trip(CommitHeader::Records {
+        entries: Vec::new(),
+        ends: Vec::new(),
+        store_index: None,
+        group_ends: Vec::new(),
+    });
     assert_object_round_trip(GroupMarker { store_index: Some(0) });
     assert_object_round_trip(CommitHeader::Seal);
     assert_object_round_trip(Marker);
@@ -236,7 +242,12 @@ fn checks_invariants_on_writing() {
 /// Release 0.3.0 reads versions up to 3.
 #[test]
 fn writes_only_the_commits_of_mirrored_groups_in_version_4() {
-    let create_commit = |store_index| CommitHeader::Records { entries: Vec::new(), ends: vec![1], store_index };
+    let create_commit = |store_index| CommitHeader::Records {
+        entries: Vec::new(),
+        ends: vec![1],
+        store_index,
+        group_ends: vec![GroupEnds { number: 2, ends: vec![3] }],
+    };
     for (header, version) in [(CommitHeader::Seal, 3), (create_commit(None), 3), (create_commit(Some(0)), 4)] {
         let encoded = encode_object(KEY, &header);
         assert_eq!((encoded[0], decode_object(KEY, &encoded)), (version, Ok(header)));

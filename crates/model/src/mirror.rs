@@ -1,7 +1,8 @@
 //! One lane of a mirrored lane group, whose slots are created in all three zonal buckets.
 //!
 //! Markers, ends, truncation and the changes of groups are in [`crate::quorum`]. No loss is exempt here, and the recoverer
-//! has no evidence of one: it may use any two buckets, so the third may be silent or destroyed.
+//! has no evidence of one, except for a damaged header or the end in a main-bucket commit. It may use any two buckets, so
+//! the third may be silent or destroyed.
 
 use stateright::{Model, Property};
 
@@ -27,6 +28,10 @@ pub enum Rule {
     WriteEveryStore,
     /// Those PUTs create one key with different bodies, so no bucket accepts two of them.
     CreateOneKeyInEveryStore,
+    /// A bucket with a damaged slot counts only if a bucket that was read has that slot's record.
+    RefuseDamagedLastSlot,
+    /// A bucket counts only if it has every slot below the end that a commit in the main bucket lists.
+    CheckGroupEnds,
 }
 
 #[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
@@ -35,6 +40,7 @@ enum Slot {
     Empty,
     /// With the index of the address to which it was sent.
     Record(usize),
+    Damaged,
     Seal,
 }
 
@@ -53,6 +59,10 @@ pub struct State {
     acknowledged_count: usize,
     /// The addresses that have confirmed that slot.
     confirmations: ZoneMask,
+    /// The lane's end in the newest commit of the main bucket.
+    listed_end: usize,
+    /// The zones that [`Action::DamageSlot`] or [`Action::DeleteListedSlot`] has changed.
+    changed_zones: ZoneMask,
     is_lease_expired: bool,
     /// `None` while the descriptor is `Active`.
     recovery: Option<Recovery>,
@@ -66,6 +76,10 @@ pub struct MirrorModel {
     pub uses_lease: bool,
     /// One bucket loses any of its records and seals, one by one.
     pub has_gradual_loss: bool,
+    /// The header of any record is damaged in any buckets.
+    pub has_damage: bool,
+    /// The host also commits to the main bucket, and any buckets lose records that such a commit followed.
+    pub has_main_commits: bool,
     /// Each PUT of the host may reach any bucket.
     pub has_misrouting: bool,
     /// The recoverer runs release 0.3.0, which at first seals the lane only in the bucket with this index.
@@ -83,6 +97,15 @@ pub enum Action {
     },
     Acknowledge,
     DeleteSlot {
+        slot: usize,
+    },
+    DamageSlot {
+        zone: usize,
+        slot: usize,
+    },
+    CommitToMainBucket,
+    DeleteListedSlot {
+        zone: usize,
         slot: usize,
     },
     /// Also starts again, as the same or another recoverer.
@@ -105,12 +128,22 @@ pub enum Action {
 }
 
 fn find_end(lane: &Lane) -> usize {
-    lane.iter().rposition(|slot| matches!(slot, Slot::Record(_))).map_or(0, |slot| slot + 1)
+    lane.iter().rposition(|slot| matches!(slot, Slot::Record(_) | Slot::Damaged)).map_or(0, |slot| slot + 1)
 }
 
 impl MirrorModel {
     fn has_rule(&self, rule: Rule) -> bool {
         self.removed_rule != Some(rule)
+    }
+
+    /// Returns whether `recovery` has read `zone`, and has no evidence that it lacks an acknowledged record.
+    fn is_complete(&self, recovery: &Recovery, listed_end: usize, zone: usize) -> bool {
+        let Some(view) = recovery.views[zone] else { return false };
+        let has_record = |view: &Lane, slot: usize| matches!(view[slot], Slot::Record(_));
+        let is_replaced = |slot| recovery.views.iter().flatten().any(|other| has_record(other, slot));
+        let has_damage = (0..RECORD_COUNT).any(|slot| view[slot] == Slot::Damaged && !is_replaced(slot));
+        let has_gap = (0..listed_end).any(|slot| !has_record(&view, slot));
+        !(has_damage && self.has_rule(Rule::RefuseDamagedLastSlot) || has_gap && self.has_rule(Rule::CheckGroupEnds))
     }
 
     fn apply_host_action(&self, state: &mut State, action: Action) -> Option<()> {
@@ -153,6 +186,7 @@ impl MirrorModel {
             }
             Action::WaitForLease => state.is_lease_expired = true,
             Action::Verify { zone } if recovery.views[zone] == Some(state.buckets[zone]) => {
+                self.is_complete(recovery, state.listed_end, zone).then_some(())?;
                 let is_fenced = has_all_views && recovery.sealed_zones == ALL_ZONES;
                 (is_fenced || state.is_lease_expired || !self.uses_lease).then_some(())?;
                 recovery.verified_zones |= 1 << zone;
@@ -183,8 +217,13 @@ impl Model for MirrorModel {
                 actions.extend([false, true].map(|is_answered| Put { address, zone, is_answered }));
             }
             actions.extend([Seal { zone }, Read { zone }, CopySeal { zone }, Verify { zone }]);
+            for slot in 0..RECORD_COUNT {
+                actions.extend(self.has_damage.then_some(DamageSlot { zone, slot }));
+                actions.extend(self.has_main_commits.then_some(DeleteListedSlot { zone, slot }));
+            }
         }
         actions.extend((0..SLOT_COUNT).filter(|_| self.has_gradual_loss).map(|slot| DeleteSlot { slot }));
+        actions.extend(self.has_main_commits.then_some(CommitToMainBucket));
         actions.extend([Acknowledge, BeginRecovery, WaitForLease, Release]);
     }
 
@@ -193,6 +232,13 @@ impl Model for MirrorModel {
         match action {
             Action::Put { .. } | Action::Acknowledge => self.apply_host_action(&mut state, action)?,
             Action::DeleteSlot { slot } => state.buckets[FAULTY_ZONE][slot] = Slot::Empty,
+            Action::DamageSlot { zone, slot } if matches!(state.buckets[zone][slot], Slot::Record(_)) => {
+                (state.buckets[zone][slot], state.changed_zones) = (Slot::Damaged, state.changed_zones | 1 << zone);
+            }
+            Action::CommitToMainBucket if state.recovery.is_none() => state.listed_end = state.acknowledged_count,
+            Action::DeleteListedSlot { zone, slot } if slot < state.listed_end => {
+                (state.buckets[zone][slot], state.changed_zones) = (Slot::Empty, state.changed_zones | 1 << zone);
+            }
             Action::BeginRecovery if state.released_count.is_none() => state.recovery = Some(Recovery::default()),
             _ => self.apply_recovery_action(&mut state, action)?,
         }
@@ -203,6 +249,11 @@ impl Model for MirrorModel {
         vec![
             Property::<Self>::always(RELEASED_HEADS_HAVE_EVERY_FLUSH, |_, state| {
                 state.released_count.is_none_or(|released_count| released_count >= state.acknowledged_count)
+            }),
+            Property::<Self>::always("an intact bucket is complete", |model, state| {
+                let Some(recovery) = &state.recovery else { return true };
+                let mut zones = (0..ZONE_COUNT).filter(|zone| state.changed_zones & 1 << zone == 0);
+                zones.all(|zone| recovery.views[zone].is_none() || model.is_complete(recovery, state.listed_end, zone))
             }),
             Property::<Self>::sometimes("every flush is recovered without one bucket", |_, state| {
                 (state.acknowledged_count, state.released_count) == (RECORD_COUNT, Some(RECORD_COUNT))

@@ -93,6 +93,8 @@ fn maps_each_rule_of_mirror_to_an_engine_test() {
         mirror;
         WriteEveryStore: "rules::zonal::mirrors::flush_survives_a_zone_that_lost_it_beside_a_silent_zone",
         CreateOneKeyInEveryStore: "rules::zonal::mirrors::flush_survives_the_zone_that_several_addresses_reached",
+        RefuseDamagedLastSlot: "rules::zonal::last_slots::takeover_fails_until_a_damaged_last_header_is_restored",
+        CheckGroupEnds: "rules::zonal::last_slots::main_commit_exposes_a_commit_that_all_zones_lost",
     }
 }
 

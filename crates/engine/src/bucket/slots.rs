@@ -9,7 +9,9 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::BoxStream;
 use serde::{Deserialize, Serialize};
-use wakedisk_format::{CommitEntry, CommitHeader, FormatError, LogId, Record, RecordId, encode_object, keys};
+use wakedisk_format::{
+    CommitEntry, CommitHeader, FormatError, GroupEnds, LogId, Record, RecordId, encode_object, keys,
+};
 use wakedisk_store::{Class, ListedObject, MAX_KEYS_PER_REQUEST, Requester, Store, WriteOutcome};
 
 use super::deleter::Deleter;
@@ -65,6 +67,7 @@ pub(crate) struct IndexedCommit {
     pub copies: Vec<RecordCopy>,
     /// See [`CommitHeader::Records`].
     pub ends: Vec<u64>,
+    pub group_ends: Vec<GroupEnds>,
 }
 
 /// Returns the bytes from the first to the last of `locations`, which are in one slot.
@@ -101,9 +104,10 @@ impl SlotStore {
         entries: Vec<CommitEntry>,
         records: Vec<Bytes>,
         ends: Vec<u64>,
+        group_ends: Vec<GroupEnds>,
     ) -> bool {
         let key = slot.format_key(log_id);
-        let header = encode_object(&key, &CommitHeader::Records { entries, ends, store_index: None });
+        let header = encode_object(&key, &CommitHeader::Records { entries, ends, store_index: None, group_ends });
         let body = [header].into_iter().chain(records).collect();
         matches!(self.store.create(Class::Commit.into(), &key, body).await, WriteOutcome::Written(_))
     }
@@ -223,7 +227,7 @@ impl SlotStore {
     /// Reads the header of `slot`. Returns `None` for a seal.
     pub async fn index_slot(&self, class: Class, log_id: LogId, slot: SlotId) -> Result<Option<IndexedCommit>> {
         let (key, mut read_size) = (slot.format_key(log_id), HEADER_READ_SIZE);
-        let (entries, ends, header_size) = loop {
+        let (entries, ends, group_ends, header_size) = loop {
             let read_header = || async {
                 let bytes = self.store.get(class.into(), &key, Some(0..read_size)).await?.bytes;
                 Some((CommitHeader::decode(&key, &bytes), bytes))
@@ -233,7 +237,9 @@ impl SlotStore {
                 header.as_ref().is_none_or(|(result, _)| result.as_ref().err().is_none_or(is_longer))
             });
             match header.await.ok_or_else(|| EngineError::from_missing_object(&key))?.0 {
-                Ok((CommitHeader::Records { entries, ends, .. }, header_size)) => break (entries, ends, header_size),
+                Ok((CommitHeader::Records { entries, ends, group_ends, .. }, header_size)) => {
+                    break (entries, ends, group_ends, header_size);
+                }
                 Ok((CommitHeader::Seal, _)) => return Ok(None),
                 Err(FormatError::Truncated { expected, .. }) if expected as u64 > read_size => {
                     read_size = expected as u64
@@ -247,7 +253,7 @@ impl SlotStore {
             offset = location.get_range().end;
             RecordCopy { entry, location }
         };
-        Ok(Some(IndexedCommit { copies: entries.into_iter().map(locate_record).collect(), ends }))
+        Ok(Some(IndexedCommit { copies: entries.into_iter().map(locate_record).collect(), ends, group_ends }))
     }
 
     /// Reserves the memory that [`Self::read_records`] needs for each element of `slots`.

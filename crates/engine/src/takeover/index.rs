@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
-use wakedisk_format::DiskKey;
+use wakedisk_format::{DiskKey, GroupEnds};
 
 use super::outline::DiskOutline;
 use super::records::{COPY_SIZE, DiskRecords, RECORD_SIZE, insert_copy};
@@ -28,6 +28,8 @@ pub(super) struct LogIndex {
     pub outlines: BTreeMap<DiskKey, DiskOutline>,
     /// The highest ends of the main bucket's lanes that any commit lists.
     pub main_ends: Vec<u64>,
+    /// By group number, the highest ends that any commit outside the group lists.
+    pub group_ends: BTreeMap<u32, Vec<u64>>,
     /// Cancelled once this index or a partial one is large.
     pub is_large: CancellationToken,
     /// Shared with the partial indexes.
@@ -47,13 +49,14 @@ impl LogIndex {
         selection: Arc<Mutex<DiskSelection>>,
     ) -> (Self, mpsc::UnboundedReceiver<DiskKey>) {
         let (new_disks, receiver) = mpsc::unbounded_channel();
-        let (disks, outlines, main_ends, is_large, change_count) = Default::default();
+        let (disks, outlines, main_ends, group_ends, is_large, change_count) = Default::default();
         let (memory, reservation) = (memory.clone(), memory.charge(0));
         (
             Self {
                 disks,
                 outlines,
                 main_ends,
+                group_ends,
                 is_large,
                 selection,
                 change_count,
@@ -103,8 +106,11 @@ impl LogIndex {
     }
 
     pub fn raise_main_ends(&mut self, ends: &[u64]) {
-        self.main_ends.resize(self.main_ends.len().max(ends.len()), 0);
-        self.main_ends.iter_mut().zip(ends).for_each(|(end, other)| *end = (*end).max(*other));
+        merge_ends(&mut self.main_ends, ends);
+    }
+
+    pub fn raise_group_ends(&mut self, groups: impl IntoIterator<Item = GroupEnds>) {
+        groups.into_iter().for_each(|group| merge_ends(self.group_ends.entry(group.number).or_default(), &group.ends));
     }
 
     pub fn insert_copies(&mut self, copies: Vec<RecordCopy>) {
@@ -165,6 +171,7 @@ impl LogIndex {
     pub fn merge(&mut self, mut other: Self) {
         other.apply_selection();
         self.raise_main_ends(&other.main_ends);
+        self.raise_group_ends(other.group_ends.into_iter().map(|(number, ends)| GroupEnds { number, ends }));
         other.outlines.into_iter().for_each(|(key, outline)| self.outlines.entry(key).or_default().merge(outline));
         for (disk_key, other_records) in other.disks {
             let records = self.disks.entry(disk_key).or_default();
@@ -176,4 +183,9 @@ impl LogIndex {
         }
         self.apply_selection();
     }
+}
+
+fn merge_ends(ends: &mut Vec<u64>, other_ends: &[u64]) {
+    ends.resize(ends.len().max(other_ends.len()), 0);
+    ends.iter_mut().zip(other_ends).for_each(|(end, other)| *end = (*end).max(*other));
 }

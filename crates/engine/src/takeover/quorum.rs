@@ -2,7 +2,7 @@
 
 mod store_view;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -278,6 +278,22 @@ pub(super) struct Quorum<'a> {
 }
 
 impl Quorum<'_> {
+    /// Rule `CheckGroupEnds`. Raises the ends of the groups, for later attempts too, to `group_ends`, which are by group
+    /// number. Returns false if a store that counts lacks a slot below the raised ends.
+    pub fn apply_group_ends(&self, group_ends: &BTreeMap<u32, Vec<u64>>) -> bool {
+        let mut is_complete = true;
+        for group in self.log.groups.lock().iter_mut() {
+            let Some(ends) = group_ends.get(&group.number) else { continue };
+            let previous_ends = group.ends.clone();
+            raise_ends(group, ends);
+            let views = self.views.iter().filter(|view| view.group.number == group.number && view.member.is_ok());
+            let views = Vec::from_iter(views);
+            is_complete &= group.ends == previous_ends
+                || views.iter().all(|view| view.find_gap(self.log.log_id, group, &views).is_none());
+        }
+        is_complete
+    }
+
     /// Lists each lane with its end.
     pub fn list_ends(&self) -> Vec<(usize, u64)> {
         self.log

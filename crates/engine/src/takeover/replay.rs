@@ -121,6 +121,10 @@ async fn run_pass(
             }
             continue;
         };
+        if !quorum.apply_group_ends(&sealed.index.lock().group_ends) {
+            tracing::warn!(log = %log_id, "a log store lacks a slot that a later commit lists, so the takeover starts again");
+            continue;
+        }
         sealed.index.lock().avoid_stores(&failed_stores);
         let lease_end = sealed.last_commit_at.map_or(lease_end, |time| shorten_lease_wait(descriptor, lease_end, time));
         let stalled_reads = &StalledReads::new(read_timeout);

@@ -89,6 +89,7 @@ impl Recoverer {
             let Some(commit) = self.index_slot(&self.slots, log_id, id).await? else { return Ok(Some(true)) };
             index.lock().insert_copies(commit.copies);
             index.lock().raise_main_ends(&commit.ends);
+            index.lock().raise_group_ends(commit.group_ends);
             Ok(Some(false))
         };
         let slot = seal_and_read_lane(&self.slots, log_id, lane, floor..floor, last_slot, read_slot).await?;

@@ -75,7 +75,8 @@ async fn peers_repack_whole_sequences() {
 fn edit_records(cluster: &Cluster, edit: impl Fn(&mut CommitEntry, &mut [u8])) {
     for key in cluster.store.list_keys("").iter().filter(|key| keys::parse_slot_key(key).is_some()) {
         let slot = cluster.store.get_object(key).unwrap();
-        let Ok((CommitHeader::Records { mut entries, ends, store_index }, offset)) = CommitHeader::decode(key, &slot)
+        let Ok((CommitHeader::Records { mut entries, ends, store_index, group_ends }, offset)) =
+            CommitHeader::decode(key, &slot)
         else {
             continue;
         };
@@ -85,7 +86,7 @@ fn edit_records(cluster: &Cluster, edit: impl Fn(&mut CommitEntry, &mut [u8])) {
             let record = remaining.split_off_mut(..usize::try_from(entry.length).unwrap()).unwrap();
             edit(entry, record);
         }
-        let header = encode_object(key, &CommitHeader::Records { entries, ends, store_index });
+        let header = encode_object(key, &CommitHeader::Records { entries, ends, store_index, group_ends });
         cluster.store.set_object(key, Some([&header[..], &records].concat().into()));
     }
 }

@@ -2,8 +2,8 @@
 
 use super::{ChangeSetMessage, DiskKeyMessage, EmptyMessage, Wire, convert_field, require_field};
 use crate::{
-    Claim, CommitEntry, CommitHeader, DiskEpoch, DiskKey, FormatError, GroupMarker, HeadGenerations, LaneGroup,
-    LogDescriptor, LogState, LogStoreAddress, RecordId, RecoveryOutcome,
+    Claim, CommitEntry, CommitHeader, DiskEpoch, DiskKey, FormatError, GroupEnds, GroupMarker, HeadGenerations,
+    LaneGroup, LogDescriptor, LogState, LogStoreAddress, RecordId, RecoveryOutcome,
 };
 
 define_message!(LogDescriptor => DescriptorMessage {
@@ -81,6 +81,11 @@ define_message!(LaneGroup => LaneGroupMessage {
     #[prost(bool, tag = "5")] is_mirrored: bool,
 });
 
+define_message!(GroupEnds => GroupEndsMessage {
+    #[prost(uint32, tag = "1")] number: u32,
+    #[prost(uint64, repeated, tag = "2")] ends: Vec<u64>,
+});
+
 define_message!(GroupMarker => GroupMarkerMessage {
     #[prost(uint32, optional, tag = "1")] store_index: Option<u32>,
 });
@@ -131,16 +136,19 @@ pub struct CommitHeaderMessage {
     ends: Vec<u64>,
     #[prost(uint32, optional, tag = "4")]
     store_index: Option<u32>,
+    #[prost(message, repeated, tag = "5")]
+    group_ends: Vec<GroupEndsMessage>,
 }
 
 impl Wire<CommitHeaderMessage> for CommitHeader {
     fn to_wire(&self) -> CommitHeaderMessage {
         match self {
-            Self::Records { entries, ends, store_index } => CommitHeaderMessage {
+            Self::Records { entries, ends, store_index, group_ends } => CommitHeaderMessage {
                 entries: entries.to_wire(),
                 is_seal: false,
                 ends: ends.clone(),
                 store_index: store_index.to_wire(),
+                group_ends: group_ends.to_wire(),
             },
             Self::Seal => CommitHeaderMessage { is_seal: true, ..CommitHeaderMessage::default() },
         }
@@ -152,6 +160,7 @@ impl Wire<CommitHeaderMessage> for CommitHeader {
                 entries: convert_field("entries", message.entries)?,
                 ends: message.ends,
                 store_index: convert_field("store_index", message.store_index)?,
+                group_ends: convert_field("group_ends", message.group_ends)?,
             }),
             (true, 0) => Ok(Self::Seal),
             (true, entry_count) => Err(FormatError::from_cause(format!("a seal has {entry_count} entries"))),

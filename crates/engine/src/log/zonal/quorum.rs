@@ -40,13 +40,20 @@ impl QuorumWrite {
         let (key, mut ends, priority) = (slot.format_key(log.id), group.lock().list_ends(), batch.get_priority());
         // Rule `CheckMainEnds`.
         ends.extend(log.main_lanes.lock().iter_ends());
+        let group_number = group.lock().number;
+        let mut group_ends = log.zonal.state.lock().list_group_ends();
+        group_ends.retain(|other| other.number != group_number);
         let (progress, (sender, outcomes)) = (Progress::start(), mpsc::unbounded_channel());
         let start_write = |store_index: usize| {
             let is_copy = store_index != range_index;
             let entries = batch.entries.iter().map(|entry| CommitEntry { is_copy, ..entry.clone() }).collect();
             // Rule `CreateOneKeyInEveryStore`: with equal bodies, the second PUT to one bucket would pass for a retry.
-            let header =
-                CommitHeader::Records { entries, ends: ends.clone(), store_index: Some(store_index.strict_as()) };
+            let header = CommitHeader::Records {
+                entries,
+                ends: ends.clone(),
+                store_index: Some(store_index.strict_as()),
+                group_ends: group_ends.clone(),
+            };
             let body = [encode_object(&key, &header)].into_iter().chain(batch.records.iter().cloned()).collect();
             let write = write_copy(writer.clone(), log.clone(), group.clone(), store_index, key.clone(), body);
             let (write, sender) = (progress.scope(priority.scope(write)), sender.clone());

@@ -20,8 +20,9 @@ use crate::takeover::seal::{HEADER_READS_PER_LANE, seal_and_read_lane};
 enum SlotContent {
     Records,
     Seal,
-    /// With the cause.
-    Unreadable(String),
+    Missing,
+    /// The object exists, but its header does not decode. With the cause.
+    Damaged(String),
 }
 
 /// Why a [`StoreView`] is out of date.
@@ -66,11 +67,12 @@ impl StoreView {
         record_progress();
         let slots = log_store.slots.clone();
         let view = Mutex::new(Self { log_store, member: member.clone(), group: group.clone(), slots: BTreeMap::new() });
-        let read_slot = async |slot| {
+        let read_slot = async |slot: SlotId| {
             let content = match recoverer.index_slot(&slots, log_id, slot).await {
                 Ok(Some(mut commit)) => {
                     commit.copies.iter_mut().for_each(|copy| copy.location.store_index = Some(store_index.strict_as()));
                     index.lock().raise_main_ends(commit.ends.get(group.floors.len()..).unwrap_or_default());
+                    index.lock().raise_group_ends(commit.group_ends);
                     index.lock().insert_copies(commit.copies);
                     // Rule `CheckWitnessedEnds`.
                     raise_ends(&mut view.lock().group, &commit.ends);
@@ -78,10 +80,14 @@ impl StoreView {
                 }
                 Ok(None) => SlotContent::Seal,
                 Err(error @ EngineError::UnsupportedFormat(_)) => return Err(error),
-                Err(error) => SlotContent::Unreadable(error.to_string()),
+                Err(error) if error == EngineError::from_missing_object(&slot.format_key(log_id)) => {
+                    SlotContent::Missing
+                }
+                Err(error) => SlotContent::Damaged(error.to_string()),
             };
             record_progress();
-            let is_seal = (!matches!(content, SlotContent::Unreadable(_))).then_some(content == SlotContent::Seal);
+            let is_seal =
+                matches!(content, SlotContent::Records | SlotContent::Seal).then_some(content == SlotContent::Seal);
             view.lock().slots.insert(slot, content);
             Ok(is_seal)
         };
@@ -122,6 +128,15 @@ impl StoreView {
         end.saturating_sub(self.group.is_mirrored.into())
     }
 
+    /// Iterates over the damaged slots below the first seal of each of this member's lanes.
+    fn iter_damaged_slots(&self, group: &LaneGroup) -> impl Iterator<Item = SlotId> {
+        group.iter_lanes().filter(|lane| self.has_lane(lane)).flat_map(|GroupLane { number: lane, .. }| {
+            let slots = self.slots.range(SlotId { lane, slot: 0 }..=SlotId { lane, slot: u64::MAX });
+            let slots = slots.take_while(|(_, content)| **content != SlotContent::Seal);
+            slots.filter(|(_, content)| matches!(content, SlotContent::Damaged(_))).map(|(id, _)| *id)
+        })
+    }
+
     fn has_lane(&self, lane: &GroupLane) -> bool {
         self.member.as_ref().is_ok_and(|member| lane.is_stored_in(*member))
     }
@@ -154,7 +169,9 @@ impl StoreView {
         }
         let listed = BTreeSet::from_iter(listed.concat());
         // A slot below a seal can be written late, if that seal was copied from a store that had the slot earlier.
-        let unreadable = listed.iter().filter(|id| matches!(self.slots.get(id), Some(SlotContent::Unreadable(_))));
+        let unreadable = listed
+            .iter()
+            .filter(|id| matches!(self.slots.get(id), Some(SlotContent::Missing | SlotContent::Damaged(_))));
         let rereads = join_all(unreadable.map(|id| slots.index_slot(Class::Control, log_id, *id))).await;
         let is_unchanged = rereads.iter().all(Result::is_err)
             && listed.iter().all(|id| self.slots.contains_key(id))
@@ -171,12 +188,16 @@ impl StoreView {
             let has_slot = lanes.any(|lane| self.slots.keys().any(|id| id.lane == lane.number));
             return (group.is_mirrored || !has_slot).then(|| cause.clone());
         }
-        let views = if group.is_mirrored { &[self] } else { views };
+        let has_records =
+            |views: &[&Self], id| views.iter().any(|view| view.slots.get(&id) == Some(&SlotContent::Records));
+        let sources = if group.is_mirrored { &[self] } else { views };
         let lanes = group.iter_lanes().filter(|lane| self.has_lane(lane));
         let mut expected = lanes.flat_map(|lane| lane.slots.map(move |slot| SlotId { lane: lane.number, slot }));
-        let gap = expected.find(|id| !views.iter().any(|view| view.slots.get(id) == Some(&SlotContent::Records)))?;
+        let gap = expected.find(|id| !has_records(sources, *id));
+        // Rule `RefuseDamagedLastSlot`: no end covers a lane's last slot, which may have been acknowledged.
+        let gap = gap.or_else(|| self.iter_damaged_slots(group).find(|id| !has_records(views, *id)))?;
         Some(match self.slots.get(&gap) {
-            Some(SlotContent::Unreadable(cause)) => cause.clone(),
+            Some(SlotContent::Damaged(cause)) => cause.clone(),
             _ => format!("it has lost {}", gap.format_key(log_id)),
         })
     }

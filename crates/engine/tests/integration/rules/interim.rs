@@ -212,7 +212,12 @@ async fn takeover_that_finds_less_than_an_interim_checkpoint_fails_only_that_dis
         let (header, _) = CommitHeader::decode(&key, &store.get_object(&key).unwrap()).unwrap();
         let is_kept = |entry: &CommitEntry| (entry.id.disk_id, entry.id.generation) == (scenario.disk.id(), generation);
         if !matches!(header, CommitHeader::Records { entries, .. } if entries.iter().any(is_kept)) {
-            let empty_header = CommitHeader::Records { entries: Vec::new(), ends: Vec::new(), store_index: None };
+            let empty_header = CommitHeader::Records {
+                entries: Vec::new(),
+                ends: Vec::new(),
+                store_index: None,
+                group_ends: Vec::new(),
+            };
             store.set_object(&key, Some(encode_object(&key, &empty_header)));
         }
     }

@@ -11,6 +11,7 @@ use wakedisk_format::{
 };
 use wakedisk_sim::{Fault, Method, Zones};
 
+mod last_slots;
 mod mirrors;
 mod proofs;
 
@@ -107,8 +108,10 @@ async fn crash_holder(scenario: &Scenario, is_mirrored: bool) -> [Vec<String>; 2
         for (index, (_, entries, records, _)) in commits.iter().enumerate() {
             let (lane, slot) = (get_first_lane(0, zone) + index % LANE_COUNT, (index / LANE_COUNT) as u64);
             let (key, ends) = (keys::format_slot_key(log_id, lane, slot), compute_ends(index as u64));
-            let header =
-                encode_object(&key, &CommitHeader::Records { entries: entries.clone(), ends, store_index: None });
+            let header = encode_object(
+                &key,
+                &CommitHeader::Records { entries: entries.clone(), ends, store_index: None, group_ends: Vec::new() },
+            );
             zones[zone].set_object(&key, Some([header, records.clone()].concat().into()));
             commit_keys.push(key);
         }
