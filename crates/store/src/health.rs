@@ -10,7 +10,8 @@ use crate::{Method, Requester, StoreError};
 
 /// A failure is persistent at the first rejection, or after this many timeouts and server errors of one operation.
 const PERSISTENT_ERROR_COUNT: u32 = 4;
-/// A failure of any kind, throttling too, is also persistent this long after the operation's first error.
+/// A failure of any kind, throttling too, is also persistent this long after the operation's first error. The
+/// silence before a timeout counts as a part of that error.
 const PERSISTENT_ERROR_AGE: Duration = Duration::from_secs(8);
 /// How long a rejection is reported after its operation was cancelled. A rejected delete has no such limit, because it
 /// stalls nothing and the next attempt can be minutes away.
@@ -69,7 +70,8 @@ impl Health {
 struct Progress {
     /// Excludes throttling.
     error_count: u32,
-    first_error_at: Option<Instant>,
+    /// Its time, and the silence before it.
+    first_error: Option<(Instant, Duration)>,
     /// The operation's key in `State::retried`.
     failure_id: Option<u64>,
 }
@@ -95,13 +97,15 @@ impl Operation<'_> {
             .take_if(|(failure, _)| failure.key.split('/').next() == self.key.split('/').next());
     }
 
-    pub fn record_error(&self, error: &StoreError) {
+    /// `silence_duration` is the timeout that has expired, or zero for any other error.
+    pub fn record_error(&self, error: &StoreError, silence_duration: Duration) {
         let Self { requester, method, key, .. } = *self;
         let (mut state, mut progress) = (self.health.0.lock(), self.progress.lock());
         if method != Method::Delete {
             state.last_error = Some(error.clone());
         }
-        let is_old = progress.first_error_at.get_or_insert_with(Instant::now).elapsed() >= PERSISTENT_ERROR_AGE;
+        let (first_error_at, first_silence) = *progress.first_error.get_or_insert((Instant::now(), silence_duration));
+        let is_old = first_silence + first_error_at.elapsed() >= PERSISTENT_ERROR_AGE;
         if *error != StoreError::Throttled {
             progress.error_count = progress.error_count.saturating_add(1);
         } else if !is_old || method == Method::Delete {

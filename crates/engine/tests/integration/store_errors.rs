@@ -8,13 +8,14 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
+use tokio::time::timeout;
 use wakedisk_block::{BLOCK_SIZE, BlockDevice};
 use wakedisk_engine::WakeMode;
 use wakedisk_format::{LogDescriptor, LogState, decode_object};
 use wakedisk_sim::{Connection, Fault, Method};
 use wakedisk_store::{Backend, ETag, ListPage, Object, PutCondition, StoreError};
 
-use crate::fixture::{Cluster, Host, parse_name, sleep_seconds};
+use crate::fixture::{Cluster, Host, Image, parse_name, sleep_seconds};
 
 const UNEXPECTED_ERRORS: [StoreError; 2] = [StoreError::PreconditionFailed, StoreError::InvalidRange];
 
@@ -242,4 +243,25 @@ async fn equally_corrupted_responses_damage_no_commit_header_record_or_pack_entr
         let LogDescriptor { state, .. } = decode_object(&key, &cluster.store.get_object(&key).unwrap()).unwrap();
         assert!(!matches!(&state, LogState::Recovered(outcome) if !outcome.damaged_disks.is_empty()), "{state:?}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn reports_a_large_upload_at_its_first_timeout() {
+    let cluster = Cluster::default();
+    let host =
+        cluster.start_configured_host(|config| (config.pack_size, config.inline_limit) = (16 << 20, 1 << 20)).await;
+    let disk = host.create_awake_disk("disk").await;
+    let uploads = host.hold_requests(Method::Put, "packs/");
+    Image::default().write_blocks(&disk, 0..3000).await;
+    // The pack has 6 MiB, so its attempts time out after 10 s and 30 s.
+    assert!(timeout(Duration::from_secs(15), disk.flush()).await.is_err());
+    for _ in 0..5 {
+        let reason = disk.get_status().stall_reason;
+        assert!(reason.as_ref().is_some_and(|reason| reason.contains("packs/")), "{reason:?}");
+        assert_eq!(get_failing_labels(&host), ["put unavailable"]);
+        sleep_seconds(1).await;
+    }
+    uploads.open();
+    disk.flush().await.unwrap();
+    assert_eq!((disk.get_status().stall_reason, get_failing_labels(&host)), (None, Vec::new()));
 }
