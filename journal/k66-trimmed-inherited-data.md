@@ -22,18 +22,14 @@ pauses suffice, since a host stops being a witness when its own log is sealed.
 **Cause.** The host could not tell its bucket from a [copy](k06-gc-in-a-copy.md) that had replaced it meanwhile. The proof for that is
 a successful heartbeat, and a takeover overwrote the version that the next one would have compared.
 
-**Fix.** The descriptor keeps `heartbeat_count` through the takeover. A host is a witness of its own `Recovered` log if that has its
-last successful heartbeat. The `witness` model checks this. A copy with that heartbeat passes, as it always has: without a takeover, the
-host continues there, and truncates the same records.
-
-**Cost.** A few bytes in each descriptor. A recoverer of 0.3.0 drops the field, and the records then stay as before.
+**Failed attempt.** The descriptor kept the number of its last heartbeat through the takeover, and a host was a witness of its own
+`Recovered` log if that had its last successful heartbeat. A copy with that heartbeat passed. That seemed no new risk, since a host that
+continues on such a copy truncates the same records. But it turned a host that was already fenced into one that deletes them, and lost
+flushes ([K176](k176-host-on-current-copy.md)). The change was reverted. Tag 16 of the descriptor held that number in no release.
 
 **Rejected.** The same proof for other hosts' logs. A host that is moved to a copy during a pause could then delete the records of a
 host that still runs on the original. A marker written before `Recovered` would reach copies too early.
 
-**Still open.** The log's host crashes, and every other witness restarts or is taken over before the clean-up:
-`history/restarted_witness_leaks_zonal_records.py`. The new processes then see exactly what they would see in a copy that was made at the
-crash, so no rule can delete the records in one and keep them in the other.
-
-**Tests.** `host_deletes_the_records_of_its_sealed_log_only_if_the_bucket_has_its_last_heartbeat`,
+**Still open.** Every witness restarts or is taken over before the clean-up. The remaining hosts then see exactly what they would see in a
+copy, so no rule can delete the records in one and keep them in the other: `history/restarted_witness_leaks_zonal_records.py`,
 `history/paused_witness_leaks_zonal_records.py` and `history/surviving_host_leaks_zonal_records.py`.

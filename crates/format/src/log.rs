@@ -68,8 +68,6 @@ pub struct LogDescriptor {
     pub is_draining: bool,
     /// The host runs no GC passes, so other hosts assign it no disks. Releases before 0.4.0 ignore and drop it.
     pub is_gc_disabled: bool,
-    /// The `swap_count` of the last `Active` version. Releases before 0.4.0 drop it.
-    pub heartbeat_count: u64,
     /// The release that the log's host runs, such as `0.2.0`.
     pub host_version: String,
     /// The [`FORMAT_VERSION`](crate::FORMAT_VERSION) of that release. It cannot recover a log with a higher one.

@@ -148,7 +148,6 @@ fn log_objects_round_trip_and_refuse_newer_versions() {
             other_evicted_attachments,
             head_generations: head_generations.clone(),
             is_gc_disabled: true,
-            heartbeat_count: 6,
             ..descriptor
         });
     }

@@ -13,4 +13,3 @@ pub mod packs;
 pub mod quorum;
 pub mod takeover;
 pub mod undelete;
-pub mod witness;

@@ -250,12 +250,3 @@ fn maps_each_rule_of_backup_to_an_engine_test() {
         RereadOutdatedHead: "rules::recovery::backups::accepts_a_head_that_changed_after_it_was_read",
     }
 }
-
-#[test]
-fn maps_each_rule_of_witness_to_an_engine_test() {
-    assert_engine_tests_exist! {
-        witness;
-        HeartbeatAfterRecovery: "rules::zonal::running_host_keeps_the_records_after_its_bucket_was_replaced_by_a_backup",
-        CompareLastHeartbeat: "rules::zonal::host_deletes_the_records_of_its_sealed_log_only_if_the_bucket_has_its_last_heartbeat",
-    }
-}

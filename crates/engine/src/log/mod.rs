@@ -335,11 +335,6 @@ impl Log {
         (self.environment.get_boot_time() <= heartbeats.run_end).then_some(heartbeats.run_start)
     }
 
-    /// Returns the number of heartbeats that are known to have succeeded.
-    pub fn get_heartbeat_count(&self) -> u64 {
-        self.published.borrow().heartbeat_count
-    }
-
     pub fn is_sealed(&self) -> bool {
         self.sealed.is_cancelled()
     }

@@ -54,7 +54,7 @@ pub(crate) fn open_log(config: &EngineConfig, nonce: u64, status: HostStatus) ->
 pub(crate) fn renew_lease(current: &LogDescriptor, floors: Vec<u64>, status: HostStatus) -> LogDescriptor {
     assert_eq!(current.state, LogState::Active, "only an active log has heartbeats");
     let HostStatus { awake_disk_count, is_draining } = status;
-    LogDescriptor { floors, awake_disk_count, is_draining, heartbeat_count: current.swap_count + 1, ..current.clone() }
+    LogDescriptor { floors, awake_disk_count, is_draining, ..current.clone() }
 }
 
 /// Part of a heartbeat. Rules `RaiseZonalFloorsOnlyWhileActive` and `DropOnlyCheckpointedGroups`.
@@ -131,7 +131,7 @@ pub(crate) fn check_transition(old: &LogDescriptor, new: &LogDescriptor) -> Resu
             allowed.floors.clone_from(&new.floors);
             allowed.ends.clone_from(&new.ends);
             allowed.head_generations.clone_from(&new.head_generations);
-            (allowed.checkpoint_table, allowed.heartbeat_count) = (new.checkpoint_table, new.heartbeat_count);
+            allowed.checkpoint_table = new.checkpoint_table;
             for group in &new.lane_groups {
                 let Some(old) = old.lane_groups.iter().find(|old| old.number == group.number) else { continue };
                 let has_same_lanes = old.members == group.members && old.floors.len() == group.floors.len();

@@ -7,7 +7,6 @@ use std::sync::Arc;
 
 use futures::future::join_all;
 use futures::{StreamExt, stream};
-use tokio::time::sleep;
 use wakedisk_format::{DiskKey, LogDescriptor, LogId, LogState, LogStoreAddress, RecoveryOutcome};
 use wakedisk_store::Class;
 
@@ -20,29 +19,6 @@ use crate::protocol::head::is_held_by;
 
 /// A log, with the index of one of its log stores, or `None` for the main bucket.
 pub(super) type CleanUpKey = (LogId, Option<usize>);
-
-/// Cleans up each log that this process has lost, as after a pause. All its other witnesses may be gone.
-pub(super) async fn run_own_clean_ups(recoverer: Arc<Recoverer>) {
-    let mut log = recoverer.logs.wait_for_active().await;
-    loop {
-        log.wait_until_sealed().await;
-        // The heartbeats of a log end before the next one is opened.
-        let sealed_log = std::mem::replace(&mut log, recoverer.logs.wait_for_active().await);
-        let (log_id, cleaner) = (sealed_log.id, recoverer.clone());
-        recoverer.recoveries.witnessed_logs.heartbeat_counts.lock().insert(log_id, sealed_log.get_heartbeat_count());
-        recoverer.supervisor.spawn_task("own log clean-up", async move {
-            while cleaner
-                .descriptors
-                .read_descriptor(Class::Gc, log_id)
-                .await
-                .is_ok_and(|stored| !stored.is_recovered())
-            {
-                sleep(cleaner.config.failure_timeout).await;
-            }
-            cleaner.start_clean_up(log_id);
-        });
-    }
-}
 
 impl Recoverer {
     /// Cleans up `log_id` in the background, if it is `Recovered`.

@@ -50,9 +50,6 @@ pub(crate) async fn run_watcher(recoverer: Arc<Recoverer>) {
     if recoverer.config.gc.is_enabled {
         recoverer.supervisor.spawn_service("log sweeps", run_sweeps(recoverer.clone()));
     }
-    if !recoverer.config.log_stores.is_empty() {
-        recoverer.supervisor.spawn_service("own log clean-ups", super::clean_up::run_own_clean_ups(recoverer.clone()));
-    }
     let listing_interval = get_silence_timeout(&recoverer.config) / CHECKS_PER_SILENCE_TIMEOUT * CHECKS_PER_LISTING;
     let mut watched: BTreeMap<LogId, (Arc<WatchedLog>, DropGuard)> = BTreeMap::new();
     let mut watch_all_until = Instant::now();

@@ -2,8 +2,7 @@
 //!
 //! A copy of the main bucket shares the log stores with the original, and may have its URL, its endpoint and all its
 //! objects. Nothing stored tells the two apart, and the original needs the records until its own takeover. Only a
-//! *witness* knows that it serves the original: a host that passed a [`PeerBinding`] with the log's host, or that
-//! host itself if the bucket has its last heartbeat.
+//! *witness* knows that it serves the original: a host that passed a [`PeerBinding`] with the log's host.
 
 use std::collections::BTreeMap;
 
@@ -20,15 +19,13 @@ use super::peers::{BindingError, Peer, PeerBinding};
 pub(super) struct WitnessedLogs {
     /// Maps the log of another host to this host's log in their newest verified binding.
     own_log_ids: Mutex<BTreeMap<LogId, LogId>>,
-    /// The final number of successful heartbeats of each sealed log of this process.
-    pub heartbeat_counts: Mutex<BTreeMap<LogId, u64>>,
     pub has_new_sender: Notify,
 }
 
 impl Recoverer {
     /// Checks a request from another host.
     pub async fn verify_binding(&self, binding: PeerBinding) -> Result<(), BindingError> {
-        let WitnessedLogs { own_log_ids, has_new_sender, .. } = &self.recoveries.witnessed_logs;
+        let WitnessedLogs { own_log_ids, has_new_sender } = &self.recoveries.witnessed_logs;
         // A host whose store requests fail must still answer probes.
         if own_log_ids.lock().get(&binding.sender_log_id) != Some(&binding.receiver_log_id) {
             binding.verify(&self.logs, &self.descriptors).await?;
@@ -57,25 +54,14 @@ impl Recoverer {
         if self.descriptors.has_witness_marker(Class::Gc, log_id).await {
             return true;
         }
-        let is_witness = self.check_last_heartbeat(log_id).await || self.check_witness(log_id).await;
+        let is_witness = self.check_witness(log_id).await;
         if is_witness {
             self.descriptors.create_witness_marker(Class::Gc, log_id).await;
         }
         is_witness
     }
 
-    /// Rule `CompareLastHeartbeat`. Returns true only if `log_id` is a `Recovered` log of this process, and the bucket has
-    /// its last heartbeat. The next one would have succeeded there without the takeover, and allowed truncation.
-    async fn check_last_heartbeat(&self, log_id: LogId) -> bool {
-        let Some(expected_count) = self.recoveries.witnessed_logs.heartbeat_counts.lock().get(&log_id).copied() else {
-            return false;
-        };
-        let result = self.descriptors.read_descriptor(Class::Gc, log_id).await;
-        result.is_ok_and(|stored| stored.is_recovered() && stored.descriptor.heartbeat_count >= expected_count)
-    }
-
-    /// Rule `HeartbeatAfterRecovery`. Returns true only if the host of `log_id` used the bucket that this host
-    /// uses now.
+    /// Returns true only if the host of `log_id` used the bucket that this host uses now.
     ///
     /// The bucket may have been replaced by a copy since the binding. This host's next heartbeat would then fail.
     async fn check_witness(&self, log_id: LogId) -> bool {

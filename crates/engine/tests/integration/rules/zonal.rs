@@ -482,34 +482,24 @@ async fn running_host_keeps_the_records_after_its_bucket_was_replaced_by_a_backu
 }
 
 #[tokio::test(start_paused = true)]
-async fn host_deletes_the_records_of_its_sealed_log_only_if_the_bucket_has_its_last_heartbeat() {
-    for is_replaced_by_backup in [false, true] {
-        let mut scenario = start_scenario(LEASE).await;
-        let backup = scenario.cluster.store.copy();
-        sleep_seconds(2).await;
-        flush_to_all_zones(&mut scenario).await;
-        scenario.peer.process.crash();
-        // The holder learns of the takeover only once a host that is no witness has finished it.
-        let (outage, store) = (Gate::default(), &scenario.cluster.store);
-        let shared = outage.clone();
-        scenario.holder.connection.set_interceptor(move |_| Some(shared.hold_request()));
-        sleep_seconds(2).await;
-        if is_replaced_by_backup {
-            store.list_keys("").iter().for_each(|key| store.set_object(key, backup.get_object(key)));
-        }
-        let registry = Default::default();
-        let zones = scenario.cluster.zones.clone();
-        let cluster = Cluster { store: store.clone(), zones, registry, host_count: 100.into(), ..Cluster::default() };
-        let recoverer = cluster.start_host().await;
-        start_forced_wake(&recoverer, "disk").await;
-        sleep_seconds(10).await;
-        recoverer.process.crash();
-        let count_commits = || ALL_ZONES.map(|zone| list_commits(&scenario, zone).len());
-        assert_eq!(count_commits(), [30; 3]);
-        outage.open();
-        sleep_seconds(120).await;
-        assert_eq!(count_commits(), [if is_replaced_by_backup { 30 } else { 0 }; 3]);
-    }
+async fn host_keeps_the_records_of_a_log_that_only_a_copy_has_recovered() {
+    let mut scenario = start_scenario(LEASE).await;
+    flush_to_all_zones(&mut scenario).await;
+    scenario.peer.process.crash();
+    // From the outage on, the store stands for a copy that has the holder's last heartbeat.
+    let outage = Gate::default();
+    let shared = outage.clone();
+    scenario.holder.connection.set_interceptor(move |_| Some(shared.hold_request()));
+    sleep_seconds(2).await;
+    let (store, zones) = (scenario.cluster.store.clone(), scenario.cluster.zones.clone());
+    let copy = Cluster { store, zones, host_count: 100.into(), ..Cluster::default() };
+    let recoverer = copy.start_host().await;
+    start_forced_wake(&recoverer, "disk").await;
+    sleep_seconds(10).await;
+    recoverer.process.crash();
+    outage.open();
+    sleep_seconds(120).await;
+    assert_eq!(ALL_ZONES.map(|zone| list_commits(&scenario, zone).len()), [30; 3]);
 }
 
 #[tokio::test(start_paused = true)]
