@@ -10,14 +10,16 @@ more PUT. That missed an older incarnation, another name, a second undelete and 
 
 **Fix.** A replacement tombstone no longer decides an undelete. The source is reduced to a redirect only with proof that the disk has
 moved: another head with its id and no destination, or a pack of a later epoch. Otherwise it stays soft-deleted with its destination, so
-GC deletes nothing for it. Its purge or expiry makes it a redirect, which leaves the packs. Only an `undelete` cancels the old one,
-after it has read every head and found none that is damaged or has the id.
+GC deletes nothing for it. Its purge or expiry makes it a redirect, which leaves the packs. A create also reads the 7 incarnations before the
+previous one, and ends their undeletes to its key.
 
-**Cost.** One scan of all heads for each such source, in the purge and in the undelete.
+**Failed attempt.** An `undelete` cancelled the old one after it had read every head and found none that is damaged or has the id. That
+lost flushed data ([K174 and K175](k174-cancelled-undelete.md)), so it now answers `conflict`.
 
-**Remainder.** If the damaged head was the same disk and left no pack, the undelete returns the disk as of its earlier deletion. The
-scan also misses a head that does not exist yet: that takes a second undelete, from the damaged head, whose PUT is delayed until after
-the purge and the scan. Collectors of 0.3.0 cancel the undelete without a scan.
+**Cost.** One scan of all heads for each such source, in the purge and in the undelete. Up to 7 GETs beside the PUT that reuses a name.
+
+**Still open.** If the create does not record the outcome, the retained disk cannot be undeleted unless the damaged head is restored:
+`fencing/damaged_destination_blocks_retained_disk.py`. Its packs stay stored. Collectors of 0.3.0 cancel the undelete after the purge.
 
 **Rejected.** Cancelling the undelete during the purge restores K130: the damaged head may have been the same disk, and the expiry
 would then delete the packs of a live one. A refusal would block the name and still not make the retained disk usable. A marker that
@@ -25,5 +27,6 @@ leads a create to the source leaves the crash between the two writes.
 
 **Tests.** `fencing/purge_of_damaged_head_destroys_retained_disk.py`, `fencing/purge_of_damaged_head_destroys_older_retained_disk.py`,
 `purge_of_a_damaged_head_keeps_the_disk_whose_undelete_it_preempted`, `purge_of_a_damaged_head_keeps_a_retained_disk_of_another_name`,
+`purge_of_a_damaged_head_keeps_an_older_disk_whose_undelete_it_preempted`,
 `source_of_an_undelete_is_not_retained_once_its_destination_has_been_written` and
 `undelete_with_an_unknown_outcome_never_gives_packs_a_second_owner`.

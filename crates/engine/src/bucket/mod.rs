@@ -27,4 +27,4 @@ pub(crate) use self::slots::{
     IndexedCommit, RecordCopy, RecordLocation, SlotId, SlotStore, estimate_decoding_size, get_span,
 };
 pub(crate) use self::snapshot_pages::SnapshotQuery;
-pub(crate) use self::undeletion::{HeadSearch, UndeleteOutcome};
+pub(crate) use self::undeletion::UndeleteOutcome;

@@ -22,14 +22,6 @@ pub(crate) enum UndeleteOutcome {
     Unknown,
 }
 
-#[derive(Default)]
-pub(crate) struct HeadSearch {
-    /// The heads with the id that are no redirect and lead to no other.
-    pub heads: BTreeMap<DiskKey, Head>,
-    /// Describes a damaged head, which may have the id too.
-    pub damage: Option<String>,
-}
-
 impl HeadStore {
     /// Returns the head that undeletes have moved `stored` to, or else `stored`.
     pub async fn follow_destinations(&self, requester: Requester, mut stored: StoredHead) -> Result<StoredHead> {
@@ -64,7 +56,7 @@ impl HeadStore {
             return Ok(Some(stored));
         }
         // A head with a destination may be the source of an undelete that has taken effect.
-        let heads = self.search_heads(requester, link.disk_id).await?.heads;
+        let heads = self.search_heads(requester, link.disk_id).await?;
         let Some((key, _)) = heads.into_iter().min_by_key(|(_, head)| head.destination.is_some()) else {
             return Ok(None);
         };
@@ -72,8 +64,9 @@ impl HeadStore {
         Ok(Some(self.resolve_head(requester, &key).await?).filter(is_ancestor))
     }
 
-    /// Reads every head in the bucket to find those of `disk_id`. No redirect leads past a replacement tombstone.
-    pub async fn search_heads(&self, requester: Requester, disk_id: DiskId) -> Result<HeadSearch> {
+    /// Reads every head in the bucket to find the intact ones of `disk_id` that are no redirect and lead to no other. No
+    /// redirect leads past a replacement tombstone.
+    pub async fn search_heads(&self, requester: Requester, disk_id: DiskId) -> Result<BTreeMap<DiskKey, Head>> {
         // One listing may be corrupted in transit.
         let list_heads = || self.stream_heads(requester.class, || ready(())).map(|listed| listed.key);
         let keys: BTreeSet<_> = list_heads().chain(list_heads()).collect().await;
@@ -83,18 +76,17 @@ impl HeadStore {
             read_until_confirmed(read_head, Result::is_ok).await
         };
         let mut results = stream::iter(keys).map(resolve_key).buffered(CONCURRENT_HEAD_READS).boxed();
-        let mut search = HeadSearch::default();
+        let mut heads = BTreeMap::new();
         while let Some(result) = results.next().await {
             match result {
                 Ok((key, head)) if head.id == disk_id && head.state != DiskState::Moved => {
-                    search.heads.insert(key, head);
+                    heads.insert(key, head);
                 }
-                Ok(_) => {}
-                Err(EngineError::Damaged(cause)) => search.damage = Some(cause),
+                Ok(_) | Err(EngineError::Damaged(_)) => {}
                 Err(error) => return Err(error),
             }
         }
-        Ok(search)
+        Ok(heads)
     }
 
     /// Creates `proposed` at the destination of `source` unless a head exists there, and records a known outcome in

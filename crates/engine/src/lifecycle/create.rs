@@ -1,5 +1,6 @@
 //! Creating disks.
 
+use futures::future::join_all;
 use wakedisk_block::SECTOR_SIZE;
 use wakedisk_format::{DiskKey, DiskName, DiskState, Head, Labels, MAX_DISK_SIZE};
 use wakedisk_store::Class;
@@ -10,6 +11,9 @@ use crate::disk::DiskInfo;
 use crate::error::{EngineError, Result};
 use crate::protocol;
 use crate::protocol::head::Attachment;
+
+/// A new head looks for unfinished undeletes to its key in this many incarnations before it.
+const SEARCHED_INCARNATION_COUNT: u32 = 8;
 
 pub(super) fn check_disk_size(size: u64) -> Result<()> {
     let problem = match size {
@@ -90,8 +94,8 @@ impl DiskManager {
         }
     }
 
-    /// Creates `head` at `key`, the incarnation after `previous`, and returns the head there. Ends an undelete of
-    /// `previous` to `key`, whose outcome would be unknown if the head at `key` were damaged later.
+    /// Creates `head` at `key`, the incarnation after `previous`, and returns the head there. Ends the undeletes of
+    /// recent incarnations to `key`, whose outcome would be unknown if the head at `key` were damaged later.
     pub(super) async fn create_next_head(
         &self,
         previous: Option<StoredHead>,
@@ -99,12 +103,23 @@ impl DiskManager {
         head: Head,
     ) -> Result<StoredHead> {
         let requester = Class::Control.into();
-        let stored = self.heads.create_head(requester, key, head).await?.into_current();
-        if let Some(source) = previous
-            && source.head.state == DiskState::SoftDeleted
-            && source.head.destination.as_ref() == Some(&stored.key)
-            && !protocol::soft_deletion::is_replacement_tombstone(&stored.head)
-        {
+        let older_keys = (2..=SEARCHED_INCARNATION_COUNT)
+            .filter_map(|distance| key.incarnation.checked_sub(distance))
+            .map(|incarnation| DiskKey { name: key.name.clone(), incarnation });
+        let older_keys: Vec<_> = older_keys.collect();
+        let (write, older_heads) = futures::join!(
+            self.heads.create_head(requester, key, head),
+            join_all(older_keys.iter().map(|key| self.heads.read_head(requester, key)))
+        );
+        let stored = write?.into_current();
+        if protocol::soft_deletion::is_replacement_tombstone(&stored.head) {
+            return Ok(stored);
+        }
+        // A damaged head of an older incarnation does not affect the creation.
+        for source in older_heads.into_iter().flatten().flatten().chain(previous) {
+            if source.head.state != DiskState::SoftDeleted || source.head.destination.as_ref() != Some(&stored.key) {
+                continue;
+            }
             let mut head = source.head.clone();
             protocol::soft_deletion::end_undelete(&mut head, &stored.head);
             // The creation has taken effect, and GC repeats this swap.

@@ -74,8 +74,8 @@ impl DiskManager {
         if versions.is_empty() && sources.is_empty() {
             return Err(match damaged_destination {
                 Some(DiskKey { name: destination, .. }) => EngineError::Conflict(format!(
-                    "disk {name} is intact, but has an unfinished undelete to a damaged head; \
-                     restore that head, or run `wakedisk delete {destination} --purge --damaged`"
+                    "disk {name} is intact, but has an unfinished undelete to a damaged head; restore that head, \
+                     or give up both with `wakedisk delete {destination} --purge --damaged`"
                 )),
                 None => EngineError::NotFound(format!("no head of disk {name} is damaged")),
             });

@@ -64,15 +64,10 @@ pub(crate) fn create_redirect(disk_id: DiskId, destination: DiskKey) -> Head {
 /// tombstone decides nothing, because the head that it replaced may have had any id.
 pub(crate) fn end_undelete(head: &mut Head, occupant: &Head) {
     assert!(!is_replacement_tombstone(occupant), "disk {}", head.id);
-    if occupant.id == head.id { reduce_to_redirect(head) } else { cancel_undelete(head) }
+    if occupant.id == head.id { reduce_to_redirect(head) } else { head.destination = None }
 }
 
 /// Ends the undelete of `head` without making any pack garbage.
 pub(crate) fn reduce_to_redirect(head: &mut Head) {
     *head = create_redirect(head.id, head.destination.take().expect("an unfinished undelete has a destination"));
-}
-
-/// No other head may own the packs of `head.id`.
-pub(crate) fn cancel_undelete(head: &mut Head) {
-    head.destination = None;
 }

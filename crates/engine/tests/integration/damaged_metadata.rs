@@ -486,6 +486,7 @@ async fn purge_of_a_damaged_head_keeps_a_retained_disk_of_another_name() {
     let image = host.update_disk("source", &image, [0]).await;
     crash_undelete(&cluster, false).await;
     host.engine.create_disk(&middle, 1 << 20).await.unwrap();
+    let intact_head = cluster.store.get_object("heads/middle/00000000");
     flip_bit(&cluster, "heads/middle/00000000");
     let result = host.engine.purge_damaged_heads(&source).await;
     assert!(matches!(result, Err(EngineError::Conflict(_))), "result={result:?}");
@@ -494,8 +495,55 @@ async fn purge_of_a_damaged_head_keeps_a_retained_disk_of_another_name() {
         host.collect_garbage().await;
     }
     assert_eq!(host.engine.list_deleted_disks(None).await.unwrap().disks.len(), 1);
+    let result = host.engine.undelete_disk(&source, None, &source).await;
+    assert!(matches!(result, Err(EngineError::Conflict(_))), "result={result:?}");
+    cluster.store.set_object("heads/middle/00000000", intact_head);
     host.engine.undelete_disk(&source, None, &source).await.unwrap();
     cluster.assert_content("source", &image).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn purge_of_a_damaged_head_keeps_an_older_disk_whose_undelete_it_preempted() {
+    let (cluster, name) = (Cluster::default(), parse_name("disk"));
+    let (host, undeleter) = (cluster.start_host().await, cluster.start_host().await);
+    let image = host.create_filled_disk("disk", 4).await;
+    host.engine.soft_delete_disk(&name).await.unwrap();
+    let id = Some(host.engine.list_deleted_disks(None).await.unwrap().disks[0].id);
+    host.engine.create_disk(&name, 1 << 20).await.unwrap();
+    host.engine.soft_delete_disk(&name).await.unwrap();
+    let gate = undeleter.hold_requests(Method::Put, "heads/disk/00000002");
+    tokio::select! {
+        biased;
+        result = undeleter.engine.undelete_disk(&name, id, &name) => panic!("result={result:?}"),
+        () = gate.wait_until_reached() => undeleter.process.crash(),
+    }
+    host.engine.create_disk(&name, 1 << 20).await.unwrap();
+    flip_bit(&cluster, "heads/disk/00000002");
+    host.engine.purge_damaged_heads(&name).await.unwrap();
+    host.engine.undelete_disk(&name, id, &name).await.unwrap();
+    cluster.assert_content("disk", &image).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn undelete_that_took_effect_is_not_cancelled_although_its_destination_left_no_pack() {
+    for is_restored in [false, true] {
+        let (cluster, [source, middle]) = (Cluster::default(), ["source", "middle"].map(parse_name));
+        let (host, snapshot) = (cluster.start_host().await, "old".parse().unwrap());
+        let image = host.create_filled_disk("source", 4).await;
+        host.engine.create_snapshot(&source, &snapshot).await.unwrap();
+        host.update_disk("source", &image, [0]).await;
+        crash_undelete(&cluster, true).await;
+        // The restore makes a pack of `source` garbage, and the wake begins an epoch that `source` would use again.
+        if is_restored {
+            host.engine.restore_snapshot(&middle, &snapshot).await.unwrap();
+        } else {
+            host.wake_disk("middle").await;
+        }
+        flip_bit(&cluster, "heads/middle/00000000");
+        cluster.start_host().await.engine.purge_damaged_heads(&middle).await.unwrap();
+        let result = host.engine.undelete_disk(&source, None, &source).await;
+        assert!(matches!(result, Err(EngineError::Conflict(_))), "is_restored={is_restored}, result={result:?}");
+    }
 }
 
 #[tokio::test(start_paused = true)]
