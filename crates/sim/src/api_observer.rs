@@ -5,11 +5,13 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::ensure;
 use axum::body::Body;
+use axum::http::HeaderMap;
 use bytes::Bytes;
 use reqwest::{Request, Response};
 use tower::ServiceExt;
 use wakedisk_api::{
-    AUTO_HOST, ApiError, DEADLINE_HEADER, ErrorKind, FORWARDED_HEADER, ForkRequest, HostTime, WakeRequest,
+    AUTO_HOST, ApiError, CHECKS_PEERS_HEADER, DEADLINE_HEADER, ErrorKind, FORWARDED_HEADER, ForkRequest, HostTime,
+    WakeRequest,
 };
 use wakedisk_engine::{AttachmentId, SnapshotName, WakeMode};
 
@@ -86,6 +88,11 @@ fn classify_request(
     Some((record, kind))
 }
 
+/// A handler can return the same error after a local attempt, but only its response has [`CHECKS_PEERS_HEADER`].
+fn is_binding_refusal(headers: &HeaderMap, error: Option<&ApiError>) -> bool {
+    !headers.contains_key(CHECKS_PEERS_HEADER) && error.is_some_and(|error| error.message.contains("has been replaced"))
+}
+
 /// Runs `request` through the host's router. Returns `None` if the host crashes, or if `closed` completes first.
 /// `is_late` means that the sender's timeout has expired.
 pub async fn serve_request(
@@ -108,6 +115,9 @@ pub async fn serve_request(
         let (parts, body) = response.into_parts();
         let body = axum::body::to_bytes(body, usize::MAX).await.expect("a body in memory can be read");
         let error = (!parts.status.is_success()).then(|| serde_json::from_slice(&body).expect("an error is JSON"));
+        if let Some(trace) = RequestTrace::get_current() {
+            trace.is_binding_refused.store(is_binding_refusal(&parts.headers, error.as_ref()), Relaxed);
+        }
         (axum::http::Response::from_parts(parts, body), error)
     };
     let deadlines = request.headers().get_all(DEADLINE_HEADER).iter();
@@ -247,7 +257,7 @@ fn check_result(
         (DiskRequest::Sleep { attachment_id, .. }, ..) => {
             world.recorder.record_event(if error.is_none() { "sleep.succeeded" } else { "sleep.failed" }, &record.name);
             // A sleep that was meant for an earlier process is not run, so it has no result for the earlier sleep's socket.
-            let is_refused = error.is_some_and(|error| error.message.contains("has been replaced"));
+            let is_refused = trace.is_binding_refused.load(Relaxed);
             for socket in trace.closed_sockets.lock().drain(..).skip(usize::from(is_refused && trace.is_repeated_sleep))
             {
                 ensure!(

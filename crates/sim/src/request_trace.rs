@@ -1,6 +1,7 @@
 //! Attributes what a daemon does to its sockets to the request that caused it.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -32,6 +33,8 @@ pub struct RequestTrace {
     pub closed_sockets: Mutex<Vec<Arc<MemorySocket>>>,
     /// Whether an earlier request closed the first of `closed_sockets`.
     pub is_repeated_sleep: bool,
+    /// Whether the request was for an earlier process, and so reached no handler.
+    pub is_binding_refused: AtomicBool,
     ended: CancellationToken,
 }
 
