@@ -13,3 +13,4 @@ pub mod packs;
 pub mod quorum;
 pub mod takeover;
 pub mod undelete;
+pub mod witness;

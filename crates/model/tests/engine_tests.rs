@@ -250,3 +250,12 @@ fn maps_each_rule_of_backup_to_an_engine_test() {
         RereadOutdatedHead: "rules::recovery::backups::accepts_a_head_that_changed_after_it_was_read",
     }
 }
+
+#[test]
+fn maps_each_rule_of_witness_to_an_engine_test() {
+    assert_engine_tests_exist! {
+        witness;
+        HeartbeatAfterRecovery: "rules::zonal::running_host_keeps_the_records_after_its_bucket_was_replaced_by_a_backup",
+        ObserveHeartbeatAfterBinding: "rules::zonal::host_that_is_moved_to_an_outdated_copy_makes_no_witness_there",
+    }
+}

@@ -57,7 +57,7 @@ impl Recoverer {
                 tracing::info!(
                     log = %log_id,
                     "leaving the log's records in its log stores: this host never exchanged a request with the log's \
-                     host, so it may serve a copy of the main bucket"
+                     host and then saw its heartbeat, so it may serve a copy of the main bucket"
                 );
             }
         };

@@ -2,9 +2,11 @@
 //!
 //! A copy of the main bucket shares the log stores with the original, and may have its URL, its endpoint and all its
 //! objects. Nothing stored tells the two apart, and the original needs the records until its own takeover. Only a
-//! *witness* knows that it serves the original: a host that passed a [`PeerBinding`] with the log's host.
+//! *witness* knows that it serves the original: a host that passed a [`PeerBinding`] with the log's host, and then
+//! saw one of its heartbeats.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -15,32 +17,59 @@ use wakedisk_store::Class;
 use super::Recoverer;
 use super::peers::{BindingError, Peer, PeerBinding};
 
+const READS_PER_HEARTBEAT: u32 = 4;
+
 #[derive(Default)]
 pub(super) struct WitnessedLogs {
     /// Maps the log of another host to this host's log in their newest verified binding.
     own_log_ids: Mutex<BTreeMap<LogId, LogId>>,
+    /// The same for the bindings that a heartbeat of the other host has followed.
+    confirmed_own_log_ids: Mutex<BTreeMap<LogId, LogId>>,
     pub has_new_sender: Notify,
 }
 
 impl Recoverer {
     /// Checks a request from another host.
-    pub async fn verify_binding(&self, binding: PeerBinding) -> Result<(), BindingError> {
-        let WitnessedLogs { own_log_ids, has_new_sender } = &self.recoveries.witnessed_logs;
+    pub async fn verify_binding(self: &Arc<Self>, binding: PeerBinding) -> Result<(), BindingError> {
+        let WitnessedLogs { own_log_ids, has_new_sender, .. } = &self.recoveries.witnessed_logs;
         // A host whose store requests fail must still answer probes.
         if own_log_ids.lock().get(&binding.sender_log_id) != Some(&binding.receiver_log_id) {
             binding.verify(&self.logs, &self.descriptors).await?;
-            own_log_ids.lock().insert(binding.sender_log_id, binding.receiver_log_id);
+            self.record_binding(binding.sender_log_id, binding.receiver_log_id);
             has_new_sender.notify_one();
         }
         Ok(())
     }
 
-    /// Returns the host of `log_id` if it accepts a probe, which makes both hosts witnesses of each other.
-    pub(super) async fn probe_host(&self, log_id: LogId, api_url: &str) -> Option<Peer> {
+    /// Returns the host of `log_id` if it accepts a probe, which binds both hosts to each other.
+    pub(super) async fn probe_host(self: &Arc<Self>, log_id: LogId, api_url: &str) -> Option<Peer> {
         let peer = Peer::bind(&self.logs, api_url, log_id)?;
         self.peers.probe_host(&peer).await.then_some(())?;
-        self.recoveries.witnessed_logs.own_log_ids.lock().insert(log_id, peer.binding.sender_log_id);
+        self.record_binding(log_id, peer.binding.sender_log_id);
         Some(peer)
+    }
+
+    fn record_binding(self: &Arc<Self>, log_id: LogId, own_log_id: LogId) {
+        if self.recoveries.witnessed_logs.own_log_ids.lock().insert(log_id, own_log_id) != Some(own_log_id) {
+            self.supervisor.spawn_task("binding confirmation", self.clone().confirm_binding(log_id, own_log_id));
+        }
+    }
+
+    /// Rule `ObserveHeartbeatAfterBinding`. A host that was moved to an outdated copy passes bindings with the hosts there,
+    /// but the heartbeats of its log fail.
+    async fn confirm_binding(self: Arc<Self>, log_id: LogId, own_log_id: LogId) {
+        let mut first_swap_count = None;
+        while self.logs.get_newest().is_some_and(|log| log.id == own_log_id) {
+            match self.descriptors.read_descriptor(Class::Heartbeat, log_id).await.map(|stored| stored.descriptor) {
+                Ok(other) if other.state != LogState::Active || other.log_stores.is_empty() => break,
+                Ok(other) if other.swap_count > *first_swap_count.get_or_insert(other.swap_count) => {
+                    self.recoveries.witnessed_logs.confirmed_own_log_ids.lock().insert(log_id, own_log_id);
+                    break;
+                }
+                Ok(_) => sleep(self.config.heartbeat_interval / READS_PER_HEARTBEAT).await,
+                Err(_) => sleep(self.config.failure_timeout).await,
+            }
+        }
     }
 
     /// Returns whether the host of `log_id` has verified this host's newest log, and so answers without its store.
@@ -61,11 +90,11 @@ impl Recoverer {
         is_witness
     }
 
-    /// Returns true only if the host of `log_id` used the bucket that this host uses now.
+    /// Rule `HeartbeatAfterRecovery`. Returns true only if the host of `log_id` used the bucket that this host uses now.
     ///
     /// The bucket may have been replaced by a copy since the binding. This host's next heartbeat would then fail.
     async fn check_witness(&self, log_id: LogId) -> bool {
-        let Some(own_log_id) = self.recoveries.witnessed_logs.own_log_ids.lock().get(&log_id).copied() else {
+        let Some(own_log_id) = self.recoveries.witnessed_logs.confirmed_own_log_ids.lock().get(&log_id).copied() else {
             return false;
         };
         let mut first_swap_count = None;

@@ -340,6 +340,8 @@ async fn deletes_slots_only_below_the_floors_of_an_active_descriptor() {
 #[tokio::test(start_paused = true)]
 async fn seal_stops_a_flush_after_the_zones_were_cleaned_up() {
     let mut scenario = start_scenario(NO_LEASE).await;
+    // The peer cleans up only as a witness, for which it must see a heartbeat.
+    sleep_seconds(2).await;
     flush_to_all_zones(&mut scenario).await;
     scenario.holder.cut_off_store();
     start_forced_wake(&scenario.peer, "disk").await;
@@ -498,6 +500,27 @@ async fn host_keeps_the_records_of_a_log_that_only_a_copy_has_recovered() {
     sleep_seconds(10).await;
     recoverer.process.crash();
     outage.open();
+    sleep_seconds(120).await;
+    assert_eq!(ALL_ZONES.map(|zone| list_commits(&scenario, zone).len()), [30; 3]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn host_that_is_moved_to_an_outdated_copy_makes_no_witness_there() {
+    let mut scenario = start_scenario(LEASE).await;
+    let backup = scenario.cluster.store.copy();
+    sleep_seconds(2).await;
+    flush_to_all_zones(&mut scenario).await;
+    scenario.peer.process.crash();
+    // The holder answers probes for its log, and its next heartbeat reaches the copy only after the takeover.
+    let (heartbeat, store) = (Gate::default(), &scenario.cluster.store);
+    set_script(&scenario.holder, [hold_first_key(DESCRIPTOR_PUT, &heartbeat)]);
+    heartbeat.wait_until_reached().await;
+    store.list_keys("").iter().for_each(|key| store.set_object(key, backup.get_object(key)));
+    let recoverer = scenario.start_host().await;
+    sleep_seconds(2).await;
+    start_forced_wake(&recoverer, "disk").await;
+    sleep_seconds(5).await;
+    heartbeat.open();
     sleep_seconds(120).await;
     assert_eq!(ALL_ZONES.map(|zone| list_commits(&scenario, zone).len()), [30; 3]);
 }
