@@ -272,7 +272,7 @@ impl Checkpointer {
         let proposed_head = Mutex::new(None);
         let release = |head: &mut Head| {
             transition(head);
-            *proposed_head.lock() = Some(head.clone());
+            proposed_head.lock().replace(head.clone());
             Ok(())
         };
         let requester = self.disk.get_requester(Class::Control);
