@@ -22,11 +22,14 @@ There packs had 85 MB in flight and compaction 8, and half of all large PUTs tim
 
 | Link, offered flushes/s, disks | Build | Minutes | Live | Bucket | Packs, about | Flushes/s | p50 | p99 |
 |---|---|---|---|---|---|---|---|---|
-| 650 Mbit/s, 5,000, 30 | Final | 5-12 | 478 | 1,421-1,465 | 710 | 4,835-4,919 | 174-184 | 228-297 |
+| 650 Mbit/s, 5,000, 30 | Before | 4-7 | 469 | 1,713-2,015, rising | | | 177-183 | 241-308 |
+| | Final | 5-12 | 478 | 1,421-1,465 | 710 | 4,835-4,919 | 174-184 | 228-297 |
+| | Final | 5-20 | 480 | 1,421-1,483 | | | 174-185 | 228-297 |
 | 200 Mbit/s, 2,500, 10 | Before | 10-20 | 160 | 2,152-2,466 | 1,300 | 2,414-2,474 | 227-246 | 353-485 |
 | | Failed attempt | 10-24 | 160 | 1,924-2,399 | 560 | 2,338-2,483 | 228-271 | 320-922 |
 | 60 Mbit/s, 2,500, 10 | Failed attempt | 17 | 160 | 1,646, rising | 980 | 556 | 4,563 | 4,933 |
 | | Final | 5-12 | 159 | 520-752 | 400 | 350-598 | 4,003-4,945 | 4,887-13,736 |
+| | Final | 5-20 | 160 | 520-760 | | | | |
 
 **Cost.** On a full link, flushes and checkpoints get slower. At 200 Mbit/s the log grew from about 1,000 to 1,600 MiB, which used up what
 the packs saved; the earlier build levelled off there too. At 60 Mbit/s, some minutes had a p99 of 11 to 14 s instead of 5.
