@@ -20,7 +20,7 @@ and the disk serves nothing in between, so for the log and for fencing the two s
 Rejected: a suspension as the reservation, which would refuse the resize and outlast a waker that crashes.
 
 **Cost.** The guest of a wake that fails stalls for up to 5 s at a time, and a waker whose swap always takes longer times out. The guest of a
-wake that succeeds gets errors for 60 s instead of a disconnection, which `lost_exports_total` counts.
+wake that succeeds gets errors for 60 s instead of a disconnection.
 
 **No fix exists** for a timeout. Some write to the store must end the attachment and give the disk to the waker. If the store stops
 answering the waker once that write is sent, the waker sees the same whether it landed or not. It cannot report success, which is false if the

@@ -16,6 +16,7 @@ store. The predecessor's death ends the transfer.
 **Another address.** An independent test of the fix changed `listen` in the upgrade. The predecessor had stopped its API, and the successor
 served only the new address, so nothing answered at the one in the heads. It now serves the inherited listener too, until the transfer ends.
 That does not help if the upgrade also turns TLS on or off, or if the new settings would expose tokens at the previous address.
+`upgrade/forced_wake_during_tls_change_exposes_disk.py` is an expected failure.
 
 **Tests.** `successor_confirms_the_attachments_that_its_predecessor_still_serves`,
 `successor_with_another_address_serves_the_previous_one_until_the_transfer_ends`,

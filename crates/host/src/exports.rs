@@ -306,8 +306,10 @@ impl Exports {
         let reason = export.disk().wait_until_closed().await;
         self.remove_export(&export);
         if export.mark_lost() {
-            tracing::error!(disk = %export.disk().name(), reason, "export failed permanently");
-            self.metrics.lost_exports.inc();
+            if !export.disk().is_released_to_wake() {
+                tracing::error!(disk = %export.disk().name(), reason, "export failed permanently");
+                self.metrics.lost_exports.inc();
+            }
             export.close_after_loss().await;
         }
     }

@@ -30,7 +30,7 @@ use crate::handover::{
 use crate::log_stores::{create_connector, normalize_url};
 use crate::routes::RequestGate;
 use crate::settings::Settings;
-use crate::signals::TerminationSignals;
+use crate::signals::{ABORT_MESSAGE, TerminationSignals, get_forwarded_signal};
 use crate::socket_directory::SocketDirectory;
 use crate::unix_sockets::UnixSockets;
 use crate::{restart, routes};
@@ -194,13 +194,13 @@ pub async fn run(args: HostArgs) -> anyhow::Result<()> {
         }
     };
     let successor = control.started_process.take();
-    let must_outlive_successor = successor.is_some() && control.is_awaited_by_init;
+    let successor_group = successor.as_ref().filter(|_| control.is_awaited_by_init).map(|process| process.spawned_pid);
     let mut is_successor_stopping = false;
     let wait_for_abort = async {
         if is_replaced {
-            signals.receive().await;
+            let signal = get_forwarded_signal(signals.receive().await);
             // The signal was meant for the service, which the started process now is.
-            successor.iter().for_each(|process| process.request_stop());
+            successor.iter().for_each(|process| process.send_signal(signal));
             is_successor_stopping = true;
         }
         signals.receive_abort(has_predecessor || is_replaced).await;
@@ -209,15 +209,15 @@ pub async fn run(args: HostArgs) -> anyhow::Result<()> {
     tracing::info!("shutting down: making every completed write durable");
     let result = tokio::select! {
         biased;
-        () = wait_for_abort => bail!("stopped by a second signal; writes that were not flushed may be lost"),
+        () = wait_for_abort => bail!(ABORT_MESSAGE),
         result = transfer.then(|()| restart::shut_down(&daemon.exports)) => result,
         () = report_shutdown_progress(&daemon) => Ok(()),
         failure = daemon.engine.wait_for_failure() => Err(anyhow!("the engine stopped: {failure}")),
     };
-    if must_outlive_successor {
+    if let Some(process_group) = successor_group {
         let error = result.err().map(|error| format!("{error:#}"));
         tracing::info!(error, "waiting for the new process, since the container's init may exit with this one");
-        return supervise_successors(&mut signals).await;
+        return supervise_successors(process_group, &mut signals).await;
     }
     // A supervisor may kill the remaining processes once this one has exited.
     if let Some(process) = successor.filter(|_| is_successor_stopping) {

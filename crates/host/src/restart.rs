@@ -41,7 +41,8 @@ pub async fn shut_down(exports: &Arc<Exports>) -> anyhow::Result<()> {
     // The engine's shutdown has waited for the end of any outage, so that does not count against the timeout.
     let cordon_result = exports.cordon.flush_with_timeout(&exports.engine).await;
     // These were lost while their suspension waited for another operation.
-    failure_count += skipped_exports.iter().filter(|export| export.get_phase() == Phase::Lost).count();
+    skipped_exports.retain(|export| export.get_phase() == Phase::Lost && !export.disk().is_released_to_wake());
+    failure_count += skipped_exports.len();
     anyhow::ensure!(failure_count == 0, "{failure_count} disks were not suspended and will not be resumed");
     cordon_result
 }
@@ -51,7 +52,8 @@ async fn suspend_export(exports: Arc<Exports>, export: Arc<Export>) -> HostResul
     if result.is_err() {
         export.close().await;
     }
-    result
+    // A wake has taken such a disk with every completed write, which leaves nothing to resume.
+    if export.disk().is_released_to_wake() { Ok(()) } else { result }
 }
 
 async fn suspend_and_record(exports: &Exports, export: &Export) -> HostResult<()> {

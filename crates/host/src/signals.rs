@@ -27,6 +27,8 @@ const IGNORED_SIGNALS: [c_int; 8] = [
     libc::SIGXFSZ,
 ];
 
+pub(crate) const ABORT_MESSAGE: &str = "stopped by a second signal; writes that were not flushed may be lost";
+
 /// The signals that request an orderly stop, with their names.
 pub struct TerminationSignals {
     streams: Vec<(Signal, &'static str)>,
@@ -62,25 +64,32 @@ impl TerminationSignals {
         name
     }
 
-    /// Waits for a signal that aborts a stop. The kernel repeats SIGXCPU, and systemd repeats SIGTERM when the first
-    /// process of a hand-over exits. The SIGTERM of the shutdown that follows SIGPWR is the first request to stop.
+    /// Waits for a signal that aborts a stop.
     pub(crate) async fn receive_abort(&mut self, has_had_handover: bool) {
         loop {
-            match self.receive().await {
-                "SIGINT" | "SIGQUIT" => return,
-                "SIGTERM" if !has_had_handover && self.request_count > 1 => return,
-                _ => {}
+            let name = self.receive().await;
+            if self.is_abort(name, has_had_handover) {
+                return;
             }
+        }
+    }
+
+    /// Returns whether the latest signal, `name`, aborts a stop. The kernel repeats SIGXCPU, and systemd repeats SIGTERM
+    /// when the first process of a hand-over exits. The SIGTERM of the shutdown that follows SIGPWR is the first request
+    /// to stop, and so is a SIGINT or SIGQUIT that a predecessor has also received and forwarded.
+    pub(crate) fn is_abort(&self, name: &str, has_had_handover: bool) -> bool {
+        match name {
+            "SIGINT" | "SIGQUIT" => !has_had_handover || self.request_count > 1,
+            "SIGTERM" => !has_had_handover && self.request_count > 1,
+            _ => false,
         }
     }
 }
 
-/// Returns the signal that [`TerminationSignals::receive`] calls `name`.
-pub(crate) fn get_signal(name: &str) -> rustix::process::Signal {
-    let entry = TERMINATION_SIGNALS.into_iter().find(|entry| entry.1 == name);
-    entry
-        .and_then(|(number, _)| rustix::process::Signal::from_named_raw(number))
-        .unwrap_or(rustix::process::Signal::HUP)
+/// Returns the signal that passes `name` on to a successor. That may also receive `name` itself, as from `killall`, and
+/// the two must not abort its stop.
+pub(crate) fn get_forwarded_signal(name: &str) -> rustix::process::Signal {
+    if name == "SIGTERM" { rustix::process::Signal::TERM } else { rustix::process::Signal::POWER }
 }
 
 fn is_ignored(number: c_int) -> bool {

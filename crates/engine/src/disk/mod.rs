@@ -284,6 +284,12 @@ impl Disk {
         self.state.lock().phase == Phase::Closed(CloseCause::Fenced)
     }
 
+    /// Returns whether the disk was fenced during a provisional release, so that the head has every completed write.
+    pub fn is_released_to_wake(&self) -> bool {
+        let state = self.state.lock();
+        state.phase == Phase::Closed(CloseCause::Fenced) && state.access == Access::Paused
+    }
+
     /// Fails if the swap of a sleep that found the disk fenced may have landed. A repetition of that sleep could end an
     /// attachment that only the sleep has allowed.
     pub fn check_sleep_repeatable(&self) -> Result<()> {

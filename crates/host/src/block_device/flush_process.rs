@@ -90,6 +90,8 @@ async fn run_child(device: &HostDevice, is_read_only: Option<bool>) -> anyhow::R
     let mut command = tokio::process::Command::new("/proc/self/exe");
     command.args(["host", &format!("--{FLUSH_DEVICE_FLAG}")]).arg(node_path).stdin(input);
     command.args(is_read_only.map(|value| format!("--{READ_ONLY_FLAG}={value}")));
+    // The first process of a container takes every process in the group of this one for a daemon.
+    command.process_group(0);
     // systemd sends SIGTERM to every process of the service, also after a crash.
     // SAFETY: the closure makes one async-signal-safe call.
     unsafe {

@@ -2,16 +2,17 @@
 
 use std::os::unix::fs::MetadataExt;
 
-use anyhow::ensure;
+use anyhow::{bail, ensure};
 use rustix::io::Errno;
-use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, WaitOptions, kill_process, wait, waitid};
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, WaitOptions, kill_process_group, waitid, waitpid};
 use tokio::signal::unix::{SignalKind, signal};
 
 use super::orphan::find_reaper_pid;
-use crate::signals::{TerminationSignals, get_signal};
+use crate::signals::{ABORT_MESSAGE, TerminationSignals, get_forwarded_signal};
 
 /// The kernel's `PROC_PID_INIT_INO`.
 const INITIAL_NAMESPACE_INODE: u64 = 0xefff_fffc;
+const PEEK_OPTIONS: WaitIdOptions = WaitIdOptions::EXITED.union(WaitIdOptions::NOHANG).union(WaitIdOptions::NOWAIT);
 /// Tells the successors of a process in [`supervise_successors`] its process id.
 pub const SUBREAPER_VARIABLE: &str = "_WAKEDISK_SUBREAPER_PID";
 
@@ -27,22 +28,34 @@ pub fn is_awaited_by_init(command_pid: i32) -> bool {
     is_in_container("self") && !has_systemd && !find_reaper_pid().is_ok_and(|pid| pid != 1 && is_supervisor(pid))
 }
 
-/// Passes signals to the children of this process until the last has exited. Fails if that one has failed.
+/// Passes signals to `process_group` until its last child of this process has exited. Fails if that one has failed.
 ///
-/// As the subreaper of its successor, this process is also the parent of each later one.
-pub async fn supervise_successors(signals: &mut TerminationSignals) -> anyhow::Result<()> {
+/// Each successor inherits that group, and has this process, its subreaper, as its parent.
+pub async fn supervise_successors(process_group: Pid, signals: &mut TerminationSignals) -> anyhow::Result<()> {
     let (mut hangup, mut child_exit) = (signal(SignalKind::hangup())?, signal(SignalKind::child())?);
     let mut last_status = None;
     loop {
-        match wait(WaitOptions::NOHANG) {
-            Ok(Some((_, status))) => last_status = Some(status),
-            Ok(None) => tokio::select! {
-                name = signals.receive() => signal_children(get_signal(name)),
-                _ = hangup.recv() => signal_children(Signal::HUP),
-                _ = child_exit.recv() => {}
-            },
+        while let Some(pid) = find_exited_child() {
+            // SAFETY: the call takes no pointer. That of rustix cannot return 0, for a group outside this PID namespace.
+            let is_successor = unsafe { libc::getpgid(pid.as_raw_pid()) } == process_group.as_raw_pid();
+            let status = waitpid(Some(pid), WaitOptions::NOHANG).ok().flatten();
+            last_status = status.filter(|_| is_successor).map(|(_, status)| status).or(last_status);
+        }
+        // A child that has not been reaped keeps the group's id from being reused.
+        match waitid(WaitId::Pgid(Some(process_group)), PEEK_OPTIONS) {
             Err(Errno::CHILD) => break,
-            Err(error) => return Err(error.into()),
+            result => drop(result?),
+        }
+        tokio::select! {
+            name = signals.receive() => {
+                if signals.is_abort(name, true) {
+                    kill_process_group(process_group, Signal::KILL)?;
+                    bail!(ABORT_MESSAGE);
+                }
+                kill_process_group(process_group, get_forwarded_signal(name))?;
+            }
+            _ = hangup.recv() => kill_process_group(process_group, Signal::HUP)?,
+            _ = child_exit.recv() => {}
         }
     }
     ensure!(
@@ -52,15 +65,13 @@ pub async fn supervise_successors(signals: &mut TerminationSignals) -> anyhow::R
     Ok(())
 }
 
-fn signal_children(signal: Signal) {
-    for task in std::fs::read_dir("/proc/self/task").into_iter().flatten().flatten() {
-        let text = std::fs::read_to_string(task.path().join("children")).unwrap_or_default();
-        for pid in text.split_whitespace().filter_map(|word| Pid::from_raw(word.parse().ok()?)) {
-            // `/proc` may be that of another PID namespace.
-            if waitid(WaitId::Pid(pid), WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT).is_ok() {
-                let _ = kill_process(pid, signal);
-            }
-        }
+/// Leaves the child unreaped, so that its process group can be read. The `WaitIdStatus` of rustix has no process id.
+fn find_exited_child() -> Option<Pid> {
+    // SAFETY: all zeros are a valid `siginfo_t`, whose process id stays 0 unless the call finds a child.
+    unsafe {
+        let mut info: libc::siginfo_t = std::mem::zeroed();
+        libc::waitid(libc::P_ALL, 0, &mut info, PEEK_OPTIONS.bits().cast_signed());
+        Pid::from_raw(info.si_pid())
     }
 }
 

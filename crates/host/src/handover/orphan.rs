@@ -13,7 +13,11 @@ use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
 /// Dropping it kills the process.
-pub struct Orphan(AsyncFd<OwnedFd>);
+pub struct Orphan {
+    descriptor: AsyncFd<OwnedFd>,
+    /// The intermediate process, which has exited. After `process_group(0)`, this is the id of the orphan's group.
+    pub spawned_pid: Pid,
+}
 
 impl Orphan {
     /// Blocks until the program has been loaded.
@@ -27,30 +31,31 @@ impl Orphan {
                 pid => libc::_exit((&pid_writer).write_all(&pid.to_ne_bytes()).is_err().into()),
             });
         }
-        command.spawn()?.wait()?;
+        let mut child = command.spawn()?;
+        child.wait()?;
         drop(command);
         let mut pid = [0; size_of::<libc::pid_t>()];
         pid_reader.read_exact(&mut pid)?;
         let pid = Pid::from_raw(libc::pid_t::from_ne_bytes(pid)).ok_or(io::ErrorKind::InvalidData)?;
         let descriptor = pidfd_open(pid, PidfdFlags::empty())?;
         // SAFETY: an `OwnedFd` stays open and unchanged until it is dropped.
-        Ok(Self(unsafe { AsyncFd::register_with_interest(descriptor, Interest::READABLE) }?))
+        let descriptor = unsafe { AsyncFd::register_with_interest(descriptor, Interest::READABLE) }?;
+        Ok(Self { descriptor, spawned_pid: Pid::from_child(&child) })
     }
 
-    pub fn request_stop(&self) {
+    pub fn send_signal(&self, signal: Signal) {
         // An error means that it has exited.
-        let _ = pidfd_send_signal(&self.0, Signal::TERM);
+        let _ = pidfd_send_signal(&self.descriptor, signal);
     }
 
     pub async fn wait_for_exit(&self) {
-        drop(self.0.readable().await);
+        drop(self.descriptor.readable().await);
     }
 }
 
 impl Drop for Orphan {
     fn drop(&mut self) {
-        // An error means that it has exited.
-        let _ = pidfd_send_signal(&self.0, Signal::KILL);
+        self.send_signal(Signal::KILL);
     }
 }
 

@@ -151,7 +151,7 @@ impl ControlSocket {
             self.is_awaited_by_init |= tokio::task::spawn_blocking(move || is_awaited_by_init(command_pid)).await?;
             if self.is_awaited_by_init {
                 rustix::process::set_child_subreaper(Some(rustix::process::getpid()))?;
-                // A signal to this process's group would otherwise reach the successor twice, which aborts its stop.
+                // The group tells the successors from the other children of this process.
                 command.process_group(0).env(SUBREAPER_VARIABLE, std::process::id().to_string());
             }
             let child = tokio::task::spawn_blocking(move || Orphan::spawn(command)).await?;
@@ -373,7 +373,8 @@ impl Mover {
         let _permit = self.permits.acquire().await;
         export.disk().prepare_handover().await;
         exports.engine.wait_for_checkpoints(export.disk()).await;
-        if export.get_phase() != Phase::Serving || is_peer_closed(&*self.stream.lock().await) {
+        let is_serving = export.get_phase() == Phase::Serving && !export.disk().is_released_to_wake();
+        if !is_serving || is_peer_closed(&*self.stream.lock().await) {
             return Ok(false);
         }
         let started_at = Instant::now();

@@ -7,7 +7,7 @@ use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 use wakedisk_api::{ErrorKind, Limits, Protocol, ReleaseReason, SleepQuery, WakeRequest};
 use wakedisk_block::{BLOCK_SIZE, BlockDevice};
-use wakedisk_host::{ExportSource, SocketOptions};
+use wakedisk_host::{ExportSource, SocketOptions, shut_down};
 use wakedisk_sim::{Fault, Method};
 
 use crate::DISK_SIZE;
@@ -87,6 +87,45 @@ async fn holder_serves_no_request_between_its_provisional_release_and_the_wake()
         run_at_step(1, async { gate.cancel() }),
     );
     assert!(read.is_err() && write.is_err() && flush.is_err(), "{write:?} {flush:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn conditional_wake_is_no_loss_for_the_holder_or_its_stop() {
+    for is_stop_queued in [false, true] {
+        let [holder, waker] = start_fast_hosts(&Cluster::default()).await;
+        let (_, query) = create_limited_disk(&holder, Protocol::Nbd).await;
+        // The holder sees the wake's swap only once its stop has begun.
+        let gate = CancellationToken::new();
+        let fault = Fault::Hold(gate.clone());
+        holder.connection.set_interceptor(move |request| {
+            (request.method == Method::Get && request.key.starts_with("heads/")).then(|| fault.clone())
+        });
+        waker.client.wake_disk("disk", &create_forced_wake(&query)).await.unwrap();
+        let (exports, name) = (&holder.daemon.exports, "disk".parse().unwrap());
+        let delay_stop = exports.run_exclusively(&name, async move |_, _| {
+            sleep(Duration::from_secs(if is_stop_queued { 10 } else { 0 })).await;
+            Ok(())
+        });
+        let (_, result, ()) =
+            tokio::join!(delay_stop, run_at_step(1, shut_down(exports)), run_at_step(2, async { gate.cancel() }));
+        assert!(result.is_ok(), "is_stop_queued={is_stop_queued}: {result:?}");
+        let metrics = holder.client.get_metrics().await.unwrap();
+        assert!(metrics.contains("lost_exports_total 0") && metrics.contains("fenced_disks_total 0"), "{metrics}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn conditional_wake_from_an_unresponsive_holder_returns_the_content_without_its_unflushed_writes() {
+    let [holder, waker] = start_fast_hosts(&Cluster::default()).await;
+    let (device, query) = create_limited_disk(&holder, Protocol::Nbd).await;
+    device.write(0, DATA.into()).await.unwrap();
+    holder.process.pause();
+    waker.client.wake_disk("disk", &create_forced_wake(&query)).await.unwrap();
+    assert!(read_first_block(&waker).await == [0; BLOCK_SIZE]);
+    assert_eq!(get_release_reason(&waker).await, ReleaseReason::Takeover);
+    holder.process.resume();
+    assert!(device.flush().await.is_err());
+    assert!(holder.client.get_metrics().await.unwrap().contains("fenced_disks_total 1"));
 }
 
 #[tokio::test(start_paused = true)]

@@ -3,6 +3,7 @@
 mod adoption;
 mod processes;
 mod requests;
+mod supervision;
 
 use std::process::Command;
 use std::time::Duration;

@@ -29,7 +29,7 @@ use super::Disk;
 use super::compaction::PendingRewrite;
 use super::head_edit::HeadEdit;
 use super::layers::Layers;
-use super::state::{CloseCause, Phase};
+use super::state::{Access, CloseCause, Phase};
 use crate::bucket::{ContentVersion, HeadStore, SnapshotLoad, SnapshotQuery, StoredHead};
 use crate::config::EngineConfig;
 use crate::error::{EngineError, Result};
@@ -299,6 +299,9 @@ impl Checkpointer {
         let disk = &self.disk;
         match &cause {
             CloseCause::Released => {}
+            CloseCause::Fenced if disk.state.lock().access == Access::Paused => {
+                tracing::info!(disk = %disk.name(), "a forced wake has taken the released disk");
+            }
             CloseCause::Fenced => {
                 tracing::warn!(disk = %disk.name(), "disk was taken over");
                 self.services.counters.fenced_disk_count.fetch_add(1, Relaxed);

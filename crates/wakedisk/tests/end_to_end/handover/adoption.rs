@@ -1,11 +1,16 @@
 //! Disks that the successor cannot serve at once, or never receives.
 
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
 
 use rustix::process::{Resource, Rlimit, getrlimit, prlimit};
+use serde::de::IgnoredAny;
+use serde_json::json;
+use tokio::net::UnixStream;
 use wakedisk_api::Attachment;
 use wakedisk_block::BlockDevice;
 use wakedisk_dev_cluster::Process;
+use wakedisk_export::{receive_message, send_message};
 
 use super::*;
 
@@ -80,14 +85,8 @@ async fn disk_waits_for_free_descriptors_in_the_successor() {
     }
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn command_reports_a_disk_that_the_successor_could_not_receive() {
-    let fixture = Fixture::start(StoreKind::DevStore, 1).await;
-    let (host, (_, moved)) = (fixture.get_host(0), write_unflushed(&fixture, Protocol::Nbd).await);
-    let (stalled, _client) = stall_one_disk(&fixture, FaultKind::Disconnect).await;
-    let (mut command, predecessor) = (build_upgrade_command(&fixture), host.get_process());
-    let upgrade = tokio::task::spawn_blocking(move || command.output().unwrap());
-    wait_for_first_adoption(&predecessor).await;
+/// Returns the process that `wakedisk upgrade` has started for `predecessor`.
+fn find_successor(predecessor: &Process) -> Successor {
     // The path of the successor's executable has no symbolic links, so it can differ.
     let read_arguments = |pid: &str| {
         let command = fs::read(format!("/proc/{pid}/cmdline")).unwrap_or_default();
@@ -96,7 +95,44 @@ async fn command_reports_a_disk_that_the_successor_could_not_receive() {
     let expected = [&read_arguments(&predecessor.pid().to_string())[..], b"--replace\0"].concat();
     let mut pids = fs::read_dir("/proc").unwrap().map(|entry| entry.unwrap().file_name().into_string().unwrap());
     let pid = pids.find(|pid| read_arguments(pid) == expected).unwrap();
-    let successor = Successor(Pid::from_raw(pid.parse().unwrap()).unwrap());
+    Successor(Pid::from_raw(pid.parse().unwrap()).unwrap())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn command_reports_a_disk_that_the_successor_could_not_receive() {
+    let fixture = Fixture::start(StoreKind::DevStore, 2).await;
+    let (host, (_, moved)) = (fixture.get_host(0), write_unflushed(&fixture, Protocol::Nbd).await);
+    let (stalled, _client) = write_unflushed(&fixture, Protocol::VhostUserBlk).await;
+    // Unlike a flush, this leaves no checkpoint for the hand-over's preparation, which the fault would stall.
+    host.client().create_snapshot(&stalled.disk, "base").await.unwrap();
+    let fault = Fault::new(FaultKind::Disconnect).with_client(host.access_key_id());
+    let fault = fault.with_request_kind(RequestKind::Put).with_key_containing("heads/vhost-user-blk/");
+    fixture.get_store_control().add_fault(&fault).await.unwrap();
+    let (mut command, predecessor) = (build_upgrade_command(&fixture), host.get_process());
+    let upgrade = tokio::task::spawn_blocking(move || command.output().unwrap());
+    wait_for_first_adoption(&predecessor).await;
+    let _successor = find_successor(&predecessor);
+    let attachment = fixture.wake_disk(&stalled.disk, 1, true).await;
+    fixture.get_store_control().clear_faults().await.unwrap();
+
+    let output = upgrade.await.unwrap();
+    let report: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!((output.status.code(), &report["lost_disks"]), (Some(1), &serde_json::json!([stalled.disk])));
+    assert_eq!(report["moved_disk_count"], 1);
+    assert_eq!(moved.read(0, DATA.len()).await.unwrap(), DATA);
+    let client = wakedisk_nbd::Client::connect(&attachment.uri).await.unwrap();
+    assert_eq!(client.read(0, DATA.len()).await.unwrap(), DATA);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn command_names_the_disks_of_a_successor_that_dies_without_descriptors() {
+    let fixture = Fixture::start(StoreKind::DevStore, 1).await;
+    let (host, (_, moved)) = (fixture.get_host(0), write_unflushed(&fixture, Protocol::Nbd).await);
+    let (stalled, _client) = stall_one_disk(&fixture, FaultKind::Disconnect).await;
+    let (mut command, predecessor) = (build_upgrade_command(&fixture), host.get_process());
+    let upgrade = tokio::task::spawn_blocking(move || command.output().unwrap());
+    wait_for_first_adoption(&predecessor).await;
+    let successor = find_successor(&predecessor);
     set_descriptor_limit(successor.0, Some(3));
     fixture.get_store_control().clear_faults().await.unwrap();
 
@@ -127,4 +163,76 @@ async fn disk_whose_predecessor_died_after_its_swap_is_released() {
     host.switch_to(successor).await.unwrap();
     wait_until("the release of the disk", async || get_disk().await.state == DiskState::Asleep).await;
     moved.write(0, DATA).await.and(moved.flush().await).unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn disk_that_a_conditional_wake_has_taken_is_not_reported_as_lost() {
+    let fixture = Fixture::start(StoreKind::DevStore, 2).await;
+    let (holder, waker) = (fixture.get_host(0), fixture.get_host(1));
+    // For each disk, the hand-over races the task that closes its export.
+    let mut requests = Vec::new();
+    for name in (0..12).map(|index| format!("disk-{index}")) {
+        let if_content_version = holder.client().create_disk(&name, DISK_SIZE).await.unwrap().disk.content_version;
+        fixture.wake_disk(&name, 0, false).await;
+        requests.push((name, WakeRequest { force: true, if_content_version, ..WakeRequest::default() }));
+    }
+    // The holder sees the wakes only once its hand-over has begun.
+    let fault = Fault::new(FaultKind::Disconnect).with_client(holder.access_key_id());
+    let fault = fault.with_request_kind(RequestKind::Get).with_key_containing("heads/disk-");
+    fixture.get_store_control().add_fault(&fault).await.unwrap();
+    for (name, request) in requests {
+        waker.client().wake_disk(&name, &request).await.unwrap();
+    }
+    let (mut command, predecessor) = (build_upgrade_command(&fixture), holder.get_process());
+    let upgrade = tokio::task::spawn_blocking(move || command.output().unwrap());
+    wait_until("the hand-over", async || predecessor.read_log_tail().contains("is_draining=true")).await;
+    let _successor = find_successor(&predecessor);
+    fixture.get_store_control().clear_faults().await.unwrap();
+    let output = upgrade.await.unwrap();
+    let report: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!((output.status.code(), &report["lost_disks"]), (Some(0), &serde_json::json!([])));
+}
+
+/// The test is the successor, since only a block device can make a real one refuse a disk.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn disk_that_the_adoption_report_omits_is_reported_as_lost() {
+    #[derive(serde::Deserialize)]
+    struct Resources {
+        cache_version: (u128, u64),
+    }
+    #[derive(serde::Serialize)]
+    struct Ready {
+        log_id: u128,
+        version: &'static str,
+        has_adoption_report: bool,
+    }
+    #[derive(serde::Deserialize)]
+    enum Transfer {
+        Begin(IgnoredAny),
+        Disk(IgnoredAny),
+        Done,
+    }
+    let fixture = Fixture::start(StoreKind::DevStore, 1).await;
+    let (host, _guests) = (fixture.get_host(0), create_guests(&fixture, 2).await);
+    let (directory, marker_path) = (host.get_socket_directory(), fixture.cluster.directory().join("is-started"));
+    let script_path = fixture.cluster.directory().join("successor");
+    let script = format!("#!/bin/sh\ntouch {0}\nwhile [ -e {0} ]; do sleep 0.1; done\n", marker_path.display());
+    fs::write(&script_path, script).unwrap();
+    fs::set_permissions(&script_path, fs::Permissions::from_mode(0o700)).unwrap();
+    let act_as_successor = async {
+        wait_until("the start of the successor", async || marker_path.exists()).await;
+        let stream = &mut UnixStream::connect(directory.join("wakedisk.control")).await.unwrap();
+        let store = fixture.cluster.store_access();
+        let store_name = format!("{} at {}", store.url, store.endpoint);
+        send_message(stream, &json!({"Replace": {"max_protocol_version": 1, "store_name": store_name}})).await.unwrap();
+        let resources = receive_message::<Result<Resources, String>>(stream).await.unwrap().unwrap();
+        // Any log of the store will do.
+        let ready = Ready { log_id: resources.cache_version.0, version: "test", has_adoption_report: true };
+        send_message(stream, &ready).await.unwrap();
+        while !matches!(receive_message(stream).await.unwrap(), Transfer::Done) {}
+        send_message(stream, &json!({"adopted_disks": ["disk-0"]})).await.unwrap();
+    };
+    let (report, ()) = tokio::join!(wakedisk_host::request_upgrade(&directory, script_path), act_as_successor);
+    let report = report.unwrap();
+    assert_eq!((report.moved_disk_count, report.lost_disks), (1, vec!["disk-1".to_owned()]));
 }
