@@ -10,7 +10,8 @@ the creation of its head. `fsck` names the pin of a lost successor, also if a ne
 
 **Cost.** Up to five LISTs before the release of an abandoned pin. The data of a lost fork stays until the operator deletes its pin.
 
-**Remainder.** A lost fork without any of these leaves the same objects as an interrupted `create --from`.
+**Remainder.** A lost fork without any of these leaves the same objects as an interrupted `create --from`. GC releases its pin,
+and its reads fail after the head is restored: `fencing/collector_erases_data_of_lost_fork.py`.
 
 **Tests.** `fencing/collector_erases_data_of_lost_successor.py`, `collection_keeps_the_pin_of_a_fork_whose_head_is_lost` and
 `data_of_a_lost_successor_is_collected_once_its_pin_is_deleted`.

@@ -16,6 +16,7 @@ pass before its fault.
 
 **Remainder.** A copy that has the host's last heartbeat passes for the original if the host continues there before a takeover. So can one
 that replication still updates with earlier heartbeats. Hosts of 0.3.0 lack the rule.
+`fencing/host_on_current_copy_deletes_records.py` shows the first case: the original's disk fails with `damaged`.
 
 **Rejected.** Refusing bindings for a sealed log. The moved host passes them before it learns of the seal, and so does one of 0.3.0.
 

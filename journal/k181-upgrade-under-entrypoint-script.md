@@ -19,6 +19,7 @@ The first version trusted every subreaper, also `tini -s`. For 0.3.0 it still tr
 
 **Cost.** The first process keeps its idle memory. **Limits.** A subreaper, or for 0.3.0 any script, that runs the command itself and then exits with
 the daemon still ends the container. `host --replace` always makes the daemon exit, as documented.
+`api/upgrade_by_subreaper_loses_writes.py` shows the subreaper's case: `upgrade` succeeds, and all unflushed writes are lost.
 
 **Tests.** `daemon_in_a_container_outlives_its_successors_and_passes_signals_to_them`, which replaces the refusal of init's child in
 `main_process_of_a_container_refuses_an_upgrade`; `upgrade_of_0_3_0_as_the_main_process_of_a_container_is_refused`; and

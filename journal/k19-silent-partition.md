@@ -25,9 +25,14 @@ flush takes 0.9 s (one run, on a machine with a load average of 150 on 32 cores)
 
 **Cost.** None while no lane is stuck. Added lanes stay until the log ends, and a takeover seals each of them.
 
-**What remains.** Flushes still pause for about a second, until a heartbeat has published new lanes. By the formula, a quarter of the store
-that stays silent uses up the lanes after about four minutes. Flushes also stall if the silent partition has the log's descriptor, and a
-disk's do if they wait for a pack there. Skipping a slot would change the protocol, and was not tried.
+**What remains.** Flushes still pause for about a second, until a heartbeat has published new lanes. A disk's flushes stall if they wait
+for a pack in the silent partition. Skipping a slot would change the protocol, and was not tried. Two more cases were measured on the
+real binary, with 20 disks and one of four shards paused:
+
+- The lanes are used up after five minutes (one run), or within 20 s with `--put-budget=2000`, as in
+  `crashes/long_silence_of_shard_stalls_flushes.py`. Nearly all flushes then stall.
+- If the shard has the log's descriptor, each disk completes no flush for 14 to 29 s of a pause of 30 s:
+  `crashes/silent_descriptor_shard_stalls_flushes.py`. The disks stall at different times, so the host's longest gap is only 3 to 5 s.
 
 **Wrong guess.** The first test measured the longest time without any completed flush. It passed without the fix, because checkpoints
 complete some flushes.

@@ -33,5 +33,16 @@ The first version also outlined small disks if the limit was tiny, which `peers_
 shares. A disk now needs an index of 256 KiB for that. A review also found that a window ended early, possibly within a sequence, if
 only a log store that had stalled had its first record.
 
+**Remainder.** The passes bound the reservations, but not the RSS, which still grows with the log. With a limit of 64 MiB and a page
+cache of 8 MiB, [Sizing](../docs/operation.md#sizing) allows 137 MiB. The sampled reservations were at most 12 MiB.
+
+| Log, MiB | 10 | 100 | 200 | 400 |
+|---|---|---|---|---|
+| Growth of the peak RSS, MiB (one run each) | 37 | 100 | 167 | 316 |
+| With `MIMALLOC_PURGE_DELAY=0` | | | 117 | 254 |
+
+The allocator's delayed purges thus explain only a part. The uncharged memory has not been identified.
+`crashes/takeover_rss_exceeds_memory_bound.py` shows it.
+
 **Tests.** `concurrent_takeovers_keep_their_indexes_within_the_memory_limit`, those in `rules/recovery/passes.rs`, and
 `crashes/single_takeover_exceeds_memory_limit.py`.

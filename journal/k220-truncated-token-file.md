@@ -12,6 +12,7 @@ reads a changed file again after 100 ms, since one read can mix two versions. A 
 
 **Limits.** A host that starts still accepts such a file: it equals a complete one that release 0.3.0 accepts, and a refusal
 would leave suspended guests waiting. A writer that overwrites without truncating first, and then stalls, can leave any content.
+`api/truncated_token_file_widens_scope_at_start.py` shows the first limit.
 
 **Tests.** `truncated_file_grants_nothing_that_the_complete_file_does_not`, `read_that_mixes_two_versions_of_the_token_file_is_not_loaded`
 and `running_hosts_use_new_tokens_and_certificates`.
