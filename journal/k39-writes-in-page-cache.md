@@ -55,8 +55,7 @@ A failure before the removal [leaves the disk awake](k167-failed-second-flush.md
 **Cost.** A background write of a mounted filesystem, such as that of ext4's lazy initialization, also fails a sleep if it falls between the
 last flush and the check. A device that cannot be flushed, such as an inactive RAID array, fails the command with the disk awake.
 
-**Limits.** A store to a mapping still completes after the removal, and its `msync` fails. With `queue/iostats` set to 0, a
-filesystem's late writes are not noticed. A loop device is missed if the daemon cannot see its backing file.
+**Limits.** A store to a mapping still completes after the removal, and its `msync` fails. K240 to K244 were found in this fix.
 
 **Tests.** `page_cache_of_stacked_devices_is_in_a_fork_and_survives_a_sleep`, `page_cache_that_is_written_during_a_sleep_fails_it`
 and `guests/sleep_misses_mapped_writes.py`.

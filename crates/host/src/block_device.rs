@@ -3,6 +3,8 @@
 //! The kernel gives `/dev/nbdN` to another disk after a sleep, so that path is never handed out.
 
 mod flush_process;
+mod loop_device;
+mod mounts;
 mod request_monitor;
 mod volume;
 

@@ -9,6 +9,7 @@ use wakedisk_api::{Attachment, ErrorKind, ExportStatus, Limits, Protocol};
 use wakedisk_block::BlockDevice;
 use wakedisk_engine::{Disk, EngineConfig};
 
+use crate::block_device::StackedFailure;
 use crate::error::{HostError, HostResult};
 use crate::metered_device::MeteredDevice;
 use crate::sockets::{DetachedSocket, GuestSocket, SocketOptions, Sockets};
@@ -92,10 +93,15 @@ impl Export {
     }
 
     /// Like [`Self::close`], but the guest can continue once the next process has resumed the disk. Returns the result
-    /// of `get_time` from just before the connection closed.
-    pub async fn suspend(&self, get_time: impl FnOnce() -> Duration) -> anyhow::Result<Duration> {
+    /// of `get_time` from just before the connection closed. Awaits `barrier` once no flush of the page cache can run.
+    pub async fn suspend(
+        &self,
+        barrier: impl Future<Output = ()>,
+        get_time: impl FnOnce() -> Duration,
+    ) -> anyhow::Result<Duration> {
         // A flush process would wait for the next daemon, which a service manager starts only once that has exited.
         let _guard = self.page_cache_lock.write().await;
+        barrier.await;
         self.begin_draining(Phase::Closing);
         let suspended_at = get_time();
         self.socket.clone().suspend().await.map(|()| suspended_at)
@@ -114,12 +120,31 @@ impl Export {
         self.run_page_cache_flush(self.socket.clone().flush_page_cache()).await
     }
 
+    /// Like [`Self::flush_page_cache`], but leaves a [`StackedFailure`] to [`Self::try_close`], which ends the attachment.
+    pub async fn flush_page_cache_before_close(&self) -> HostResult<()> {
+        let flush = async {
+            match self.socket.clone().flush_page_cache().await {
+                Err(error) if error.downcast_ref() == Some(&StackedFailure::FailedFlush) => Ok(()),
+                result => result,
+            }
+        };
+        match self.run_page_cache_flush(flush).await {
+            Err(_) if self.disk().is_fenced() => Ok(()),
+            result => result,
+        }
+    }
+
     async fn run_page_cache_flush(&self, flush: impl Future<Output = anyhow::Result<()>>) -> HostResult<()> {
         let has_lost_write = || self.device.has_failed_writeback.load(Ordering::Relaxed) && !self.disk().is_fenced();
         let is_writable = || self.get_phase() == Phase::Serving && self.disk().get_status().failure.is_none();
         match if is_writable() { flush.await } else { Ok(()) } {
             Err(error) if is_writable() || has_lost_write() => {
                 let message = format!("disk {} lacks writes of the host's page cache: {error:#}", self.disk().name());
+                // A later flush would succeed without those writes.
+                if error.downcast_ref() == Some(&StackedFailure::DroppedWrites) {
+                    tracing::error!(disk = %self.disk().name(), error = format!("{error:#}"), "ending the attachment");
+                    self.disk().abandon_attachment().await;
+                }
                 Err(HostError::new(ErrorKind::Internal, message))
             }
             _ => Ok(()),

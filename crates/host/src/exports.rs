@@ -7,6 +7,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::time::Instant;
+use tokio_util::task::task_tracker::{TaskTracker, TaskTrackerToken};
 use wakedisk_api::{Attachment, ErrorKind, Limits, Protocol, WakeRequest};
 use wakedisk_engine::{
     AttachmentId, ContentVersion, Disk, DiskInfo, DiskName, Engine, EngineError, LogId, RequestScope, WakeMode,
@@ -457,7 +458,7 @@ impl Exports {
                 // A sleep that is refused from the start lets no request exceed the limits.
                 check_version()?;
                 let _bypass = export.device.limiter.begin_bypass();
-                export.flush_page_cache().await?;
+                export.flush_page_cache_before_close().await?;
                 // The flush can outlast the request, whose caller then expects the guest to continue.
                 self.engine.check_request_scope()?;
                 check_version()?;
@@ -504,14 +505,29 @@ impl Exports {
         T: Send + 'static,
         F: Future<Output = HostResult<T>> + Send + 'static,
     {
+        self.run_on_exports_with_tokens(move |this, export, _token| operation(this, export)).await
+    }
+
+    /// Like [`Self::run_on_exports`]. The tokens share a closed tracker, so an operation can wait until all are dropped.
+    pub async fn run_on_exports_with_tokens<T, F>(
+        self: &Arc<Self>,
+        operation: impl Fn(Arc<Self>, Arc<Export>, TaskTrackerToken) -> F + Clone + Send + 'static,
+    ) -> Vec<(DiskName, HostResult<T>)>
+    where
+        T: Send + 'static,
+        F: Future<Output = HostResult<T>> + Send + 'static,
+    {
         let names: BTreeSet<DiskName> = {
             let state = self.state.lock();
             state.exports.keys().chain(state.disk_locks.keys()).cloned().collect()
         };
-        let results = join_all(names.iter().map(|name| {
+        let tracker = TaskTracker::new();
+        let tokens: Vec<_> = names.iter().map(|_| tracker.token()).collect();
+        tracker.close();
+        let results = join_all(names.iter().zip(tokens).map(|(name, token)| {
             let operation = operation.clone();
             self.run_exclusively(name, async move |this, name| match this.get_export(&name) {
-                Some(export) => operation(this, export).await.map(Some),
+                Some(export) => operation(this, export, token).await.map(Some),
                 None => Ok(None),
             })
         }))

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use futures::future::{BoxFuture, join_all};
+use tokio_util::task::task_tracker::TaskTrackerToken;
 use wakedisk_api::{ApiError, ErrorKind, Protocol};
 use wakedisk_engine::{AttachmentId, DiskName, WakeMode};
 
@@ -29,7 +30,7 @@ pub async fn shut_down(exports: &Arc<Exports>) -> anyhow::Result<()> {
     exports.begin_shutdown();
     let mut skipped_exports = exports.list_exports();
     let mut failure_count = 0;
-    for (name, result) in exports.run_on_exports(suspend_export).await {
+    for (name, result) in exports.run_on_exports_with_tokens(suspend_export).await {
         skipped_exports.retain(|export| *export.disk().name() != name);
         if let Err(error) = result {
             tracing::error!(disk = %name, error = %error.into_api_error(), "cannot suspend the disk");
@@ -47,8 +48,8 @@ pub async fn shut_down(exports: &Arc<Exports>) -> anyhow::Result<()> {
     cordon_result
 }
 
-async fn suspend_export(exports: Arc<Exports>, export: Arc<Export>) -> HostResult<()> {
-    let result = suspend_and_record(&exports, &export).await;
+async fn suspend_export(exports: Arc<Exports>, export: Arc<Export>, token: TaskTrackerToken) -> HostResult<()> {
+    let result = suspend_and_record(&exports, &export, token).await;
     if result.is_err() {
         export.close().await;
     }
@@ -56,14 +57,22 @@ async fn suspend_export(exports: Arc<Exports>, export: Arc<Export>) -> HostResul
     if export.disk().is_released_to_wake() { Ok(()) } else { result }
 }
 
-async fn suspend_and_record(exports: &Exports, export: &Export) -> HostResult<()> {
+async fn suspend_and_record(exports: &Exports, export: &Export, token: TaskTrackerToken) -> HostResult<()> {
     let disk = export.disk();
     export.device.limiter.bypass_permanently();
     // The machine may be about to power off. After a failure the page cache keeps its writes for the next process.
     if let Err(error) = export.flush_page_cache().await {
         tracing::error!(disk = %disk.name(), error = %error.into_api_error(), "cannot flush the page cache");
     }
-    let suspension = export.suspend(|| exports.engine.get_boot_time()).await;
+    // Another disk's flush of a volume that also spans this device would wait for the next process.
+    let barrier = async move {
+        let tracker = token.task_tracker().clone();
+        drop(token);
+        if export.device.has_page_cache {
+            tracker.wait().await;
+        }
+    };
+    let suspension = export.suspend(barrier, || exports.engine.get_boot_time()).await;
     let suspended_at = suspension.map_err(|error| HostError::new(ErrorKind::Internal, format!("{error:#}")))?;
     let info = match export.device.has_page_cache {
         true => exports.engine.suspend_disk_with_page_cache(disk.name()).await?,

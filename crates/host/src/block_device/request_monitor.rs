@@ -49,7 +49,7 @@ impl RequestMonitor {
 /// Returns whether the kernel may have to read from the device to write out what it has cached for it.
 fn has_reading_writeback(attachment_id: AttachmentId) -> anyhow::Result<bool> {
     let Some(device) = HostDevice::find(attachment_id)? else { return Ok(false) };
-    for volume in Volume::list_all(device.kernel_device.get_device_number()?)? {
+    for volume in Volume::list_all(device.kernel_device.get_device_number()?, None)? {
         if volume.is_stacked || volume.has_writable_filesystem()? {
             return Ok(true);
         }

@@ -1,13 +1,19 @@
 //! The block devices through which writes can reach a host block device, according to sysfs.
 
 use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
-use rustix::fs::{AtFlags, CWD, Dev, FileType, Mode, StatxFlags};
+use rustix::fs::{CWD, Dev, FileType, Mode};
+
+use super::loop_device::{LoopDevice, list_loop_devices};
+use super::mounts::{Mount, list_mounts};
 
 /// The indexes of `write sectors` and `discard sectors` in a block device's `stat` file.
 const WRITE_STAT_INDEXES: [usize; 2] = [6, 13];
+const WRITE_REQUEST_STAT_INDEX: usize = 4;
 
 /// A block device with its own page cache, and possibly a filesystem.
 pub struct Volume {
@@ -20,26 +26,28 @@ pub struct Volume {
 
 impl Volume {
     /// Returns the device `number`, its partitions and the devices stacked on either. Each precedes those that it writes to.
-    pub fn list_all(number: Dev) -> anyhow::Result<Vec<Self>> {
+    /// See [`list_loop_devices`] for `node_path`.
+    pub fn list_all(number: Dev, node_path: Option<&Path>) -> anyhow::Result<Vec<Self>> {
         let mut volumes = Vec::new();
-        Self::collect_tree(&format_sysfs_path(number), false, &list_loop_devices()?, &mut volumes)?;
+        Self::collect_tree(&format_sysfs_path(number), false, &list_loop_devices(node_path)?, &mut volumes)?;
         Ok(volumes)
     }
 
     fn collect_tree(
         path: &Path,
         is_stacked: bool,
-        loop_devices: &[(PathBuf, Dev)],
+        loop_devices: &[LoopDevice],
         volumes: &mut Vec<Self>,
     ) -> anyhow::Result<()> {
-        let text = fs::read_to_string(path.join("dev"))?;
-        let (major, minor) = text.trim().split_once(':').context("sysfs has an invalid device number")?;
-        let number = rustix::fs::makedev(major.parse()?, minor.parse()?);
+        let number = read_device_number(path)?;
         for entry in fs::read_dir(path.join("holders"))? {
             Self::collect_tree(&entry?.path(), true, loop_devices, volumes)?;
         }
-        for (loop_path, _) in loop_devices.iter().filter(|(_, backing_number)| *backing_number == number) {
-            Self::collect_tree(loop_path, true, loop_devices, volumes)?;
+        // Recursing with only the other loop devices prevents a cycle.
+        let (own_devices, other_devices): (Vec<_>, Vec<_>) = (loop_devices.iter().cloned())
+            .partition(|device| device.backing_number == number || is_same_btrfs(number, device.backing_number));
+        for device in own_devices {
+            Self::collect_tree(&device.sysfs_path, true, &other_devices, volumes)?;
         }
         for entry in fs::read_dir(path)? {
             let path = entry?.path();
@@ -51,64 +59,101 @@ impl Volume {
         Ok(())
     }
 
-    /// Opens it through a temporary node beside `node_path`, since only root may open the one in `/dev`.
     pub fn open_beside(&self, node_path: &Path) -> anyhow::Result<File> {
-        let node_path = node_path.with_extension(std::process::id().to_string());
-        // A process with the same id may have been killed here.
-        let _ = fs::remove_file(&node_path);
-        rustix::fs::mknodat(CWD, &node_path, FileType::BlockDevice, Mode::RUSR, self.number)?;
-        let file = File::open(&node_path);
-        fs::remove_file(&node_path)?;
-        file.with_context(|| format!("cannot open {}", self.name))
+        open_device_beside(self.number, node_path).with_context(|| format!("cannot open {}", self.name))
+    }
+
+    pub fn is_loop_device(&self) -> bool {
+        self.name.starts_with("loop")
+    }
+
+    fn list_own_mounts(&self) -> io::Result<Vec<Mount>> {
+        let is_own_btrfs = |source| rustix::fs::stat(source).is_ok_and(|stat| is_same_btrfs(self.number, stat.st_rdev));
+        let (number, mut mounts) = (format_number(self.number), list_mounts()?);
+        mounts.retain(|mount| mount.device == number || mount.btrfs_source.clone().is_some_and(is_own_btrfs));
+        Ok(mounts)
     }
 
     /// A filesystem that only another mount namespace has counts as writable.
     pub fn has_writable_filesystem(&self) -> anyhow::Result<bool> {
-        let (number, mounts) = (format_number(self.number), fs::read("/proc/self/mountinfo")?);
-        if let Some(line) =
-            String::from_utf8_lossy(&mounts).lines().find(|line| line.split(' ').nth(2) == Some(&number))
-        {
-            // The last field has the options of the superblock.
-            return Ok(line.rsplit(' ').next().is_some_and(|options| options.starts_with("rw")));
+        if let Some(mount) = self.list_own_mounts()?.first() {
+            return Ok(mount.is_writable);
         }
         let has_entry = fs::read_dir("/sys/fs")?.flatten().any(|entry| entry.path().join(&self.name).exists());
         Ok(has_entry || find_btrfs(self.number).is_some())
     }
 
-    /// Writes out the btrfs that uses it, if there is one. `BLKFLSBUF` does not find that.
-    pub fn sync_btrfs(&self) -> anyhow::Result<()> {
-        let Some(filesystem) = find_btrfs(self.number) else { return Ok(()) };
-        for line in String::from_utf8_lossy(&fs::read("/proc/self/mounts")?).lines() {
-            if let [source, target, "btrfs", ..] = line.split(' ').collect::<Vec<_>>()[..]
-                && rustix::fs::stat(source).is_ok_and(|stat| find_btrfs(stat.st_rdev).as_ref() == Some(&filesystem))
-                && let Ok(directory) = File::open(target.replace("\\040", " "))
-            {
-                return Ok(rustix::fs::syncfs(directory)?);
-            }
+    /// Opens a mount point of the btrfs that uses it, if there is one. `BLKFLSBUF` does not find that filesystem.
+    pub fn open_btrfs(&self) -> anyhow::Result<Option<File>> {
+        if find_btrfs(self.number).is_none() {
+            return Ok(None);
         }
-        anyhow::bail!("{} has a mounted btrfs, and the host daemon can open none of its mount points", self.name)
+        let directory = self.list_own_mounts()?.iter().find_map(|mount| File::open(&mount.target).ok());
+        directory.map(Some).with_context(|| {
+            format!("{} has a mounted btrfs, and the host daemon can open none of its mount points", self.name)
+        })
     }
+
+    /// Returns a text that changes with every counted write, and differs for a later device with the same name.
+    pub fn read_write_version(&self) -> Option<String> {
+        let inode = fs::metadata(format_sysfs_path(self.number)).ok()?.ino();
+        Some(format!("{inode} {}", read_written_sector_count(self.number).ok()?))
+    }
+
+    /// Returns the number of its write requests, which includes flush requests.
+    pub fn read_write_request_count(&self) -> Option<u64> {
+        sum_stat_fields(self.number, &[WRITE_REQUEST_STAT_INDEX]).ok()
+    }
+}
+
+/// Opens the device `number` through a temporary node beside `node_path`, since only root may open the one in `/dev`.
+pub fn open_device_beside(number: Dev, node_path: &Path) -> io::Result<File> {
+    let node_path = format_temporary_path(node_path);
+    // A process with the same id may have been killed here.
+    let _ = fs::remove_file(&node_path);
+    rustix::fs::mknodat(CWD, &node_path, FileType::BlockDevice, Mode::RUSR, number)?;
+    let file = File::open(&node_path);
+    fs::remove_file(&node_path)?;
+    file
+}
+
+pub fn format_temporary_path(path: &Path) -> PathBuf {
+    path.with_extension(std::process::id().to_string())
+}
+
+pub fn read_device_number(sysfs_path: &Path) -> anyhow::Result<Dev> {
+    let text = fs::read_to_string(sysfs_path.join("dev"))?;
+    let (major, minor) = text.trim().split_once(':').context("sysfs has an invalid device number")?;
+    Ok(rustix::fs::makedev(major.parse()?, minor.parse()?))
+}
+
+/// Returns whether the kernel updates [`read_written_sector_count`] for the device `number`.
+pub fn has_statistics(number: Dev) -> bool {
+    fs::read(format_iostats_path(number)).is_ok_and(|text| text.starts_with(b"1"))
+}
+
+/// Only root may do this.
+pub fn set_statistics(number: Dev, is_enabled: bool) -> io::Result<()> {
+    fs::write(format_iostats_path(number), u8::from(is_enabled).to_string())
+}
+
+fn format_iostats_path(number: Dev) -> PathBuf {
+    format_sysfs_path(number).join("queue/iostats")
 }
 
 /// Returns the sectors of all writes and discards that the device `number` has completed or failed.
 pub fn read_written_sector_count(number: Dev) -> anyhow::Result<u64> {
-    let text = fs::read_to_string(format_sysfs_path(number).join("stat"))?;
-    let read_field = |&index| Ok(text.split_whitespace().nth(index).context("`stat` is too short")?.parse::<u64>()?);
-    WRITE_STAT_INDEXES.iter().map(read_field).sum()
+    sum_stat_fields(number, &WRITE_STAT_INDEXES)
 }
 
-/// Returns the sysfs path of each loop device, and the device that is or contains its backing file. Neither has a holder.
-fn list_loop_devices() -> anyhow::Result<Vec<(PathBuf, Dev)>> {
-    let describe_device = |path: PathBuf| {
-        let backing_path = fs::read_to_string(path.join("loop/backing_file")).ok()?;
-        // The flag avoids a request to a network filesystem.
-        let stat = rustix::fs::statx(CWD, backing_path.trim_end(), AtFlags::STATX_DONT_SYNC, StatxFlags::TYPE).ok()?;
-        match FileType::from_raw_mode(stat.stx_mode.into()) {
-            FileType::BlockDevice => Some((path, rustix::fs::makedev(stat.stx_rdev_major, stat.stx_rdev_minor))),
-            _ => Some((path, rustix::fs::makedev(stat.stx_dev_major, stat.stx_dev_minor))),
-        }
-    };
-    Ok(fs::read_dir("/sys/block")?.flatten().filter_map(|entry| describe_device(entry.path())).collect())
+fn sum_stat_fields(number: Dev, indexes: &[usize]) -> anyhow::Result<u64> {
+    let text = fs::read_to_string(format_sysfs_path(number).join("stat"))?;
+    let read_field = |&index| Ok(text.split_whitespace().nth(index).context("`stat` is too short")?.parse::<u64>()?);
+    indexes.iter().map(read_field).sum()
+}
+
+fn is_same_btrfs(first_number: Dev, second_number: Dev) -> bool {
+    find_btrfs(first_number).is_some_and(|filesystem| find_btrfs(second_number) == Some(filesystem))
 }
 
 /// Returns the sysfs directory of the mounted btrfs that uses the device `number`.

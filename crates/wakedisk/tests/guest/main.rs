@@ -249,6 +249,14 @@ async fn page_cache_of_stacked_devices_is_in_a_fork_and_survives_a_sleep() {
 
 #[tokio::test]
 #[ignore = "needs the guest that prepare.sh builds"]
+async fn page_cache_of_a_volume_across_disks_fails_a_sleep_only_after_a_write() {
+    let modules = format!("{REPOSITORY}/target/guest/stacked-modules");
+    let inputs = ["dmsetup", "--", &modules].map(AsRef::as_ref);
+    Machine::run_host_scenario("SCENARIO=page-cache CASE=spanning-volume", &inputs, &[]).await;
+}
+
+#[tokio::test]
+#[ignore = "needs the guest that prepare.sh builds"]
 async fn page_cache_that_is_written_during_a_sleep_fails_it() {
     let writer = format!("{REPOSITORY}/target/guest/mapped-writer");
     Machine::run_host_scenario("SCENARIO=page-cache CASE=late-writes", &[writer.as_ref()], &[]).await;

@@ -23,7 +23,8 @@ send_fault_request() {
     nc 127.0.0.1 9000 | grep '^HTTP/1.. 20'
 }
 
-echo 0 >/proc/sys/vm/dirty_writeback_centisecs
+# With 0, Linux writes the first dirty page of a new device back at once.
+echo 360000 >/proc/sys/vm/dirty_writeback_centisecs
 if [ "$CASE" = failed-read ]; then start_store --dir /tmp/store; else start_store; fi
 case $CASE in
 deadline | journal) start_host 1 --request-deadline 5s --memory-limit 64M ;;
@@ -177,6 +178,32 @@ stacked)
     umount /second
     losetup -d /dev/loop1 || true
   done
+  ;;
+spanning-volume)
+  for module in /files/stacked-modules/*; do insmod "$module"; done
+  for name in second third; do wakedisk create "$name" --size 1G; done
+  printf '%s\n' "0 65536 linear $device 0" "65536 65536 linear $(wake_device second) 0" \
+    "131072 65536 linear $(wake_device third) 0" | dmsetup create --noudevsync volume
+  /bin/mke2fs -q -t ext4 -E lazy_itable_init=0 /dev/dm-0 64M
+  mount /dev/dm-0 /mnt
+  echo data >/mnt/file
+  wakedisk sleep disk
+  echo '# The volume has had no write since its last flush'
+  wakedisk sleep second
+  echo '# A write that cannot be flushed fails a snapshot, and ends the attachment only in a sleep'
+  dd if=/dev/zero of=/dev/dm-0 bs=1M seek=90 count=1 oflag=direct status=none
+  expect_failure wakedisk snapshot create third@first
+  dd if=/dev/dm-0 of=/dev/null bs=1M skip=90 count=1 iflag=direct status=none
+  wakedisk sleep third 2>&1 | grep discard-unflushed
+  wakedisk sleep third --discard-unflushed
+
+  echo '# A writeback error, which the kernel reports once, ends the attachment'
+  printf '%s\n' "0 65536 linear $(wake_device third) 0" '65536 65536 error' | dmsetup create --noudevsync other
+  exec 3<>/dev/dm-1
+  dd if=/dev/zero bs=1M seek=40 count=1 conv=notrunc status=none >&3
+  expect_failure wakedisk snapshot create third@second
+  wakedisk sleep third 2>&1 | grep discard-unflushed
+  wakedisk sleep third --discard-unflushed
   ;;
 late-writes)
   mapped-writer "$device" &
