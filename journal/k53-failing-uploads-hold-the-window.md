@@ -25,7 +25,7 @@ store. Once that is stored, the group's records are read again, and the result m
 are gone, the head is not swapped. Uploads now also end with their takeover's attempt; they used to outlive it.
 
 That costs a second read of those records, a second upload of the group's packs that were stored already, and one small pack of garbage
-for each group. A PUT that hangs instead of failing counts as persistent only at its second timeout.
+for each group. For PUTs that hang instead of failing, see [K192](k192-hung-packs-hold-the-takeover-memory.md).
 
 **Tests.** `failing_packs_of_one_disk_block_no_upload_of_another`,
 `failing_packs_of_one_disk_block_neither_its_log_nor_another_takeover`,

@@ -11,6 +11,7 @@ mod loss;
 mod lost_descriptor;
 mod machine;
 mod outline;
+mod passes;
 mod peers;
 mod progress;
 mod quorum;

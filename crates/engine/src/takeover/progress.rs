@@ -93,9 +93,13 @@ impl Takeover {
         self.progress.lock().1 = Instant::now();
     }
 
+    pub(super) fn get_progress_time(&self) -> Instant {
+        self.progress.lock().1
+    }
+
     /// Slowness is no `stall_cause`, which would justify discarding the log.
     pub(super) fn is_stalled(&self) -> bool {
-        self.get_stall_cause().is_some() || self.progress.lock().1.elapsed() >= PROGRESS_TIMEOUT
+        self.get_stall_cause().is_some() || self.get_progress_time().elapsed() >= PROGRESS_TIMEOUT
     }
 
     pub(super) fn describe_claim(&self, host_name: &str) -> Claim {

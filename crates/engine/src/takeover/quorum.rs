@@ -38,6 +38,10 @@ pub(super) struct ZonalRecovery<'a> {
     lost_members: Mutex<BTreeSet<(u32, usize)>>,
     /// The indices of the addresses at which the previous attempt could not read records.
     pub stalled_stores: Mutex<BTreeSet<usize>>,
+    /// Those at which any attempt of any pass could not.
+    pub failed_stores: Mutex<BTreeSet<usize>>,
+    /// By group index, the indices of the addresses that the previous pass did not wait for any longer.
+    silent_stores: Mutex<BTreeMap<usize, BTreeSet<usize>>>,
 }
 
 impl<'a> ZonalRecovery<'a> {
@@ -51,7 +55,14 @@ impl<'a> ZonalRecovery<'a> {
             groups,
             lost_members: Mutex::default(),
             stalled_stores: Mutex::default(),
+            failed_stores: Mutex::default(),
+            silent_stores: Mutex::default(),
         }
+    }
+
+    /// Makes the next attempt wait for every address again.
+    pub fn clear_silent_stores(&self) {
+        self.silent_stores.lock().clear();
     }
 
     /// Seals the lane groups, and adds their records to `index`. Waits while too many stores are unreachable.
@@ -109,6 +120,9 @@ impl<'a> ZonalRecovery<'a> {
         let is_member = |store_index: usize| group.iter_members().any(|member| member == store_index);
         // For each address that is still being read, when it last answered.
         let answered_at = &Mutex::new(vec![Some(Instant::now()); self.addresses.len()]);
+        let list_pending_stores =
+            || BTreeSet::from_iter((0..self.addresses.len()).filter(|index| answered_at.lock()[*index].is_some()));
+        let previously_silent = self.silent_stores.lock().remove(&group_index).unwrap_or_default();
         let needs_all_stores = &CancellationToken::new();
         let read_store = |store_index: usize| async move {
             // Such a store counts as silent, unless the others turn out to be too few.
@@ -140,6 +154,10 @@ impl<'a> ZonalRecovery<'a> {
             let has_quorum = complete_count >= required_count;
             let Some(last_answer) = answered_at.lock().iter().flatten().max().copied() else { break };
             if has_quorum && count_members(views.iter()) == group.members.len() {
+                break;
+            }
+            // The other stores are still complete, so this pass gets the records that a single pass would have had.
+            if has_quorum && list_pending_stores().is_subset(&previously_silent) {
                 break;
             }
             let (mut deadline, mut _stall) = (last_answer + SILENCE_TIMEOUT, None);
@@ -203,6 +221,7 @@ impl<'a> ZonalRecovery<'a> {
             let cause =
                 if failures.is_empty() { "it does not answer, or its address reaches another" } else { &failures };
             tracing::warn!(log = %log_id, cause, "the takeover does without one log store");
+            self.silent_stores.lock().insert(group_index, list_pending_stores());
         }
         let mut stores = Vec::from_iter(views.into_iter().zip(indexes).zip(gaps));
         stores.sort_by_key(|(_, gap)| gap.is_some());

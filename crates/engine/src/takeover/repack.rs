@@ -231,10 +231,11 @@ impl<'a> Repacker<'a> {
             (self.log_id, self.log_stores.to_vec(), logged.into_iter().cloned().collect());
         let (group, recoverer, stalled_reads) =
             (RepackShare { log_id, log_stores, records }, self.recoverer.clone(), self.stalled_reads.cloned());
+        let is_failing = self.uploads.get_failure_flag(disk_id);
         self.uploads.start_upload(self.recoverer, disk_id, async move {
             let (recoverer, log_stores, uploads) = (&recoverer, &group.log_stores, &PackUploads::new(None));
             let repacker = Repacker { recoverer, log_id, log_stores, uploads, stalled_reads: stalled_reads.as_ref() };
-            upload_packs(recoverer, encoded, |ids| repacker.encode_group_again(&group.records, ids)).await
+            upload_packs(recoverer, &is_failing, encoded, |ids| repacker.encode_group_again(&group.records, ids)).await
         });
         Ok((repacked, result_reservation))
     }

@@ -20,6 +20,7 @@ use wakedisk_store::{Class, Requester};
 use super::delegate::{check_packs, find_peers, fits_in_one_share, is_repacked, repack_records};
 use super::index::LogIndex;
 use super::outline::{DiskOutline, get_epoch};
+use super::passes::PassSchedule;
 use super::peers::Peer;
 use super::progress::{Phase, Takeover};
 use super::quorum::{Depth, Quorum, ZonalRecovery};
@@ -75,30 +76,36 @@ pub(super) async fn release_disks(
     lease_end: Duration,
 ) -> Result<RecoveryOutcome> {
     let zonal = ZonalRecovery::new(recoverer, takeover, descriptor);
-    let (mut finished_disks, mut damaged_disks, mut released_epochs) = (BTreeSet::new(), Vec::new(), BTreeSet::new());
+    let (mut schedule, mut damaged_disks, mut released_epochs) = (PassSchedule::new(), Vec::new(), BTreeSet::new());
     loop {
-        let pass = run_pass(recoverer, takeover, descriptor, &listings, lease_end, &zonal, &finished_disks).await?;
-        damaged_disks.extend(pass.outcome.damaged_disks);
-        released_epochs.extend(pass.outcome.released_epochs);
-        if pass.deferred_count == 0 {
+        let pass = run_pass(recoverer, takeover, descriptor, &listings, lease_end, &zonal, &schedule).await?;
+        let selection = pass.selection.lock();
+        let Some(outcome) = pass.outcome else {
+            tracing::warn!(log = %takeover.log_id, "postponing the disks of a stalled pass of the takeover");
+            schedule.record_pass(&selection, false);
+            continue;
+        };
+        damaged_disks.extend(outcome.damaged_disks);
+        released_epochs.extend(outcome.released_epochs);
+        if schedule.is_last_pass(&selection) {
             let released_epochs = released_epochs.into_iter().collect();
-            return Ok(RecoveryOutcome { seals: pass.outcome.seals, damaged_disks, released_epochs });
+            return Ok(RecoveryOutcome { seals: outcome.seals, damaged_disks, released_epochs });
         }
-        tracing::info!(log = %takeover.log_id, pass.deferred_count, "reading the log again for disks that did not fit");
-        finished_disks.extend(pass.disks);
+        let deferred_count = selection.get_deferred_count();
+        tracing::info!(log = %takeover.log_id, deferred_count, "reading the log again for disks that did not fit");
+        schedule.record_pass(&selection, true);
         takeover.record_progress();
     }
 }
 
-/// The result of a complete takeover of some of a log's disks.
+/// The result of a takeover of some of a log's disks.
 struct Pass {
-    outcome: RecoveryOutcome,
-    disks: Vec<DiskKey>,
-    /// The disks that are left to later passes.
-    deferred_count: usize,
+    /// `None` if the pass stalled, and was cancelled.
+    outcome: Option<RecoveryOutcome>,
+    selection: Arc<Mutex<DiskSelection>>,
 }
 
-/// Releases as many of the disks other than `finished_disks` as one index holds.
+/// Releases as many of the disks that `schedule` does not exclude as one index holds.
 async fn run_pass(
     recoverer: &Arc<Recoverer>,
     takeover: &Takeover,
@@ -106,15 +113,16 @@ async fn run_pass(
     listings: &LaneListings,
     lease_end: Duration,
     zonal: &ZonalRecovery<'_>,
-    finished_disks: &BTreeSet<DiskKey>,
+    schedule: &PassSchedule,
 ) -> Result<Pass> {
     let (log_id, mut marker_timeout) = (takeover.log_id, FIRST_MARKER_TIMEOUT);
-    // The log stores at which any attempt could not read records.
-    let (mut failed_stores, mut read_timeout, mut _stall) = (BTreeSet::new(), FIRST_READ_TIMEOUT, None);
+    let (mut is_first_attempt, mut read_timeout, mut _stall) = (true, FIRST_READ_TIMEOUT, None);
     loop {
+        if !std::mem::take(&mut is_first_attempt) {
+            zonal.clear_silent_stores();
+        }
         takeover.set_phase(Phase::Sealing);
-        let Some((quorum, sealed)) = seal_log(recoverer, takeover, descriptor, listings, zonal, finished_disks).await?
-        else {
+        let Some((quorum, sealed)) = seal_log(recoverer, takeover, descriptor, listings, zonal, schedule).await? else {
             tracing::info!(log = %log_id, "the takeover waits for the memory of another");
             while !recoverer.try_admit_large_index(takeover) {
                 sleep(ADMISSION_POLL_DELAY).await;
@@ -125,16 +133,24 @@ async fn run_pass(
             tracing::warn!(log = %log_id, "a log store lacks a slot that a later commit lists, so the takeover starts again");
             continue;
         }
+        let failed_stores = zonal.failed_stores.lock().clone();
         sealed.index.lock().avoid_stores(&failed_stores);
+        let selection = sealed.index.lock().selection.clone();
         let lease_end = sealed.last_commit_at.map_or(lease_end, |time| shorten_lease_wait(descriptor, lease_end, time));
         let stalled_reads = &StalledReads::new(read_timeout);
+        let wait_for_stalled_pass = async {
+            wait_for_boot_time(recoverer, lease_end).await;
+            schedule.wait_for_stall(recoverer, takeover, &selection).await;
+        };
         tokio::select! {
             biased;
             () = quorum.watch_stores(lease_end, marker_timeout) => {}
             () = watch_seals(recoverer, log_id, sealed.seals.clone(), lease_end, sealed.seals_verified.clone()) => {}
             () = stalled_reads.wait_for_stall() => {}
             result = replay_log(recoverer, takeover, descriptor, lease_end, &quorum, stalled_reads, sealed) => {
-                if descriptor.lane_groups.is_empty() || result.as_ref().is_ok_and(|pass| pass.outcome.damaged_disks.is_empty()) {
+                let is_intact = result.as_ref().is_ok_and(|outcome| outcome.damaged_disks.is_empty());
+                let result = result.map(|outcome| Pass { outcome: Some(outcome), selection: selection.clone() });
+                if descriptor.lane_groups.is_empty() || is_intact {
                     return result;
                 }
                 // Records that vanished from a failing log store are not damaged.
@@ -142,6 +158,7 @@ async fn run_pass(
                     return zonal.publish_ends().await.and(result);
                 }
             }
+            () = wait_for_stalled_pass => return Ok(Pass { outcome: None, selection: selection.clone() }),
         }
         let stalled_stores = stalled_reads.get_store_indices();
         // A store is read again only for records that have no other copy.
@@ -154,7 +171,7 @@ async fn run_pass(
             let address = &descriptor.log_stores[*store_index];
             takeover.report_stall(format!("log {log_id} needs records from {address}, which does not return them"))
         });
-        failed_stores.extend(&stalled_stores);
+        zonal.failed_stores.lock().extend(&stalled_stores);
         *zonal.stalled_stores.lock() = stalled_stores;
         zonal.publish_ends().await?;
         tracing::warn!(log = %log_id, "a log store failed or a seal was lost during the takeover, which starts again");
@@ -213,10 +230,10 @@ async fn seal_log<'a>(
     descriptor: &LogDescriptor,
     listings: &LaneListings,
     zonal: &'a ZonalRecovery<'a>,
-    finished_disks: &BTreeSet<DiskKey>,
+    schedule: &PassSchedule,
 ) -> Result<Option<(Quorum<'a>, SealedLog)>> {
     let awaited_disks = takeover.list_awaited_disks().into_iter().collect();
-    let selection = Arc::new(DiskSelection::new(recoverer, finished_disks.clone(), awaited_disks).into());
+    let selection = Arc::new(DiskSelection::new(recoverer, schedule.list_excluded_disks(), awaited_disks).into());
     let (log_id, (index, new_disks)) = (takeover.log_id, LogIndex::new(&recoverer.memory, selection));
     let (is_large, index) = (index.is_large.clone(), Mutex::new(index));
     let is_admitted = is_large.cancelled().map(|()| recoverer.try_admit_large_index(takeover));
@@ -257,7 +274,7 @@ async fn replay_log(
     quorum: &Quorum<'_>,
     stalled_reads: &StalledReads,
     SealedLog { seals, seals_verified, index, mut table, mut early_heads, peers, .. }: SealedLog,
-) -> Result<Pass> {
+) -> Result<RecoveryOutcome> {
     let (log_id, selection) = (takeover.log_id, index.lock().selection.clone());
     table.entries.retain(|entry| selection.lock().select_disk(&entry.disk_key));
     takeover.set_phase(Phase::Copying);
@@ -340,9 +357,7 @@ async fn replay_log(
     // Disks without records are released by the `Recovered` state itself, so that must wait for the lease too.
     takeover.set_phase(Phase::WaitingForLease);
     replay.wait_for_lease_end().await;
-    let outcome = RecoveryOutcome { seals, damaged_disks, released_epochs: logged_epochs.into_keys().collect() };
-    let selection = selection.lock();
-    Ok(Pass { outcome, disks: selection.list_selected_disks(), deferred_count: selection.get_deferred_count() })
+    Ok(RecoveryOutcome { seals, damaged_disks, released_epochs: logged_epochs.into_keys().collect() })
 }
 
 pub(super) async fn wait_for_boot_time(recoverer: &Recoverer, boot_time: Duration) {

@@ -32,13 +32,13 @@ pub(super) struct DiskSelection {
 }
 
 impl DiskSelection {
-    pub fn new(recoverer: &Recoverer, finished_disks: BTreeSet<DiskKey>, awaited_disks: BTreeSet<DiskKey>) -> Self {
+    pub fn new(recoverer: &Recoverer, excluded_disks: BTreeSet<DiskKey>, awaited_disks: BTreeSet<DiskKey>) -> Self {
         Self {
             pool_size: recoverer.memory.get_pool_size(),
             total_bytes: recoverer.recoveries.index_bytes.clone(),
             byte_count: 0,
             sizes: BTreeMap::new(),
-            excluded_disks: finished_disks,
+            excluded_disks,
             deferred_count: 0,
             outlined_disks: BTreeSet::new(),
             awaited_disks,

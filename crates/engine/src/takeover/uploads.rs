@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::hash::BuildHasher;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -21,6 +22,8 @@ use crate::packs::writer::{MAX_CONCURRENT_PACKS, PackWriter};
 use crate::util::memory::{MemoryPool, Reservation};
 
 const FAILURE_POLL_DELAY: Duration = Duration::from_millis(500);
+/// The timeout of a probe beside running uploads, and the minimum delay before each.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Doubles each time that a group's packs are dropped again, as on a store that fails only large objects.
 const FIRST_RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
@@ -32,6 +35,7 @@ type UploadResult = Arc<SetOnce<Result<()>>>;
 
 pub(super) struct PackUploads {
     results: Mutex<BTreeMap<DiskId, Vec<UploadResult>>>,
+    failure_flags: Mutex<BTreeMap<DiskId, Arc<AtomicBool>>>,
     cancellation: CancellationToken,
     /// The disk that is released before the others, with a token that is cancelled once all its uploads have begun.
     urgent_disk: Option<(DiskId, CancellationToken)>,
@@ -41,6 +45,7 @@ impl PackUploads {
     pub fn new(urgent_disk_id: Option<DiskId>) -> Self {
         Self {
             results: Mutex::default(),
+            failure_flags: Mutex::default(),
             cancellation: CancellationToken::new(),
             urgent_disk: urgent_disk_id.map(|id| (id, CancellationToken::new())),
         }
@@ -55,6 +60,11 @@ impl PackUploads {
 
     pub fn record_last_upload(&self, disk_id: DiskId) {
         self.urgent_disk.iter().filter(|(id, _)| *id == disk_id).for_each(|(_, is_uploading)| is_uploading.cancel());
+    }
+
+    /// Returns the `is_failing` that all calls of [`upload_packs`] for `disk_id` share.
+    pub fn get_failure_flag(&self, disk_id: DiskId) -> Arc<AtomicBool> {
+        self.failure_flags.lock().entry(disk_id).or_default().clone()
     }
 
     /// Runs `upload` until it ends, or `self` is dropped.
@@ -95,8 +105,11 @@ pub(super) struct EncodedPacks {
 
 /// Uploads `encoded`, which is not empty. While the store fails the disk's packs and other records wait for memory, they
 /// are dropped. `encode_again` gets their ids once the store accepts a pack of that disk, and must return the same bytes.
+///
+/// `is_failing` is true from a drop until that pack is stored, since the store's health forgets a cancelled PUT.
 pub(super) async fn upload_packs<F: Future<Output = Result<EncodedPacks>>>(
     recoverer: &Recoverer,
+    is_failing: &AtomicBool,
     mut encoded: EncodedPacks,
     encode_again: impl Fn(Vec<PackId>) -> F,
 ) -> Result<()> {
@@ -104,20 +117,25 @@ pub(super) async fn upload_packs<F: Future<Output = Result<EncodedPacks>>>(
     let (disk_id, epoch) = (ids[0].disk_id, ids[0].position.epoch);
     let requester = Requester { class: Class::Control, owner: disk_id.into() };
     let (writer, mut delay) = (PackWriter { packs: &recoverer.packs, requester, is_cached: false }, Duration::ZERO);
+    // Nothing refers to this pack, so GC deletes it. It is too small to wait for the upload window.
+    let upload_probe =
+        || writer.upload_blocks(allocate_pack(recoverer, disk_id, epoch), vec![(0, vec![0; BLOCK_SIZE].into())]);
     loop {
         let uploads = Vec::from_iter(encoded.packs.iter().map(|(id, bytes)| writer.upload_bytes(*id, bytes.clone())));
         tokio::select! {
             biased;
             () = stream::iter(uploads).buffer_unordered(MAX_CONCURRENT_PACKS).collect() => return Ok(()),
-            () = wait_for_blocking_failure(recoverer, disk_id) => {}
+            () = wait_for_blocking_failure(recoverer, disk_id, is_failing) => {}
+            () = wait_for_probe_timeout(recoverer, upload_probe) => {}
         }
+        is_failing.store(true, Relaxed);
         tracing::warn!(%disk_id, "dropping the failing packs of a takeover until the store accepts them");
         let expected_hash = FxBuildHasher.hash_one(&encoded.packs);
         drop(encoded);
         sleep(delay).await;
         delay = (delay * 2).clamp(FIRST_RETRY_DELAY, MAX_RETRY_DELAY);
-        // Nothing refers to this pack, so GC deletes it.
-        writer.upload_blocks(allocate_pack(recoverer, disk_id, epoch), vec![(0, vec![0; BLOCK_SIZE].into())]).await;
+        upload_probe().await;
+        is_failing.store(false, Relaxed);
         encoded = encode_again(ids.clone()).await?;
         // Change sets already name locations in these packs.
         if FxBuildHasher.hash_one(&encoded.packs) != expected_hash {
@@ -126,15 +144,32 @@ pub(super) async fn upload_packs<F: Future<Output = Result<EncodedPacks>>>(
     }
 }
 
-/// Returns once a pack of `disk_id` fails persistently while the pool of decoded records is exhausted.
-async fn wait_for_blocking_failure(recoverer: &Recoverer, disk_id: DiskId) {
+/// Returns once `is_failing`, or a pack of `disk_id` fails persistently, while the pool of decoded records is exhausted.
+async fn wait_for_blocking_failure(recoverer: &Recoverer, disk_id: DiskId, is_failing: &AtomicBool) {
     let prefix = keys::format_packs_prefix(disk_id);
     let is_pack_upload = |failure: &Failure| failure.method == Method::Put && failure.key.starts_with(&prefix);
     loop {
         sleep(FAILURE_POLL_DELAY).await;
         if recoverer.memory.is_exhausted(MemoryPool::DecodedRecords)
-            && recoverer.slots.get_store().health().find_failure(is_pack_upload).is_some()
+            && (is_failing.load(Relaxed) || recoverer.slots.get_store().health().find_failure(is_pack_upload).is_some())
         {
+            return;
+        }
+    }
+}
+
+/// Returns once `upload_probe` times out. It is called after PUTs have failed while the pool of decoded records is exhausted:
+/// the retry of a PUT that hung waits for the upload window behind all others, so its failure becomes persistent only late.
+async fn wait_for_probe_timeout<F: Future>(recoverer: &Recoverer, upload_probe: impl Fn() -> F) {
+    let error_count = &recoverer.slots.get_store().get_counters(Class::Control, Method::Put).error_count;
+    loop {
+        let previous_count = error_count.load(Relaxed);
+        sleep(PROBE_TIMEOUT).await;
+        while error_count.load(Relaxed) == previous_count || !recoverer.memory.is_exhausted(MemoryPool::DecodedRecords)
+        {
+            sleep(FAILURE_POLL_DELAY).await;
+        }
+        if timeout(PROBE_TIMEOUT, upload_probe()).await.is_err() {
             return;
         }
     }

@@ -159,9 +159,13 @@ async fn concurrent_takeovers_keep_their_indexes_within_the_memory_limit() {
     }
 }
 
+fn create_refusal() -> Fault {
+    Fault::Refuse(StoreError::Unavailable("internal error".to_owned()))
+}
+
 /// Crashes a host whose log has 4 MiB of stored records of the disk `failing`, and a record of `intact`. Returns their
-/// images, and a host with 1 MiB for decoded records, for which the store fails the packs of `failing`.
-async fn start_recoverer_with_failing_packs(cluster: &Cluster) -> (Host, [Image; 2]) {
+/// images, and a host with 1 MiB for decoded records, whose PUTs of the packs of `failing` get `fault`.
+async fn start_recoverer_with_failing_packs(cluster: &Cluster, fault: Fault) -> (Host, [Image; 2]) {
     let holder = start_passive_host(cluster, |_| {}).await;
     let (mut images, failing) = (<[Image; 2]>::default(), holder.create_awake_disk("failing").await);
     for first_block in (0..2048).step_by(16) {
@@ -178,7 +182,7 @@ async fn start_recoverer_with_failing_packs(cluster: &Cluster) -> (Host, [Image;
     let prefix = keys::format_packs_prefix(failing.id());
     host.connection.set_interceptor(move |request| {
         let is_failing = request.method == Method::Put && request.key.starts_with(&prefix);
-        is_failing.then(|| Fault::Refuse(StoreError::Unavailable("internal error".to_owned())))
+        is_failing.then(|| fault.clone())
     });
     (host, images)
 }
@@ -186,7 +190,7 @@ async fn start_recoverer_with_failing_packs(cluster: &Cluster) -> (Host, [Image;
 #[tokio::test(start_paused = true)]
 async fn failing_packs_of_one_disk_block_neither_its_log_nor_another_takeover() {
     let cluster = Cluster::default();
-    let (host, [failing_image, intact_image]) = start_recoverer_with_failing_packs(&cluster).await;
+    let (host, [failing_image, intact_image]) = start_recoverer_with_failing_packs(&cluster, create_refusal()).await;
     let failing_wake = start_forced_wake(&host, "failing");
     sleep_seconds(1).await;
     let other_holder = start_passive_host(&cluster, |_| {}).await;
@@ -208,7 +212,7 @@ async fn failing_packs_of_one_disk_block_neither_its_log_nor_another_takeover() 
 #[tokio::test(start_paused = true)]
 async fn disk_whose_dropped_packs_cannot_be_encoded_again_is_not_released() {
     let cluster = Cluster::default();
-    let (host, [image, _]) = start_recoverer_with_failing_packs(&cluster).await;
+    let (host, [image, _]) = start_recoverer_with_failing_packs(&cluster, create_refusal()).await;
     start_forced_wake(&host, "intact").await;
     let commits = list_seals_and_commits(&cluster.store).1;
     let originals = Vec::from_iter(commits.iter().map(|key| (key, cluster.store.get_object(key))));
@@ -218,4 +222,23 @@ async fn disk_whose_dropped_packs_cannot_be_encoded_again_is_not_released() {
     assert!(matches!(error, Some(EngineError::Damaged(_))), "error={error:?}");
     originals.into_iter().for_each(|(key, original)| cluster.store.set_object(key, original));
     cluster.assert_content("failing", &image).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn hung_packs_are_dropped_without_waiting_for_a_persistent_failure() {
+    let cluster = Cluster::default();
+    let (host, [failing_image, _]) = start_recoverer_with_failing_packs(&cluster, Fault::LoseRequest).await;
+    let failing_wake = start_forced_wake(&host, "failing");
+    let other_holder = start_passive_host(&cluster, |_| {}).await;
+    let (disk, mut other_image) = (other_holder.create_awake_disk("other").await, Image::default());
+    other_image.write_blocks(&disk, 0..200).await;
+    assert!(try_flush(&disk).await);
+    other_holder.process.crash();
+    sleep_seconds(1).await;
+    let other_wake = timeout(Duration::from_secs(18), start_forced_wake(&host, "other"));
+    other_image.assert_equal(&other_wake.await.expect("the hung packs kept their memory")).await;
+    host.connection.clear_interceptor();
+    failing_image.assert_equal(&*failing_wake.await).await;
+    host.process.crash();
+    cluster.assert_content("failing", &failing_image).await;
 }

@@ -5,12 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, timeout};
 use wakedisk_engine::{EngineError, WakeMode};
 use wakedisk_format::{LogDescriptor, LogState, decode_object, keys};
-use wakedisk_sim::{Method, Zones};
+use wakedisk_sim::{Fault, Method, Zones};
+use wakedisk_store::StoreError;
 
-use super::support::list_seals_and_commits;
+use super::support::{list_seals_and_commits, lose_zone_requests};
 use crate::commit_log::damage_records;
 use crate::fixture::{Cluster, Gate, Host, Image, parse_name, sleep_seconds};
 use crate::rules::script::*;
@@ -151,4 +152,52 @@ async fn outlined_disk_is_not_released_if_a_slot_vanishes_before_its_window() {
     host.connection.clear_interceptor();
     originals.into_iter().for_each(|(key, original)| cluster.store.set_object(key, original));
     wake_and_measure(&host, &disks).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn stalled_passes_block_no_other_disk() {
+    let refusal = Fault::Refuse(StoreError::Unavailable("internal error".to_owned()));
+    for (method, fault, has_log_stores) in [(Method::Get, refusal, false), (Method::Put, Fault::LoseRequest, true)] {
+        let cluster = Cluster::default();
+        let disks = crash_busy_host(&cluster, "disk", (10, 400), has_log_stores).await;
+        let host = start_small_host(&cluster).await;
+        host.connection.set_interceptor(move |request| {
+            let is_failing = ["heads/disk-00/", "heads/disk-09/"].iter().any(|prefix| request.key.starts_with(prefix));
+            (is_failing && request.method == method).then(|| fault.clone())
+        });
+        wake_and_measure(&host, &disks[1..2]).await;
+        timeout(Duration::from_secs(60), wake_and_measure(&host, &disks[2..9])).await.expect("the wakes are blocked");
+        // Several rounds end meanwhile, and none may release a failing disk without its records.
+        sleep_seconds(100).await;
+        host.connection.clear_interceptor();
+        wake_and_measure(&host, &[&disks[..1], &disks[9..]].concat()).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_the_first_pass_waits_for_a_silent_or_stalled_zone() {
+    let record_get: Matcher = |request| request.method == Method::Get && request.offset > 0;
+    for (zone, matcher, max_seconds) in [(2, ANY_REQUEST, 9), (0, record_get, 14)] {
+        let cluster = Cluster::default();
+        let disks = crash_busy_host(&cluster, "disk", (20, 400), true).await;
+        let (host, started_at) = (start_small_host(&cluster).await, Instant::now());
+        lose_zone_requests(&host, &[zone], matcher);
+        wake_and_measure(&host, &disks).await;
+        assert!(started_at.elapsed().as_secs() < max_seconds, "zone={zone} elapsed={:?}", started_at.elapsed());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn later_pass_waits_for_a_silent_zone_once_the_others_are_too_few() {
+    let cluster = Cluster::default();
+    let disks = crash_busy_host(&cluster, "disk", (20, 400), true).await;
+    let host = start_small_host(&cluster).await;
+    lose_zone_requests(&host, &[2], ANY_REQUEST);
+    wake_and_measure(&host, &disks[..1]).await;
+    cluster.zones.erase_zone(0);
+    let mut last_wake = Box::pin(start_forced_wake(&host, &disks[19].0));
+    assert!(timeout(Duration::from_secs(30), &mut last_wake).await.is_err(), "one log store sufficed");
+    host.zone_connections.0[2].clear_interceptor();
+    disks[19].1.assert_equal(&*last_wake.await).await;
+    wake_and_measure(&host, &disks[1..19]).await;
 }
