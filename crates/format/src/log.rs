@@ -177,4 +177,26 @@ impl CommitHeader {
     pub fn decode(key: &str, prefix: &[u8]) -> Result<(Self, usize), FormatError> {
         decode_leading_object(key, prefix)
     }
+
+    /// Returns the bytes that follow the records in the main bucket: a copy of `encoded_header`, and its length.
+    pub fn encode_trailer(encoded_header: &[u8]) -> Vec<u8> {
+        [encoded_header, &encoded_header.len().strict_as::<u32>().to_le_bytes()].concat()
+    }
+
+    /// Like [`Self::decode`], but decodes the copy at the end of the whole `object`. Fails if there is none.
+    pub fn decode_trailer(key: &str, object: &[u8]) -> Result<(Self, usize), FormatError> {
+        let describe_absence = || FormatError::from_cause("the object has no trailer");
+        let (sections, length) = object.split_last_chunk().ok_or_else(describe_absence)?;
+        let header_size = u32::from_le_bytes(*length) as usize;
+        let records_end = sections.len().checked_sub(header_size).ok_or_else(describe_absence)?;
+        let (header, decoded_size) = Self::decode(key, &sections[records_end..])?;
+        let Self::Records { entries, .. } = &header else { return Err(describe_absence()) };
+        let record_bytes: u64 = entries.iter().map(|entry| u64::from(entry.length)).sum();
+        if decoded_size != header_size || header_size as u64 + record_bytes != records_end as u64 {
+            return Err(FormatError::from_cause(format!(
+                "the trailer at offset {records_end} describes {decoded_size} bytes of header and {record_bytes} of records"
+            )));
+        }
+        Ok((header, header_size))
+    }
 }

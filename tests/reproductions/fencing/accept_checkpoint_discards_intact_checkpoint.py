@@ -33,6 +33,7 @@ def damage_newest_commit(store):
     for key in {key.rpartition("/")[0]: key for key in sorted(keys)}.values():
         commit = bytearray(send_s3_request(store, "GET", f"/wakedisk/{key}"))
         commit[24] ^= 1
+        commit[-1] ^= 1  # The trailer would replace the header.
         send_s3_request(store, "PUT", f"/wakedisk/{key}", body=bytes(commit))
 
 

@@ -25,6 +25,7 @@ def make_log_unreadable(store):
     commit = send_s3_request(store, "GET", path)
     damaged_commit = bytearray(commit)
     damaged_commit[24] ^= 1
+    damaged_commit[-1] ^= 1  # The trailer would replace the header.
     send_s3_request(store, "PUT", path, body=bytes(damaged_commit))
     return lambda: send_s3_request(store, "PUT", path, body=commit)
 

@@ -17,7 +17,7 @@ def run_test():
         flush_blocks(NbdClient(wake_disk(holder, "disk")), range(1, 4))
         time.sleep(0.5)
         for key in [] if IS_CONTROL else list_commit_objects(store):
-            flip_bit(store, key, -100)
+            flip_bit(store, key, -1000)
         kill_process(holder)
         wake_disk(host, "idle", force=True)
         print(run_command(host, "list")[1], run_command(host, "status", "disk")[1], sep="\n")

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::BoxStream;
 use serde::{Deserialize, Serialize};
+use tokio::sync::Semaphore;
 use wakedisk_format::{
     CommitEntry, CommitHeader, FormatError, GroupEnds, LogId, Record, RecordId, encode_object, keys,
 };
@@ -21,6 +22,8 @@ use crate::util::reread::read_until_confirmed;
 
 /// Holds the header of a commit object with about a thousand entries.
 const HEADER_READ_SIZE: u64 = 16 << 10;
+/// Bounds the whole commit objects that are in memory because their headers are damaged.
+const MAX_TRAILER_READ_COUNT: usize = 8;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct SlotId {
@@ -70,6 +73,20 @@ pub(crate) struct IndexedCommit {
     pub group_ends: Vec<GroupEnds>,
 }
 
+impl IndexedCommit {
+    /// Returns `None` for a seal.
+    fn from_header(slot: SlotId, header: CommitHeader, header_size: usize) -> Option<Self> {
+        let CommitHeader::Records { entries, ends, group_ends, .. } = header else { return None };
+        let mut offset = header_size as u64;
+        let locate_record = |entry: CommitEntry| {
+            let location = RecordLocation { slot, store_index: None, offset, length: entry.length };
+            offset = location.get_range().end;
+            RecordCopy { entry, location }
+        };
+        Some(Self { copies: entries.into_iter().map(locate_record).collect(), ends, group_ends })
+    }
+}
+
 /// Returns the bytes from the first to the last of `locations`, which are in one slot.
 pub(crate) fn get_span(locations: impl Iterator<Item = RecordLocation>) -> Range<u64> {
     let ranges = locations.map(|location| location.get_range());
@@ -85,11 +102,12 @@ pub(crate) struct SlotStore {
     store: Arc<Store>,
     deleter: Arc<Deleter>,
     memory: Arc<MemoryBudget>,
+    trailer_reads: Semaphore,
 }
 
 impl SlotStore {
     pub fn new(store: Arc<Store>, deleter: Arc<Deleter>, memory: Arc<MemoryBudget>) -> Arc<Self> {
-        Arc::new(Self { store, deleter, memory })
+        Arc::new(Self { store, deleter, memory, trailer_reads: Semaphore::new(MAX_TRAILER_READ_COUNT) })
     }
 
     pub fn get_store(&self) -> &Store {
@@ -108,7 +126,8 @@ impl SlotStore {
     ) -> bool {
         let key = slot.format_key(log_id);
         let header = encode_object(&key, &CommitHeader::Records { entries, ends, store_index: None, group_ends });
-        let body = [header].into_iter().chain(records).collect();
+        let trailer = CommitHeader::encode_trailer(&header).into();
+        let body = [header].into_iter().chain(records).chain([trailer]).collect();
         matches!(self.store.create(Class::Commit.into(), &key, body).await, WriteOutcome::Written(_))
     }
 
@@ -224,36 +243,83 @@ impl SlotStore {
         objects.iter().filter_map(|object| Some((keys::parse_slot_key(&object.key)?, object.size))).collect()
     }
 
-    /// Reads the header of `slot`. Returns `None` for a seal.
+    /// Reads the header of `slot`, or its copy in the trailer if it is damaged. Returns `None` for a seal.
     pub async fn index_slot(&self, class: Class, log_id: LogId, slot: SlotId) -> Result<Option<IndexedCommit>> {
-        let (key, mut read_size) = (slot.format_key(log_id), HEADER_READ_SIZE);
-        let (entries, ends, group_ends, header_size) = loop {
+        let key = slot.format_key(log_id);
+        let header = match self.read_header(class, &key).await? {
+            Ok((header, encoded)) => Ok((header, encoded.len())),
+            Err(error @ FormatError::UnsupportedVersion { .. }) => Err(error),
+            Err(error) => match self.read_trailer(class, &key).await? {
+                Ok(copy) => {
+                    tracing::warn!(key, %error, "a commit header is damaged; using its copy");
+                    Ok(copy)
+                }
+                Err(newer @ FormatError::UnsupportedVersion { .. }) => Err(newer),
+                Err(_) => Err(error),
+            },
+        };
+        let (header, header_size) = header.map_err(|error| EngineError::from_format_error(&key, error))?;
+        Ok(IndexedCommit::from_header(slot, header, header_size))
+    }
+
+    /// Like [`Self::index_slot`], but fails if either the header or the trailer is damaged.
+    pub async fn verify_and_index_slot(
+        &self,
+        class: Class,
+        log_id: LogId,
+        slot: SlotId,
+    ) -> Result<Option<IndexedCommit>> {
+        let key = slot.format_key(log_id);
+        let header = self.read_header(class, &key).await?;
+        let (header, encoded) = header.map_err(|error| EngineError::from_format_error(&key, error))?;
+        let Some(commit) = IndexedCommit::from_header(slot, header, encoded.len()) else { return Ok(None) };
+        let records_end = commit.copies.last().map_or(encoded.len() as u64, |copy| copy.location.get_range().end);
+        let expected = CommitHeader::encode_trailer(&encoded);
+        // The range starts one byte early, so that it is also valid for an object without a trailer.
+        let read = || async {
+            let range = records_end - 1..records_end + expected.len() as u64;
+            Some(self.store.get(class.into(), &key, Some(range)).await?.bytes)
+        };
+        let is_intact = |bytes: &Option<Bytes>| {
+            bytes.as_ref().and_then(|bytes| bytes.get(1..)).is_some_and(|found| found.is_empty() || found == expected)
+        };
+        if !is_intact(&read_until_confirmed(read, is_intact).await) {
+            let message = format!("{key}: the object is truncated, or its trailer differs from its header");
+            return Err(EngineError::Damaged(message));
+        }
+        Ok(Some(commit))
+    }
+
+    /// Returns the first section of the slot at `key`, decoded and as stored. The outer error is that of a missing object.
+    async fn read_header(&self, class: Class, key: &str) -> Result<Result<(CommitHeader, Bytes), FormatError>> {
+        let mut read_size = HEADER_READ_SIZE;
+        loop {
             let read_header = || async {
-                let bytes = self.store.get(class.into(), &key, Some(0..read_size)).await?.bytes;
-                Some((CommitHeader::decode(&key, &bytes), bytes))
+                let bytes = self.store.get(class.into(), key, Some(0..read_size)).await?.bytes;
+                Some((CommitHeader::decode(key, &bytes), bytes))
             };
             let is_longer = |error: &FormatError| matches!(*error, FormatError::Truncated { expected, .. } if expected as u64 > read_size);
             let header = read_until_confirmed(read_header, |header| {
                 header.as_ref().is_none_or(|(result, _)| result.as_ref().err().is_none_or(is_longer))
             });
-            match header.await.ok_or_else(|| EngineError::from_missing_object(&key))?.0 {
-                Ok((CommitHeader::Records { entries, ends, group_ends, .. }, header_size)) => {
-                    break (entries, ends, group_ends, header_size);
-                }
-                Ok((CommitHeader::Seal, _)) => return Ok(None),
-                Err(FormatError::Truncated { expected, .. }) if expected as u64 > read_size => {
+            match header.await.ok_or_else(|| EngineError::from_missing_object(key))? {
+                (Err(FormatError::Truncated { expected, .. }), _) if expected as u64 > read_size => {
                     read_size = expected as u64
                 }
-                Err(error) => return Err(EngineError::from_format_error(&key, error)),
+                (result, bytes) => return Ok(result.map(|(header, size)| (header, bytes.slice(..size)))),
             }
+        }
+    }
+
+    /// Returns the header's copy, and its size. Only the object's size locates it, so this reads the whole object.
+    async fn read_trailer(&self, class: Class, key: &str) -> Result<Result<(CommitHeader, usize), FormatError>> {
+        let _permit = self.trailer_reads.acquire().await;
+        let read = || async {
+            let bytes = self.store.get(class.into(), key, None).await?.bytes;
+            Some((CommitHeader::decode_trailer(key, &bytes), bytes))
         };
-        let mut offset = header_size as u64;
-        let locate_record = |entry: CommitEntry| {
-            let location = RecordLocation { slot, store_index: None, offset, length: entry.length };
-            offset = location.get_range().end;
-            RecordCopy { entry, location }
-        };
-        Ok(Some(IndexedCommit { copies: entries.into_iter().map(locate_record).collect(), ends, group_ends }))
+        let trailer = read_until_confirmed(read, |trailer| trailer.as_ref().is_none_or(|(result, _)| result.is_ok()));
+        Ok(trailer.await.ok_or_else(|| EngineError::from_missing_object(key))?.0)
     }
 
     /// Reserves the memory that [`Self::read_records`] needs for each element of `slots`.

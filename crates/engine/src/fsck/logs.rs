@@ -205,9 +205,10 @@ impl LogChecker<'_> {
         stream::iter(checks).buffered(SLOT_READS_PER_LANE).filter_map(std::future::ready).collect().await
     }
 
-    /// Verifies the header, and the records of the disks.
+    /// Verifies the header, the trailer, and the records of the disks.
     async fn check_slot(&self, store: &SlotStore, slot: SlotId, depth: Depth) -> Result<()> {
-        let mut records = store.index_slot(REQUESTER.class, self.log_id, slot).await?.unwrap_or_default().copies;
+        let mut records =
+            store.verify_and_index_slot(REQUESTER.class, self.log_id, slot).await?.unwrap_or_default().copies;
         records.retain(|record| {
             (depth == Depth::Copies || !record.entry.is_copy) && self.disks.contains(&record.entry.disk_key)
         });

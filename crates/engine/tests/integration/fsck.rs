@@ -150,6 +150,7 @@ async fn names_each_missing_or_damaged_object_of_the_holders_log() {
         (&slot_keys[0], None, false),
         (&slot_keys[1], None, false),
         (&slot_keys[1], flip_bit(&slot, 20), true),
+        (&slot_keys[1], flip_bit(&slot, slot.len() / 2), true),
         (&slot_keys[1], flip_bit(&slot, slot.len() - 20), true),
         (&slot_keys[2], cluster.store.get_object(&slot_keys[2]).map(|bytes| bytes.slice(..bytes.len() - 1)), true),
     ] {
@@ -169,7 +170,7 @@ async fn names_the_record_that_blocks_a_wake_until_it_is_restored() {
     let (host, slot_keys) = start_flushing_host(&cluster).await;
     host.process.crash();
     let (key, slot) = (&slot_keys[2], cluster.store.get_object(&slot_keys[2]).unwrap());
-    cluster.store.set_object(key, flip_bit(&slot, slot.len() - 20));
+    cluster.store.set_object(key, flip_bit(&slot, slot.len() / 2));
     let checker = cluster.start_host().await;
     assert!(checker.engine.wake_disk(&parse_name("disk"), WakeMode::Force).await.is_err());
     let problems = find_problems(&checker, "disk", false).await;

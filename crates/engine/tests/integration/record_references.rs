@@ -86,8 +86,10 @@ fn edit_records(cluster: &Cluster, edit: impl Fn(&mut CommitEntry, &mut [u8])) {
             let record = remaining.split_off_mut(..usize::try_from(entry.length).unwrap()).unwrap();
             edit(entry, record);
         }
+        records.truncate(records.len() - CommitHeader::encode_trailer(&slot[..offset]).len());
         let header = encode_object(key, &CommitHeader::Records { entries, ends, store_index, group_ends });
-        cluster.store.set_object(key, Some([&header[..], &records].concat().into()));
+        let trailer = CommitHeader::encode_trailer(&header);
+        cluster.store.set_object(key, Some([&header[..], &records, &trailer].concat().into()));
     }
 }
 

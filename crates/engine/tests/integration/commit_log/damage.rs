@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use wakedisk_block::BlockDevice;
 use wakedisk_engine::{Disk, EngineError, WakeMode};
+use wakedisk_format::CommitHeader;
 use wakedisk_sim::Method;
 
 use super::damage_records;
@@ -138,4 +139,76 @@ async fn frees_a_log_once_its_last_damaged_record_is_repaired() {
     sleep_seconds(120).await;
     assert_eq!(count_existing_keys(&cluster, &slot_keys), 0);
     image.assert_equal(&disk).await;
+}
+
+/// Replaces each of `slot_keys` with the result of `edit`, which also gets the size of the header.
+fn edit_commits(cluster: &Cluster, slot_keys: &[String], edit: impl Fn(&mut Vec<u8>, usize)) {
+    for key in slot_keys {
+        let mut object = cluster.store.get_object(key).unwrap().to_vec();
+        let header_size = CommitHeader::decode(key, &object).unwrap().1;
+        edit(&mut object, header_size);
+        cluster.store.set_object(key, Some(object.into()));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn recovers_every_disk_from_the_trailers_of_damaged_commit_headers() {
+    // The version, the codec, both lengths, the payload, and the whole header.
+    for range in [0..1, 1..2, 2..3, 6..7, 9..10, 24..25, 0..usize::MAX] {
+        let cluster = Cluster::default();
+        let host = cluster.start_host().await;
+        host.create_awake_disk("idle").await;
+        let (_, image) = create_flushed_disk(&host, "flushed").await;
+        host.process.crash();
+        sleep_seconds(1).await;
+        edit_commits(&cluster, &list_log_keys(&cluster).1, |object, header_size| {
+            object[range.start..range.end.min(header_size)].iter_mut().for_each(|byte| *byte ^= 0x55);
+        });
+        cluster.assert_content("idle", &Image::default()).await;
+        cluster.assert_content("flushed", &image).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn damaged_header_blocks_wakes_if_the_trailer_is_damaged_absent_or_displaced() {
+    let edits: [fn(&mut Vec<u8>, usize); 4] = [
+        |object, _| *object.last_mut().unwrap() ^= 1,
+        |object, _| *object.iter_mut().nth_back(20).unwrap() ^= 1,
+        |object, header_size| object.truncate(object.len() - header_size - 4),
+        |object, header_size| object.insert(header_size, 0),
+    ];
+    for edit in edits {
+        let cluster = Cluster::default();
+        let host = cluster.start_host().await;
+        host.create_awake_disk("idle").await;
+        create_flushed_disk(&host, "flushed").await;
+        host.process.crash();
+        sleep_seconds(1).await;
+        edit_commits(&cluster, &list_log_keys(&cluster).1[..1], |object, header_size| {
+            object[24] ^= 1;
+            edit(object, header_size);
+        });
+        assert_damaged(&cluster.start_host().await, "idle").await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn fsck_reports_a_damaged_header_or_trailer_and_accepts_a_commit_without_a_trailer() {
+    let edits: [fn(&mut Vec<u8>, usize); 4] = [
+        |object, _| object[24] ^= 1,
+        |object, _| *object.last_mut().unwrap() ^= 1,
+        |object, _| object.truncate(object.len() - 1),
+        |object, header_size| object.truncate(object.len() - header_size - 4),
+    ];
+    for (edit, expected_count) in edits.into_iter().zip([1, 1, 1, 0]) {
+        let cluster = Cluster::default();
+        let host = cluster.start_host().await;
+        let (_, image) = create_flushed_disk(&host, "disk").await;
+        sleep_seconds(1).await;
+        edit_commits(&cluster, &list_log_keys(&cluster).1[..1], edit);
+        let problems = host.check_disks().await.problems;
+        assert_eq!(problems.len(), expected_count, "problems={problems:?}");
+        host.process.crash();
+        cluster.assert_content("disk", &image).await;
+    }
 }
