@@ -13,8 +13,9 @@ const MAX_INCREASE: f64 = 0.08;
 const RESPONSE_WEIGHT: f64 = 0.25;
 /// A store's burst allowance hides an excess for seconds, so a factor that decays faster overshoots the limit further.
 const HALF_LIFE_SECONDS: f64 = 30.0;
-/// An increase goes to `lasting_factor` only if requests accepted outside a run of 503s have earned the credit for it. A long run of 503s,
-/// as after a bulk delete, does not indicate the store's limit, so the remainder goes to `transient_factor`.
+/// An increase goes to `lasting_factor` only if requests accepted outside a run of 503s, or by a congested store, have
+/// earned the credit for it. A long run of 503s, as after a bulk delete, does not indicate the store's limit, so the
+/// remainder goes to `transient_factor`.
 const CREDIT_PER_ACCEPTED_REQUEST: f64 = 0.01;
 const MAX_CREDIT: f64 = 0.4;
 const TRANSIENT_HALF_LIFE_SECONDS: f64 = 0.7;
@@ -77,11 +78,14 @@ impl Throttle {
     }
 
     /// Returns the factor for commits, which a transient overload slows less than the writes that no guest waits for.
-    /// A congested store earns no credit, so there the whole factor applies, or the host would stay above the limit.
+    /// A congested store earns credit slowly, so there the whole factor applies, or the host would stay above the limit.
     pub fn update_commit_factor(&mut self) -> f64 {
         self.update_factor();
-        let is_congested = self.sustained_throttled_fraction > MIN_CONGESTED_FRACTION;
-        self.lasting_factor * if is_congested { self.transient_factor } else { self.transient_factor.sqrt() }
+        self.lasting_factor * if self.is_congested() { self.transient_factor } else { self.transient_factor.sqrt() }
+    }
+
+    fn is_congested(&self) -> bool {
+        self.sustained_throttled_fraction > MIN_CONGESTED_FRACTION
     }
 
     /// Returns whether the latest responses are part of a run of 503s.
@@ -97,7 +101,8 @@ impl Throttle {
             self.increase_credit -= lasting_increase;
             self.lasting_factor = (self.lasting_factor * (1.0 + lasting_increase)).min(factor);
             self.transient_factor = factor / self.lasting_factor;
-        } else if self.throttled_fraction < MIN_RUN_FRACTION {
+        } else if self.throttled_fraction < MIN_RUN_FRACTION || self.is_congested() {
+            // Without credit from congestion, commits return to the rate that caused it, and the run never ends.
             self.increase_credit = (self.increase_credit + CREDIT_PER_ACCEPTED_REQUEST).min(MAX_CREDIT);
         }
         if is_throttled && self.is_in_run() {
@@ -127,6 +132,23 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn ignores_sporadic_throttling() {
         assert!(record_responses(&mut Throttle::new(), 60, 20).await < 1.01);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn keeps_commits_slow_after_congestion_unless_every_request_was_refused() {
+        for (accepts_requests, expected_factors) in [(true, 8.0..MAX_FACTOR), (false, 1.0..5.0)] {
+            let mut throttle = Throttle::new();
+            for index in 0..2000 {
+                tokio::time::advance(Duration::from_millis(10)).await;
+                throttle.record_response(!(accepts_requests && index % 4 == 0));
+            }
+            assert!(throttle.is_congested());
+            // The run of 503s continues below `MIN_CONGESTED_FRACTION`.
+            record_responses(&mut throttle, 2, 2).await;
+            assert!(throttle.is_in_run() && !throttle.is_congested());
+            let factor = throttle.update_commit_factor();
+            assert!(expected_factors.contains(&factor), "accepts_requests={accepts_requests} factor={factor}");
+        }
     }
 
     #[tokio::test(start_paused = true)]
