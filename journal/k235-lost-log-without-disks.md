@@ -1,11 +1,13 @@
-# K235: the takeover of a lost log without disks never ended
+# K235: the takeover of a lost log without disks never ends
 
 An independent test of recorded histories found it. A host that held no disk crashed, and two log stores were emptied. The
 host stayed `unreachable`, its watchers logged a failed recovery every 10 s, and the third store kept a purged disk's block.
 
 **Cause.** Only a request for a disk that the log held could abandon it.
 
-**Fix.** A watcher whose takeover has failed as damaged abandons the log if no head names it, and every head is readable. That
+**Still open.** This fix was built and reverted, because it could lose flushes ([K237](k237-abandoned-log-of-missing-head.md)).
+
+A watcher whose takeover has failed as damaged abandons the log if no head names it, and every head is readable. That
 search only decides. The abandonment reads all heads again after it has sealed the log and waited out the lease. By then each
 disk with a flush in the log names it, and stops only by a release, so reading the heads one by one misses none. A disk that
 it finds keeps its claim on the log, as after a discard.
@@ -18,8 +20,4 @@ name. It remembers the disks that it found, and searches again only once the log
 | Trust the descriptor's `awake_disk_count` | It is as old as the last heartbeat |
 | Abandon every damaged log | Its disks would then no longer be released without a request when the log returns |
 
-**Limits.** A takeover that waits for silent log stores has not failed, and still waits. As after a discard, the descriptor
-lists no released epochs.
-
-**Tests.** `abandons_a_lost_log_without_disks` and `known/lost_log_without_disks_stays.py` fail without the fix. The other
-tests of `rules::unused_logs` check that a log with a disk or a missing head stays.
+**Test.** `known/lost_log_without_disks_stays.py` is an expected failure.

@@ -23,7 +23,6 @@ mod seal;
 mod selection;
 mod stalled_reads;
 mod sweep;
-mod unused_log;
 mod uploads;
 mod watcher;
 mod witness;

@@ -15,6 +15,5 @@ mod recovery;
 pub mod script;
 mod stalls;
 mod successors;
-mod unused_logs;
 mod zonal;
 mod zonal_membership;
