@@ -1,6 +1,9 @@
 //! Creating disks.
 
+use std::time::Duration;
+
 use futures::future::join_all;
+use tokio::time::timeout;
 use wakedisk_block::SECTOR_SIZE;
 use wakedisk_format::{DiskKey, DiskName, DiskState, Head, Labels, MAX_DISK_SIZE};
 use wakedisk_store::Class;
@@ -14,6 +17,8 @@ use crate::protocol::head::Attachment;
 
 /// A new head looks for unfinished undeletes to its key in this many incarnations before it.
 const SEARCHED_INCARNATION_COUNT: u32 = 8;
+/// A creation skips an older head that it cannot read within this time. GC then ends its undelete.
+const OLDER_HEAD_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(super) fn check_disk_size(size: u64) -> Result<()> {
     let problem = match size {
@@ -109,14 +114,14 @@ impl DiskManager {
         let older_keys: Vec<_> = older_keys.collect();
         let (write, older_heads) = futures::join!(
             self.heads.create_head(requester, key, head),
-            join_all(older_keys.iter().map(|key| self.heads.read_head(requester, key)))
+            join_all(older_keys.iter().map(|key| timeout(OLDER_HEAD_TIMEOUT, self.heads.read_head(requester, key))))
         );
         let stored = write?.into_current();
         if protocol::soft_deletion::is_replacement_tombstone(&stored.head) {
             return Ok(stored);
         }
         // A damaged head of an older incarnation does not affect the creation.
-        for source in older_heads.into_iter().flatten().flatten().chain(previous) {
+        for source in older_heads.into_iter().flatten().flatten().flatten().chain(previous) {
             if source.head.state != DiskState::SoftDeleted || source.head.destination.as_ref() != Some(&stored.key) {
                 continue;
             }

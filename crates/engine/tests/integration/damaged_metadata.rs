@@ -758,3 +758,15 @@ async fn fork_inherits_the_packs_of_a_parent_whose_redirect_was_purged() {
         cluster.assert_content("child", &child_image).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn create_does_not_wait_for_the_head_of_an_older_incarnation() {
+    let (cluster, name) = (Cluster::default(), parse_name("disk"));
+    let host = cluster.start_host().await;
+    for _ in 0..3 {
+        host.engine.create_disk(&name, 1 << 20).await.unwrap();
+        host.engine.purge_disk(&name, None).await.unwrap();
+    }
+    let _read = host.hold_requests(Method::Get, "heads/disk/00000000");
+    tokio::time::timeout(Duration::from_secs(10), host.engine.create_disk(&name, 1 << 20)).await.unwrap().unwrap();
+}
