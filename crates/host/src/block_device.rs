@@ -2,6 +2,7 @@
 //!
 //! The kernel gives `/dev/nbdN` to another disk after a sleep, so that path is never handed out.
 
+mod device_nodes;
 mod flush_process;
 mod loop_device;
 mod mounts;

@@ -17,7 +17,8 @@ use rustix::fs::{Dev, Mode, OFlags};
 use wakedisk_engine::AttachmentId;
 
 use super::HostDevice;
-use super::volume::{Volume, format_temporary_path, has_statistics, read_written_sector_count, set_statistics};
+use super::device_nodes::format_temporary_path;
+use super::volume::{Volume, has_statistics, read_written_sector_count, set_statistics};
 
 const BLKROSET: libc::Ioctl = 0x125d;
 const BLKFLSBUF: libc::Ioctl = 0x1261;

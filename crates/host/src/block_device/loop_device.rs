@@ -6,8 +6,8 @@ use std::path::{Path, PathBuf};
 
 use rustix::fs::{AtFlags, CWD, Dev, FileType, StatxFlags};
 
+use super::device_nodes::{open_device_beside, read_device_number};
 use super::mounts::list_mounts;
-use super::volume::{open_device_beside, read_device_number};
 
 const LOOP_GET_STATUS64: libc::Ioctl = 0x4c05;
 /// The size of `struct loop_info64` in words. It begins with `lo_device`, `lo_inode` and `lo_rdevice`.

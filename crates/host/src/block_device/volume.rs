@@ -6,8 +6,9 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
-use rustix::fs::{CWD, Dev, FileType, Mode};
+use rustix::fs::Dev;
 
+use super::device_nodes::{open_device_beside, read_device_number};
 use super::loop_device::{LoopDevice, list_loop_devices};
 use super::mounts::{Mount, list_mounts};
 
@@ -104,27 +105,6 @@ impl Volume {
     pub fn read_write_request_count(&self) -> Option<u64> {
         sum_stat_fields(self.number, &[WRITE_REQUEST_STAT_INDEX]).ok()
     }
-}
-
-/// Opens the device `number` through a temporary node beside `node_path`, since only root may open the one in `/dev`.
-pub fn open_device_beside(number: Dev, node_path: &Path) -> io::Result<File> {
-    let node_path = format_temporary_path(node_path);
-    // A process with the same id may have been killed here.
-    let _ = fs::remove_file(&node_path);
-    rustix::fs::mknodat(CWD, &node_path, FileType::BlockDevice, Mode::RUSR, number)?;
-    let file = File::open(&node_path);
-    fs::remove_file(&node_path)?;
-    file
-}
-
-pub fn format_temporary_path(path: &Path) -> PathBuf {
-    path.with_extension(std::process::id().to_string())
-}
-
-pub fn read_device_number(sysfs_path: &Path) -> anyhow::Result<Dev> {
-    let text = fs::read_to_string(sysfs_path.join("dev"))?;
-    let (major, minor) = text.trim().split_once(':').context("sysfs has an invalid device number")?;
-    Ok(rustix::fs::makedev(major.parse()?, minor.parse()?))
 }
 
 /// Returns whether the kernel updates [`read_written_sector_count`] for the device `number`.
