@@ -11,10 +11,14 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use parking_lot::Mutex;
-use rustix::process::{Pid, Signal, getpid, getppid, kill_process, set_parent_process_death_signal};
+use rustix::process::{
+    Pid, Signal, WaitId, WaitIdOptions, getpid, getppid, kill_process, set_parent_process_death_signal, waitid,
+};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 const READY_TIMEOUT: Duration = Duration::from_secs(120);
+/// A thread in an uninterruptible wait keeps the stop of its process from being reported.
+const STOP_TIMEOUT: Duration = Duration::from_secs(5);
 const LOG_TAIL_LINE_COUNT: usize = 20;
 
 type SpawnRequest = (Command, mpsc::Sender<io::Result<Child>>);
@@ -110,9 +114,15 @@ impl Process {
         let _ = child.wait();
     }
 
-    /// Sends SIGSTOP.
+    /// Sends SIGSTOP, and waits until all threads have stopped. The others run until one has received the signal.
     pub fn pause(&self) -> Result<()> {
-        self.send_signal(Signal::STOP)
+        self.send_signal(Signal::STOP)?;
+        let (pid, start) = (Pid::from_child(&self.child.lock()), Instant::now());
+        let options = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT | WaitIdOptions::NOHANG;
+        while matches!(waitid(WaitId::Pid(pid), options), Ok(None)) && start.elapsed() < STOP_TIMEOUT {
+            thread::sleep(Duration::from_millis(1));
+        }
+        Ok(())
     }
 
     /// Sends SIGCONT.
