@@ -508,7 +508,8 @@ impl Exports {
         self.run_on_exports_with_tokens(move |this, export, _token| operation(this, export)).await
     }
 
-    /// Like [`Self::run_on_exports`]. The tokens share a closed tracker, so an operation can wait until all are dropped.
+    /// Like [`Self::run_on_exports`]. The tokens of the exports with a page cache share a closed tracker, so an operation
+    /// can wait until all of those are dropped. Each other token has its own.
     pub async fn run_on_exports_with_tokens<T, F>(
         self: &Arc<Self>,
         operation: impl Fn(Arc<Self>, Arc<Export>, TaskTrackerToken) -> F + Clone + Send + 'static,
@@ -521,9 +522,14 @@ impl Exports {
             let state = self.state.lock();
             state.exports.keys().chain(state.disk_locks.keys()).cloned().collect()
         };
-        let tracker = TaskTracker::new();
-        let tokens: Vec<_> = names.iter().map(|_| tracker.token()).collect();
-        tracker.close();
+        let shared_tracker = TaskTracker::new();
+        let create_token = |name: &DiskName| {
+            let has_page_cache = self.get_export(name).is_some_and(|export| export.device.has_page_cache);
+            let tracker = if has_page_cache { shared_tracker.clone() } else { TaskTracker::new() };
+            tracker.close();
+            tracker.token()
+        };
+        let tokens: Vec<_> = names.iter().map(create_token).collect();
         let results = join_all(names.iter().zip(tokens).map(|(name, token)| {
             let operation = operation.clone();
             self.run_exclusively(name, async move |this, name| match this.get_export(&name) {
