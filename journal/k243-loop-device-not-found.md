@@ -13,3 +13,7 @@ of the path, or of its nearest visible ancestor. The request is not the first ch
 that file nor open the loop device.
 
 **Tests.** `guests/sleep_misses_loop_device_on_btrfs.py` and `guests/service_misses_loop_device.py`.
+
+**Still open.** An independent test of this fix showed three loop devices that a sleep misses: one on an overlay, one that another
+mount namespace set up on a bind mount of the disk's btrfs, and one whose backing path names another file for the daemon. The last could
+use `LOOP_GET_STATUS64` instead of the path. `guests/sleep_misses_loop_device_{on_overlay,of_container,with_ambiguous_path}.py` are expected failures.

@@ -1,0 +1,9 @@
+# K248: a btrfs across two disks blocks the sleep of the second
+
+An independent test of block devices found it. `sleep` and `drain` fail, also with `--discard-unflushed`.
+
+**Cause.** The first disk's sleep removes the node that `mountinfo` names as the filesystem's source, so no mount of it is found.
+
+**Still open.** No fix has been attempted yet.
+
+**Test.** `guests/btrfs_across_disks_blocks_sleep.py` is an expected failure.
