@@ -15,6 +15,7 @@ use crate::bucket::{LogStore, SlotId, SlotStore, estimate_decoding_size};
 use crate::error::{EngineError, Result};
 use crate::protocol::head::is_held_by;
 use crate::util::memory::MemoryPool;
+use crate::util::reread::read_until_confirmed;
 
 /// With the lanes, bounds the slot headers in memory.
 const SLOT_READS_PER_LANE: usize = 4;
@@ -214,16 +215,24 @@ impl LogChecker<'_> {
         });
         let locations: Vec<_> = records.iter().map(|record| record.location).collect();
         let _encoded_reservation = store.reserve_spans(std::slice::from_ref(&locations)).await;
-        let encoded = store.read_records(REQUESTER, self.log_id, &locations).await?;
-        let decoding_size = encoded.iter().map(|bytes| estimate_decoding_size(bytes)).max().unwrap_or(0);
-        let _decoded_reservation = self.fsck.memory.reserve(MemoryPool::DecodedRecords, decoding_size).await;
-        let log_id = self.log_id;
-        let verify = move || {
-            records.iter().zip(encoded).try_for_each(|(record, bytes)| {
-                let id = record.entry.id;
-                verify_record(&record.entry, &bytes).map_err(|error| slot.describe_record_error(log_id, id, error))
-            })
+        let (log_id, records) = (self.log_id, Arc::new(records));
+        let read_and_verify = || async {
+            let encoded = match store.read_records(REQUESTER, log_id, &locations).await {
+                Ok(encoded) => encoded,
+                Err(error) => return (Err(error), Vec::new()),
+            };
+            let decoding_size = encoded.iter().map(|bytes| estimate_decoding_size(bytes)).max().unwrap_or(0);
+            let _decoded_reservation = self.fsck.memory.reserve(MemoryPool::DecodedRecords, decoding_size).await;
+            let records = records.clone();
+            let verify = move || {
+                let result = records.iter().zip(&encoded).try_for_each(|(record, bytes)| {
+                    let id = record.entry.id;
+                    verify_record(&record.entry, bytes).map_err(|error| slot.describe_record_error(log_id, id, error))
+                });
+                (result, encoded)
+            };
+            self.fsck.environment.run_blocking(verify).await
         };
-        self.fsck.environment.run_blocking(verify).await
+        read_until_confirmed(read_and_verify, |(result, _)| result.is_ok()).await.0
     }
 }

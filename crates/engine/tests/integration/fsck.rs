@@ -153,6 +153,7 @@ async fn names_each_missing_or_damaged_object_of_the_holders_log() {
         (&slot_keys[1], flip_bit(&slot, slot.len() / 2), true),
         (&slot_keys[1], flip_bit(&slot, slot.len() - 20), true),
         (&slot_keys[2], cluster.store.get_object(&slot_keys[2]).map(|bytes| bytes.slice(..bytes.len() - 1)), true),
+        (&slot_keys[2], cluster.store.get_object(&slot_keys[2]).map(|bytes| bytes.slice(..bytes.len() / 2)), true),
     ] {
         let original = cluster.store.get_object(key);
         cluster.store.set_object(key, damaged);
