@@ -8,3 +8,5 @@ that timeout in `gc_errors_total`, which stands for damage or a rejected delete,
 **Fix.** Only the pass's own report has the timeout. `wakedisk gc` still exits with 1.
 
 **Test.** `requested_pass_does_not_wait_for_a_stalled_checkpoint`.
+
+The simulator still takes that entry of the report for a failure, as seed 60021748 shows on 297a587.

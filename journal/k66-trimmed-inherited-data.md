@@ -33,3 +33,6 @@ host that still runs on the original. A marker written before `Recovered` would 
 **Still open.** Every witness restarts or is taken over before the clean-up. The remaining hosts then see exactly what they would see in a
 copy, so no rule can delete the records in one and keep them in the other: `history/restarted_witness_leaks_zonal_records.py`,
 `history/paused_witness_leaks_zonal_records.py` and `history/surviving_host_leaks_zonal_records.py`.
+
+An independent check of recorded histories found one more trigger: a forced wake from a host that no peer could reach since its log
+was opened. `history/partitioned_host_leaks_zonal_records.py` is an expected failure.
