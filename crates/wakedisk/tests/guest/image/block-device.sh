@@ -20,7 +20,7 @@ run_as_user() {
 }
 
 # Only the host daemon may write dirty pages out.
-echo 0 >/proc/sys/vm/dirty_writeback_centisecs
+echo 360000 >/proc/sys/vm/dirty_writeback_centisecs
 start_store
 start_host 2
 start_host 1

@@ -59,7 +59,7 @@ run_systemctl start wakedisk
 wait_until wakedisk list
 
 set -x
-echo 0 >/proc/sys/vm/dirty_writeback_centisecs
+echo 360000 >/proc/sys/vm/dirty_writeback_centisecs
 wakedisk create disk --size 1G
 device=$(wake_device disk)
 sleep 10000 <>"$device" &
