@@ -35,3 +35,7 @@ thus no longer holds the netlink lock either. Test: `resize_reaches_the_kernel_o
 | Make the call in a child process | It holds the same lock, which a disconnection needs |
 | Give the device a timeout during the call | A stalled request would then end the connection of a live daemon, and lose cached writes |
 | Let a child fail the requests after a crash | It needs the cookie of each, so it must relay the whole connection. Its own death would then corrupt the connection of a live daemon. Not built |
+
+That script once passed although the bug is open. Its guest did run Linux 6.12. `strace` delayed each of the daemon's sockets by 8 s, and the script
+started the read only after a `status` request, which took about as long in a traced run. So the resize could finish before the read. The script
+now holds the netlink socket until the read is in flight, and ends with a set-up error unless the kernel then waits for that read.
