@@ -5,6 +5,17 @@ The sleep's own writeback failed, and the sleep succeeded without that file's da
 
 **Cause.** `BLKFLSBUF` does not return the errors of the filesystem that it synchronizes.
 
-**Still open.** No fix has been attempted yet. `syncfs` on a mount of each stacked device would report them.
+**Fix.** Every filesystem above the device gets `syncfs`, which returns the superblock's writeback error. Its mount point is searched in the
+daemon's mount namespace and then through `/proc/PID/root`, and identified by the open descriptor. The error is
+[recorded](k249-repeated-sleep-hides-btrfs-writeback.md), since the kernel reports it once. If no mount point of a filesystem on a stacked device can be opened,
+the command fails. Directly on the device that is unnecessary for I/O errors, since the daemon itself sees a failed write.
 
-**Test.** `guests/sleep_hides_failed_writeback_above_loop_device.py` is an expected failure.
+ext4's `syncfs` sends a flush request, which fails on an idle volume that also spans a sleeping disk. The
+[rule for such a request](k241-volume-across-disks-blocks-sleep.md) therefore covers `syncfs` too.
+
+`fsopen` would reach a superblock without a path. It was rejected: after a concurrent unmount it would mount the volume anew.
+
+**Limits.** Once another program's `syncfs` has received an error, no descriptor that is opened later reports it.
+
+**Tests.** `guests/sleep_hides_failed_writeback_above_loop_device.py`, `guests/repeated_snapshot_hides_failed_writeback_in_container.py`
+and `guests/service_cannot_check_hidden_filesystem.py`.

@@ -4,6 +4,6 @@ An independent test of block devices found it. `sleep` and `drain` fail, also wi
 
 **Cause.** The first disk's sleep removes the node that `mountinfo` names as the filesystem's source, so no mount of it is found.
 
-**Still open.** No fix has been attempted yet.
+**Fix.** A btrfs mount is identified by the UUID that `BTRFS_IOC_FS_INFO` returns for its mount point. sysfs lists the members under that UUID.
 
-**Test.** `guests/btrfs_across_disks_blocks_sleep.py` is an expected failure.
+**Test.** `guests/btrfs_across_disks_blocks_sleep.py`.

@@ -6,6 +6,10 @@ failed once with EIO, and its repetition succeeded without the file.
 **Cause.** The kernel reports the error once, and that failure does not end the attachment, unlike one of a stacked device
 ([K242](k242-read-only-flag-drops-loop-writes.md)).
 
-**Still open.** No fix has been attempted yet.
+**Fix.** The process that receives an error records it in `/dev/wakedisk/ID.error`, for every attachment below the filesystem or volume. Each
+later flush of those attachments fails, so a snapshot fails and a sleep needs `--discard-unflushed`. A lock for each shared volume keeps
+another disk's process from flushing it between the error and its record.
 
-**Test.** `guests/repeated_sleep_hides_failed_btrfs_writeback.py` is an expected failure.
+Ending the attachment would not have been enough: with three members, the error went to one disk, and the other's sleep succeeded.
+
+**Tests.** `guests/repeated_sleep_hides_failed_btrfs_writeback.py` and `guests/writeback_error_reaches_only_one_disk.py`.

@@ -2,12 +2,15 @@
 //!
 //! The kernel gives `/dev/nbdN` to another disk after a sleep, so that path is never handed out.
 
+mod btrfs;
 mod device_nodes;
+mod filesystem;
 mod flush_process;
 mod loop_device;
 mod mounts;
 mod request_monitor;
 mod volume;
+mod writeback;
 
 use std::fs::{self, DirBuilder, Permissions};
 use std::io;
@@ -25,6 +28,7 @@ use wakedisk_nbd::KernelDevice;
 
 pub use self::flush_process::*;
 pub use self::request_monitor::RequestMonitor;
+pub use self::writeback::StackedFailure;
 use crate::access::{allow_search, grant_access};
 
 /// `--socket-dir` is usually below `/run`, which is mounted with `nodev`.
@@ -44,6 +48,15 @@ pub struct HostDevice {
 
 fn get_node_path(attachment_id: AttachmentId) -> PathBuf {
     Path::new(NODE_DIRECTORY).join(attachment_id.to_string())
+}
+
+fn parse_attachment_id(node_path: &Path) -> Option<AttachmentId> {
+    node_path.file_name()?.to_str()?.parse().ok()
+}
+
+/// Returns the path of the file that exists once a writeback above the device at `node_path` has failed.
+fn get_error_record_path(node_path: &Path) -> PathBuf {
+    node_path.with_extension("error")
 }
 
 fn format_identifier(attachment_id: AttachmentId) -> String {
@@ -131,6 +144,7 @@ impl HostDevice {
     pub fn remove(attachment_id: AttachmentId) -> anyhow::Result<()> {
         // While the node exists, the kernel must not give its number to another disk.
         Self::remove_node(attachment_id)?;
+        let _ = fs::remove_file(get_error_record_path(&get_node_path(attachment_id)));
         let Some(Self { kernel_device, .. }) = Self::find(attachment_id)? else { return Ok(()) };
         kernel_device.disconnect().with_context(|| format!("cannot disconnect /dev/nbd{}", kernel_device.index))
     }

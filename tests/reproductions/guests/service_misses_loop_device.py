@@ -26,12 +26,4 @@ else
 fi
 """
 
-
-def run_service_scenario(script, timeout, programs, files):
-    directory = os.environ.get("WAKEDISK_PACKAGING_DIR", f"{os.environ['WAKEDISK_GUEST_DIR']}/../../packaging")
-    programs |= {name: shutil.which(name) for name in ["systemd", "systemctl"]}
-    files += [f"{directory}/wakedisk.service", f"{directory}/block-device.conf"]
-    return run_host_scenario(SYSTEMD_SETUP + script, timeout, programs, files)
-
-
 run_check(lambda: run_stacked_scenario(SCRIPT, runner=run_service_scenario))

@@ -11,6 +11,8 @@ use wakedisk_block::{BlockDevice, BlockError, Extent};
 use wakedisk_engine::AttachmentId;
 
 use super::HostDevice;
+use super::filesystem::has_writable_filesystem;
+use super::loop_device::list_loop_devices;
 use super::volume::Volume;
 
 /// A busy device always has a request in flight.
@@ -49,8 +51,8 @@ impl RequestMonitor {
 /// Returns whether the kernel may have to read from the device to write out what it has cached for it.
 fn has_reading_writeback(attachment_id: AttachmentId) -> anyhow::Result<bool> {
     let Some(device) = HostDevice::find(attachment_id)? else { return Ok(false) };
-    for volume in Volume::list_all(device.kernel_device.get_device_number()?, None)? {
-        if volume.is_stacked || volume.has_writable_filesystem()? {
+    for volume in Volume::list_all(device.kernel_device.get_device_number()?, &list_loop_devices()?)? {
+        if volume.is_stacked || has_writable_filesystem(&volume)? {
             return Ok(true);
         }
     }

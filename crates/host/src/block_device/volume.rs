@@ -8,13 +8,15 @@ use std::path::{Path, PathBuf};
 use anyhow::Context;
 use rustix::fs::Dev;
 
-use super::device_nodes::{open_device_beside, read_device_number};
-use super::loop_device::{LoopDevice, list_loop_devices};
-use super::mounts::{Mount, list_mounts};
+use super::btrfs::is_same_btrfs;
+use super::device_nodes::{format_sysfs_path, open_device_beside, read_device_number, read_name};
+use super::loop_device::LoopDevice;
 
 /// The indexes of `write sectors` and `discard sectors` in a block device's `stat` file.
 const WRITE_STAT_INDEXES: [usize; 2] = [6, 13];
 const WRITE_REQUEST_STAT_INDEX: usize = 4;
+const READ_REQUEST_STAT_INDEX: usize = 0;
+const IN_FLIGHT_STAT_INDEX: usize = 8;
 
 /// A block device with its own page cache, and possibly a filesystem.
 pub struct Volume {
@@ -27,11 +29,16 @@ pub struct Volume {
 
 impl Volume {
     /// Returns the device `number`, its partitions and the devices stacked on either. Each precedes those that it writes to.
-    /// See [`list_loop_devices`] for `node_path`.
-    pub fn list_all(number: Dev, node_path: Option<&Path>) -> anyhow::Result<Vec<Self>> {
+    pub fn list_all(number: Dev, loop_devices: &[LoopDevice]) -> anyhow::Result<Vec<Self>> {
         let mut volumes = Vec::new();
-        Self::collect_tree(&format_sysfs_path(number), false, &list_loop_devices(node_path)?, &mut volumes)?;
+        Self::collect_tree(&format_sysfs_path(number), false, loop_devices, &mut volumes)?;
         Ok(volumes)
+    }
+
+    /// Like [`Self::list_all`], for a device `number` that is itself stacked.
+    pub fn list_stacked(number: Dev, loop_devices: &[LoopDevice]) -> anyhow::Result<Vec<Self>> {
+        let volumes = Self::list_all(number, loop_devices)?;
+        Ok(volumes.into_iter().map(|volume| Self { is_stacked: true, ..volume }).collect())
     }
 
     fn collect_tree(
@@ -45,8 +52,9 @@ impl Volume {
             Self::collect_tree(&entry?.path(), true, loop_devices, volumes)?;
         }
         // Recursing with only the other loop devices prevents a cycle.
-        let (own_devices, other_devices): (Vec<_>, Vec<_>) = (loop_devices.iter().cloned())
-            .partition(|device| device.backing_number == number || is_same_btrfs(number, device.backing_number));
+        let (own_devices, other_devices): (Vec<_>, Vec<_>) = (loop_devices.iter().cloned()).partition(|device| {
+            device.backing_number.is_some_and(|other| other == number || is_same_btrfs(number, other))
+        });
         for device in own_devices {
             Self::collect_tree(&device.sysfs_path, true, &other_devices, volumes)?;
         }
@@ -66,33 +74,6 @@ impl Volume {
 
     pub fn is_loop_device(&self) -> bool {
         self.name.starts_with("loop")
-    }
-
-    fn list_own_mounts(&self) -> io::Result<Vec<Mount>> {
-        let is_own_btrfs = |source| rustix::fs::stat(source).is_ok_and(|stat| is_same_btrfs(self.number, stat.st_rdev));
-        let (number, mut mounts) = (format_number(self.number), list_mounts()?);
-        mounts.retain(|mount| mount.device == number || mount.btrfs_source.clone().is_some_and(is_own_btrfs));
-        Ok(mounts)
-    }
-
-    /// A filesystem that only another mount namespace has counts as writable.
-    pub fn has_writable_filesystem(&self) -> anyhow::Result<bool> {
-        if let Some(mount) = self.list_own_mounts()?.first() {
-            return Ok(mount.is_writable);
-        }
-        let has_entry = fs::read_dir("/sys/fs")?.flatten().any(|entry| entry.path().join(&self.name).exists());
-        Ok(has_entry || find_btrfs(self.number).is_some())
-    }
-
-    /// Opens a mount point of the btrfs that uses it, if there is one. `BLKFLSBUF` does not find that filesystem.
-    pub fn open_btrfs(&self) -> anyhow::Result<Option<File>> {
-        if find_btrfs(self.number).is_none() {
-            return Ok(None);
-        }
-        let directory = self.list_own_mounts()?.iter().find_map(|mount| File::open(&mount.target).ok());
-        directory.map(Some).with_context(|| {
-            format!("{} has a mounted btrfs, and the host daemon can open none of its mount points", self.name)
-        })
     }
 
     /// Returns a text that changes with every counted write, and differs for a later device with the same name.
@@ -126,31 +107,20 @@ pub fn read_written_sector_count(number: Dev) -> anyhow::Result<u64> {
     sum_stat_fields(number, &WRITE_STAT_INDEXES)
 }
 
+pub struct RequestCounts {
+    pub in_flight_count: u64,
+    pub completed_count: u64,
+}
+
+pub fn read_request_counts(number: Dev) -> anyhow::Result<RequestCounts> {
+    Ok(RequestCounts {
+        in_flight_count: sum_stat_fields(number, &[IN_FLIGHT_STAT_INDEX])?,
+        completed_count: sum_stat_fields(number, &[READ_REQUEST_STAT_INDEX, WRITE_REQUEST_STAT_INDEX])?,
+    })
+}
+
 fn sum_stat_fields(number: Dev, indexes: &[usize]) -> anyhow::Result<u64> {
     let text = fs::read_to_string(format_sysfs_path(number).join("stat"))?;
     let read_field = |&index| Ok(text.split_whitespace().nth(index).context("`stat` is too short")?.parse::<u64>()?);
     indexes.iter().map(read_field).sum()
-}
-
-fn is_same_btrfs(first_number: Dev, second_number: Dev) -> bool {
-    find_btrfs(first_number).is_some_and(|filesystem| find_btrfs(second_number) == Some(filesystem))
-}
-
-/// Returns the sysfs directory of the mounted btrfs that uses the device `number`.
-fn find_btrfs(number: Dev) -> Option<PathBuf> {
-    let name = read_name(number)?;
-    let mut paths = fs::read_dir("/sys/fs/btrfs").ok()?.flatten().map(|entry| entry.path());
-    paths.find(|path| path.join("devices").join(&name).exists())
-}
-
-fn read_name(number: Dev) -> Option<String> {
-    Some(fs::canonicalize(format_sysfs_path(number)).ok()?.file_name()?.to_str()?.to_owned())
-}
-
-fn format_number(number: Dev) -> String {
-    format!("{}:{}", rustix::fs::major(number), rustix::fs::minor(number))
-}
-
-fn format_sysfs_path(number: Dev) -> PathBuf {
-    Path::new("/sys/dev/block").join(format_number(number))
 }

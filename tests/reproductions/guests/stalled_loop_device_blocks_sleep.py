@@ -1,0 +1,48 @@
+#!/usr/bin/env python3
+"""K243, U5: a stalled loop device with an unknown backing device must not block a sleep indefinitely.
+
+It is on an overlay above an unrelated, frozen filesystem. A disk without a filesystem of the host must sleep. One with a
+filesystem cannot be shown to have every write, so it needs --discard-unflushed. With --control, nothing is frozen.
+"""
+
+from stacked_harness import *
+
+SCRIPT = r"""
+start_store
+start_host 1
+for name in plain mounted; do wakedisk create $name --size 1G; done
+wake_device plain
+device=$(wake_device mounted)
+/bin/mke2fs -q -t ext4 -E lazy_itable_init=0 "$device" 64M
+mount "$device" /mnt
+echo completed-write >/mnt/file
+mkdir /tmp/unrelated /tmp/lower /tmp/merged /tmp/woken
+truncate -s 32M /tmp/image
+losetup /dev/loop0 /tmp/image
+/bin/mke2fs -q -t ext4 -E lazy_itable_init=0 /dev/loop0
+mount /dev/loop0 /tmp/unrelated
+mkdir /tmp/unrelated/upper /tmp/unrelated/work
+mount -t overlay -o lowerdir=/tmp/lower,upperdir=/tmp/unrelated/upper,workdir=/tmp/unrelated/work overlay /tmp/merged
+head -c 1048576 /dev/zero >/tmp/merged/image
+losetup /dev/loop1 /tmp/merged/image
+exec 3<>/dev/loop1
+if [ "$IS_CONTROL" = 0 ]; then fsfreeze --freeze /tmp/unrelated; fi
+dd if=/dev/zero bs=4096 count=1 status=none >&3
+if ! wakedisk sleep plain; then echo "VERDICT BUG a disk without a filesystem cannot sleep"; exit; fi
+if [ "$IS_CONTROL" = 1 ]; then
+  wakedisk sleep mounted
+elif wakedisk sleep mounted; then
+  echo "VERDICT BUG sleep succeeded without the writeback of a loop device that may be above the disk"
+  exit
+elif ! wakedisk sleep mounted --discard-unflushed; then
+  echo "VERDICT BUG the stalled loop device blocks the sleep"
+  exit
+else
+  grep 'loop1 may have its backing file on this device' /tmp/host-1.log
+fi
+mount "$(wake_device mounted)" /tmp/woken
+grep completed-write /tmp/woken/file
+echo "VERDICT OK both disks slept"
+"""
+
+run_check(lambda: run_stacked_scenario(SCRIPT, runner=run_with_overlay_module))
