@@ -12,7 +12,8 @@ which the undelete of a fork now writes itself, or with the evidence of [K171](k
 
 **Cost.** A GET and a PUT for each undelete of a fork, and a GET for each fork in `fsck`.
 
-**Remainder.** Only `fsck` notices it if the marker is lost too or a new disk takes the key, and the fork has no packs or pins.
-GC then deletes the live fork's data, which `fencing/collector_erases_fork_behind_lost_redirect.py` shows with a new disk.
+**Second fix.** GC still deleted the live fork's data if the marker was lost too or a new disk took the key, and the fork had no packs
+or pins. The completed pin of K171 now shows that the fork was created, whatever its first key holds.
 
-**Tests.** `fencing/fsck_misses_lost_redirect_of_fork.py`, and `lost_redirect_of_a_fork_is_reported_and_keeps_its_pin`.
+**Tests.** `fencing/fsck_misses_lost_redirect_of_fork.py`, `fencing/collector_erases_fork_behind_lost_redirect.py`, and
+`lost_redirect_of_a_fork_is_reported_and_keeps_its_pin`.

@@ -185,6 +185,11 @@ fn maps_each_rule_of_forks_to_an_engine_test() {
         FenceAbsentOwner: "forks::fails_a_fork_that_is_overtaken_by_collection",
         ReleaseAbandonedPins: "rules::pins::releases_the_pin_of_a_crashed_fork",
         CompareOwnerId: "rules::pins::releases_the_pin_of_a_crashed_fork",
+        CompletePinBeforeAcknowledgement: "rules::pins::keeps_the_pin_of_an_unwritten_fork_whose_head_is_lost",
+        ConfirmHeadAfterCompletion: "rules::pins::fails_a_fork_whose_head_is_lost_before_its_pin_is_completed",
+        CreatePinOnlyIfAbsent: "rules::pins::late_duplicate_of_a_pending_pin_does_not_replace_the_completed_one",
+        ReleaseOnlyPendingPins: "rules::pins::keeps_the_pin_of_an_unwritten_fork_whose_head_is_lost",
+        RereadPendingPin: "rules::pins::keeps_a_pin_that_is_completed_after_the_collector_has_read_it",
         ForkConfirmedManifest: "rules::successors::fork_uses_the_manifest_of_a_compaction_that_precedes_its_pin",
         RetainPreviousManifests:
             "rules::successors::keeps_the_previous_manifest_of_a_snapshot_that_is_forked_during_its_compaction",

@@ -2,7 +2,7 @@
 
 use wakedisk_model::check::assert_properties;
 use wakedisk_model::define_rule_tests;
-use wakedisk_model::forks::{ForkModel, Rule, SPACE_IS_FREED, VISIBLE_PACKS_EXIST};
+use wakedisk_model::forks::{ForkModel, LOST_FORK_IS_RESTORABLE, Rule, SPACE_IS_FREED, VISIBLE_PACKS_EXIST};
 
 const CHAINS: ForkModel = ForkModel {
     attempt_count: 1,
@@ -11,6 +11,7 @@ const CHAINS: ForkModel = ForkModel {
     overwrite_count: 2,
     compaction_count: 0,
     has_transfers: false,
+    has_head_loss: false,
     collector_count: 1,
     removed_rule: None,
 };
@@ -20,6 +21,13 @@ const RETRIES: ForkModel =
 const TRANSFERS: ForkModel = ForkModel { snapshot_count: 1, overwrite_count: 1, has_transfers: true, ..CHAINS };
 const RACING_TRANSFERS: ForkModel = ForkModel { snapshot_count: 0, collector_count: 2, ..TRANSFERS };
 const COMPACTIONS: ForkModel = ForkModel { overwrite_count: 0, compaction_count: 2, ..TRANSFERS };
+const LOST_HEADS: ForkModel =
+    ForkModel { has_head_loss: true, has_name_collision: true, snapshot_count: 0, overwrite_count: 1, ..CHAINS };
+
+#[test]
+fn verifies_the_loss_of_a_head() {
+    assert_properties(LOST_HEADS);
+}
 
 #[test]
 fn verifies_fork_chains_and_deletion_in_any_order() {
@@ -68,6 +76,11 @@ define_rule_tests! {
     requires_fence_absent_owner: FenceAbsentOwner, CHAINS, VISIBLE_PACKS_EXIST;
     requires_release_abandoned_pins: ReleaseAbandonedPins, CHAINS, SPACE_IS_FREED;
     requires_compare_owner_id: CompareOwnerId, RETRIES, SPACE_IS_FREED;
+    requires_complete_pin_before_acknowledgement: CompletePinBeforeAcknowledgement, LOST_HEADS, LOST_FORK_IS_RESTORABLE;
+    requires_confirm_head_after_completion: ConfirmHeadAfterCompletion, LOST_HEADS, LOST_FORK_IS_RESTORABLE;
+    requires_create_pin_only_if_absent: CreatePinOnlyIfAbsent, LOST_HEADS, LOST_FORK_IS_RESTORABLE;
+    requires_release_only_pending_pins: ReleaseOnlyPendingPins, LOST_HEADS, LOST_FORK_IS_RESTORABLE;
+    requires_reread_pending_pin: RereadPendingPin, LOST_HEADS, LOST_FORK_IS_RESTORABLE;
     requires_fork_confirmed_manifest: ForkConfirmedManifest, COMPACTIONS, VISIBLE_PACKS_EXIST;
     requires_retain_previous_manifests: RetainPreviousManifests, COMPACTIONS, VISIBLE_PACKS_EXIST;
     requires_compact_only_without_previous_manifest:

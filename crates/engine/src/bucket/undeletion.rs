@@ -106,7 +106,7 @@ impl HeadStore {
         soft_deletion::end_undelete(&mut head, &occupant.head);
         // A conflicting swap has recorded the same outcome.
         let current = self.swap_head(requester, source, head).await?.into_current();
-        // A fork's pin names its first key. If that head is lost, only the marker tells it from an abandoned fork.
+        // A fork's pin names its first key. If that head is lost, the marker keeps a pin that is still pending.
         if current.head.state == DiskState::Moved && source.head.parent.is_some() {
             self.write_marker(requester, &current.key, &current.etag).await;
         }

@@ -36,7 +36,7 @@ impl Checker<'_> {
 
     /// Checks that the head which `body` names makes GC keep `pin`. After an undelete, that head is a redirect.
     async fn check_pin_owner(&self, pin: PinId, body: &Pin) -> Result<()> {
-        let (Pin::Fork(key) | Pin::Format1Fork(key)) = body else { return Ok(()) };
+        let Some(key) = body.get_fork_key() else { return Ok(()) };
         let state = match self.heads.read_head(REQUESTER, key).await {
             Ok(None) => "is missing",
             Ok(Some(stored)) if stored.head.id != pin.owner_id && !is_replacement_tombstone(&stored.head) => {

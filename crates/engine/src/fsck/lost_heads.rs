@@ -1,11 +1,11 @@
-//! Finds disks that have no head. A head is created before its disk has a pack or a redirect, or becomes a successor, and
-//! is never deleted.
+//! Finds disks that have no head. A head is created before its disk has a pack or a redirect, becomes a successor or
+//! completes its pin, and is never deleted.
 
 use std::collections::BTreeSet;
 use std::future::ready;
 
 use futures::{StreamExt, stream};
-use wakedisk_format::{DiskId, DiskState, PackId, PackPosition, Pin, PinId, Successor, keys};
+use wakedisk_format::{DiskId, DiskKey, DiskState, PackId, PackPosition, PinId, Successor, keys};
 use wakedisk_store::MAX_KEYS_PER_REQUEST;
 
 use super::{CONCURRENT_DISK_COUNT, Fsck, REQUESTER};
@@ -14,13 +14,13 @@ use crate::error::EngineError;
 use crate::protocol::soft_deletion::is_replacement_tombstone;
 
 impl Fsck {
-    /// Returns a problem for each missing head in the chains that start at `successors`. `checked_ids` are known to have
+    /// Returns the disk id and a problem for each missing head in the chains that start at `successors`. `checked_ids` are known to have
     /// a head. A chain can pass through tombstones without packs, which listings skip.
     pub(super) async fn find_lost_successors(
         &self,
         successors: Vec<Successor>,
         checked_ids: &BTreeSet<DiskId>,
-    ) -> Vec<String> {
+    ) -> Vec<(DiskId, String)> {
         let check_chain = |mut successor: Successor| async move {
             while !checked_ids.contains(&successor.disk_id) {
                 // An unreadable head is reported by its own check.
@@ -31,10 +31,13 @@ impl Fsck {
                 let state = if stored.take_if(is_lost).is_some() { "has been replaced" } else { "is missing" };
                 let Some(stored) = stored else {
                     let (name, key) = (&successor.key.name, HeadStore::format_key(&successor.key));
-                    return Some(format!(
-                        "disk {name}: {key} {state}, but has inherited the packs of a purged disk, which \
+                    return Some((
+                        successor.disk_id,
+                        format!(
+                            "disk {name}: {key} {state}, but has inherited the packs of a purged disk, which \
                          pins/*/*/{} keeps",
-                        successor.disk_id
+                            successor.disk_id
+                        ),
                     ));
                 };
                 let head = self.heads.follow_destinations(REQUESTER, stored).await.ok()?.head;
@@ -45,29 +48,38 @@ impl Fsck {
         stream::iter(successors).map(check_chain).buffered(CONCURRENT_DISK_COUNT).filter_map(ready).collect().await
     }
 
-    /// Returns the pins whose owner is not in `checked_ids`, and whose body leads only to a redirect of that owner
-    /// or to a replacement tombstone.
-    async fn list_dangling_pins(&self, checked_ids: &BTreeSet<DiskId>) -> Vec<PinId> {
+    /// Returns the pins that GC keeps although they lead to no head of their owner, each with the key that it names.
+    /// Skips the owners in `checked_ids`.
+    async fn list_dangling_pins(&self, checked_ids: &BTreeSet<DiskId>) -> Vec<(PinId, DiskKey)> {
         let objects = self.store.list_all(REQUESTER, "pins/", None).await;
         let mut pins = Vec::from_iter(objects.iter().filter_map(|object| keys::parse_pin_key(&object.key)));
         pins.retain(|pin| !checked_ids.contains(&pin.owner_id));
         let select_pin = |pin: PinId| async move {
             let (body, _) = PinStore { store: &self.store, requester: REQUESTER }.read_pin(pin).await.ok()??;
-            let (Pin::Fork(key) | Pin::Format1Fork(key)) = body else { return None };
-            let head = self.heads.resolve_head(REQUESTER, &key).await.ok()?.head;
-            let is_redirect = head.id == pin.owner_id && head.state == DiskState::Moved;
-            (is_redirect || is_replacement_tombstone(&head)).then_some(pin)
+            let key = body.get_fork_key()?;
+            let is_dangling = match self.heads.read_head(REQUESTER, key).await.ok()? {
+                Some(stored) if stored.head.id == pin.owner_id => {
+                    self.heads.follow_destinations(REQUESTER, stored).await.ok()?.head.state == DiskState::Moved
+                }
+                stored => !body.is_pending() || stored.is_some_and(|stored| is_replacement_tombstone(&stored.head)),
+            };
+            is_dangling.then(|| (pin, key.clone()))
         };
         stream::iter(pins).map(select_pin).buffered(CONCURRENT_DISK_COUNT).filter_map(ready).collect().await
     }
 
     /// Returns a problem for the packs and the pin of each disk that has no head. `checked_ids` are known to have one.
-    pub(super) async fn find_lost_heads(&self, checked_ids: BTreeSet<DiskId>) -> Vec<String> {
-        let pins = self.list_dangling_pins(&checked_ids).await;
+    /// The pins of `lost_successor_ids` have been reported.
+    pub(super) async fn find_lost_heads(
+        &self,
+        checked_ids: BTreeSet<DiskId>,
+        lost_successor_ids: BTreeSet<DiskId>,
+    ) -> Vec<String> {
+        let pins = self.list_dangling_pins(&(&checked_ids | &lost_successor_ids)).await;
         let bounds = Vec::from_iter([None].into_iter().chain(checked_ids.into_iter().map(Some)).chain([None]));
         let listings = stream::iter(1..bounds.len()).map(|index| self.list_disk_ids(bounds[index - 1], bounds[index]));
         let mut unknown_ids: BTreeSet<DiskId> = listings.buffer_unordered(CONCURRENT_DISK_COUNT).concat().await;
-        unknown_ids.extend(pins.iter().map(|pin| pin.owner_id));
+        unknown_ids.extend(pins.iter().map(|(pin, _)| pin.owner_id));
         // Such a disk is usually newer than the check. It can also be a final tombstone with a late upload.
         for are_tombstones_read in [false, true] {
             if unknown_ids.is_empty() {
@@ -92,9 +104,15 @@ impl Fsck {
                 stored.map(|stored| unknown_ids.remove(&stored.head.id));
             }
         }
-        let lost_pins = pins.into_iter().filter(|pin| unknown_ids.contains(&pin.owner_id));
-        let mut problems =
-            Vec::from_iter(lost_pins.map(|pin| format!("the pin {} belongs to no head", PinStore::format_key(pin))));
+        let lost_pins = pins.into_iter().filter(|(pin, _)| unknown_ids.contains(&pin.owner_id));
+        let describe_pin = |(pin, key)| {
+            format!(
+                "the pin {} belongs to no head; it names {}",
+                PinStore::format_key(pin),
+                HeadStore::format_key(&key)
+            )
+        };
+        let mut problems = Vec::from_iter(lost_pins.map(describe_pin));
         for disk_id in unknown_ids {
             if has_confirmed_packs(&self.store, REQUESTER, disk_id).await.unwrap_or(true) {
                 problems.push(format!("the packs in {} belong to no head", keys::format_packs_prefix(disk_id)));

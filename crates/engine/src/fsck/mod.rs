@@ -384,8 +384,9 @@ impl Fsck {
         if options.name.is_none() {
             let checked_ids = std::mem::take(&mut *checker.checked_ids.lock());
             let successors = std::mem::take(&mut *checker.successors.lock());
-            let mut problems = self.find_lost_successors(successors, &checked_ids).await;
-            problems.extend(self.find_lost_heads(checked_ids).await);
+            let (lost_successor_ids, mut problems): (_, Vec<_>) =
+                self.find_lost_successors(successors, &checked_ids).await.into_iter().unzip();
+            problems.extend(self.find_lost_heads(checked_ids, lost_successor_ids).await);
             report.lock().add_report(FsckReport { problems, ..FsckReport::default() });
         }
         Ok(())

@@ -130,13 +130,16 @@ impl<'a> Collection<'a> {
         self.charge_operations(2).await;
         let Some((body, etag)) = self.get_pin_store().read_pin(pin).await? else { return Ok(None) };
         let is_abandoned = || self.is_unchanged_for((pin.owner_id, &etag), collector.config.gc.grace_period);
-        let (Pin::Fork(key) | Pin::Format1Fork(key)) = &body else {
+        let Some(key) = body.get_fork_key() else {
             return Ok((!is_abandoned()).then_some(NeededPin { successor: None }));
         };
         let stored = collector.heads.read_head(requester, key).await?;
         // Heads are never deleted, so the owner's is lost. It may be restored, and its own forks need this pin too.
+        // Rule `ReleaseOnlyPendingPins`.
         if stored.as_ref().is_none_or(|stored| stored.head.id != pin.owner_id)
-            && (successor_id == Some(pin.owner_id) || self.has_packs_or_pins(pin.owner_id).await?)
+            && (!body.is_pending()
+                || successor_id == Some(pin.owner_id)
+                || self.has_packs_or_pins(pin.owner_id).await?)
         {
             return Ok(Some(NeededPin { successor: None }));
         }
@@ -154,8 +157,22 @@ impl<'a> Collection<'a> {
         if is_replacement_tombstone(&fork) {
             return Ok(Some(NeededPin { successor: None }));
         }
-        let successor = matches!(body, Pin::Fork(_)).then(|| Successor { key: key.clone(), disk_id: fork.id });
-        Ok((fork.id == pin.owner_id && fork.is_pin_needed()).then_some(NeededPin { successor }))
+        if fork.id != pin.owner_id {
+            // Rule `RereadPendingPin`: the creation may have completed, and its head been lost, since the first read.
+            self.charge_operations(1).await;
+            let is_completed = self.get_pin_store().read_pin(pin).await?.is_some_and(|(current, _)| current != body);
+            return Ok(is_completed.then_some(NeededPin { successor: None }));
+        } else if !fork.is_pin_needed() {
+            return Ok(None);
+        }
+        if body.is_pending() && !self.is_dry_run {
+            self.charge_writes(PUT_COST).await;
+            self.get_pin_store().complete_pin(pin, &etag, key).await;
+        }
+        let is_successor_allowed = !matches!(body, Pin::Format1Fork(_));
+        Ok(Some(NeededPin {
+            successor: is_successor_allowed.then(|| Successor { key: key.clone(), disk_id: fork.id }),
+        }))
     }
 
     /// Both are created only after the disk's head.

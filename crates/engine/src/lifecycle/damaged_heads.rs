@@ -128,7 +128,7 @@ impl DiskManager {
     async fn retain_pin(&self, owner: DamagedOwner, damaged_keys: &BTreeSet<DiskKey>) -> Result<()> {
         let DamagedOwner { pin, mut body, damaged_key } = owner;
         let pinned_key = match &mut body {
-            Pin::Fork(key) | Pin::Format1Fork(key) if *key == damaged_key => key,
+            Pin::Fork(key) | Pin::PendingFork(key) | Pin::Format1Fork(key) if *key == damaged_key => key,
             _ => return Ok(()),
         };
         let name = format!("purged-{}", pin.owner_id).parse().expect("letters, digits and '-' are a valid name");
@@ -218,8 +218,8 @@ impl DiskManager {
 
     async fn find_damaged_owner(&self, pin: PinId) -> Result<Option<DamagedOwner>> {
         let body = read_until_confirmed(|| self.get_pin_store().read_pin(pin), Result::is_ok).await?;
-        let Some((body @ (Pin::Fork(key) | Pin::Format1Fork(key)), _)) = &body else { return Ok(None) };
-        let mut key = key.clone();
+        let Some((body, _)) = &body else { return Ok(None) };
+        let Some(mut key) = body.get_fork_key().cloned() else { return Ok(None) };
         loop {
             let read_head = || async {
                 self.heads.read_head(Class::Control.into(), &key).await.map(|stored| stored.map(|stored| stored.head))
@@ -253,8 +253,10 @@ impl DiskManager {
         let requester = Class::Control.into();
         let Some(pin) = head.get_parent_pin().filter(|_| head.is_pin_needed()) else { return Ok(false) };
         let resolve_links = async {
-            if let Some((Pin::Fork(key) | Pin::Format1Fork(key), _)) = self.get_pin_store().read_pin(pin).await? {
-                self.heads.resolve_head(requester, &key).await?;
+            if let Some((body, _)) = self.get_pin_store().read_pin(pin).await?
+                && let Some(key) = body.get_fork_key()
+            {
+                self.heads.resolve_head(requester, key).await?;
             }
             for link in head.parent.iter().chain(&head.shortcut) {
                 self.heads.resolve_head(requester, &link.key).await?;

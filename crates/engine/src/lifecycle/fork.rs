@@ -2,16 +2,19 @@
 //!
 //! A fork creates its pin and then confirms that the snapshot is not marked. GC sees the mark and then lists the
 //! pins. One of the two therefore sees the other, and a fork never writes its parent's head.
+//!
+//! The pin is pending until the fork's head exists, and is completed before the creation is acknowledged. GC can
+//! therefore distinguish an interrupted creation from a fork whose head is lost.
 
 use std::time::Duration;
 
 use wakedisk_format::{DiskId, DiskKey, DiskName, DiskState, Head, Labels, Parent, Pin, PinId, Snapshot, SnapshotName};
-use wakedisk_store::Class;
+use wakedisk_store::{Class, ETag};
 
 use super::create::{Creation, NameState, restore_first_version};
 use super::snapshots::{get_snapshot, refuse_missing_snapshot};
 use super::{DiskManager, check_labels};
-use crate::bucket::{PinStore, StoredHead};
+use crate::bucket::{HeadStore, PinStore, StoredHead};
 use crate::error::{EngineError, Result};
 use crate::protocol;
 
@@ -136,6 +139,8 @@ impl DiskManager {
                 }
         };
         let existing = self.heads.read_newest_head(requester, name).await?.filter(is_same_fork).ok_or(error)?;
+        self.get_pin_store().complete_parent_pin(&existing.head).await;
+        self.confirm_fork_head(&existing).await?;
         Ok(Creation { disk: self.describe_disk(&existing).await?, already_existed: true })
     }
 
@@ -163,7 +168,7 @@ impl DiskManager {
                 self.read_snapshot_source(parent_name, Some(snapshot_name)),
                 self.heads.read_head(requester, &first_key)
             );
-            let (source, body) = (source?, Pin::Fork(first_key.clone()));
+            let (source, body) = (source?, Pin::PendingFork(first_key.clone()));
             let pinned = match first_head {
                 Ok(None) => Some(self.pin_snapshot(&source, snapshot_name, disk_id, &body).await?),
                 _ => None,
@@ -173,7 +178,7 @@ impl DiskManager {
         let (result, existing) = futures::join!(pin_early, self.heads.list_newest_head(requester, name));
         let (source, mut pinned) = result?;
         // Rule `PinEachAttempt`.
-        if let Some((pin, _)) = pinned.take_if(|_| !matches!(existing, Ok(None))) {
+        if let Some((pin, ..)) = pinned.take_if(|_| !matches!(existing, Ok(None))) {
             self.get_pin_store().delete_pin(pin).await;
             disk_id = self.environment.generate_id();
         }
@@ -191,20 +196,27 @@ impl DiskManager {
         let existing = existing?;
         let incarnation = match self.free_name(existing.clone()).await? {
             NameState::Free { incarnation } => incarnation,
-            NameState::Taken(existing) if is_same_fork(&existing.head) => return Ok(Some((*existing, true))),
+            NameState::Taken(existing) if is_same_fork(&existing.head) => {
+                self.get_pin_store().complete_parent_pin(&existing.head).await;
+                self.confirm_fork_head(&existing).await?;
+                return Ok(Some((*existing, true)));
+            }
             NameState::Taken(_) => return Err(EngineError::AlreadyExists(format!("disk {name} already exists"))),
         };
 
         let key = DiskKey { name: name.clone(), incarnation };
         let empty = self.build_empty_head(snapshot.size);
         let empty = protocol::head::describe_fork(empty, disk_id, labels.clone(), parent_snapshot_name);
-        let (pin, confirmed) = match pinned {
+        let (pin, pin_etag, confirmed) = match pinned {
             Some(pinned) => pinned,
-            None => self.pin_snapshot(&source, snapshot_name, disk_id, &Pin::Fork(key.clone())).await?,
+            None => self.pin_snapshot(&source, snapshot_name, disk_id, &Pin::PendingFork(key.clone())).await?,
         };
         let head = protocol::head::create_fork(empty, parent, &confirmed);
         let stored = self.create_next_head(existing, key, head.clone()).await?;
         if stored.head.id == pin.owner_id {
+            // Rule `CompletePinBeforeAcknowledgement`.
+            self.get_pin_store().complete_pin(pin, &pin_etag, &stored.key).await;
+            self.confirm_fork_head(&stored).await?;
             return Ok(Some((restore_first_version(stored, head), false)));
         }
         // A replacement tombstone may have replaced the head that an earlier PUT of this attempt created.
@@ -214,18 +226,31 @@ impl DiskManager {
         Ok(None)
     }
 
-    /// Pins a snapshot of `source`, and confirms that it still exists. Returns the snapshot as it was then: the pin
-    /// does not protect a manifest that was read before it was created. Rule `ForkConfirmedManifest`.
+    /// Rule `ConfirmHeadAfterCompletion`: fails if the head `fork` has been lost, since GC may then have released its
+    /// pin while that was pending.
+    async fn confirm_fork_head(&self, fork: &StoredHead) -> Result<()> {
+        let is_fork = |head: &Head| head.id == fork.head.id || protocol::soft_deletion::is_replacement_tombstone(head);
+        match self.heads.read_head(Class::Control.into(), &fork.key).await {
+            Ok(stored) if stored.as_ref().is_none_or(|stored| !is_fork(&stored.head)) => {
+                Err(EngineError::from_missing_object(&HeadStore::format_key(&fork.key)))
+            }
+            // GC releases no pin that names an unreadable head.
+            _ => Ok(()),
+        }
+    }
+
+    /// Pins a snapshot of `source`, and confirms that it still exists. Returns the pin, its ETag, and the snapshot as it
+    /// was then: the pin does not protect a manifest that was read before it was created. Rule `ForkConfirmedManifest`.
     pub(super) async fn pin_snapshot(
         &self,
         source: &StoredHead,
         name: &SnapshotName,
         owner_id: DiskId,
         body: &Pin,
-    ) -> Result<(PinId, Snapshot)> {
+    ) -> Result<(PinId, ETag, Snapshot)> {
         let Snapshot { id: snapshot_id, size, generation, .. } = *get_snapshot(&source.key.name, &source.head, name)?;
         let pin = PinId { disk_id: source.head.id, snapshot_id, owner_id };
-        self.get_pin_store().write_pin(pin, body).await;
+        let etag = self.get_pin_store().create_pin(pin, body).await?;
         let current = self.heads.read_existing_head(Class::Control.into(), &source.key).await?;
         let current = self.heads.load_snapshot_by_id(Class::Control.into(), current, snapshot_id).await?;
         // Rule `ConfirmOnlyLiveHead`: a soft-deleted head keeps snapshots that the undeleted disk may have dropped.
@@ -234,7 +259,7 @@ impl DiskManager {
             // A host of release 0.3.0 can create a deleted snapshot again, with its id and the disk's later content.
             && (snapshot.size, snapshot.generation) == (size, generation)
         {
-            return Ok((pin, snapshot.clone()));
+            return Ok((pin, etag, snapshot.clone()));
         }
         self.get_pin_store().delete_pin(pin).await;
         Err(refuse_missing_snapshot(&source.key.name, name))

@@ -44,7 +44,7 @@ async fn creates_a_thousand_forks_without_writing_the_parent() {
     join_all(names.iter().map(|name| host.create_fork(name, "parent", "base"))).await;
 
     // The clock is simulated, so this counts round trips of at most 200 ms.
-    assert!(start_time.elapsed() <= Duration::from_secs(1), "elapsed={:?}", start_time.elapsed());
+    assert!(start_time.elapsed() <= Duration::from_millis(1400), "elapsed={:?}", start_time.elapsed());
     assert!(!requests.lock().iter().any(|(method, key)| *method == Method::Put && key.starts_with("heads/parent/")));
     cluster.assert_content("fork-999", &image).await;
 

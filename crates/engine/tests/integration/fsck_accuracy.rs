@@ -167,7 +167,13 @@ async fn names_the_packs_of_a_disk_whose_head_is_lost() {
         let head = cluster.store.get_object(&key);
         cluster.store.set_object(&key, None);
         let problems = host.check_disks().await.problems;
-        assert!(problems.len() == 1 && problems[0].contains(&prefix), "name={name} problems={problems:?}");
+        let mut expected_keys = if name == "fork" { cluster.store.list_keys("pins/") } else { Vec::new() };
+        expected_keys.push(prefix);
+        assert_eq!(problems.len(), expected_keys.len(), "name={name} problems={problems:?}");
+        assert!(
+            problems.iter().zip(&expected_keys).all(|(problem, key)| problem.contains(key)),
+            "problems={problems:?}"
+        );
         cluster.store.set_object(&key, head);
     }
 }

@@ -206,6 +206,8 @@ impl Wire<u32> for DiskState {
 pub struct PinMessage {
     #[prost(oneof = "PinOwner", tags = "1, 2, 3")]
     owner: Option<PinOwner>,
+    #[prost(bool, tag = "4")]
+    is_pending: bool,
 }
 
 #[derive(Clone, PartialEq, prost::Oneof)]
@@ -221,15 +223,16 @@ enum PinOwner {
 impl Wire<PinMessage> for Pin {
     fn to_wire(&self) -> PinMessage {
         let owner = match self {
-            Self::Fork(key) => PinOwner::Fork(key.to_wire()),
+            Self::Fork(key) | Self::PendingFork(key) => PinOwner::Fork(key.to_wire()),
             Self::Format1Fork(key) => PinOwner::Format1Fork(key.to_wire()),
             Self::Export { nonce } => PinOwner::ExportNonce(*nonce),
         };
-        PinMessage { owner: Some(owner) }
+        PinMessage { owner: Some(owner), is_pending: self.is_pending() }
     }
 
     fn from_wire(message: PinMessage) -> Result<Self, FormatError> {
         Ok(match require_field(message.owner)? {
+            PinOwner::Fork(key) if message.is_pending => Self::PendingFork(convert_field("fork", key)?),
             PinOwner::Fork(key) => Self::Fork(convert_field("fork", key)?),
             PinOwner::Format1Fork(key) => Self::Format1Fork(convert_field("format_1_fork", key)?),
             PinOwner::ExportNonce(nonce) => Self::Export { nonce },

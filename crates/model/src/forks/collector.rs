@@ -47,6 +47,11 @@ impl ForkModel {
                     Collector::HasPinsBeforeHead { key, pinned_snapshots: state.list_pinned_snapshots(disk) }
                 }
             }
+            (CollectorStep::StartRelease { owner }, _)
+                if !self.has_rule(Rule::RereadPendingPin) && !state.pins[usize::from(owner)]?.is_completed =>
+            {
+                Collector::HasPendingPin { owner }
+            }
             (CollectorStep::StartRelease { owner }, _) if self.has_rule(Rule::ReadOwnerBeforePins) => {
                 self.read_owner(state, owner)?
             }
@@ -83,6 +88,15 @@ impl ForkModel {
                 Some(Collector::HasOwnerTombstone { .. }) => Collector::Releasing { owner },
                 next_collector => next_collector.unwrap_or_default(),
             },
+            (_, Collector::HasPendingPin { owner }) => match self.read_owner(state, owner) {
+                Some(Collector::HasNoOwnerHead { .. }) => Collector::Releasing { owner },
+                next_collector => next_collector.unwrap_or_default(),
+            },
+            (_, Collector::HasNoOwnerHead { owner }) => {
+                let is_kept =
+                    state.pins[usize::from(owner)]?.is_completed && self.has_rule(Rule::ReleaseOnlyPendingPins);
+                if is_kept { Collector::Idle } else { Collector::Releasing { owner } }
+            }
             (_, Collector::Releasing { owner }) => {
                 state.delete_pin(owner);
                 Collector::Idle
@@ -94,15 +108,17 @@ impl ForkModel {
     /// Reads the head key that the pin of `owner` names. Returns `None` if the pin must stay.
     fn read_owner(&self, state: &mut State, owner: u8) -> Option<Collector> {
         let key = usize::from(state.pins[usize::from(owner)]?.owner_key);
+        let without_owner_head =
+            if self.has_head_loss { Collector::HasNoOwnerHead { owner } } else { Collector::Releasing { owner } };
         match state.heads[key] {
             None => {
                 if self.has_rule(Rule::FenceAbsentOwner) {
                     state.heads[key] = Some(Head { is_tombstone: true, ..Head::default() });
                 }
-                self.has_rule(Rule::ReleaseAbandonedPins).then_some(Collector::Releasing { owner })
+                self.has_rule(Rule::ReleaseAbandonedPins).then_some(without_owner_head)
             }
             Some(head) if head.disk != Some(owner) && self.has_rule(Rule::CompareOwnerId) => {
-                self.has_rule(Rule::ReleaseAbandonedPins).then_some(Collector::Releasing { owner })
+                self.has_rule(Rule::ReleaseAbandonedPins).then_some(without_owner_head)
             }
             Some(head) => (head.is_tombstone || !self.has_rule(Rule::ReleaseOnlyDeletedOwner))
                 .then_some(Collector::HasOwnerTombstone { owner }),

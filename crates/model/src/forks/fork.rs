@@ -15,6 +15,9 @@ pub enum ForkStep {
     CreatePin,
     ConfirmSnapshot,
     CreateHead,
+    CompletePin,
+    /// Reads the fork's own head, and acknowledges the creation.
+    ConfirmHead,
     DeleteOwnPin,
 }
 
@@ -31,6 +34,8 @@ impl ForkModel {
             ForkStatus::Pinned => add(ForkStep::ConfirmSnapshot),
             ForkStatus::Confirmed if self.has_rule(Rule::KeepPinWhileUndecided) => add(ForkStep::CreateHead),
             ForkStatus::Confirmed => [ForkStep::CreateHead, ForkStep::DeleteOwnPin].into_iter().for_each(add),
+            ForkStatus::HeadCreated => add(ForkStep::CompletePin),
+            ForkStatus::PinCompleted => add(ForkStep::ConfirmHead),
             ForkStatus::Failed => add(ForkStep::DeleteOwnPin),
             ForkStatus::Idle | ForkStatus::Done => {}
         }
@@ -44,7 +49,7 @@ impl ForkModel {
                 let parent = state.heads[usize::from(parent_key)]?;
                 let (snapshot, packs) = parent.find_unmarked_snapshot()?;
                 let owner_key = self.find_free_key(state, index)?;
-                let pin = Pin { parent_disk: parent.disk?, snapshot, owner_key, is_present: true };
+                let pin = Pin { parent_disk: parent.disk?, snapshot, owner_key, is_present: true, is_completed: false };
                 fork = Fork { status: ForkStatus::Resolved, parent_key, pin, packs, ..fork };
             }
             ForkStep::CreatePin => {
@@ -69,6 +74,22 @@ impl ForkModel {
                 state.create_disk(fork.pin.owner_key, disk, Some(fork.parent_key), fork.packs);
                 state.ancestor_packs[usize::from(disk)] =
                     fork.packs | state.ancestor_packs[usize::from(fork.pin.parent_disk)];
+                // Without the loss of a head, the completion of a pin changes no decision.
+                fork = match self.has_head_loss {
+                    true => Fork { status: ForkStatus::HeadCreated, ..fork },
+                    false => Fork { status: ForkStatus::Done, ..Fork::default() },
+                };
+            }
+            ForkStep::CompletePin => {
+                let pin = state.pins[usize::from(disk)].as_mut()?;
+                pin.is_completed = pin.is_present && self.has_rule(Rule::CompletePinBeforeAcknowledgement);
+                fork.status = ForkStatus::PinCompleted;
+            }
+            ForkStep::ConfirmHead => {
+                let has_head = state.heads[usize::from(fork.pin.owner_key)].is_some_and(|head| head.disk == Some(disk));
+                if has_head || !self.has_rule(Rule::ConfirmHeadAfterCompletion) {
+                    state.acknowledged_disks |= 1 << disk;
+                }
                 fork = Fork { status: ForkStatus::Done, ..Fork::default() };
             }
             ForkStep::CreateHead if self.has_rule(Rule::PinEachAttempt) => fork.status = ForkStatus::Failed,

@@ -17,6 +17,7 @@ pub use self::state::State;
 use self::state::{Collector, FORK_COUNT, ForkStatus, Snapshot};
 
 pub const VISIBLE_PACKS_EXIST: &str = "every pack of a live disk or of its snapshot exists";
+pub const LOST_FORK_IS_RESTORABLE: &str = "an acknowledged fork whose head is lost keeps its pin and its packs";
 pub const SPACE_IS_FREED: &str = "once faults stop, only live disks and the snapshots that they descend from use space";
 
 /// The bounds of one scenario. Initially there is one disk, with one snapshot.
@@ -32,6 +33,8 @@ pub struct ForkModel {
     pub compaction_count: u8,
     /// Whether tombstones transfer their packs to a successor.
     pub has_transfers: bool,
+    /// Whether the head object of one live fork may be lost.
+    pub has_head_loss: bool,
     /// At most 2.
     pub collector_count: usize,
     pub removed_rule: Option<Rule>,
@@ -67,7 +70,11 @@ pub enum Action {
         collector: usize,
         step: CollectorStep,
     },
-    /// A duplicate of an old PUT recreates a released pin.
+    /// Something other than wakedisk deletes the head of a live fork.
+    LoseHead {
+        key: u8,
+    },
+    /// A duplicate of an old PUT recreates a released pin, which is then pending.
     DuplicatePin {
         owner: usize,
     },
@@ -155,6 +162,13 @@ impl Model for ForkModel {
             ];
             let restores = (0..head.snapshots.len()).map(|snapshot| Command::Restore { snapshot });
             actions.extend(commands.into_iter().chain(restores).map(|command| Action::Command { key, command }));
+            let can_be_lost = self.has_head_loss && head.parent_key.is_some() && state.lost_head.is_none();
+            // A head also fences the slow forks of its key, and no rule replaces a lost fence.
+            let is_fence = state.forks.iter().any(|fork| {
+                fork.pin.owner_key == key
+                    && matches!(fork.status, ForkStatus::Resolved | ForkStatus::Pinned | ForkStatus::Confirmed)
+            });
+            actions.extend((can_be_lost && !is_fence).then_some(Action::LoseHead { key }));
         }
         for fork in 0..FORK_COUNT {
             self.list_fork_steps(state, fork, |step| actions.push(Action::Fork { fork, step }));
@@ -163,7 +177,8 @@ impl Model for ForkModel {
             self.list_collector_steps(state, collector, |step| actions.push(Action::Collector { collector, step }));
         }
         for (owner, pin) in state.pins.iter().enumerate() {
-            actions.extend(pin.is_some_and(|pin| !pin.is_present).then_some(Action::DuplicatePin { owner }));
+            let is_applied = pin.is_some_and(|pin| !pin.is_present || !self.has_rule(Rule::CreatePinOnlyIfAbsent));
+            actions.extend(is_applied.then_some(Action::DuplicatePin { owner }));
         }
     }
 
@@ -177,7 +192,11 @@ impl Model for ForkModel {
                     self.apply_collector_step(&mut state, previous_state.collectors[collector], step)?;
                 state.collectors[..self.collector_count].sort_unstable();
             }
-            Action::DuplicatePin { owner } => state.pins[owner].as_mut()?.is_present = true,
+            Action::LoseHead { key } => state.lost_head = state.heads[usize::from(key)].take(),
+            Action::DuplicatePin { owner } => {
+                let pin = state.pins[owner].as_mut()?;
+                (pin.is_present, pin.is_completed) = (true, false);
+            }
         }
         Some(state)
     }
@@ -189,7 +208,8 @@ impl Model for ForkModel {
             }),
             Property::<Self>::always(SPACE_IS_FREED, |model, state| {
                 // A paused collector that continues reaches a state in which this property is evaluated.
-                if state.collectors.iter().any(|collector| *collector != Collector::Idle) {
+                // The data of a lost head stays until an operator deletes its pin.
+                if state.collectors.iter().any(|collector| *collector != Collector::Idle) || state.lost_head.is_some() {
                     return true;
                 }
                 let state = model.collect_until_stable(*state);
@@ -214,6 +234,14 @@ impl Model for ForkModel {
             properties.push(Property::<Self>::sometimes("a grandchild outlives both ancestors", |_, state| {
                 let mut live_heads = state.get_live_heads();
                 live_heads.next().is_some_and(|(_, head)| head.packs.count_ones() == 3) && live_heads.next().is_none()
+            }));
+        }
+        if self.has_head_loss {
+            properties.push(Property::<Self>::always(LOST_FORK_IS_RESTORABLE, |_, state| {
+                let Some((head, disk)) = state.lost_head.and_then(|head| Some((head, head.disk?))) else { return true };
+                state.acknowledged_disks & 1 << disk == 0
+                    || head.get_visible_packs() & !state.stored_packs == 0
+                        && state.get_present_pins().any(|(owner, _)| owner == disk)
             }));
         }
         if self.has_transfers {

@@ -31,8 +31,18 @@ pub enum Rule {
     FenceAbsentOwner,
     /// The collector releases the pin of a fork that crashed before it created its head.
     ReleaseAbandonedPins,
-    /// The collector releases a pin whose owner's key holds another disk id.
+    /// The collector releases a pending pin whose owner's key holds another disk id.
     CompareOwnerId,
+    /// A fork completes its pending pin after the creation of its head, and before it is acknowledged.
+    CompletePinBeforeAcknowledgement,
+    /// A fork reads its own head after it has completed its pin, and fails if that head is lost.
+    ConfirmHeadAfterCompletion,
+    /// The PUT of a pending pin is create-only.
+    CreatePinOnlyIfAbsent,
+    /// The collector releases a pin whose owner has no head only if that pin is pending.
+    ReleaseOnlyPendingPins,
+    /// The collector finds a pin pending after it has read the owner's key.
+    RereadPendingPin,
     /// A fork uses the manifest that its confirmation read.
     ForkConfirmedManifest,
     /// The manifest that a snapshot had before its compaction is a root while the snapshot has a pin.

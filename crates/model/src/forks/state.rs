@@ -78,6 +78,8 @@ pub(super) struct Pin {
     pub owner_key: u8,
     /// False after a release, when a duplicate PUT may still recreate the pin.
     pub is_present: bool,
+    /// The pin is not pending: it shows that the owner's head has been created.
+    pub is_completed: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
@@ -88,6 +90,8 @@ pub(super) enum ForkStatus {
     Pinned,
     Confirmed,
     Failed,
+    HeadCreated,
+    PinCompleted,
     Done,
 }
 
@@ -119,6 +123,14 @@ pub(super) enum Collector {
     HasPinsBeforeOwner {
         owner: u8,
     },
+    /// The owner's key has no head of the owner.
+    HasNoOwnerHead {
+        owner: u8,
+    },
+    /// It has read a pending pin, and will not read it again.
+    HasPendingPin {
+        owner: u8,
+    },
     Releasing {
         owner: u8,
     },
@@ -144,6 +156,10 @@ pub struct State {
     /// History: the packs that compactions wrote or replaced.
     pub(super) compacted_packs: PackSet,
     pub(super) compaction_count: u8,
+    /// History: the head object that was lost, which an operator may restore at any later time.
+    pub(super) lost_head: Option<Head>,
+    /// History: the bit mask of the forks' disk ids whose creation was acknowledged.
+    pub(super) acknowledged_disks: u8,
 }
 
 impl State {
@@ -164,7 +180,7 @@ impl State {
 
     pub(super) fn delete_pin(&mut self, owner: u8) {
         if let Some(pin) = &mut self.pins[usize::from(owner)] {
-            pin.is_present = false;
+            (pin.is_present, pin.is_completed) = (false, false);
         }
     }
 

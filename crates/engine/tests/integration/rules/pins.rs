@@ -126,3 +126,121 @@ async fn releases_the_pin_of_a_crashed_fork() {
         cluster.assert_no_data();
     }
 }
+
+const FORK_HEAD_KEY: &str = "heads/fork/00000000";
+const PIN_PUT: Matcher = |request| request.method == Method::Put && request.key.starts_with("pins/");
+
+/// Deletes the head of `fork`, collects garbage, and asserts that the fork has `expected_image` once its head is restored.
+async fn assert_restorable(cluster: &Cluster, expected_image: &Image, is_name_reused: bool) {
+    let (host, head) = (cluster.start_host().await, cluster.store.get_object(FORK_HEAD_KEY));
+    let pin_key = cluster.store.list_keys("pins/").remove(0);
+    cluster.store.set_object(FORK_HEAD_KEY, None);
+    if is_name_reused {
+        host.engine.create_disk(&parse_name("fork"), DISK_SIZE).await.unwrap();
+    }
+    host.delete_disk("parent").await;
+    host.collect_garbage().await;
+    let problems = host.check_disks().await.problems;
+    cluster.store.set_object(FORK_HEAD_KEY, head);
+    cluster.assert_content("fork", expected_image).await;
+    assert_eq!(problems, [format!("the pin {pin_key} belongs to no head; it names {FORK_HEAD_KEY}")]);
+}
+
+/// Starts a fork, and holds the PUT that completes its pin.
+async fn hold_pin_completion(host: &Host) -> (Gate, impl Future<Output = Option<Result<(), EngineError>>> + use<>) {
+    let completion = Gate::default();
+    set_script(host, [hold_after(PIN_PUT, 1, &completion)]);
+    let fork = start_fork(host);
+    completion.wait_until_reached().await;
+    (completion, fork)
+}
+
+#[tokio::test(start_paused = true)]
+async fn keeps_the_pin_of_an_unwritten_fork_whose_head_is_lost() {
+    for is_name_reused in [false, true] {
+        let (cluster, host, image) = create_parent().await;
+        host.create_fork("fork", "parent", "base").await;
+        assert_restorable(&cluster, &image, is_name_reused).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn collects_the_data_of_a_lost_fork_once_its_pin_is_deleted() {
+    let (cluster, host, _) = create_parent().await;
+    host.create_fork("fork", "parent", "base").await;
+    cluster.store.set_object(FORK_HEAD_KEY, None);
+    host.delete_disk("parent").await;
+    host.collect_garbage().await;
+    cluster.store.set_object(&cluster.store.list_keys("pins/")[0], None);
+    host.collect_garbage().await;
+    cluster.assert_no_data();
+    assert_eq!(host.check_disks().await.problems, [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn completes_the_pin_of_a_fork_whose_host_crashed_after_creating_its_head() {
+    for operation in ["repetition", "repetition without snapshot", "wake", "collection"] {
+        let (cluster, host, image) = create_parent().await;
+        let forking_host = cluster.start_host().await;
+        drop(hold_pin_completion(&forking_host).await);
+        forking_host.process.crash();
+        if operation != "repetition" {
+            host.delete_snapshot("parent", "base").await;
+        }
+        match operation {
+            "wake" => {
+                host.wake_disk("fork").await;
+                host.sleep_disk("fork").await;
+            }
+            "collection" => drop(host.collect_garbage().await),
+            _ => host.create_fork("fork", "parent", "base").await,
+        }
+        assert_restorable(&cluster, &image, false).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn fails_a_fork_whose_head_is_lost_before_its_pin_is_completed() {
+    let (cluster, host, _) = create_parent().await;
+    let forking_host = cluster.start_host().await;
+    let (completion, fork) = hold_pin_completion(&forking_host).await;
+    cluster.store.set_object(FORK_HEAD_KEY, None);
+    host.delete_disk("parent").await;
+    host.collect_garbage().await;
+    completion.open();
+    let result = fork.await;
+    assert!(matches!(result, Some(Err(EngineError::Damaged(_)))), "result={result:?}");
+    cluster.assert_no_data();
+}
+
+#[tokio::test(start_paused = true)]
+async fn late_duplicate_of_a_pending_pin_does_not_replace_the_completed_one() {
+    let (cluster, host, image) = create_parent().await;
+    set_script(&host, [inject_once(PIN_PUT, Fault::Duplicate(RESPONSE_DELAY), &Gate::default())]);
+    host.create_fork("fork", "parent", "base").await;
+    tokio::time::sleep(2 * RESPONSE_DELAY).await;
+    assert_restorable(&cluster, &image, false).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn keeps_a_pin_that_is_completed_after_the_collector_has_read_it() {
+    let (cluster, host, image) = create_parent().await;
+    let forking_host = cluster.start_host().await;
+    let (completion, fork) = hold_pin_completion(&forking_host).await;
+    host.delete_disk("parent").await;
+    let head_read = host.hold_requests(Method::Get, FORK_HEAD_KEY);
+    let collection = host.run_collection(GcOptions::default());
+    let lose_head = async {
+        head_read.wait_until_reached().await;
+        sleep_seconds(1).await;
+        completion.open();
+        fork.await.unwrap().unwrap();
+        let head = cluster.store.get_object(FORK_HEAD_KEY);
+        cluster.store.set_object(FORK_HEAD_KEY, None);
+        head_read.open();
+        head
+    };
+    let (_, head) = tokio::join!(collection, lose_head);
+    cluster.store.set_object(FORK_HEAD_KEY, head);
+    cluster.assert_content("fork", &image).await;
+}
