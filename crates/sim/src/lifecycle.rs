@@ -259,10 +259,21 @@ pub async fn export_disk(
 }
 
 pub async fn collect_garbage(engine: &Engine) -> anyhow::Result<GcReport> {
+    collect_garbage_except(engine, |_| false).await
+}
+
+/// Like [`collect_garbage`], but a pass that starts during faults may skip an awake disk whose checkpoint they stall.
+pub async fn collect_garbage_during_faults(world: &World, engine: &Engine) -> anyhow::Result<GcReport> {
+    let has_faults = !world.faults_stopped.is_cancelled();
+    collect_garbage_except(engine, |error| has_faults && error.contains(": its head was not swapped within ")).await
+}
+
+/// Fails for each error that `is_expected` refuses.
+async fn collect_garbage_except(engine: &Engine, is_expected: impl Fn(&str) -> bool) -> anyhow::Result<GcReport> {
     let report = Mutex::default();
     engine.collect_garbage(GcOptions::default(), &report).await;
     let report = report.into_inner();
-    ensure!(report.errors.is_empty(), "GC failed: {:?}", report.errors);
+    ensure!(report.errors.iter().all(|error| is_expected(error)), "GC failed: {:?}", report.errors);
     Ok(report)
 }
 
@@ -277,4 +288,41 @@ pub async fn check_disks_except(engine: &Engine, is_expected: impl Fn(&str) -> b
     let report = report.into_inner();
     ensure!(report.problems.iter().all(|problem| is_expected(problem)), "fsck failed: {:?}", report.problems);
     Ok(report)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use tokio::time::{sleep, timeout};
+    use wakedisk_block::BlockDevice;
+
+    use super::*;
+    use crate::{Fault, FaultRates, Method};
+
+    #[tokio::test(start_paused = true)]
+    async fn accepts_only_the_timeout_of_a_head_swap_and_only_during_faults() {
+        let world = World::new(0);
+        let host = Host::start(&world, "host").await;
+        host.set_fault_rates(FaultRates::default());
+        let (engine, name) = (host.get_engine(), "disk".parse().unwrap());
+        engine.create_disk(&name, 1 << 20).await.unwrap();
+        let disk = engine.wake_disk(&name, WakeMode::Normal).await.unwrap();
+        let lifetime = Duration::from_secs(10);
+        engine.create_expiring_snapshot(&name, &"expiring".parse().unwrap(), Some(lifetime)).await.unwrap();
+        host.connection.set_interceptor(|request| {
+            (request.method == Method::Put && request.key.starts_with("packs/")).then_some(Fault::LoseResponse)
+        });
+        disk.write(0, vec![1; BLOCK_SIZE].into()).await.unwrap();
+        timeout(lifetime, engine.create_snapshot(&name, &"stalled".parse().unwrap())).await.unwrap_err();
+        sleep(lifetime).await;
+
+        assert_eq!(collect_garbage_during_faults(&world, engine).await.unwrap().error_count, 1);
+        world.store.set_object("heads/damaged/00000000", Some("damaged".into()));
+        collect_garbage_during_faults(&world, engine).await.unwrap_err();
+        world.store.set_object("heads/damaged/00000000", None);
+        world.faults_stopped.cancel();
+        let error = collect_garbage_during_faults(&world, engine).await.unwrap_err().to_string();
+        assert!(error.contains("its head was not swapped"), "error={error}");
+    }
 }

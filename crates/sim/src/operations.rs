@@ -241,8 +241,11 @@ async fn perform_operation(world: &Arc<World>, host: &Arc<Host>, kind: Operation
         (Import, _) => lifecycle::import_disk(world, host, &choose_target(world, record)).await,
         (Export, snapshot) => lifecycle::export_disk(world, &holder, record, snapshot).await?,
         (CollectGarbage, _) => {
-            let engine = host.get_engine().clone();
-            host.process.run(async move { lifecycle::collect_garbage(&engine).await }).await.transpose()?;
+            let (world, engine) = (world.clone(), host.get_engine().clone());
+            host.process
+                .run(async move { lifecycle::collect_garbage_during_faults(&world, &engine).await })
+                .await
+                .transpose()?;
         }
         (CheckDisks, _) => {
             let (engine, is_expected) = (host.get_engine().clone(), crate::faults::match_zone_problems(world));

@@ -1,0 +1,12 @@
+# K252: the simulator rejected a correct report of GC
+
+**Found by** seed 60021748 of the simulator: `GC failed: ["disk disk-2: its head was not swapped within 20s"]`.
+
+**Cause.** The checker was wrong. The host lost every response for packs from 37 s to 57 s, which stalled the disk's checkpoint. A
+requested pass waits 20 s for that checkpoint, and then reports that it has skipped the disk's snapshots, as
+`requested_pass_does_not_wait_for_a_stalled_checkpoint` requires. The checker accepted no error at all.
+
+**Fix.** A pass that starts while faults are injected may report this one error. Every later pass, including those of the final check,
+must report none, and a checkpoint that stays stalled fails the check of progress.
+
+**Test.** `accepts_only_the_timeout_of_a_head_swap_and_only_during_faults`.
