@@ -12,6 +12,6 @@ tombstone's `successor` proves the transfer however its head was found, so no ru
 **Rejected.** Refusing the purge. No head shows whether it was ever undeleted, so every unrelated damaged fork would block it. Rewriting the
 replacement tombstone as a redirect would change a head that every host takes for final.
 
-**Cost.** Each host reads all heads once for each such parent. It repeats that in each collection while the parent has no intact head.
+**Cost.** Each host reads all heads once for each such parent. [K253](k253-ancestor-search-exceeds-gc-rate.md) limits that search.
 
 **Tests.** `fencing/purged_redirect_stops_erasure_of_parent.py`, and `fork_inherits_the_packs_of_a_parent_whose_redirect_was_purged`.

@@ -5,6 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{Stream, StreamExt, stream};
+use tokio::sync::Mutex as AsyncMutex;
+use tokio::time::Instant;
 use wakedisk_format::{
     DiskId, DiskKey, DiskName, DiskState, FORMAT_1_FINAL_TOMBSTONE_SIZE, Head, Marker, SnapshotId, SnapshotName,
     SnapshotObjectId, encode_object, keys,
@@ -16,6 +18,7 @@ use wakedisk_store::{
 use super::listing::list_confirmed_page;
 use super::snapshot_pages::{SnapshotPageStore, SnapshotQuery};
 use crate::error::{EngineError, Result};
+use crate::pacing::gc_rate::RateLimit;
 use crate::pacing::hedging::HedgeBudget;
 use crate::protocol;
 use crate::protocol::snapshot_pages::{IdentifiedPage, extract_pages, inline_pages, restore_unchanged_pages};
@@ -124,6 +127,10 @@ pub(crate) struct HeadStore {
     snapshots_per_page: usize,
     /// The keys that [`Self::resolve_ancestor`] has found by a search.
     pub(super) ancestor_keys: BoundedMap<DiskId, DiskKey>,
+    /// When a search of GC last found no head of each ancestor.
+    pub(super) missing_ancestors: BoundedMap<DiskId, Instant>,
+    /// Held during a search of GC, so that the forks of one ancestor share its result.
+    pub(super) search_lock: AsyncMutex<()>,
 }
 
 impl HeadStore {
@@ -138,8 +145,16 @@ impl HeadStore {
         snapshots_per_page: usize,
     ) -> Arc<Self> {
         let snapshot_pages = SnapshotPageStore::new(store.clone());
-        let ancestor_keys = create_bounded_map(MAX_ANCESTOR_KEY_COUNT);
-        Arc::new(Self { store, hedges, environment, snapshot_pages, snapshots_per_page, ancestor_keys })
+        Arc::new(Self {
+            store,
+            hedges,
+            environment,
+            snapshot_pages,
+            snapshots_per_page,
+            ancestor_keys: create_bounded_map(MAX_ANCESTOR_KEY_COUNT),
+            missing_ancestors: create_bounded_map(MAX_ANCESTOR_KEY_COUNT),
+            search_lock: AsyncMutex::default(),
+        })
     }
 
     /// Returns a copy that has no page of snapshots cached.
@@ -311,12 +326,20 @@ impl HeadStore {
 
     /// Returns the ancestors that have transferred their packs to `head`, directly or through one another, nearest
     /// first. Those that a shortcut skips have no packs. Rule `CompareSuccessorId`.
-    pub async fn find_inherited_disks(&self, requester: Requester, head: &Head) -> Result<Vec<StoredHead>> {
+    /// `rate_limit` is passed to [`Self::resolve_ancestor`].
+    pub async fn find_inherited_disks(
+        &self,
+        requester: Requester,
+        head: &Head,
+        rate_limit: Option<RateLimit<'_>>,
+    ) -> Result<Vec<StoredHead>> {
         let mut inherited: Vec<StoredHead> = Vec::new();
         loop {
             let child = inherited.last().map_or(head, |stored| &stored.head);
             let Some(link) = child.shortcut.as_ref().or(child.parent.as_ref()) else { return Ok(inherited) };
-            let Some(ancestor) = self.resolve_ancestor(requester, link).await? else { return Ok(inherited) };
+            let Some(ancestor) = self.resolve_ancestor(requester, link, rate_limit).await? else {
+                return Ok(inherited);
+            };
             match &ancestor.head.successor {
                 Some(successor) if successor.disk_id == child.id || child.shortcut.is_some() => {
                     inherited.push(ancestor)

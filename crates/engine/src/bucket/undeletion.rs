@@ -1,18 +1,22 @@
 //! Following and deciding undeletes, which move a disk's head to another key.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::future::ready;
+use std::time::Duration;
 
 use futures::{StreamExt, stream};
+use tokio::time::Instant;
 use wakedisk_format::{DiskId, DiskKey, DiskState, Head, Parent};
 use wakedisk_store::Requester;
 
 use super::{HeadStore, StoredHead};
 use crate::error::{EngineError, Result};
+use crate::pacing::gc_rate::{HEAD_PAGE_COST, RateLimit};
 use crate::protocol::soft_deletion;
 use crate::util::reread::read_until_confirmed;
 
 const CONCURRENT_HEAD_READS: usize = 256;
+/// For this long, GC does not repeat a search that found no head. That only postpones the collection of inherited packs.
+const MISSING_ANCESTOR_TTL: Duration = Duration::from_secs(3600);
 
 pub(crate) enum UndeleteOutcome {
     /// The head of the undeleted disk.
@@ -41,7 +45,14 @@ impl HeadStore {
 
     /// Reads the current head of the disk that `link` names. If the purge of a damaged head has ended its redirects, this
     /// searches the bucket, and returns `None` unless an intact head has `link.disk_id`.
-    pub async fn resolve_ancestor(&self, requester: Requester, link: &Parent) -> Result<Option<StoredHead>> {
+    ///
+    /// With a `rate_limit`, the search is charged to it, and `None` may be as old as [`MISSING_ANCESTOR_TTL`].
+    pub async fn resolve_ancestor(
+        &self,
+        requester: Requester,
+        link: &Parent,
+        rate_limit: Option<RateLimit<'_>>,
+    ) -> Result<Option<StoredHead>> {
         let is_unresolved =
             |head: &Head| soft_deletion::is_replacement_tombstone(head) || head.state == DiskState::Moved;
         let is_ancestor = |stored: &StoredHead| stored.head.id == link.disk_id && !is_unresolved(&stored.head);
@@ -49,33 +60,68 @@ impl HeadStore {
         if !is_unresolved(&stored.head) {
             return Ok(Some(stored));
         }
-        let cached_key = self.ancestor_keys.lock().get(&link.disk_id).cloned();
-        if let Some(key) = cached_key
-            && let Some(stored) = self.resolve_head(requester, &key).await.ok().filter(is_ancestor)
-        {
-            return Ok(Some(stored));
+        let mut search_guard = None;
+        loop {
+            let cached_key = self.ancestor_keys.lock().get(&link.disk_id).cloned();
+            if let Some(key) = cached_key
+                && let Some(stored) = self.resolve_head(requester, &key).await.ok().filter(is_ancestor)
+            {
+                return Ok(Some(stored));
+            }
+            let searched_at = self.missing_ancestors.lock().get(&link.disk_id).copied();
+            if rate_limit.is_some() && searched_at.is_some_and(|time| time.elapsed() < MISSING_ANCESTOR_TTL) {
+                return Ok(None);
+            } else if rate_limit.is_none() || search_guard.is_some() {
+                break;
+            }
+            // The lock's previous holder may have searched for the same ancestor.
+            search_guard = Some(self.search_lock.lock().await);
         }
         // A head with a destination may be the source of an undelete that has taken effect.
-        let heads = self.search_heads(requester, link.disk_id).await?;
-        let Some((key, _)) = heads.into_iter().min_by_key(|(_, head)| head.destination.is_some()) else {
-            return Ok(None);
-        };
-        self.ancestor_keys.lock().insert(link.disk_id, key.clone());
-        Ok(Some(self.resolve_head(requester, &key).await?).filter(is_ancestor))
+        let heads = self.search_heads(requester, link.disk_id, rate_limit).await?;
+        let mut ancestor = None;
+        if let Some((key, _)) = heads.into_iter().min_by_key(|(_, head)| head.destination.is_some()) {
+            self.ancestor_keys.lock().insert(link.disk_id, key.clone());
+            ancestor = Some(self.resolve_head(requester, &key).await?).filter(is_ancestor);
+        }
+        if ancestor.is_none() && rate_limit.is_some() {
+            self.missing_ancestors.lock().insert(link.disk_id, Instant::now());
+        }
+        Ok(ancestor)
+    }
+
+    /// Makes [`Self::resolve_ancestor`] search again for the ancestors that had no head.
+    pub fn clear_missing_ancestors(&self) {
+        self.missing_ancestors.lock().clear();
     }
 
     /// Reads every head in the bucket to find the intact ones of `disk_id` that are no redirect and lead to no other. No
     /// redirect leads past a replacement tombstone.
-    pub async fn search_heads(&self, requester: Requester, disk_id: DiskId) -> Result<BTreeMap<DiskKey, Head>> {
+    pub async fn search_heads(
+        &self,
+        requester: Requester,
+        disk_id: DiskId,
+        rate_limit: Option<RateLimit<'_>>,
+    ) -> Result<BTreeMap<DiskKey, Head>> {
+        let charge_operations = move |count: usize| async move {
+            if let Some(RateLimit { limiter, priority }) = rate_limit {
+                limiter.take_tokens(priority, count).await;
+            }
+        };
         // One listing may be corrupted in transit.
-        let list_heads = || self.stream_heads(requester.class, || ready(())).map(|listed| listed.key);
+        let list_heads =
+            || self.stream_heads(requester.class, move || charge_operations(HEAD_PAGE_COST)).map(|listed| listed.key);
         let keys: BTreeSet<_> = list_heads().chain(list_heads()).collect().await;
         let resolve_key = |key: DiskKey| async move {
             let read_head =
                 || async { self.resolve_head(requester, &key).await.map(|stored| (stored.key, stored.head)) };
             read_until_confirmed(read_head, Result::is_ok).await
         };
-        let mut results = stream::iter(keys).map(resolve_key).buffered(CONCURRENT_HEAD_READS).boxed();
+        let charge_read = move |key: DiskKey| async move {
+            charge_operations(1).await;
+            key
+        };
+        let mut results = stream::iter(keys).then(charge_read).map(resolve_key).buffered(CONCURRENT_HEAD_READS).boxed();
         let mut heads = BTreeMap::new();
         while let Some(result) = results.next().await {
             match result {

@@ -16,7 +16,7 @@ impl Checker<'_> {
         if head.successor.is_some() {
             return Ok(Inventory::new());
         }
-        let inherited = self.fsck.heads.find_inherited_disks(REQUESTER, head).await?;
+        let inherited = self.fsck.heads.find_inherited_disks(REQUESTER, head, None).await?;
         let listings = inherited.iter().map(|ancestor| ancestor.head.id).chain([head.id]).map(|id| self.list_packs(id));
         Ok(futures::future::join_all(listings).await.into_iter().flatten().collect())
     }
@@ -56,7 +56,7 @@ impl Checker<'_> {
         };
         // GC removes a successor before it deletes that successor's pin, so the reads are in the opposite order.
         let body = PinStore { store: &self.fsck.store, requester: REQUESTER }.read_pin(pin).await?;
-        let Some(stored) = self.heads.resolve_ancestor(REQUESTER, parent).await? else {
+        let Some(stored) = self.heads.resolve_ancestor(REQUESTER, parent, None).await? else {
             let message = format!("its ancestor {} has no intact head, but it needs packs", parent.key.name);
             return if has_ancestor_packs { Err(EngineError::Damaged(message)) } else { Ok(None) };
         };

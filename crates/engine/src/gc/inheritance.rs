@@ -68,7 +68,8 @@ pub(super) fn find_erasure_pack(head: &Head, roots: &Roots) -> Option<PackId> {
 impl Collection<'_> {
     /// Returns the ancestors that have transferred their packs to `head`, nearest first.
     pub(super) async fn find_inherited_disks(self, head: &Head) -> Result<Vec<StoredHead>> {
-        let inherited = self.collector.heads.find_inherited_disks(self.get_requester(), head).await?;
+        let inherited =
+            self.collector.heads.find_inherited_disks(self.get_requester(), head, Some(self.get_rate_limit())).await?;
         self.charge_operations(inherited.len() + usize::from(head.parent.is_some())).await;
         Ok(inherited)
     }
@@ -77,7 +78,8 @@ impl Collection<'_> {
     pub(super) async fn is_parent_transferred(self, head: &Head) -> Result<bool> {
         let Some(parent) = &head.parent else { return Ok(false) };
         self.charge_operations(1).await;
-        let stored = self.collector.heads.resolve_ancestor(self.get_requester(), parent).await?;
+        let stored =
+            self.collector.heads.resolve_ancestor(self.get_requester(), parent, Some(self.get_rate_limit())).await?;
         Ok(stored.and_then(|stored| stored.head.successor).is_some_and(|successor| successor.disk_id == head.id))
     }
 

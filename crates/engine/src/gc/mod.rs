@@ -40,7 +40,7 @@ use crate::error::{EngineError, Result};
 use crate::log::OwnLogs;
 use crate::metrics::Metric;
 use crate::pacing::compaction::HostExcess;
-use crate::pacing::gc_rate::{GcPriority, RateLimiter};
+use crate::pacing::gc_rate::{GcPriority, RateLimit, RateLimiter};
 use crate::packs::PackStore;
 use crate::util::bounded_map::{BoundedMap, create_bounded_map};
 
@@ -214,6 +214,10 @@ impl<'a> Collection<'a> {
 
     fn get_requester(self) -> Requester {
         Requester { class: Class::Gc, owner: self.priority as u128 }
+    }
+
+    fn get_rate_limit(self) -> RateLimit<'a> {
+        RateLimit { limiter: &self.collector.state.limiter, priority: self.priority }
     }
 
     fn update_reports(self, update: impl Fn(&mut GcReport)) {

@@ -16,12 +16,10 @@ use super::{Collection, Collector, GcReport, compute_hash};
 use crate::bucket::ListedHead;
 use crate::disk::Disk;
 use crate::error::EngineError;
-use crate::pacing::gc_rate::GcPriority;
+use crate::pacing::gc_rate::{GcPriority, HEAD_PAGE_COST};
 use crate::util::supervisor::Supervisor;
 
 const CONCURRENT_DISK_COUNT: usize = 64;
-/// Every host lists all heads. This cost keeps its request rate low, and independent of the fleet's size.
-const HEAD_PAGE_COST: usize = 100;
 
 #[derive(Debug, Clone, Copy)]
 pub struct GcOptions {
@@ -201,6 +199,8 @@ impl Collector {
         awake_disks: Vec<Arc<Disk>>,
         report: &Mutex<GcReport>,
     ) {
+        // An operator may have restored a head.
+        self.heads.clear_missing_ancestors();
         let select_head = move |ListedHead { key, .. }| {
             std::future::ready((hash_disk_name(&key.name) % options.shard_count == options.shard_index).then_some(key))
         };

@@ -29,7 +29,7 @@ impl DiskManager {
     ///
     /// A head without a destination is the disk's last, and only a later head begins an epoch after `source.epoch`.
     pub(super) async fn confirm_move(&self, source: &Head) -> Result<bool> {
-        let heads = self.heads.search_heads(Class::Control.into(), source.id).await?;
+        let heads = self.heads.search_heads(Class::Control.into(), source.id, None).await?;
         let find_pack_after = |epoch| {
             let after = PackPosition { epoch, sequence: u64::MAX };
             find_confirmed_pack(&self.store, Class::Control.into(), source.id, Some(after))

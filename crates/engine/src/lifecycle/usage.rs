@@ -80,7 +80,7 @@ impl DiskManager {
         let requester = Requester { class: Class::Prefetch, owner: stored.head.id.into() };
         let head = &stored.head;
         let (inherited, pinned_ids) = futures::join!(
-            self.heads.find_inherited_disks(requester, head),
+            self.heads.find_inherited_disks(requester, head, None),
             self.get_pin_store().list_pinned_snapshots(head.id)
         );
         let pinned_ids = pinned_ids?;

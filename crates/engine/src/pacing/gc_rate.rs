@@ -9,6 +9,8 @@ use crate::util::token_bucket::TokenBucket;
 
 /// Every deleted key counts against its partition's write rate, so a larger request could get commits throttled.
 const MAX_BATCH_SIZE: usize = 100;
+/// Every host lists all heads. This cost keeps its request rate low, and independent of the fleet's size.
+pub(crate) const HEAD_PAGE_COST: usize = 100;
 
 /// Each priority has its own queue, so that a backlog of sleeping disks does not delay the awake ones.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -21,6 +23,13 @@ pub(crate) struct RateLimiter {
     batch_size: usize,
     bucket: Mutex<TokenBucket>,
     queues: [AsyncMutex<()>; 2],
+}
+
+/// The limiter and the queue to which a collection charges its requests.
+#[derive(Clone, Copy)]
+pub(crate) struct RateLimit<'a> {
+    pub limiter: &'a RateLimiter,
+    pub priority: GcPriority,
 }
 
 impl RateLimiter {

@@ -770,3 +770,40 @@ async fn create_does_not_wait_for_the_head_of_an_older_incarnation() {
     let _read = host.hold_requests(Method::Get, "heads/disk/00000000");
     tokio::time::timeout(Duration::from_secs(10), host.engine.create_disk(&name, 1 << 20)).await.unwrap().unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn search_for_an_ancestor_is_shared_and_keeps_to_the_gc_rate() {
+    let (cluster, fork_names, gc_rate) = (Cluster::default(), ["fork-0", "fork-1", "fork-2", "fork-3"], 10.0);
+    let host = cluster.start_host().await;
+    host.create_filled_disk("base", 4).await;
+    host.create_snapshot("base", "v1").await;
+    for name in fork_names {
+        host.create_fork(name, "base", "v1").await;
+    }
+    let unrelated_names = Vec::from_iter((0..300).map(|index| parse_name(&format!("unrelated-{index}"))));
+    futures::future::try_join_all(unrelated_names.iter().map(|name| host.engine.create_disk(name, 1 << 20)))
+        .await
+        .unwrap();
+    // The purge is refused while the forks have heads.
+    let fork_keys = fork_names.map(|name| format!("heads/{name}/00000000"));
+    let fork_heads = fork_keys.each_ref().map(|key| cluster.store.get_object(key));
+    fork_keys.iter().for_each(|key| cluster.store.set_object(key, None));
+    flip_bit(&cluster, "heads/base/00000000");
+    host.engine.purge_damaged_heads(&parse_name("base")).await.unwrap();
+    fork_keys.iter().zip(fork_heads).for_each(|(key, head)| cluster.store.set_object(key, head));
+
+    let collector = cluster
+        .start_configured_host(|config| {
+            (config.gc.rate, config.gc.pass_interval) = (gc_rate, Duration::from_secs(3600))
+        })
+        .await;
+    let requests = collector.record_requests();
+    let count_reads = || requests.lock().iter().filter(|(_, key)| key.starts_with("heads/unrelated-")).count();
+    for name in fork_names {
+        collector.wake_disk(name).await;
+    }
+    sleep_seconds(15).await;
+    assert!((1..=170).contains(&count_reads()), "gc_rate={gc_rate} read_count={}", count_reads());
+    sleep_seconds(600).await;
+    assert_eq!(count_reads(), unrelated_names.len());
+}
