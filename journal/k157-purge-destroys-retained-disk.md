@@ -18,14 +18,20 @@ lost flushed data ([K174 and K175](k174-cancelled-undelete.md)), so it now answe
 
 **Cost.** One scan of all heads for each such source, in the purge and in the undelete. Up to 7 GETs beside the PUT that reuses a name.
 
-**Still open.** If the create does not record the outcome, the retained disk cannot be undeleted unless the damaged head is restored:
-`fencing/damaged_destination_blocks_retained_disk.py`. Its packs stay stored. Collectors of 0.3.0 cancel the undelete after the purge.
+**Third fix.** An undelete first writes a marker under its destination's key. A create, fork or import lists those markers beside the PUT
+of its head, and records the outcome in each source, whatever its name. A marker is only a hint: the source's `destination` and the id
+of the new head decide, as before. This costs a PUT for each undelete, and a LIST for each creation.
+
+**Still open.** Whoever creates the head at the destination may not record the outcome: its host crashes too, it lists the markers just before
+the undelete begins, it is another undelete, or either host runs 0.3.0. Once that head is damaged, the objects equal those of an
+undelete that took effect and was then woken, whose cancellation is K174. The retained disk cannot be undeleted unless the head is
+restored: `fencing/interrupted_create_blocks_retained_disk.py`. Its packs stay stored. Collectors of 0.3.0 cancel the undelete after the purge.
 
 **Rejected.** Cancelling the undelete during the purge restores K130: the damaged head may have been the same disk, and the expiry
-would then delete the packs of a live one. A refusal would block the name and still not make the retained disk usable. A marker that
-leads a create to the source leaves the crash between the two writes.
+would then delete the packs of a live one. A refusal would block the name and still not make the retained disk usable.
 
-**Tests.** `fencing/purge_of_damaged_head_destroys_retained_disk.py`, `fencing/purge_of_damaged_head_destroys_older_retained_disk.py`,
+**Tests.** `fencing/damaged_destination_blocks_retained_disk.py`,
+`fencing/purge_of_damaged_head_destroys_retained_disk.py`, `fencing/purge_of_damaged_head_destroys_older_retained_disk.py`,
 `purge_of_a_damaged_head_keeps_the_disk_whose_undelete_it_preempted`, `purge_of_a_damaged_head_keeps_a_retained_disk_of_another_name`,
 `purge_of_a_damaged_head_keeps_an_older_disk_whose_undelete_it_preempted`,
 `source_of_an_undelete_is_not_retained_once_its_destination_has_been_written` and

@@ -406,6 +406,18 @@ impl HeadStore {
         }
     }
 
+    /// Lets whoever creates a head at `destination` find the undelete that `source` is about to begin.
+    pub async fn write_undelete_marker(&self, requester: Requester, destination: &DiskKey, source: &DiskKey) {
+        let marker_key = keys::format_undelete_marker_key(destination, source);
+        self.store.put_immutable(requester, &marker_key, encode_object(&marker_key, &Marker)).await;
+    }
+
+    /// Returns the keys of the heads that may have an undelete to `destination`, by their markers.
+    pub async fn list_undelete_sources(&self, requester: Requester, destination: &DiskKey) -> Vec<DiskKey> {
+        let markers = self.store.list_all(requester, &keys::format_undelete_markers_prefix(destination), None).await;
+        markers.iter().filter_map(|marker| keys::parse_undelete_marker_key(destination, &marker.key)).collect()
+    }
+
     /// Lists every head, and awaits `wait_between_pages` before each LIST but the first.
     pub fn stream_heads<F: Future<Output = ()> + Send>(
         &self,

@@ -15,9 +15,9 @@ use crate::error::{EngineError, Result};
 use crate::protocol;
 use crate::protocol::head::Attachment;
 
-/// A new head looks for unfinished undeletes to its key in this many incarnations before it.
+/// An undelete of a release before 0.4.0 has no marker. A new head looks for those in this many incarnations before it.
 const SEARCHED_INCARNATION_COUNT: u32 = 8;
-/// A creation skips an older head that it cannot read within this time. GC then ends its undelete.
+/// A creation skips the source of an undelete that it cannot list or read within this time. GC then ends its undelete.
 const OLDER_HEAD_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(super) fn check_disk_size(size: u64) -> Result<()> {
@@ -99,8 +99,8 @@ impl DiskManager {
         }
     }
 
-    /// Creates `head` at `key`, the incarnation after `previous`, and returns the head there. Ends the undeletes of
-    /// recent incarnations to `key`, whose outcome would be unknown if the head at `key` were damaged later.
+    /// Creates `head` at `key`, the incarnation after `previous`, and returns the head there. Ends the
+    /// undeletes to `key`, whose outcome would be unknown if the head at `key` were damaged later.
     pub(super) async fn create_next_head(
         &self,
         previous: Option<StoredHead>,
@@ -112,16 +112,26 @@ impl DiskManager {
             .filter_map(|distance| key.incarnation.checked_sub(distance))
             .map(|incarnation| DiskKey { name: key.name.clone(), incarnation });
         let older_keys: Vec<_> = older_keys.collect();
-        let (write, older_heads) = futures::join!(
-            self.heads.create_head(requester, key, head),
-            join_all(older_keys.iter().map(|key| timeout(OLDER_HEAD_TIMEOUT, self.heads.read_head(requester, key))))
+        let read_heads = |keys: Vec<DiskKey>| async move {
+            join_all(keys.iter().map(|key| timeout(OLDER_HEAD_TIMEOUT, self.heads.read_head(requester, key)))).await
+        };
+        let read_marked_heads = async {
+            let listing = timeout(OLDER_HEAD_TIMEOUT, self.heads.list_undelete_sources(requester, &key));
+            let mut source_keys = listing.await.unwrap_or_default();
+            source_keys.retain(|source_key| !older_keys.contains(source_key));
+            read_heads(source_keys).await
+        };
+        let (write, older_heads, marked_heads) = futures::join!(
+            self.heads.create_head(requester, key.clone(), head),
+            read_heads(older_keys.clone()),
+            read_marked_heads
         );
         let stored = write?.into_current();
         if protocol::soft_deletion::is_replacement_tombstone(&stored.head) {
             return Ok(stored);
         }
-        // A damaged head of an older incarnation does not affect the creation.
-        for source in older_heads.into_iter().flatten().flatten().flatten().chain(previous) {
+        // A damaged head of a possible source does not affect the creation.
+        for source in older_heads.into_iter().chain(marked_heads).flatten().flatten().flatten().chain(previous) {
             if source.head.state != DiskState::SoftDeleted || source.head.destination.as_ref() != Some(&stored.key) {
                 continue;
             }

@@ -191,8 +191,11 @@ impl DiskManager {
                     return Ok(None);
                 }
                 NameState::Free { incarnation } => {
-                    let mut head = source.head.clone();
-                    soft_deletion::begin_undelete(&mut head, DiskKey { name: new_name.clone(), incarnation });
+                    let (mut head, destination) =
+                        (source.head.clone(), DiskKey { name: new_name.clone(), incarnation });
+                    self.heads.write_undelete_marker(requester, &destination, &key).await;
+                    check_request_scope(&*self.environment)?;
+                    soft_deletion::begin_undelete(&mut head, destination);
                     source = self.heads.swap_head(requester, &source, head).await?.into_current();
                 }
                 NameState::Taken(existing) if existing.head.id == source.head.id => return Ok(Some(*existing)),

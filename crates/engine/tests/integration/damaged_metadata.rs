@@ -486,6 +486,28 @@ async fn purge_of_a_damaged_head_keeps_a_retained_disk_of_another_name() {
     let image = host.update_disk("source", &image, [0]).await;
     crash_undelete(&cluster, false).await;
     host.engine.create_disk(&middle, 1 << 20).await.unwrap();
+    flip_bit(&cluster, "heads/middle/00000000");
+    let result = host.engine.purge_damaged_heads(&source).await;
+    assert!(matches!(result, Err(EngineError::NotFound(_))), "result={result:?}");
+    host.engine.purge_damaged_heads(&middle).await.unwrap();
+    for _ in 0..2 {
+        host.collect_garbage().await;
+    }
+    assert_eq!(host.engine.list_deleted_disks(None).await.unwrap().disks.len(), 1);
+    host.engine.undelete_disk(&source, None, &source).await.unwrap();
+    cluster.assert_content("source", &image).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn purge_of_a_damaged_head_keeps_a_retained_disk_whose_undelete_has_no_marker() {
+    let (cluster, [source, middle]) = (Cluster::default(), ["source", "middle"].map(parse_name));
+    let host = cluster.start_host().await;
+    let image = create_fork_of_purged_disk(&host, "source").await;
+    let image = host.update_disk("source", &image, [0]).await;
+    crash_undelete(&cluster, false).await;
+    // Release 0.3.0 writes none.
+    cluster.store.set_object(&cluster.store.list_keys("undeletes/")[0], None);
+    host.engine.create_disk(&middle, 1 << 20).await.unwrap();
     let intact_head = cluster.store.get_object("heads/middle/00000000");
     flip_bit(&cluster, "heads/middle/00000000");
     let result = host.engine.purge_damaged_heads(&source).await;
