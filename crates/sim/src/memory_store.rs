@@ -32,6 +32,8 @@ pub struct Request<'a> {
     pub is_conditional: bool,
     /// The start of the range of a GET, or else zero.
     pub offset: u64,
+    /// The size of the body of a PUT, or else zero.
+    pub body_size: usize,
 }
 
 /// What happens to one request.
@@ -301,7 +303,7 @@ impl Connection {
 impl Backend for Connection {
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Object, StoreError> {
         let offset = range.as_ref().map_or(0, |range| range.start);
-        let request = Request { method: Method::Get, key, is_conditional: false, offset };
+        let request = Request { method: Method::Get, key, is_conditional: false, offset, body_size: 0 };
         let key = key.to_owned();
         let object = self
             .send_request(request, 0, move |bucket| {
@@ -326,7 +328,8 @@ impl Backend for Connection {
     }
 
     async fn put(&self, key: &str, body: Vec<Bytes>, condition: PutCondition) -> Result<ETag, StoreError> {
-        let request = Request { method: Method::Put, key, is_conditional: condition != PutCondition::None, offset: 0 };
+        let (is_conditional, body_size) = (condition != PutCondition::None, body.iter().map(Bytes::len).sum());
+        let request = Request { method: Method::Put, key, is_conditional, offset: 0, body_size };
         let key = key.to_owned();
         let object = create_object(if body.len() == 1 { body[0].clone() } else { body.concat().into() });
         self.send_request(request, object.bytes.len(), move |bucket| {
@@ -350,7 +353,7 @@ impl Backend for Connection {
     }
 
     async fn list(&self, prefix: &str, start_after: Option<&str>, limit: usize) -> Result<ListPage, StoreError> {
-        let request = Request { method: Method::List, key: prefix, is_conditional: false, offset: 0 };
+        let request = Request { method: Method::List, key: prefix, is_conditional: false, offset: 0, body_size: 0 };
         let start = match start_after {
             Some(key) if key >= prefix => Bound::Excluded(key.to_owned()),
             _ => Bound::Included(prefix.to_owned()),
@@ -369,7 +372,7 @@ impl Backend for Connection {
 
     async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {
         assert!((1..=MAX_KEYS_PER_REQUEST).contains(&keys.len()), "a bulk delete has {} keys", keys.len());
-        let request = Request { method: Method::Delete, key: &keys[0], is_conditional: false, offset: 0 };
+        let request = Request { method: Method::Delete, key: &keys[0], is_conditional: false, offset: 0, body_size: 0 };
         let keys = keys.to_vec();
         self.send_request(request, 0, move |bucket| {
             keys.iter().for_each(|key| bucket.replace_object(key, None));

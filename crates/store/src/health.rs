@@ -3,16 +3,21 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use tokio::time::Instant;
 
-use crate::{Method, Requester, StoreError};
+use crate::{Method, Progress, Requester, StoreError};
 
 /// A failure is persistent at the first rejection, or after this many timeouts and server errors of one operation.
 const PERSISTENT_ERROR_COUNT: u32 = 4;
 /// A failure of any kind, throttling too, is also persistent this long after the operation's first error. The
 /// silence before a timeout counts as a part of that error.
 const PERSISTENT_ERROR_AGE: Duration = Duration::from_secs(8);
+/// A request in flight is reported after `PERSISTENT_ERROR_AGE` of silence, or after this multiple of the longest
+/// silence before a recent success if that is more: a proxy that buffers an upload hides its progress.
+const SILENCE_FACTOR: u32 = 2;
+/// How long a success counts as recent.
+const SILENCE_RETENTION: Duration = Duration::from_secs(300);
 /// How long a rejection is reported after its operation was cancelled. A rejected delete has no such limit, because it
 /// stalls nothing and the next attempt can be minutes away.
 const REJECTION_RETENTION: Duration = Duration::from_secs(30);
@@ -27,6 +32,31 @@ pub struct Failure {
     /// The key, the prefix of a listing, or the first key of a bulk delete.
     pub key: String,
     pub error: StoreError,
+    /// Whether the request is only silent so far. It has not timed out, and may still succeed.
+    pub is_in_flight: bool,
+}
+
+/// The latest error of an operation that is being retried.
+struct RetriedFailure {
+    failure: Failure,
+    persistent_at: Instant,
+    /// An attempt that was sent before `persistent_at`, and its progress time at that point.
+    attempt: Option<(Progress, Instant)>,
+}
+
+impl RetriedFailure {
+    /// An attempt that transfers data is not being throttled, however long it takes.
+    fn is_persistent(&self) -> bool {
+        self.persistent_at <= Instant::now()
+            && self.attempt.as_ref().is_none_or(|(progress, sent_at)| progress.get_progress_time() == *sent_at)
+    }
+}
+
+/// A request in flight, which fails for as long as it has made no progress for `max_silence`.
+struct SilentRequest {
+    failure: Failure,
+    progress: Progress,
+    max_silence: Duration,
 }
 
 #[derive(Default)]
@@ -34,12 +64,22 @@ struct State {
     /// The error of the most recently finished request other than a delete.
     last_error: Option<StoreError>,
     /// The failures of the operations that are being retried, oldest first.
-    retried: BTreeMap<u64, Failure>,
+    retried: BTreeMap<u64, RetriedFailure>,
+    silent: BTreeMap<u64, SilentRequest>,
     next_failure_id: u64,
+    /// The longest silence before a recent success, and the time of that success.
+    longest_silence: Option<(Duration, Instant)>,
     /// For each method, the latest rejection that is no longer retried, and when its operation ended.
     abandoned: [Option<(Failure, Instant)>; Method::ALL.len()],
     /// By method, and by whether the failure was persistent.
     logged_at: [[Option<Instant>; 2]; Method::ALL.len()],
+}
+
+impl State {
+    fn get_longest_silence(&self) -> Duration {
+        let recent = self.longest_silence.filter(|(_, succeeded_at)| succeeded_at.elapsed() < SILENCE_RETENTION);
+        recent.map_or(Duration::ZERO, |(duration, _)| duration)
+    }
 }
 
 #[derive(Default)]
@@ -52,7 +92,11 @@ impl Health {
         let abandoned = state.abandoned.iter().flatten().filter_map(|(failure, ended_at)| {
             (failure.method == Method::Delete || ended_at.elapsed() < REJECTION_RETENTION).then_some(failure)
         });
-        state.retried.values().chain(abandoned).find(|failure| predicate(failure)).cloned()
+        let retried = state.retried.values().filter(|retried| retried.is_persistent()).map(|retried| &retried.failure);
+        let silent = state.silent.values().filter_map(|request| {
+            (request.progress.get_progress_time().elapsed() >= request.max_silence).then_some(&request.failure)
+        });
+        retried.chain(abandoned).chain(silent).find(|failure| predicate(failure)).cloned()
     }
 
     /// Describes a persistent failure, or else that of the most recent request. Ignores deletes: no guest waits for one.
@@ -62,16 +106,18 @@ impl Health {
     }
 
     pub(crate) fn start_operation<'a>(&'a self, requester: Requester, method: Method, key: &'a str) -> Operation<'a> {
-        Operation { health: self, requester, method, key, progress: Mutex::default() }
+        Operation { health: self, requester, method, key, errors: Mutex::default() }
     }
 }
 
 #[derive(Default)]
-struct Progress {
+struct ErrorHistory {
     /// Excludes throttling.
     error_count: u32,
-    /// Its time, and the silence before it.
-    first_error: Option<(Instant, Duration)>,
+    /// When the first error, with the silence before it, reaches `PERSISTENT_ERROR_AGE`.
+    old_at: Option<Instant>,
+    /// The sum of the timeouts that have expired.
+    total_silence: Duration,
     /// The operation's key in `State::retried`.
     failure_id: Option<u64>,
 }
@@ -82,14 +128,61 @@ pub(crate) struct Operation<'a> {
     pub requester: Requester,
     pub method: Method,
     key: &'a str,
-    progress: Mutex<Progress>,
+    errors: Mutex<ErrorHistory>,
+}
+
+/// Removes its key from `State::silent` when it is dropped.
+struct SilenceReport<'a>(&'a Health, u64);
+
+impl Drop for SilenceReport<'_> {
+    fn drop(&mut self) {
+        self.0.0.lock().silent.remove(&self.1);
+    }
 }
 
 impl Operation<'_> {
-    pub fn record_success(&self) {
+    fn create_failure(&self, error: StoreError, is_in_flight: bool) -> Failure {
+        Failure { requester: self.requester, method: self.method, key: self.key.to_owned(), error, is_in_flight }
+    }
+
+    /// Notes that the attempt of `progress` is being sent.
+    pub fn record_attempt(&self, progress: &Progress) {
+        let Some(failure_id) = self.errors.lock().failure_id else { return };
+        let mut state = self.health.0.lock();
+        if let Some(retried) = state.retried.get_mut(&failure_id).filter(|retried| !retried.is_persistent()) {
+            retried.attempt = Some((progress.clone(), progress.get_progress_time()));
+        }
+    }
+
+    /// Returns once the attempt of `progress` has been silent for `timeout`, and reports a long silence before that.
+    pub async fn wait_for_timeout(&self, progress: &Progress, timeout: Duration) {
+        let max_silence = PERSISTENT_ERROR_AGE.max(SILENCE_FACTOR * self.health.0.lock().get_longest_silence());
+        let remaining_silence = max_silence.saturating_sub(self.errors.lock().total_silence);
+        let mut _report = None;
+        // After timeouts of `max_silence` in all, `record_error` has made the failure persistent.
+        if !remaining_silence.is_zero() && remaining_silence < timeout {
+            progress.wait_for_stall(remaining_silence).await;
+            let error = StoreError::Unavailable(format!("no response for {} s", max_silence.as_secs()));
+            let failure = self.create_failure(error.clone(), true);
+            let mut state = self.health.0.lock();
+            state.next_failure_id += 1;
+            let failure_id = state.next_failure_id;
+            let request = SilentRequest { failure, progress: progress.clone(), max_silence: remaining_silence };
+            state.silent.insert(failure_id, request);
+            _report = Some(SilenceReport(self.health, failure_id));
+            self.log_error(state, &error, true);
+        }
+        progress.wait_for_stall(timeout).await;
+    }
+
+    /// `silence_duration` is the time from the attempt's last progress to its response.
+    pub fn record_success(&self, silence_duration: Duration) {
         let mut state = self.health.0.lock();
         state.last_error = None;
-        if let Some(failure_id) = self.progress.lock().failure_id.take() {
+        if silence_duration >= state.get_longest_silence() {
+            state.longest_silence = Some((silence_duration, Instant::now()));
+        }
+        if let Some(failure_id) = self.errors.lock().failure_id.take() {
             state.retried.remove(&failure_id);
         }
         // Policies grant access by method and prefix.
@@ -99,30 +192,45 @@ impl Operation<'_> {
 
     /// `silence_duration` is the timeout that has expired, or zero for any other error.
     pub fn record_error(&self, error: &StoreError, silence_duration: Duration) {
-        let Self { requester, method, key, .. } = *self;
-        let (mut state, mut progress) = (self.health.0.lock(), self.progress.lock());
-        if method != Method::Delete {
+        let (mut state, mut errors, now) = (self.health.0.lock(), self.errors.lock(), Instant::now());
+        if self.method != Method::Delete {
             state.last_error = Some(error.clone());
         }
-        let (first_error_at, first_silence) = *progress.first_error.get_or_insert((Instant::now(), silence_duration));
-        let is_old = first_silence + first_error_at.elapsed() >= PERSISTENT_ERROR_AGE;
-        if *error != StoreError::Throttled {
-            progress.error_count = progress.error_count.saturating_add(1);
-        } else if !is_old || method == Method::Delete {
+        errors.total_silence += silence_duration;
+        let old_at = *errors.old_at.get_or_insert(now + PERSISTENT_ERROR_AGE.saturating_sub(silence_duration));
+        let is_throttled = *error == StoreError::Throttled;
+        if !is_throttled {
+            errors.error_count = errors.error_count.saturating_add(1);
+        } else if self.method == Method::Delete {
             return;
         }
-        let is_persistent =
-            is_old || matches!(error, StoreError::Rejected(_)) || progress.error_count >= PERSISTENT_ERROR_COUNT;
-        if is_persistent {
+        let previous = errors.failure_id.and_then(|failure_id| state.retried.get(&failure_id));
+        let is_persistent = old_at <= now
+            || matches!(error, StoreError::Rejected(_))
+            || errors.error_count >= PERSISTENT_ERROR_COUNT
+            || previous.is_some_and(RetriedFailure::is_persistent);
+        // Throttling continues during the backoff, so it becomes persistent without a further response.
+        if is_persistent || is_throttled {
             state.next_failure_id += 1;
-            let failure_id = *progress.failure_id.get_or_insert(state.next_failure_id);
-            state.retried.insert(failure_id, Failure { requester, method, key: key.to_owned(), error: error.clone() });
+            let failure_id = *errors.failure_id.get_or_insert(state.next_failure_id);
+            let (failure, persistent_at) =
+                (self.create_failure(error.clone(), false), if is_persistent { now } else { old_at });
+            state.retried.insert(failure_id, RetriedFailure { failure, persistent_at, attempt: None });
+        } else if let Some(failure_id) = errors.failure_id.take() {
+            state.retried.remove(&failure_id);
         }
-        let logged_at = &mut state.logged_at[method as usize][usize::from(is_persistent)];
+        drop(errors);
+        if is_persistent || !is_throttled {
+            self.log_error(state, error, is_persistent);
+        }
+    }
+
+    fn log_error(&self, mut state: MutexGuard<'_, State>, error: &StoreError, is_persistent: bool) {
+        let logged_at = &mut state.logged_at[self.method as usize][usize::from(is_persistent)];
         if logged_at.is_none_or(|logged_at| logged_at.elapsed() >= LOG_INTERVAL) {
             *logged_at = Some(Instant::now());
-            drop((state, progress));
-            let (class, method) = (requester.class.as_str(), method.as_str());
+            drop(state);
+            let (class, method, key) = (self.requester.class.as_str(), self.method.as_str(), self.key);
             tracing::warn!(class, method, key, is_persistent, %error, "request failed");
         }
     }
@@ -130,10 +238,14 @@ impl Operation<'_> {
 
 impl Drop for Operation<'_> {
     fn drop(&mut self) {
-        let Some(failure_id) = self.progress.get_mut().failure_id else { return };
+        let Some(failure_id) = self.errors.get_mut().failure_id else { return };
         let mut state = self.health.0.lock();
-        if let Some(failure @ Failure { error: StoreError::Rejected(_), .. }) = state.retried.remove(&failure_id) {
+        let failure = state.retried.remove(&failure_id).map(|retried| retried.failure);
+        if let Some(failure @ Failure { error: StoreError::Rejected(_), .. }) = failure {
             state.abandoned[self.method as usize] = Some((failure, Instant::now()));
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

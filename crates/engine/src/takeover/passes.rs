@@ -6,7 +6,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use wakedisk_format::DiskKey;
-use wakedisk_store::Method;
+use wakedisk_store::{Class, Failure, Method};
 
 use super::Recoverer;
 use super::progress::Takeover;
@@ -50,15 +50,20 @@ impl PassSchedule {
     }
 
     /// Returns once the pass of `selection` has made no progress for `stall_timeout`, and a request to the main bucket
-    /// fails persistently. Never returns for the last pass.
+    /// that it may depend on fails persistently. Never returns for the last pass.
     pub async fn wait_for_stall(&self, recoverer: &Recoverer, takeover: &Takeover, selection: &Mutex<DiskSelection>) {
         if self.is_last_pass(&selection.lock()) {
             return std::future::pending().await;
         }
         let (started_at, health) = (Instant::now(), recoverer.slots.get_store().health());
-        while takeover.get_progress_time().max(started_at).elapsed() < self.stall_timeout
-            || health.find_failure(|failure| failure.method != Method::Delete).is_none()
-        {
+        let get_progress_time = || takeover.get_progress_time().max(*takeover.copied_at.lock()).max(started_at);
+        // A takeover sends all its PUTs itself, but can share the GET of an index page with any class.
+        let is_relevant = |failure: &Failure| match failure.method {
+            Method::Get | Method::List => true,
+            Method::Put => failure.requester.class == Class::Control,
+            Method::Delete => false,
+        };
+        while get_progress_time().elapsed() < self.stall_timeout || health.find_failure(is_relevant).is_none() {
             sleep(STALL_POLL_DELAY).await;
         }
     }

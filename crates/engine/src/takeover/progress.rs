@@ -38,6 +38,8 @@ pub(crate) struct Takeover {
     phase: Mutex<Phase>,
     /// The furthest phase of any attempt, and the time of the last progress.
     progress: Mutex<(Phase, Instant)>,
+    /// When records were last read, or their packs stored. That is no `progress`, since each attempt repeats it.
+    pub(super) copied_at: Arc<Mutex<Instant>>,
     stall_cause: watch::Sender<Weak<String>>,
     /// Lets a wake proceed before the other disks of the log are released.
     released_disks: Mutex<BTreeMap<DiskKey, Arc<SetOnce<StoredHead>>>>,
@@ -53,6 +55,7 @@ impl Takeover {
             has_large_index: AtomicBool::new(false),
             phase: Mutex::new(Phase::Sealing),
             progress: Mutex::new((Phase::Sealing, Instant::now())),
+            copied_at: Arc::new(Mutex::new(Instant::now())),
             stall_cause: watch::Sender::default(),
             released_disks: Mutex::default(),
             result: SetOnce::new(),

@@ -12,6 +12,7 @@ use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 use wakedisk_format::{
     ChangeSet, DiskId, FormatError, LogId, LogStoreAddress, PackId, Record, RecordDecoder, RecordId,
 };
@@ -168,6 +169,7 @@ impl<'a> Repacker<'a> {
         let reservation = Arc::new(self.recoverer.slots.reserve_spans(&locations).await);
         let reads = locations.into_iter().map(|locations| async move {
             let encoded = self.read_records(Class::Control.into(), &locations).await;
+            *self.uploads.copied_at.lock() = Instant::now();
             // Records of a missing slot fail verification later, like damaged ones.
             encoded.unwrap_or_else(|_| vec![Bytes::new(); locations.len()])
         });
@@ -231,11 +233,11 @@ impl<'a> Repacker<'a> {
             (self.log_id, self.log_stores.to_vec(), logged.into_iter().cloned().collect());
         let (group, recoverer, stalled_reads) =
             (RepackShare { log_id, log_stores, records }, self.recoverer.clone(), self.stalled_reads.cloned());
-        let is_failing = self.uploads.get_failure_flag(disk_id);
+        let failure = self.uploads.get_disk_failure(disk_id);
         self.uploads.start_upload(self.recoverer, disk_id, async move {
             let (recoverer, log_stores, uploads) = (&recoverer, &group.log_stores, &PackUploads::new(None));
             let repacker = Repacker { recoverer, log_id, log_stores, uploads, stalled_reads: stalled_reads.as_ref() };
-            upload_packs(recoverer, &is_failing, encoded, |ids| repacker.encode_group_again(&group.records, ids)).await
+            upload_packs(recoverer, &failure, encoded, |ids| repacker.encode_group_again(&group.records, ids)).await
         });
         Ok((repacked, result_reservation))
     }

@@ -338,6 +338,7 @@ async fn replay_log(
     let (urgent, others): (Vec<_>, Vec<_>) = disks.into_iter().partition(|disk| replay.is_urgent(disk));
     let urgent_record = urgent.iter().find_map(|disk| replay.iter_needed_records(disk).next());
     replay.uploads = PackUploads::new(urgent_record.map(|record| record.id.disk_id));
+    replay.uploads.copied_at = takeover.copied_at.clone();
     let replay = &replay;
     let groups = stream::iter([urgent, others]).chain(reads.map(|late_disk| vec![late_disk]));
     let releases = groups.map(|disks| async move { replay.release_group(&disks).await });

@@ -11,7 +11,7 @@ use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use rustc_hash::FxBuildHasher;
 use tokio::sync::SetOnce;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use wakedisk_format::{BLOCK_SIZE, DiskId, PackId, PackPosition, keys};
 use wakedisk_store::{Class, Failure, Method, Requester};
@@ -33,21 +33,33 @@ const MAX_YIELD_TIME: Duration = Duration::from_millis(300);
 /// Set when the packs of one group are stored, or cannot be encoded again.
 type UploadResult = Arc<SetOnce<Result<()>>>;
 
+/// What all calls of [`upload_packs`] for one disk share.
+#[derive(Default)]
+pub(super) struct DiskFailure {
+    /// True from a drop until a group's packs are stored, since the store's health forgets a cancelled PUT.
+    is_failing: AtomicBool,
+    /// Held by the one group that is encoded again while `is_failing`: the store may accept only small packs.
+    retry_lock: tokio::sync::Mutex<()>,
+}
+
 pub(super) struct PackUploads {
     results: Mutex<BTreeMap<DiskId, Vec<UploadResult>>>,
-    failure_flags: Mutex<BTreeMap<DiskId, Arc<AtomicBool>>>,
+    failures: Mutex<BTreeMap<DiskId, Arc<DiskFailure>>>,
     cancellation: CancellationToken,
     /// The disk that is released before the others, with a token that is cancelled once all its uploads have begun.
     urgent_disk: Option<(DiskId, CancellationToken)>,
+    /// When records were last read, or their packs stored.
+    pub copied_at: Arc<Mutex<Instant>>,
 }
 
 impl PackUploads {
     pub fn new(urgent_disk_id: Option<DiskId>) -> Self {
         Self {
             results: Mutex::default(),
-            failure_flags: Mutex::default(),
+            failures: Mutex::default(),
             cancellation: CancellationToken::new(),
             urgent_disk: urgent_disk_id.map(|id| (id, CancellationToken::new())),
+            copied_at: Arc::new(Mutex::new(Instant::now())),
         }
     }
 
@@ -62,9 +74,8 @@ impl PackUploads {
         self.urgent_disk.iter().filter(|(id, _)| *id == disk_id).for_each(|(_, is_uploading)| is_uploading.cancel());
     }
 
-    /// Returns the `is_failing` that all calls of [`upload_packs`] for `disk_id` share.
-    pub fn get_failure_flag(&self, disk_id: DiskId) -> Arc<AtomicBool> {
-        self.failure_flags.lock().entry(disk_id).or_default().clone()
+    pub fn get_disk_failure(&self, disk_id: DiskId) -> Arc<DiskFailure> {
+        self.failures.lock().entry(disk_id).or_default().clone()
     }
 
     /// Runs `upload` until it ends, or `self` is dropped.
@@ -76,8 +87,12 @@ impl PackUploads {
     ) {
         let (result, cancellation) = (Arc::new(SetOnce::new()), self.cancellation.clone());
         self.results.lock().entry(disk_id).or_default().push(result.clone());
+        let copied_at = self.copied_at.clone();
         recoverer.supervisor.spawn_task("takeover upload", async move {
-            cancellation.run_until_cancelled(async { drop(result.set(upload.await)) }).await;
+            if let Some(upload_result) = cancellation.run_until_cancelled(upload).await {
+                *copied_at.lock() = Instant::now();
+                drop(result.set(upload_result));
+            }
         });
     }
 
@@ -105,11 +120,9 @@ pub(super) struct EncodedPacks {
 
 /// Uploads `encoded`, which is not empty. While the store fails the disk's packs and other records wait for memory, they
 /// are dropped. `encode_again` gets their ids once the store accepts a pack of that disk, and must return the same bytes.
-///
-/// `is_failing` is true from a drop until that pack is stored, since the store's health forgets a cancelled PUT.
 pub(super) async fn upload_packs<F: Future<Output = Result<EncodedPacks>>>(
     recoverer: &Recoverer,
-    is_failing: &AtomicBool,
+    DiskFailure { is_failing, retry_lock }: &DiskFailure,
     mut encoded: EncodedPacks,
     encode_again: impl Fn(Vec<PackId>) -> F,
 ) -> Result<()> {
@@ -120,22 +133,40 @@ pub(super) async fn upload_packs<F: Future<Output = Result<EncodedPacks>>>(
     // Nothing refers to this pack, so GC deletes it. It is too small to wait for the upload window.
     let upload_probe =
         || writer.upload_blocks(allocate_pack(recoverer, disk_id, epoch), vec![(0, vec![0; BLOCK_SIZE].into())]);
+    let (prefix, health) = (keys::format_packs_prefix(disk_id), recoverer.slots.get_store().health());
+    let (mut retry_guard, mut is_first_attempt) = (None, true);
     loop {
+        // Silence drops a group only once, since behind a buffering proxy a slow upload is silent too.
+        let is_pack_failure = |failure: &Failure| {
+            failure.method == Method::Put
+                && failure.key.starts_with(&prefix)
+                && (is_first_attempt || !failure.is_in_flight)
+        };
+        let has_failure =
+            || retry_guard.is_none() && is_failing.load(Relaxed) || health.find_failure(is_pack_failure).is_some();
         let uploads = Vec::from_iter(encoded.packs.iter().map(|(id, bytes)| writer.upload_bytes(*id, bytes.clone())));
         tokio::select! {
             biased;
-            () = stream::iter(uploads).buffer_unordered(MAX_CONCURRENT_PACKS).collect() => return Ok(()),
-            () = wait_for_blocking_failure(recoverer, disk_id, is_failing) => {}
+            () = stream::iter(uploads).buffer_unordered(MAX_CONCURRENT_PACKS).collect() => {
+                is_failing.store(false, Relaxed);
+                return Ok(());
+            }
+            () = wait_for_blocking_failure(recoverer, has_failure) => {}
             () = wait_for_probe_timeout(recoverer, upload_probe) => {}
         }
         is_failing.store(true, Relaxed);
         tracing::warn!(%disk_id, "dropping the failing packs of a takeover until the store accepts them");
         let expected_hash = FxBuildHasher.hash_one(&encoded.packs);
         drop(encoded);
-        sleep(delay).await;
-        delay = (delay * 2).clamp(FIRST_RETRY_DELAY, MAX_RETRY_DELAY);
-        upload_probe().await;
-        is_failing.store(false, Relaxed);
+        is_first_attempt = false;
+        if retry_guard.is_none() {
+            retry_guard = Some(retry_lock.lock().await).filter(|_| is_failing.load(Relaxed));
+        }
+        if retry_guard.is_some() {
+            sleep(delay).await;
+            delay = (delay * 2).clamp(FIRST_RETRY_DELAY, MAX_RETRY_DELAY);
+            upload_probe().await;
+        }
         encoded = encode_again(ids.clone()).await?;
         // Change sets already name locations in these packs.
         if FxBuildHasher.hash_one(&encoded.packs) != expected_hash {
@@ -144,15 +175,11 @@ pub(super) async fn upload_packs<F: Future<Output = Result<EncodedPacks>>>(
     }
 }
 
-/// Returns once `is_failing`, or a pack of `disk_id` fails persistently, while the pool of decoded records is exhausted.
-async fn wait_for_blocking_failure(recoverer: &Recoverer, disk_id: DiskId, is_failing: &AtomicBool) {
-    let prefix = keys::format_packs_prefix(disk_id);
-    let is_pack_upload = |failure: &Failure| failure.method == Method::Put && failure.key.starts_with(&prefix);
+/// Returns once `has_failure` while the pool of decoded records is exhausted.
+async fn wait_for_blocking_failure(recoverer: &Recoverer, has_failure: impl Fn() -> bool) {
     loop {
         sleep(FAILURE_POLL_DELAY).await;
-        if recoverer.memory.is_exhausted(MemoryPool::DecodedRecords)
-            && (is_failing.load(Relaxed) || recoverer.slots.get_store().health().find_failure(is_pack_upload).is_some())
-        {
+        if recoverer.memory.is_exhausted(MemoryPool::DecodedRecords) && has_failure() {
             return;
         }
     }

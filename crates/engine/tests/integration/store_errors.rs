@@ -265,3 +265,15 @@ async fn reports_a_large_upload_at_its_first_timeout() {
     disk.flush().await.unwrap();
     assert_eq!((disk.get_status().stall_reason, get_failing_labels(&host)), (None, Vec::new()));
 }
+
+#[tokio::test(start_paused = true)]
+async fn fsck_reports_no_record_as_damaged_after_corrupted_responses() {
+    let cluster = Cluster::default();
+    let holder = cluster.start_configured_host(|config| config.checkpoint_interval = Duration::from_secs(3600)).await;
+    let disk = holder.create_awake_disk("disk").await;
+    Image::default().write_blocks(&disk, 0..8).await;
+    disk.flush().await.unwrap();
+    let checker = cluster.start_host_with_backend(create_corrupting_backend, |_| {}).await;
+    assert_eq!(checker.check_disks().await.problems, [""; 0]);
+    assert_eq!(holder.get_metric("checkpoints"), 0.0);
+}

@@ -269,3 +269,28 @@ async fn status_shows_no_failure_during_a_sleep() {
     let (result, status) = tokio::join!(host.client.sleep_disk("disk"), run_at_step(1, get_status));
     assert_eq!((get_error_kind(result), status.disk.state, status.failure), (None, DiskState::Awake, None));
 }
+
+#[tokio::test(start_paused = true)]
+async fn stalled_wake_of_another_disk_does_not_delay_the_suspension_of_a_block_device() {
+    let [host] = start_fast_hosts(&Cluster::default()).await;
+    create_limited_disk(&host, Protocol::BlockDevice).await;
+    host.client.create_disk("other", DISK_SIZE).await.unwrap();
+    let gate = CancellationToken::new();
+    let fault = Fault::Hold(gate.clone());
+    host.connection.set_interceptor(move |request| {
+        (request.method == Method::Put && request.key.starts_with("heads/other/")).then(|| fault.clone())
+    });
+    let read_record = async {
+        let record = host.socket.saved_record.lock().clone();
+        gate.cancel();
+        record
+    };
+    let request = WakeRequest::default();
+    let (_, result, record) = tokio::join!(
+        host.client.wake_disk("other", &request),
+        run_at_step(1, shut_down(&host.daemon.exports)),
+        run_at_step(20, read_record),
+    );
+    assert!(record.contains(r#""disk":"disk""#), "record={record:?}");
+    result.unwrap();
+}

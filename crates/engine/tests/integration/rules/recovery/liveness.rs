@@ -242,3 +242,30 @@ async fn hung_packs_are_dropped_without_waiting_for_a_persistent_failure() {
     host.process.crash();
     cluster.assert_content("failing", &failing_image).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn store_that_hangs_only_large_packs_delays_another_takeover_once() {
+    let cluster = Cluster::default();
+    let (host, [failing_image, _]) = start_recoverer_with_failing_packs(&cluster, Fault::LoseRequest).await;
+    let disk_id = host.engine.get_disk_info(&parse_name("failing")).await.unwrap().id.parse().unwrap();
+    let prefix = keys::format_packs_prefix(disk_id);
+    host.connection.set_interceptor(move |request| {
+        (request.body_size > 8 << 10 && request.key.starts_with(&prefix)).then_some(Fault::LoseRequest)
+    });
+    let failing_wake = start_forced_wake(&host, "failing");
+    let other_holder = start_passive_host(&cluster, |_| {}).await;
+    let (disk, mut other_image) = (other_holder.create_awake_disk("other").await, Image::default());
+    for first_block in (0..2048).step_by(16) {
+        other_image.write_blocks(&disk, first_block..first_block + 16).await;
+        assert!(try_flush(&disk).await);
+    }
+    other_holder.process.crash();
+    sleep_seconds(1).await;
+    let other_wake = timeout(Duration::from_secs(18), start_forced_wake(&host, "other"));
+    other_image.assert_equal(&other_wake.await.expect("the hung packs kept their memory")).await;
+    sleep_seconds(100).await;
+    host.connection.clear_interceptor();
+    failing_image.assert_equal(&*failing_wake.await).await;
+    host.process.crash();
+    cluster.assert_content("failing", &failing_image).await;
+}

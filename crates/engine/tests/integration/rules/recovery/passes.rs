@@ -201,3 +201,48 @@ async fn later_pass_waits_for_a_silent_zone_once_the_others_are_too_few() {
     disks[19].1.assert_equal(&*last_wake.await).await;
     wake_and_measure(&host, &disks[1..19]).await;
 }
+
+/// Returns how long the forced wake of a disk takes whose pass copies records for over 10 s.
+async fn measure_slow_pass(is_other_disk_failing: bool) -> Duration {
+    let cluster = Cluster::default();
+    let holder = start_passive_host(&cluster, |_| {}).await;
+    let (mut image, mut flushes) = (Image::default(), Vec::new());
+    let disk = holder.create_awake_disk("disk").await;
+    for first_block in (0..2048).step_by(16) {
+        image.write_blocks(&disk, first_block..first_block + 16).await;
+        assert!(try_flush(&disk).await);
+    }
+    for name in (0..10).map(|index| format!("trimmed-{index}")) {
+        let disk = holder.create_awake_disk(&name).await;
+        for index in 0..400 {
+            Image::default().trim_blocks(&disk, index..index + 1).await;
+            let disk = disk.clone();
+            flushes.push(tokio::spawn(async move { try_flush(&disk).await }));
+            tokio::task::yield_now().await;
+        }
+    }
+    assert!(join_all(flushes).await.into_iter().all(Result::unwrap));
+    holder.process.crash();
+    let host = start_small_host(&cluster).await;
+    host.connection.set_interceptor(move |request| {
+        if is_other_disk_failing && HEAD_PUT(request) && request.key.starts_with("heads/other/") {
+            return Some(Fault::Refuse(StoreError::Unavailable("internal error".to_owned())));
+        }
+        PACK_PUT(request).then_some(Fault::DelayResponse(RESPONSE_DELAY))
+    });
+    let engine = host.engine.clone();
+    drop(host.process.run(async move { engine.create_disk(&parse_name("other"), 1 << 20).await }));
+    let started_at = Instant::now();
+    let disk = start_forced_wake(&host, "disk").await;
+    let duration = started_at.elapsed();
+    assert_eq!(host.engine.get_store_error().is_some(), is_other_disk_failing);
+    image.assert_equal(&disk).await;
+    duration
+}
+
+#[tokio::test(start_paused = true)]
+async fn unrelated_failure_cancels_no_pass_that_copies_records() {
+    let (expected, actual) = (measure_slow_pass(false).await, measure_slow_pass(true).await);
+    assert!(expected > Duration::from_secs(15), "expected={expected:?}");
+    assert!(actual < expected + RESPONSE_DELAY, "expected={expected:?} actual={actual:?}");
+}
