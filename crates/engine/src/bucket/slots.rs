@@ -16,6 +16,7 @@ use wakedisk_format::{
 use wakedisk_store::{Class, ListedObject, MAX_KEYS_PER_REQUEST, Requester, Store, WriteOutcome};
 
 use super::deleter::Deleter;
+use super::header_limits::{HeaderLimits, HeaderPermit};
 use crate::error::{EngineError, Result};
 use crate::util::memory::{MemoryBudget, MemoryPool, Reservation};
 use crate::util::reread::read_until_confirmed;
@@ -245,11 +246,40 @@ impl SlotStore {
 
     /// Reads the header of `slot`, or its copy in the trailer if it is damaged. Returns `None` for a seal.
     pub async fn index_slot(&self, class: Class, log_id: LogId, slot: SlotId) -> Result<Option<IndexedCommit>> {
-        let key = slot.format_key(log_id);
-        let header = match self.read_header(class, &key).await? {
-            Ok((header, encoded)) => Ok((header, encoded.len())),
+        let (header, encoded) = self.read_header_or_trailer(class, &slot.format_key(log_id)).await?;
+        Ok(IndexedCommit::from_header(slot, header, encoded.len()))
+    }
+
+    /// Like [`Self::index_slot`], within `limits`. The permit must be dropped before the caller waits for another slot.
+    pub async fn index_slot_within_limits(
+        &self,
+        log_id: LogId,
+        slot: SlotId,
+        limits: &HeaderLimits,
+    ) -> Result<Option<(IndexedCommit, HeaderPermit)>> {
+        let (key, _read_permit) = (slot.format_key(log_id), limits.acquire_read_permit().await);
+        let (mut header, encoded) = self.read_header_or_trailer(Class::Control, &key).await?;
+        let CommitHeader::Records { entries, .. } = &header else { return Ok(None) };
+        let entry_count = entries.len();
+        let permit = match limits.try_acquire_permit(entry_count) {
+            Some(permit) => permit,
+            // A header waits as it is stored, which takes about a tenth of the memory.
+            None => {
+                drop(header);
+                let permit = limits.acquire_permit(entry_count).await;
+                header = CommitHeader::decode(&key, &encoded).expect("encoded has been decoded before").0;
+                permit
+            }
+        };
+        Ok(IndexedCommit::from_header(slot, header, encoded.len()).map(|commit| (commit, permit)))
+    }
+
+    /// Returns the header of the slot at `key` or its intact copy, decoded and as stored.
+    async fn read_header_or_trailer(&self, class: Class, key: &str) -> Result<(CommitHeader, Bytes)> {
+        let header = match self.read_header(class, key).await? {
+            Ok(header) => Ok(header),
             Err(error @ FormatError::UnsupportedVersion { .. }) => Err(error),
-            Err(error) => match self.read_trailer(class, &key).await? {
+            Err(error) => match self.read_trailer(class, key).await? {
                 Ok(copy) => {
                     tracing::warn!(key, %error, "a commit header is damaged; using its copy");
                     Ok(copy)
@@ -258,8 +288,7 @@ impl SlotStore {
                 Err(_) => Err(error),
             },
         };
-        let (header, header_size) = header.map_err(|error| EngineError::from_format_error(&key, error))?;
-        Ok(IndexedCommit::from_header(slot, header, header_size))
+        header.map_err(|error| EngineError::from_format_error(key, error))
     }
 
     /// Like [`Self::index_slot`], but fails if either the header or the trailer is damaged.
@@ -311,15 +340,18 @@ impl SlotStore {
         }
     }
 
-    /// Returns the header's copy, and its size. Only the object's size locates it, so this reads the whole object.
-    async fn read_trailer(&self, class: Class, key: &str) -> Result<Result<(CommitHeader, usize), FormatError>> {
+    /// Returns the header's copy, decoded and as stored. Only the object's size locates it, so this reads the whole object.
+    async fn read_trailer(&self, class: Class, key: &str) -> Result<Result<(CommitHeader, Bytes), FormatError>> {
         let _permit = self.trailer_reads.acquire().await;
         let read = || async {
             let bytes = self.store.get(class.into(), key, None).await?.bytes;
             Some((CommitHeader::decode_trailer(key, &bytes), bytes))
         };
         let trailer = read_until_confirmed(read, |trailer| trailer.as_ref().is_none_or(|(result, _)| result.is_ok()));
-        Ok(trailer.await.ok_or_else(|| EngineError::from_missing_object(key))?.0)
+        let (result, bytes) = trailer.await.ok_or_else(|| EngineError::from_missing_object(key))?;
+        // A slice would keep the whole object in memory.
+        let copy_header = |size| Bytes::copy_from_slice(&bytes[bytes.len() - size_of::<u32>() - size..][..size]);
+        Ok(result.map(|(header, size)| (header, copy_header(size))))
     }
 
     /// Reserves the memory that [`Self::read_records`] needs for each element of `slots`.

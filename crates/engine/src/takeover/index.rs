@@ -13,7 +13,7 @@ use super::outline::DiskOutline;
 use super::records::{COPY_SIZE, DiskRecords, RECORD_SIZE, insert_copy};
 use super::repack::LoggedRecord;
 use super::selection::DiskSelection;
-use crate::bucket::{RecordCopy, RecordLocation};
+use crate::bucket::{HeaderLimits, RecordCopy, RecordLocation};
 use crate::util::memory::{MemoryBudget, Reservation};
 
 /// The index and the shares each hold every record.
@@ -34,6 +34,8 @@ pub(super) struct LogIndex {
     pub is_large: CancellationToken,
     /// Shared with the partial indexes.
     pub selection: Arc<Mutex<DiskSelection>>,
+    /// Not shared with the partial indexes.
+    pub header_limits: Arc<HeaderLimits>,
     /// That of `selection` at the last call of `apply_selection`.
     change_count: usize,
     memory: Arc<MemoryBudget>,
@@ -59,6 +61,7 @@ impl LogIndex {
                 group_ends,
                 is_large,
                 selection,
+                header_limits: HeaderLimits::new(&memory),
                 change_count,
                 memory,
                 byte_count: 0,

@@ -101,14 +101,12 @@ impl DiskOutline {
             if is_fallback && !has_next {
                 continue;
             }
-            let reads = Vec::from_iter(spans.into_iter().map(|span| span.read_copies(repacker)));
+            let reads = Vec::from_iter(spans.into_iter().map(|span| span.read_copies(repacker, first, end)));
             let mut results = stream::iter(reads).buffered(CONCURRENT_HEADER_READS);
             while let Some((generations, result)) = results.next().await {
                 let copies = result.map_err(|error| failures.push((generations, error))).unwrap_or_default();
                 for RecordCopy { entry, location } in copies {
-                    if get_epoch(entry.id) == epoch && (first.generation..end).contains(&entry.id.generation) {
-                        insert_copy(&mut records, entry.id, entry.dependency_count, location, entry.is_copy);
-                    }
+                    insert_copy(&mut records, entry.id, entry.dependency_count, location, entry.is_copy);
                 }
             }
             while records.contains_key(&next) {
@@ -124,13 +122,20 @@ impl DiskOutline {
 }
 
 impl SlotSpan {
-    /// Returns `generations`, and the entries of the slot's header.
-    async fn read_copies(&self, repacker: Repacker<'_>) -> (Range<u64>, Result<Vec<RecordCopy>>) {
+    /// Returns `generations`, and the entries of the slot's header from `first` up to generation `end`.
+    async fn read_copies(
+        &self,
+        repacker: Repacker<'_>,
+        first: RecordId,
+        end: u64,
+    ) -> (Range<u64>, Result<Vec<RecordCopy>>) {
         let (Repacker { recoverer, log_id, .. }, RecordLocation { slot, store_index, .. }) = (repacker, self.location);
         let read = async {
             let slots = recoverer.log_stores.get_slots(repacker.log_stores, self.location)?;
             let commit = slots.index_slot(Class::Control, log_id, slot).await?;
             let mut copies = commit.ok_or_else(|| EngineError::from_missing_object(&slot.format_key(log_id)))?.copies;
+            copies.retain(|copy| (first..RecordId { generation: end, ..first }).contains(&copy.entry.id));
+            copies.shrink_to_fit();
             copies.iter_mut().for_each(|copy| copy.location.store_index = store_index);
             Ok(copies)
         };

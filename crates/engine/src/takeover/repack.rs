@@ -12,6 +12,7 @@ use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
+use tokio::sync::Semaphore;
 use tokio::time::Instant;
 use wakedisk_format::{
     ChangeSet, DiskId, FormatError, LogId, LogStoreAddress, PackId, Record, RecordDecoder, RecordId,
@@ -21,7 +22,7 @@ use wakedisk_store::{Class, Requester};
 use super::Recoverer;
 use super::stalled_reads::StalledReads;
 use super::uploads::{EncodedPacks, PackUploads, allocate_pack, upload_packs};
-use crate::bucket::{RecordLocation, SlotId, estimate_decoding_size};
+use crate::bucket::{RecordLocation, SlotId, estimate_decoding_size, get_max_slot_read_count};
 use crate::error::{EngineError, Result};
 use crate::packs::layer::{ChunkView, Layer, get_block_bit, get_chunk_index};
 use crate::packs::page_cache::Page;
@@ -167,7 +168,9 @@ impl<'a> Repacker<'a> {
         let locations: Vec<Vec<_>> =
             slots.values().map(|records| records.iter().map(|record| record.location).collect()).collect();
         let reservation = Arc::new(self.recoverer.slots.reserve_spans(&locations).await);
+        let read_permits = &Semaphore::new(get_max_slot_read_count(&self.recoverer.memory));
         let reads = locations.into_iter().map(|locations| async move {
+            let _permit = read_permits.acquire().await;
             let encoded = self.read_records(Class::Control.into(), &locations).await;
             *self.uploads.copied_at.lock() = Instant::now();
             // Records of a missing slot fail verification later, like damaged ones.

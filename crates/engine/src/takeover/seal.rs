@@ -13,7 +13,7 @@ use wakedisk_store::Class;
 
 use super::Recoverer;
 use super::index::LogIndex;
-use crate::bucket::{IndexedCommit, SlotId, SlotStore};
+use crate::bucket::{HeaderPermit, IndexedCommit, SlotId, SlotStore};
 use crate::error::{EngineError, Result};
 
 pub(super) const HEADER_READS_PER_LANE: usize = 64;
@@ -62,15 +62,16 @@ impl Recoverer {
         descriptor.iter_main_lanes().map(|lane| list_lane(lane).boxed().shared()).collect()
     }
 
-    /// Like [`SlotStore::index_slot`]. A log has thousands of slots, which are too many for one thread.
+    /// Reads a header for `index`. A log has thousands of slots, which are too many for one thread.
     pub(super) async fn index_slot(
         &self,
         slots: &Arc<SlotStore>,
         log_id: LogId,
         slot: SlotId,
-    ) -> Result<Option<IndexedCommit>> {
-        let slots = slots.clone();
-        let read = async move { slots.index_slot(Class::Control, log_id, slot).await };
+        index: &Mutex<LogIndex>,
+    ) -> Result<Option<(IndexedCommit, HeaderPermit)>> {
+        let (slots, limits) = (slots.clone(), index.lock().header_limits.clone());
+        let read = async move { slots.index_slot_within_limits(log_id, slot, &limits).await };
         self.supervisor.run_in_task("header read", read).await
     }
 
@@ -86,7 +87,9 @@ impl Recoverer {
             if id.slot >= listed_end {
                 *last_commit_at.lock() = self.environment.get_boot_time();
             }
-            let Some(commit) = self.index_slot(&self.slots, log_id, id).await? else { return Ok(Some(true)) };
+            let Some((commit, _permit)) = self.index_slot(&self.slots, log_id, id, index).await? else {
+                return Ok(Some(true));
+            };
             index.lock().insert_copies(commit.copies);
             index.lock().raise_main_ends(&commit.ends);
             index.lock().raise_group_ends(commit.group_ends);

@@ -68,8 +68,8 @@ impl StoreView {
         let slots = log_store.slots.clone();
         let view = Mutex::new(Self { log_store, member: member.clone(), group: group.clone(), slots: BTreeMap::new() });
         let read_slot = async |slot: SlotId| {
-            let content = match recoverer.index_slot(&slots, log_id, slot).await {
-                Ok(Some(mut commit)) => {
+            let content = match recoverer.index_slot(&slots, log_id, slot, index).await {
+                Ok(Some((mut commit, _permit))) => {
                     commit.copies.iter_mut().for_each(|copy| copy.location.store_index = Some(store_index.strict_as()));
                     index.lock().raise_main_ends(commit.ends.get(group.floors.len()..).unwrap_or_default());
                     index.lock().raise_group_ends(commit.group_ends);

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 use wakedisk_engine::{EngineError, WakeMode};
 use wakedisk_format::{LogDescriptor, LogState, decode_object, keys};
@@ -245,4 +246,31 @@ async fn unrelated_failure_cancels_no_pass_that_copies_records() {
     let (expected, actual) = (measure_slow_pass(false).await, measure_slow_pass(true).await);
     assert!(expected > Duration::from_secs(15), "expected={expected:?}");
     assert!(actual < expected + RESPONSE_DELAY, "expected={expected:?} actual={actual:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn small_host_reads_a_bounded_number_of_slots_at_once() {
+    let cluster = Cluster::default();
+    let holder = start_passive_host(&cluster, |_| {}).await;
+    let (disk, mut image) = (holder.create_awake_disk("disk").await, Image::default());
+    for block in 0..600 {
+        image.write_blocks(&disk, [block]).await;
+        assert!(try_flush(&disk).await);
+    }
+    holder.process.crash();
+    let host = start_passive_host(&cluster, |config| config.memory_limit = 64 << 20).await;
+    let read_times = Arc::new(Mutex::new(Vec::new()));
+    let recorded_times = read_times.clone();
+    host.connection.set_interceptor(move |request| {
+        let is_slot_read = request.method == Method::Get && keys::parse_slot_key(request.key).is_some();
+        recorded_times.lock().extend(is_slot_read.then(Instant::now));
+        is_slot_read.then_some(Fault::DelayResponse(Duration::from_secs(1)))
+    });
+    image.assert_equal(&*start_forced_wake(&host, "disk").await).await;
+    let times = read_times.lock();
+    let count_concurrent =
+        |index: usize| times[index..].partition_point(|time| *time - times[index] < Duration::from_secs(1));
+    let peak_count = (0..times.len()).map(count_concurrent).max().unwrap();
+    // Each of the 32 lanes also has its seal read.
+    assert!((256..=256 + 32).contains(&peak_count), "peak_count={peak_count}");
 }
