@@ -13,7 +13,7 @@ further groups are dropped within 0.5 s.
 
 A plain timeout on a group's uploads was rejected: on a slow link it would drop packs that only wait for their turn.
 
-**Cost.** While PUTs fail and the pool is exhausted, up to one small pack of garbage for each group every 5 s. A store that hangs only large
-PUTs is still detected by their persistent failure.
+**Cost.** While PUTs fail and the pool is exhausted, up to one small pack of garbage for each group every 5 s. For a store that hangs only large
+PUTs, see [K268](k268-hung-large-packs-refill-the-takeover-memory.md).
 
 **Tests.** `hung_packs_are_dropped_without_waiting_for_a_persistent_failure` and `takeover/hung_packs_exhaust_takeover_memory.py`.

@@ -5,7 +5,10 @@ outside the log, a forced wake timed out after 150 s instead of taking 23 s. No 
 
 **Cause.** A pass counts as stalled after 10 s without progress while any request of the host fails, and copying records is no progress.
 
-**Still open.** No fix has been attempted yet. K190's fix stays, since without it a failing disk blocks the deferred ones for as long as it
-fails, whereas this timeout doubles in each round. Counting each stored pack as progress may remove it.
+**Fix.** Each read of a slot's records, and each group whose packs are stored, is progress of the pass. Failing PUTs of other classes
+than the takeover's no longer count. The wake takes 23 s again.
 
-**Test.** `stores/unrelated_failure_cancels_slow_passes.py` is an expected failure.
+This time is kept apart from the takeover's own progress, which decides whether other hosts race it: an attempt that starts again repeats
+these requests, and would keep its claim for ever. Probes and the second encoding of dropped packs are no progress either.
+
+**Tests.** `unrelated_failure_cancels_no_pass_that_copies_records` and `stores/unrelated_failure_cancels_slow_passes.py`.

@@ -10,7 +10,12 @@ that was the second timeout: 20 s plus 40 s.
 
 **Rejected.** Counting from the request's start: one reset of a slow upload that made progress would report a stall.
 
-**Limit.** Nothing is reported before a timeout, so the report takes 8 to about 21 s with the default pack size,
-and up to 80 s on a [slow link](k200-slow-uploads-time-out.md).
+**Second fix.** That left the report at 8 to about 21 s with the default pack size, and up to 80 s on a
+[slow link](k200-slow-uploads-time-out.md). A request in flight is now reported after 8 s without progress, including its earlier
+timeouts, and until it makes progress again. Its timeout is unchanged.
 
-**Tests.** `reports_a_large_upload_at_its_first_timeout` and `history/silent_upload_stall_not_reported.py` fail without the fix.
+**Limit.** Behind a buffering proxy, a slow upload and a hung one look the same. The 8 s therefore rise to twice the longest silence
+before a success of the last 5 minutes. The first such upload is still reported, and a hang after it only later.
+
+**Tests.** `reports_a_large_upload_at_its_first_timeout` and `history/silent_upload_stall_not_reported.py` fail without the first fix, and
+`reports_silence_after_8_seconds_whatever_the_timeout` without the second.

@@ -6,4 +6,4 @@ An independent test of the fix of K18 found it. Release 0.3.0 has it too.
 
 **Fix.** It reads the records until they are intact, or four responses in a row are equal.
 
-**Test.** `leads/fsck_reports_corrupted_response_as_damage.py`.
+**Tests.** `fsck_reports_no_record_as_damaged_after_corrupted_responses` and `leads/fsck_reports_corrupted_response_as_damage.py`.

@@ -5,6 +5,10 @@ whereas the manual says 8 s.
 
 **Cause.** The failure's age is compared only when an attempt ends, and the backoff is 1 to 2 s.
 
-**Still open.** No fix has been attempted yet. `find_failure` could compare the age instead.
+**Fix.** The first throttled response records when the failure becomes persistent, and `find_failure` compares that time.
 
-**Test.** `history/throttled_stall_reported_late.py` is an expected failure.
+**Rejected.** The age alone: after one 503, a slow upload that makes progress would report a stall. A retry that was sent before
+the 8 s and transfers data therefore counts only once it fails.
+
+**Tests.** `reports_throttling_after_8_seconds_whatever_the_backoff` and `history/throttled_stall_reported_late.py` fail without the fix.
+`reports_no_slow_upload_that_makes_progress_after_one_error` covers the rejected variant.

@@ -7,4 +7,4 @@ the SIGTERM then ended the devices.
 
 **Fix.** They wait only for other block devices. A stalled operation on one of those still delays them.
 
-**Test.** `guests/stalled_wake_blocks_suspension.py`.
+**Tests.** `stalled_wake_of_another_disk_does_not_delay_the_suspension_of_a_block_device` and `guests/stalled_wake_blocks_suspension.py`.
