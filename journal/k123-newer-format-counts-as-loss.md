@@ -9,4 +9,4 @@ ignored a checkpoint table of a newer version, which was found by reading.
 **Fix.** All three fail with `unsupported_format`. The claim still tells other hosts not to wait.
 
 **Tests.** `reports_no_loss_for_commit_objects_of_a_newer_version`, `reports_no_loss_for_group_markers_of_a_newer_version` and
-`reports_no_loss_for_a_checkpoint_table_of_a_newer_version`.
+`reports_no_loss_for_a_checkpoint_table_of_a_newer_version`. Each fails once the fix of its cause is removed.

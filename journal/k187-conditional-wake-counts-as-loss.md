@@ -14,3 +14,4 @@ thus refuse every conditional wake after a crash, although the disk has exactly 
 
 **Tests.** `conditional_wake_is_no_loss_for_the_holder_or_its_stop`, `disk_that_a_conditional_wake_has_taken_is_not_reported_as_lost`,
 `conditional_wake_from_an_unresponsive_holder_returns_the_content_without_its_unflushed_writes` and `upgrade/stop_fails_after_conditional_wake.py`.
+The first fails without `is_released_to_wake`, without either of its uses in the stop, and without the change to `fenced_disks_total`.

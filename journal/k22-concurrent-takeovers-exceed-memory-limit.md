@@ -33,7 +33,7 @@ The first version also outlined small disks if the limit was tiny, which `peers_
 shares. A disk now needs an index of 256 KiB for that. A review also found that a window ended early, possibly within a sequence, if
 only a log store that had stalled had its first record.
 
-**Remainder.** The passes bound the reservations, but not the RSS, which still grows with the log. With a limit of 64 MiB and a page
+**Uncharged headers.** The passes bounded the reservations, but not the RSS, which still grew with the log. With a limit of 64 MiB and a page
 cache of 8 MiB, [Sizing](../docs/operation.md#sizing) allows 137 MiB. The sampled reservations were at most 12 MiB.
 
 | Log, MiB | 10 | 100 | 200 | 400 |
@@ -41,8 +41,23 @@ cache of 8 MiB, [Sizing](../docs/operation.md#sizing) allows 137 MiB. The sample
 | Growth of the peak RSS, MiB (one run each) | 37 | 100 | 167 | 316 |
 | With `MIMALLOC_PURGE_DELAY=0` | | | 117 | 254 |
 
-The allocator's delayed purges thus explain only a part. The uncharged memory has not been identified.
-`crashes/takeover_rss_exceeds_memory_bound.py` shows it.
+The allocator's delayed purges thus explain only a part. A counting allocator, by size class, showed 171 MiB of live memory at an RSS
+of 306 MiB for a log of 350 MiB. About 130 MiB were decoded commit headers: up to 2,048 tasks read and decode them faster than the one task
+that indexes them. About 30 MiB were the buffers of 750 connections. Afterwards 40 MiB were live, and the allocator kept the rest.
+
+Decoded headers now take permits for their entries, and are charged. One that gets no permit waits as it is stored, and is decoded again.
+The reads of headers and of records are limited too, to one for each 256 KiB of the limit. Each index has its own limits, since shared ones would
+let a silent log store or a stalled takeover block the others. Indexing in the reading task was rejected: it would block the threads that serve
+guests on the index's lock.
+
+| Log of 350 MiB, debug build | Growth of the peak RSS, MiB |
+|---|---|
+| Before | 297 |
+| Only the limit on decoded headers | 127 |
+| Only the limit on reads | 133 |
+| Both | 113 and 114, with at most 46 live. 104 for a log of 100 MiB |
+
+With the default limit, the number of reads is unchanged. With 64 MiB, a log takes one round trip for each 256 slots.
 
 **Tests.** `concurrent_takeovers_keep_their_indexes_within_the_memory_limit`, those in `rules/recovery/passes.rs`, and
-`crashes/single_takeover_exceeds_memory_limit.py`.
+`crashes/single_takeover_exceeds_memory_limit.py` and `crashes/takeover_rss_exceeds_memory_bound.py`.
