@@ -28,6 +28,6 @@ left out, because they would also slow a host more whose 503s do not depend on i
 **Cost.** After a store has refused more than 65% of the writes, but not all, commits regain their rate as after any real limit:
 in up to about 35 s instead of 3 s. That follows from the constants, and was not measured.
 
-**What remains.** The outliers of `half_of_the_put_budget_at_most_doubles_the_p99`, where the limit applies from the start, were not traced.
+**What remains.** The outliers of `half_of_the_put_budget_at_most_doubles_the_p99`, where the limit applies from the start, were traced later: [K269](k269-throttle-recovers-within-its-cycle.md).
 
 **Test.** `keeps_commits_slow_after_congestion_unless_every_request_was_refused`.

@@ -114,12 +114,12 @@ hid the excess; the run of 503s that followed drove it to 11 within a second, an
 | Half-life 15 to 45 s, rising with the factor | 339-398 (12) | Unfair: one of two hosts got 1.35 shares |
 | Half-life 30 s, increase by the squared fraction (chosen) | 349-375 in ten of 12; 463 and 537 | |
 
-The two outliers remain unexplained.
+[K269](k269-throttle-recovers-within-its-cycle.md) explains such outliers.
 
 ### Limits
 
 - At 40 writes/s checkpoints leave almost nothing: the load is carried with a bounded backlog, at p99 1,000-1,400 (model).
-- After two minutes of throttling, commits are back at full rate within 10 s (model); the worst case is about 35 s.
+- After two minutes of throttling, commits are back at full rate within 10 s (model); the worst case is about 65 s.
 - There is one factor for all partitions, so one hot partition slows all of a host's writes.
 
 ## Heartbeats

@@ -21,7 +21,8 @@ const MAX_CREDIT: f64 = 0.4;
 const TRANSIENT_HALF_LIFE_SECONDS: f64 = 0.7;
 /// Once there has been no 503 for half the length of `overload_period`, within these bounds, recovery speeds up.
 const MIN_RECOVERY_SECONDS: f64 = 2.0;
-const MAX_RECOVERY_SECONDS: f64 = 30.0;
+/// A host at a lasting limit meets it about every 30 s. A recovery that speeds up within that time exceeds the limit further.
+const MAX_RECOVERY_SECONDS: f64 = 60.0;
 /// The time without a run of 503s that ends `overload_period`. It exceeds the time that a throttled host takes to reach
 /// the limit again, or that host would recover too fast and oscillate.
 const OVERLOAD_TIMEOUT: Duration = Duration::from_secs(60);
@@ -149,6 +150,19 @@ mod tests {
             let factor = throttle.update_commit_factor();
             assert!(expected_factors.contains(&factor), "accepts_requests={accepts_requests} factor={factor}");
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn recovery_from_a_lasting_limit_speeds_up_only_after_the_usual_interval_between_runs() {
+        let mut throttle = Throttle::new();
+        for _ in 0..70 {
+            record_responses(&mut throttle, 1, u32::MAX).await;
+            record_responses(&mut throttle, 1, 2).await;
+        }
+        let first_factor = record_responses(&mut throttle, 4, u32::MAX).await;
+        let factor = record_responses(&mut throttle, 24, u32::MAX).await;
+        assert!(first_factor > 8.0 && factor > first_factor / 2.0, "first_factor={first_factor} factor={factor}");
+        assert_eq!(record_responses(&mut throttle, 40, u32::MAX).await, 1.0);
     }
 
     #[tokio::test(start_paused = true)]
