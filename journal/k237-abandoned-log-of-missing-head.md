@@ -5,7 +5,6 @@ and the log's commit objects were absent for 45 s, and then restored. The wake s
 
 **Cause.** Only the readable commits and the checkpoint table named a missing head, so the log seemed to hold no disk.
 
-**Fix.** K235's fix is reverted: only a request abandons a log. Its leak is better than this loss. A new attempt would have to make
-any head that later names an abandoned log fail as `damaged`.
+**Fix.** K235's first fix was reverted. The second abandons a log only if a complete copy of it names its disks.
 
 **Test.** `leads/abandoned_log_loses_flush_of_missing_head.py`, which fails on feca4a1.

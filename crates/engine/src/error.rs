@@ -81,6 +81,12 @@ impl EngineError {
         ))
     }
 
+    pub(crate) fn from_unlisted_head(name: &DiskName, log_id: LogId) -> Self {
+        Self::Damaged(format!(
+            "log {log_id} was abandoned while no head of disk {name} named it, so the disk may lack flushes"
+        ))
+    }
+
     pub(crate) fn from_missing_object(key: &str) -> Self {
         Self::Damaged(format!("object {key} is missing or truncated"))
     }

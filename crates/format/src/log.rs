@@ -79,6 +79,8 @@ pub struct LogDescriptor {
     /// The endpoint at which the log's host reaches the main bucket. A copy of the bucket may differ in nothing else.
     pub store_endpoint: String,
     pub claim: Option<Claim>,
+    /// The log became `Recovered` without a replay, so it has released no disk. Releases before 0.4.0 ignore it.
+    pub is_abandoned: bool,
 }
 
 impl LogDescriptor {
@@ -108,8 +110,13 @@ impl LogDescriptor {
         head.generation < self.get_min_generation(head)
     }
 
-    /// Returns whether the log is `Recovered`, but has not released the disk at `key`.
+    /// Returns whether the log is `Recovered`, but has not released the disk at `key`, whose head names it. Rule
+    /// `HoldUnlistedDisks`: that head may have been missing when the log was abandoned.
     pub fn is_damaged(&self, key: &DiskKey) -> bool {
+        self.is_abandoned || self.is_listed_as_damaged(key)
+    }
+
+    pub fn is_listed_as_damaged(&self, key: &DiskKey) -> bool {
         matches!(&self.state, LogState::Recovered(outcome) if outcome.damaged_disks.contains(key))
     }
 }

@@ -3,6 +3,7 @@
 //! Each model has a `Rule` enum and a `removed_rule` field. The tests check that the properties hold with all rules,
 //! and that removing any one rule produces a counterexample.
 
+pub mod abandonment;
 pub mod backup;
 pub mod check;
 pub mod forks;

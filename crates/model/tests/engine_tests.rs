@@ -264,3 +264,13 @@ fn maps_each_rule_of_witness_to_an_engine_test() {
         ObserveHeartbeatAfterBinding: "rules::zonal::host_that_is_moved_to_an_outdated_copy_makes_no_witness_there",
     }
 }
+
+#[test]
+fn maps_each_rule_of_abandonment_to_an_engine_test() {
+    assert_engine_tests_exist! {
+        abandonment;
+        HoldUnlistedDisks: "rules::unused_logs::head_that_was_missing_during_a_discard_is_damaged",
+        AbandonOnlyWithCompleteCopy: "rules::unused_logs::keeps_a_lost_log_without_a_complete_copy",
+        ReadHeadsOfLoggedDisks: "rules::unused_logs::keeps_a_lost_log_with_a_record_of_a_missing_or_outdated_head",
+    }
+}

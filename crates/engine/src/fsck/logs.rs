@@ -141,8 +141,13 @@ impl LogChecker<'_> {
         };
         let check_head = |key: DiskKey| async move {
             let head = self.fsck.heads.read_existing_head(REQUESTER, &key).await.ok()?.head;
-            (is_held_by(&head, self.log_id) && log.descriptor.is_head_outdated(&head))
-                .then(|| EngineError::from_outdated_head(&key.name, self.log_id))
+            let (log_id, descriptor) = (self.log_id, &log.descriptor);
+            is_held_by(&head, log_id).then_some(())?;
+            if descriptor.is_head_outdated(&head) {
+                return Some(EngineError::from_outdated_head(&key.name, log_id));
+            }
+            (descriptor.is_abandoned && !descriptor.is_listed_as_damaged(&key))
+                .then(|| EngineError::from_unlisted_head(&key.name, log_id))
         };
         let checks = stream::iter(self.disks.clone()).map(check_head);
         checks.buffered(CONCURRENT_HEAD_READS).filter_map(std::future::ready).collect().await

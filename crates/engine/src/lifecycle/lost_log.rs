@@ -133,13 +133,13 @@ impl DiskManager {
             let takeover = self.recoverer.start_takeover(TakeoverRequest::new(log_id, Goal::Abandon));
             // The log stores may have returned, and a takeover succeeded, meanwhile.
             let recovered = takeover.wait_for_result().await?;
-            if recovered.is_damaged(&stored.key) {
+            if recovered.is_listed_as_damaged(&stored.key) {
                 // The failure above may predate this request. If this attempt releases the disk, the swap conflicts.
                 match self.recoverer.run_new_takeover(log_id, Goal::Repair).await {
                     Ok(()) | Err(EngineError::Damaged(_)) => {}
                     Err(error) => return Err(error),
                 }
-            } else if !recovered.is_head_outdated(&stored.head) {
+            } else if !recovered.is_abandoned && !recovered.is_head_outdated(&stored.head) {
                 continue;
             }
             clear_recovered_holder(&mut head);

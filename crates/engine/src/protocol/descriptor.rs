@@ -114,6 +114,12 @@ pub(crate) fn finish_recovery(current: &LogDescriptor, outcome: RecoveryOutcome)
     LogDescriptor { state: LogState::Recovered(outcome), claim: None, ..current.clone() }
 }
 
+/// Part of the end of a takeover that has replayed no record. Rule `HoldUnlistedDisks`.
+pub(crate) fn mark_abandoned(current: LogDescriptor) -> LogDescriptor {
+    assert!(matches!(current.state, LogState::Recovered(_)), "only the last swap of a takeover sets is_abandoned");
+    LogDescriptor { is_abandoned: true, ..current }
+}
+
 pub(crate) fn check_transition(old: &LogDescriptor, new: &LogDescriptor) -> Result<(), Violation> {
     check_rule(new.swap_count == old.swap_count + 1, "UseUniqueSwapBodies")?;
     let mut allowed = LogDescriptor {
@@ -148,7 +154,7 @@ pub(crate) fn check_transition(old: &LogDescriptor, new: &LogDescriptor) -> Resu
         (LogState::Sealing, LogState::Sealing) => {
             allowed.lane_groups.iter_mut().zip(&new.lane_groups).for_each(|(old, new)| old.ends.clone_from(&new.ends));
         }
-        (LogState::Sealing, LogState::Recovered(_)) => {}
+        (LogState::Sealing, LogState::Recovered(_)) => allowed.is_abandoned = new.is_abandoned,
         (LogState::Recovered(_), _) => return Err(Violation("KeepRecoveredDescriptor")),
         (LogState::Sealing, LogState::Active) => return Err(Violation("RenewLeaseOnlyActive")),
         (LogState::Active, LogState::Recovered(_)) => return Err(Violation("WaitForLeaseExpiry")),

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use futures::future::join_all;
 use futures::{StreamExt, stream};
-use wakedisk_format::{LogDescriptor, LogId, LogState, LogStoreAddress, RecoveryOutcome};
+use wakedisk_format::{DiskKey, LogDescriptor, LogId, LogState, LogStoreAddress, RecoveryOutcome};
 use wakedisk_store::Class;
 
 use super::Recoverer;
@@ -43,7 +43,7 @@ impl Recoverer {
     async fn clean_up_log(&self, log_id: LogId) -> Result<()> {
         let descriptor = self.descriptors.read_descriptor(Class::Gc, log_id).await?.descriptor;
         let LogState::Recovered(outcome) = &descriptor.state else { return Ok(()) };
-        if self.has_held_disk(log_id, outcome).await {
+        if self.has_held_disk(log_id, &outcome.damaged_disks).await {
             self.descriptors.delete_marker(Class::Gc, log_id).await;
             return Ok(());
         }
@@ -66,9 +66,10 @@ impl Recoverer {
         Ok(())
     }
 
-    /// No head starts to name a `Recovered` log again, so one read of each damaged disk's head decides this.
-    pub(super) async fn has_held_disk(&self, log_id: LogId, outcome: &RecoveryOutcome) -> bool {
-        for key in &outcome.damaged_disks {
+    /// Returns whether one of the heads at `keys` names the log or is unreadable. No head starts to name a `Recovered` log
+    /// again, so for its damaged disks one read of each decides this.
+    pub(super) async fn has_held_disk(&self, log_id: LogId, keys: &[DiskKey]) -> bool {
+        for key in keys {
             let stored = self.heads.read_existing_head(Class::Gc.into(), key).await;
             if stored.map_or(true, |stored| is_held_by(&stored.head, log_id)) {
                 return true;

@@ -110,7 +110,7 @@ impl Recoverer {
 
     /// Reads every head, and returns those that name `log_id` or are unreadable. The log is sealed, so a head that names
     /// it only later has no record in it.
-    async fn find_held_disks(&self, log_id: LogId) -> Result<Vec<DiskKey>> {
+    pub(super) async fn find_held_disks(&self, log_id: LogId) -> Result<Vec<DiskKey>> {
         let select_disk = |key| async move {
             let stored = self.heads.read_existing_head(Class::Control.into(), &key).await;
             stored.map_or(true, |stored| is_held_by(&stored.head, log_id)).then_some(key)

@@ -27,7 +27,7 @@ use super::seal::LaneListings;
 use super::{Goal, Recoverer, TakeoverRequest, damage, replay};
 use crate::bucket::{DescriptorWrite, StoredDescriptor};
 use crate::error::{EngineError, Result};
-use crate::protocol::descriptor::{claim_recovery, evict_other_attachments, finish_recovery};
+use crate::protocol::descriptor::{claim_recovery, evict_other_attachments, finish_recovery, mark_abandoned};
 use crate::protocol::{compute_lease_expiry, get_lease_offset};
 
 /// A claim that has not been renewed for this many heartbeat intervals is taken over.
@@ -237,6 +237,7 @@ impl Machine<'_> {
         // Only the first recoverer to finish may publish its seals: a later one may have found slots already deleted.
         while !stored.is_recovered() {
             let descriptor = finish_recovery(&stored.descriptor, outcome.clone());
+            let descriptor = if self.goal == Goal::Abandon { mark_abandoned(descriptor) } else { descriptor };
             stored = recoverer.descriptors.swap_descriptor(Class::Control, &stored, descriptor).await?.into_current();
         }
         tracing::info!(log = %log_id, host = stored.descriptor.host_name, "recovered log");

@@ -23,6 +23,7 @@ mod seal;
 mod selection;
 mod stalled_reads;
 mod sweep;
+mod unused_log;
 mod uploads;
 mod watcher;
 mod witness;

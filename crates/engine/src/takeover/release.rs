@@ -107,8 +107,13 @@ impl Recoverer {
                 (Goal::Repair, _, result) => return self.check_repair(stored, log_id, result).await,
                 (Goal::Recover, DamagePolicy::Ignore, Err(EngineError::Damaged(_))) => Goal::Abandon,
                 (_, _, Err(error)) => return Err(error),
-                (_, _, Ok(descriptor)) if policy != DamagePolicy::Ignore && descriptor.is_damaged(&stored.key) => {
+                (_, _, Ok(descriptor))
+                    if policy != DamagePolicy::Ignore && descriptor.is_listed_as_damaged(&stored.key) =>
+                {
                     Goal::Repair
+                }
+                (_, _, Ok(descriptor)) if policy != DamagePolicy::Ignore && descriptor.is_abandoned => {
+                    return self.recheck_unlisted_head(stored, log_id).await;
                 }
                 (_, _, Ok(descriptor))
                     if policy != DamagePolicy::Ignore && descriptor.is_head_outdated(&stored.head) =>
@@ -132,6 +137,15 @@ impl Recoverer {
         let message =
             format!("flushed data of disk {} in log {log_id} is damaged; see the host's log", stored.key.name);
         Err(EngineError::Damaged(message))
+    }
+
+    /// Rule `HoldUnlistedDisks`. No repair is tried: the clean-up may have deleted last slots, which no end covers.
+    async fn recheck_unlisted_head(&self, stored: &StoredHead, log_id: LogId) -> Result<Release> {
+        let current = self.heads.read_existing_head(Class::Control.into(), &stored.key).await?;
+        if is_held_by(&current.head, log_id) {
+            return Err(EngineError::from_unlisted_head(&stored.key.name, log_id));
+        }
+        Ok(Release::HeadChanged(current.into()))
     }
 
     /// Rule `RereadOutdatedHead`: `stored` was read before the `Recovered` `descriptor`.

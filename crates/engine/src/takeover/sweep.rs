@@ -43,7 +43,7 @@ impl Recoverer {
         for StoredDescriptor { log_id, descriptor, .. } in descriptors.into_iter().flatten() {
             let LogState::Recovered(outcome) = descriptor.state else { continue };
             // With a witness marker, a later copy of the bucket could delete the records that this disk still needs.
-            if self.has_held_disk(log_id, &outcome).await {
+            if self.has_held_disk(log_id, &outcome.damaged_disks).await {
                 continue;
             }
             self.start_clean_up(log_id);

@@ -12,6 +12,7 @@ use wakedisk_format::{FORMAT_VERSION, LogId, LogState};
 use wakedisk_store::Class;
 
 use super::sweep::run_sweeps;
+use super::unused_log::UnusedLogCheck;
 use super::{Goal, Recoverer, TakeoverRequest};
 use crate::bucket::StoredDescriptor;
 use crate::config::EngineConfig;
@@ -38,6 +39,7 @@ struct WatchedLog {
     unanswered_probe_count: Mutex<Option<u32>>,
     /// The boot time at which the host last showed that it reaches the store, although its heartbeat was overdue.
     store_reached_at: Mutex<Duration>,
+    unused_log_check: UnusedLogCheck,
 }
 
 fn get_silence_timeout(config: &EngineConfig) -> Duration {
@@ -146,7 +148,8 @@ fn check_log(recoverer: &Arc<Recoverer>, log: &Arc<WatchedLog>, stored: &StoredD
             tracing::warn!(log = %log_id, host, ?timeout, is_silent, "a host's heartbeat is unchanged, so it is taken over");
         }
         let observed = Some(stored.clone());
-        recoverer.register_takeover(TakeoverRequest { observed, ..TakeoverRequest::new(log_id, Goal::Recover) }, false);
+        let request = TakeoverRequest { observed, ..TakeoverRequest::new(log_id, Goal::Recover) };
+        log.unused_log_check.record_takeover(recoverer, recoverer.register_takeover(request, false));
     }
 }
 

@@ -29,6 +29,7 @@ define_message!(LogDescriptor => DescriptorMessage {
     #[prost(uint64, repeated, tag = "32")] ends: Vec<u64>,
     #[prost(bytes = "vec", repeated, tag = "33")] other_evicted_attachments: Vec<IdBytes>,
     #[prost(uint64, repeated, tag = "34")] head_generations: Vec<u64>,
+    #[prost(bool, tag = "35")] is_abandoned: bool,
 });
 
 /// Pairs of the distance from the previous first number, and the generation plus 1, so that `RELEASED` takes one byte.

@@ -15,5 +15,6 @@ mod recovery;
 pub mod script;
 mod stalls;
 mod successors;
+mod unused_logs;
 mod zonal;
 mod zonal_membership;

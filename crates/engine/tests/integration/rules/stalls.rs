@@ -109,7 +109,10 @@ async fn unrecoverable_logs_do_not_stop_failure_detection() {
     let cluster = Cluster::default();
     for index in 0..24 {
         let log_stores = if index % 2 == 0 { Zones::list_addresses() } else { Vec::new() };
-        start_passive_host(&cluster, |config| config.log_stores = log_stores).await.process.crash();
+        let host = start_passive_host(&cluster, |config| config.log_stores = log_stores).await;
+        // A lost log without disks is abandoned.
+        host.create_awake_disk(&format!("disk-{index}")).await;
+        host.process.crash();
     }
     [0, 1].into_iter().for_each(|zone| cluster.zones.erase_zone(zone));
     let watcher = cluster.start_host().await;
