@@ -14,10 +14,38 @@ count. On an outdated copy no heartbeat of that log succeeds. The `witness` mode
 binding has no witness, so its records stay stored. `seal_stops_a_flush_after_the_zones_were_cleaned_up` therefore lets one heartbeat
 pass before its fault.
 
-**Remainder.** A copy that has the host's last heartbeat passes for the original if the host continues there before a takeover. So can one
-that replication still updates with earlier heartbeats. Hosts of 0.3.0 lack the rule.
-`fencing/host_on_current_copy_deletes_records.py` shows the first case: the original's disk fails with `damaged`.
-
 **Rejected.** Refusing bindings for a sealed log. The moved host passes them before it learns of the seal, and so does one of 0.3.0.
 
 **Tests.** `fencing/host_on_outdated_copy_makes_recoverer_a_witness.py` and `host_that_is_moved_to_an_outdated_copy_makes_no_witness_there`.
+
+## A current copy
+
+A copy that had the host's last heartbeat still passed for the original. The host slept its disk there and truncated its log, and
+the original's disk failed with `damaged`.
+
+**Fix.** A copy that is made with PUT or CopyObject has new modification times. `hosts/<log id>` is now create-only, and a host with log
+stores reads its `Last-Modified` before it opens a lane group, publishes that, and reads it again after each heartbeat. Truncation of the log
+stores and the clean-up at a stop wait for such a read. If the time differs, the host abandons the log, as after a failed heartbeat, so a
+deliberate migration keeps its guests and leaves one log's records. A witness compares the time of the other log's marker after the
+binding, and that of its own before it deletes. Equal times allow no deletion that was forbidden before.
+
+**Cost.** With log stores, one GET for each heartbeat, which no flush waits for, and one each at a start and a stop. Two for each new pair
+of logs. A tool that rewrites or deletes the markers in place makes each such host open a new log, and leaks the old one's records.
+
+| Rejected | Reason |
+|---|---|
+| Read the marker between heartbeats, and let a witness wait for two | A failing GET would end the lease |
+| Record in the log stores which bucket a truncation relied on | The original already reports the loss. The record could name only what both buckets have |
+| Stop truncating after a pause | Each pause would leak a log, and replication needs no pause |
+| `x-amz-replication-status` and version ids | Replication keeps the ids, and a filesystem snapshot keeps both |
+
+**Remainder.** No fix exists for a copy that keeps the times. Pause a host, and copy the main bucket with all its metadata. In history A the
+host continues on the original, and the copy is discarded. In history B its address now reaches the copy, and the original is kept. The host gets
+the same response to every request in both, from the log stores too, and the unused bucket sends nothing. In A it must delete its
+checkpointed records, or every pause would leak them, and a purge would erase nothing. So it deletes them in B.
+`fencing/host_on_exact_copy_deletes_records.py` is an expected failure, and the model has the counterexample.
+
+Flushes between the move and the next heartbeat also reach the original's lanes. If they need a pack that only the copy has, the original's disk
+is `damaged`, as with an outdated copy. Hosts of 0.3.0 lack all these rules.
+
+**Tests.** `fencing/host_on_current_copy_deletes_records.py` and `rules::zonal::current_copies`.

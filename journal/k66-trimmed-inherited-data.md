@@ -36,3 +36,30 @@ copy, so no rule can delete the records in one and keep them in the other: `hist
 
 An independent check of recorded histories found one more trigger: a forced wake from a host that no peer could reach since its log
 was opened. `history/partitioned_host_leaks_zonal_records.py` is an expected failure.
+
+### Why no rule deletes them
+
+Each of the four scripts is history A, and has a history B.
+
+| | History A | History B |
+|---|---|---|
+| The main bucket | The original | A copy with all metadata, made at the log's last heartbeat |
+| The takeover, the purge and all later requests reach | The original | The copy, at the same address |
+| The original | Has released and purged the disk | Is offline. Its head names the log, and only the records have the flushes |
+| Required | Delete the records | Keep them |
+
+Every running process gets the same responses in both, so it deletes in both or in neither:
+
+- A process that started after the crash has no memory, and the copy has every object.
+- The log stores are shared, and get the same writes in both. So does a local file that a stopping witness might leave.
+- A host whose log was sealed sent no successful heartbeat since the copy was made. One that is sealed in the copy sees the same
+  ([K176](k176-host-on-current-copy.md)).
+- A purge proves nothing, since the copy's purge does not bind the original. Waiting proves nothing, since the original may be offline for any time.
+
+[K177](k177-host-on-outdated-copy.md)'s modification time does not help. A different time proves a copy, but an equal one does not prove the
+original. Deleting on an equal time would pass all four scripts, and destroy the original's flushes in each recovery drill on a replica or
+a filesystem snapshot, which is safe today.
+
+Only the knowledge of a witness separates A from B. A stopping witness could keep it by waiting for the takeover, but each restart would then stall its
+guests for a heartbeat of every watched host, and the other three triggers would remain. Encrypting records with a key in the main bucket would let each bucket erase its
+own access, but frees no space, and needs a new format for every record.

@@ -31,12 +31,14 @@ impl Recoverer {
         });
     }
 
-    /// Cleans up the log that this host has just retired, without pacing.
-    pub async fn clean_up_own_log(&self, log_id: LogId, descriptor: &LogDescriptor) {
+    /// Cleans up the log that this host has just retired, without pacing. Rule `CheckMarkerBeforeTruncation`.
+    pub async fn clean_up_own_log(&self, log_id: LogId, descriptor: &LogDescriptor, is_original_bucket: bool) {
         let LogState::Recovered(outcome) = &descriptor.state else { return };
         if outcome.damaged_disks.is_empty() {
             self.clean_up_main_bucket(Class::Control, log_id, outcome).await;
-            self.clean_up_log_stores(Class::Control, log_id, descriptor).await;
+            if is_original_bucket {
+                self.clean_up_log_stores(Class::Control, log_id, descriptor).await;
+            }
         }
     }
 

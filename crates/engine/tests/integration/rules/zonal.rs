@@ -11,6 +11,7 @@ use wakedisk_format::{
 };
 use wakedisk_sim::{Fault, Method, Zones};
 
+mod current_copies;
 mod last_slots;
 mod mirrors;
 mod proofs;
