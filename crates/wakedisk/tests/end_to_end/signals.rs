@@ -94,14 +94,14 @@ async fn signals_that_the_system_repeats_do_not_abort_a_graceful_stop() {
     fixture.get_host(0).upgrade().await.unwrap();
     let (host, process) = (fixture.get_host(0), fixture.get_host(0).get_process());
     let (attachment, _client) = write_unflushed(&fixture, Protocol::Nbd).await;
-    fixture.get_store_process().send_signal(Signal::STOP).unwrap();
+    fixture.get_store_process().pause().unwrap();
     for expected in ["shutting down", "still shutting down"] {
         for signal in [Signal::XCPU, Signal::POWER, Signal::TERM] {
             process.send_signal(signal).unwrap();
         }
         process.wait_until_ready(|| async { process.read_log_tail().contains(expected) }).await.unwrap();
     }
-    fixture.get_store_process().send_signal(Signal::CONT).unwrap();
+    fixture.get_store_process().resume().unwrap();
     assert!(process.wait_for_exit(TIMEOUT).await.unwrap().success());
     host.restart().await.unwrap();
     wait_until_resumed(&fixture, &attachment).await;
@@ -114,7 +114,7 @@ async fn sigterm_aborts_only_a_stop_that_the_system_did_not_begin() {
         let fixture = Fixture::start(StoreKind::DevStore, 1).await;
         let (host, process) = (fixture.get_host(0), fixture.get_host(0).get_process());
         let (attachment, _client) = write_unflushed(&fixture, Protocol::Nbd).await;
-        fixture.get_store_process().send_signal(Signal::STOP).unwrap();
+        fixture.get_store_process().pause().unwrap();
         let last_message = if is_graceful { "still shutting down" } else { "stopped by a second signal" };
         for (signal, expected) in [(first_signal, "shutting down"), (Signal::TERM, last_message)] {
             process.send_signal(signal).unwrap();
@@ -122,7 +122,7 @@ async fn sigterm_aborts_only_a_stop_that_the_system_did_not_begin() {
                 async || process.read_log_tail().contains(expected) || process.get_exit_status().is_some();
             wait_until(expected, has_reacted).await;
         }
-        fixture.get_store_process().send_signal(Signal::CONT).unwrap();
+        fixture.get_store_process().resume().unwrap();
         let exit_status = process.wait_for_exit(TIMEOUT).await.unwrap();
         assert_eq!(exit_status.success(), is_graceful, "{first_signal:?}: {}", process.read_log_tail());
         if is_graceful {

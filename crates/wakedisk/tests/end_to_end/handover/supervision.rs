@@ -96,7 +96,7 @@ mod privileged {
             let container = Container::start(r#"exec "$@""#, &["--mount-proc"]).await;
             let (attachment, _client) = write_unflushed(&container.fixture, Protocol::Nbd).await;
             let pids = process_indexes.map(|index| [container.first_pid, container.successor_pid][index]);
-            container.fixture.get_store_process().send_signal(Signal::STOP).unwrap();
+            container.fixture.get_store_process().pause().unwrap();
             kill_process(pids[0], Signal::INT).unwrap();
             container.wait_for_log("shutting down").await;
             kill_process(pids[1], Signal::INT).unwrap();
@@ -104,7 +104,7 @@ mod privileged {
                 return container.assert_exit_code(1).await;
             }
             container.wait_for_log("still shutting down").await;
-            container.fixture.get_store_process().send_signal(Signal::CONT).unwrap();
+            container.fixture.get_store_process().resume().unwrap();
             container.assert_graceful_stop(&attachment).await;
         };
         futures::future::join_all([[0, 1], [1, 0], [0, 0], [1, 1]].map(check_stop)).await;
