@@ -12,7 +12,7 @@ use wakedisk_api::{TOKEN_VARIABLE, read_token_variable, validate_token};
 use crate::daemon::Daemon;
 use crate::settings::Settings;
 use crate::tls::{Problems, TlsFiles, read_text_file};
-use crate::tokens::{AcceptedTokens, Principal, TokenTable, parse_token_file};
+use crate::tokens::{AcceptedTokens, Principal, TokenTable, parse_initial_token_file};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(1800);
 /// A changed token file is read again after this delay.
@@ -62,7 +62,7 @@ impl Credentials {
     async fn reload_tokens(&mut self, daemon: &Daemon, settings: &Settings) -> anyhow::Result<()> {
         let token_file = read_text_file(&settings.token_file).await;
         if let Some((path, text)) = settings.token_file.as_ref().zip(token_file.clone())
-            && token_file != self.token_file
+            && (token_file != self.token_file || self.tokens.has_incomplete_token())
         {
             reload_token_file(&self.tokens, path, text).await.with_context(|| describe_token_file_error(path))?;
             daemon.peers.replace_token(self.tokens.get_host_token());
@@ -133,7 +133,7 @@ fn load_tokens(settings: &Settings, token_file: &Option<Result<String, String>>)
         validate_token(&token).context(TOKEN_VARIABLE)?;
         return Ok(vec![(token, Principal::Host)]);
     };
-    let table = text.map_err(|cause| anyhow!(cause)).and_then(|text| parse_token_file(&text));
+    let table = text.map_err(|cause| anyhow!(cause)).and_then(|text| parse_initial_token_file(&text));
     table.with_context(|| describe_token_file_error(path))
 }
 

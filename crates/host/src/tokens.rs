@@ -11,6 +11,8 @@ use wakedisk_engine::DiskName;
 use crate::error::{HostError, HostResult};
 
 const SCOPE_SYNTAX: &str = "host, admin, read-only, metrics, or prefix=TEXT with any number of fork-from=TEXT";
+const TRUNCATION_MESSAGE: &str =
+    "the token file may be truncated: expected a line ending after its last token, which must not start with `#`";
 
 /// The sender of a request, as far as its token tells.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -27,6 +29,11 @@ pub enum Principal {
     Disks {
         prefix: String,
         source_prefixes: Vec<String>,
+    },
+    /// The last token of a file that may have been truncated when this host started. If its line gives it the scope `host`,
+    /// it may send the probes of other hosts, which would otherwise take this host's disks. It may do nothing else.
+    Incomplete {
+        is_host: bool,
     },
 }
 
@@ -53,6 +60,7 @@ impl Principal {
             Self::ReadOnly => "read-only",
             Self::Metrics => "metrics",
             Self::Disks { prefix, .. } => &format!("prefix={prefix}"),
+            Self::Incomplete { .. } => return HostError::new(ErrorKind::Forbidden, TRUNCATION_MESSAGE),
         };
         HostError::new(ErrorKind::Forbidden, format!("the token's scope `{scope}` does not include {description}"))
     }
@@ -117,15 +125,32 @@ pub fn parse_token_file(text: &str) -> anyhow::Result<TokenTable> {
 /// can lack its scope or the end of its token or prefix, and a truncated file can consist of a comment of one word.
 fn find_ambiguous_entry<'a>(text: &str, table: &'a TokenTable) -> Option<&'a (String, Principal)> {
     let unterminated_line = trim_setting(text.rsplit(['\n', '\r']).next().unwrap_or_default());
-    let has_unterminated_entry = !unterminated_line.is_empty() && !unterminated_line.starts_with('#');
-    table.last().filter(|(token, _)| has_unterminated_entry || token.starts_with('#'))
+    let words: Vec<_> = unterminated_line.split_whitespace().collect();
+    // Only a comment can follow a comment, or a scope without a prefix.
+    let is_complete = matches!(words[..], [] | [_, "host" | "admin" | "read-only" | "metrics"])
+        || words.iter().any(|word| word.starts_with('#'));
+    table.last().filter(|(token, _)| !is_complete || token.starts_with('#'))
+}
+
+/// Like [`parse_token_file`], but an entry that may be truncated gets [`Principal::Incomplete`]. A host that refused to
+/// start would leave its suspended guests waiting.
+pub(crate) fn parse_initial_token_file(text: &str) -> anyhow::Result<TokenTable> {
+    let mut table = parse_token_file(text)?;
+    if find_ambiguous_entry(text, &table).is_some()
+        && let Some((_, principal)) = table.last_mut()
+    {
+        *principal = Principal::Incomplete { is_host: *principal == Principal::Host };
+    }
+    Ok(table)
 }
 
 fn find_host_token(table: &TokenTable) -> Option<&str> {
-    table.iter().find(|(_, principal)| *principal == Principal::Host).map(|(token, _)| token.as_str())
+    let is_host =
+        |principal: &Principal| matches!(principal, Principal::Host | Principal::Incomplete { is_host: true });
+    table.iter().find(|(_, principal)| is_host(principal)).map(|(token, _)| token.as_str())
 }
 
-/// The tokens that this host accepts. At least one is of [`Principal::Host`].
+/// The tokens that this host accepts. [`find_host_token`] finds one of them.
 pub struct AcceptedTokens(RwLock<TokenTable>);
 
 impl AcceptedTokens {
@@ -143,10 +168,14 @@ impl AcceptedTokens {
         let (table, mut current_table) = (parse_token_file(text)?, self.0.write());
         ensure!(
             find_ambiguous_entry(text, &table).is_none_or(|entry| current_table.contains(entry)),
-            "the file may be truncated: expected a line ending after its last token, which must not start with `#`"
+            TRUNCATION_MESSAGE
         );
         *current_table = table;
         Ok(())
+    }
+
+    pub(crate) fn has_incomplete_token(&self) -> bool {
+        self.0.read().iter().any(|(_, principal)| matches!(principal, Principal::Incomplete { .. }))
     }
 
     pub(crate) fn find_principal(&self, token: &str) -> Option<Principal> {
@@ -196,6 +225,29 @@ mod tests {
                     if result.is_ok() { complete_table.starts_with(&table) } else { *table == previous_table };
                 assert!(is_safe, "length={length} table={table:?}");
             }
+        }
+    }
+
+    #[test]
+    fn truncated_file_grants_nothing_at_start_that_the_complete_file_does_not() {
+        for text in [
+            "####\nfirst host\nsecond prefix=team-a. fork-from=base- # team A\nthird metrics\n",
+            "first prefix=team-a.\r\nsecond\r\nthird admin\r\n",
+        ] {
+            let complete_table = parse_token_file(text).unwrap();
+            for length in 0..text.len() {
+                let Ok(mut table) = parse_initial_token_file(&text[..length]) else { continue };
+                assert!(find_host_token(&table).is_some(), "length={length}");
+                table.retain(|(_, principal)| !matches!(principal, Principal::Incomplete { .. }));
+                assert!(complete_table.starts_with(&table), "length={length} table={table:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn unterminated_line_that_only_a_comment_can_extend_keeps_its_scope() {
+        for text in ["a host", "a\nb admin", "a\nb prefix=b # comment", "a # comment", "a\n# comment", "a\n "] {
+            assert_eq!(parse_initial_token_file(text).unwrap(), parse_token_file(text).unwrap(), "{text:?}");
         }
     }
 

@@ -25,7 +25,14 @@ pub async fn check_token(State(tokens): State<Arc<AcceptedTokens>>, mut request:
     }
     let credentials = request.headers().get(AUTHORIZATION).and_then(|value| value.to_str().ok()?.split_once(' '));
     let token = credentials.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer")).map(|(_, token)| token.trim());
-    let message = match token.map(|token| tokens.find_principal(token)) {
+    let resolve_principal = |token| match tokens.find_principal(token)? {
+        Principal::Incomplete { is_host: true } if is_peer_probe(&request) => Some(Principal::Host),
+        principal => Some(principal),
+    };
+    let message = match token.map(resolve_principal) {
+        Some(Some(principal @ Principal::Incomplete { .. })) => {
+            return principal.refuse_request("any request").into_response();
+        }
         Some(Some(principal)) if principal != Principal::Host && request.headers().contains_key(FORWARDED_HEADER) => {
             return principal.refuse_request("requests between hosts").into_response();
         }
@@ -43,6 +50,13 @@ pub async fn check_token(State(tokens): State<Arc<AcceptedTokens>>, mut request:
     ([(WWW_AUTHENTICATE, "Bearer")], HostError::new(ErrorKind::Unauthorized, message)).into_response()
 }
 
+/// A probe changes nothing, and names no disk.
+fn is_peer_probe(request: &Request) -> bool {
+    let path = request.uri().path();
+    let is_probe_path = matches!(path, "/v1/host" | "/v1/host/store") || path.starts_with("/v1/host/attachments/");
+    is_probe_path && request.method() == Method::GET && request.headers().contains_key(FORWARDED_HEADER)
+}
+
 pub async fn check_scope(
     principal: Option<Extension<Principal>>,
     path: MatchedPath,
@@ -54,6 +68,7 @@ pub async fn check_scope(
     let Some(Extension(principal)) = principal else { return Ok(next.run(request).await) };
     let is_allowed = match &principal {
         Principal::Host => true,
+        Principal::Incomplete { .. } => false,
         Principal::Admin => path != "/v1/host/repack",
         Principal::ReadOnly => method.is_safe() && !path.starts_with("/v1/exports"),
         Principal::Metrics => path == "/metrics",

@@ -4,10 +4,11 @@ use std::fs;
 use std::path::Path;
 
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair, date_time_ymd};
-use wakedisk_api::{Client, ClientOptions, ErrorKind, HostState, TOKEN_VARIABLE};
+use wakedisk_api::{Client, ClientOptions, ErrorKind, HostState, Protocol, TOKEN_VARIABLE, WakeRequest};
 
 use crate::configuration::{build_host_command, start_host};
 use crate::fixture::*;
+use crate::restart::{DATA, connect_client, write_unflushed};
 
 /// Replaces the file at `path` atomically, with a byte order mark and CRLF.
 fn replace_file(path: &Path, text: &str) {
@@ -56,6 +57,41 @@ async fn running_hosts_use_new_tokens_and_certificates() {
     fs::write(&tokens, "third\nfourth").unwrap();
     wait_until("the report of the truncated file", async || process.read_log_tail().contains("truncated")).await;
     assert_eq!(count_healthy_hosts("fourth").await, Err(ErrorKind::Unauthorized));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn host_keeps_its_guests_but_refuses_a_token_without_a_line_ending() {
+    let fixture = Fixture::start(StoreKind::DevStore, 0).await;
+    let (path, token) = (fixture.cluster.directory().join("tokens"), fixture.cluster.token());
+    replace_file(&path, token);
+    fixture.cluster.add_host(&["--token-file", path.to_str().unwrap()]).await.unwrap();
+    fixture.cluster.add_host(&[]).await.unwrap();
+    let (host, peer) = (fixture.get_host(0), fixture.get_host(1));
+    let (attachment, client) = write_unflushed(&fixture, Protocol::Nbd).await;
+    host.client().create_disk("forced", DISK_SIZE).await.unwrap();
+    fixture.wake_disk("forced", 0, false).await;
+
+    fs::write(&path, token).unwrap();
+    let (predecessor, successor) = (host.get_process(), host.spawn_successor(&[]).unwrap());
+    assert!(predecessor.wait_for_exit(TIMEOUT).await.unwrap().success());
+    assert_eq!(client.read(0, DATA.len()).await.unwrap(), DATA);
+    let error = host.client().list_all_disks().await.unwrap_err();
+    assert!(error.kind == ErrorKind::Forbidden && error.message.contains("line ending"), "{error}");
+    wait_until("the report of the truncated file", async || successor.read_log_tail().contains("truncated")).await;
+
+    // After this takeover, only the host's answer to a probe protects its other disk.
+    fixture.wake_disk("forced", 1, true).await;
+    peer.client().wake_disk(&attachment.disk, &WakeRequest::default()).await.unwrap_err();
+    client.flush().await.unwrap();
+    drop(client);
+
+    successor.terminate(TIMEOUT).await.unwrap();
+    let _process = host.spawn_successor(&[]).unwrap();
+    wait_until("the resumption", async || attachment.socket_path.exists()).await;
+    assert_eq!(connect_client(&attachment).await.read(0, DATA.len()).await.unwrap(), DATA);
+    assert_eq!(host.client().get_host().await.unwrap_err().kind, ErrorKind::Forbidden);
+    replace_file(&path, token);
+    wait_until("the reload", async || host.client().list_all_disks().await.is_ok()).await;
 }
 
 #[tokio::test]
