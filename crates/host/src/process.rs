@@ -25,7 +25,8 @@ use crate::config_file::HostArgs;
 use crate::credentials::Credentials;
 use crate::daemon::Daemon;
 use crate::handover::{
-    ControlSocket, Predecessor, Resources, SharedResources, close_leaked_descriptors, supervise_successors,
+    ControlSocket, Predecessor, Resources, SharedResources, close_leaked_descriptors, leave_successor_group,
+    supervise_successors,
 };
 use crate::log_stores::{create_connector, normalize_url};
 use crate::routes::RequestGate;
@@ -220,8 +221,11 @@ pub async fn run(args: HostArgs) -> anyhow::Result<()> {
         return supervise_successors(process_group, &mut signals).await;
     }
     // A supervisor may kill the remaining processes once this one has exited.
-    if let Some(process) = successor.filter(|_| is_successor_stopping) {
+    if let Some(process) = successor.as_ref().filter(|_| is_successor_stopping) {
         process.wait_for_exit().await;
+    }
+    if successor.is_some() {
+        leave_successor_group();
     }
     result?;
     handle.stop_gracefully(RESPONSE_GRACE).await;

@@ -108,6 +108,8 @@ class Host:
             "AWS_SECRET_ACCESS_KEY": "wakedisk-secret",
             "WAKEDISK_TOKEN": TOKEN,
             "TOKIO_WORKER_THREADS": "4",
+            # This process adopts and outlives each successor, so a replaced daemon can exit in a PID namespace too.
+            "_WAKEDISK_SUBREAPER_PID": str(os.getpid()),
         }
 
     def write_config(self):

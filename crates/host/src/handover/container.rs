@@ -4,7 +4,9 @@ use std::os::unix::fs::MetadataExt;
 
 use anyhow::{bail, ensure};
 use rustix::io::Errno;
-use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, WaitOptions, kill_process_group, waitid, waitpid};
+use rustix::process::{
+    Pid, Signal, WaitId, WaitIdOptions, WaitOptions, getppid, kill_process_group, setpgid, waitid, waitpid,
+};
 use tokio::signal::unix::{SignalKind, signal};
 
 use super::orphan::find_reaper_pid;
@@ -18,14 +20,30 @@ pub const SUBREAPER_VARIABLE: &str = "_WAKEDISK_SUBREAPER_PID";
 
 /// Returns whether the init of a container may exit with this process, however many others are between them. Blocks.
 ///
-/// That is not so if the successor's parent will be systemd, [`supervise_successors`], or a subreaper that has also started
-/// the process `command_pid`. Any other subreaper, such as `tini -s`, may exit with this process.
-pub fn is_awaited_by_init(command_pid: i32) -> bool {
+/// That is not so if the successor's parent will be systemd or [`supervise_successors`]. Any other subreaper, such as
+/// `tini -s`, may exit with this process.
+pub fn is_awaited_by_init() -> bool {
     let has_systemd = std::env::var_os("NOTIFY_SOCKET").is_some() && sd_notify::booted().unwrap_or(false);
-    let is_supervisor = |pid: i32| {
-        std::env::var(SUBREAPER_VARIABLE) == Ok(pid.to_string()) || list_ancestors(command_pid).contains(&pid)
-    };
-    is_in_container("self") && !has_systemd && !find_reaper_pid().is_ok_and(|pid| pid != 1 && is_supervisor(pid))
+    is_in_container("self") && !has_systemd && !find_reaper_pid().is_ok_and(is_supervisor)
+}
+
+fn is_supervisor(pid: i32) -> bool {
+    pid != 1 && std::env::var(SUBREAPER_VARIABLE) == Ok(pid.to_string())
+}
+
+/// Makes [`supervise_successors`] ignore the exit status of this process, which would replace that of a successor that has
+/// already failed.
+pub fn leave_successor_group() {
+    if getppid().is_some_and(|pid| is_supervisor(pid.as_raw_pid()))
+        && let Err(error) = setpgid(None, None)
+    {
+        tracing::warn!(%error, "cannot leave the process group of the successors");
+    }
+}
+
+fn signal_successors(process_group: Pid, signal: Signal) -> rustix::io::Result<()> {
+    // The last process can leave the group at any time.
+    kill_process_group(process_group, signal).or_else(|error| if error == Errno::SRCH { Ok(()) } else { Err(error) })
 }
 
 /// Passes signals to `process_group` until its last child of this process has exited. Fails if that one has failed.
@@ -49,12 +67,12 @@ pub async fn supervise_successors(process_group: Pid, signals: &mut TerminationS
         tokio::select! {
             name = signals.receive() => {
                 if signals.is_abort(name, true) {
-                    kill_process_group(process_group, Signal::KILL)?;
+                    signal_successors(process_group, Signal::KILL)?;
                     bail!(ABORT_MESSAGE);
                 }
-                kill_process_group(process_group, get_forwarded_signal(name))?;
+                signal_successors(process_group, get_forwarded_signal(name))?;
             }
-            _ = hangup.recv() => kill_process_group(process_group, Signal::HUP)?,
+            _ = hangup.recv() => signal_successors(process_group, Signal::HUP)?,
             _ = child_exit.recv() => {}
         }
     }

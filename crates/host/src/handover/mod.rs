@@ -22,7 +22,7 @@ mod receiver;
 mod sender;
 
 pub use self::command::{UpgradeReport, request_upgrade};
-pub use self::container::supervise_successors;
+pub use self::container::{leave_successor_group, supervise_successors};
 pub use self::leaked_descriptors::close_leaked_descriptors;
 pub use self::messages::Resources;
 pub use self::receiver::Predecessor;

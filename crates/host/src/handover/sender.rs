@@ -146,9 +146,8 @@ impl ControlSocket {
             check_descriptor_limit(std::process::id())?;
             let mut command = Command::new(binary);
             command.args(args);
-            let command_pid = client.peer_cred()?.pid().unwrap_or_default();
             // After a failed upgrade, this process is the reaper itself.
-            self.is_awaited_by_init |= tokio::task::spawn_blocking(move || is_awaited_by_init(command_pid)).await?;
+            self.is_awaited_by_init |= tokio::task::spawn_blocking(is_awaited_by_init).await?;
             if self.is_awaited_by_init {
                 rustix::process::set_child_subreaper(Some(rustix::process::getpid()))?;
                 // The group tells the successors from the other children of this process.

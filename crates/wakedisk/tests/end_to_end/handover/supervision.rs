@@ -91,6 +91,23 @@ mod privileged {
     }
 
     #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn crash_of_a_successor_fails_the_container_although_its_predecessor_exits_later() {
+        let container = Container::start(r#"exec "$@""#, &["--mount-proc"]).await;
+        let control = container.fixture.get_store_control();
+        // A log cannot be retired without the seal of its lane 0.
+        let fault = Fault::new(FaultKind::Disconnect).with_request_kind(RequestKind::Put).with_key_containing("/00/");
+        control.add_fault(&fault).await.unwrap();
+        read_stdout(&mut build_upgrade_command(&container.fixture));
+        let list_successors = || list_children(container.first_pid);
+        let second_pid = list_successors().into_iter().find(|pid| *pid != container.successor_pid).unwrap();
+        kill_process(second_pid, Signal::KILL).unwrap();
+        wait_until("the reaping of the second successor", async || !list_successors().contains(&second_pid)).await;
+        assert_eq!(list_successors(), [container.successor_pid]);
+        control.clear_faults().await.unwrap();
+        container.assert_exit_code(1).await;
+    }
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
     async fn sigint_aborts_a_stop_only_if_one_process_receives_two() {
         let check_stop = async |process_indexes: [usize; 2]| {
             let container = Container::start(r#"exec "$@""#, &["--mount-proc"]).await;
