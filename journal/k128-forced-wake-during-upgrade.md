@@ -15,9 +15,15 @@ store. The predecessor's death ends the transfer.
 
 **Another address.** An independent test of the fix changed `listen` in the upgrade. The predecessor had stopped its API, and the successor
 served only the new address, so nothing answered at the one in the heads. It now serves the inherited listener too, until the transfer ends.
-That does not help if the upgrade also turns TLS on or off, or if the new settings would expose tokens at the previous address.
-`upgrade/forced_wake_during_tls_change_exposes_disk.py` is an expected failure.
+If its settings would expose tokens there, it refuses to start.
+
+**Another scheme.** If the upgrade turns TLS on or off, the successor does not speak the protocol that the heads name. Serving both on one port
+would need the predecessor's key, which 0.3.0 does not pass. So a peer whose probe fails at once repeats it with the other scheme. It uses
+`http` only where it may send its token in clear text, and only after `/healthz` has answered there without that token. A peer of 0.3.0 does not.
+A wake after a crash costs one more refused connection.
 
 **Tests.** `successor_confirms_the_attachments_that_its_predecessor_still_serves`,
 `successor_with_another_address_serves_the_previous_one_until_the_transfer_ends`,
+`probe_sends_no_token_in_clear_text_to_a_host_that_refuses_http`, `upgrade/forced_wake_during_tls_change_exposes_disk.py`,
+`upgrade/forced_wake_during_tls_removal_exposes_disk.py`, `upgrade/forced_wake_during_move_to_loopback_exposes_disk.py`,
 `upgrade/forced_wake_during_stalled_upgrade_exposes_disk.py` and `upgrade/forced_wake_during_address_change_exposes_disk.py`.

@@ -6,9 +6,13 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use axum::body::Bytes;
+use axum::http::Uri;
 use futures::future::select_ok;
 use parking_lot::Mutex;
-use wakedisk_api::{ApiError, Client, ClientOptions, ErrorKind, SleepQuery, Transport, is_cleartext_network_url};
+use tokio::time::Instant;
+use wakedisk_api::{
+    ApiError, Client, ClientOptions, ErrorKind, SleepQuery, Transport, is_cleartext_network_url, parse_api_url,
+};
 use wakedisk_engine::{
     AttachmentId, AttachmentProbe, ContentVersion, DiskName, EngineError, Peer, Peers, SleepOutcome,
 };
@@ -108,6 +112,44 @@ impl PeerClients {
         Ok(self.get_client(peer)?.with_probe_timeout(TAKEOVER_PROBE_TIMEOUT))
     }
 
+    async fn send_attachment_probe(
+        &self,
+        peer: &Peer,
+        name: &DiskName,
+        attachment_id: AttachmentId,
+    ) -> AttachmentProbe {
+        let Ok(client) = self.get_client(peer) else { return AttachmentProbe::Failed };
+        let client = client.with_timeout(ATTACHMENT_PROBE_TIMEOUT).with_probe_timeout(FORMER_HOLDER_PROBE_TIMEOUT);
+        let id = attachment_id.to_string();
+        match client.probe_attachment(&id).await {
+            Ok(()) => AttachmentProbe::Confirmed,
+            Err(error) if is_from_earlier_release(&error) => {
+                let Ok(client) = self.get_unbound_client(&peer.api_url) else { return AttachmentProbe::Failed };
+                let status = client.with_timeout(PROBE_TIMEOUT).get_disk_status(name.as_str()).await;
+                let export = status.ok().and_then(|status| status.export);
+                // Before release 0.3.0, only the socket's path has the id.
+                let is_open = export.is_some_and(|export| export.attachment == id || export.uri.contains(&id));
+                if is_open { AttachmentProbe::Open } else { AttachmentProbe::Failed }
+            }
+            Err(_) => AttachmentProbe::Failed,
+        }
+    }
+
+    /// Returns `api_url` with the other scheme. During an upgrade that turns TLS on or off, the successor answers there
+    /// for the disks whose heads still name `api_url`.
+    async fn find_url_after_tls_change(&self, api_url: &str) -> Option<String> {
+        // Another transport than HTTP has no TLS.
+        let options = Some(self.state.lock().options.clone()).filter(|options| options.transport.is_none())?;
+        let other_url = swap_scheme(api_url)?;
+        if other_url.starts_with("http:") {
+            self.get_unbound_client(&other_url).ok()?;
+            // The token must not be sent in clear text to a host that still has TLS.
+            let client = Client::with_options(&other_url, "none", &options).ok()?;
+            client.with_timeout(FORMER_HOLDER_PROBE_TIMEOUT).check_health().await.ok()?;
+        }
+        Some(other_url)
+    }
+
     async fn send_sleep(
         &self,
         peer: &Peer,
@@ -132,6 +174,13 @@ impl PeerClients {
         let result = request_sleep.await;
         result.inspect_err(|error| tracing::info!(disk = %name, %error, "the holder did not release the disk"))
     }
+}
+
+/// Exchanges `http` and `https`, and keeps the port.
+fn swap_scheme(api_url: &str) -> Option<String> {
+    let uri: Uri = api_url.parse().ok()?;
+    let (scheme, default_port) = if uri.scheme_str()? == "https" { ("http", 443) } else { ("https", 80) };
+    parse_api_url(&format!("{scheme}://{}:{}{}", uri.host()?, uri.port_u16().unwrap_or(default_port), uri.path())).ok()
 }
 
 /// A host of release 0.2.0 cannot verify a binding, because it cannot read the sender's descriptor.
@@ -191,21 +240,16 @@ impl Peers for PeerClients {
     }
 
     async fn probe_attachment(&self, peer: &Peer, name: &DiskName, attachment_id: AttachmentId) -> AttachmentProbe {
-        let Ok(client) = self.get_client(peer) else { return AttachmentProbe::Failed };
-        let client = client.with_timeout(ATTACHMENT_PROBE_TIMEOUT).with_probe_timeout(FORMER_HOLDER_PROBE_TIMEOUT);
-        let id = attachment_id.to_string();
-        match client.probe_attachment(&id).await {
-            Ok(()) => AttachmentProbe::Confirmed,
-            Err(error) if is_from_earlier_release(&error) => {
-                let Ok(client) = self.get_unbound_client(&peer.api_url) else { return AttachmentProbe::Failed };
-                let status = client.with_timeout(PROBE_TIMEOUT).get_disk_status(name.as_str()).await;
-                let export = status.ok().and_then(|status| status.export);
-                // Before release 0.3.0, only the socket's path has the id.
-                let is_open = export.is_some_and(|export| export.attachment == id || export.uri.contains(&id));
-                if is_open { AttachmentProbe::Open } else { AttachmentProbe::Failed }
-            }
-            Err(_) => AttachmentProbe::Failed,
+        let start = Instant::now();
+        let result = self.send_attachment_probe(peer, name, attachment_id).await;
+        // A host that answers with the other scheme closes the connection at once.
+        if matches!(result, AttachmentProbe::Failed)
+            && start.elapsed() < FORMER_HOLDER_PROBE_TIMEOUT
+            && let Some(api_url) = self.find_url_after_tls_change(&peer.api_url).await
+        {
+            return self.send_attachment_probe(&Peer { api_url, binding: peer.binding }, name, attachment_id).await;
         }
+        result
     }
 
     async fn has_writes_after(&self, peer: &Peer, name: &DiskName, generation: u64) -> bool {
@@ -243,4 +287,22 @@ async fn gives_up_on_a_holder_only_if_it_answers_no_probe_of_its_store() {
         let result = tokio::time::timeout(2 * STORE_PROBE_TIMEOUT, wait_for_store_failure(probe_store)).await;
         assert_eq!(result.is_ok(), expects_failure, "unanswered_count={unanswered_count} error_kind={error_kind:?}");
     }
+}
+
+#[tokio::test]
+async fn probe_sends_no_token_in_clear_text_to_a_host_that_refuses_http() {
+    use tokio::io::AsyncReadExt;
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let api_url = format!("https://{}", listener.local_addr().unwrap());
+    let state = State { token: "secret".to_owned(), options: ClientOptions::default(), clients: HashMap::new() };
+    let peers = PeerClients { own_url: String::new(), is_cleartext_allowed: true, state: Mutex::new(state) };
+    let read_request = async move {
+        let mut buffer = Vec::with_capacity(4096);
+        listener.accept().await.unwrap().0.read_buf(&mut buffer).await.unwrap();
+        String::from_utf8(buffer).unwrap()
+    };
+    let (other_url, request) = tokio::join!(peers.find_url_after_tls_change(&api_url), read_request);
+    assert_eq!(other_url, None);
+    assert!(request.starts_with("GET /healthz") && !request.contains("secret"), "{request}");
+    assert_eq!(swap_scheme("https://[::1]/path").unwrap(), "http://[::1]:443/path");
 }

@@ -79,10 +79,12 @@ pub async fn run(args: HostArgs) -> anyhow::Result<()> {
     settings.check_token_protection(address)?;
     // The heads of the disks that the predecessor still serves name its address, which it stops serving.
     let previous_listener = inherited.filter(|resources| resources.api_address != settings.listen);
-    let previous_listener = previous_listener.map(|resources| resources.api_listener.duplicate()).transpose()?;
-    let mut previous_listener = previous_listener.filter(|listener: &TcpListener| {
-        listener.local_addr().is_ok_and(|address| settings.check_token_protection(address).is_ok())
-    });
+    let mut previous_listener: Option<TcpListener> =
+        previous_listener.map(|resources| resources.api_listener.duplicate()).transpose()?;
+    if let Some(listener) = &previous_listener {
+        let result = settings.check_token_protection(listener.local_addr()?);
+        result.context("cannot serve the previous address while disks move; change only --listen in this upgrade")?;
+    }
 
     let token = tokens.get_host_token();
     let (daemon, shared) = tokio::select! {
