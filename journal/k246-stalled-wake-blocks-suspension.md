@@ -5,6 +5,6 @@ the SIGTERM then ended the devices.
 
 **Cause.** Block devices waited for the suspension of every locked disk name to begin, also of one that was still waking.
 
-**Fix.** They wait only for other block devices. A stalled operation on one of those still delays them.
+**Fix.** They wait only for other block devices. A stalled operation on one of those still delayed them, which was [K251](k251-stalled-sleep-blocks-suspension.md).
 
 **Tests.** `stalled_wake_of_another_disk_does_not_delay_the_suspension_of_a_block_device` and `guests/stalled_wake_blocks_suspension.py`.

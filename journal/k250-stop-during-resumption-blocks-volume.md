@@ -5,7 +5,15 @@ An independent test of the fix of [K246](k246-stalled-wake-blocks-suspension.md)
 **Cause.** A block device that is still resuming has no export, so the others do not wait for it. One is suspended, and the other's flush
 of their volume then waits for the next process, as in [K240](k240-volume-across-disks-blocks-stop.md).
 
-**Still open.** K246's fix stays, because any stalled wake triggered that bug. Waiting for exactly the devices that share a volume,
-including those that are resuming, would remove this and [K251](k251-stalled-sleep-blocks-suspension.md). It has not been attempted yet.
+**Fix.** The stop reads from sysfs which devices share a stacked device or a btrfs. A device is suspended only once no flush of those can run,
+whether they are served or still resuming. That also removes [K251](k251-stalled-sleep-blocks-suspension.md).
 
-**Test.** `guests/stop_during_resumption_blocks_volume.py` is an expected failure.
+A loop device whose backing file the daemon cannot see counts as shared by all devices with a writable filesystem.
+sysfs does not show every other dependency, such as an external journal. So a device also
+waits for the flushes of all others, but for at most 5 s. If the listing fails, it waits for all without a limit.
+
+**Cost.** A stalled operation on one block device delays the suspension of the others by 5 s.
+
+**Limit.** A flush through a dependency that sysfs does not show, and that outlasts those 5 s, still waits for the next process.
+
+**Tests.** `guests/stop_during_resumption_blocks_volume.py` and `guests/stop_during_two_resumptions_blocks_volume.py`.

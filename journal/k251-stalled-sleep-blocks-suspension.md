@@ -5,6 +5,6 @@ An independent test of the fix of [K246](k246-stalled-wake-blocks-suspension.md)
 **Cause.** Since the fix of [K240](k240-volume-across-disks-blocks-stop.md), each block device waits for the flushes of all others,
 whether or not they share a volume.
 
-**Still open.** See [K250](k250-stop-during-resumption-blocks-volume.md).
+**Fix.** It waits without a limit only for those that share one. See [K250](k250-stop-during-resumption-blocks-volume.md).
 
-**Test.** `guests/stalled_sleep_blocks_suspension.py` is an expected failure.
+**Test.** `guests/stalled_sleep_blocks_suspension.py`.

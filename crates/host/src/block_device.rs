@@ -9,6 +9,7 @@ mod flush_process;
 mod loop_device;
 mod mounts;
 mod request_monitor;
+mod shared_volumes;
 mod volume;
 mod writeback;
 
@@ -28,11 +29,13 @@ use wakedisk_nbd::KernelDevice;
 
 pub use self::flush_process::*;
 pub use self::request_monitor::RequestMonitor;
+pub use self::shared_volumes::read_volume_table;
 pub use self::writeback::StackedFailure;
 use crate::access::{allow_search, grant_access};
 
 /// `--socket-dir` is usually below `/run`, which is mounted with `nodev`.
 const NODE_DIRECTORY: &str = "/dev/wakedisk";
+const IDENTIFIER_PREFIX: &str = "wakedisk:";
 /// How long the requests to a suspended disk wait for the next daemon before they fail.
 const RESTART_TIMEOUT: Duration = Duration::from_secs(600);
 /// A device is not resumed after this long. The rest of [`RESTART_TIMEOUT`] is for the reconnection.
@@ -60,7 +63,7 @@ fn get_error_record_path(node_path: &Path) -> PathBuf {
 }
 
 fn format_identifier(attachment_id: AttachmentId) -> String {
-    format!("wakedisk:{attachment_id}")
+    format!("{IDENTIFIER_PREFIX}{attachment_id}")
 }
 
 fn create_node_directory() -> anyhow::Result<()> {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::time::Instant;
-use tokio_util::task::task_tracker::{TaskTracker, TaskTrackerToken};
+use tokio_util::sync::CancellationToken;
 use wakedisk_api::{Attachment, ErrorKind, Limits, Protocol, WakeRequest};
 use wakedisk_engine::{
     AttachmentId, ContentVersion, Disk, DiskInfo, DiskName, Engine, EngineError, LogId, RequestScope, WakeMode,
@@ -35,6 +35,8 @@ pub struct Exports {
     pub predecessor_log_id: Mutex<Option<LogId>>,
     /// The attachments of that process, until the transfer has ended.
     pub incoming_attachments: Mutex<BTreeSet<AttachmentId>>,
+    /// Includes those that have ended.
+    pub device_resumptions: Mutex<BTreeMap<AttachmentId, DeviceResumption>>,
     /// One for each disk that is being resumed or adopted.
     pub open_permits: Arc<tokio::sync::Semaphore>,
     pub environment: Arc<dyn Environment>,
@@ -92,6 +94,13 @@ fn check_conditional_sleep(
     Err(HostError::new(kind, format!("disk {name} does not satisfy `if_content_version`: it {cause}")))
 }
 
+/// The resumption of a host block device, which has no export until that has succeeded.
+#[derive(Clone)]
+pub struct DeviceResumption {
+    pub name: DiskName,
+    pub has_ended: CancellationToken,
+}
+
 /// Why an export is opened.
 pub enum ExportSource {
     Wake,
@@ -127,6 +136,7 @@ impl Exports {
             cordon: Arc::default(),
             predecessor_log_id: Mutex::default(),
             incoming_attachments: Mutex::default(),
+            device_resumptions: Mutex::default(),
             state: Mutex::default(),
         })
     }
@@ -505,14 +515,16 @@ impl Exports {
         T: Send + 'static,
         F: Future<Output = HostResult<T>> + Send + 'static,
     {
-        self.run_on_exports_with_tokens(move |this, export, _token| operation(this, export)).await
+        self.run_on_exports_with_tokens(BTreeMap::new(), move |this, export, _: Option<()>| operation(this, export))
+            .await
     }
 
-    /// Like [`Self::run_on_exports`]. The tokens of the exports with a page cache share a closed tracker, so an operation
-    /// can wait until all of those are dropped. Each other token has its own.
-    pub async fn run_on_exports_with_tokens<T, F>(
+    /// Like [`Self::run_on_exports`], but passes each operation its disk's entry of `tokens`. The entry of a disk that has no
+    /// export is dropped once no other operation runs on it.
+    pub async fn run_on_exports_with_tokens<T, F, K: Send + 'static>(
         self: &Arc<Self>,
-        operation: impl Fn(Arc<Self>, Arc<Export>, TaskTrackerToken) -> F + Clone + Send + 'static,
+        mut tokens: BTreeMap<DiskName, K>,
+        operation: impl Fn(Arc<Self>, Arc<Export>, Option<K>) -> F + Clone + Send + 'static,
     ) -> Vec<(DiskName, HostResult<T>)>
     where
         T: Send + 'static,
@@ -520,18 +532,10 @@ impl Exports {
     {
         let names: BTreeSet<DiskName> = {
             let state = self.state.lock();
-            state.exports.keys().chain(state.disk_locks.keys()).cloned().collect()
+            state.exports.keys().chain(state.disk_locks.keys()).chain(tokens.keys()).cloned().collect()
         };
-        let shared_tracker = TaskTracker::new();
-        let create_token = |name: &DiskName| {
-            let has_page_cache = self.get_export(name).is_some_and(|export| export.device.has_page_cache);
-            let tracker = if has_page_cache { shared_tracker.clone() } else { TaskTracker::new() };
-            tracker.close();
-            tracker.token()
-        };
-        let tokens: Vec<_> = names.iter().map(create_token).collect();
-        let results = join_all(names.iter().zip(tokens).map(|(name, token)| {
-            let operation = operation.clone();
+        let results = join_all(names.iter().map(|name| {
+            let (operation, token) = (operation.clone(), tokens.remove(name));
             self.run_exclusively(name, async move |this, name| match this.get_export(&name) {
                 Some(export) => operation(this, export, token).await.map(Some),
                 None => Ok(None),

@@ -3,19 +3,22 @@
 //! A record states that every write that the guest saw complete is durable. It is therefore written only after a
 //! successful suspension, and removed before the guest can write again.
 
+mod stop_barrier;
+
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
 use futures::future::{BoxFuture, join_all};
-use tokio_util::task::task_tracker::TaskTrackerToken;
+use tokio_util::sync::{CancellationToken, DropGuard};
 use wakedisk_api::{ApiError, ErrorKind, Protocol};
 use wakedisk_engine::{AttachmentId, DiskName, WakeMode};
 
+use self::stop_barrier::StopBarrier;
 use crate::block_device::MAX_SUSPENSION_TIME;
 use crate::error::{HostError, HostResult};
 use crate::export::{Export, Phase};
-use crate::exports::{ExportSource, Exports};
+use crate::exports::{DeviceResumption, ExportSource, Exports};
 use crate::host_directory::DEAD_HOST_RETENTION;
 use crate::resume_record::ResumeRecord;
 
@@ -30,7 +33,9 @@ pub async fn shut_down(exports: &Arc<Exports>) -> anyhow::Result<()> {
     exports.begin_shutdown();
     let mut skipped_exports = exports.list_exports();
     let mut failure_count = 0;
-    for (name, result) in exports.run_on_exports_with_tokens(suspend_export).await {
+    let (barrier, flush_guards) = StopBarrier::new(exports);
+    let suspend = move |exports, export, flush_guard| suspend_export(exports, export, barrier.clone(), flush_guard);
+    for (name, result) in exports.run_on_exports_with_tokens(flush_guards, suspend).await {
         skipped_exports.retain(|export| *export.disk().name() != name);
         if let Err(error) = result {
             tracing::error!(disk = %name, error = %error.into_api_error(), "cannot suspend the disk");
@@ -48,8 +53,13 @@ pub async fn shut_down(exports: &Arc<Exports>) -> anyhow::Result<()> {
     cordon_result
 }
 
-async fn suspend_export(exports: Arc<Exports>, export: Arc<Export>, token: TaskTrackerToken) -> HostResult<()> {
-    let result = suspend_and_record(&exports, &export, token).await;
+async fn suspend_export(
+    exports: Arc<Exports>,
+    export: Arc<Export>,
+    barrier: Arc<StopBarrier>,
+    flush_guard: Option<DropGuard>,
+) -> HostResult<()> {
+    let result = suspend_and_record(&exports, &export, &barrier, flush_guard).await;
     if result.is_err() {
         export.close().await;
     }
@@ -57,19 +67,28 @@ async fn suspend_export(exports: Arc<Exports>, export: Arc<Export>, token: TaskT
     if export.disk().is_released_to_wake() { Ok(()) } else { result }
 }
 
-async fn suspend_and_record(exports: &Exports, export: &Export, token: TaskTrackerToken) -> HostResult<()> {
+async fn suspend_and_record(
+    exports: &Exports,
+    export: &Export,
+    barrier: &StopBarrier,
+    flush_guard: Option<DropGuard>,
+) -> HostResult<()> {
     let disk = export.disk();
     export.device.limiter.bypass_permanently();
-    // The machine may be about to power off. After a failure the page cache keeps its writes for the next process.
-    if let Err(error) = export.flush_page_cache().await {
-        tracing::error!(disk = %disk.name(), error = %error.into_api_error(), "cannot flush the page cache");
-    }
-    // Another disk's flush of a volume that also spans this device would wait for the next process.
-    let barrier = async move {
-        let tracker = token.task_tracker().clone();
-        drop(token);
+    let flush = async {
         if export.device.has_page_cache {
-            tracker.wait().await;
+            barrier.wait_until_flushable(disk.attachment_id()).await?;
+        }
+        anyhow::Ok(export.flush_page_cache().await.map_err(HostError::into_api_error)?)
+    };
+    // The machine may be about to power off. After a failure the page cache keeps its writes for the next process.
+    if let Err(error) = flush.await {
+        tracing::error!(disk = %disk.name(), error = format!("{error:#}"), "cannot flush the page cache");
+    }
+    let barrier = async move {
+        drop(flush_guard);
+        if export.device.has_page_cache {
+            barrier.wait_until_suspendable(disk.attachment_id()).await;
         }
     };
     let suspension = export.suspend(barrier, || exports.engine.get_boot_time()).await;
@@ -126,7 +145,14 @@ pub async fn resume_export(exports: &Arc<Exports>, attachment_id: AttachmentId) 
         }
         time => time,
     };
+    let has_ended = CancellationToken::new();
+    if record.options.protocol == Protocol::BlockDevice {
+        let resumption = DeviceResumption { name: name.clone(), has_ended: has_ended.clone() };
+        exports.device_resumptions.lock().insert(attachment_id, resumption);
+    }
+    let end_guard = has_ended.drop_guard();
     let resumption = exports.run_exclusively(&name, async move |exports, name| {
+        let _end_guard = end_guard;
         // The disk's lock is held meanwhile, so that no wake or sleep precedes the resumption.
         let _permit = exports.open_permits.acquire().await;
         // A record of 0.1.0 names no store, and must outlast a start with another one.

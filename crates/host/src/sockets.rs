@@ -1,5 +1,6 @@
 //! What the daemon needs of its machine to serve guests, injected so that the simulator runs the production daemon.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -26,6 +27,9 @@ pub enum DetachedSocket {
     Nbd(DetachedServer<wakedisk_nbd::Session>),
     Vhost(DetachedServer<wakedisk_vhost::Session>),
 }
+
+/// The names of the volumes above each host block device.
+pub type VolumeTable = BTreeMap<AttachmentId, BTreeSet<String>>;
 
 /// The sockets of one process, and the resume records that outlive it. Both are named by attachment id.
 #[async_trait]
@@ -58,6 +62,11 @@ pub trait Sockets: Send + Sync {
     /// Returns whether the kernel is known to have a host block device of `attachment_id`.
     async fn has_block_device(&self, _attachment_id: AttachmentId) -> bool {
         true
+    }
+
+    /// Includes the devices that an earlier process has suspended.
+    async fn list_device_volumes(&self) -> anyhow::Result<VolumeTable> {
+        Ok(VolumeTable::new())
     }
 
     /// Returns how many disks can be resumed or handed over at once within the limit on file descriptors.

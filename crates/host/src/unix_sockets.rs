@@ -16,11 +16,11 @@ use wakedisk_engine::{AttachmentId, Disk};
 use wakedisk_export::DetachedServer;
 
 use crate::access::{grant_access, resolve_user};
-use crate::block_device::{HostDevice, RequestMonitor};
+use crate::block_device::{HostDevice, RequestMonitor, read_volume_table};
 use crate::resume_record::{RECORD_EXTENSION, RESERVATION_EXTENSION, RecordReservation};
 use crate::runtime::build_runtime;
 use crate::socket_directory::{DEVICE_EXTENSION, SocketDirectory};
-use crate::sockets::{DetachedSocket, GuestSocket, SocketOptions, Sockets};
+use crate::sockets::{DetachedSocket, GuestSocket, SocketOptions, Sockets, VolumeTable};
 
 /// The most threads that a hung filesystem can block. The cache needs the same pool.
 const MAX_JOB_COUNT: usize = 8;
@@ -110,6 +110,10 @@ impl Sockets for UnixSockets {
 
     async fn has_block_device(&self, attachment_id: AttachmentId) -> bool {
         self.run_job(move |_| Ok(HostDevice::find(attachment_id)?.is_some())).await.unwrap_or(false)
+    }
+
+    async fn list_device_volumes(&self) -> anyhow::Result<VolumeTable> {
+        self.run_job(|_| read_volume_table()).await
     }
 
     fn get_max_concurrent_opens(&self) -> usize {

@@ -90,6 +90,20 @@ impl KernelDevice {
         Ok(None)
     }
 
+    /// Lists the devices that have an identifier.
+    pub fn list_connected() -> io::Result<Vec<Self>> {
+        let read_device = |entry: fs::DirEntry| {
+            let index = entry.file_name().to_str()?.strip_prefix("nbd")?.parse().ok()?;
+            let identifier = Self { index, identifier: String::new() }.read_sysfs_file("backend").ok()?;
+            Some(Self { index, identifier })
+        };
+        Ok(fs::read_dir("/sys/block")?.flatten().filter_map(read_device).collect())
+    }
+
+    pub fn identifier(&self) -> &str {
+        &self.identifier
+    }
+
     fn is_connected(&self) -> bool {
         self.read_sysfs_file("backend").is_ok_and(|identifier| identifier == self.identifier)
     }
