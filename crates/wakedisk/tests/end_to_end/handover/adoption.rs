@@ -122,6 +122,11 @@ async fn command_reports_a_disk_that_the_successor_could_not_receive() {
     assert_eq!(moved.read(0, DATA.len()).await.unwrap(), DATA);
     let client = wakedisk_nbd::Client::connect(&attachment.uri).await.unwrap();
     assert_eq!(client.read(0, DATA.len()).await.unwrap(), DATA);
+
+    host.client().sleep_disk(&stalled.disk).await.unwrap();
+    let attachment = fixture.wake_disk(&stalled.disk, 0, false).await;
+    let client = wakedisk_nbd::Client::connect(&attachment.uri).await.unwrap();
+    assert_eq!(client.read(0, DATA.len()).await.unwrap(), DATA);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -163,6 +168,9 @@ async fn disk_whose_predecessor_died_after_its_swap_is_released() {
     host.switch_to(successor).await.unwrap();
     wait_until("the release of the disk", async || get_disk().await.state == DiskState::Asleep).await;
     moved.write(0, DATA).await.and(moved.flush().await).unwrap();
+    let attachment = fixture.wake_disk(&stalled.disk, 0, false).await;
+    let client = wakedisk_nbd::Client::connect(&attachment.uri).await.unwrap();
+    assert_eq!(client.read(0, DATA.len()).await.unwrap(), DATA);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
