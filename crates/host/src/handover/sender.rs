@@ -42,6 +42,8 @@ use crate::unix_sockets::UnixSockets;
 /// Bounds the uploads that compete with those for which a paused guest waits.
 const MAX_CONCURRENT_MOVES: usize = 64;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+/// A successor that fails closes its connection before it logs the cause. It is killed only after this long.
+const FAILED_START_TIMEOUT: Duration = Duration::from_secs(5);
 /// The hand-over continues after this long even if the cache device has not responded.
 const CACHE_TIMEOUT: Duration = Duration::from_secs(5);
 /// How often the control socket is created again if it has been deleted.
@@ -157,13 +159,18 @@ impl ControlSocket {
             let child = child.with_context(|| format!("cannot run {}", binary.display()))?;
             let prepare = async {
                 let (stream, request) = self.accept_request().await;
-                self.prepare_successor(stream, request).await
+                let is_from_successor = matches!(request, Request::Replace { .. });
+                (self.prepare_successor(stream, request).await, is_from_successor)
             };
-            tokio::select! {
-                successor = prepare => Ok((successor?, child)),
+            let (result, is_from_successor) = tokio::select! {
+                outcome = prepare => outcome,
                 () = child.wait_for_exit() => bail!("{} failed to start; the host's log says why", binary.display()),
                 _ = client.read_u8() => bail!("`wakedisk upgrade` was interrupted"),
+            };
+            if result.is_err() && is_from_successor {
+                _ = timeout(FAILED_START_TIMEOUT, child.wait_for_exit()).await;
             }
+            Ok((result?, child))
         };
         match start.await {
             Ok((successor, child)) => Ok(Successor { upgrade: Some((client, ManuallyDrop::new(child))), ..successor }),
