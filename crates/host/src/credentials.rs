@@ -45,6 +45,7 @@ impl Credentials {
             let is_requested = tokio::time::timeout(POLL_INTERVAL, hangup.recv()).await.is_ok();
             let results = [
                 self.reload_tokens(&daemon, &settings).await.context("keeping the previous API tokens"),
+                self.tokens.check_completeness().context("refusing the last token of --token-file"),
                 self.reload_tls_files(&daemon, &settings).await.context("keeping the previous TLS files"),
             ];
             let errors: Vec<_> =
@@ -62,7 +63,7 @@ impl Credentials {
     async fn reload_tokens(&mut self, daemon: &Daemon, settings: &Settings) -> anyhow::Result<()> {
         let token_file = read_text_file(&settings.token_file).await;
         if let Some((path, text)) = settings.token_file.as_ref().zip(token_file.clone())
-            && (token_file != self.token_file || self.tokens.has_incomplete_token())
+            && token_file != self.token_file
         {
             reload_token_file(&self.tokens, path, text).await.with_context(|| describe_token_file_error(path))?;
             daemon.peers.replace_token(self.tokens.get_host_token());

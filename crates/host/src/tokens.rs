@@ -165,17 +165,20 @@ impl AcceptedTokens {
 
     /// Replaces the tokens by those of the token file `text`. Fails if `text` may be truncated, unless that grants nothing new.
     pub(crate) fn reload_table(&self, text: &str) -> anyhow::Result<()> {
-        let (table, mut current_table) = (parse_token_file(text)?, self.0.write());
-        ensure!(
-            find_ambiguous_entry(text, &table).is_none_or(|entry| current_table.contains(entry)),
-            TRUNCATION_MESSAGE
-        );
-        *current_table = table;
+        let mut current_table = self.0.write();
+        // The second table lets other tokens be revoked while the last one stays incomplete.
+        let tables = [parse_token_file(text)?, parse_initial_token_file(text)?];
+        let is_safe =
+            |table: &TokenTable| find_ambiguous_entry(text, table).is_none_or(|entry| current_table.contains(entry));
+        *current_table = tables.into_iter().find(is_safe).context(TRUNCATION_MESSAGE)?;
         Ok(())
     }
 
-    pub(crate) fn has_incomplete_token(&self) -> bool {
-        self.0.read().iter().any(|(_, principal)| matches!(principal, Principal::Incomplete { .. }))
+    pub(crate) fn check_completeness(&self) -> anyhow::Result<()> {
+        let is_incomplete =
+            self.0.read().iter().any(|(_, principal)| matches!(principal, Principal::Incomplete { .. }));
+        ensure!(!is_incomplete, TRUNCATION_MESSAGE);
+        Ok(())
     }
 
     pub(crate) fn find_principal(&self, token: &str) -> Option<Principal> {
@@ -256,6 +259,16 @@ mod tests {
         let tokens = AcceptedTokens::from_table(parse_token_file("old\ntenant prefix=a").unwrap());
         tokens.reload_table("new\ntenant prefix=a").unwrap();
         assert_eq!(tokens.get_host_token(), "new");
+    }
+
+    #[test]
+    fn incomplete_token_does_not_prevent_the_revocation_of_another() {
+        let tokens = AcceptedTokens::from_table(parse_initial_token_file("a\nrevoked admin\nb").unwrap());
+        tokens.reload_table("a\nb").unwrap();
+        assert_eq!(tokens.find_principal("revoked"), None);
+        assert_eq!(tokens.find_principal("b"), Some(Principal::Incomplete { is_host: true }));
+        tokens.check_completeness().unwrap_err();
+        tokens.reload_table("a\nb metrics\n").and_then(|()| tokens.check_completeness()).unwrap();
     }
 
     #[test]
