@@ -55,9 +55,11 @@ guests on the index's lock.
 | Before | 297 |
 | Only the limit on decoded headers | 127 |
 | Only the limit on reads | 133 |
-| Both | 113 and 114, with at most 46 live. 104 for a log of 100 MiB |
+| **Both** | 113 to 134 in six runs, with at most 46 live in the one that was profiled. 104 for a log of 100 MiB |
+| Both, with 128 reads instead of 256 | 116 to 121 in three runs. Rejected: the wake of K193's script took 60 s instead of 24 s |
 
 With the default limit, the number of reads is unchanged. With 64 MiB, a log takes one round trip for each 256 slots.
+Most of the remaining growth is free memory that the allocator keeps, which leaves little margin below 137 MiB.
 
 **Tests.** `concurrent_takeovers_keep_their_indexes_within_the_memory_limit`, those in `rules/recovery/passes.rs`, and
 `crashes/single_takeover_exceeds_memory_limit.py` and `crashes/takeover_rss_exceeds_memory_bound.py`.
