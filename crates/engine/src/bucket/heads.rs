@@ -1,9 +1,11 @@
 //! Reads and swaps heads.
 
 use std::collections::BTreeSet;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::{Either, maybe_done, select};
 use futures::{Stream, StreamExt, stream};
 use tokio::sync::Mutex as AsyncMutex;
 use tokio::time::Instant;
@@ -15,7 +17,7 @@ use wakedisk_store::{
     Class, ETag, Environment, ListPage, ListedObject, MAX_KEYS_PER_REQUEST, Object, Requester, Store, WriteOutcome,
 };
 
-use super::listing::list_confirmed_page;
+use super::listing::{list_confirmed_page, list_merged_objects, list_merged_page, merge_pages};
 use super::snapshot_pages::{SnapshotPageStore, SnapshotQuery};
 use crate::error::{EngineError, Result};
 use crate::pacing::gc_rate::RateLimit;
@@ -281,39 +283,80 @@ impl HeadStore {
     /// Reads the newest incarnation of `name`, which may be deleted. All older ones are.
     /// Fails if the request's scope has ended by then, because the head may be newer than the request.
     pub async fn read_newest_head(&self, requester: Requester, name: &DiskName) -> Result<Option<StoredHead>> {
-        match self.read_head(requester, &DiskKey { name: name.clone(), incarnation: 0 }).await {
+        let first_key = DiskKey { name: name.clone(), incarnation: 0 };
+        match self.read_head(requester, &first_key).await {
             Ok(Some(first)) if !first.head.state.is_name_free() => {
                 check_request_scope(&*self.environment).map(|()| Some(first))
             }
             // An absent or damaged incarnation 0 may be a tombstone, so only a listing shows that no later one exists.
-            Ok(_) | Err(EngineError::Damaged(_)) => self.list_newest_head(requester, name).await,
+            Ok(None) => self.find_newest_head(requester, self.list_head_keys(requester, name).await.pop_last()).await,
+            Ok(_) | Err(EngineError::Damaged(_)) => {
+                let last_key = self.list_head_keys(requester, name).await.pop_last();
+                self.find_newest_head(requester, last_key.or(Some(first_key))).await
+            }
             Err(error) => Err(error),
         }
     }
 
     /// Like [`Self::read_newest_head`], but saves a round trip if `name` was never used, and adds one if it is live.
     pub async fn list_newest_head(&self, requester: Requester, name: &DiskName) -> Result<Option<StoredHead>> {
-        let stored = match self.list_incarnations(requester, name).await?.pop() {
-            Some(key) => Some(self.read_existing_head(requester, &key).await?),
-            None => None,
+        let first_key = DiskKey { name: name.clone(), incarnation: 0 };
+        let mut has_first = pin!(maybe_done(self.has_head(requester, &first_key)));
+        // The GET overlaps the listing, and is awaited only if that is empty.
+        let listing = pin!(self.list_head_keys(requester, name));
+        let mut disk_keys = match select(listing, &mut has_first).await {
+            Either::Left((disk_keys, _)) => disk_keys,
+            Either::Right(((), listing)) => listing.await,
         };
-        check_request_scope(&*self.environment).map(|()| stored)
+        if disk_keys.is_empty() {
+            has_first.as_mut().await;
+            disk_keys.extend((has_first.take_output() == Some(true)).then(|| first_key.clone()));
+        }
+        self.find_newest_head(requester, disk_keys.pop_last()).await
     }
 
-    /// Returns the keys of all heads of `name`, oldest first.
+    /// Reads the newest incarnation of a name, which is at `last_key` unless a listing has omitted later ones.
+    async fn find_newest_head(&self, requester: Requester, last_key: Option<DiskKey>) -> Result<Option<StoredHead>> {
+        let Some(mut key) = last_key else { return check_request_scope(&*self.environment).map(|()| None) };
+        let mut newest = self.read_existing_head(requester, &key).await;
+        while !newest.as_ref().is_ok_and(|stored| !stored.head.state.is_name_free())
+            && let Some(next_key) = get_next_key(&key)
+            && let Some(result) = self.read_head(requester, &next_key).await.transpose()
+        {
+            (key, newest) = (next_key, result);
+        }
+        let newest = newest?;
+        check_request_scope(&*self.environment).map(|()| Some(newest))
+    }
+
+    async fn has_head(&self, requester: Requester, key: &DiskKey) -> bool {
+        !matches!(self.read_head(requester, key).await, Ok(None))
+    }
+
+    /// Returns the keys of all heads of `name`, oldest first. Incarnations are consecutive, so GETs find an omitted one.
     pub async fn list_incarnations(&self, requester: Requester, name: &DiskName) -> Result<Vec<DiskKey>> {
+        let mut disk_keys = self.list_head_keys(requester, name).await;
+        let mut candidates = Vec::from_iter(disk_keys.iter().filter_map(get_next_key));
+        candidates.push(DiskKey { name: name.clone(), incarnation: 0 });
+        while let Some(key) = candidates.pop() {
+            if !disk_keys.contains(&key) && self.has_head(requester, &key).await {
+                candidates.extend(get_next_key(&key));
+                disk_keys.insert(key);
+            }
+        }
+        Ok(disk_keys.into_iter().collect())
+    }
+
+    /// Lists the heads of `name`. The result may lack one that is being swapped, because both listings run at once.
+    async fn list_head_keys(&self, requester: Requester, name: &DiskName) -> BTreeSet<DiskKey> {
         let (prefix, mut after, mut disk_keys) = (keys::format_incarnations_prefix(name), None, BTreeSet::new());
-        let is_malformed = |objects: &[ListedObject], index: usize| {
-            keys::parse_head_key(&objects[index].key).is_none()
-                && !objects[index].key.contains(keys::FINAL_MARKER_INFIX)
-        };
         loop {
-            let (store, limit) = (&self.store, MAX_KEYS_PER_REQUEST);
-            let mut page =
-                list_confirmed_page(store, requester, &prefix, after.as_deref(), limit, is_malformed).await?;
+            let list_page = || self.store.list_page(requester, &prefix, after.as_deref(), MAX_KEYS_PER_REQUEST);
+            let pages = futures::join!(list_page(), list_page()).into();
+            let mut page = merge_pages(&self.store, requester, pages, MAX_KEYS_PER_REQUEST).await;
             disk_keys.extend(page.objects.iter().filter_map(|object| keys::parse_head_key(&object.key)));
             if !page.is_truncated {
-                return Ok(disk_keys.into_iter().collect());
+                return disk_keys;
             }
             after = page.objects.pop().map(|object| object.key).or(after);
         }
@@ -349,10 +392,11 @@ impl HeadStore {
         }
     }
 
-    /// Sends one LIST. Returns the heads after `cursor`, and the next page's cursor unless this page is the last.
+    /// Sends one LIST twice. Returns the heads after `cursor`, and the next page's cursor unless this page is the last.
     pub async fn list_page(&self, requester: Requester, cursor: HeadCursor) -> (Vec<ListedHead>, Option<HeadCursor>) {
         let prefix = format!("{}{}", keys::HEADS_PREFIX, cursor.name_prefix);
-        let page = self.store.list_page(requester, &prefix, cursor.last_key.as_deref(), MAX_KEYS_PER_REQUEST).await;
+        let page =
+            list_merged_page(&self.store, requester, &prefix, cursor.last_key.as_deref(), MAX_KEYS_PER_REQUEST).await;
         cursor.advance(page)
     }
 
@@ -395,7 +439,7 @@ impl HeadStore {
     pub async fn has_marker(&self, requester: Requester, key: &DiskKey) -> bool {
         let mut prefix = keys::format_final_marker_key(key, "");
         prefix.truncate(prefix.rfind('-').expect("a '-' precedes the hash of the ETag") + 1);
-        !self.store.list_page(requester, &prefix, None, 1).await.objects.is_empty()
+        !list_merged_page(&self.store, requester, &prefix, None, 1).await.objects.is_empty()
     }
 
     /// Makes listings skip the version `etag` of the head at `key`.
@@ -414,7 +458,8 @@ impl HeadStore {
 
     /// Returns the keys of the heads that may have an undelete to `destination`, by their markers.
     pub async fn list_undelete_sources(&self, requester: Requester, destination: &DiskKey) -> Vec<DiskKey> {
-        let markers = self.store.list_all(requester, &keys::format_undelete_markers_prefix(destination), None).await;
+        let markers =
+            list_merged_objects(&self.store, requester, &keys::format_undelete_markers_prefix(destination)).await;
         markers.iter().filter_map(|marker| keys::parse_undelete_marker_key(destination, &marker.key)).collect()
     }
 
@@ -472,6 +517,10 @@ impl HeadStore {
         }
         Ok(())
     }
+}
+
+fn get_next_key(key: &DiskKey) -> Option<DiskKey> {
+    Some(DiskKey { name: key.name.clone(), incarnation: key.incarnation.checked_add(1)? })
 }
 
 fn interpret_outcome(key: DiskKey, head: Head, outcome: WriteOutcome) -> Result<HeadWrite> {

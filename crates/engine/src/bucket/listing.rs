@@ -1,16 +1,74 @@
 //! Listings from which the absence of an object is concluded. A LIST response has no checksum, so a key can be corrupted.
+//! Erasure-coded MinIO also omits a key while it is being overwritten.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use futures::future::join_all;
 use wakedisk_format::{DiskId, PackId, PackPosition, keys};
-use wakedisk_store::{ListPage, ListedObject, Requester, Store};
+use wakedisk_store::{ListPage, ListedObject, MAX_KEYS_PER_REQUEST, Requester, Store};
 
 use crate::error::{EngineError, Result};
 use crate::util::reread::read_until_confirmed;
 
-/// Like [`Store::list_page`], but a second listing confirms the page. A GET decides each key in which the two differ.
-/// It also checks each key whose index satisfies `is_checked`, which exposes a corruption that both listings have.
+/// Like [`Store::list_page`], but merges two listings. The second starts after the first, so that one overwrite of a key
+/// does not affect both. A truncated page can be short, but is not empty.
+pub(super) async fn list_merged_page(
+    store: &Store,
+    requester: Requester,
+    prefix: &str,
+    after: Option<&str>,
+    limit: usize,
+) -> ListPage {
+    let list_page = || store.list_page(requester, prefix, after, limit);
+    loop {
+        let page = merge_pages(store, requester, [list_page().await, list_page().await], limit).await;
+        if !page.objects.is_empty() || !page.is_truncated {
+            return page;
+        }
+    }
+}
+
+/// Like [`Store::list_all`], with [`list_merged_page`].
+pub(super) async fn list_merged_objects(store: &Store, requester: Requester, prefix: &str) -> Vec<ListedObject> {
+    let mut objects: Vec<ListedObject> = Vec::new();
+    loop {
+        let after = objects.last().map(|object| object.key.as_str());
+        let page = list_merged_page(store, requester, prefix, after, MAX_KEYS_PER_REQUEST).await;
+        objects.extend(page.objects);
+        if !page.is_truncated {
+            return objects;
+        }
+    }
+}
+
+/// Merges two responses to the same LIST, up to the first point at which one is truncated. A GET decides each key that
+/// only one has. An object whose sizes differ gets size 0.
+pub(super) async fn merge_pages(store: &Store, requester: Requester, pages: [ListPage; 2], limit: usize) -> ListPage {
+    let truncated_pages = pages.iter().filter(|page| page.is_truncated);
+    let end = truncated_pages.map(|page| page.objects.last().map(|object| object.key.clone())).min();
+    let mut entries = BTreeMap::<String, (ListedObject, bool)>::new();
+    for mut object in pages.into_iter().flat_map(|page| page.objects) {
+        if end.as_ref().is_none_or(|end| Some(&object.key) <= end.as_ref()) {
+            let previous = entries.get(&object.key).map(|(previous, _)| previous.size);
+            if previous.is_some_and(|size| size != object.size) {
+                object.size = 0;
+            }
+            entries.insert(object.key.clone(), (object, previous.is_some()));
+        }
+    }
+    let select_object = |(object, is_in_both): (ListedObject, bool)| async move {
+        // An empty object has no range, and is none of wakedisk's.
+        let is_accepted = is_in_both || object.size == 0;
+        (is_accepted || store.get(requester, &object.key, Some(0..1)).await.is_some()).then_some(object)
+    };
+    let mut objects = Vec::from_iter(join_all(entries.into_values().map(select_object)).await.into_iter().flatten());
+    let is_truncated = end.is_some() || objects.len() > limit;
+    objects.truncate(limit);
+    ListPage { objects, is_truncated }
+}
+
+/// Like [`list_merged_page`], but also checks each key whose index satisfies `is_checked` with a GET, which exposes a
+/// corruption that both listings have.
 pub(crate) async fn list_confirmed_page(
     store: &Store,
     requester: Requester,
@@ -20,21 +78,13 @@ pub(crate) async fn list_confirmed_page(
     is_checked: fn(&[ListedObject], usize) -> bool,
 ) -> Result<ListPage> {
     let list_and_check = || async move {
-        let list_page = || store.list_page(requester, prefix, after, limit);
-        let (page, other_page) = futures::join!(list_page(), list_page());
-        let [keys, other_keys] =
-            [&page, &other_page].map(|page| BTreeSet::from_iter(page.objects.iter().map(|object| object.key.clone())));
-        let mut checked_keys = &keys ^ &other_keys;
-        checked_keys.retain(|key| !page.is_truncated || keys.last().is_some_and(|last_key| key <= last_key));
-        let checked_indices = (0..page.objects.len()).filter(|index| is_checked(&page.objects, *index));
-        checked_keys.extend(checked_indices.map(|index| page.objects[index].key.clone()));
-        let check_key = |key: String| {
-            let is_listed = keys.contains(&key);
-            async move { (store.get(requester, &key, Some(0..1)).await.is_some() != is_listed).then_some(key) }
-        };
-        // An empty object has no range, and is none of wakedisk's.
-        page.objects.iter().filter(|object| object.size == 0).for_each(|object| _ = checked_keys.remove(&object.key));
-        let wrong_key = join_all(checked_keys.into_iter().map(check_key)).await.into_iter().flatten().next();
+        let page = list_merged_page(store, requester, prefix, after, limit).await;
+        let checked_keys = (0..page.objects.len())
+            .filter(|index| page.objects[*index].size != 0 && is_checked(&page.objects, *index))
+            .map(|index| page.objects[index].key.clone());
+        let check_key =
+            |key: String| async move { store.get(requester, &key, Some(0..1)).await.is_none().then_some(key) };
+        let wrong_key = join_all(checked_keys.map(check_key)).await.into_iter().flatten().next();
         CheckedPage { page, wrong_key }
     };
     let CheckedPage { page, wrong_key } = read_until_confirmed(list_and_check, |page| page.wrong_key.is_none()).await;
@@ -68,7 +118,7 @@ pub(crate) async fn find_confirmed_pack(
 
 struct CheckedPage {
     page: ListPage,
-    /// A key that `page` has or lacks, contrary to a later GET.
+    /// A key that `page` has, contrary to a later GET.
     wrong_key: Option<String>,
 }
 

@@ -199,9 +199,9 @@ impl LogChecker<'_> {
     /// Returns the damaged slots from the floor on. A lane never skips a slot, so its last one tells which must exist.
     async fn check_lane(&self, store: &SlotStore, lane: usize, known: Range<u64>, depth: Depth) -> DamagedSlots {
         let floor = known.start;
-        let listed = store.list_lane(REQUESTER.class, self.log_id, lane, floor).await;
-        let end = listed.last().map_or(floor, |last| last + 1).max(known.end);
-        let listed = BTreeSet::from_iter(listed);
+        let listed = store.list_lane_for_seal(REQUESTER.class, self.log_id, lane, floor).await;
+        let end = listed.last().map_or(floor, |(last, _)| last + 1).max(known.end);
+        let listed = BTreeSet::from_iter(listed.into_iter().map(|(slot, _)| slot));
         // A listing can miss a slot that is created while it runs, so only a read shows that one is absent.
         let slots: Vec<u64> = (floor..end).filter(|slot| depth != Depth::Listing || !listed.contains(slot)).collect();
         let checks = slots

@@ -4,6 +4,7 @@
 
 use std::collections::BTreeSet;
 
+use futures::future::try_join_all;
 use wakedisk_format::{DiskId, Head, ManifestRef, PackId, RunRef};
 
 use super::Collection;
@@ -13,6 +14,8 @@ use crate::error::Result;
 use crate::packs::inventory::Inventory;
 use crate::protocol;
 
+/// Each confirmed listing takes two round trips.
+const CONCURRENT_LISTING_COUNT: usize = 4;
 /// Merges that only serve the erasure leave a disk at most its inherited bytes divided by this in index pages.
 const ERASURE_PAGE_DIVISOR: u64 = 16;
 
@@ -85,9 +88,11 @@ impl Collection<'_> {
 
     /// An inventory comes from one listing, which may be corrupted, and no pass lists a skipped ancestor again.
     async fn has_any_confirmed_packs(self, ancestors: &[StoredHead]) -> Result<bool> {
-        for ancestor in ancestors {
-            self.charge_operations(2).await;
-            if has_confirmed_packs(&self.collector.store, self.get_requester(), ancestor.head.id).await? {
+        for batch in ancestors.chunks(CONCURRENT_LISTING_COUNT) {
+            self.charge_operations(2 * batch.len()).await;
+            let (store, requester) = (&self.collector.store, self.get_requester());
+            let checks = batch.iter().map(|ancestor| has_confirmed_packs(store, requester, ancestor.head.id));
+            if try_join_all(checks).await?.contains(&true) {
                 return Ok(true);
             }
         }

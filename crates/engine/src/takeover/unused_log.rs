@@ -114,13 +114,10 @@ async fn read_lanes(
     lanes: Vec<(usize, Range<u64>)>,
     epochs: &mut LoggedEpochs,
 ) -> Result<()> {
-    let mut listed_ends = BTreeMap::new();
-    for SlotId { lane, slot } in slots.list_slots(Class::Gc, log_id, usize::MAX).await {
-        listed_ends.entry(lane).and_modify(|end: &mut u64| *end = (*end).max(slot + 1)).or_insert(slot + 1);
-    }
     let mut result = Ok(());
     for (lane, known_slots) in lanes {
-        let end = listed_ends.get(&lane).map_or(known_slots.end, |end| known_slots.end.max(*end));
+        let listed = slots.list_lane_for_seal(Class::Gc, log_id, lane, known_slots.start).await;
+        let end = listed.last().map_or(known_slots.end, |(slot, _)| known_slots.end.max(slot + 1));
         let read_slot = |slot| async move {
             let id = SlotId { lane, slot };
             (id, slots.index_slot(Class::Gc, log_id, id).await)

@@ -191,3 +191,53 @@ async fn corrupted_listing_of_heads_keeps_the_flushes_in_an_abandoned_log() {
         image.assert_equal(&peer.engine.wake_disk(disk.name(), WakeMode::Force).await.unwrap()).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn corrupted_listing_of_heads_hides_no_disk_from_list_or_fsck() {
+    let corruptions = [Some((0, "w")), Some((0, "5")), Some((9, "w")), None, SIZE_CORRUPTION];
+    for (index, corruption) in corruptions.into_iter().flat_map(|corruption| [(0, corruption), (1, corruption)]) {
+        let cluster = Cluster::default();
+        let host = cluster.start_host().await;
+        let start_reader = || start_corrupted_host(&cluster, keys::HEADS_PREFIX.into(), index..index + 1, corruption);
+        for name in ["first", "second"] {
+            host.create_filled_disk(name, 1).await;
+        }
+        let page = start_reader().await.engine.list_disks(None, 10).await.unwrap();
+        assert_eq!((page.disks.len(), page.damaged_names.len()), (2, 0), "index={index} corruption={corruption:?}");
+        assert_eq!(start_reader().await.check_disks().await.problems, [""; 0], "corruption={corruption:?}");
+        host.engine.soft_delete_disk(&parse_name("second")).await.unwrap();
+        let page = start_reader().await.engine.list_deleted_disks(None).await.unwrap();
+        assert_eq!((page.disks.len(), page.damaged_names.len()), (1, 0), "index={index} corruption={corruption:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn newest_incarnation_is_found_although_every_listing_omits_it() {
+    for deleted_count in 0..3 {
+        let (cluster, name) = (Cluster::default(), parse_name("disk"));
+        let host = cluster.start_host().await;
+        for _ in 0..deleted_count {
+            host.engine.create_disk(&name, DISK_SIZE).await.unwrap();
+            host.engine.soft_delete_disk(&name).await.unwrap();
+        }
+        let image = host.create_filled_disk("disk", 1).await;
+        let host = start_corrupted_host(&cluster, "heads/disk/".to_owned(), 0..usize::MAX, None).await;
+        image.assert_equal(&*host.wake_disk("disk").await).await;
+        host.engine.sleep_disk(&name).await.unwrap();
+        host.engine.soft_delete_disk(&name).await.unwrap();
+        host.engine.undelete_disk(&name, None, &name).await.unwrap();
+        image.assert_equal(&*host.wake_disk("disk").await).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn corrupted_listing_of_a_lane_causes_no_problem_in_fsck() {
+    let (cluster, mut image) = (Cluster::default(), Image::default());
+    let host = cluster.start_host().await;
+    let disk = host.create_awake_disk("disk").await;
+    image.write_blocks(&disk, 0..1).await;
+    disk.flush().await.unwrap();
+    let log_id = read_head(&cluster, "disk").holder.unwrap().log_id;
+    let checker = start_corrupted_host(&cluster, keys::format_log_prefix(log_id), 0..usize::MAX, Some((1, "1"))).await;
+    assert_eq!(checker.check_disks().await.problems, [""; 0]);
+}
