@@ -14,7 +14,9 @@ use wakedisk_cache::Cache;
 use wakedisk_format::LogId;
 use wakedisk_store::{Backend, Environment, Method, Store, probe_store};
 
-use crate::bucket::{Deleter, DescriptorStore, HeadStore, LogStore, LogStoreConnector, LogStores, SlotStore};
+use crate::bucket::{
+    Deleter, DescriptorStore, HeadStore, LogStore, LogStoreConnector, LogStores, RollbackGuard, SlotStore,
+};
 use crate::config::EngineConfig;
 use crate::disk::{CheckpointerServices, DiskServices, OpenDisks, WritebackServices, run_writeback};
 use crate::error::{EngineError, Result};
@@ -91,7 +93,7 @@ impl Engine {
         let supervisor = Supervisor::new(environment.clone());
         let counters = Arc::new(Counters::default());
         let memory = Arc::new(MemoryBudget::new(config.memory_limit));
-        let store = Arc::new(Store::new(backend, environment.clone()));
+        let store = Arc::new(Store::new(RollbackGuard::new(backend, environment.clone()), environment.clone()));
         let (window, backlog) = (Window::new(), Backlog::new());
         let hedges = HedgeBudget::new(config.read_hedge_count, store.clone(), window.clone(), backlog.clone());
 

@@ -10,6 +10,7 @@ mod heads;
 mod listing;
 mod log_stores;
 mod pins;
+mod rollback_guard;
 mod slots;
 mod snapshot_pages;
 mod undeletion;
@@ -25,6 +26,7 @@ pub(crate) use self::listing::{find_confirmed_pack, has_confirmed_packs};
 pub use self::log_stores::LogStoreConnector;
 pub(crate) use self::log_stores::{LogStore, LogStores};
 pub(crate) use self::pins::{PinCursor, PinStore};
+pub(crate) use self::rollback_guard::RollbackGuard;
 pub(crate) use self::slots::{
     IndexedCommit, RecordCopy, RecordLocation, SlotId, SlotStore, estimate_decoding_size, get_span,
 };

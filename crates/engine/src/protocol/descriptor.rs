@@ -9,6 +9,14 @@ use wakedisk_format::{
 use super::{Violation, check_rule};
 use crate::config::EngineConfig;
 
+/// No such table is ever written, so no release replays a log whose floors and lane groups are unknown.
+pub(crate) const LOST_CHECKPOINT_TABLE: u64 = u64::MAX;
+
+/// Returns whether `descriptor` has replaced a lost one, so that the log's stores and lane groups are unknown.
+pub(crate) fn is_replacement_descriptor(descriptor: &LogDescriptor) -> bool {
+    descriptor.checkpoint_table == Some(LOST_CHECKPOINT_TABLE)
+}
+
 /// What a host advertises in each version of its descriptor. It does not affect the protocol.
 #[derive(Debug, Clone, Copy, Default)]
 pub(crate) struct HostStatus {

@@ -11,10 +11,10 @@ use wakedisk_format::{DiskKey, LogDescriptor, LogId, LogState, LogStoreAddress, 
 use wakedisk_store::Class;
 
 use super::Recoverer;
-use super::lost_descriptor::is_replacement_descriptor;
 use super::seal::{HEADER_READS_PER_LANE, MAX_SEAL_SIZE};
 use crate::bucket::SlotId;
 use crate::error::Result;
+use crate::protocol::descriptor::is_replacement_descriptor;
 use crate::protocol::head::is_held_by;
 
 /// A log, with the index of one of its log stores, or `None` for the main bucket.

@@ -9,16 +9,8 @@ use wakedisk_store::Class;
 use super::{Goal, Recoverer, TakeoverRequest};
 use crate::config::EngineConfig;
 use crate::error::Result;
-use crate::protocol::descriptor::{HostStatus, open_log};
+use crate::protocol::descriptor::{HostStatus, LOST_CHECKPOINT_TABLE, open_log};
 use crate::util::request_scope::check_request_scope;
-
-/// No such table is ever written, so no release replays a log whose floors and lane groups are unknown.
-const LOST_CHECKPOINT_TABLE: u64 = u64::MAX;
-
-/// Returns whether `descriptor` has replaced a lost one, so that the log's stores and lane groups are unknown.
-pub(super) fn is_replacement_descriptor(descriptor: &LogDescriptor) -> bool {
-    descriptor.checkpoint_table == Some(LOST_CHECKPOINT_TABLE)
-}
 
 impl Recoverer {
     /// Replaces a descriptor that stays lost by one that lists all the log's disks as damaged.

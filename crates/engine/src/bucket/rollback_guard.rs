@@ -1,0 +1,178 @@
+//! Refuses deletes once the main bucket has been restored to an earlier state. A delete can be queued or retried for any
+//! time after the read that justified it, and the restored heads may reference its objects.
+//!
+//! The descriptors of this process's logs show a rollback: each heartbeat increments `swap_count`, and none is deleted.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use wakedisk_format::{LogDescriptor, LogId, LogState, decode_object, keys};
+use wakedisk_store::{Backend, ETag, Environment, ListPage, Object, PutCondition, StoreError, UplinkStatus};
+
+use crate::protocol::descriptor::is_replacement_descriptor;
+
+/// A delete needs no read of its own for this long after a heartbeat or a check was sent, unless a request has failed.
+const CONFIRMATION_TTL: Duration = Duration::from_secs(2);
+const ROLLBACK_MESSAGE: &str =
+    "the bucket was restored to an earlier state, so this process sends no DELETE; restart or upgrade the host";
+
+#[derive(Default)]
+struct GuardState {
+    /// The highest `swap_count` that this process has written to its newest log, and to older ones not checked since.
+    swap_counts: BTreeMap<LogId, u64>,
+    newest_log_id: Option<LogId>,
+    /// The boot time at which the last request was sent that ruled out a rollback.
+    confirmed_at: Option<Duration>,
+    /// The boot time of the last sign that the store may have been stopped or replaced.
+    failed_at: Option<Duration>,
+    is_rolled_back: bool,
+}
+
+pub(crate) struct RollbackGuard {
+    backend: Arc<dyn Backend>,
+    environment: Arc<dyn Environment>,
+    state: Mutex<GuardState>,
+}
+
+fn parse_descriptor_key(key: &str) -> Option<LogId> {
+    let log_id = key.strip_prefix("logs/")?.split_once('/')?.0.parse().ok()?;
+    (keys::format_descriptor_key(log_id) == key).then_some(log_id)
+}
+
+impl RollbackGuard {
+    pub fn new(backend: Arc<dyn Backend>, environment: Arc<dyn Environment>) -> Arc<Self> {
+        Arc::new(Self { backend, environment, state: Mutex::default() })
+    }
+
+    fn record_failure(&self) {
+        self.state.lock().failed_at = Some(self.environment.get_boot_time());
+    }
+
+    fn observe_result<T>(&self, result: Result<T, StoreError>) -> Result<T, StoreError> {
+        if matches!(result, Err(StoreError::Unavailable(_) | StoreError::Unproven(_) | StoreError::Rejected(_))) {
+            self.record_failure();
+        }
+        result
+    }
+
+    fn record_rollback(&self, log_id: LogId) {
+        if !std::mem::replace(&mut self.state.lock().is_rolled_back, true) {
+            tracing::error!(log = %log_id, "{ROLLBACK_MESSAGE}");
+        }
+    }
+
+    /// Records a written version of the descriptor of `log_id`. Only a log's own process writes an active one.
+    fn record_descriptor(&self, log_id: LogId, descriptor: &LogDescriptor, sent_at: Duration) {
+        if descriptor.state != LogState::Active {
+            return;
+        }
+        let mut state = self.state.lock();
+        if !state.swap_counts.contains_key(&log_id) {
+            state.newest_log_id = Some(log_id);
+        }
+        let swap_count = state.swap_counts.entry(log_id).or_default();
+        *swap_count = descriptor.swap_count.max(*swap_count);
+        // A new log may have been created in the restored bucket.
+        if state.swap_counts.len() == 1 {
+            state.confirmed_at = state.confirmed_at.max(Some(sent_at));
+        }
+    }
+
+    /// Fails if the bucket has been rolled back, or if the reads that rule it out fail.
+    async fn check_bucket(&self) -> Result<(), StoreError> {
+        let sent_at = self.environment.get_boot_time();
+        let (log_ids, newest_log_id) = {
+            let state = self.state.lock();
+            let is_confirmed = state.confirmed_at > state.failed_at
+                && state.confirmed_at.is_some_and(|time| sent_at.saturating_sub(time) < CONFIRMATION_TTL);
+            if is_confirmed || state.is_rolled_back {
+                drop(state);
+                return self.check_state();
+            }
+            (Vec::from_iter(state.swap_counts.keys().copied()), state.newest_log_id)
+        };
+        for &log_id in &log_ids {
+            match self.get(&keys::format_descriptor_key(log_id), None).await {
+                Ok(_) => {}
+                // A bucket that has only lost the descriptor still has the log's marker.
+                Err(StoreError::NotFound) => match self.get(&keys::format_log_marker_key(log_id), None).await {
+                    Err(StoreError::NotFound) => self.record_rollback(log_id),
+                    result => drop(result?),
+                },
+                Err(error) => return Err(error),
+            }
+        }
+        let mut state = self.state.lock();
+        state.swap_counts.retain(|log_id, _| Some(*log_id) == newest_log_id || !log_ids.contains(log_id));
+        state.confirmed_at = state.confirmed_at.max(Some(sent_at));
+        drop(state);
+        self.check_state()
+    }
+
+    fn check_state(&self) -> Result<(), StoreError> {
+        if self.state.lock().is_rolled_back { Err(StoreError::Rejected(ROLLBACK_MESSAGE.to_owned())) } else { Ok(()) }
+    }
+}
+
+#[async_trait]
+#[deny(clippy::missing_trait_methods)]
+impl Backend for RollbackGuard {
+    /// Checks every read of an own descriptor, since a takeover of the restored version raises its `swap_count` again.
+    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Object, StoreError> {
+        let log_id = parse_descriptor_key(key).filter(|_| range.is_none());
+        let written = log_id.and_then(|log_id| Some((log_id, *self.state.lock().swap_counts.get(&log_id)?)));
+        let result = self.observe_result(self.backend.get(key, range).await);
+        if let Some((log_id, swap_count)) = written {
+            match result.as_ref().map(|object| decode_object::<LogDescriptor>(key, &object.bytes)) {
+                Ok(Ok(read)) if read.swap_count < swap_count && !is_replacement_descriptor(&read) => {
+                    self.record_rollback(log_id)
+                }
+                Err(StoreError::NotFound) => self.record_failure(),
+                _ => {}
+            }
+        }
+        result
+    }
+
+    async fn get_modification_time(&self, key: &str) -> Result<Option<u64>, StoreError> {
+        self.observe_result(self.backend.get_modification_time(key).await)
+    }
+
+    async fn put(&self, key: &str, body: Vec<Bytes>, condition: PutCondition) -> Result<ETag, StoreError> {
+        let descriptor_body = parse_descriptor_key(key).map(|log_id| (log_id, Bytes::from(body.concat())));
+        let sent_at = self.environment.get_boot_time();
+        let etag = self.observe_result(self.backend.put(key, body, condition).await)?;
+        if let Some((log_id, bytes)) = descriptor_body
+            && let Ok(descriptor) = decode_object(key, &bytes)
+        {
+            self.record_descriptor(log_id, &descriptor, sent_at);
+        }
+        Ok(etag)
+    }
+
+    async fn list(&self, prefix: &str, start_after: Option<&str>, limit: usize) -> Result<ListPage, StoreError> {
+        self.observe_result(self.backend.list(prefix, start_after, limit).await)
+    }
+
+    async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {
+        self.check_bucket().await?;
+        self.observe_result(self.backend.delete(keys).await)
+    }
+
+    fn set_etag_quoting(&self, is_quoted: bool) {
+        self.backend.set_etag_quoting(is_quoted);
+    }
+
+    fn freeze_proofs(&self) {
+        self.backend.freeze_proofs();
+    }
+
+    fn get_uplink_status(&self) -> Option<UplinkStatus> {
+        self.backend.get_uplink_status()
+    }
+}
