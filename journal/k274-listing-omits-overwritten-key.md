@@ -9,7 +9,7 @@ listings lacked a live disk, and `status` of a reused name once failed with `not
 while other keys are being created. A name's incarnations are consecutive, so a GET of the next one finds the newest whatever
 the listings omit. It is needed only after a head that is not live, so a wake sends no further request.
 
-| Listing | An omitted key | Why that is safe |
+| Listing | An omitted key | Protection |
 |---|---|---|
 | Incarnations of a name | Would select an older disk | GETs decide |
 | All heads: `list`, `drain`, `gc`, `fsck`, an abandonment, a search for an ancestor, `--damaged` | Would skip a disk | Two successive listings; four for a search and `--damaged` |
@@ -20,9 +20,10 @@ the listings omit. It is needed only after a head that is not live, so a wake se
 | Packs in `fsck` | Would be reported as missing | A GET confirms it |
 | Markers of logs and takeovers | One round of the watcher, or one result of `hosts`, lacks a host | Only a resent PUT overwrites them, and they justify no DELETE |
 
-**Remainder.** A key that is being overwritten during both listings is still omitted from a listing of all heads. No start-up
-check can force that race. An exact listing needs an immutable key for each head, or a listing of names with a delimiter;
+**Still open for listings of all heads.** The second listing was expected to make an omission rare. It did not: on an overloaded
+machine, 3 of 554 results of `list` still lacked the disk, whose head was being swapped continuously. Presumably one overwrite outlasts
+both listings there. So the rows that rely on two listings are not proven safe on this store. No start-up check can force that race. An exact listing needs an immutable key for each head, or a listing of names with a delimiter;
 neither was attempted.
 
 **Tests.** `newest_incarnation_is_found_although_every_listing_omits_it` and `leads/minio_listing_omits_live_disk.py`, which is
-statistical.
+statistical and still fails.

@@ -11,6 +11,9 @@ than the process has written, or a missing descriptor together with a missing ma
 all deletes, as if the store denied them. Dropping only the pending ones would not do: inventories, running collections and the
 truncation of logs also hold conclusions from the earlier state.
 
+**Still open on MinIO** for a backup without the host's log. It seems to accept a PUT with `If-Match` for an absent key, so the next
+heartbeat creates the descriptor again and confirms the bucket. The script still fails.
+
 **Limits.** S3 has no condition for a bulk DELETE, so one that is in transit during the whole restore still runs. A restore that
 copies key by key into a reachable bucket is noticed only once it has reached the descriptor.
 
