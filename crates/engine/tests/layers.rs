@@ -34,6 +34,7 @@ const HOST_LAYERS: Layers = &[
         "log_stores",
         "metrics",
         "runtime",
+        "served_certificate",
         "signals",
         "sockets",
     ],

@@ -1,17 +1,18 @@
 //! The API's tokens and TLS files, which a running host reads again when they change.
 
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, anyhow, bail, ensure};
+use anyhow::{Context, anyhow, ensure};
 use axum_server::tls_rustls::RustlsConfig;
 use tokio::signal::unix::Signal;
 use wakedisk_api::{TOKEN_VARIABLE, read_token_variable, validate_token};
 
 use crate::daemon::Daemon;
 use crate::settings::Settings;
-use crate::tls::{Problems, TlsFiles, read_text_file};
+use crate::tls::{Problems, TlsFiles, read_text_file, refuse_new_problems};
 use crate::tokens::{AcceptedTokens, Principal, TokenTable, parse_initial_token_file};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(1800);
@@ -32,6 +33,14 @@ impl Credentials {
         let (token_file, tls_files) = (read_text_file(&settings.token_file).await, TlsFiles::read(settings).await);
         let tokens = AcceptedTokens::from_table(load_tokens(settings, &token_file)?);
         Ok(Self { tokens, tls_config: tls_files.create_config(settings).await?, token_file, tls_files })
+    }
+
+    /// Fails for files that a reload would refuse. Unlike a start, a replacement can fail without delaying a guest.
+    /// The predecessor listens at `previous_address`, and this process advertises `api_url`.
+    pub async fn check_replacement(&self, previous_address: SocketAddr, api_url: String) -> anyhow::Result<()> {
+        self.tokens.check_completeness().context("cannot use --token-file")?;
+        let files = self.tls_files.clone();
+        tokio::task::spawn_blocking(move || files.check_replacement(previous_address, &api_url)).await?
     }
 
     /// Replaces the tokens and the TLS files, each on its own, whenever they differ from those in use and are valid.
@@ -83,11 +92,7 @@ impl Credentials {
         let config = files.create_config(settings).await?;
         let (old_problems, new_problems) =
             (find_problems(&self.tls_files, daemon).await, find_problems(&files, daemon).await);
-        if let Some(problem) =
-            old_problems.into_iter().zip(new_problems).find_map(|(old, new)| new.filter(|_| old.is_none()))
-        {
-            bail!("other hosts would refuse --tls-cert: {problem}");
-        }
+        refuse_new_problems(old_problems, new_problems)?;
         daemon.peers.reload_tls_ca()?;
         if let Some((current, config)) = self.tls_config.as_ref().zip(config) {
             current.reload_from_config(config.get_inner());

@@ -26,6 +26,7 @@ mod restart;
 mod resume_record;
 mod routes;
 mod runtime;
+mod served_certificate;
 mod settings;
 mod signals;
 mod socket_directory;

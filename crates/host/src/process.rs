@@ -77,6 +77,11 @@ pub async fn run(args: HostArgs) -> anyhow::Result<()> {
     };
     let address = listener.local_addr()?;
     settings.check_token_protection(address)?;
+    if let Some(resources) = inherited {
+        let previous_address = resources.api_listener.duplicate::<TcpListener>()?.local_addr()?;
+        let result = credentials.check_replacement(previous_address, settings.get_advertised_url(address)?).await;
+        result.context("cannot replace the running host")?;
+    }
     // The heads of the disks that the predecessor still serves name its address, which it stops serving.
     let previous_listener = inherited.filter(|resources| resources.api_address != settings.listen);
     let mut previous_listener: Option<TcpListener> =
@@ -264,7 +269,13 @@ async fn start_daemon(
     let (name, api_url) = (settings.get_host_name(address), settings.get_advertised_url(address)?);
     let mut store_options = S3Options::from_environment();
     store_options.use_instance_credentials = settings.instance_credentials;
+    if inherited.is_some() {
+        store_options.remove_fallback_credential();
+    }
     let backend = Arc::new(S3Backend::new(&settings.store, &store_options)?);
+    if let Some(resources) = inherited.filter(|_| store_options.get_credentials_path().is_some()) {
+        backend.add_accepted_keys(&resources.accepted_keys);
+    }
     let store_endpoint = normalize_url(store_options.get_endpoint().unwrap_or_default()).to_owned();
     let log_store_connector = Some(create_connector(backend.clone(), &settings.store, store_options));
     let log_stores = settings.log_stores.get_addresses()?;
@@ -283,6 +294,7 @@ async fn start_daemon(
         api_address: settings.listen.clone(),
         cache: cache.clone(),
         cache_storage,
+        backend: backend.clone(),
     };
 
     let config = DaemonConfig {

@@ -1,9 +1,10 @@
 //! The API's TLS files, and the checks that another host would apply to them.
 
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use anyhow::{Context, anyhow};
+use anyhow::{Context, anyhow, bail};
 use axum::http::Uri;
 use axum_server::tls_rustls::RustlsConfig;
 use rustls::client::{verify_server_cert_signed_by_trust_anchor, verify_server_name};
@@ -12,6 +13,7 @@ use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::server::ParsedCertificate;
 use rustls::{CertificateError, RootCertStore};
 
+use crate::served_certificate::fetch_certificate_chain;
 use crate::settings::Settings;
 
 /// The contents of `--tls-cert`, `--tls-key` and `--tls-ca` at one time. The error is why a file cannot be read.
@@ -33,6 +35,14 @@ pub async fn read_text_file(path: &Option<PathBuf>) -> Option<Result<String, Str
 
 fn parse_certificates(pem: &Result<String, String>) -> Vec<CertificateDer<'static>> {
     CertificateDer::pem_slice_iter(pem.as_deref().unwrap_or_default().trim().as_bytes()).flatten().collect()
+}
+
+/// Fails if a check has a problem in `new_problems` and none in `old_problems`.
+pub fn refuse_new_problems(old_problems: Problems, new_problems: Problems) -> anyhow::Result<()> {
+    match old_problems.into_iter().zip(new_problems).find_map(|(old, new)| new.filter(|_| old.is_none())) {
+        Some(problem) => bail!("other hosts would refuse --tls-cert: {problem}"),
+        None => Ok(()),
+    }
 }
 
 impl TlsFiles {
@@ -64,7 +74,24 @@ impl TlsFiles {
     /// Verifies the certificate as a host with the same `--tls-ca` that connects to `api_url` would. Blocks while it
     /// reads the system's authorities.
     pub fn find_problems(&self, api_url: &str) -> Problems {
-        let chain = self.certificate.as_ref().map(parse_certificates).unwrap_or_default();
+        self.find_chain_problems(&self.certificate.as_ref().map(parse_certificates).unwrap_or_default(), api_url)
+    }
+
+    /// Fails if these files fail a check that the certificate served at `previous_address` passes. Blocks.
+    pub fn check_replacement(&self, previous_address: SocketAddr, api_url: &str) -> anyhow::Result<()> {
+        let new_problems = self.find_problems(api_url);
+        if new_problems == Problems::default() {
+            return Ok(());
+        }
+        // A predecessor without TLS has no chain, and so passes every check.
+        let chain = fetch_certificate_chain(previous_address).unwrap_or_default();
+        let [period_problem, issuer_problem, name_problem] = self.find_chain_problems(&chain, api_url);
+        // The predecessor may have refused this `--tls-ca`, and still use an earlier one.
+        let issuer_problem = issuer_problem.filter(|_| self.authorities.is_none() || period_problem.is_some());
+        refuse_new_problems([period_problem, issuer_problem, name_problem], new_problems)
+    }
+
+    fn find_chain_problems(&self, chain: &[CertificateDer], api_url: &str) -> Problems {
         let Some((leaf, intermediates)) = chain.split_first() else { return Problems::default() };
         let leaf = match ParsedCertificate::try_from(leaf) {
             Ok(leaf) => leaf,

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 
-use object_store::aws::{AmazonS3Builder, AwsCredentialProvider};
+use object_store::aws::{AmazonS3Builder, AwsCredential, AwsCredentialProvider};
 
 use crate::credentials::CredentialsFile;
 
@@ -68,6 +68,27 @@ impl S3Options {
         ["AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL", "AWS_ENDPOINT"].into_iter().find_map(|name| self.get_variable(name))
     }
 
+    /// Makes the keys of the credentials file the only ones, if that file is used. Those of the environment may be older
+    /// than the keys that a running process has kept.
+    pub fn remove_fallback_credential(&mut self) {
+        if self.get_credentials_path().is_some() {
+            self.variables.remove("AWS_ACCESS_KEY_ID");
+        }
+    }
+
+    /// Returns `None` if no credentials file is used.
+    pub fn get_credentials_path(&self) -> Option<&str> {
+        self.get_variable("AWS_SHARED_CREDENTIALS_FILE").filter(|_| !self.use_instance_credentials)
+    }
+
+    pub(crate) fn get_static_credential(&self) -> Option<AwsCredential> {
+        Some(AwsCredential {
+            key_id: self.get_variable("AWS_ACCESS_KEY_ID")?.to_owned(),
+            secret_key: self.get_variable("AWS_SECRET_ACCESS_KEY")?.to_owned(),
+            token: self.get_variable("AWS_TOKEN").or(self.get_variable("AWS_SESSION_TOKEN")).map(str::to_owned),
+        })
+    }
+
     pub(crate) fn get_variable(&self, name: &str) -> Option<&str> {
         self.variables.get(name).map(String::as_str)
     }
@@ -97,24 +118,24 @@ impl S3Options {
     }
 
     fn configure_credentials(&self, builder: AmazonS3Builder) -> Result<AmazonS3Builder, S3ConfigError> {
-        let static_key_id = self.get_variable("AWS_SECRET_ACCESS_KEY").and(self.get_variable("AWS_ACCESS_KEY_ID"));
-        let Some(path) = self.get_variable("AWS_SHARED_CREDENTIALS_FILE").filter(|_| !self.use_instance_credentials)
-        else {
-            let has_credentials = static_key_id.is_some() || self.use_instance_credentials;
+        let static_credential = self.get_static_credential();
+        let Some(path) = self.get_credentials_path() else {
+            let has_credentials = static_credential.is_some() || self.use_instance_credentials;
             return if has_credentials { Ok(builder) } else { Err(S3ConfigError::MissingCredentials) };
         };
         let file = CredentialsFile {
             path: path.into(),
             profile: self.get_variable("AWS_PROFILE").unwrap_or("default").to_owned(),
         };
-        let credential = file.read_credential();
-        // As in the AWS tools, another key in the environment takes precedence.
-        if static_key_id.is_some_and(|key_id| !credential.as_ref().is_ok_and(|credential| credential.key_id == key_id))
-        {
-            tracing::warn!("AWS_SHARED_CREDENTIALS_FILE is ignored, because AWS_ACCESS_KEY_ID names another key");
-            return Ok(builder);
-        }
-        let provider = file.start_reloading(credential?).map_err(|error| S3ConfigError::Invalid(error.to_string()))?;
+        // Unlike in the AWS tools, the file takes precedence: after a rotation, the environment still has the first keys.
+        let credential = match (file.read_credential(), static_credential) {
+            (Err(error), Some(credential)) => {
+                tracing::warn!(%error, "AWS_ACCESS_KEY_ID is used until the credentials file is valid");
+                credential
+            }
+            (result, _) => result?,
+        };
+        let provider = file.start_reloading(credential).map_err(|error| S3ConfigError::Invalid(error.to_string()))?;
         Ok(builder.with_credentials(provider))
     }
 

@@ -20,6 +20,9 @@ type Rule = fn(&Parts) -> Option<(u16, &'static str)>;
 const DENIAL: (u16, &str) = (403, "<Error><Code>AccessDenied</Code></Error>");
 const EMPTY_LISTING: (u16, &str) =
     (200, "<ListBucketResult><Prefix>PREFIX</Prefix><IsTruncated>false</IsTruncated></ListBucketResult>");
+const SESSION: &str = "<CreateSessionResult><Credentials><AccessKeyId>id</AccessKeyId>\
+    <SecretAccessKey>secret</SecretAccessKey><SessionToken>token</SessionToken>\
+    <Expiration>EXPIRATION</Expiration></Credentials></CreateSessionResult>";
 
 async fn start_proxy(rule: impl Fn(&Parts) -> Option<(u16, &'static str)> + Copy + Send + Sync + 'static) -> S3Options {
     let store = Arc::new(DevStore::start(&DevStoreArgs::for_tests()).await.unwrap());
@@ -205,13 +208,13 @@ async fn follows_the_credentials_file_unless_the_environment_has_another_key() {
     options.variables.insert("AWS_PROFILE".to_owned(), "hosts".to_owned());
     options.variables.insert("AWS_ACCESS_KEY_ID".to_owned(), "other-key".to_owned());
     write_credentials("old-key");
-    let static_backend = create_backend(&options);
+    let backend_with_static_key = create_backend(&options);
     options.variables.remove("AWS_ACCESS_KEY_ID");
     let backend = create_backend(&options);
     let is_accepted = async |backend: &S3Backend| backend.list("", None, 1).await.is_ok();
     assert!(!is_accepted(&backend).await);
     write_credentials("new-key");
-    wait_until(async || is_accepted(&backend).await).await;
+    wait_until(async || is_accepted(&backend).await && is_accepted(&backend_with_static_key).await).await;
 
     write_credentials("mistyped-key");
     tokio::time::sleep(Duration::from_millis(1500)).await;
@@ -219,7 +222,7 @@ async fn follows_the_credentials_file_unless_the_environment_has_another_key() {
 
     std::fs::write(&file, "").unwrap();
     tokio::time::sleep(Duration::from_millis(1500)).await;
-    assert!(is_accepted(&backend).await && !is_accepted(&static_backend).await);
+    assert!(is_accepted(&backend).await);
     assert!(S3Backend::new("s3://data", &options).unwrap_err().to_string().contains("AWS_SHARED_CREDENTIALS_FILE"));
 }
 
@@ -254,12 +257,72 @@ async fn previous_keys_serve_the_requests_of_all_buckets_that_new_keys_may_not_m
     }
 }
 
+/// Adds a credentials file with `key_id`. The environment of `options` keeps the key `static-key`.
+fn add_credentials_file(options: &mut S3Options, key_id: &str) -> tempfile::NamedTempFile {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let keys = format!("aws_access_key_id={key_id}\naws_secret_access_key={SECRET_ACCESS_KEY}\n");
+    std::fs::write(&file, format!("[default]\n{keys}")).unwrap();
+    options.variables.insert("AWS_SHARED_CREDENTIALS_FILE".to_owned(), file.path().display().to_string());
+    options.variables.insert("AWS_ACCESS_KEY_ID".to_owned(), "static-key".to_owned());
+    file
+}
+
+#[tokio::test]
+async fn static_key_is_the_fallback_for_a_rejected_or_invalid_credentials_file() {
+    let rule: Rule = |request| (!has_header(request, "authorization", "=static-key/")).then_some(DENIAL);
+    let mut options = start_proxy(rule).await;
+    let file = add_credentials_file(&mut options, "rejected-key");
+    let mut successor_options = options.clone();
+    successor_options.remove_fallback_credential();
+    create_backend(&options).list("", None, 1).await.unwrap();
+    create_backend(&successor_options).list("", None, 1).await.unwrap_err();
+    std::fs::write(&file, "[invalid").unwrap();
+    create_backend(&options).list("", None, 1).await.unwrap();
+    S3Backend::new("s3://data", &successor_options).unwrap_err();
+}
+
+#[tokio::test]
+async fn previous_keys_repeat_a_deletion_that_is_denied_with_status_200() {
+    for body in [
+        "<DeleteResult><Error><Key>key</Key><Code>AccessDenied</Code></Error></DeleteResult>",
+        "<Error><Code>AccessDenied</Code></Error>",
+    ] {
+        let rule = move |request: &Parts| {
+            (has_header(request, "authorization", "=new-key/") && has_query(request, "delete")).then_some((200, body))
+        };
+        let mut options = start_proxy(rule).await;
+        let _file = add_credentials_file(&mut options, "new-key");
+        let backend = create_backend(&options);
+        backend.put("key", vec![body.into()], PutCondition::None).await.unwrap();
+        backend.delete(&["key".to_owned()]).await.unwrap();
+        assert!(backend.list("", None, 1).await.unwrap().objects.is_empty());
+    }
+}
+
+#[tokio::test]
+async fn read_only_keys_do_not_get_a_read_only_session() {
+    const READ_ONLY_SESSION: &str = "<CreateSessionResult><Credentials><AccessKeyId>id</AccessKeyId>\
+        <SecretAccessKey>secret</SecretAccessKey><SessionToken>read-only</SessionToken>\
+        <Expiration>EXPIRATION</Expiration></Credentials></CreateSessionResult>";
+    let rule: Rule = |request| {
+        if has_query(request, "session") && has_header(request, "authorization", "=read-only-key/") {
+            let is_read_write = has_header(request, "x-amz-create-session-mode", "ReadWrite");
+            return Some(if is_read_write { DENIAL } else { (200, READ_ONLY_SESSION) });
+        }
+        if has_query(request, "session") {
+            return Some((200, SESSION));
+        }
+        Some(if has_header(request, "x-amz-s3session-token", "token") { (200, "") } else { DENIAL })
+    };
+    let mut options = start_proxy(rule).await;
+    let _file = add_credentials_file(&mut options, "read-only-key");
+    let backend = S3Backend::new("s3://log--use1-az1--x-s3", &options).unwrap();
+    backend.put("key", vec!["data".into()], PutCondition::None).await.unwrap();
+}
+
 #[tokio::test]
 async fn session_is_requested_again_after_a_refusal() {
     static REQUEST_COUNT: AtomicUsize = AtomicUsize::new(0);
-    const SESSION: &str = "<CreateSessionResult><Credentials><AccessKeyId>id</AccessKeyId>\
-        <SecretAccessKey>secret</SecretAccessKey><SessionToken>token</SessionToken>\
-        <Expiration>EXPIRATION</Expiration></Credentials></CreateSessionResult>";
     let rule: Rule = |request| match has_query(request, "session") {
         true => Some([DENIAL, (200, SESSION), (429, ""), DENIAL][REQUEST_COUNT.fetch_add(1, Relaxed).min(3)]),
         false => Some(if has_header(request, "x-amz-s3session-token", "") { EMPTY_LISTING } else { DENIAL }),

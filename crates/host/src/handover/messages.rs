@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use serde::{Deserialize, Serialize};
 use wakedisk_api::Limits;
 use wakedisk_export::Descriptor;
+use wakedisk_store::AccessKey;
 
 use crate::sockets::{DetachedSocket, SocketOptions};
 
@@ -39,6 +40,9 @@ pub struct Resources {
     pub api_address: String,
     /// The log id and nonce with which the cache was saved.
     pub cache_version: (u128, u64),
+    /// The credentials file may no longer have them. Release 0.3.0 sends none.
+    #[serde(default)]
+    pub accepted_keys: Vec<AccessKey>,
 }
 
 #[derive(Serialize, Deserialize)]

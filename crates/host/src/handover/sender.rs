@@ -25,6 +25,7 @@ use wakedisk_api::ErrorKind;
 use wakedisk_cache::{Cache, FileStorage, StoreVersion};
 use wakedisk_engine::{Disk, HandoverTarget, LogId};
 use wakedisk_export::{Descriptor, SocketFile, is_peer_closed, receive_message, send_message, wait_for_hang_up};
+use wakedisk_store::S3Backend;
 
 use super::command::UpgradeReport;
 use super::container::{SUBREAPER_VARIABLE, is_awaited_by_init, refuse_main_process};
@@ -56,6 +57,7 @@ pub struct SharedResources {
     pub api_address: String,
     pub cache: Arc<Cache>,
     pub cache_storage: Arc<FileStorage>,
+    pub backend: Arc<S3Backend>,
 }
 
 pub struct ControlSocket {
@@ -223,7 +225,7 @@ impl ControlSocket {
     }
 
     async fn share_resources(&self) -> anyhow::Result<Resources> {
-        let SharedResources { sockets, api_listener, api_address, cache, cache_storage } = &self.resources;
+        let SharedResources { sockets, api_listener, api_address, cache, cache_storage, backend } = &self.resources;
         // No descriptor has this nonce, so only the process that is told it restores the cache.
         let log_id = self.exports.engine.get_receiving_log().await.id().into();
         let (version, cache, storage) =
@@ -240,6 +242,7 @@ impl ControlSocket {
             api_listener: api_listener.clone(),
             api_address: api_address.clone(),
             cache_version: (version.log_id, version.nonce),
+            accepted_keys: backend.get_accepted_keys(),
         })
     }
 

@@ -285,6 +285,14 @@ pub(super) fn verify_listing(
     Ok((objects.collect(), token))
 }
 
+/// Returns the error if the response to a bulk delete has HTTP 200, but denies access to a key or to all of them.
+pub(super) fn find_denied_deletion(response: &Response) -> Option<StoreError> {
+    let errors = parse_document::<DeleteDocument>(response, "DeleteResult").map(|document| document.error);
+    let errors = errors.unwrap_or_else(|| Vec::from_iter(parse_document(response, "Error")));
+    let error = errors.iter().find(|error| error.code == "AccessDenied")?;
+    (response.status() == StatusCode::OK).then(|| classify_error_document(response.status().as_u16(), error))
+}
+
 /// Checks that a bulk delete removed all of `keys`.
 pub(super) fn verify_deletion(response: &Response, keys: &[String], proofs: Proofs) -> Result<(), StoreError> {
     let document: DeleteDocument = parse_result(response, "DeleteResult", proofs)?;

@@ -4,15 +4,15 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, SystemTime};
 
-use http::{HeaderValue, StatusCode};
+use http::{HeaderValue, Method, StatusCode};
 use object_store::aws::{AwsAuthorizer, AwsCredential, AwsCredentialProvider};
 use object_store::client::{HttpClient, HttpRequest, HttpRequestBody};
 use parking_lot::Mutex;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 
 use super::http_client::{MAX_DOCUMENT_SIZE, describe_error, fetch_response};
 use super::refresher::{RETRY_INTERVAL, Refresher};
-use super::responses::{Response, classify_failure, parse_document};
+use super::responses::{Response, classify_failure, find_denied_deletion, parse_document};
 use crate::StoreError;
 
 /// What AWS grants.
@@ -37,6 +37,14 @@ struct SessionCredentials {
 pub(super) struct Session {
     credential: AwsCredential,
     token: HeaderValue,
+}
+
+/// Credentials that a process passes to its successor. Has no `Debug` implementation, because it holds a secret.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct AccessKey {
+    key_id: String,
+    secret_key: String,
+    token: Option<String>,
 }
 
 /// The host's own credentials, which the clients of all its buckets share.
@@ -71,7 +79,21 @@ impl Credentials {
         Arc::new(Self { provider, newest, accepted: Mutex::default(), reported: Mutex::default() })
     }
 
-    fn record_acceptance(&self, credential: Arc<AwsCredential>) {
+    pub fn get_accepted_keys(&self) -> Vec<AccessKey> {
+        let convert_credential = |credential: &Arc<AwsCredential>| {
+            let AwsCredential { key_id, secret_key, token } = &**credential;
+            AccessKey { key_id: key_id.clone(), secret_key: secret_key.clone(), token: token.clone() }
+        };
+        self.accepted.lock().iter().map(convert_credential).collect()
+    }
+
+    pub fn add_accepted_keys(&self, keys: &[AccessKey]) {
+        for AccessKey { key_id, secret_key, token } in keys.iter().rev().cloned() {
+            self.record_acceptance(Arc::new(AwsCredential { key_id, secret_key, token }));
+        }
+    }
+
+    pub fn record_acceptance(&self, credential: Arc<AwsCredential>) {
         let mut accepted = self.accepted.lock();
         accepted.retain(|other| *other != credential);
         accepted.insert(0, credential);
@@ -99,22 +121,29 @@ impl Signer {
         let previous_credentials =
             Vec::from_iter(accepted.lock().iter().filter(|other| **other != credential).cloned());
         let request_copy = (!previous_credentials.is_empty()).then(|| request.clone());
+        // The only POST is the bulk delete. The body of another successful response can be an object's content.
+        let is_deletion = request.method() == Method::POST;
+        let find_rejection = |response: &Response| match is_rejected(response) {
+            true => Some(classify_failure(response)),
+            false => is_deletion.then(|| find_denied_deletion(response)).flatten(),
+        };
         let mut response = self.send_signed_request(request, &credential, max_size).await?;
-        if let Some(request) = request_copy.filter(|_| is_rejected(&response)) {
+        let mut rejection = find_rejection(&response);
+        if let Some((request, error)) = request_copy.zip(rejection.clone()) {
             for previous_credential in previous_credentials {
                 let next_response = self.send_signed_request(request.clone(), &previous_credential, max_size).await?;
-                if is_rejected(&next_response) {
+                if find_rejection(&next_response).is_some() {
                     continue;
                 }
                 if reported.lock().replace(credential.clone()).is_none_or(|reported| reported != credential) {
-                    let (key_id, error) = (&credential.key_id, classify_failure(&response));
+                    let key_id = &credential.key_id;
                     tracing::warn!(key_id, %error, "the new credentials fail; the previous ones stay in use");
                 }
-                (response, credential) = (next_response, previous_credential);
+                (response, credential, rejection) = (next_response, previous_credential, None);
                 break;
             }
         }
-        if response.status().is_success() {
+        if response.status().is_success() && rejection.is_none() {
             self.credentials.record_acceptance(credential);
         }
         blame_failed_renewal(response, newest)
@@ -144,7 +173,10 @@ impl Signer {
         is_optional: bool,
         has_granted: &AtomicBool,
     ) -> Result<(Option<Arc<Session>>, Duration), StoreError> {
-        let request = http::Request::get(format!("{url}?session")).body(HttpRequestBody::empty());
+        // Without the mode, AWS grants read-only keys a read-only session, and the previous keys are not tried.
+        let request = http::Request::get(format!("{url}?session"))
+            .header("x-amz-create-session-mode", "ReadWrite")
+            .body(HttpRequestBody::empty());
         let request = request.map_err(|error| StoreError::Rejected(error.to_string()))?;
         let response = self.send_request(request, MAX_DOCUMENT_SIZE).await?;
         if let Some((session, duration)) = parse_session(&response, SystemTime::now()) {

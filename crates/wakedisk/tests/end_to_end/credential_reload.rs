@@ -69,15 +69,28 @@ async fn host_keeps_its_guests_but_refuses_a_token_without_a_line_ending() {
     let (host, peer) = (fixture.get_host(0), fixture.get_host(1));
     let (attachment, client) = write_unflushed(&fixture, Protocol::Nbd).await;
     host.client().create_disk("forced", DISK_SIZE).await.unwrap();
-    fixture.wake_disk("forced", 0, false).await;
+    let forced_attachment = host.client().wake_disk("forced", &WakeRequest::default()).await.unwrap();
+    let _forced_client = connect_client(&forced_attachment).await;
 
     fs::write(&path, token).unwrap();
-    let (predecessor, successor) = (host.get_process(), host.spawn_successor(&[]).unwrap());
-    assert!(predecessor.wait_for_exit(TIMEOUT).await.unwrap().success());
+    let (predecessor, refused_successor) = (host.get_process(), host.spawn_successor(&[]).unwrap());
+    assert!(!refused_successor.wait_for_exit(TIMEOUT).await.unwrap().success());
+    assert!(refused_successor.read_log_tail().contains("cannot use --token-file"));
+    assert_eq!(client.read(0, DATA.len()).await.unwrap(), DATA);
+    host.client().list_all_disks().await.unwrap();
+
+    predecessor.terminate(TIMEOUT).await.unwrap();
+    let successor = host.spawn_successor(&[]).unwrap();
+    wait_until("the resumption", async || attachment.socket_path.exists() && forced_attachment.socket_path.exists())
+        .await;
+    let client = connect_client(&attachment).await;
     assert_eq!(client.read(0, DATA.len()).await.unwrap(), DATA);
     let error = host.client().list_all_disks().await.unwrap_err();
     assert!(error.kind == ErrorKind::Forbidden && error.message.contains("line ending"), "{error}");
-    wait_until("the report of the truncated file", async || successor.read_log_tail().contains("truncated")).await;
+    wait_until("the report of the truncated file", async || {
+        successor.read_log_tail().contains("refusing the last token")
+    })
+    .await;
 
     // After this takeover, only the host's answer to a probe protects its other disk.
     fixture.wake_disk("forced", 1, true).await;

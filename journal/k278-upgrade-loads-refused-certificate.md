@@ -1,0 +1,15 @@
+# K278: an upgrade loaded TLS files that the running host had refused
+
+Found by an independent test of the operator's tools: with a certificate that was not valid yet, `upgrade` succeeded and no client could
+connect. With a wrong `tls-ca`, the host could reach no peer.
+
+**Cause.** A start only warns of a failed check, since suspended guests may be waiting. A successor did the same.
+
+**Fix.** A successor applies the rule of a reload, and exits before any disk moves. Refusing every failed check would block the upgrades of
+hosts to which a check does not apply, such as a single host with a private authority. A predecessor of 0.3.0 cannot report what it
+uses, so the successor reads the chain from a TLS handshake with the inherited listener, and only if its own files fail a check.
+
+**Limits.** A handshake does not reveal the predecessor's `tls-ca`, so a certificate must chain to a `tls-ca` that is set. Both
+certificates are checked against the successor's `advertise-url`: an upgrade to a name that neither covers only warns.
+
+**Tests.** `leads/upgrade_loads_refused_certificate.py`, also with `--authority`, `--released` and `--private`.
