@@ -14,6 +14,6 @@ waits for the flushes of all others, but for at most 5 s. If the listing fails, 
 
 **Cost.** A stalled operation on one block device delays the suspension of the others by 5 s.
 
-**Limit.** A flush through a dependency that sysfs does not show, and that outlasts those 5 s, still waits for the next process.
+A flush through such a dependency that outlasted those 5 s still waited for the next process, which was [K301](k301-external-journal-blocks-stop.md).
 
 **Tests.** `guests/stop_during_resumption_blocks_volume.py` and `guests/stop_during_two_resumptions_blocks_volume.py`.

@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tokio_util::sync::CancellationToken;
 use wakedisk_api::{Attachment, ErrorKind, ExportStatus, Limits, Protocol};
 use wakedisk_block::BlockDevice;
 use wakedisk_engine::{Disk, EngineConfig};
@@ -34,6 +35,8 @@ pub struct Export {
     pub options: SocketOptions,
     socket: Arc<dyn GuestSocket>,
     phase: Mutex<Phase>,
+    /// Cancelled once a close has ended its own flush of the page cache, and no other can begin.
+    is_closed: CancellationToken,
     /// Each flush of the page cache that runs outside the disk's lock shares it.
     pub page_cache_lock: Arc<tokio::sync::RwLock<()>>,
 }
@@ -48,7 +51,8 @@ impl Export {
         device.has_page_cache = options.protocol == Protocol::BlockDevice;
         let device = Arc::new(device);
         let socket = sockets.bind_socket(device.disk.clone(), device.clone(), options, predecessor).await?;
-        Ok(Self { device, options, socket, phase: Mutex::new(Phase::Serving), page_cache_lock: Arc::default() })
+        let (phase, is_closed) = (Mutex::new(Phase::Serving), CancellationToken::new());
+        Ok(Self { device, options, socket, phase, is_closed, page_cache_lock: Arc::default() })
     }
 
     pub fn disk(&self) -> &Arc<Disk> {
@@ -77,7 +81,14 @@ impl Export {
             self.disk().abandon_attachment().await;
         }
         self.begin_draining(Phase::Closing);
+        self.is_closed.cancel();
         self.socket.clone().close().await;
+    }
+
+    /// Waits until this export is closed and no flush of its page cache runs. The disk's sleep can take longer.
+    pub async fn wait_until_page_cache_closed(&self) {
+        self.is_closed.cancelled().await;
+        drop(self.page_cache_lock.write().await);
     }
 
     /// Like [`Self::close`], but fails if the page cache cannot be flushed and still has its device. The guest then continues.

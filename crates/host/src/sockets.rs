@@ -28,8 +28,15 @@ pub enum DetachedSocket {
     Vhost(DetachedServer<wakedisk_vhost::Session>),
 }
 
-/// The names of the volumes above each host block device.
-pub type VolumeTable = BTreeMap<AttachmentId, BTreeSet<String>>;
+pub type VolumeTable = BTreeMap<AttachmentId, DeviceVolumes>;
+
+/// The volumes that a flush of one host block device writes to.
+pub struct DeviceVolumes {
+    /// A name for each device and btrfs above it, and for each possible external journal of an ext4 on those.
+    pub names: BTreeSet<String>,
+    /// Whether a filesystem above it may also write to any other device.
+    pub has_unknown_members: bool,
+}
 
 /// The sockets of one process, and the resume records that outlive it. Both are named by attachment id.
 #[async_trait]

@@ -1,6 +1,8 @@
 //! Finds the volumes that can span several host block devices.
 
 use std::collections::BTreeSet;
+use std::fs;
+use std::path::Path;
 
 use wakedisk_nbd::KernelDevice;
 
@@ -9,14 +11,18 @@ use super::filesystem::has_writable_filesystem;
 use super::loop_device::{LoopDevice, list_loop_devices};
 use super::volume::Volume;
 use super::{HostDevice, IDENTIFIER_PREFIX};
-use crate::sockets::VolumeTable;
+use crate::sockets::{DeviceVolumes, VolumeTable};
+
+/// Has an entry `DEVICE-INODE` for each internal journal of a mounted ext4, and `DEVICE` for each external one.
+const JOURNAL_DIRECTORY: &str = "/proc/fs/jbd2";
+const EXT4_JOURNAL_INODE: u32 = 8;
 
 /// Covers the devices of every daemon of this machine. Blocks, but opens no device.
 pub fn read_volume_table() -> anyhow::Result<VolumeTable> {
     let (mut table, loop_devices) = (VolumeTable::new(), list_loop_devices()?);
     for device in KernelDevice::list_connected()? {
         let Some(Ok(id)) = device.identifier().strip_prefix(IDENTIFIER_PREFIX).map(str::parse) else { continue };
-        match list_volume_names(&device, &loop_devices) {
+        match read_device_volumes(&device, &loop_devices) {
             // A sleep has removed it since the listing.
             Err(_) if HostDevice::find(id)?.is_none() => {}
             result => drop(table.insert(id, result?)),
@@ -25,8 +31,7 @@ pub fn read_volume_table() -> anyhow::Result<VolumeTable> {
     Ok(table)
 }
 
-/// Returns a name for each device and btrfs that can write to `device`.
-fn list_volume_names(device: &KernelDevice, loop_devices: &[LoopDevice]) -> anyhow::Result<BTreeSet<String>> {
+fn read_device_volumes(device: &KernelDevice, loop_devices: &[LoopDevice]) -> anyhow::Result<DeviceVolumes> {
     let volumes = Volume::list_all(device.get_device_number()?, loop_devices)?;
     let filesystems = volumes.iter().filter_map(|volume| Some(find_btrfs(volume.number)?.display().to_string()));
     let mut names: BTreeSet<_> = volumes.iter().map(|volume| volume.name.clone()).chain(filesystems).collect();
@@ -36,5 +41,26 @@ fn list_volume_names(device: &KernelDevice, loop_devices: &[LoopDevice]) -> anyh
             names.insert(loop_device.sysfs_path.display().to_string());
         }
     }
-    Ok(names)
+    let mut has_unknown_members = false;
+    for volume in volumes.iter().filter(|volume| may_have_unknown_members(volume)) {
+        has_unknown_members = true;
+        // Linux does not show which filesystem an external journal belongs to.
+        if Path::new("/sys/fs/ext4").join(&volume.name).exists() {
+            names.extend(list_external_journals());
+        }
+    }
+    Ok(DeviceVolumes { names, has_unknown_members })
+}
+
+/// Returns whether `volume` has a filesystem that may write to a device which sysfs does not show, such as an XFS's `logdev`.
+fn may_have_unknown_members(volume: &Volume) -> bool {
+    let has_internal_journal = Path::new(&format!("{JOURNAL_DIRECTORY}/{}-{EXT4_JOURNAL_INODE}", volume.name)).exists();
+    !has_internal_journal && find_btrfs(volume.number).is_none() && has_writable_filesystem(volume).unwrap_or(true)
+}
+
+/// Returns the names of the devices that are the external journal of a mounted ext4.
+fn list_external_journals() -> impl Iterator<Item = String> {
+    let entries = fs::read_dir(JOURNAL_DIRECTORY).into_iter().flatten().flatten();
+    let names = entries.filter_map(|entry| entry.file_name().into_string().ok());
+    names.filter(|name| Path::new("/sys/class/block").join(name).exists())
 }
