@@ -1,6 +1,6 @@
 //! The API's tokens and TLS files, which a running host reads again when they change.
 
-use std::net::SocketAddr;
+use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,6 +11,7 @@ use tokio::signal::unix::Signal;
 use wakedisk_api::{TOKEN_VARIABLE, read_token_variable, validate_token};
 
 use crate::daemon::Daemon;
+use crate::handover::Resources;
 use crate::settings::Settings;
 use crate::tls::{Problems, TlsFiles, read_text_file, refuse_new_problems};
 use crate::tokens::{AcceptedTokens, Principal, TokenTable, parse_initial_token_file};
@@ -36,9 +37,13 @@ impl Credentials {
     }
 
     /// Fails for files that a reload would refuse. Unlike a start, a replacement can fail without delaying a guest.
-    /// The predecessor listens at `previous_address`, and this process advertises `api_url`.
-    pub async fn check_replacement(&self, previous_address: SocketAddr, api_url: String) -> anyhow::Result<()> {
+    /// This process advertises `api_url`.
+    pub async fn check_replacement(&self, predecessor: &Resources, api_url: String) -> anyhow::Result<()> {
         self.tokens.check_completeness().context("cannot use --token-file")?;
+        if let (Some(host_tokens), Some(Ok(text))) = (&predecessor.host_tokens, &self.token_file) {
+            AcceptedTokens::new(host_tokens.clone()).reload_table(text).context("cannot use --token-file")?;
+        }
+        let previous_address = predecessor.api_listener.duplicate::<TcpListener>()?.local_addr()?;
         let files = self.tls_files.clone();
         tokio::task::spawn_blocking(move || files.check_replacement(previous_address, &api_url)).await?
     }

@@ -33,6 +33,7 @@ use crate::routes::RequestGate;
 use crate::settings::Settings;
 use crate::signals::{ABORT_MESSAGE, TerminationSignals, get_forwarded_signal};
 use crate::socket_directory::SocketDirectory;
+use crate::tokens::AcceptedTokens;
 use crate::unix_sockets::UnixSockets;
 use crate::{restart, routes};
 
@@ -78,8 +79,7 @@ pub async fn run(args: HostArgs) -> anyhow::Result<()> {
     let address = listener.local_addr()?;
     settings.check_token_protection(address)?;
     if let Some(resources) = inherited {
-        let previous_address = resources.api_listener.duplicate::<TcpListener>()?.local_addr()?;
-        let result = credentials.check_replacement(previous_address, settings.get_advertised_url(address)?).await;
+        let result = credentials.check_replacement(resources, settings.get_advertised_url(address)?).await;
         result.context("cannot replace the running host")?;
     }
     // The heads of the disks that the predecessor still serves name its address, which it stops serving.
@@ -91,9 +91,8 @@ pub async fn run(args: HostArgs) -> anyhow::Result<()> {
         result.context("cannot serve the previous address while disks move; change only --listen in this upgrade")?;
     }
 
-    let token = tokens.get_host_token();
     let (daemon, shared) = tokio::select! {
-        result = start_daemon(&settings, &listener, &token, inherited) => result?,
+        result = start_daemon(&settings, &listener, &tokens, inherited) => result?,
         name = signals.receive() => bail!("interrupted by {name} during start-up"),
     };
     tokio::spawn(credentials.reload_on_change(daemon.clone(), settings.clone(), hangup));
@@ -262,7 +261,7 @@ fn announce_readiness(daemon: &Daemon, gate: &RequestGate, url: &str) {
 async fn start_daemon(
     settings: &Settings,
     listener: &TcpListener,
-    token: &str,
+    tokens: &Arc<AcceptedTokens>,
     inherited: Option<&Resources>,
 ) -> anyhow::Result<(Arc<Daemon>, SharedResources)> {
     let address = listener.local_addr()?;
@@ -295,6 +294,7 @@ async fn start_daemon(
         cache: cache.clone(),
         cache_storage,
         backend: backend.clone(),
+        tokens: tokens.clone(),
     };
 
     let config = DaemonConfig {
@@ -310,7 +310,7 @@ async fn start_daemon(
     let dependencies =
         DaemonDependencies { backend, log_store_connector, cache, environment, sockets, transport: None };
     loop {
-        let result = Daemon::start(config.clone(), token, dependencies.clone()).await;
+        let result = Daemon::start(config.clone(), &tokens.get_host_token(), dependencies.clone()).await;
         // The predecessor uses the same store, so it is configured correctly.
         if result.is_ok() || inherited.is_none() || !wait_for_store(&dependencies).await {
             return result.map(|daemon| (daemon, shared));

@@ -133,21 +133,20 @@ fn find_ambiguous_entry<'a>(text: &str, table: &'a TokenTable) -> Option<&'a (St
 }
 
 /// Like [`parse_token_file`], but an entry that may be truncated gets [`Principal::Incomplete`]. A host that refused to
-/// start would leave its suspended guests waiting.
+/// start would leave its suspended guests waiting. The only token of the scope `host` keeps it, since hosts need one.
 pub(crate) fn parse_initial_token_file(text: &str) -> anyhow::Result<TokenTable> {
     let mut table = parse_token_file(text)?;
     if find_ambiguous_entry(text, &table).is_some()
-        && let Some((_, principal)) = table.last_mut()
+        && let Some(((_, principal), earlier_entries)) = table.split_last_mut()
+        && find_host_token(earlier_entries).is_some()
     {
         *principal = Principal::Incomplete { is_host: *principal == Principal::Host };
     }
     Ok(table)
 }
 
-fn find_host_token(table: &TokenTable) -> Option<&str> {
-    let is_host =
-        |principal: &Principal| matches!(principal, Principal::Host | Principal::Incomplete { is_host: true });
-    table.iter().find(|(_, principal)| is_host(principal)).map(|(token, _)| token.as_str())
+fn find_host_token(table: &[(String, Principal)]) -> Option<&str> {
+    table.iter().find(|(_, principal)| *principal == Principal::Host).map(|(token, _)| token.as_str())
 }
 
 /// The tokens that this host accepts. [`find_host_token`] finds one of them.
@@ -185,6 +184,11 @@ impl AcceptedTokens {
         let table = self.0.read();
         let entry = table.iter().find(|(expected, _)| token.as_bytes().ct_eq(expected.as_bytes()).into());
         entry.map(|(_, principal)| principal.clone())
+    }
+
+    pub(crate) fn list_host_tokens(&self) -> Vec<String> {
+        let table = self.0.read();
+        table.iter().filter(|(_, principal)| *principal == Principal::Host).map(|(token, _)| token.clone()).collect()
     }
 
     /// Returns the token that this host sends to other hosts.
@@ -232,7 +236,7 @@ mod tests {
     }
 
     #[test]
-    fn truncated_file_grants_nothing_at_start_that_the_complete_file_does_not() {
+    fn truncated_file_grants_nothing_new_at_start_except_to_its_only_host_token() {
         for text in [
             "####\nfirst host\nsecond prefix=team-a. fork-from=base- # team A\nthird metrics\n",
             "first prefix=team-a.\r\nsecond\r\nthird admin\r\n",
@@ -241,6 +245,11 @@ mod tests {
             for length in 0..text.len() {
                 let Ok(mut table) = parse_initial_token_file(&text[..length]) else { continue };
                 assert!(find_host_token(&table).is_some(), "length={length}");
+                // Such a prefix is also a complete file whose only host token lacks a line ending (K220).
+                let is_only_host_token_last = find_host_token(&table[..table.len() - 1]).is_none();
+                if is_only_host_token_last {
+                    table.pop();
+                }
                 table.retain(|(_, principal)| !matches!(principal, Principal::Incomplete { .. }));
                 assert!(complete_table.starts_with(&table), "length={length} table={table:?}");
             }
@@ -250,6 +259,13 @@ mod tests {
     #[test]
     fn unterminated_line_that_only_a_comment_can_extend_keeps_its_scope() {
         for text in ["a host", "a\nb admin", "a\nb prefix=b # comment", "a # comment", "a\n# comment", "a\n "] {
+            assert_eq!(parse_initial_token_file(text).unwrap(), parse_token_file(text).unwrap(), "{text:?}");
+        }
+    }
+
+    #[test]
+    fn only_host_token_needs_no_line_ending_at_start() {
+        for text in ["a", "#a", "#a\n", "# comment\na", "a metrics\nb"] {
             assert_eq!(parse_initial_token_file(text).unwrap(), parse_token_file(text).unwrap(), "{text:?}");
         }
     }

@@ -18,7 +18,7 @@ mkdir -p /mnt/data
 mount -t ext4 -o "commit=3600,journal_path=$journal_device" "$data_device" /mnt/data
 kill "$host_pid"
 wait "$host_pid"
-record_path=$(find /tmp /run -type f -name "${journal_device##*/}*" | xargs grep -l '"store":"')
+record_path=$(find /tmp -type f -name "${journal_device##*/}*" | xargs grep -l '"store":"')
 [ "$IS_CONTROL" = 1 ] || sed -i 's/"store":"/&other-/' "$record_path"
 start_host 1
 wait_until sh -c "test \$(grep -c 'disk is awake' /tmp/host-1.log) = $((3 + IS_CONTROL))"

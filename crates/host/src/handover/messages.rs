@@ -43,6 +43,9 @@ pub struct Resources {
     /// The credentials file may no longer have them. Release 0.3.0 sends none.
     #[serde(default)]
     pub accepted_keys: Vec<AccessKey>,
+    /// The API tokens of the scope `host`. Release 0.3.0 sends none, but loads every valid token file.
+    #[serde(default)]
+    pub host_tokens: Option<Vec<String>>,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -38,6 +38,7 @@ use crate::config_file::REPLACE_FLAG;
 use crate::error::{HostError, HostResult};
 use crate::export::{Export, Phase};
 use crate::exports::Exports;
+use crate::tokens::AcceptedTokens;
 use crate::unix_sockets::UnixSockets;
 
 /// Bounds the uploads that compete with those for which a paused guest waits.
@@ -58,6 +59,7 @@ pub struct SharedResources {
     pub cache: Arc<Cache>,
     pub cache_storage: Arc<FileStorage>,
     pub backend: Arc<S3Backend>,
+    pub tokens: Arc<AcceptedTokens>,
 }
 
 pub struct ControlSocket {
@@ -225,7 +227,8 @@ impl ControlSocket {
     }
 
     async fn share_resources(&self) -> anyhow::Result<Resources> {
-        let SharedResources { sockets, api_listener, api_address, cache, cache_storage, backend } = &self.resources;
+        let SharedResources { sockets, api_listener, api_address, cache, cache_storage, backend, tokens } =
+            &self.resources;
         // No descriptor has this nonce, so only the process that is told it restores the cache.
         let log_id = self.exports.engine.get_receiving_log().await.id().into();
         let (version, cache, storage) =
@@ -243,6 +246,7 @@ impl ControlSocket {
             api_address: api_address.clone(),
             cache_version: (version.log_id, version.nonce),
             accepted_keys: backend.get_accepted_keys(),
+            host_tokens: Some(tokens.list_host_tokens()),
         })
     }
 

@@ -72,7 +72,7 @@ async fn host_keeps_its_guests_but_refuses_a_token_without_a_line_ending() {
     let forced_attachment = host.client().wake_disk("forced", &WakeRequest::default()).await.unwrap();
     let _forced_client = connect_client(&forced_attachment).await;
 
-    fs::write(&path, token).unwrap();
+    fs::write(&path, format!("other\n{token}")).unwrap();
     let (predecessor, refused_successor) = (host.get_process(), host.spawn_successor(&[]).unwrap());
     assert!(!refused_successor.wait_for_exit(TIMEOUT).await.unwrap().success());
     assert!(refused_successor.read_log_tail().contains("cannot use --token-file"));
@@ -105,6 +105,35 @@ async fn host_keeps_its_guests_but_refuses_a_token_without_a_line_ending() {
     assert_eq!(host.client().get_host().await.unwrap_err().kind, ErrorKind::Forbidden);
     replace_file(&path, token);
     wait_until("the reload", async || host.client().list_all_disks().await.is_ok()).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn only_token_without_a_line_ending_works_after_a_start_an_upgrade_and_a_restart() {
+    let fixture = Fixture::start(StoreKind::DevStore, 0).await;
+    let (path, token) = (fixture.cluster.directory().join("tokens"), fixture.cluster.token());
+    fs::write(&path, token).unwrap();
+    fixture.cluster.add_host(&["--token-file", path.to_str().unwrap()]).await.unwrap();
+    let host = fixture.get_host(0);
+    let (attachment, client) = write_unflushed(&fixture, Protocol::Nbd).await;
+    let predecessor = host.get_process();
+
+    fs::write(&path, &token[..token.len() - 1]).unwrap();
+    let refused_successor = host.spawn_successor(&[]).unwrap();
+    assert!(!refused_successor.wait_for_exit(TIMEOUT).await.unwrap().success());
+    assert!(refused_successor.read_log_tail().contains("may be truncated"));
+    host.client().list_all_disks().await.unwrap();
+
+    fs::write(&path, token).unwrap();
+    let successor = host.spawn_successor(&[]).unwrap();
+    assert!(predecessor.wait_for_exit(TIMEOUT).await.unwrap().success());
+    assert_eq!(client.read(0, DATA.len()).await.unwrap(), DATA);
+    host.client().list_all_disks().await.unwrap();
+    drop(client);
+
+    successor.terminate(TIMEOUT).await.unwrap();
+    let _process = host.spawn_successor(&[]).unwrap();
+    wait_until("the resumption", async || attachment.socket_path.exists()).await;
+    host.client().list_all_disks().await.unwrap();
 }
 
 #[tokio::test]
