@@ -23,14 +23,22 @@ pass before its fault.
 A copy that had the host's last heartbeat still passed for the original. The host slept its disk there and truncated its log, and
 the original's disk failed with `damaged`.
 
-**Fix.** A copy that is made with PUT or CopyObject has new modification times. `hosts/<log id>` is now create-only, and a host with log
-stores reads its `Last-Modified` before it opens a lane group, publishes that, and reads it again after each heartbeat. Truncation of the log
+**Failed attempt, since reverted.** A copy that is made with PUT or CopyObject has new modification times. In this design, a host with log
+stores creates `hosts/<log id>` once, reads its `Last-Modified` before it opens a lane group, publishes that, and reads it again after each heartbeat. Truncation of the log
 stores and the clean-up at a stop wait for such a read. If the time differs, the host abandons the log, as after a failed heartbeat, so a
 deliberate migration keeps its guests and leaves one log's records. A witness compares the time of the other log's marker after the
 binding, and that of its own before it deletes. Equal times allow no deletion that was forbidden before.
 
-**Cost.** With log stores, one GET for each heartbeat, which no flush waits for, and one each at a start and a stop. Two for each new pair
-of logs. A tool that rewrites or deletes the markers in place makes each such host open a new log, and leaks the old one's records.
+An independent test showed that this protected only a host whose guests were idle, and added two bugs:
+
+- A guest that flushes before the next heartbeat sends a commit or a pack to the copy, and its next commit in the shared log stores
+  depends on that. The original's takeover then fails with `damaged`, also with an outdated copy. Only a check in each flush could
+  prevent that, and it would make each flush wait for the main bucket.
+- `Last-Modified` has a resolution of a second, so a mirror that copies the marker at once passes.
+- A silent partition with `hosts/` stopped truncation and blocked a stop (K307).
+- A rewritten or deleted marker made each host open a new log, and leak the old one's records (K308).
+
+Tag 36 of the descriptor held that time in no release.
 
 | Rejected | Reason |
 |---|---|
@@ -39,13 +47,9 @@ of logs. A tool that rewrites or deletes the markers in place makes each such ho
 | Stop truncating after a pause | Each pause would leak a log, and replication needs no pause |
 | `x-amz-replication-status` and version ids | Replication keeps the ids, and a filesystem snapshot keeps both |
 
-**Remainder.** No fix exists for a copy that keeps the times. Pause a host, and copy the main bucket with all its metadata. In history A the
+**Still open.** No fix exists for a copy that keeps the times. Pause a host, and copy the main bucket with all its metadata. In history A the
 host continues on the original, and the copy is discarded. In history B its address now reaches the copy, and the original is kept. The host gets
 the same response to every request in both, from the log stores too, and the unused bucket sends nothing. In A it must delete its
 checkpointed records, or every pause would leak them, and a purge would erase nothing. So it deletes them in B.
-`fencing/host_on_exact_copy_deletes_records.py` is an expected failure, and the model has the counterexample.
 
-Flushes between the move and the next heartbeat also reach the original's lanes. If they need a pack that only the copy has, the original's disk
-is `damaged`, as with an outdated copy. Hosts of 0.3.0 lack all these rules.
-
-**Tests.** `fencing/host_on_current_copy_deletes_records.py` and `rules::zonal::current_copies`.
+**Tests.** `fencing/host_on_current_copy_deletes_records.py` and `fencing/flush_on_copy_damages_original.py` are expected failures.

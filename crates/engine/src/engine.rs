@@ -262,14 +262,12 @@ impl Engine {
         let disks = self.get_open_disks();
         let results = futures::future::join_all(disks.iter().map(|disk| self.sleep_disk(disk.name()))).await;
         self.close_lane_groups().await;
-        let log = self.logs.wait_for_active().await;
+        let log_id = self.logs.wait_for_active().await.id;
         self.logs.begin_retirement();
-        // The takeover's clean-up deletes the marker that this reads.
-        let (log_id, is_original_bucket) = (log.id, log.confirm_original_bucket().await);
         let descriptor =
             self.recoverer.start_takeover(TakeoverRequest::new(log_id, Goal::Recover)).wait_for_result().await?;
         // Deleting is slow after throttling, and guests wait for a restart. The log's watchers finish what is left.
-        let clean_up = self.recoverer.clean_up_own_log(log_id, &descriptor, is_original_bucket);
+        let clean_up = self.recoverer.clean_up_own_log(log_id, &descriptor);
         let save_cache = saved_cache::save_cache(&self.fetcher, log_id, &descriptor);
         _ = tokio::join!(save_cache, tokio::time::timeout(CLEAN_UP_TIMEOUT, clean_up));
         self.supervisor.stop_tasks();

@@ -81,8 +81,6 @@ pub struct LogDescriptor {
     pub claim: Option<Claim>,
     /// The log became `Recovered` without a replay, so it has released no disk. Releases before 0.4.0 ignore it.
     pub is_abandoned: bool,
-    /// With lane groups, the Unix second at which the original bucket stored the log's marker. Releases before 0.4.0 drop it.
-    pub marker_time: Option<u64>,
 }
 
 impl LogDescriptor {

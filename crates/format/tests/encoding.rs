@@ -149,7 +149,6 @@ fn log_objects_round_trip_and_refuse_newer_versions() {
             other_evicted_attachments,
             head_generations: head_generations.clone(),
             is_gc_disabled: true,
-            marker_time: Some(1 << 31),
             is_abandoned: matches!(descriptor.state, LogState::Recovered(_)),
             ..descriptor
         });

@@ -1,16 +1,14 @@
-//! The deletion of a truncated or recovered log's records from the log stores, which a copy of the main bucket shares.
+//! The deletion of a recovered log's records from the log stores, which a copy of the main bucket shares.
 //!
 //! Host 0 has written the records, and host 1 watches it. Each may be paused, taken over in either bucket, and moved to
 //! the copy without noticing. Host 1 may also start on the copy.
 
 use stateright::{Model, Property};
 
-pub const RECORDS_ARE_KEPT: &str = "no record is deleted before the original has truncated or recovered its log";
+pub const RECORDS_ARE_KEPT: &str = "no record is deleted before the original has recovered its log";
 
 const HOST_COUNT: usize = 2;
 const MAX_HEARTBEAT_COUNT: u8 = 3;
-/// The heartbeat of host 0 whose floors pass the records.
-const TRUNCATING_HEARTBEAT_COUNT: u8 = MAX_HEARTBEAT_COUNT;
 const ORIGINAL: usize = 0;
 const COPY: usize = 1;
 
@@ -21,12 +19,6 @@ pub enum Rule {
     HeartbeatAfterRecovery,
     /// A binding makes a witness only once that has seen a later heartbeat of the log in its own bucket.
     ObserveHeartbeatAfterBinding,
-    /// A host truncates its log stores only if its marker has its first modification time after the heartbeat.
-    CheckMarkerBeforeTruncation,
-    /// A binding makes a witness only if the log's marker has the modification time that its descriptor names.
-    CheckMarkerAfterBinding,
-    /// A witness deletes the records only if its own marker still has the modification time that it had then.
-    CheckMarkerAfterRecovery,
 }
 
 /// The bounds of one scenario.
@@ -34,8 +26,6 @@ pub enum Rule {
 pub struct WitnessModel {
     /// A host is moved only to a copy that lacks its last successful heartbeat.
     pub is_copy_outdated: bool,
-    /// The copy has the original's modification times.
-    pub are_times_copied: bool,
     pub removed_rule: Option<Rule>,
 }
 
@@ -66,9 +56,6 @@ pub struct State {
     /// The `heartbeat_count` of host 0 that the watcher has first read after the binding.
     count_after_binding: Option<u8>,
     has_observed_heartbeat: bool,
-    /// The bucket in which the watcher has read its own marker, and the one of host 0 after that.
-    marker_bucket: Option<usize>,
-    is_binding_confirmed: bool,
     /// The watcher's own `heartbeat_count` when it read the `Recovered` descriptor of host 0.
     count_at_recovery: Option<u8>,
     are_records_deleted: bool,
@@ -85,20 +72,13 @@ pub enum Action {
     StartWatcherOnCopy,
     Bind,
     ReadActiveDescriptor,
-    ReadOwnMarker,
-    ReadOtherMarker,
     ReadRecoveredDescriptor,
     DeleteRecords,
-    TruncateLog,
 }
 
 impl WitnessModel {
     fn has_rule(&self, rule: Rule) -> bool {
         self.removed_rule != Some(rule)
-    }
-
-    fn check_marker_time(&self, rule: Rule, bucket: usize, expected_bucket: usize) -> Option<()> {
-        (bucket == expected_bucket || self.are_times_copied || !self.has_rule(rule)).then_some(())
     }
 }
 
@@ -117,11 +97,8 @@ impl Model for WitnessModel {
             StartWatcherOnCopy,
             Bind,
             ReadActiveDescriptor,
-            ReadOwnMarker,
-            ReadOtherMarker,
             ReadRecoveredDescriptor,
             DeleteRecords,
-            TruncateLog,
         ]);
         for host in 0..HOST_COUNT {
             actions.extend([false, true].map(|is_confirmed| Heartbeat { host, is_confirmed }));
@@ -168,20 +145,10 @@ impl Model for WitnessModel {
                 let count = descriptors[watcher.bucket][0].heartbeat_count;
                 state.has_observed_heartbeat |= count > *state.count_after_binding.get_or_insert(count);
             }
-            Action::ReadOwnMarker if state.is_bound => _ = state.marker_bucket.get_or_insert(watcher.bucket),
-            Action::ReadOtherMarker if state.marker_bucket.is_some() => {
-                self.check_marker_time(Rule::CheckMarkerAfterBinding, watcher.bucket, ORIGINAL)?;
-                state.is_binding_confirmed = true;
-            }
-            Action::TruncateLog if owner.heartbeat_count == TRUNCATING_HEARTBEAT_COUNT => {
-                self.check_marker_time(Rule::CheckMarkerBeforeTruncation, owner.bucket, ORIGINAL)?;
-                state.are_records_deleted = true;
-            }
             Action::ReadRecoveredDescriptor if descriptors[watcher.bucket][0].is_recovered => {
                 state.count_at_recovery.get_or_insert(watcher.heartbeat_count);
             }
-            Action::DeleteRecords if state.is_binding_confirmed => {
-                self.check_marker_time(Rule::CheckMarkerAfterRecovery, watcher.bucket, state.marker_bucket?)?;
+            Action::DeleteRecords if state.is_bound => {
                 let has_heartbeat = watcher.heartbeat_count > state.count_at_recovery?;
                 (has_heartbeat || !self.has_rule(Rule::HeartbeatAfterRecovery)).then_some(())?;
                 (state.has_observed_heartbeat || !self.has_rule(Rule::ObserveHeartbeatAfterBinding)).then_some(())?;
@@ -195,17 +162,9 @@ impl Model for WitnessModel {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::<Self>::always(RECORDS_ARE_KEPT, |_, state| {
-                let original = state.descriptors[ORIGINAL][0];
-                !state.are_records_deleted
-                    || original.is_recovered
-                    || original.heartbeat_count == TRUNCATING_HEARTBEAT_COUNT
+                !state.are_records_deleted || state.descriptors[ORIGINAL][0].is_recovered
             }),
-            Property::<Self>::sometimes("the watcher deletes the records", |_, state| {
-                state.are_records_deleted && state.hosts[0].heartbeat_count < TRUNCATING_HEARTBEAT_COUNT
-            }),
-            Property::<Self>::sometimes("host 0 truncates its log", |_, state| {
-                state.are_records_deleted && !state.is_bound
-            }),
+            Property::<Self>::sometimes("the watcher deletes the records", |_, state| state.are_records_deleted),
         ]
     }
 }

@@ -262,9 +262,6 @@ fn maps_each_rule_of_witness_to_an_engine_test() {
         witness;
         HeartbeatAfterRecovery: "rules::zonal::running_host_keeps_the_records_after_its_bucket_was_replaced_by_a_backup",
         ObserveHeartbeatAfterBinding: "rules::zonal::host_that_is_moved_to_an_outdated_copy_makes_no_witness_there",
-        CheckMarkerBeforeTruncation: "rules::zonal::current_copies::host_on_a_current_copy_deletes_no_record",
-        CheckMarkerAfterBinding: "rules::zonal::current_copies::watcher_that_starts_on_a_current_copy_is_no_witness",
-        CheckMarkerAfterRecovery: "rules::zonal::current_copies::witness_that_is_moved_to_a_current_copy_deletes_no_record",
     }
 }
 

@@ -4,9 +4,7 @@ use wakedisk_model::check::{assert_counterexample, assert_properties};
 use wakedisk_model::define_rule_tests;
 use wakedisk_model::witness::{RECORDS_ARE_KEPT, Rule, WitnessModel};
 
-const OUTDATED_COPY: WitnessModel = WitnessModel { is_copy_outdated: true, are_times_copied: true, removed_rule: None };
-const CURRENT_COPY: WitnessModel =
-    WitnessModel { is_copy_outdated: false, are_times_copied: false, removed_rule: None };
+const OUTDATED_COPY: WitnessModel = WitnessModel { is_copy_outdated: true, removed_rule: None };
 
 #[test]
 fn verifies_hosts_that_are_moved_to_an_outdated_copy() {
@@ -14,12 +12,7 @@ fn verifies_hosts_that_are_moved_to_an_outdated_copy() {
 }
 
 #[test]
-fn verifies_hosts_that_are_moved_to_a_copy_with_other_modification_times() {
-    assert_properties(CURRENT_COPY);
-}
-
-#[test]
-fn exact_copy_with_the_last_heartbeat_of_a_host_passes_for_the_original() {
+fn copy_with_the_last_heartbeat_of_a_host_passes_for_the_original() {
     assert_counterexample(WitnessModel { is_copy_outdated: false, ..OUTDATED_COPY }, RECORDS_ARE_KEPT);
 }
 
@@ -27,7 +20,4 @@ define_rule_tests! {
     WitnessModel;
     requires_heartbeat_after_recovery: HeartbeatAfterRecovery, OUTDATED_COPY, RECORDS_ARE_KEPT;
     requires_observe_heartbeat_after_binding: ObserveHeartbeatAfterBinding, OUTDATED_COPY, RECORDS_ARE_KEPT;
-    requires_check_marker_before_truncation: CheckMarkerBeforeTruncation, CURRENT_COPY, RECORDS_ARE_KEPT;
-    requires_check_marker_after_binding: CheckMarkerAfterBinding, CURRENT_COPY, RECORDS_ARE_KEPT;
-    requires_check_marker_after_recovery: CheckMarkerAfterRecovery, CURRENT_COPY, RECORDS_ARE_KEPT;
 }

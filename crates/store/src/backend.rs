@@ -99,11 +99,6 @@ pub trait Backend: Send + Sync + 'static {
     /// A `range` that ends beyond the object returns the bytes that exist.
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Object, StoreError>;
 
-    /// Returns the Unix second at which the object was written, or `None` if the store does not report it.
-    async fn get_modification_time(&self, _key: &str) -> Result<Option<u64>, StoreError> {
-        Ok(None)
-    }
-
     /// Stores the concatenation of `body`.
     async fn put(&self, key: &str, body: Vec<Bytes>, condition: PutCondition) -> Result<ETag, StoreError>;
 

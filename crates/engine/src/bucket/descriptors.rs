@@ -139,8 +139,7 @@ impl DescriptorStore {
             if let WriteOutcome::Written(etag) = self.store.create(Class::Control.into(), &key, body).await {
                 self.created_log_ids.lock().insert(log_id);
                 let marker_key = keys::format_log_marker_key(log_id);
-                // The condition keeps a late duplicate from changing the marker's modification time.
-                self.store.create(Class::Control.into(), &marker_key, vec![encode_object(&marker_key, &Marker)]).await;
+                self.store.put_immutable(Class::Control.into(), &marker_key, encode_object(&marker_key, &Marker)).await;
                 return self.observe_descriptor(log_id, descriptor, etag);
             }
         }
@@ -268,29 +267,6 @@ impl DescriptorStore {
             .get(class.into(), &key, None)
             .await
             .is_some_and(|object| object.bytes == encode_object(&key, &Marker))
-    }
-
-    /// Returns the Unix second at which this bucket stored the marker of `log_id`, which most copies do not keep.
-    pub async fn read_marker_time(&self, log_id: LogId) -> Option<u64> {
-        self.store.get_modification_time(Class::Heartbeat.into(), &keys::format_log_marker_key(log_id)).await
-    }
-
-    /// Returns false if `expected` is known, and repeated reads find the marker of `log_id` missing or with another time.
-    pub async fn check_marker_time(&self, log_id: LogId, expected: Option<u64>) -> bool {
-        if expected.is_none() {
-            return true;
-        }
-        let actual = read_until_confirmed(|| self.read_marker_time(log_id), |time| *time == expected).await;
-        if actual != expected {
-            tracing::warn!(
-                log = %log_id,
-                ?actual,
-                ?expected,
-                "the log's marker has another modification time, so the main bucket may be a copy, and records stay in \
-                 the log stores"
-            );
-        }
-        actual == expected
     }
 
     /// Removes `log_id` from the result of [`Self::list_logs`].

@@ -139,10 +139,6 @@ impl Backend for RollbackGuard {
         result
     }
 
-    async fn get_modification_time(&self, key: &str) -> Result<Option<u64>, StoreError> {
-        self.observe_result(self.backend.get_modification_time(key).await)
-    }
-
     async fn put(&self, key: &str, body: Vec<Bytes>, condition: PutCondition) -> Result<ETag, StoreError> {
         let descriptor_body = parse_descriptor_key(key).map(|log_id| (log_id, Bytes::from(body.concat())));
         let sent_at = self.environment.get_boot_time();

@@ -59,10 +59,7 @@ fn prepare_descriptor(writer: &LogWriter, log: &Log, current: &LogDescriptor) ->
     let descriptor = protocol::descriptor::publish_checkpoint_table(descriptor, *log.tables.written.lock());
     // These are read after the floors and the table, so they have every swap on which those rely.
     let descriptor = protocol::descriptor::publish_head_generations(descriptor, log.holders.lock().get_generations());
-    let lane_groups = log.zonal.state.lock().prepare_heartbeat(oldest_needed);
-    let descriptor = protocol::descriptor::publish_lane_groups(descriptor, lane_groups);
-    // It is set before the first group is proposed, and read after the groups.
-    protocol::descriptor::publish_marker_time(descriptor, *log.marker_time.lock())
+    protocol::descriptor::publish_lane_groups(descriptor, log.zonal.state.lock().prepare_heartbeat(oldest_needed))
 }
 
 /// Rule `UseOnlyPublishedGroups`, for the main bucket's lanes too. Truncation learns of a lane before it gets a slot.

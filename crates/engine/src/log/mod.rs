@@ -5,7 +5,6 @@ mod committer;
 mod heartbeat;
 mod holders;
 mod lanes;
-mod origin;
 mod progress;
 mod queue;
 mod truncation;
@@ -79,10 +78,6 @@ pub(crate) struct Log {
     has_work: [Notify; 2],
     /// The newest version of the descriptor that this host is known to have written.
     published: watch::Sender<LogDescriptor>,
-    /// See [`LogDescriptor::marker_time`].
-    marker_time: Mutex<Option<u64>>,
-    /// The newest `swap_count` of `published` after which the marker still had `marker_time`.
-    confirmed_swap_count: watch::Sender<u64>,
     zonal: ZonalLog,
     tables: checkpoint_tables::CheckpointTables,
     /// Learns of each swap of a head before `tables` and `queue` do.
@@ -446,22 +441,13 @@ async fn serve_log(writer: &Arc<LogWriter>, log: &Arc<Log>, stored: StoredDescri
     }
     let zonal_slots = writer.log_stores.iter().enumerate().map(|(index, log_store)| (&log_store.slots, Some(index)));
     let truncations = [(&writer.slots, None)].into_iter().chain(zonal_slots).map(|(slots, store_index)| {
-        let confirmed = store_index.map(|_| log.confirmed_swap_count.subscribe());
-        writer.cleaner.delete_truncated_slots(log.id, slots, store_index, log.published.subscribe(), confirmed)
+        writer.cleaner.delete_truncated_slots(log.id, slots, store_index, log.published.subscribe())
     });
-    let use_log_stores = async {
-        origin::record_marker_time(writer, log).await;
-        tokio::select! {
-            biased;
-            () = origin::confirm_heartbeats(log) => {}
-            () = zonal::membership::maintain_groups(writer, log) => {}
-        }
-    };
     tokio::select! {
         biased;
         () = log.wait_until_sealed() => {}
         () = heartbeat::run_heartbeats(writer, log, stored) => {}
-        () = use_log_stores, if !writer.log_stores.is_empty() => {}
+        () = zonal::membership::maintain_groups(writer, log), if !writer.log_stores.is_empty() => {}
         _ = futures::future::join_all(truncations) => {}
     }
 }
@@ -484,8 +470,6 @@ pub(crate) async fn run_logs(writer: Arc<LogWriter>) {
             main_lanes: Mutex::new(Lanes::new(0, config.lane_count)),
             spare_bytes: Mutex::new(TokenBucket::new(spare_bytes_per_second, MAX_SPARE_BYTES)),
             published: watch::Sender::new(stored.descriptor.clone()),
-            marker_time: Mutex::default(),
-            confirmed_swap_count: Default::default(),
             queue: Mutex::new(LogQueue::new(config.log_size_target * MAX_LOG_SIZE_FACTOR)),
             controller: Mutex::new(CommitController::new(config, Instant::now())),
             has_work: Default::default(),

@@ -26,8 +26,6 @@ const SWEEP_INTERVAL: Duration = Duration::from_secs(600);
 
 /// The newest version of a descriptor that its host is known to have written.
 pub(super) type PublishedDescriptor = watch::Receiver<LogDescriptor>;
-/// For a log store, the newest `swap_count` that is known to have been written to the original main bucket.
-type ConfirmedSwapCount = Option<watch::Receiver<u64>>;
 /// By lane number.
 type Floors = BTreeMap<usize, u64>;
 
@@ -59,10 +57,9 @@ impl LogCleaner {
         slots: &SlotStore,
         store_index: Option<usize>,
         published: PublishedDescriptor,
-        confirmed: ConfirmedSwapCount,
     ) {
-        let sweeps = sweep_leftover_slots(log_id, slots, published.clone(), &confirmed);
-        tokio::join!(self.follow_floors(log_id, slots, store_index, &published, &confirmed), sweeps);
+        let sweeps = sweep_leftover_slots(log_id, slots, published.clone());
+        tokio::join!(self.follow_floors(log_id, slots, store_index, &published), sweeps);
     }
 
     async fn follow_floors(
@@ -71,14 +68,12 @@ impl LogCleaner {
         slots: &SlotStore,
         store_index: Option<usize>,
         published: &PublishedDescriptor,
-        confirmed: &ConfirmedSwapCount,
     ) {
         let put_budget = if store_index.is_some() { self.config.log_store_put_budget } else { self.config.put_budget };
         let select_round = |mut next_slots: Floors| async move {
             self.wait_for_round().await;
             let floors = collect_floors(&published.borrow(), |is_zonal| is_zonal == store_index.is_some());
             let round = select_slots(&mut next_slots, &floors, get_max_round_size(put_budget));
-            wait_for_confirmation(published, confirmed).await;
             Some((round, next_slots))
         };
         slots.delete_slot_rounds(log_id, stream::unfold(Floors::new(), select_round).boxed()).await;
@@ -86,14 +81,6 @@ impl LogCleaner {
 
     async fn wait_for_round(&self) {
         sleep(self.environment.add_jitter(ROUND_INTERVAL * 4 / 3)).await;
-    }
-}
-
-/// Rule `CheckMarkerBeforeTruncation`. Returns once the current version of `published` is confirmed.
-async fn wait_for_confirmation(published: &PublishedDescriptor, confirmed: &ConfirmedSwapCount) {
-    let swap_count = published.borrow().swap_count;
-    if let Some(mut confirmed) = confirmed.clone() {
-        confirmed.wait_for(|count| *count >= swap_count).await.expect("the log holds the sender");
     }
 }
 
@@ -111,12 +98,7 @@ fn collect_floors(descriptor: &LogDescriptor, is_selected: impl Fn(bool) -> bool
 
 /// Lists and deletes the slots of dropped lane groups, and the duplicates of PUTs that arrived after their slot was
 /// deleted. It keeps the lanes of all buckets, because two addresses can reach the same one.
-async fn sweep_leftover_slots(
-    log_id: LogId,
-    slots: &SlotStore,
-    mut published: PublishedDescriptor,
-    confirmed: &ConfirmedSwapCount,
-) {
+async fn sweep_leftover_slots(log_id: LogId, slots: &SlotStore, mut published: PublishedDescriptor) {
     let (mut previous_floors, mut swept_floors) = (Floors::new(), Floors::new());
     let (mut group_numbers, mut published_lane_end) = (Vec::new(), 0);
     loop {
@@ -133,7 +115,6 @@ async fn sweep_leftover_slots(
             let mut garbage = slots.list_slots(Class::Gc, log_id, usize::MAX).await;
             let current_floors = collect_floors(&published.borrow(), |_| true);
             garbage.retain(|id| is_leftover_slot(*id, &previous_floors, &current_floors, published_lane_end));
-            wait_for_confirmation(&published, confirmed).await;
             slots.delete_slots(Class::Gc, log_id, &garbage).await;
         }
         swept_floors = std::mem::replace(&mut previous_floors, floors);

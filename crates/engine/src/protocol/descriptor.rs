@@ -71,12 +71,6 @@ pub(crate) fn publish_lane_groups(current: LogDescriptor, lane_groups: Vec<LaneG
     LogDescriptor { lane_groups, ..current }
 }
 
-/// Part of a heartbeat. Rule `CheckMarkerAfterBinding`.
-pub(crate) fn publish_marker_time(current: LogDescriptor, marker_time: Option<u64>) -> LogDescriptor {
-    assert_eq!(current.state, LogState::Active, "only an active log sets marker_time");
-    LogDescriptor { marker_time, ..current }
-}
-
 /// Part of a heartbeat. Rule `CheckMainEnds`.
 pub(crate) fn publish_main_ends(current: LogDescriptor, ends: Vec<u64>) -> LogDescriptor {
     assert_eq!(current.state, LogState::Active, "only an active log changes the ends of its main lanes");
@@ -152,7 +146,6 @@ pub(crate) fn check_transition(old: &LogDescriptor, new: &LogDescriptor) -> Resu
             allowed.ends.clone_from(&new.ends);
             allowed.head_generations.clone_from(&new.head_generations);
             allowed.checkpoint_table = new.checkpoint_table;
-            allowed.marker_time = old.marker_time.or(new.marker_time);
             for group in &new.lane_groups {
                 let Some(old) = old.lane_groups.iter().find(|old| old.number == group.number) else { continue };
                 let has_same_lanes = old.members == group.members && old.floors.len() == group.floors.len();

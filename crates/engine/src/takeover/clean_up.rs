@@ -31,14 +31,12 @@ impl Recoverer {
         });
     }
 
-    /// Cleans up the log that this host has just retired, without pacing. Rule `CheckMarkerBeforeTruncation`.
-    pub async fn clean_up_own_log(&self, log_id: LogId, descriptor: &LogDescriptor, is_original_bucket: bool) {
+    /// Cleans up the log that this host has just retired, without pacing.
+    pub async fn clean_up_own_log(&self, log_id: LogId, descriptor: &LogDescriptor) {
         let LogState::Recovered(outcome) = &descriptor.state else { return };
         if outcome.damaged_disks.is_empty() {
             self.clean_up_main_bucket(Class::Control, log_id, outcome).await;
-            if is_original_bucket {
-                self.clean_up_log_stores(Class::Control, log_id, descriptor).await;
-            }
+            self.clean_up_log_stores(Class::Control, log_id, descriptor).await;
         }
     }
 

@@ -23,8 +23,8 @@ const READS_PER_HEARTBEAT: u32 = 4;
 pub(super) struct WitnessedLogs {
     /// Maps the log of another host to this host's log in their newest verified binding.
     own_log_ids: Mutex<BTreeMap<LogId, LogId>>,
-    /// The same for the bindings that a heartbeat of the other host has followed, with the time of the own log's marker.
-    confirmed_own_log_ids: Mutex<BTreeMap<LogId, (LogId, Option<u64>)>>,
+    /// The same for the bindings that a heartbeat of the other host has followed.
+    confirmed_own_log_ids: Mutex<BTreeMap<LogId, LogId>>,
     pub has_new_sender: Notify,
 }
 
@@ -63,11 +63,7 @@ impl Recoverer {
             match self.descriptors.read_descriptor(Class::Heartbeat, log_id).await.map(|stored| stored.descriptor) {
                 Ok(other) if other.state != LogState::Active || other.log_stores.is_empty() => break,
                 Ok(other) if other.swap_count > *first_swap_count.get_or_insert(other.swap_count) => {
-                    // Rule `CheckMarkerAfterBinding`. The second read shows that the first one reached the original too.
-                    let own_log = (own_log_id, self.descriptors.read_marker_time(own_log_id).await);
-                    if self.descriptors.check_marker_time(log_id, other.marker_time).await {
-                        self.recoveries.witnessed_logs.confirmed_own_log_ids.lock().insert(log_id, own_log);
-                    }
+                    self.recoveries.witnessed_logs.confirmed_own_log_ids.lock().insert(log_id, own_log_id);
                     break;
                 }
                 Ok(_) => sleep(self.config.heartbeat_interval / READS_PER_HEARTBEAT).await,
@@ -96,18 +92,16 @@ impl Recoverer {
 
     /// Rule `HeartbeatAfterRecovery`. Returns true only if the host of `log_id` used the bucket that this host uses now.
     ///
-    /// The bucket may have been replaced by a copy since the binding. This host's next heartbeat would then fail, unless
-    /// the copy is current. Rule `CheckMarkerAfterRecovery` covers that, unless the copy keeps modification times.
+    /// The bucket may have been replaced by a copy since the binding. This host's next heartbeat would then fail.
     async fn check_witness(&self, log_id: LogId) -> bool {
-        let own_log = self.recoveries.witnessed_logs.confirmed_own_log_ids.lock().get(&log_id).copied();
-        let Some((own_log_id, marker_time)) = own_log else { return false };
+        let Some(own_log_id) = self.recoveries.witnessed_logs.confirmed_own_log_ids.lock().get(&log_id).copied() else {
+            return false;
+        };
         let mut first_swap_count = None;
         while self.logs.get_newest().is_some_and(|log| log.id == own_log_id) {
             match self.descriptors.read_descriptor(Class::Gc, own_log_id).await.map(|stored| stored.descriptor) {
                 Ok(own) if own.state != LogState::Active => break,
-                Ok(own) if own.swap_count > *first_swap_count.get_or_insert(own.swap_count) => {
-                    return self.descriptors.check_marker_time(own_log_id, marker_time).await;
-                }
+                Ok(own) if own.swap_count > *first_swap_count.get_or_insert(own.swap_count) => return true,
                 _ => sleep(self.config.heartbeat_interval).await,
             }
         }

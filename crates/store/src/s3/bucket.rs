@@ -72,20 +72,6 @@ impl Bucket {
         range: Option<&Range<u64>>,
         proofs: Proofs,
     ) -> Result<Object, StoreError> {
-        Ok(self.send_get(key, range, proofs).await?.0)
-    }
-
-    /// Uses a GET, since the response to a HEAD has fewer proofs.
-    pub async fn get_modification_time(&self, key: &str, proofs: Proofs) -> Result<Option<u64>, StoreError> {
-        Ok(super::responses::parse_modification_time(&self.send_get(key, None, proofs).await?.1))
-    }
-
-    async fn send_get(
-        &self,
-        key: &str,
-        range: Option<&Range<u64>>,
-        proofs: Proofs,
-    ) -> Result<(Object, Response), StoreError> {
         let nonce = generate_nonce();
         let parameters = [("response-content-type", proofs.echoes_nonce.then_some(nonce.as_str()))];
         let request = self.build_request(Method::GET, Some(key), &parameters);
@@ -97,8 +83,7 @@ impl Bucket {
             ),
             None => (request.header("x-amz-checksum-mode", "ENABLED"), MAX_OBJECT_SIZE),
         };
-        let response = self.send_request(request, HttpRequestBody::empty(), max_size).await?;
-        Ok((verify_get(&response, key, range, &nonce, proofs)?, response))
+        verify_get(&self.send_request(request, HttpRequestBody::empty(), max_size).await?, key, range, &nonce, proofs)
     }
 
     /// Succeeds only on the cheapest of three proofs that the store gives: it echoes the body's checksum, or the ETag

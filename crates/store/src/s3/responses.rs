@@ -106,12 +106,6 @@ pub(super) fn get_header<'a>(response: &'a Response, name: &str) -> Option<&'a s
     response.headers().get(name)?.to_str().ok()
 }
 
-/// Returns `Last-Modified` in Unix seconds.
-pub(super) fn parse_modification_time(response: &Response) -> Option<u64> {
-    let time = httpdate::parse_http_date(get_header(response, "last-modified")?).ok()?;
-    Some(time.duration_since(std::time::UNIX_EPOCH).ok()?.as_secs())
-}
-
 /// Makes text from the network fit for a log line.
 fn sanitize_text(text: &str) -> String {
     text.chars().filter(|character| !character.is_control()).take(MAX_MESSAGE_LENGTH).collect()

@@ -11,7 +11,6 @@ use wakedisk_format::{
 };
 use wakedisk_sim::{Fault, Method, Zones};
 
-mod current_copies;
 mod last_slots;
 mod mirrors;
 mod proofs;
