@@ -13,14 +13,14 @@ the creation of its head. `fsck` names the pin of a lost successor, also if a ne
 That missed a lost fork without any of these, which left the same objects as an interrupted `create --from`.
 
 **Fix.** A fork creates its pin as pending, and completes it by compare-and-swap before it is acknowledged. Without a head of its owner, GC
-releases only a pin that is pending after that head was read. The flag marks the pending state, so the pins of earlier releases count as
-completed, and those releases read both states. If the host crashes before the completion, a repetition, the first wake or GC
+releases only a pin that is pending after that head was read. The pins of earlier releases are kept like
+completed ones ([K294](k294-unfinished-old-fork-keeps-pin.md)), and those releases read both states. If the host crashes before the completion, a repetition, the first wake or GC
 completes the pin. `fsck` reports a completed pin without a head. The model has five rules for this.
 
 **Cost.** A PUT and a GET in sequence for each fork, and a GET in its first wake. The pin of a fork that was interrupted on an earlier
 release stays until the operator deletes it. Collectors of 0.3.0 still release the pin of a lost head.
 
-**Limit.** A fork that was never acknowledged, woken or seen by GC still counts as interrupted if its head is lost. The model also
+**Limit.** A fork that was never acknowledged, used ([K296](k296-used-fork-keeps-pending-pin.md)) or seen by GC still counts as interrupted if its head is lost. The model also
 showed that a fork which stalls before its head's PUT is not fenced if the head that took its key is lost during that stall, as before.
 
 **Rejected.** A release only on an abort record: a crashed host writes none, so every interrupted fork would keep its snapshot forever.

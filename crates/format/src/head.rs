@@ -78,10 +78,12 @@ pub struct Parent {
 /// The body of a claim on a snapshot.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Pin {
-    /// Where the fork's head has been created. Releases before 0.4.0 also write this before they create it.
+    /// Where the fork's head has been created.
     Fork(DiskKey),
     /// Where the fork's head will be. It becomes [`Self::Fork`] before the creation is acknowledged.
     PendingFork(DiskKey),
+    /// Where the fork's head is, or will be. Releases before 0.4.0 do not record which.
+    UnmarkedFork(DiskKey),
     /// The same in format 1. Its owner never becomes a [`Successor`].
     Format1Fork(DiskKey),
     /// A running export rewrites its pin with a new `nonce`. GC releases a pin that stays unchanged.
@@ -92,13 +94,17 @@ impl Pin {
     /// Returns `None` for the pin of an export.
     pub fn get_fork_key(&self) -> Option<&DiskKey> {
         match self {
-            Self::Fork(key) | Self::PendingFork(key) | Self::Format1Fork(key) => Some(key),
+            Self::Fork(key) | Self::PendingFork(key) | Self::UnmarkedFork(key) | Self::Format1Fork(key) => Some(key),
             Self::Export { .. } => None,
         }
     }
 
     pub fn is_pending(&self) -> bool {
         matches!(self, Self::PendingFork(_))
+    }
+
+    pub fn is_completed(&self) -> bool {
+        matches!(self, Self::Fork(_))
     }
 }
 

@@ -118,6 +118,7 @@ fn heads_and_pins_round_trip_and_refuse_newer_versions() {
     assert_object_round_trip(Head::new_final_tombstone(1.into()));
     assert_object_round_trip(Pin::Fork(create_disk_key()));
     assert_object_round_trip(Pin::PendingFork(create_disk_key()));
+    assert_object_round_trip(Pin::UnmarkedFork(create_disk_key()));
     assert_object_round_trip(Pin::Export { nonce: 0 });
     assert!(Head::new(0.into(), 512).encode(KEY).len() as u64 > FORMAT_1_FINAL_TOMBSTONE_SIZE);
 }

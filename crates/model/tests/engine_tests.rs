@@ -187,6 +187,7 @@ fn maps_each_rule_of_forks_to_an_engine_test() {
         CompareOwnerId: "rules::pins::releases_the_pin_of_a_crashed_fork",
         CompletePinBeforeAcknowledgement: "rules::pins::keeps_the_pin_of_an_unwritten_fork_whose_head_is_lost",
         ConfirmHeadAfterCompletion: "rules::pins::fails_a_fork_whose_head_is_lost_before_its_pin_is_completed",
+        CompletePinBeforeUse: "rules::pins::completes_a_pending_pin_before_each_acknowledged_use",
         CreatePinOnlyIfAbsent: "rules::pins::late_duplicate_of_a_pending_pin_does_not_replace_the_completed_one",
         ReleaseOnlyPendingPins: "rules::pins::keeps_the_pin_of_an_unwritten_fork_whose_head_is_lost",
         RereadPendingPin: "rules::pins::keeps_a_pin_that_is_completed_after_the_collector_has_read_it",

@@ -78,6 +78,7 @@ define_rule_tests! {
     requires_compare_owner_id: CompareOwnerId, RETRIES, SPACE_IS_FREED;
     requires_complete_pin_before_acknowledgement: CompletePinBeforeAcknowledgement, LOST_HEADS, LOST_FORK_IS_RESTORABLE;
     requires_confirm_head_after_completion: ConfirmHeadAfterCompletion, LOST_HEADS, LOST_FORK_IS_RESTORABLE;
+    requires_complete_pin_before_use: CompletePinBeforeUse, LOST_HEADS, LOST_FORK_IS_RESTORABLE;
     requires_create_pin_only_if_absent: CreatePinOnlyIfAbsent, LOST_HEADS, LOST_FORK_IS_RESTORABLE;
     requires_release_only_pending_pins: ReleaseOnlyPendingPins, LOST_HEADS, LOST_FORK_IS_RESTORABLE;
     requires_reread_pending_pin: RereadPendingPin, LOST_HEADS, LOST_FORK_IS_RESTORABLE;

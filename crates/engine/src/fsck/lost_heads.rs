@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::future::ready;
 
 use futures::{StreamExt, stream};
-use wakedisk_format::{DiskId, DiskKey, DiskState, PackId, PackPosition, PinId, Successor, keys};
+use wakedisk_format::{DiskId, DiskState, LogState, PackId, PackPosition, Pin, PinId, Successor, keys};
 use wakedisk_store::MAX_KEYS_PER_REQUEST;
 
 use super::{CONCURRENT_DISK_COUNT, Fsck, REQUESTER};
@@ -48,12 +48,26 @@ impl Fsck {
         stream::iter(successors).map(check_chain).buffered(CONCURRENT_DISK_COUNT).filter_map(ready).collect().await
     }
 
-    /// Returns the pins that GC keeps although they lead to no head of their owner, each with the key that it names.
+    /// Returns whether a host of a release before 0.4.0 is registered. The pin of a fork that it is still creating is
+    /// equal to that of a lost head.
+    async fn has_host_without_pin_completion(&self) -> bool {
+        let is_old_host = |log_id| async move {
+            let Ok(Some(stored)) = self.descriptors.read_listed_descriptor(log_id).await else { return false };
+            stored.descriptor.state == LogState::Active
+                && matches!(stored.descriptor.host_version.as_str(), "0.1.0" | "0.2.0" | "0.3.0")
+        };
+        let log_ids = self.descriptors.list_logs(REQUESTER.class).await;
+        stream::iter(log_ids).map(is_old_host).buffer_unordered(CONCURRENT_DISK_COUNT).any(ready).await
+    }
+
+    /// Returns the pins that GC keeps although they lead to no head of their owner, each with its body.
     /// Skips the owners in `checked_ids`.
-    async fn list_dangling_pins(&self, checked_ids: &BTreeSet<DiskId>) -> Vec<(PinId, DiskKey)> {
+    async fn list_dangling_pins(&self, checked_ids: &BTreeSet<DiskId>) -> Vec<(PinId, Pin)> {
         let objects = self.store.list_all(REQUESTER, "pins/", None).await;
         let mut pins = Vec::from_iter(objects.iter().filter_map(|object| keys::parse_pin_key(&object.key)));
         pins.retain(|pin| !checked_ids.contains(&pin.owner_id));
+        // The hosts are listed first, so the pin of a fork that failed before its host stopped is gone when it is read.
+        let has_old_host = !pins.is_empty() && self.has_host_without_pin_completion().await;
         let select_pin = |pin: PinId| async move {
             let (body, _) = PinStore { store: &self.store, requester: REQUESTER }.read_pin(pin).await.ok()??;
             let key = body.get_fork_key()?;
@@ -61,9 +75,10 @@ impl Fsck {
                 Some(stored) if stored.head.id == pin.owner_id => {
                     self.heads.follow_destinations(REQUESTER, stored).await.ok()?.head.state == DiskState::Moved
                 }
-                stored => !body.is_pending() || stored.is_some_and(|stored| is_replacement_tombstone(&stored.head)),
+                Some(stored) if is_replacement_tombstone(&stored.head) => true,
+                _ => body.is_completed() || !body.is_pending() && !has_old_host,
             };
-            is_dangling.then(|| (pin, key.clone()))
+            is_dangling.then_some((pin, body))
         };
         stream::iter(pins).map(select_pin).buffered(CONCURRENT_DISK_COUNT).filter_map(ready).collect().await
     }
@@ -105,14 +120,17 @@ impl Fsck {
             }
         }
         let lost_pins = pins.into_iter().filter(|(pin, _)| unknown_ids.contains(&pin.owner_id));
-        let describe_pin = |(pin, key)| {
-            format!(
-                "the pin {} belongs to no head; it names {}",
-                PinStore::format_key(pin),
-                HeadStore::format_key(&key)
-            )
+        let describe_pin = |(pin, body): (PinId, Pin)| {
+            let (pin_key, head_key) = (PinStore::format_key(pin), HeadStore::format_key(body.get_fork_key()?));
+            let cause = match body {
+                Pin::UnmarkedFork(_) | Pin::Format1Fork(_) => {
+                    "; either that head is lost, or a release before 0.4.0 did not finish the creation of that fork"
+                }
+                _ => "",
+            };
+            Some(format!("the pin {pin_key} belongs to no head; it names {head_key}{cause}"))
         };
-        let mut problems = Vec::from_iter(lost_pins.map(describe_pin));
+        let mut problems = Vec::from_iter(lost_pins.filter_map(describe_pin));
         for disk_id in unknown_ids {
             if has_confirmed_packs(&self.store, REQUESTER, disk_id).await.unwrap_or(true) {
                 problems.push(format!("the packs in {} belong to no head", keys::format_packs_prefix(disk_id)));

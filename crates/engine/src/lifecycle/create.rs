@@ -68,6 +68,7 @@ impl DiskManager {
             let message = format!("disk {name} already exists with a size of {} bytes", stored.head.size);
             return Err(EngineError::AlreadyExists(message));
         }
+        self.complete_fork(&stored).await?;
         Ok(Creation { disk: self.describe_disk(&stored).await?, already_existed: true })
     }
 

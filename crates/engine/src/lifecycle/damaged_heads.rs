@@ -128,7 +128,11 @@ impl DiskManager {
     async fn retain_pin(&self, owner: DamagedOwner, damaged_keys: &BTreeSet<DiskKey>) -> Result<()> {
         let DamagedOwner { pin, mut body, damaged_key } = owner;
         let pinned_key = match &mut body {
-            Pin::Fork(key) | Pin::PendingFork(key) | Pin::Format1Fork(key) if *key == damaged_key => key,
+            Pin::Fork(key) | Pin::PendingFork(key) | Pin::UnmarkedFork(key) | Pin::Format1Fork(key)
+                if *key == damaged_key =>
+            {
+                key
+            }
             _ => return Ok(()),
         };
         let name = format!("purged-{}", pin.owner_id).parse().expect("letters, digits and '-' are a valid name");

@@ -3,8 +3,8 @@
 //! A fork creates its pin and then confirms that the snapshot is not marked. GC sees the mark and then lists the
 //! pins. One of the two therefore sees the other, and a fork never writes its parent's head.
 //!
-//! The pin is pending until the fork's head exists, and is completed before the creation is acknowledged. GC can
-//! therefore distinguish an interrupted creation from a fork whose head is lost.
+//! The pin is pending until the fork's head exists, and is completed before its creation or any use is acknowledged.
+//! GC can therefore distinguish an interrupted creation from a fork whose head is lost.
 
 use std::time::Duration;
 
@@ -17,6 +17,7 @@ use super::{DiskManager, check_labels};
 use crate::bucket::{HeadStore, PinStore, StoredHead};
 use crate::error::{EngineError, Result};
 use crate::protocol;
+use crate::util::request_scope::check_request_scope;
 
 /// GC deletes the snapshot of an interrupted [`DiskManager::fork_current_content`] after this long. It exceeds the
 /// difference between clocks that the store accepts.
@@ -33,6 +34,11 @@ struct ForkSpecification {
 /// A fork of a release before 0.3.0 has no `parent_snapshot_name` either, but only a restore gives it `inherited_content`.
 fn is_fork_of_current_content(head: &Head) -> bool {
     head.parent_snapshot_name.is_none() && head.inherited_content.is_some_and(|content| content.generation == 0)
+}
+
+/// A wake completes the pin, unless it runs on a release before 0.4.0. GC also keeps the pin of a fork that has a pack.
+pub(super) fn may_have_pending_pin(head: &Head) -> bool {
+    head.parent.is_some() && head.epoch == 0
 }
 
 impl DiskManager {
@@ -139,8 +145,7 @@ impl DiskManager {
                 }
         };
         let existing = self.heads.read_newest_head(requester, name).await?.filter(is_same_fork).ok_or(error)?;
-        self.get_pin_store().complete_parent_pin(&existing.head).await;
-        self.confirm_fork_head(&existing).await?;
+        self.complete_fork(&existing).await?;
         Ok(Creation { disk: self.describe_disk(&existing).await?, already_existed: true })
     }
 
@@ -197,8 +202,7 @@ impl DiskManager {
         let incarnation = match self.free_name(existing.clone()).await? {
             NameState::Free { incarnation } => incarnation,
             NameState::Taken(existing) if is_same_fork(&existing.head) => {
-                self.get_pin_store().complete_parent_pin(&existing.head).await;
-                self.confirm_fork_head(&existing).await?;
+                self.complete_fork(&existing).await?;
                 return Ok(Some((*existing, true)));
             }
             NameState::Taken(_) => return Err(EngineError::AlreadyExists(format!("disk {name} already exists"))),
@@ -224,6 +228,25 @@ impl DiskManager {
             self.get_pin_store().delete_pin(pin).await;
         }
         Ok(None)
+    }
+
+    /// Rule `CompletePinBeforeUse`: completes the pin of `head` if that is a fork whose creation may not have been
+    /// acknowledged. The caller's swap of `head` then confirms that it is not lost.
+    pub(super) async fn complete_pin_before_swap(&self, head: &Head) -> Result<()> {
+        if !may_have_pending_pin(head) {
+            return Ok(());
+        }
+        self.get_pin_store().complete_parent_pin(head).await;
+        check_request_scope(&*self.environment)
+    }
+
+    /// Completes the pin of `stored`, if that is a fork, for a request that succeeds without a swap of that head.
+    pub(super) async fn complete_fork(&self, stored: &StoredHead) -> Result<()> {
+        if stored.head.parent.is_none() {
+            return Ok(());
+        }
+        self.get_pin_store().complete_parent_pin(&stored.head).await;
+        self.confirm_fork_head(stored).await
     }
 
     /// Rule `ConfirmHeadAfterCompletion`: fails if the head `fork` has been lost, since GC may then have released its

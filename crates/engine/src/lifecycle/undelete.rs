@@ -169,6 +169,9 @@ impl DiskManager {
     ) -> Result<Option<StoredHead>> {
         let (requester, key) = (Class::Control.into(), source.key.clone());
         let retained = source.head.clone();
+        // Rule `CompletePinBeforeUse`. The pin names the fork's first key, so it is read even if the fork has been awake.
+        self.get_pin_store().complete_parent_pin(&retained).await;
+        check_request_scope(&*self.environment)?;
         while source.head.state == DiskState::SoftDeleted {
             if source.head.destination.is_some() {
                 // The destination may be that of another request, whose host has crashed.

@@ -303,11 +303,7 @@ impl DiskManager {
             }
             let manifest = Manifest::new(stored.head.manifest.clone());
             let prefetch = WakePrefetch::start(&self.prefetcher, stored.head.id, manifest.clone(), Admission::Queued);
-            // The creation of a fork that has never been awake may not have been acknowledged.
-            if stored.head.epoch == 0 && stored.head.parent.is_some() {
-                self.get_pin_store().complete_parent_pin(&stored.head).await;
-                check_request_scope(&*self.environment)?;
-            }
+            self.complete_pin_before_swap(&stored.head).await?;
 
             let log = self.logs.wait_for_active().await;
             let (mut head, holder) = (stored.head.clone(), log.allocate_holder());

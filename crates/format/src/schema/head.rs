@@ -208,6 +208,8 @@ pub struct PinMessage {
     owner: Option<PinOwner>,
     #[prost(bool, tag = "4")]
     is_pending: bool,
+    #[prost(bool, tag = "5")]
+    is_completed: bool,
 }
 
 #[derive(Clone, PartialEq, prost::Oneof)]
@@ -223,17 +225,18 @@ enum PinOwner {
 impl Wire<PinMessage> for Pin {
     fn to_wire(&self) -> PinMessage {
         let owner = match self {
-            Self::Fork(key) | Self::PendingFork(key) => PinOwner::Fork(key.to_wire()),
+            Self::Fork(key) | Self::PendingFork(key) | Self::UnmarkedFork(key) => PinOwner::Fork(key.to_wire()),
             Self::Format1Fork(key) => PinOwner::Format1Fork(key.to_wire()),
             Self::Export { nonce } => PinOwner::ExportNonce(*nonce),
         };
-        PinMessage { owner: Some(owner), is_pending: self.is_pending() }
+        PinMessage { owner: Some(owner), is_pending: self.is_pending(), is_completed: self.is_completed() }
     }
 
     fn from_wire(message: PinMessage) -> Result<Self, FormatError> {
         Ok(match require_field(message.owner)? {
             PinOwner::Fork(key) if message.is_pending => Self::PendingFork(convert_field("fork", key)?),
-            PinOwner::Fork(key) => Self::Fork(convert_field("fork", key)?),
+            PinOwner::Fork(key) if message.is_completed => Self::Fork(convert_field("fork", key)?),
+            PinOwner::Fork(key) => Self::UnmarkedFork(convert_field("fork", key)?),
             PinOwner::Format1Fork(key) => Self::Format1Fork(convert_field("format_1_fork", key)?),
             PinOwner::ExportNonce(nonce) => Self::Export { nonce },
         })

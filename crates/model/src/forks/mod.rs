@@ -88,6 +88,12 @@ impl ForkModel {
     /// Returns `None` if `command` is refused or exceeds a bound.
     fn apply_command(&self, state: &mut State, key: u8, command: Command) -> Option<()> {
         let head = state.heads[usize::from(key)].as_mut()?;
+        if self.has_head_loss && head.parent_key.is_some() && command != Command::DeleteDisk {
+            // `ForkStep::CompletePin` stands for the completion by any request.
+            let disk = head.disk?;
+            (state.pins[usize::from(disk)]?.is_completed || !self.has_rule(Rule::CompletePinBeforeUse)).then_some(())?;
+            state.acknowledged_disks |= 1 << disk;
+        }
         match command {
             Command::Overwrite => {
                 let is_first_write = head.collectable_packs.count_ones() == 1;

@@ -37,6 +37,8 @@ pub enum Rule {
     CompletePinBeforeAcknowledgement,
     /// A fork reads its own head after it has completed its pin, and fails if that head is lost.
     ConfirmHeadAfterCompletion,
+    /// Any request completes a fork's pin before it swaps that fork's head.
+    CompletePinBeforeUse,
     /// The PUT of a pending pin is create-only.
     CreatePinOnlyIfAbsent,
     /// The collector releases a pin whose owner has no head only if that pin is pending.

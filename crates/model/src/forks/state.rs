@@ -158,7 +158,7 @@ pub struct State {
     pub(super) compaction_count: u8,
     /// History: the head object that was lost, which an operator may restore at any later time.
     pub(super) lost_head: Option<Head>,
-    /// History: the bit mask of the forks' disk ids whose creation was acknowledged.
+    /// History: the bit mask of the forks' disk ids whose creation or use was acknowledged.
     pub(super) acknowledged_disks: u8,
 }
 

@@ -171,7 +171,7 @@ fn list_features(store: &MemoryStore, key: &str) -> Vec<&'static str> {
         }
         "packs" => list_codecs(&bytes).into_iter().map(|codec| (codec, true)).collect(),
         "pins" => match decode_object(key, &bytes).unwrap() {
-            Pin::Fork(_) | Pin::PendingFork(_) | Pin::Format1Fork(_) => vec![("fork pin", true)],
+            Pin::Fork(_) | Pin::PendingFork(_) | Pin::UnmarkedFork(_) | Pin::Format1Fork(_) => vec![("fork pin", true)],
             Pin::Export { .. } => vec![("export pin", true)],
         },
         "snapshots" => vec![

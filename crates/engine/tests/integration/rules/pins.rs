@@ -1,6 +1,7 @@
 //! Forks that race with the deletion and collection of their snapshot.
 
 use wakedisk_engine::{EngineError, GcOptions};
+use wakedisk_format::{Pin, decode_object, encode_object};
 use wakedisk_sim::{Fault, Method};
 
 use super::script::*;
@@ -241,6 +242,58 @@ async fn keeps_a_pin_that_is_completed_after_the_collector_has_read_it() {
         head
     };
     let (_, head) = tokio::join!(collection, lose_head);
+    cluster.store.set_object(FORK_HEAD_KEY, head);
+    cluster.assert_content("fork", &image).await;
+}
+
+fn read_only_pin(cluster: &Cluster) -> (String, Pin) {
+    let [key] = cluster.store.list_keys("pins/").try_into().unwrap();
+    let body = decode_object(&key, &cluster.store.get_object(&key).unwrap()).unwrap();
+    (key, body)
+}
+
+#[tokio::test(start_paused = true)]
+async fn completes_a_pending_pin_before_each_acknowledged_use() {
+    let [name, new_name] = ["fork", "moved"].map(parse_name);
+    for operation in
+        ["create", "resize", "resize to the same size", "labels", "snapshot", "sleep", "delete", "undelete"]
+    {
+        let (cluster, host, _) = create_parent().await;
+        let forking_host = cluster.start_host().await;
+        drop(hold_pin_completion(&forking_host).await);
+        forking_host.process.crash();
+        let (engine, (pin_key, pending_pin)) = (&host.engine, read_only_pin(&cluster));
+        assert!(pending_pin.is_pending());
+        match operation {
+            "create" => drop(engine.create_disk(&name, DISK_SIZE).await.unwrap()),
+            "resize" => drop(engine.resize_disk(&name, 2 * DISK_SIZE).await.unwrap()),
+            "resize to the same size" => drop(engine.resize_disk(&name, DISK_SIZE).await.unwrap()),
+            "labels" => drop(engine.update_labels(&name, [("a".into(), Some("b".into()))].into()).await.unwrap()),
+            "snapshot" => drop(engine.create_snapshot(&name, &parse_name("first")).await.unwrap()),
+            "sleep" => drop(engine.end_attachment(&name, None, false).await.unwrap()),
+            _ => engine.soft_delete_disk(&name).await.unwrap(),
+        }
+        if operation == "undelete" {
+            // A deletion by release 0.3.0 leaves the pin pending.
+            cluster.store.set_object(&pin_key, Some(encode_object(&pin_key, &pending_pin)));
+            engine.undelete_disk(&name, None, &new_name).await.unwrap();
+        }
+        assert!(read_only_pin(&cluster).1.is_completed(), "operation={operation}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn keeps_and_reports_the_unmarked_pin_of_a_lost_head() {
+    let (cluster, host, image) = create_parent().await;
+    host.create_fork("fork", "parent", "base").await;
+    let ((pin_key, body), head) = (read_only_pin(&cluster), cluster.store.get_object(FORK_HEAD_KEY));
+    let unmarked_pin = Pin::UnmarkedFork(body.get_fork_key().unwrap().clone());
+    cluster.store.set_object(&pin_key, Some(encode_object(&pin_key, &unmarked_pin)));
+    cluster.store.set_object(FORK_HEAD_KEY, None);
+    let problems = host.check_disks().await.problems;
+    assert!(problems.len() == 1 && problems[0].contains("a release before 0.4.0"), "problems={problems:?}");
+    host.delete_disk("parent").await;
+    host.collect_garbage().await;
     cluster.store.set_object(FORK_HEAD_KEY, head);
     cluster.assert_content("fork", &image).await;
 }
