@@ -7,11 +7,13 @@ The sleep's own writeback failed, and the sleep succeeded without that file's da
 
 **Fix.** Every filesystem above the device gets `syncfs`, which returns the superblock's writeback error. Its mount point is searched in the
 daemon's mount namespace and then through `/proc/PID/root`, and identified by the open descriptor. The error is
-[recorded](k249-repeated-sleep-hides-btrfs-writeback.md), since the kernel reports it once. If no mount point of a filesystem on a stacked device can be opened,
-the command fails. Directly on the device that is unnecessary for I/O errors, since the daemon itself sees a failed write.
+[recorded](k249-repeated-sleep-hides-btrfs-writeback.md), since the kernel reports it once. If no mount point of a filesystem on a loop device can be opened,
+the command fails. Directly on the device that is unnecessary for I/O errors, since the daemon itself sees a failed write. For other stacked devices, see
+[K289](k289-private-volume-fails-sleep.md).
 
 ext4's `syncfs` sends a flush request, which fails on an idle volume that also spans a sleeping disk. The
-[rule for such a request](k241-volume-across-disks-blocks-sleep.md) therefore covers `syncfs` too.
+[rule for such a request](k241-volume-across-disks-blocks-sleep.md) therefore covers its `EIO` too. At first it discarded every error of any
+filesystem, including the result of the check for a stopped one (`guests/sleep_hides_stopped_filesystem_across_disks.py`).
 
 `fsopen` would reach a superblock without a path. It was rejected: after a concurrent unmount it would mount the volume anew.
 

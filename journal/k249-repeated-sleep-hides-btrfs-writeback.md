@@ -8,7 +8,8 @@ failed once with EIO, and its repetition succeeded without the file.
 
 **Fix.** The process that receives an error records it in `/dev/wakedisk/ID.error`, for every attachment below the filesystem or volume. Each
 later flush of those attachments fails, so a snapshot fails and a sleep needs `--discard-unflushed`. A lock for each shared volume keeps
-another disk's process from flushing it between the error and its record.
+another disk's process from flushing it between the error and its record. A lock file that a daemon of another user has left is replaced
+(`guests/lock_file_of_root_blocks_service.py`).
 
 Ending the attachment would not have been enough: with three members, the error went to one disk, and the other's sleep succeeded.
 

@@ -11,7 +11,14 @@ That first attempt did not detect it on Debian's Linux 6.1, whose ext4 no longer
 An ext4 with a nonzero `errors_count` therefore gets `EXT4_IOC_CHECKPOINT`, which fails once the journal is aborted. The count alone would
 not do, since it includes the errors of earlier mounts. A probe that starts a transaction would wait for a frozen filesystem.
 
-**Limits.** If the daemon can open no mount point of a filesystem directly on the device, it detects this only for a writable ext4, by that count.
-On that kernel it does not detect a stopped ext4 that has no journal.
+[K285](k285-error-during-writeback-hidden.md), [K286](k286-stopped-ext4-without-journal.md) and [K287](k287-stopped-vfat.md) were gaps of this fix.
+
+**Open.** Linux 6.1 has no general query for a stopped filesystem. The dirty page count of a device is only in debugfs, and includes concurrent writes.
+These scripts are expected to fail:
+
+- `guests/sleep_hides_error_that_syncfs_received.py`: the kernel reports a writeback error only once.
+- `guests/sleep_hides_earlier_failed_allocation.py`: `errors_count` does not tell an error that discarded pages from a harmless one.
+- `guests/sleep_hides_stopped_vfat_with_other_mounts.py`: with a read-only mount, the mount table is that of a deliberate remount. A filesystem that only
+  another namespace has is not found unless sysfs lists it or its device is stacked.
 
 **Tests.** `guests/sleep_hides_filesystem_stopped_by_error.py` and `guests/healthy_filesystems_allow_sleep.py`.

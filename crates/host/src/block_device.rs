@@ -2,6 +2,7 @@
 //!
 //! The kernel gives `/dev/nbdN` to another disk after a sleep, so that path is never handed out.
 
+mod backing_file;
 mod btrfs;
 mod device_nodes;
 mod filesystem;

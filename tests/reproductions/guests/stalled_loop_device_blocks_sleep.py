@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""K243, U5: a stalled loop device with an unknown backing device must not block a sleep indefinitely.
+"""K243, K292, U5: an unrelated, stalled loop device must neither block nor fail a sleep.
 
-It is on an overlay above an unrelated, frozen filesystem. A disk without a filesystem of the host must sleep. One with a
-filesystem cannot be shown to have every write, so it needs --discard-unflushed. With --control, nothing is frozen.
+It is on an overlay above an unrelated, frozen filesystem. Disks with and without a filesystem of the host must sleep.
+With --control, nothing is frozen.
 """
 
 from stacked_harness import *
@@ -29,17 +29,7 @@ exec 3<>/dev/loop1
 if [ "$IS_CONTROL" = 0 ]; then fsfreeze --freeze /tmp/unrelated; fi
 dd if=/dev/zero bs=4096 count=1 status=none >&3
 if ! wakedisk sleep plain; then echo "VERDICT BUG a disk without a filesystem cannot sleep"; exit; fi
-if [ "$IS_CONTROL" = 1 ]; then
-  wakedisk sleep mounted
-elif wakedisk sleep mounted; then
-  echo "VERDICT BUG sleep succeeded without the writeback of a loop device that may be above the disk"
-  exit
-elif ! wakedisk sleep mounted --discard-unflushed; then
-  echo "VERDICT BUG the stalled loop device blocks the sleep"
-  exit
-else
-  grep 'loop1 may have its backing file on this device' /tmp/host-1.log
-fi
+if ! wakedisk sleep mounted; then echo "VERDICT BUG the unrelated loop device fails the sleep"; exit; fi
 mount "$(wake_device mounted)" /tmp/woken
 grep completed-write /tmp/woken/file
 echo "VERDICT OK both disks slept"

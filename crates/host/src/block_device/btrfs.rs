@@ -6,7 +6,7 @@ use std::path::PathBuf;
 
 use rustix::fs::Dev;
 
-use super::device_nodes::read_name;
+use super::device_nodes::{read_device_number, read_name};
 
 const BTRFS_IOC_FS_INFO: libc::Ioctl = 0x8400_941f_u32 as libc::Ioctl;
 /// The size of `struct btrfs_ioctl_fs_info_args` in units of 16 bytes. The second is `fsid`.
@@ -21,6 +21,12 @@ pub fn find_btrfs(number: Dev) -> Option<PathBuf> {
     let name = read_name(number)?;
     let mut paths = fs::read_dir("/sys/fs/btrfs").ok()?.flatten().map(|entry| entry.path());
     paths.find(|path| path.join("devices").join(&name).exists())
+}
+
+/// Returns any device of the btrfs that contains `directory`.
+pub fn query_btrfs_member(directory: &File) -> Option<Dev> {
+    let entries = fs::read_dir(format!("/sys/fs/btrfs/{}/devices", query_btrfs_id(directory)?)).ok()?;
+    entries.flatten().find_map(|entry| read_device_number(&entry.path()).ok())
 }
 
 /// Returns the UUID of the btrfs that contains `directory`, in the format of sysfs.

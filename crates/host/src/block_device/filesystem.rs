@@ -3,12 +3,14 @@
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 
+use anyhow::{Context, ensure};
 use rustix::fs::{Mode, OFlags};
 
 use super::btrfs::{find_btrfs, is_same_btrfs, query_btrfs_id};
 use super::device_nodes::send_ioctl;
-use super::mounts::{Mount, list_mounts, list_mounts_of_all_processes};
+use super::mounts::{Mount, list_mounts, list_mounts_of_all_processes, read_mounts};
 use super::volume::Volume;
 
 const EXT4_IOC_CHECKPOINT: libc::Ioctl = 0x4004_662b;
@@ -20,7 +22,6 @@ pub enum Filesystem {
     Open {
         directory: File,
         is_writable: bool,
-        has_ext4_errors: bool,
     },
 }
 
@@ -45,8 +46,7 @@ impl Filesystem {
                 None => directory.metadata().is_ok_and(|metadata| metadata.dev() == volume.number),
             };
             if is_match {
-                let has_ext4_errors = has_ext4_errors(volume);
-                return Ok(Self::Open { directory, is_writable: mount.is_writable, has_ext4_errors });
+                return Ok(Self::Open { directory, is_writable: mount.is_writable });
             }
         }
         Ok(if is_writable.unwrap_or(has_sysfs_entry) { Self::Inaccessible } else { Self::Absent })
@@ -54,17 +54,51 @@ impl Filesystem {
 
     /// Writes an open filesystem back. Also returns an earlier writeback error that no `syncfs` has returned yet.
     pub fn sync_all(&self) -> io::Result<()> {
-        let Self::Open { directory, is_writable, has_ext4_errors } = self else { return Ok(()) };
-        rustix::fs::syncfs(directory)?;
-        // A filesystem that an error has stopped keeps its dirty pages, and its `syncfs` can succeed.
-        let (result, expected_error) = match (is_writable, has_ext4_errors) {
-            (false, _) => (rustix::fs::fsync(directory).map_err(io::Error::from), libc::EROFS),
-            // The ext4 of Linux 6.1 still counts as writable then. A checkpoint fails if its journal is aborted.
-            (true, true) => (send_ioctl(directory, EXT4_IOC_CHECKPOINT, 0), libc::EIO),
-            (true, false) => return Ok(()),
-        };
-        result.or_else(|error| if error.raw_os_error() == Some(expected_error) { Err(error) } else { Ok(()) })
+        let Self::Open { directory, .. } = self else { return Ok(()) };
+        Ok(rustix::fs::syncfs(directory)?)
     }
+
+    /// Fails if an error has stopped the filesystem. It then keeps its dirty pages, and its `syncfs` can succeed.
+    pub fn check_running(&self, volume: &Volume) -> anyhow::Result<()> {
+        const MESSAGE: &str = "an error has stopped it";
+        ensure!(!is_remounted_by_error(volume)?, MESSAGE);
+        let result = match self {
+            Self::Open { directory, is_writable: false } => match rustix::fs::fsync(directory) {
+                Err(error @ rustix::io::Errno::ROFS) => Err(error.into()),
+                _ => Ok(()),
+            },
+            // The ext4 of Linux 6.1 still counts as writable then. Only a checkpoint, which needs a journal, shows that
+            // the errors are of an earlier mount.
+            Self::Open { directory, .. } if read_ext4_counter(volume, "errors_count") > 0 => {
+                let options = fs::read_to_string(format!("/proc/fs/ext4/{}/options", volume.name)).unwrap_or_default();
+                match send_ioctl(directory, EXT4_IOC_CHECKPOINT, 0) {
+                    Err(error) if error.raw_os_error() != Some(libc::EIO) && !options.contains("errors=remount-ro") => {
+                        Ok(())
+                    }
+                    result => result,
+                }
+            }
+            _ => Ok(()),
+        };
+        result.context(MESSAGE)
+    }
+}
+
+/// `errors=remount-ro` makes only the superblock read-only, whereas `mount` also sets the flag of one mount.
+/// A service's namespace has copies with other flags, so the mounts of process 1 take precedence.
+fn is_remounted_by_error(volume: &Volume) -> io::Result<bool> {
+    let is_match = |mount: &Mount| {
+        !mount.is_writable
+            && !mount.has_read_only_flag
+            && mount.get_option("errors").is_some_and(|value| value == "remount-ro")
+    };
+    for mut mounts in [read_mounts(Path::new("/proc/1")).unwrap_or_default(), list_mounts()?] {
+        mounts.retain(|mount| mount.number == volume.number);
+        if !mounts.is_empty() {
+            return Ok(mounts.iter().all(is_match));
+        }
+    }
+    Ok(false)
 }
 
 /// A filesystem that only another mount namespace has counts as writable. Sends no request to any device.
@@ -78,9 +112,14 @@ pub fn has_writable_filesystem(volume: &Volume) -> io::Result<bool> {
     }
 }
 
-/// Returns whether `volume` has a mounted ext4 whose superblock records an error, possibly of an earlier mount.
-pub fn has_ext4_errors(volume: &Volume) -> bool {
-    fs::read_to_string(format!("/sys/fs/ext4/{}/errors_count", volume.name)).is_ok_and(|text| text.trim() != "0")
+pub fn has_ext4(volume: &Volume) -> bool {
+    Path::new("/sys/fs/ext4").join(&volume.name).exists()
+}
+
+/// Returns 0 if `volume` has no mounted ext4. `errors_count` includes the errors of earlier mounts.
+pub fn read_ext4_counter(volume: &Volume, name: &str) -> u64 {
+    let text = fs::read_to_string(format!("/sys/fs/ext4/{}/{name}", volume.name)).unwrap_or_default();
+    text.trim().parse().unwrap_or(0)
 }
 
 fn has_sysfs_entry(volume: &Volume) -> io::Result<bool> {

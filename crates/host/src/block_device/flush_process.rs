@@ -32,7 +32,7 @@ const MAX_ATTEMPT_COUNT: usize = 5;
 const MAX_FLUSH_COUNT: usize = 4;
 /// A child prints this before it removes the device. sysfs shows a removed device as connected while it is open.
 const REMOVAL_MARKER: &str = "removing the device";
-/// A child's last line is this and its error, if any. It cannot exit while a thread waits for a stalled loop device.
+/// A child's last line is this and its error, if any. It cannot exit while a thread queries a stalled loop device.
 const RESULT_PREFIX: &str = "result: ";
 /// How long the daemon waits for the exit of a child that has printed its result.
 const EXIT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -149,7 +149,7 @@ pub fn flush_device(path: &Path, is_read_only: Option<bool>) -> anyhow::Result<(
         if is_read_only == Some(false) {
             return set_read_only(path, number, false);
         }
-        let mut writeback = Writeback::open(path)?;
+        let writeback = Writeback::open(path)?;
         if is_read_only.is_none() {
             return writeback.flush_all()?.map_or(Ok(()), Err);
         }
@@ -158,7 +158,7 @@ pub fn flush_device(path: &Path, is_read_only: Option<bool>) -> anyhow::Result<(
             set_read_only(path, number, true)?;
         }
         let has_enabled_statistics = !has_statistics(number) && set_statistics(number, true).is_ok();
-        let result = remove_flushed_device(path, number, &mut writeback);
+        let result = remove_flushed_device(path, number, &writeback);
         if has_enabled_statistics {
             let _ = set_statistics(number, false);
         }
@@ -181,7 +181,7 @@ fn set_read_only(path: &Path, number: Dev, is_read_only: bool) -> anyhow::Result
 /// Flushes and removes the device `number`. Fails if it lacks a write that completed before its removal.
 ///
 /// The read-only flag stops neither a mapping, a filesystem, a stacked device nor a `write` that has begun.
-fn remove_flushed_device(path: &Path, number: Dev, writeback: &mut Writeback) -> anyhow::Result<()> {
+fn remove_flushed_device(path: &Path, number: Dev, writeback: &Writeback) -> anyhow::Result<()> {
     // A filesystem opens its device exclusively.
     let is_claimed = writeback.volumes.iter().any(|(volume, _)| volume.is_stacked)
         || rustix::fs::open(path, OFlags::RDONLY | OFlags::EXCL, Mode::empty()).is_err();

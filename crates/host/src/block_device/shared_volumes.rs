@@ -35,8 +35,8 @@ fn read_device_volumes(device: &KernelDevice, loop_devices: &[LoopDevice]) -> an
     let volumes = Volume::list_all(device.get_device_number()?, loop_devices)?;
     let filesystems = volumes.iter().filter_map(|volume| Some(find_btrfs(volume.number)?.display().to_string()));
     let mut names: BTreeSet<_> = volumes.iter().map(|volume| volume.name.clone()).chain(filesystems).collect();
-    // A loop device without a known `backing_number` may write to any filesystem, and is flushed with each.
-    for loop_device in loop_devices.iter().filter(|device| device.backing_number.is_none() && device.is_writable()) {
+    // A loop device without `backing_numbers` may get some from the query of a flush.
+    for loop_device in loop_devices.iter().filter(|device| device.backing_numbers.is_empty() && device.is_writable()) {
         if volumes.iter().any(|volume| has_writable_filesystem(volume).unwrap_or(true)) {
             names.insert(loop_device.sysfs_path.display().to_string());
         }

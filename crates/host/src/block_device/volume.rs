@@ -15,8 +15,6 @@ use super::loop_device::LoopDevice;
 /// The indexes of `write sectors` and `discard sectors` in a block device's `stat` file.
 const WRITE_STAT_INDEXES: [usize; 2] = [6, 13];
 const WRITE_REQUEST_STAT_INDEX: usize = 4;
-const READ_REQUEST_STAT_INDEX: usize = 0;
-const IN_FLIGHT_STAT_INDEX: usize = 8;
 
 /// A block device with its own page cache, and possibly a filesystem.
 pub struct Volume {
@@ -35,12 +33,6 @@ impl Volume {
         Ok(volumes)
     }
 
-    /// Like [`Self::list_all`], for a device `number` that is itself stacked.
-    pub fn list_stacked(number: Dev, loop_devices: &[LoopDevice]) -> anyhow::Result<Vec<Self>> {
-        let volumes = Self::list_all(number, loop_devices)?;
-        Ok(volumes.into_iter().map(|volume| Self { is_stacked: true, ..volume }).collect())
-    }
-
     fn collect_tree(
         path: &Path,
         is_stacked: bool,
@@ -53,7 +45,7 @@ impl Volume {
         }
         // Recursing with only the other loop devices prevents a cycle.
         let (own_devices, other_devices): (Vec<_>, Vec<_>) = (loop_devices.iter().cloned()).partition(|device| {
-            device.backing_number.is_some_and(|other| other == number || is_same_btrfs(number, other))
+            device.backing_numbers.iter().any(|&other| other == number || is_same_btrfs(number, other))
         });
         for device in own_devices {
             Self::collect_tree(&device.sysfs_path, true, &other_devices, volumes)?;
@@ -76,6 +68,11 @@ impl Volume {
         self.name.starts_with("loop")
     }
 
+    /// Returns whether it is a loop device, or writes to one through the device-mapper or md.
+    pub fn depends_on_loop_device(&self) -> bool {
+        self.is_loop_device() || has_loop_device_below(&format_sysfs_path(self.number))
+    }
+
     /// Returns a text that changes with every counted write, and differs for a later device with the same name.
     pub fn read_write_version(&self) -> Option<String> {
         let inode = fs::metadata(format_sysfs_path(self.number)).ok()?.ino();
@@ -86,6 +83,11 @@ impl Volume {
     pub fn read_write_request_count(&self) -> Option<u64> {
         sum_stat_fields(self.number, &[WRITE_REQUEST_STAT_INDEX]).ok()
     }
+}
+
+fn has_loop_device_below(sysfs_path: &Path) -> bool {
+    let mut entries = fs::read_dir(sysfs_path.join("slaves")).into_iter().flatten().flatten();
+    entries.any(|entry| entry.file_name().to_string_lossy().starts_with("loop") || has_loop_device_below(&entry.path()))
 }
 
 /// Returns whether the kernel updates [`read_written_sector_count`] for the device `number`.
@@ -105,18 +107,6 @@ fn format_iostats_path(number: Dev) -> PathBuf {
 /// Returns the sectors of all writes and discards that the device `number` has completed or failed.
 pub fn read_written_sector_count(number: Dev) -> anyhow::Result<u64> {
     sum_stat_fields(number, &WRITE_STAT_INDEXES)
-}
-
-pub struct RequestCounts {
-    pub in_flight_count: u64,
-    pub completed_count: u64,
-}
-
-pub fn read_request_counts(number: Dev) -> anyhow::Result<RequestCounts> {
-    Ok(RequestCounts {
-        in_flight_count: sum_stat_fields(number, &[IN_FLIGHT_STAT_INDEX])?,
-        completed_count: sum_stat_fields(number, &[READ_REQUEST_STAT_INDEX, WRITE_REQUEST_STAT_INDEX])?,
-    })
 }
 
 fn sum_stat_fields(number: Dev, indexes: &[usize]) -> anyhow::Result<u64> {

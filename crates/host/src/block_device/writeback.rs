@@ -3,30 +3,25 @@
 //! The kernel reports a writeback error once, to whichever process asks first. That process therefore records it for
 //! every attachment that may lack the writes, and each later flush of those attachments fails.
 
+use std::fmt;
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
-use std::time::Duration;
-use std::{fmt, mem, thread};
 
 use anyhow::{Context, anyhow, bail, ensure};
-use rustix::fs::Dev;
 
 use super::btrfs::{find_btrfs, is_same_btrfs};
 use super::device_nodes::{format_temporary_path, send_ioctl};
-use super::filesystem::{Filesystem, has_ext4_errors, has_writable_filesystem};
-use super::loop_device::{LoopDevice, is_attached, query_loop_devices};
-use super::volume::{Volume, has_statistics, read_request_counts, read_written_sector_count};
+use super::filesystem::{Filesystem, has_ext4, read_ext4_counter};
+use super::loop_device::{LoopDevice, query_loop_devices};
+use super::volume::Volume;
 use super::{NODE_DIRECTORY, get_error_record_path, parse_attachment_id};
 
 const BLKFLSBUF: libc::Ioctl = 0x1261;
 const SYNC_RANGE_FLAGS: libc::c_uint =
     libc::SYNC_FILE_RANGE_WAIT_BEFORE | libc::SYNC_FILE_RANGE_WRITE | libc::SYNC_FILE_RANGE_WAIT_AFTER;
-/// An unresolved loop device has stalled if it completes no write for this long, before and after a flush of the volumes.
-const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The context of an error that a device or filesystem above the host block device has caused.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -54,44 +49,30 @@ impl StackedFailure {
     }
 }
 
-/// Whether the host block device still accepts requests.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum DeviceState {
-    Connected,
-    Removed,
-}
-
-/// What the threads that flush volumes share.
-#[derive(Clone)]
-struct VolumeFlusher {
+pub struct Writeback {
     node_path: PathBuf,
     loop_devices: Vec<LoopDevice>,
-}
-
-pub struct Writeback {
-    flusher: VolumeFlusher,
-    number: Dev,
     /// As [`Volume::list_all`] returns them.
     pub volumes: Vec<(Volume, File)>,
-    /// The loop devices that may or may not write to `volumes`, without those that have failed.
-    unresolved_devices: Vec<LoopDevice>,
 }
 
 impl Writeback {
     pub fn open(node_path: &Path) -> anyhow::Result<Self> {
-        let number = fs::metadata(node_path)?.rdev();
-        let flusher = VolumeFlusher { node_path: node_path.to_owned(), loop_devices: query_loop_devices(node_path)? };
-        let volumes = Volume::list_all(number, &flusher.loop_devices)?;
-        let unresolved_devices = flusher.list_unresolved_devices(&volumes)?;
+        let loop_devices = query_loop_devices(node_path)?;
+        let volumes = Volume::list_all(fs::metadata(node_path)?.rdev(), &loop_devices)?;
         let volumes = volumes.into_iter().map(|volume| volume.open_beside(node_path).map(|file| (volume, file)));
-        Ok(Self { flusher, number, volumes: volumes.collect::<Result<_, _>>()?, unresolved_devices })
+        Ok(Self { node_path: node_path.to_owned(), loop_devices, volumes: volumes.collect::<Result<_, _>>()? })
     }
 
     /// Returns the first error with a [`StackedFailure`], which does not prevent the flush of the other volumes.
-    pub fn flush_all(&mut self) -> anyhow::Result<Option<anyhow::Error>> {
-        let loop_error = self.flush_unresolved_devices(DeviceState::Connected)?;
-        let stacked_error = self.flush_volumes()?.or(loop_error);
-        let recorded_error = match fs::read_to_string(get_error_record_path(&self.flusher.node_path)) {
+    pub fn flush_all(&self) -> anyhow::Result<Option<anyhow::Error>> {
+        let mut stacked_error = None;
+        for (volume, file) in &self.volumes {
+            if let Some((failure, error)) = self.flush_volume(volume, file)? {
+                stacked_error.get_or_insert(failure.report_error(error));
+            }
+        }
+        let recorded_error = match fs::read_to_string(get_error_record_path(&self.node_path)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => None,
             result => Some(StackedFailure::FailedFlush.report_error(anyhow!("a writeback has failed: {}", result?))),
         };
@@ -99,110 +80,8 @@ impl Writeback {
     }
 
     /// Writes every cache back after the device's removal. A filesystem's failure shows in the device's sector count.
-    pub fn check_clean(&mut self) -> anyhow::Result<()> {
-        self.flush_unresolved_devices(DeviceState::Removed)?.map_or(Ok(()), Err)?;
-        self.volumes.iter().try_for_each(|(volume, file)| self.flusher.check_clean(volume, file))
-    }
-
-    fn flush_volumes(&self) -> anyhow::Result<Option<anyhow::Error>> {
-        let mut stacked_error = None;
-        for (volume, file) in &self.volumes {
-            if let Some((failure, error)) = self.flusher.flush_volume(volume, file)? {
-                stacked_error.get_or_insert(failure.report_error(error));
-            }
-        }
-        Ok(stacked_error)
-    }
-
-    /// Any of these may write to any other, so each pass can leave dirty pages for the next. Returns the first failure,
-    /// which does not end the attachment, since the device may be unrelated.
-    fn flush_unresolved_devices(&mut self, state: DeviceState) -> anyhow::Result<Option<anyhow::Error>> {
-        let mut first_error = None;
-        for _ in 0..self.unresolved_devices.len() {
-            let devices = mem::take(&mut self.unresolved_devices);
-            let read_sector_counts = || -> Option<Vec<_>> {
-                let numbers = devices.iter().map(|device| device.number);
-                numbers
-                    .map(|number| read_written_sector_count(number).ok().filter(|_| has_statistics(number)))
-                    .collect()
-            };
-            let sector_counts = read_sector_counts();
-            for device in &devices {
-                let (sender, receiver) = mpsc::channel();
-                let (flusher, number) = (self.flusher.clone(), device.number);
-                thread::Builder::new().spawn(move || sender.send(flusher.flush_loop_device(number, state)))?;
-                match self.wait_for_loop_device(number, state, &receiver)? {
-                    Ok(()) => self.unresolved_devices.push(device.clone()),
-                    // Its last close has written its cache back.
-                    Err(_) if !is_attached(&device.sysfs_path) => {}
-                    Err(error) => {
-                        let path = device.sysfs_path.display();
-                        let error = error.context(format!("{path} may have its backing file on this device"));
-                        first_error.get_or_insert(StackedFailure::FailedFlush.report_error(error));
-                    }
-                }
-            }
-            if sector_counts.is_some() && sector_counts == read_sector_counts() {
-                break;
-            }
-        }
-        Ok(first_error)
-    }
-
-    /// Returns the result from `receiver`, or an error once the loop device `number` waits for something but this device.
-    fn wait_for_loop_device(
-        &self,
-        number: Dev,
-        state: DeviceState,
-        receiver: &Receiver<anyhow::Result<()>>,
-    ) -> anyhow::Result<anyhow::Result<()>> {
-        let mut has_flushed_volumes = false;
-        loop {
-            let (sector_count, request_counts) =
-                (read_written_sector_count(number).ok(), read_request_counts(self.number)?);
-            match receiver.recv_timeout(STALL_TIMEOUT) {
-                Err(RecvTimeoutError::Timeout) => {}
-                result => return Ok(result?),
-            }
-            let is_disk_stalled = request_counts.in_flight_count > 0
-                && read_request_counts(self.number)?.completed_count == request_counts.completed_count;
-            if is_disk_stalled || read_written_sector_count(number).ok() != sector_count {
-                has_flushed_volumes = false;
-            } else if mem::replace(&mut has_flushed_volumes, true) {
-                return Ok(Err(anyhow!("it has completed no write for {} s", 2 * STALL_TIMEOUT.as_secs())));
-            } else if state == DeviceState::Connected {
-                // This lasts as long as an `fsync` of the backing file can. Its failures recur, or end the attachment.
-                self.flush_volumes()?;
-            }
-        }
-    }
-}
-
-impl VolumeFlusher {
-    /// An overlay, a btrfs or a FUSE filesystem hides its devices, but writes to `volumes` only through a filesystem.
-    fn list_unresolved_devices(&self, volumes: &[Volume]) -> io::Result<Vec<LoopDevice>> {
-        let mut devices = self.loop_devices.clone();
-        let is_listed = |device: &LoopDevice| volumes.iter().any(|volume| volume.number == device.number);
-        devices.retain(|device| !device.is_resolved && device.is_writable() && !is_listed(device));
-        for volume in volumes {
-            if devices.is_empty() || has_writable_filesystem(volume)? {
-                return Ok(devices);
-            }
-        }
-        Ok(Vec::new())
-    }
-
-    /// Flushes the loop device `number` and the devices above it.
-    fn flush_loop_device(&self, number: Dev, state: DeviceState) -> anyhow::Result<()> {
-        let mut first_error = None;
-        for volume in Volume::list_stacked(number, &self.loop_devices)? {
-            let file = volume.open_beside(&self.node_path)?;
-            match state {
-                DeviceState::Connected => first_error = first_error.or(self.flush_volume(&volume, &file)?),
-                DeviceState::Removed => self.check_clean(&volume, &file)?,
-            }
-        }
-        first_error.map_or(Ok(()), |(_, error)| Err(error))
+    pub fn check_clean(&self) -> anyhow::Result<()> {
+        self.volumes.iter().try_for_each(|(volume, file)| self.check_volume_clean(volume, file))
     }
 
     fn flush_volume(&self, volume: &Volume, file: &File) -> anyhow::Result<Option<(StackedFailure, anyhow::Error)>> {
@@ -214,38 +93,53 @@ impl VolumeFlusher {
             !is_inaccessible || find_btrfs(volume.number).is_none(),
             "{name} has a mounted btrfs, and the host daemon can open none of its mount points"
         );
-        let filesystem_result = filesystem.sync_all().with_context(|| format!("the filesystem on {name}"));
+        let error_count = read_ext4_counter(volume, "errors_count");
+        let sync_result = filesystem.sync_all();
         // This writes back any other filesystem too, but returns no I/O errors.
         send_ioctl(file, BLKFLSBUF, 0)?;
         let record_error = |error| Some((self.record_error(volume, &error), error));
-        let describe_inaccessible = || {
-            let problem = "the host daemon can open none of its mount points to check its writeback";
-            (StackedFailure::FailedFlush, anyhow!("{name} has a mounted filesystem, and {problem}"))
-        };
-        if !volume.is_stacked {
-            // The daemon itself sees a failed write to this volume, so an inaccessible filesystem hides none.
-            let failure = filesystem_result.err().and_then(record_error);
-            file.sync_all()?;
-            return Ok(failure.or((is_inaccessible && has_ext4_errors(volume)).then(describe_inaccessible)));
+        let flush_result = if !volume.is_stacked {
+            file.sync_all().map_or_else(FlushResult::Failed, |()| FlushResult::Succeeded)
         } else if let Err(error) = write_out_cache(file).context(name.clone()) {
             return Ok(record_error(error).map(|(_, error)| (StackedFailure::DroppedWrites, error)));
-        }
-        Ok(match (filesystem_result, send_flush_request(volume, file)) {
-            // `syncfs` has failed too if it has sent a flush request.
-            (_, FlushResult::Redundant) => None,
-            (Err(error), _) => record_error(error),
-            (Ok(()), FlushResult::Failed(error)) if file.sync_all().is_ok() => record_error(anyhow!("{name}: {error}")),
-            (Ok(()), FlushResult::Failed(error)) => Some((StackedFailure::FailedFlush, anyhow!("{name}: {error}"))),
-            (Ok(()), FlushResult::Succeeded) => is_inaccessible.then(describe_inaccessible),
+        } else {
+            send_flush_request(volume, file)
+        };
+        let check_filesystem = || {
+            // The `syncfs` of an ext4 sends a flush request even if it has written nothing.
+            let is_redundant = matches!(flush_result, FlushResult::Redundant) && has_ext4(volume);
+            match sync_result {
+                Err(error) if is_redundant && error.raw_os_error() == Some(libc::EIO) => {}
+                result => result?,
+            }
+            // An ext4 discards the pages whose delayed allocation fails, and its `syncfs` succeeds.
+            ensure!(read_ext4_counter(volume, "errors_count") <= error_count, "it found an error during its writeback");
+            filesystem.check_running(volume)
+        };
+        let failure =
+            check_filesystem().with_context(|| format!("the filesystem on {name}")).err().and_then(record_error);
+        Ok(match flush_result {
+            FlushResult::Failed(error) if !volume.is_stacked => return Err(error.into()),
+            _ if failure.is_some() => failure,
+            FlushResult::Failed(error) if file.sync_all().is_ok() => record_error(anyhow!("{name}: {error}")),
+            FlushResult::Failed(error) => Some((StackedFailure::FailedFlush, anyhow!("{name}: {error}"))),
+            _ => (is_inaccessible && may_hide_writeback_error(volume)).then(|| {
+                let problem = "the host daemon can open none of its mount points to check its writeback";
+                (StackedFailure::FailedFlush, anyhow!("{name} has a mounted filesystem, and {problem}"))
+            }),
         })
     }
 
     /// Sends no flush request, which always fails after the removal.
-    fn check_clean(&self, volume: &Volume, file: &File) -> anyhow::Result<()> {
+    fn check_volume_clean(&self, volume: &Volume, file: &File) -> anyhow::Result<()> {
         let _lock = lock_shared_volume(volume)?;
-        let btrfs_result = find_btrfs(volume.number).map_or(Ok(()), |_| Filesystem::open(volume)?.sync_all());
+        let btrfs_result = find_btrfs(volume.number).map_or(Ok(()), |_| {
+            let filesystem = Filesystem::open(volume)?;
+            filesystem.sync_all()?;
+            filesystem.check_running(volume)
+        });
         let _ = send_ioctl(file, BLKFLSBUF, 0);
-        let result = btrfs_result.and(write_out_cache(file));
+        let result = btrfs_result.and(write_out_cache(file).map_err(anyhow::Error::from));
         result.with_context(|| format!("{} was written during its removal", volume.name)).inspect_err(|error| {
             self.record_error(volume, error);
         })
@@ -267,12 +161,18 @@ impl VolumeFlusher {
     }
 
     fn may_write_to(&self, volume: &Volume, node_path: &Path) -> anyhow::Result<bool> {
-        let mut volumes = Volume::list_all(fs::metadata(node_path)?.rdev(), &self.loop_devices)?;
-        for device in self.list_unresolved_devices(&volumes)? {
-            volumes.extend(Volume::list_stacked(device.number, &self.loop_devices)?);
-        }
+        let volumes = Volume::list_all(fs::metadata(node_path)?.rdev(), &self.loop_devices)?;
         Ok(volumes.iter().any(|other| other.number == volume.number || is_same_btrfs(other.number, volume.number)))
     }
+}
+
+/// Returns whether there is reason to doubt a writeback of `volume`'s filesystem whose result is unavailable.
+///
+/// The daemon itself sees a write that its device fails. A loop device also fails writes once its backing filesystem is
+/// full. An ext4 logs a warning for each failed write.
+fn may_hide_writeback_error(volume: &Volume) -> bool {
+    read_ext4_counter(volume, "errors_count") > 0
+        || volume.is_stacked && (volume.depends_on_loop_device() || read_ext4_counter(volume, "warning_count") > 0)
 }
 
 /// Keeps another disk's process from flushing `volume` between this one's receipt of an error and its record.
@@ -284,7 +184,15 @@ fn lock_shared_volume(volume: &Volume) -> anyhow::Result<Option<File>> {
     };
     let Some(name) = name else { bail!("the btrfs on {} has no devices", volume.name) };
     let path = Path::new(NODE_DIRECTORY).join(name).with_extension("lock");
-    let file = File::options().create(true).append(true).mode(0o600).open(&path);
+    let open_file = || File::options().create(true).append(true).mode(0o600).open(&path);
+    let file = match open_file() {
+        // An earlier daemon of another user has left it.
+        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
+            let _ = fs::remove_file(&path);
+            open_file()
+        }
+        result => result,
+    };
     file.and_then(|file| file.lock().map(|()| Some(file))).with_context(|| format!("cannot lock {}", path.display()))
 }
 
