@@ -144,6 +144,12 @@ impl Host {
             .for_each(|connection| connection.set_fault_rates(rates));
     }
 
+    /// Returns whether a fault has affected the process or one of its store requests at `start_time` or later.
+    pub fn has_fault_since(&self, start_time: tokio::time::Instant) -> bool {
+        let mut connections = self.zone_connections.0.iter().chain([&self.connection]);
+        self.process.has_pause_since(start_time) || connections.any(|connection| connection.has_fault_since(start_time))
+    }
+
     fn get_world(&self) -> Arc<World> {
         self.world.upgrade().expect("the world outlives its tasks")
     }

@@ -262,10 +262,18 @@ pub async fn collect_garbage(engine: &Engine) -> anyhow::Result<GcReport> {
     collect_garbage_except(engine, |_| false).await
 }
 
-/// Like [`collect_garbage`], but a pass that starts during faults may skip an awake disk whose checkpoint they stall.
-pub async fn collect_garbage_during_faults(world: &World, engine: &Engine) -> anyhow::Result<GcReport> {
-    let has_faults = !world.faults_stopped.is_cancelled();
-    collect_garbage_except(engine, |error| has_faults && error.contains(": its head was not swapped within ")).await
+/// Like [`collect_garbage`], but the pass may skip an awake disk whose checkpoint a fault of `host` can have stalled.
+pub async fn collect_garbage_during_faults(world: &World, host: &Host) -> anyhow::Result<GcReport> {
+    collect_garbage_except(host.get_engine(), match_swap_timeouts(world, host)).await
+}
+
+/// Matches the timeout of a head swap in a pass that starts now, if that is before `faults_stopped` and a fault affects
+/// `host` or its store requests during the pass.
+fn match_swap_timeouts(world: &World, host: &Host) -> impl Fn(&str) -> bool {
+    let (start_time, is_fault_phase) = (tokio::time::Instant::now(), !world.faults_stopped.is_cancelled());
+    move |error| {
+        is_fault_phase && host.has_fault_since(start_time) && error.contains(": its head was not swapped within ")
+    }
 }
 
 /// Fails for each error that `is_expected` refuses.
@@ -298,12 +306,12 @@ mod tests {
     use wakedisk_block::BlockDevice;
 
     use super::*;
+    use crate::memory_store::MAX_DELAY_MILLISECONDS;
     use crate::{Fault, FaultRates, Method};
 
-    #[tokio::test(start_paused = true)]
-    async fn accepts_only_the_timeout_of_a_head_swap_and_only_during_faults() {
-        let world = World::new(0);
-        let host = Host::start(&world, "host").await;
+    /// Starts a host with an awake disk that has an expired snapshot, and whose checkpoint a fault stalls.
+    async fn start_stalled_host(world: &Arc<World>) -> Arc<Host> {
+        let host = Host::start(world, "host").await;
         host.set_fault_rates(FaultRates::default());
         let (engine, name) = (host.get_engine(), "disk".parse().unwrap());
         engine.create_disk(&name, 1 << 20).await.unwrap();
@@ -316,13 +324,47 @@ mod tests {
         disk.write(0, vec![1; BLOCK_SIZE].into()).await.unwrap();
         timeout(lifetime, engine.create_snapshot(&name, &"stalled".parse().unwrap())).await.unwrap_err();
         sleep(lifetime).await;
+        host
+    }
 
-        assert_eq!(collect_garbage_during_faults(&world, engine).await.unwrap().error_count, 1);
+    #[tokio::test(start_paused = true)]
+    async fn accepts_only_the_timeout_of_a_head_swap_and_only_during_faults() {
+        let world = World::new(0);
+        let host = start_stalled_host(&world).await;
+        assert_eq!(collect_garbage_during_faults(&world, &host).await.unwrap().error_count, 1);
         world.store.set_object("heads/damaged/00000000", Some("damaged".into()));
-        collect_garbage_during_faults(&world, engine).await.unwrap_err();
+        collect_garbage_during_faults(&world, &host).await.unwrap_err();
         world.store.set_object("heads/damaged/00000000", None);
         world.faults_stopped.cancel();
-        let error = collect_garbage_during_faults(&world, engine).await.unwrap_err().to_string();
+        let error = collect_garbage_during_faults(&world, &host).await.unwrap_err().to_string();
         assert!(error.contains("its head was not swapped"), "error={error}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn rejects_the_timeout_of_a_head_swap_unless_a_fault_affects_the_host_during_the_pass() {
+        let world = World::new(0);
+        let (stalled_host, host) = (start_stalled_host(&world).await, Host::start(&world, "other").await);
+        // To the checker, the checkpoint of `host` stalls without a fault.
+        let run_pass =
+            async || collect_garbage_except(stalled_host.get_engine(), match_swap_timeouts(&world, &host)).await;
+        let pause_host = async || {
+            host.process.pause();
+            sleep(Duration::from_secs(1)).await;
+            host.process.resume();
+        };
+        let delay_requests = async || {
+            host.connection.set_interceptor(|_| Some(Fault::DelayResponse(Duration::from_millis(100))));
+            sleep(Duration::from_secs(5)).await;
+            host.connection.clear_interceptor();
+        };
+        host.set_fault_rates(FaultRates::default());
+        tokio::join!(pause_host(), delay_requests());
+        sleep(Duration::from_millis(MAX_DELAY_MILLISECONDS)).await;
+
+        let error = run_pass().await.unwrap_err().to_string();
+        assert!(error.contains("its head was not swapped"), "error={error}");
+        assert_eq!(tokio::join!(biased; run_pass(), pause_host()).0.unwrap().error_count, 1);
+        sleep(Duration::from_secs(1)).await;
+        assert_eq!(tokio::join!(biased; run_pass(), delay_requests()).0.unwrap().error_count, 1);
     }
 }

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rustc_hash::FxBuildHasher;
 use tokio::sync::oneshot;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 use tracing::Instrument;
 use wakedisk_store::{
@@ -156,6 +156,7 @@ impl MemoryStore {
             random: Random::new(seed),
             network: Network::new(seed),
             settings: Mutex::new(settings),
+            fault_history: Mutex::default(),
         })
     }
 
@@ -202,6 +203,32 @@ pub struct Connection {
     random: Random,
     network: Network,
     settings: Mutex<Settings>,
+    fault_history: Mutex<FaultHistory>,
+}
+
+/// The requests that a fault has failed or delayed.
+#[derive(Default)]
+struct FaultHistory {
+    in_flight_count: usize,
+    last_ended_at: Option<Instant>,
+}
+
+/// Counts one request in `FaultHistory::in_flight_count` until it is answered or cancelled.
+struct FaultedRequest<'a>(&'a Mutex<FaultHistory>);
+
+impl<'a> FaultedRequest<'a> {
+    fn new(history: &'a Mutex<FaultHistory>) -> Self {
+        history.lock().in_flight_count += 1;
+        Self(history)
+    }
+}
+
+impl Drop for FaultedRequest<'_> {
+    fn drop(&mut self) {
+        let mut history = self.0.lock();
+        history.in_flight_count -= 1;
+        history.last_ended_at = Some(Instant::now());
+    }
 }
 
 struct Settings {
@@ -234,6 +261,12 @@ impl Connection {
         self.settings.lock().interceptor = None;
     }
 
+    /// Returns whether a request that a fault failed or delayed was in flight at `start_time` or later.
+    pub(crate) fn has_fault_since(&self, start_time: Instant) -> bool {
+        let history = self.fault_history.lock();
+        history.in_flight_count > 0 || history.last_ended_at >= Some(start_time)
+    }
+
     /// Runs `apply` in a task of its own, so that a request takes effect even if its sender gives up or crashes.
     async fn send_request<T: Send + 'static>(
         &self,
@@ -247,6 +280,8 @@ impl Connection {
             let fault = fault.or_else(|| settings.rates.draw_fault(&self.random, &request));
             (self.random.draw(settings.latency_milliseconds.clone()), settings.profile, fault)
         };
+        let is_faulted = !matches!(fault, None | Some(Fault::Duplicate(_)));
+        let _faulted_request = is_faulted.then(|| FaultedRequest::new(&self.fault_history));
         let latency = match profile {
             // Rounded to the nearest millisecond, because the timer would always round up.
             Some(profile) => {

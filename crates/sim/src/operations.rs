@@ -241,9 +241,9 @@ async fn perform_operation(world: &Arc<World>, host: &Arc<Host>, kind: Operation
         (Import, _) => lifecycle::import_disk(world, host, &choose_target(world, record)).await,
         (Export, snapshot) => lifecycle::export_disk(world, &holder, record, snapshot).await?,
         (CollectGarbage, _) => {
-            let (world, engine) = (world.clone(), host.get_engine().clone());
+            let (world, collector) = (world.clone(), host.clone());
             host.process
-                .run(async move { lifecycle::collect_garbage_during_faults(&world, &engine).await })
+                .run(async move { lifecycle::collect_garbage_during_faults(&world, &collector).await })
                 .await
                 .transpose()?;
         }

@@ -51,6 +51,8 @@ struct Shared {
 
 struct Scheduling {
     is_paused: bool,
+    /// The end of the latest pause.
+    resumed_at: Option<Instant>,
     paused_wakers: Vec<Waker>,
     last_poll_at: Instant,
     poll_count: u64,
@@ -73,6 +75,7 @@ impl Process {
             span: tracing::Span::current(),
             scheduling: Mutex::new(Scheduling {
                 is_paused: false,
+                resumed_at: None,
                 paused_wakers: Vec::new(),
                 last_poll_at: now,
                 poll_count: 0,
@@ -98,8 +101,15 @@ impl Process {
 
     pub fn resume(&self) {
         let mut scheduling = self.0.scheduling.lock();
-        scheduling.is_paused = false;
+        if std::mem::take(&mut scheduling.is_paused) {
+            scheduling.resumed_at = Some(Instant::now());
+        }
         scheduling.paused_wakers.drain(..).for_each(Waker::wake);
+    }
+
+    pub(crate) fn has_pause_since(&self, start_time: Instant) -> bool {
+        let scheduling = self.0.scheduling.lock();
+        scheduling.is_paused || scheduling.resumed_at >= Some(start_time)
     }
 
     /// Drops every task without polling it again.
