@@ -52,11 +52,12 @@ impl RetriedFailure {
     }
 }
 
-/// A request in flight, which fails for as long as it has made no progress for `max_silence`.
+/// A request in flight, which fails for as long as its silence plus `earlier_silence` reaches `State::get_max_silence`.
 struct SilentRequest {
     failure: Failure,
     progress: Progress,
-    max_silence: Duration,
+    /// The timeouts of the operation's earlier attempts.
+    earlier_silence: Duration,
 }
 
 #[derive(Default)]
@@ -67,8 +68,9 @@ struct State {
     retried: BTreeMap<u64, RetriedFailure>,
     silent: BTreeMap<u64, SilentRequest>,
     next_failure_id: u64,
-    /// The longest silence before a recent success, and the time of that success.
-    longest_silence: Option<(Duration, Instant)>,
+    /// The silence before each recent success, and the time of that success, oldest first. Each is longer than all
+    /// later ones, and long enough to raise `get_max_silence`.
+    longest_silences: Vec<(Duration, Instant)>,
     /// For each method, the latest rejection that is no longer retried, and when its operation ended.
     abandoned: [Option<(Failure, Instant)>; Method::ALL.len()],
     /// By method, and by whether the failure was persistent.
@@ -76,9 +78,19 @@ struct State {
 }
 
 impl State {
-    fn get_longest_silence(&self) -> Duration {
-        let recent = self.longest_silence.filter(|(_, succeeded_at)| succeeded_at.elapsed() < SILENCE_RETENTION);
-        recent.map_or(Duration::ZERO, |(duration, _)| duration)
+    /// Returns the silence after which a request in flight is reported.
+    fn get_max_silence(&self) -> Duration {
+        let recent = self.longest_silences.iter().find(|(_, succeeded_at)| succeeded_at.elapsed() < SILENCE_RETENTION);
+        recent.map_or(PERSISTENT_ERROR_AGE, |(duration, _)| SILENCE_FACTOR * *duration)
+    }
+
+    fn record_silence(&mut self, silence_duration: Duration) {
+        if SILENCE_FACTOR * silence_duration > PERSISTENT_ERROR_AGE {
+            self.longest_silences.retain(|(duration, succeeded_at)| {
+                *duration > silence_duration && succeeded_at.elapsed() < SILENCE_RETENTION
+            });
+            self.longest_silences.push((silence_duration, Instant::now()));
+        }
     }
 }
 
@@ -94,7 +106,8 @@ impl Health {
         });
         let retried = state.retried.values().filter(|retried| retried.is_persistent()).map(|retried| &retried.failure);
         let silent = state.silent.values().filter_map(|request| {
-            (request.progress.get_progress_time().elapsed() >= request.max_silence).then_some(&request.failure)
+            let silence_duration = request.earlier_silence + request.progress.get_progress_time().elapsed();
+            (silence_duration >= state.get_max_silence()).then_some(&request.failure)
         });
         retried.chain(abandoned).chain(silent).find(|failure| predicate(failure)).cloned()
     }
@@ -156,21 +169,29 @@ impl Operation<'_> {
 
     /// Returns once the attempt of `progress` has been silent for `timeout`, and reports a long silence before that.
     pub async fn wait_for_timeout(&self, progress: &Progress, timeout: Duration) {
-        let max_silence = PERSISTENT_ERROR_AGE.max(SILENCE_FACTOR * self.health.0.lock().get_longest_silence());
-        let remaining_silence = max_silence.saturating_sub(self.errors.lock().total_silence);
+        let earlier_silence = self.errors.lock().total_silence;
         let mut _report = None;
-        // After timeouts of `max_silence` in all, `record_error` has made the failure persistent.
-        if !remaining_silence.is_zero() && remaining_silence < timeout {
+        loop {
+            let max_silence = self.health.0.lock().get_max_silence();
+            let remaining_silence = max_silence.saturating_sub(earlier_silence);
+            // After timeouts of `PERSISTENT_ERROR_AGE` in all, `record_error` has made the failure persistent.
+            if earlier_silence >= PERSISTENT_ERROR_AGE || remaining_silence >= timeout {
+                break;
+            }
             progress.wait_for_stall(remaining_silence).await;
+            let mut state = self.health.0.lock();
+            if state.get_max_silence() > max_silence {
+                continue;
+            }
             let error = StoreError::Unavailable(format!("no response for {} s", max_silence.as_secs()));
             let failure = self.create_failure(error.clone(), true);
-            let mut state = self.health.0.lock();
             state.next_failure_id += 1;
             let failure_id = state.next_failure_id;
-            let request = SilentRequest { failure, progress: progress.clone(), max_silence: remaining_silence };
+            let request = SilentRequest { failure, progress: progress.clone(), earlier_silence };
             state.silent.insert(failure_id, request);
             _report = Some(SilenceReport(self.health, failure_id));
             self.log_error(state, &error, true);
+            break;
         }
         progress.wait_for_stall(timeout).await;
     }
@@ -179,9 +200,7 @@ impl Operation<'_> {
     pub fn record_success(&self, silence_duration: Duration) {
         let mut state = self.health.0.lock();
         state.last_error = None;
-        if silence_duration >= state.get_longest_silence() {
-            state.longest_silence = Some((silence_duration, Instant::now()));
-        }
+        state.record_silence(silence_duration);
         if let Some(failure_id) = self.errors.lock().failure_id.take() {
             state.retried.remove(&failure_id);
         }

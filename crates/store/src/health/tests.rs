@@ -122,3 +122,40 @@ async fn reports_no_silence_that_recent_successes_have_shown_to_be_usual() {
     sleep(SILENCE_RETENTION).await;
     assert_eq!(list_report_changes(&store, PACK_SIZE).await, [80]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn shorter_silence_still_counts_after_the_longest_has_expired() {
+    let store = create_store(async |put_count| {
+        sleep(Duration::from_secs(if put_count == 0 { 12 } else { 10 })).await;
+        Ok(())
+    });
+    assert_eq!(list_report_changes(&store, PACK_SIZE).await, [80]);
+    for put_index in 1..=3 {
+        sleep(SILENCE_RETENTION / 2).await;
+        assert_eq!(list_report_changes(&store, PACK_SIZE).await, [0; 0], "put_index={put_index}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn success_raises_the_silence_limit_of_requests_in_flight() {
+    // The success after 6 s of silence raises the limit from 8 s to 12 s, before or after the first report.
+    for (success_seconds, expected_changes) in [(7, vec![12]), (10, vec![8, 10, 12])] {
+        let (health, progress, mut changes) = (Health::default(), Progress::start(), Vec::new());
+        let start_operation = || health.start_operation(Class::Stream.into(), Method::Put, "key");
+        let operation = start_operation();
+        let poll_health = async {
+            sleep(POLL_DELAY).await;
+            for seconds in 1..20 {
+                sleep(Duration::from_secs(1)).await;
+                if seconds == success_seconds {
+                    start_operation().record_success(Duration::from_secs(6));
+                }
+                if health.find_failure(|_| true).is_some() == changes.len().is_multiple_of(2) {
+                    changes.push(seconds);
+                }
+            }
+        };
+        tokio::join!(operation.wait_for_timeout(&progress, Duration::from_secs(20)), poll_health);
+        assert_eq!(changes, expected_changes, "success_seconds={success_seconds}");
+    }
+}
