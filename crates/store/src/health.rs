@@ -158,6 +158,11 @@ impl Operation<'_> {
         Failure { requester: self.requester, method: self.method, key: self.key.to_owned(), error, is_in_flight }
     }
 
+    /// Returns the sum of the timeouts that have expired.
+    pub fn get_total_silence(&self) -> Duration {
+        self.errors.lock().total_silence
+    }
+
     /// Notes that the attempt of `progress` is being sent.
     pub fn record_attempt(&self, progress: &Progress) {
         let Some(failure_id) = self.errors.lock().failure_id else { return };
@@ -169,7 +174,7 @@ impl Operation<'_> {
 
     /// Returns once the attempt of `progress` has been silent for `timeout`, and reports a long silence before that.
     pub async fn wait_for_timeout(&self, progress: &Progress, timeout: Duration) {
-        let earlier_silence = self.errors.lock().total_silence;
+        let earlier_silence = self.get_total_silence();
         let mut _report = None;
         loop {
             let max_silence = self.health.0.lock().get_max_silence();
@@ -209,7 +214,7 @@ impl Operation<'_> {
             .take_if(|(failure, _)| failure.key.split('/').next() == self.key.split('/').next());
     }
 
-    /// `silence_duration` is the timeout that has expired, or zero for any other error.
+    /// `silence_duration` is how long ago the failure began: the timeout that has expired, or zero for a response.
     pub fn record_error(&self, error: &StoreError, silence_duration: Duration) {
         let (mut state, mut errors, now) = (self.health.0.lock(), self.errors.lock(), Instant::now());
         if self.method != Method::Delete {

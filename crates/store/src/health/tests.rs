@@ -10,7 +10,7 @@ use crate::{Backend, Class, ETag, ListPage, Object, PutCondition, Store, SystemE
 const PACK_SIZE: usize = 16 << 20;
 const POLL_DELAY: Duration = Duration::from_millis(10);
 
-/// Answers each PUT with the result of its function, which gets the number of earlier PUTs.
+/// Answers each PUT or GET with the result of its function, which gets the number of earlier requests.
 struct ScriptedBackend<F>(F, AtomicU32);
 
 #[async_trait::async_trait]
@@ -20,7 +20,7 @@ where
     R: Future<Output = Result<(), StoreError>> + Send,
 {
     async fn get(&self, _: &str, _: Option<std::ops::Range<u64>>) -> Result<Object, StoreError> {
-        Err(StoreError::NotFound)
+        self.0(self.1.fetch_add(1, Relaxed)).await.and(Err(StoreError::NotFound))
     }
 
     async fn put(&self, _: &str, _: Vec<Bytes>, _: PutCondition) -> Result<ETag, StoreError> {
@@ -74,6 +74,24 @@ async fn transfer_for(seconds: u64) {
 async fn reports_throttling_after_8_seconds_whatever_the_backoff() {
     for _ in 0..10 {
         assert_eq!(list_report_changes(&create_store(async |_| Err(StoreError::Throttled)), 1).await, [80]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn reports_a_throttled_hedged_read_8_seconds_after_the_first_error_of_a_copy() {
+    let store = Arc::new(create_store(async |request_count| {
+        sleep(Duration::from_millis(if request_count == 0 { 0 } else { 500 })).await;
+        Err(StoreError::Throttled)
+    }));
+    let started_at = Instant::now();
+    let wait_for_failure = async {
+        while store.health().find_failure(|_| true).is_none() {
+            sleep(POLL_DELAY).await;
+        }
+    };
+    tokio::select! {
+        _ = store.get_hedged(Class::DemandRead.into(), "key", None, 2) => panic!("the throttled read returned"),
+        () = wait_for_failure => assert_eq!(started_at.elapsed().as_millis() / 100, 80),
     }
 }
 
