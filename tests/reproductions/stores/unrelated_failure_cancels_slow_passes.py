@@ -35,13 +35,12 @@ def run_test():
         start_time = time.monotonic()
         try:
             attachment = wake_disk(recoverer, NAMES[0], timeout=200, force=True)
-        except ApiError as error:
-            attachment = None
-            print(error)
+        except (ApiError, TimeoutError) as error:
+            return True, f"the wake failed after {time.monotonic() - start_time:.0f} s: {error}"
         seconds = time.monotonic() - start_time
         cancelled_count = read_log(recoverer).count("postponing the disks")
-        if attachment:
-            require(not list_lost_blocks(NbdClient(attachment), INDICES[-5:]), "flushes are lost")
+        if lost_blocks := list_lost_blocks(NbdClient(attachment), INDICES[-5:]):
+            return True, f"flushes are lost: lost_blocks={lost_blocks}"
         return cancelled_count > 0, f"the wake ended after {seconds:.0f} s, and {cancelled_count} passes were cancelled"
 
 
