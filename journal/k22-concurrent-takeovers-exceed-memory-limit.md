@@ -59,7 +59,19 @@ guests on the index's lock.
 | Both, with 128 reads instead of 256 | 116 to 121 in three runs. Rejected: the wake of K193's script took 60 s instead of 24 s |
 
 With the default limit, the number of reads is unchanged. With 64 MiB, a log takes one round trip for each 256 slots.
-Most of the remaining growth is free memory that the allocator keeps, which leaves little margin below 137 MiB.
+
+**Free memory.** An independent test of that fix measured the release build until all 12 disks were awake, and found 162 and 164 MiB. The
+first script stops after one pass. mimalloc keeps free pages resident for 1 s, and each pass frees its decoded headers much faster than that.
+
+| Log of 350 MiB, all passes, release build with `MIMALLOC_PURGE_DELAY` | 1,000 ms (the default) | 100 ms | **10 ms** | 0 |
+|---|---|---|---|---|
+| Growth of the peak RSS, MiB | 159 | 130 | 116, 122 | 114 |
+| The 11 later wakes, s, on a loaded machine | 114 | 122 | 124, 113 | 105 |
+
+A host now sets 10 ms. That costs page faults whenever it reuses memory that was free for longer, which was not measured. Zero would
+cost a system call for each freed page, and gains little. The rest was not profiled again. It probably includes partly used pages of each thread, which
+no delay bounds, and the vectors that repacking builds for each record of a pass, which are not charged but are proportional to the bounded index.
 
 **Tests.** `concurrent_takeovers_keep_their_indexes_within_the_memory_limit`, those in `rules/recovery/passes.rs`, and
-`crashes/single_takeover_exceeds_memory_limit.py` and `crashes/takeover_rss_exceeds_memory_bound.py`.
+`crashes/single_takeover_exceeds_memory_limit.py`, `crashes/takeover_rss_exceeds_memory_bound.py` and
+`crashes/takeover_rss_exceeds_bound_in_later_passes.py`.

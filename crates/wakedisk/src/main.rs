@@ -1,5 +1,6 @@
 //! The `wakedisk` binary: parses the command line and dispatches to the crate that implements the command.
 
+mod allocator;
 mod commands;
 mod demo;
 mod dev;
@@ -154,6 +155,10 @@ fn main() -> ExitCode {
     // SAFETY: no other thread has been started.
     unsafe { environment::trim_variables() };
     let cli = Cli::try_parse().unwrap_or_else(|error| environment::add_variable_name(error).exit());
+    if matches!(cli.command, Command::Host(_)) {
+        // SAFETY: no other thread has been started.
+        unsafe { allocator::set_purge_delay() };
+    }
     logging::initialize_logging(&cli.logging);
     logging::abort_on_panic();
     raise_open_file_limit();
