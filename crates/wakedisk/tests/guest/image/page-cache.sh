@@ -239,7 +239,8 @@ failed-read)
   printf damaged-block | dd of=/tmp/part bs=1 seek=2000 conv=notrunc status=none
   dd if=/tmp/part of="$device" bs=4k seek=230400 conv=fsync status=none
   wakedisk sleep disk
-  grep -rl damaged-block /tmp/store | while read -r path; do
+  # Truncation deletes the commit object with that block at any time.
+  grep -rl '"key":"[^"]*packs/' /tmp/store | xargs grep -l damaged-block | while read -r path; do
     offset=$(strings -t d "$path" | awk '/damaged-block/ { print $1; exit }')
     dd if=/dev/zero of="$path" bs=1 seek="$offset" count=8 conv=notrunc status=none
   done
