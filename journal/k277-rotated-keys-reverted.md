@@ -4,11 +4,12 @@ Found by an independent test of the operator's tools: after a rotation and an up
 
 **Cause.** Each process ignored the credentials file if `AWS_ACCESS_KEY_ID` named another key. After a rotation it always does.
 
-**Fix.** The file takes precedence. Passing the predecessor's decision on would have helped neither a restart nor an upgrade from 0.3.0.
-A new process cannot tell a rotated file from one that the environment was meant to override, so the environment's keys stay as the
-fallback. A successor does not use them: they may be older than its predecessor's, and about to be revoked.
+**Fix.** A predecessor that uses the file sends the id of the environment's key. A successor with the same id ignores that key.
 
-**Cost.** A host that relied on the override now tries the file's keys first, and sends each rejected request twice.
+**Failed attempt.** Giving the file precedence broke the hosts that rely on the documented rule ([K313](k313-ignored-credentials-file-used.md)).
 
-**Tests.** `static_key_is_the_fallback_for_a_rejected_or_invalid_credentials_file` and `leads/upgrade_reverts_rotated_keys.py`, also with
-`--restart` and `--released`.
+**Open.** A restart, and the successor of 0.3.0, see the same environment and file in two histories: the file was rotated, or the environment
+has always overridden it. Trying the file's key after a rejection is not harmless in the second: it may be another tenant's, whose bucket of the
+same name would then get this host's requests. `leads/restart_reverts_rotated_keys.py` and `leads/upgrade_of_release_reverts_rotated_keys.py` show it.
+
+**Tests.** `successor_follows_the_credentials_file_only_if_it_has_superseded_the_same_static_key` and `leads/upgrade_reverts_rotated_keys.py`.

@@ -9,7 +9,10 @@ connect. With a wrong `tls-ca`, the host could reach no peer.
 hosts to which a check does not apply, such as a single host with a private authority. A predecessor of 0.3.0 cannot report what it
 uses, so the successor reads the chain from a TLS handshake with the inherited listener, and only if its own files fail a check.
 
-**Limits.** A handshake does not reveal the predecessor's `tls-ca`, so a certificate must chain to a `tls-ca` that is set. Both
+**Open.** A handshake does not reveal the predecessor's `tls-ca`. The predecessor therefore says whether its certificate chains to it, but 0.3.0
+does not, and its successor accepts a wrong `tls-ca` ([K317](k317-unchanged-certificate-refused.md)): `leads/upgrade_of_release_loads_refused_authority.py`.
+
+**Limits.** Both
 certificates are checked against the successor's `advertise-url`: an upgrade to a name that neither covers only warns.
 
-**Tests.** `leads/upgrade_loads_refused_certificate.py`, also with `--authority`, `--released` and `--private`.
+**Tests.** `leads/upgrade_loads_refused_certificate.py`, also with `--released` and `--private`, and `leads/upgrade_loads_refused_authority.py`.

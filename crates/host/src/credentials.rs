@@ -3,6 +3,7 @@
 use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
@@ -24,6 +25,8 @@ const CONFIRMATION_DELAY: Duration = Duration::from_millis(100);
 pub struct Credentials {
     pub tokens: Arc<AcceptedTokens>,
     pub tls_config: Option<RustlsConfig>,
+    /// Whether the certificate in use chained to the `--tls-ca` in use when they were loaded.
+    pub is_certificate_trusted: Arc<AtomicBool>,
     /// The contents that are in use.
     token_file: Option<Result<String, String>>,
     tls_files: TlsFiles,
@@ -33,7 +36,8 @@ impl Credentials {
     pub async fn load(settings: &Settings) -> anyhow::Result<Self> {
         let (token_file, tls_files) = (read_text_file(&settings.token_file).await, TlsFiles::read(settings).await);
         let tokens = AcceptedTokens::from_table(load_tokens(settings, &token_file)?);
-        Ok(Self { tokens, tls_config: tls_files.create_config(settings).await?, token_file, tls_files })
+        let tls_config = tls_files.create_config(settings).await?;
+        Ok(Self { tokens, tls_config, is_certificate_trusted: Arc::default(), token_file, tls_files })
     }
 
     /// Fails for files that a reload would refuse. Unlike a start, a replacement can fail without delaying a guest.
@@ -44,15 +48,17 @@ impl Credentials {
             AcceptedTokens::new(host_tokens.clone()).reload_table(text).context("cannot use --token-file")?;
         }
         let previous_address = predecessor.api_listener.duplicate::<TcpListener>()?.local_addr()?;
-        let files = self.tls_files.clone();
-        tokio::task::spawn_blocking(move || files.check_replacement(previous_address, &api_url)).await?
+        let (files, was_trusted) = (self.tls_files.clone(), predecessor.is_certificate_trusted);
+        tokio::task::spawn_blocking(move || files.check_replacement(previous_address, was_trusted, &api_url)).await?
     }
 
     /// Replaces the tokens and the TLS files, each on its own, whenever they differ from those in use and are valid.
     /// `hangup` starts a check at once. Never returns.
     pub async fn reload_on_change(mut self, daemon: Arc<Daemon>, settings: Settings, mut hangup: Signal) {
+        let problems = find_problems(&self.tls_files, &daemon).await;
+        self.record_trust(&problems);
         // A host that refused to start would leave its suspended guests waiting.
-        if let Some(problem) = find_problems(&self.tls_files, &daemon).await.into_iter().flatten().next() {
+        if let Some(problem) = problems.into_iter().flatten().next() {
             tracing::warn!(problem, daemon.api_url, "a host with the same --tls-ca would refuse --tls-cert");
         }
         loop {
@@ -72,6 +78,10 @@ impl Credentials {
             }
             *daemon.credential_error.lock() = error;
         }
+    }
+
+    fn record_trust(&self, [_, issuer_problem, _]: &Problems) {
+        self.is_certificate_trusted.store(issuer_problem.is_none(), Relaxed);
     }
 
     async fn reload_tokens(&mut self, daemon: &Daemon, settings: &Settings) -> anyhow::Result<()> {
@@ -97,12 +107,13 @@ impl Credentials {
         let config = files.create_config(settings).await?;
         let (old_problems, new_problems) =
             (find_problems(&self.tls_files, daemon).await, find_problems(&files, daemon).await);
-        refuse_new_problems(old_problems, new_problems)?;
+        refuse_new_problems(old_problems, new_problems.clone())?;
         daemon.peers.reload_tls_ca()?;
         if let Some((current, config)) = self.tls_config.as_ref().zip(config) {
             current.reload_from_config(config.get_inner());
         }
         self.tls_files = files;
+        self.record_trust(&new_problems);
         tracing::info!("reloaded the TLS files");
         Ok(())
     }

@@ -33,7 +33,6 @@ use crate::routes::RequestGate;
 use crate::settings::Settings;
 use crate::signals::{ABORT_MESSAGE, TerminationSignals, get_forwarded_signal};
 use crate::socket_directory::SocketDirectory;
-use crate::tokens::AcceptedTokens;
 use crate::unix_sockets::UnixSockets;
 use crate::{restart, routes};
 
@@ -92,7 +91,7 @@ pub async fn run(args: HostArgs) -> anyhow::Result<()> {
     }
 
     let (daemon, shared) = tokio::select! {
-        result = start_daemon(&settings, &listener, &tokens, inherited) => result?,
+        result = start_daemon(&settings, &listener, &credentials, inherited) => result?,
         name = signals.receive() => bail!("interrupted by {name} during start-up"),
     };
     tokio::spawn(credentials.reload_on_change(daemon.clone(), settings.clone(), hangup));
@@ -261,18 +260,17 @@ fn announce_readiness(daemon: &Daemon, gate: &RequestGate, url: &str) {
 async fn start_daemon(
     settings: &Settings,
     listener: &TcpListener,
-    tokens: &Arc<AcceptedTokens>,
+    Credentials { tokens, is_certificate_trusted, .. }: &Credentials,
     inherited: Option<&Resources>,
 ) -> anyhow::Result<(Arc<Daemon>, SharedResources)> {
     let address = listener.local_addr()?;
     let (name, api_url) = (settings.get_host_name(address), settings.get_advertised_url(address)?);
     let mut store_options = S3Options::from_environment();
     store_options.use_instance_credentials = settings.instance_credentials;
-    if inherited.is_some() {
-        store_options.remove_fallback_credential();
-    }
+    let superseded_key_id =
+        store_options.select_credential_source(inherited.and_then(|resources| resources.superseded_key_id.as_deref()));
     let backend = Arc::new(S3Backend::new(&settings.store, &store_options)?);
-    if let Some(resources) = inherited.filter(|_| store_options.get_credentials_path().is_some()) {
+    if let Some(resources) = inherited.filter(|_| store_options.has_credentials_file()) {
         backend.add_accepted_keys(&resources.accepted_keys);
     }
     let store_endpoint = normalize_url(store_options.get_endpoint().unwrap_or_default()).to_owned();
@@ -294,7 +292,9 @@ async fn start_daemon(
         cache: cache.clone(),
         cache_storage,
         backend: backend.clone(),
+        superseded_key_id,
         tokens: tokens.clone(),
+        is_certificate_trusted: is_certificate_trusted.clone(),
     };
 
     let config = DaemonConfig {

@@ -77,8 +77,14 @@ impl TlsFiles {
         self.find_chain_problems(&self.certificate.as_ref().map(parse_certificates).unwrap_or_default(), api_url)
     }
 
-    /// Fails if these files fail a check that the certificate served at `previous_address` passes. Blocks.
-    pub fn check_replacement(&self, previous_address: SocketAddr, api_url: &str) -> anyhow::Result<()> {
+    /// Fails if these files fail a check that the certificate served at `previous_address` passes. `was_trusted` is
+    /// whether that certificate is known to have chained to the predecessor's own `--tls-ca`. Blocks.
+    pub fn check_replacement(
+        &self,
+        previous_address: SocketAddr,
+        was_trusted: bool,
+        api_url: &str,
+    ) -> anyhow::Result<()> {
         let new_problems = self.find_problems(api_url);
         if new_problems == Problems::default() {
             return Ok(());
@@ -87,7 +93,8 @@ impl TlsFiles {
         let chain = fetch_certificate_chain(previous_address).unwrap_or_default();
         let [period_problem, issuer_problem, name_problem] = self.find_chain_problems(&chain, api_url);
         // The predecessor may have refused this `--tls-ca`, and still use an earlier one.
-        let issuer_problem = issuer_problem.filter(|_| self.authorities.is_none() || period_problem.is_some());
+        let issuer_problem =
+            issuer_problem.filter(|_| !was_trusted || self.authorities.is_none() || period_problem.is_some());
         refuse_new_problems([period_problem, issuer_problem, name_problem], new_problems)
     }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 
-use object_store::aws::{AmazonS3Builder, AwsCredential, AwsCredentialProvider};
+use object_store::aws::{AmazonS3Builder, AwsCredentialProvider};
 
 use crate::credentials::CredentialsFile;
 
@@ -68,25 +68,35 @@ impl S3Options {
         ["AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL", "AWS_ENDPOINT"].into_iter().find_map(|name| self.get_variable(name))
     }
 
-    /// Makes the keys of the credentials file the only ones, if that file is used. Those of the environment may be older
-    /// than the keys that a running process has kept.
-    pub fn remove_fallback_credential(&mut self) {
-        if self.get_credentials_path().is_some() {
-            self.variables.remove("AWS_ACCESS_KEY_ID");
+    /// If both a credentials file and static keys are configured, removes one. As in the AWS tools, the static keys take
+    /// precedence, unless their id is that in the file, or `superseded_key_id`: the result of this call in a predecessor.
+    /// Returns that id if the file supersedes them.
+    pub fn select_credential_source(&mut self, superseded_key_id: Option<&str>) -> Option<String> {
+        let (file, key_id) = self.get_credentials_file().zip(self.get_static_key_id())?;
+        if superseded_key_id == Some(key_id)
+            || file.read_credential().is_ok_and(|credential| credential.key_id == key_id)
+        {
+            return self.variables.remove("AWS_ACCESS_KEY_ID");
         }
+        tracing::warn!("AWS_SHARED_CREDENTIALS_FILE is ignored, because AWS_ACCESS_KEY_ID names another key");
+        self.variables.remove("AWS_SHARED_CREDENTIALS_FILE");
+        None
     }
 
-    /// Returns `None` if no credentials file is used.
-    pub fn get_credentials_path(&self) -> Option<&str> {
-        self.get_variable("AWS_SHARED_CREDENTIALS_FILE").filter(|_| !self.use_instance_credentials)
+    pub fn has_credentials_file(&self) -> bool {
+        self.get_credentials_file().is_some()
     }
 
-    pub(crate) fn get_static_credential(&self) -> Option<AwsCredential> {
-        Some(AwsCredential {
-            key_id: self.get_variable("AWS_ACCESS_KEY_ID")?.to_owned(),
-            secret_key: self.get_variable("AWS_SECRET_ACCESS_KEY")?.to_owned(),
-            token: self.get_variable("AWS_TOKEN").or(self.get_variable("AWS_SESSION_TOKEN")).map(str::to_owned),
+    fn get_credentials_file(&self) -> Option<CredentialsFile> {
+        let path = self.get_variable("AWS_SHARED_CREDENTIALS_FILE").filter(|_| !self.use_instance_credentials)?;
+        Some(CredentialsFile {
+            path: path.into(),
+            profile: self.get_variable("AWS_PROFILE").unwrap_or("default").to_owned(),
         })
+    }
+
+    fn get_static_key_id(&self) -> Option<&str> {
+        self.get_variable("AWS_SECRET_ACCESS_KEY").and(self.get_variable("AWS_ACCESS_KEY_ID"))
     }
 
     pub(crate) fn get_variable(&self, name: &str) -> Option<&str> {
@@ -111,30 +121,19 @@ impl S3Options {
         }
         let builder = match provider {
             Some(provider) => builder.with_credentials(provider),
-            None => self.configure_credentials(builder)?,
+            None => self.clone().configure_credentials(builder)?,
         };
         self.validate_endpoint()?;
         Ok(builder)
     }
 
-    fn configure_credentials(&self, builder: AmazonS3Builder) -> Result<AmazonS3Builder, S3ConfigError> {
-        let static_credential = self.get_static_credential();
-        let Some(path) = self.get_credentials_path() else {
-            let has_credentials = static_credential.is_some() || self.use_instance_credentials;
+    fn configure_credentials(mut self, builder: AmazonS3Builder) -> Result<AmazonS3Builder, S3ConfigError> {
+        self.select_credential_source(None);
+        let Some(file) = self.get_credentials_file() else {
+            let has_credentials = self.get_static_key_id().is_some() || self.use_instance_credentials;
             return if has_credentials { Ok(builder) } else { Err(S3ConfigError::MissingCredentials) };
         };
-        let file = CredentialsFile {
-            path: path.into(),
-            profile: self.get_variable("AWS_PROFILE").unwrap_or("default").to_owned(),
-        };
-        // Unlike in the AWS tools, the file takes precedence: after a rotation, the environment still has the first keys.
-        let credential = match (file.read_credential(), static_credential) {
-            (Err(error), Some(credential)) => {
-                tracing::warn!(%error, "AWS_ACCESS_KEY_ID is used until the credentials file is valid");
-                credential
-            }
-            (result, _) => result?,
-        };
+        let credential = file.read_credential()?;
         let provider = file.start_reloading(credential).map_err(|error| S3ConfigError::Invalid(error.to_string()))?;
         Ok(builder.with_credentials(provider))
     }

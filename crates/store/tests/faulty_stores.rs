@@ -208,13 +208,13 @@ async fn follows_the_credentials_file_unless_the_environment_has_another_key() {
     options.variables.insert("AWS_PROFILE".to_owned(), "hosts".to_owned());
     options.variables.insert("AWS_ACCESS_KEY_ID".to_owned(), "other-key".to_owned());
     write_credentials("old-key");
-    let backend_with_static_key = create_backend(&options);
+    let static_backend = create_backend(&options);
     options.variables.remove("AWS_ACCESS_KEY_ID");
     let backend = create_backend(&options);
     let is_accepted = async |backend: &S3Backend| backend.list("", None, 1).await.is_ok();
     assert!(!is_accepted(&backend).await);
     write_credentials("new-key");
-    wait_until(async || is_accepted(&backend).await && is_accepted(&backend_with_static_key).await).await;
+    wait_until(async || is_accepted(&backend).await).await;
 
     write_credentials("mistyped-key");
     tokio::time::sleep(Duration::from_millis(1500)).await;
@@ -222,7 +222,7 @@ async fn follows_the_credentials_file_unless_the_environment_has_another_key() {
 
     std::fs::write(&file, "").unwrap();
     tokio::time::sleep(Duration::from_millis(1500)).await;
-    assert!(is_accepted(&backend).await);
+    assert!(is_accepted(&backend).await && !is_accepted(&static_backend).await);
     assert!(S3Backend::new("s3://data", &options).unwrap_err().to_string().contains("AWS_SHARED_CREDENTIALS_FILE"));
 }
 
@@ -268,17 +268,28 @@ fn add_credentials_file(options: &mut S3Options, key_id: &str) -> tempfile::Name
 }
 
 #[tokio::test]
-async fn static_key_is_the_fallback_for_a_rejected_or_invalid_credentials_file() {
-    let rule: Rule = |request| (!has_header(request, "authorization", "=static-key/")).then_some(DENIAL);
+async fn successor_follows_the_credentials_file_only_if_it_has_superseded_the_same_static_key() {
+    let rule: Rule = |request| (!has_header(request, "authorization", "=file-key/")).then_some(DENIAL);
     let mut options = start_proxy(rule).await;
-    let file = add_credentials_file(&mut options, "rejected-key");
-    let mut successor_options = options.clone();
-    successor_options.remove_fallback_credential();
-    create_backend(&options).list("", None, 1).await.unwrap();
-    create_backend(&successor_options).list("", None, 1).await.unwrap_err();
-    std::fs::write(&file, "[invalid").unwrap();
-    create_backend(&options).list("", None, 1).await.unwrap();
-    S3Backend::new("s3://data", &successor_options).unwrap_err();
+    let _file = add_credentials_file(&mut options, "file-key");
+    for (superseded_key_id, is_followed) in [(None, false), (Some("other-key"), false), (Some("static-key"), true)] {
+        let mut options = options.clone();
+        let expected_key_id = is_followed.then_some("static-key");
+        assert_eq!(options.select_credential_source(superseded_key_id).as_deref(), expected_key_id);
+        assert_eq!(options.has_credentials_file(), is_followed);
+        assert_eq!(create_backend(&options).list("", None, 1).await.is_ok(), is_followed);
+    }
+}
+
+/// Returns a backend that signs with `key_id`, and falls back to the previously accepted `static-key`.
+async fn create_rotated_backend(url: &str, mut options: S3Options, key_id: &str) -> S3Backend {
+    options.variables.insert("AWS_ACCESS_KEY_ID".to_owned(), "static-key".to_owned());
+    let previous_backend = S3Backend::new(url, &options).unwrap();
+    previous_backend.put("key", vec!["data".into()], PutCondition::None).await.unwrap();
+    options.variables.insert("AWS_ACCESS_KEY_ID".to_owned(), key_id.to_owned());
+    let backend = S3Backend::new(url, &options).unwrap();
+    backend.add_accepted_keys(&previous_backend.get_accepted_keys());
+    backend
 }
 
 #[tokio::test]
@@ -290,9 +301,8 @@ async fn previous_keys_repeat_a_deletion_that_is_denied_with_status_200() {
         let rule = move |request: &Parts| {
             (has_header(request, "authorization", "=new-key/") && has_query(request, "delete")).then_some((200, body))
         };
-        let mut options = start_proxy(rule).await;
-        let _file = add_credentials_file(&mut options, "new-key");
-        let backend = create_backend(&options);
+        let backend =
+            create_rotated_backend(&format!("s3://{DEFAULT_BUCKET}"), start_proxy(rule).await, "new-key").await;
         backend.put("key", vec![body.into()], PutCondition::None).await.unwrap();
         backend.delete(&["key".to_owned()]).await.unwrap();
         assert!(backend.list("", None, 1).await.unwrap().objects.is_empty());
@@ -314,9 +324,7 @@ async fn read_only_keys_do_not_get_a_read_only_session() {
         }
         Some(if has_header(request, "x-amz-s3session-token", "token") { (200, "") } else { DENIAL })
     };
-    let mut options = start_proxy(rule).await;
-    let _file = add_credentials_file(&mut options, "read-only-key");
-    let backend = S3Backend::new("s3://log--use1-az1--x-s3", &options).unwrap();
+    let backend = create_rotated_backend("s3://log--use1-az1--x-s3", start_proxy(rule).await, "read-only-key").await;
     backend.put("key", vec!["data".into()], PutCondition::None).await.unwrap();
 }
 

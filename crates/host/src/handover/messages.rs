@@ -43,6 +43,12 @@ pub struct Resources {
     /// The credentials file may no longer have them. Release 0.3.0 sends none.
     #[serde(default)]
     pub accepted_keys: Vec<AccessKey>,
+    /// The `AWS_ACCESS_KEY_ID` that the credentials file has superseded. Release 0.3.0 sends none.
+    #[serde(default)]
+    pub superseded_key_id: Option<String>,
+    /// Whether the certificate in use chained to the `--tls-ca` in use when they were loaded. Release 0.3.0 does not say.
+    #[serde(default)]
+    pub is_certificate_trusted: bool,
     /// The API tokens of the scope `host`. Release 0.3.0 sends none, but loads every valid token file.
     #[serde(default)]
     pub host_tokens: Option<Vec<String>>,

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::io::{ErrorKind, Read};
+use std::mem::ManuallyDrop;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -30,7 +31,8 @@ static CACHE_INSERTION_PERMITS: Semaphore = Semaphore::const_new(64);
 
 /// The daemon that this process replaces.
 pub struct Predecessor {
-    stream: UnixStream,
+    /// After a failed start, only the exit closes it: release 0.3.0 then kills this process, which must first log the cause.
+    stream: ManuallyDrop<UnixStream>,
     pub resources: Resources,
 }
 
@@ -38,7 +40,7 @@ impl Predecessor {
     /// Returns `None` if no daemon listens in `settings.socket_dir`.
     pub async fn connect(settings: &Settings) -> anyhow::Result<Option<Self>> {
         let path = get_control_path(&settings.socket_dir);
-        let mut stream = match UnixStream::connect(&path).await {
+        let stream = match UnixStream::connect(&path).await {
             Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::ConnectionRefused) => {
                 return Ok(None);
             }
@@ -49,6 +51,7 @@ impl Predecessor {
         refuse_main_process(pid == 1).and_then(|()| check_descriptor_limit(pid))?;
         let request =
             Request::Replace { max_protocol_version: PROTOCOL_VERSION, store_name: settings.describe_store() };
+        let mut stream = ManuallyDrop::new(stream);
         send_message(&mut stream, &request).await?;
         let reply: Reply<Resources> = receive_message(&mut stream).await.context("the running host did not answer")?;
         Ok(Some(Self { stream, resources: reply.map_err(anyhow::Error::msg)? }))
@@ -63,7 +66,7 @@ impl Predecessor {
         cache: Arc<Cache>,
         start_server: &mut (dyn FnMut() + Send),
     ) -> anyhow::Result<impl Future<Output = ()> + use<>> {
-        let (mut stream, log) = (self.stream, exports.engine.get_receiving_log().await);
+        let (mut stream, log) = (ManuallyDrop::into_inner(self.stream), exports.engine.get_receiving_log().await);
         let ready = Ready {
             log_id: log.id().into(),
             version: env!("CARGO_PKG_VERSION").to_owned(),

@@ -13,6 +13,7 @@ use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::process::Command;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
@@ -44,7 +45,7 @@ use crate::unix_sockets::UnixSockets;
 /// Bounds the uploads that compete with those for which a paused guest waits.
 const MAX_CONCURRENT_MOVES: usize = 64;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
-/// A successor that fails closes its connection before it logs the cause. It is killed only after this long.
+/// A successor of release 0.3.0 that fails closes its connection before it logs the cause. It is killed only after this long.
 const FAILED_START_TIMEOUT: Duration = Duration::from_secs(5);
 /// The hand-over continues after this long even if the cache device has not responded.
 const CACHE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -59,7 +60,9 @@ pub struct SharedResources {
     pub cache: Arc<Cache>,
     pub cache_storage: Arc<FileStorage>,
     pub backend: Arc<S3Backend>,
+    pub superseded_key_id: Option<String>,
     pub tokens: Arc<AcceptedTokens>,
+    pub is_certificate_trusted: Arc<AtomicBool>,
 }
 
 pub struct ControlSocket {
@@ -227,7 +230,7 @@ impl ControlSocket {
     }
 
     async fn share_resources(&self) -> anyhow::Result<Resources> {
-        let SharedResources { sockets, api_listener, api_address, cache, cache_storage, backend, tokens } =
+        let SharedResources { sockets, api_listener, api_address, cache, cache_storage, backend, tokens, .. } =
             &self.resources;
         // No descriptor has this nonce, so only the process that is told it restores the cache.
         let log_id = self.exports.engine.get_receiving_log().await.id().into();
@@ -246,6 +249,8 @@ impl ControlSocket {
             api_address: api_address.clone(),
             cache_version: (version.log_id, version.nonce),
             accepted_keys: backend.get_accepted_keys(),
+            superseded_key_id: self.resources.superseded_key_id.clone(),
+            is_certificate_trusted: self.resources.is_certificate_trusted.load(Relaxed),
             host_tokens: Some(tokens.list_host_tokens()),
         })
     }

@@ -40,14 +40,7 @@ pub(super) fn configure_bucket(
         .build()
         .map_err(convert_error)?;
     let url = format_bucket_url(bucket_name, &region, options)?;
-    let credentials = credentials.unwrap_or_else(|| {
-        let credentials = Credentials::new(validated_client.credentials().clone());
-        // The environment's keys are the fallback for those of a credentials file.
-        if let Some(credential) = options.get_credentials_path().and(options.get_static_credential()) {
-            credentials.record_acceptance(Arc::new(credential));
-        }
-        credentials
-    });
+    let credentials = credentials.unwrap_or_else(|| Credentials::new(validated_client.credentials().clone()));
     let mut client = BucketClient::new(Signer::new(http_client, region, is_requester_paying, credentials));
     if bucket_name.ends_with(ZONAL_BUCKET_SUFFIX) {
         client = client.with_sessions(url.clone(), options.get_endpoint().is_some());

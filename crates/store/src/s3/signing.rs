@@ -93,7 +93,7 @@ impl Credentials {
         }
     }
 
-    pub fn record_acceptance(&self, credential: Arc<AwsCredential>) {
+    fn record_acceptance(&self, credential: Arc<AwsCredential>) {
         let mut accepted = self.accepted.lock();
         accepted.retain(|other| *other != credential);
         accepted.insert(0, credential);
