@@ -5,14 +5,14 @@ The host retried its pending DELETE through the outage, and the restored disk fa
 
 **Cause.** A DELETE was justified by one read of a head, and then queued and retried without a limit.
 
-**Fix.** `RollbackGuard` wraps the main bucket's backend, so it sees every attempt of every DELETE. An attempt needs a heartbeat
-that was sent within 2 s and after the last failed request, or else a read of the process's own descriptors. A lower `swap_count`
-than the process has written, or a missing descriptor together with a missing marker, shows a rollback. The process then refuses
+**Fix.** `RollbackGuard` wraps the main bucket's backend, so it sees every attempt of every DELETE. An attempt needs heartbeats
+without a gap of 2 s or a failed request since the last check, or else a check of the process's own descriptors and markers. A lower `swap_count`
+than the process has written, or a missing marker of a log that is not recovered, shows a rollback. The process then refuses
 all deletes, as if the store denied them. Dropping only the pending ones would not do: inventories, running collections and the
 truncation of logs also hold conclusions from the earlier state.
 
-**Still open on MinIO** for a backup without the host's log. It seems to accept a PUT with `If-Match` for an absent key, so the next
-heartbeat creates the descriptor again and confirms the bucket. The script still fails.
+**A failed attempt.** At first, any successful heartbeat confirmed the bucket. That passed on the simulated store and failed on MinIO,
+where the next heartbeat created the absent descriptor again despite its `If-Match`.
 
 **Limits.** S3 has no condition for a bulk DELETE, so one that is in transit during the whole restore still runs. A restore that
 copies key by key into a reachable bucket is noticed only once it has reached the descriptor.

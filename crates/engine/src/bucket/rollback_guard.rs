@@ -33,6 +33,13 @@ struct GuardState {
     is_rolled_back: bool,
 }
 
+impl GuardState {
+    fn is_confirmed(&self, now: Duration) -> bool {
+        self.confirmed_at > self.failed_at
+            && self.confirmed_at.is_some_and(|time| now.saturating_sub(time) < CONFIRMATION_TTL)
+    }
+}
+
 pub(crate) struct RollbackGuard {
     backend: Arc<dyn Backend>,
     environment: Arc<dyn Environment>,
@@ -77,8 +84,9 @@ impl RollbackGuard {
         }
         let swap_count = state.swap_counts.entry(log_id).or_default();
         *swap_count = descriptor.swap_count.max(*swap_count);
-        // A new log may have been created in the restored bucket.
-        if state.swap_counts.len() == 1 {
+        // After a gap, a write confirms nothing: it may have created the descriptor in the restored bucket. MinIO does
+        // that even for a PUT with `If-Match`.
+        if state.confirmed_at.is_none() || state.is_confirmed(self.environment.get_boot_time()) {
             state.confirmed_at = state.confirmed_at.max(Some(sent_at));
         }
     }
@@ -86,32 +94,38 @@ impl RollbackGuard {
     /// Fails if the bucket has been rolled back, or if the reads that rule it out fail.
     async fn check_bucket(&self) -> Result<(), StoreError> {
         let sent_at = self.environment.get_boot_time();
-        let (log_ids, newest_log_id) = {
+        let (swap_counts, newest_log_id) = {
             let state = self.state.lock();
-            let is_confirmed = state.confirmed_at > state.failed_at
-                && state.confirmed_at.is_some_and(|time| sent_at.saturating_sub(time) < CONFIRMATION_TTL);
-            if is_confirmed || state.is_rolled_back {
+            if state.is_confirmed(sent_at) || state.is_rolled_back {
                 drop(state);
                 return self.check_state();
             }
-            (Vec::from_iter(state.swap_counts.keys().copied()), state.newest_log_id)
+            (state.swap_counts.clone(), state.newest_log_id)
         };
-        for &log_id in &log_ids {
-            match self.get(&keys::format_descriptor_key(log_id), None).await {
-                Ok(_) => {}
-                // A bucket that has only lost the descriptor still has the log's marker.
-                Err(StoreError::NotFound) => match self.get(&keys::format_log_marker_key(log_id), None).await {
-                    Err(StoreError::NotFound) => self.record_rollback(log_id),
-                    result => drop(result?),
-                },
-                Err(error) => return Err(error),
+        for (&log_id, &swap_count) in &swap_counts {
+            // The marker is written before the first heartbeat, and deleted only after the log's recovery.
+            let is_marker_missing = self.read_object(&keys::format_log_marker_key(log_id)).await?.is_none();
+            let key = keys::format_descriptor_key(log_id);
+            let is_marker_expected = self.read_object(&key).await?.is_none_or(|object| {
+                decode_object::<LogDescriptor>(&key, &object.bytes)
+                    .is_ok_and(|read| swap_count > 0 && !matches!(read.state, LogState::Recovered(_)))
+            });
+            if is_marker_missing && is_marker_expected {
+                self.record_rollback(log_id);
             }
         }
         let mut state = self.state.lock();
-        state.swap_counts.retain(|log_id, _| Some(*log_id) == newest_log_id || !log_ids.contains(log_id));
+        state.swap_counts.retain(|log_id, _| Some(*log_id) == newest_log_id || !swap_counts.contains_key(log_id));
         state.confirmed_at = state.confirmed_at.max(Some(sent_at));
         drop(state);
         self.check_state()
+    }
+
+    async fn read_object(&self, key: &str) -> Result<Option<Object>, StoreError> {
+        match self.get(key, None).await {
+            Err(StoreError::NotFound) => Ok(None),
+            result => result.map(Some),
+        }
     }
 
     fn check_state(&self) -> Result<(), StoreError> {
