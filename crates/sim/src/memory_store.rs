@@ -118,6 +118,7 @@ struct Bucket {
     observer: Option<Observer>,
     /// Counts the uploads if each gets its own ETag.
     upload_count: Option<u64>,
+    accepts_swap_of_absent_key: bool,
 }
 
 impl Bucket {
@@ -147,6 +148,11 @@ impl MemoryStore {
         Self(Arc::new(Mutex::new(Bucket { upload_count: Some(0), ..Bucket::default() })))
     }
 
+    /// Like MinIO of January 2025, the store then ignores `If-Match` for an absent key.
+    pub fn accept_swaps_of_absent_keys(&self) {
+        self.0.lock().accepts_swap_of_absent_key = true;
+    }
+
     /// Returns a client with a latency of 20 to 200 ms and no faults.
     pub fn connect(&self, seed: u64) -> Arc<Connection> {
         let settings =
@@ -167,6 +173,7 @@ impl MemoryStore {
             objects: bucket.objects.clone(),
             observer: None,
             upload_count: bucket.upload_count,
+            accepts_swap_of_absent_key: bucket.accepts_swap_of_absent_key,
         })))
     }
 
@@ -371,7 +378,8 @@ impl Backend for Connection {
             let is_allowed = match (&condition, bucket.objects.get(&key)) {
                 (PutCondition::None, _) | (PutCondition::Absent, None) => true,
                 (PutCondition::Matches(etag), Some(current)) => current.etag == *etag,
-                _ => false,
+                (PutCondition::Matches(_), None) => bucket.accepts_swap_of_absent_key,
+                (PutCondition::Absent, Some(_)) => false,
             };
             if !is_allowed {
                 return Err(StoreError::PreconditionFailed);

@@ -9,8 +9,7 @@ use wakedisk_store::{Method, StoreError};
 
 use crate::fixture::{Cluster, sleep_seconds};
 
-async fn restore_during_deletes(is_log_in_backup: bool) {
-    let cluster = Cluster::default();
+async fn restore_during_deletes(cluster: Cluster, is_log_in_backup: bool) {
     let image = cluster.start_host().await.create_filled_disk("disk", 16).await;
     let mut backup = cluster.store.copy();
     let host = cluster.start_collecting_host().await;
@@ -50,10 +49,17 @@ async fn restore_during_deletes(is_log_in_backup: bool) {
 
 #[tokio::test(start_paused = true)]
 async fn pending_delete_is_not_sent_to_a_backup_without_the_log() {
-    restore_during_deletes(false).await;
+    restore_during_deletes(Cluster::default(), false).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn pending_delete_is_not_sent_to_a_backup_with_an_older_descriptor() {
-    restore_during_deletes(true).await;
+    restore_during_deletes(Cluster::default(), true).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn pending_delete_is_not_sent_after_a_heartbeat_recreates_the_descriptor() {
+    let cluster = Cluster::default();
+    cluster.store.accept_swaps_of_absent_keys();
+    restore_during_deletes(cluster, false).await;
 }
