@@ -12,6 +12,7 @@ pub const LOG_MARKERS_PREFIX: &str = "hosts/";
 pub const TAKEOVER_MARKERS_PREFIX: &str = "takeovers/";
 /// Follows the name in the result of [`format_final_marker_key`].
 pub const FINAL_MARKER_INFIX: &str = "/-final-";
+const INCARNATION_MARKER_INFIX: &str = "/-exists-";
 
 pub fn format_incarnations_prefix(name: &DiskName) -> String {
     format!("{HEADS_PREFIX}{name}/")
@@ -32,6 +33,17 @@ pub fn parse_head_key(key: &str) -> Option<DiskKey> {
 pub fn format_final_marker_key(key: &DiskKey, etag: &str) -> String {
     let etag_hash = crc_fast::checksum(crc_fast::CrcAlgorithm::Crc64Nvme, etag.trim_matches('"').as_bytes());
     format!("{HEADS_PREFIX}{}{FINAL_MARKER_INFIX}{:08x}-{etag_hash:016x}", key.name, key.incarnation)
+}
+
+/// The marker says that a head has been created at `key`. Unlike the head, it is never overwritten, so no listing omits
+/// it. It sorts before all heads of its name.
+pub fn format_incarnation_marker_key(key: &DiskKey) -> String {
+    format!("{HEADS_PREFIX}{}{INCARNATION_MARKER_INFIX}{:08x}", key.name, key.incarnation)
+}
+
+pub fn parse_incarnation_marker_key(key: &str) -> Option<DiskKey> {
+    let (directory, incarnation) = key.split_once(INCARNATION_MARKER_INFIX)?;
+    parse_head_key(&format!("{directory}/{incarnation}"))
 }
 
 pub fn format_undelete_markers_prefix(destination: &DiskKey) -> String {
@@ -190,6 +202,7 @@ mod tests {
     fn parses_only_exact_keys() {
         let id = DiskId::from(0xa);
         assert_exact_parser("heads/disk/0000000a", parse_head_key);
+        assert_exact_parser("heads/disk/-exists-0000000a", parse_incarnation_marker_key);
         assert_exact_parser(&format!("hosts/{id}"), parse_log_marker_key);
         assert_exact_parser(&format!("packs/{id}/000000000000000a-000000000000000a"), parse_pack_key);
         assert_exact_parser(&format!("pins/{id}/{id}/{id}"), parse_pin_key);

@@ -27,7 +27,11 @@ pub enum KeyKind {
 impl KeyKind {
     pub fn from_key(key: &str) -> Self {
         match key.split('/').next() {
-            Some("heads") if !key.contains(keys::FINAL_MARKER_INFIX) => Self::Head,
+            Some("heads")
+                if !key.contains(keys::FINAL_MARKER_INFIX) && keys::parse_incarnation_marker_key(key).is_none() =>
+            {
+                Self::Head
+            }
             Some("logs") if key.ends_with("/descriptor") => Self::Descriptor,
             Some("logs") if !key.contains("/checkpoints/") => Self::Slot,
             Some("packs") => Self::Pack,

@@ -105,6 +105,17 @@ pub trait Backend: Send + Sync + 'static {
     /// Lists up to `limit` keys that start with `prefix` and sort after `start_after`.
     async fn list(&self, prefix: &str, start_after: Option<&str>, limit: usize) -> Result<ListPage, StoreError>;
 
+    /// Returns at least those common prefixes, for `prefix` and the delimiter `/`, that sort after `start_after` and not
+    /// after `end`. They expose a key that [`Self::list`] omits, so a backend that omits none may return nothing.
+    async fn list_directories(
+        &self,
+        _prefix: &str,
+        _start_after: Option<&str>,
+        _end: Option<&str>,
+    ) -> Result<Vec<String>, StoreError> {
+        Ok(Vec::new())
+    }
+
     /// Deletes up to [`MAX_KEYS_PER_REQUEST`] keys. An absent key is no error; on error, any subset was deleted.
     async fn delete(&self, keys: &[String]) -> Result<(), StoreError>;
 

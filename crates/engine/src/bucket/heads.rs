@@ -18,6 +18,7 @@ use wakedisk_store::{
 };
 
 use super::listing::{list_confirmed_page, list_merged_objects, list_merged_page, merge_pages};
+use super::omitted_heads::add_omitted_heads;
 use super::snapshot_pages::{SnapshotPageStore, SnapshotQuery};
 use crate::error::{EngineError, Result};
 use crate::pacing::gc_rate::RateLimit;
@@ -30,6 +31,7 @@ use crate::util::request_scope::check_request_scope;
 /// A proxy may have sent a refused PUT twice. That matters only if other hosts had the time to see and undo its effect.
 const MAX_PROMPT_REFUSAL_DURATION: Duration = Duration::from_secs(1);
 const MAX_ANCESTOR_KEY_COUNT: u64 = 1024;
+const MAX_MARKED_KEY_COUNT: u64 = 16_384;
 
 /// One version of a head.
 #[derive(Debug, Clone)]
@@ -87,6 +89,10 @@ pub(crate) struct HeadCursor {
     last_key: Option<String>,
     /// The listed markers of final tombstones whose heads are still to come.
     marker_keys: BTreeSet<String>,
+    /// The keys of heads that are still to come and probably exist. See [`add_omitted_heads`].
+    expected_keys: BTreeSet<String>,
+    /// A name that may have heads after `last_key`, and whose incarnation markers this cursor has not seen.
+    resumed_name: Option<DiskName>,
 }
 
 impl HeadCursor {
@@ -96,7 +102,8 @@ impl HeadCursor {
     }
 
     pub fn from_last_key(key: &DiskKey) -> Self {
-        Self { last_key: Some(keys::format_head_key(key)), ..Self::default() }
+        let resumed_name = get_next_key(key).map(|key| key.name);
+        Self { last_key: Some(keys::format_head_key(key)), resumed_name, ..Self::default() }
     }
 
     pub fn with_name_prefix(self, name_prefix: &str) -> Self {
@@ -105,7 +112,7 @@ impl HeadCursor {
 
     /// Returns the heads in `page`, which follows this position, and the position after it unless it is the last.
     fn advance(self, page: ListPage) -> (Vec<ListedHead>, Option<Self>) {
-        let Self { name_prefix, last_key, mut marker_keys } = self;
+        let Self { name_prefix, last_key, mut marker_keys, expected_keys, resumed_name } = self;
         let last_key = page.objects.last().map(|object| object.key.clone()).or(last_key);
         let mut heads = Vec::new();
         for ListedObject { key: object_key, size, etag, .. } in page.objects {
@@ -117,7 +124,7 @@ impl HeadCursor {
                 marker_keys.insert(object_key);
             }
         }
-        (heads, page.is_truncated.then_some(Self { name_prefix, last_key, marker_keys }))
+        (heads, page.is_truncated.then_some(Self { name_prefix, last_key, marker_keys, expected_keys, resumed_name }))
     }
 }
 
@@ -127,6 +134,8 @@ pub(crate) struct HeadStore {
     environment: Arc<dyn Environment>,
     snapshot_pages: SnapshotPageStore,
     snapshots_per_page: usize,
+    /// Heads that are known to have an incarnation marker.
+    marked_keys: BoundedMap<DiskKey, ()>,
     /// The keys that [`Self::resolve_ancestor`] has found by a search.
     pub(super) ancestor_keys: BoundedMap<DiskId, DiskKey>,
     /// When a search of GC last found no head of each ancestor.
@@ -153,6 +162,7 @@ impl HeadStore {
             environment,
             snapshot_pages,
             snapshots_per_page,
+            marked_keys: create_bounded_map(MAX_MARKED_KEY_COUNT),
             ancestor_keys: create_bounded_map(MAX_ANCESTOR_KEY_COUNT),
             missing_ancestors: create_bounded_map(MAX_ANCESTOR_KEY_COUNT),
             search_lock: AsyncMutex::default(),
@@ -355,6 +365,8 @@ impl HeadStore {
             let pages = futures::join!(list_page(), list_page()).into();
             let mut page = merge_pages(&self.store, requester, pages, MAX_KEYS_PER_REQUEST).await;
             disk_keys.extend(page.objects.iter().filter_map(|object| keys::parse_head_key(&object.key)));
+            let markers = page.objects.iter().filter_map(|object| keys::parse_incarnation_marker_key(&object.key));
+            markers.for_each(|key| self.marked_keys.lock().insert(key, ()));
             if !page.is_truncated {
                 return disk_keys;
             }
@@ -392,18 +404,28 @@ impl HeadStore {
         }
     }
 
-    /// Sends one LIST twice. Returns the heads after `cursor`, and the next page's cursor unless this page is the last.
-    pub async fn list_page(&self, requester: Requester, cursor: HeadCursor) -> (Vec<ListedHead>, Option<HeadCursor>) {
+    /// Sends three LISTs. Returns the heads after `cursor`, and the next page's cursor unless this page is the last.
+    pub async fn list_page(
+        &self,
+        requester: Requester,
+        mut cursor: HeadCursor,
+    ) -> (Vec<ListedHead>, Option<HeadCursor>) {
         let prefix = format!("{}{}", keys::HEADS_PREFIX, cursor.name_prefix);
-        let page =
-            list_merged_page(&self.store, requester, &prefix, cursor.last_key.as_deref(), MAX_KEYS_PER_REQUEST).await;
+        if let Some(name) = cursor.resumed_name.take()
+            && let Ok(disk_keys) = self.list_incarnations(requester, &name).await
+        {
+            cursor.expected_keys.extend(disk_keys.iter().map(keys::format_head_key));
+        }
+        let after = cursor.last_key.as_deref();
+        let mut page = list_merged_page(&self.store, requester, &prefix, after, MAX_KEYS_PER_REQUEST).await;
+        add_omitted_heads(&self.store, requester, &prefix, after, &mut page, &mut cursor.expected_keys).await;
         cursor.advance(page)
     }
 
     /// Returns the key of every head that is not listed as a final tombstone. A corrupted listing omits none.
     pub async fn list_confirmed_heads(&self, requester: Requester) -> Result<Vec<DiskKey>> {
         let (mut next_cursor, mut disk_keys) = (Some(HeadCursor::default()), Vec::new());
-        while let Some(cursor) = next_cursor {
+        while let Some(mut cursor) = next_cursor {
             let (after, limit) = (cursor.last_key.as_deref(), MAX_KEYS_PER_REQUEST);
             let is_checked = |objects: &[ListedObject], index: usize| {
                 let ListedObject { key, etag, .. } = &objects[index];
@@ -414,6 +436,8 @@ impl HeadStore {
             };
             let mut page =
                 list_confirmed_page(&self.store, requester, keys::HEADS_PREFIX, after, limit, is_checked).await?;
+            let expected_keys = &mut cursor.expected_keys;
+            add_omitted_heads(&self.store, requester, keys::HEADS_PREFIX, after, &mut page, expected_keys).await;
             // Only the keys are confirmed, so no size may mark a final tombstone.
             page.objects.iter_mut().for_each(|object| object.size = 0);
             let heads;
@@ -447,6 +471,16 @@ impl HeadStore {
         let marker_key = keys::format_final_marker_key(key, &etag.0);
         if self.store.get(requester, &marker_key, None).await.is_none() {
             self.store.put_immutable(requester, &marker_key, encode_object(&marker_key, &Marker)).await;
+        }
+    }
+
+    /// Lets [`add_omitted_heads`] find the existing head at `key` while it is being swapped.
+    async fn write_incarnation_marker(&self, requester: Requester, key: &DiskKey) {
+        if key.incarnation > 0 && self.marked_keys.lock().get(key).is_none() {
+            let marker_key = keys::format_incarnation_marker_key(key);
+            // The condition keeps the marker itself from being overwritten.
+            self.store.create(requester, &marker_key, vec![encode_object(&marker_key, &Marker)]).await;
+            self.marked_keys.lock().insert(key.clone(), ());
         }
     }
 
@@ -493,6 +527,7 @@ impl HeadStore {
         if let Err(error) = self.page_out_snapshots(requester, current, &mut head).await {
             return self.read_newer_head(requester, current, error).await.map(HeadWrite::Conflict);
         }
+        self.write_incarnation_marker(requester, &current.key).await;
         let object_key = keys::format_head_key(&current.key);
         let (body, swap_count, start_time) =
             (head.encode(&object_key), head.swap_count, self.environment.get_boot_time());

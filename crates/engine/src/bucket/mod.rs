@@ -9,6 +9,7 @@ mod header_limits;
 mod heads;
 mod listing;
 mod log_stores;
+mod omitted_heads;
 mod pins;
 mod rollback_guard;
 mod slots;

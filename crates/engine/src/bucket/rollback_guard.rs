@@ -169,6 +169,15 @@ impl Backend for RollbackGuard {
         self.observe_result(self.backend.list(prefix, start_after, limit).await)
     }
 
+    async fn list_directories(
+        &self,
+        prefix: &str,
+        start_after: Option<&str>,
+        end: Option<&str>,
+    ) -> Result<Vec<String>, StoreError> {
+        self.observe_result(self.backend.list_directories(prefix, start_after, end).await)
+    }
+
     async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {
         self.check_bucket().await?;
         self.observe_result(self.backend.delete(keys).await)

@@ -157,7 +157,7 @@ impl DiskManager {
         let (mut list_count, start, mut damaged_names) = (0, Instant::now(), BTreeSet::new());
         let next_after = loop {
             let (page, next_cursor) = self.heads.list_page(requester, cursor).await;
-            // `list_page` sends its LIST twice.
+            // `list_page` lists the keys twice.
             list_count += 2;
             let candidates: Vec<_> = page.iter().filter(|listed| !listed.is_final_tombstone).collect();
             let mut batches = candidates.chunks(batch_size);

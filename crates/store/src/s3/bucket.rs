@@ -14,11 +14,11 @@ use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 
 use super::http_client::MAX_DOCUMENT_SIZE;
 use super::responses::{
-    CHECKSUM_HEADER, ListQuery, Proofs, Response, compute_checksum, require_proof, verify_deletion, verify_get,
-    verify_listing, verify_put,
+    CHECKSUM_HEADER, ListQuery, Listing, Proofs, Response, compute_checksum, require_proof, verify_deletion,
+    verify_get, verify_listing, verify_put,
 };
 use super::signing::BucketClient;
-use crate::{ETag, ListedObject, Object, Progress, StoreError};
+use crate::{ETag, Object, Progress, StoreError};
 
 /// What Signature Version 4 encodes in a query, and in a path.
 const QUERY_CHARACTERS: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_').remove(b'~');
@@ -114,14 +114,11 @@ impl Bucket {
         Ok(stored_etag.unwrap_or(etag))
     }
 
-    pub async fn list_objects(
-        &self,
-        query: &ListQuery,
-        proofs: Proofs,
-    ) -> Result<(Vec<ListedObject>, Option<String>), StoreError> {
+    pub async fn list_objects(&self, query: &ListQuery, proofs: Proofs) -> Result<Listing, StoreError> {
         let (max_keys, nonce) = (query.max_keys.map(|count| count.to_string()), generate_nonce());
         let parameters = [
             ("continuation-token", query.continuation_token.as_deref()),
+            ("delimiter", query.has_delimiter.then_some("/")),
             ("list-type", Some("2")),
             ("max-keys", max_keys.as_deref()),
             ("prefix", Some(query.prefix.as_str())),
@@ -131,11 +128,11 @@ impl Bucket {
         ];
         let request = self.build_request(Method::GET, None, &parameters);
         let response = self.send_request(request, HttpRequestBody::empty(), MAX_DOCUMENT_SIZE).await?;
-        let (objects, token) = verify_listing(&response, query, proofs)?;
-        if let (Some(progress), Some(_)) = (Progress::get_current(), &token) {
+        let listing = verify_listing(&response, query, proofs)?;
+        if let (Some(progress), Some(_)) = (Progress::get_current(), &listing.token) {
             progress.record_page();
         }
-        Ok((objects, token))
+        Ok(listing)
     }
 
     pub async fn delete_objects(&self, keys: &[String], proofs: Proofs) -> Result<(), StoreError> {

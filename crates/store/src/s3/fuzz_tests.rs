@@ -144,7 +144,7 @@ async fn parse_response(response: Response) -> Vec<&'static str> {
     accepted.extend(bucket.put_object(KEY, &[CONTENT.into()], None, proofs).await.ok().map(|_| "write"));
     assert!(bucket.put_object(KEY, &["other content".into()], None, proofs).await.is_err());
     let query = ListQuery { prefix: "fleet/".to_owned(), is_sorted: true, ..ListQuery::default() };
-    if let Ok((objects, _)) = bucket.list_objects(&query, proofs).await {
+    if let Ok(objects) = bucket.list_objects(&query, proofs).await.map(|listing| listing.objects) {
         assert!(objects.iter().all(|object| object.key.starts_with("fleet/")));
         assert!(objects.is_sorted_by(|left, right| left.key < right.key));
         accepted.push("listing");

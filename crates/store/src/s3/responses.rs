@@ -57,6 +57,14 @@ struct ListDocument {
     next_continuation_token: Option<String>,
     #[serde(default)]
     contents: Vec<ListEntry>,
+    #[serde(default)]
+    common_prefixes: Vec<CommonPrefix>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase")]
+struct CommonPrefix {
+    prefix: String,
 }
 
 #[derive(Deserialize)]
@@ -94,6 +102,16 @@ pub(super) struct ListQuery {
     pub page_count: usize,
     /// False for a zonal bucket.
     pub is_sorted: bool,
+    /// Requests the delimiter `/`.
+    pub has_delimiter: bool,
+}
+
+/// The response to a [`ListQuery`].
+pub(super) struct Listing {
+    pub objects: Vec<ListedObject>,
+    pub directories: Vec<String>,
+    /// The continuation token of the next page.
+    pub token: Option<String>,
 }
 
 pub(super) fn compute_checksum(body: &[Bytes]) -> String {
@@ -256,19 +274,18 @@ fn parse_result<T: DeserializeOwned>(response: &Response, root_name: &str, proof
     Ok(document)
 }
 
-/// Returns the objects of the page that `query` asked for, and the token of the next page.
-pub(super) fn verify_listing(
-    response: &Response,
-    query: &ListQuery,
-    proofs: Proofs,
-) -> Result<(Vec<ListedObject>, Option<String>), StoreError> {
+/// Returns the page that `query` asked for.
+pub(super) fn verify_listing(response: &Response, query: &ListQuery, proofs: Proofs) -> Result<Listing, StoreError> {
     let document: ListDocument = parse_result(response, "ListBucketResult", proofs)?;
     let get_keys = || document.contents.iter().map(|entry| &entry.key);
-    let has_prefix = document.prefix == query.prefix && get_keys().all(|key| key.starts_with(&query.prefix));
+    let directories = Vec::from_iter(document.common_prefixes.into_iter().map(|entry| entry.prefix));
+    let has_prefix =
+        document.prefix == query.prefix && get_keys().chain(&directories).all(|key| key.starts_with(&query.prefix));
     require_proof(response, has_prefix, "lists another prefix")?;
     let is_sorted = query.start_after.iter().chain(get_keys()).is_sorted_by(|left, right| left < right);
     require_proof(response, is_sorted || !query.is_sorted, "does not list keys in order from start-after")?;
-    let is_complete = document.key_count.is_none_or(|key_count| key_count <= document.contents.len());
+    let entry_count = document.contents.len() + if query.has_delimiter { directories.len() } else { 0 };
+    let is_complete = document.key_count.is_none_or(|key_count| key_count <= entry_count);
     require_proof(response, is_complete, "has fewer keys than its KeyCount")?;
     let token = document.next_continuation_token.filter(|token| document.is_truncated && !token.is_empty());
     let can_continue = !document.is_truncated || (token.is_some() && token != query.continuation_token);
@@ -276,7 +293,7 @@ pub(super) fn verify_listing(
     let entries = document.contents.into_iter();
     let objects =
         entries.map(|entry| ListedObject { etag: normalize_etag(&entry.etag), key: entry.key, size: entry.size });
-    Ok((objects.collect(), token))
+    Ok(Listing { objects: objects.collect(), directories, token })
 }
 
 /// Returns the error if the response to a bulk delete has HTTP 200, but denies access to a key or to all of them.

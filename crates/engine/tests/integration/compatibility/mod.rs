@@ -143,6 +143,10 @@ fn list_features(store: &MemoryStore, key: &str) -> Vec<&'static str> {
     let bytes = store.get_object(key).unwrap();
     let features = match key.split_once('/').unwrap().0 {
         "heads" if key.contains("/-final-") => vec![("tombstone marker", decode_object::<Marker>(key, &bytes).is_ok())],
+        "heads" if keys::parse_incarnation_marker_key(key).is_some() => {
+            decode_object::<Marker>(key, &bytes).unwrap();
+            Vec::new()
+        }
         "heads" => {
             let head = Head::decode(key, &bytes).unwrap();
             let history = head.manifest.history.map(|location| {
