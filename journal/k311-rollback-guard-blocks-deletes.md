@@ -9,3 +9,4 @@ only if nobody can write them in a restored bucket, which has not been shown. Sc
 **K312.** A host cannot reach the partition with its descriptor, is taken over, and opens a new log. Each DELETE then waits for a read of
 the old descriptor, until that partition answers. The new log proves nothing, since it may have been created in a restored bucket.
 Script: `leads/silent_old_descriptor_blocks_deletes.py`.
+The same holds while all GETs of a host fail and its PUTs succeed: `leads/failing_reads_block_deletes.py`.
