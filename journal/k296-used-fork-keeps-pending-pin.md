@@ -15,4 +15,9 @@ existing fork, complete it too. A request that swaps no head reads it again afte
 **Limit.** Requests that only read a head complete no pin, and neither does a host of 0.3.0. If such a host is the first to wake the
 fork, later wakes and edits skip the completion, and the fork's first pack protects its pin.
 
+**Open.** An independent test of this fix woke the fork on 0.3.0 without a write, so it had no pack. A later wake and snapshot on this release left the pin
+pending, because `may_have_pending_pin` requires `epoch == 0`. After the head was lost, `fsck` was clean, and GC deleted the data once the parent
+was purged. The restored head's reads failed: `fencing/pending_pin_after_old_wake.py`. A lead: complete the pin of every fork that has no pack,
+or record the completion in the head ([K323](k323-silent-pins-block-forks.md)).
+
 **Tests.** `fencing/pending_pin_of_undeleted_fork_is_released.py` and `completes_a_pending_pin_before_each_acknowledged_use`.
