@@ -35,8 +35,8 @@ An independent test showed that this protected only a host whose guests were idl
   depends on that. The original's takeover then fails with `damaged`, also with an outdated copy. Only a check in each flush could
   prevent that, and it would make each flush wait for the main bucket.
 - `Last-Modified` has a resolution of a second, so a mirror that copies the marker at once passes.
-- A silent partition with `hosts/` stopped truncation and blocked a stop (K307).
-- A rewritten or deleted marker made each host open a new log, and leak the old one's records (K308).
+- A silent partition with `hosts/` stopped truncation and blocked a stop ([K307](k307-silent-host-marker-blocks-stop.md)).
+- A rewritten or deleted marker made each host open a new log, and leak the old one's records ([K308](k308-rewritten-host-marker-leaks-records.md)).
 
 Tag 36 of the descriptor held that time in no release.
 
