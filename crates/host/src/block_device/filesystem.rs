@@ -86,7 +86,12 @@ impl Filesystem {
 
 /// `errors=remount-ro` makes only the superblock read-only, whereas `mount` also sets the flag of one mount.
 /// A service's namespace has copies with other flags, so the mounts of process 1 take precedence.
+/// A deliberate remount through a mount that neither process lists gives the same flags, so `errors_count` must be
+/// nonzero too. Only ext4 has that counter.
 fn is_remounted_by_error(volume: &Volume) -> io::Result<bool> {
+    if read_ext4_counter(volume, "errors_count") == 0 {
+        return Ok(false);
+    }
     let is_match = |mount: &Mount| {
         !mount.is_writable
             && !mount.has_read_only_flag
