@@ -24,5 +24,9 @@ and stops ([K288](k288-unrelated-loop-device-fails-sleep.md), K290 to K293), whi
 can neither query it nor see its backing path. Failing for every such loop device is the rule that was removed.
 `guests/sleep_misses_loop_device_{on_fuse,on_relative_overlay,without_access}.py` are expected to fail.
 
+A later independent test found that an anonymous number of a btrfs or an overlay is resolved only through the backing path, which may no longer name the file:
+the mount namespace that ran `losetup` has ended, or the image is mounted on its own directory. No fix was attempted.
+`guests/sleep_misses_loop_device_on_{btrfs,overlay}_with_hidden_path.py` are expected to fail.
+
 **Tests.** `guests/sleep_misses_loop_device_{on_btrfs,on_overlay,of_container,with_ambiguous_path}.py`, `guests/service_misses_loop_device.py`,
 `guests/sleep_misses_nested_loop_devices_on_overlays.py` and `guests/service_misses_loop_device_on_private_overlay.py`.
