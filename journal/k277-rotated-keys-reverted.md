@@ -11,5 +11,6 @@ Found by an independent test of the operator's tools: after a rotation and an up
 **Open.** A restart, and the successor of 0.3.0, see the same environment and file in two histories: the file was rotated, or the environment
 has always overridden it. Trying the file's key after a rejection is not harmless in the second: it may be another tenant's, whose bucket of the
 same name would then get this host's requests. `leads/restart_reverts_rotated_keys.py` and `leads/upgrade_of_release_reverts_rotated_keys.py` show it.
+An independent test also saw the first key return after an `upgrade` back to 0.3.0, which cannot inherit the decision.
 
 **Tests.** `successor_follows_the_credentials_file_only_if_it_has_superseded_the_same_static_key` and `leads/upgrade_reverts_rotated_keys.py`.
