@@ -15,7 +15,8 @@ host accepts it for the three probes between hosts. The only token of the scope 
 
 A line that ends in a comment, or in a scope without a prefix, needs no line ending: no valid continuation changes its entry.
 
-**Cost.** Any other last line needs a line ending, unless it has the only token of the scope `host`. A running host loads no new token without one.
+**Cost.** Any other last line needs a line ending, unless it has the only token of the scope `host`. A running host loads no new token without one,
+except in the rotation of a file of one token ([K321](k321-replaced-token-splits-hosts.md)).
 
 **Open.** A host that starts gives the scope `host` to the last word of a truncated file if no earlier token has that scope. No fix is possible
 while the files of 0.3.0 stay valid, since a start sees the same bytes in these two histories:

@@ -1,13 +1,29 @@
 # K321: a replaced token without a line ending splits the hosts
 
-Open. An independent test of the fix of [K300](k300-unterminated-token-refused.md) found it. The only token of a file without a line ending
+An independent test of the fix of [K300](k300-unterminated-token-refused.md) found it. The only token of a file without a line ending
 was replaced, and one of two hosts restarted. The running host accepted only the old token, and the restarted one only the new token.
 A forced wake then lost the healthy holder's unflushed write. Release 0.3.0 does not have the bug.
 
-**Cause.** In `crates/host/src/tokens.rs`, `reload_table` refuses a last token that may be truncated ([K220](k220-truncated-token-file.md)),
-while `parse_initial_token_file` accepts it if no other has the scope `host`.
+**Cause.** In `crates/host/src/tokens.rs`, `reload_table` refused a last token that may be truncated ([K220](k220-truncated-token-file.md)),
+while `parse_initial_token_file` accepted it if no other has the scope `host`.
 
-**Lead.** A reload and a start must agree about such a file, but a reload that accepts it would also accept a truncated one. Alternatively, a forced wake could
-fail when the holder refuses the token, which shows that it runs.
+**Fix.** A reload accepts a file of one token without a line ending, as a start does, unless the tokens in use suggest a truncation:
 
-**Test.** `upgrade/replaced_token_splits_hosts.py`. It passes with `--old`, which runs 0.3.0.
+- One of them has another scope than `host`. No token of a tenant, old or new, is therefore promoted on a host that has tenants.
+- The word is the start of one of them, or starts with `#`.
+- It has fewer than 12 characters and fewer than each of them. The start of a new token could otherwise be guessed.
+
+A predecessor also sends its tokens of other scopes, so that its successor applies the same rule.
+
+**Cost.** A host with only tokens of the scope `host` cannot tell a rotation from a write in place that stopped inside a first token that is
+new, after 12 characters or more. Until the file is complete, that word has the scope `host`, as after a start. Only the token's holders know it.
+
+**Open (K346).** In the three cases above, and in a file of several tokens whose last one is new and unterminated, a running host still keeps all its
+previous tokens and reports that. If the hosts' own token has changed too, a restarted host disagrees with it.
+
+**Rejected.** A reload that always acts like a start would promote tenants' tokens again. One that loads only the complete lines would revoke the second token
+of `NEW\nOLD\n` if that were truncated, while peers still send it. A forced wake that fails when the holder refuses the token would also fail
+for a dead holder whose address a host of another cluster has taken.
+
+**Tests.** `reload_and_start_agree_on_a_rotated_token_without_a_line_ending`, `reload_and_upgrade_refuse_a_word_that_suggests_a_truncation`,
+`running_host_loads_a_rotated_token_without_a_line_ending` and `upgrade/replaced_token_splits_hosts.py`. `upgrade/replaced_tokens_of_tenants_split_hosts.py` shows K346.

@@ -15,7 +15,7 @@ use crate::daemon::Daemon;
 use crate::handover::Resources;
 use crate::settings::Settings;
 use crate::tls::{Problems, TlsFiles, read_text_file, refuse_new_problems};
-use crate::tokens::{AcceptedTokens, Principal, TokenTable, parse_initial_token_file};
+use crate::tokens::{AcceptedTokens, Principal, TokenTable, check_reload, parse_initial_token_file};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(1800);
 /// A changed token file is read again after this delay.
@@ -45,7 +45,7 @@ impl Credentials {
     pub async fn check_replacement(&self, predecessor: &Resources, api_url: String) -> anyhow::Result<()> {
         self.tokens.check_completeness().context("cannot use --token-file")?;
         if let (Some(host_tokens), Some(Ok(text))) = (&predecessor.host_tokens, &self.token_file) {
-            AcceptedTokens::new(host_tokens.clone()).reload_table(text).context("cannot use --token-file")?;
+            check_reload(host_tokens, &predecessor.other_tokens, text).context("cannot use --token-file")?;
         }
         let previous_address = predecessor.api_listener.duplicate::<TcpListener>()?.local_addr()?;
         let (files, was_trusted) = (self.tls_files.clone(), predecessor.is_certificate_trusted);

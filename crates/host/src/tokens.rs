@@ -13,6 +13,8 @@ use crate::error::{HostError, HostResult};
 const SCOPE_SYNTAX: &str = "host, admin, read-only, metrics, or prefix=TEXT with any number of fork-from=TEXT";
 const TRUNCATION_MESSAGE: &str =
     "the token file may be truncated: expected a line ending after its last token, which must not start with `#`";
+/// A shorter word may be the start of a token, and could be guessed.
+const MIN_UNTERMINATED_TOKEN_LENGTH: usize = 12;
 
 /// The sender of a request, as far as its token tells.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -145,8 +147,28 @@ pub(crate) fn parse_initial_token_file(text: &str) -> anyhow::Result<TokenTable>
     Ok(table)
 }
 
+/// Returns whether `new_table` is one token that can replace `current_table` without a line ending, as it would at a start.
+/// No token of another scope is then in use, and the word is neither a comment nor the start of a token in use.
+fn is_host_token_rotation(current_table: &TokenTable, new_table: &TokenTable) -> bool {
+    let [(new_token, _)] = &new_table[..] else { return false };
+    let is_replaceable = |(token, principal): &(String, Principal)| {
+        matches!(principal, Principal::Host | Principal::Incomplete { is_host: true })
+            && (token == new_token || !token.starts_with(new_token))
+    };
+    let is_long_enough = new_token.len() >= MIN_UNTERMINATED_TOKEN_LENGTH
+        || current_table.iter().any(|(token, _)| new_token.len() >= token.len());
+    !new_token.starts_with('#') && is_long_enough && current_table.iter().all(is_replaceable)
+}
+
 fn find_host_token(table: &[(String, Principal)]) -> Option<&str> {
     table.iter().find(|(_, principal)| *principal == Principal::Host).map(|(token, _)| token.as_str())
+}
+
+/// Fails if a host would refuse to reload `text`. The tokens are the result of its [`AcceptedTokens::partition_tokens`].
+pub(crate) fn check_reload(host_tokens: &[String], other_tokens: &[String], text: &str) -> anyhow::Result<()> {
+    let host_entries = host_tokens.iter().map(|token| (token.clone(), Principal::Host));
+    let other_entries = other_tokens.iter().map(|token| (token.clone(), Principal::Incomplete { is_host: false }));
+    AcceptedTokens::from_table(host_entries.chain(other_entries).collect()).reload_table(text)
 }
 
 /// The tokens that this host accepts. [`find_host_token`] finds one of them.
@@ -162,13 +184,16 @@ impl AcceptedTokens {
         Arc::new(Self(RwLock::new(table)))
     }
 
-    /// Replaces the tokens by those of the token file `text`. Fails if `text` may be truncated, unless that grants nothing new.
+    /// Replaces the tokens by those of the token file `text`. Fails if `text` may be truncated, unless that grants nothing new,
+    /// or [`is_host_token_rotation`] holds.
     pub(crate) fn reload_table(&self, text: &str) -> anyhow::Result<()> {
         let mut current_table = self.0.write();
         // The second table lets other tokens be revoked while the last one stays incomplete.
         let tables = [parse_token_file(text)?, parse_initial_token_file(text)?];
-        let is_safe =
-            |table: &TokenTable| find_ambiguous_entry(text, table).is_none_or(|entry| current_table.contains(entry));
+        let is_safe = |table: &TokenTable| {
+            find_ambiguous_entry(text, table).is_none_or(|entry| current_table.contains(entry))
+                || is_host_token_rotation(&current_table, table)
+        };
         *current_table = tables.into_iter().find(is_safe).context(TRUNCATION_MESSAGE)?;
         Ok(())
     }
@@ -186,9 +211,14 @@ impl AcceptedTokens {
         entry.map(|(_, principal)| principal.clone())
     }
 
-    pub(crate) fn list_host_tokens(&self) -> Vec<String> {
+    /// Returns the tokens of the scope `host`, and all others.
+    pub(crate) fn partition_tokens(&self) -> (Vec<String>, Vec<String>) {
         let table = self.0.read();
-        table.iter().filter(|(_, principal)| *principal == Principal::Host).map(|(token, _)| token.clone()).collect()
+        let list_tokens = |is_host: bool| {
+            let entries = table.iter().filter(|(_, principal)| (*principal == Principal::Host) == is_host);
+            entries.map(|(token, _)| token.clone()).collect()
+        };
+        (list_tokens(true), list_tokens(false))
     }
 
     /// Returns the token that this host sends to other hosts.
@@ -275,6 +305,49 @@ mod tests {
         let tokens = AcceptedTokens::from_table(parse_token_file("old\ntenant prefix=a").unwrap());
         tokens.reload_table("new\ntenant prefix=a").unwrap();
         assert_eq!(tokens.get_host_token(), "new");
+    }
+
+    /// Returns the results of a reload and of an upgrade, if the file that a host started with is replaced by `text`.
+    fn replace_token_file(initial_text: &str, text: &str) -> (Option<TokenTable>, anyhow::Result<()>) {
+        let tokens = AcceptedTokens::from_table(parse_initial_token_file(initial_text).unwrap());
+        let (host_tokens, other_tokens) = tokens.partition_tokens();
+        let table = tokens.reload_table(text).ok().map(|()| tokens.0.read().clone());
+        (table, check_reload(&host_tokens, &other_tokens, text))
+    }
+
+    #[test]
+    fn reload_and_start_agree_on_a_rotated_token_without_a_line_ending() {
+        for (initial_text, text) in [
+            ("old", "new"),
+            ("old\n", "new"),
+            ("old", "old-2"),
+            ("old host\nolder host\n", "new"),
+            ("# comment\nold", "# comment\nnew"),
+            ("old-0123456789abcdef", "new-01234567"),
+        ] {
+            let (table, upgrade_result) = replace_token_file(initial_text, text);
+            assert_eq!(table, Some(parse_initial_token_file(text).unwrap()), "{initial_text:?} {text:?}");
+            upgrade_result.unwrap();
+        }
+        assert_eq!(replace_token_file("old\nnew", "new").0, Some(parse_initial_token_file("new").unwrap()));
+    }
+
+    #[test]
+    fn reload_and_upgrade_refuse_a_word_that_suggests_a_truncation() {
+        let tenant_text = "tenant-0123456789 prefix=a\nold\n";
+        for (initial_text, text) in [
+            (tenant_text, "tenant-0123456789"),
+            (tenant_text, "tenant-012345678"),
+            (tenant_text, "new-tenant-0123456789"),
+            ("old-0123456789abcdef", "old-0123456789abcde"),
+            ("old\nolder-0123456789\n", "older-012345678"),
+            ("old-0123456789abcdef", "new-0123456"),
+            ("old", "################"),
+            ("old", "old\nnew-tenant-0123456789"),
+        ] {
+            let (table, upgrade_result) = replace_token_file(initial_text, text);
+            assert!(table.is_none() && upgrade_result.is_err(), "{initial_text:?} {text:?}");
+        }
     }
 
     #[test]

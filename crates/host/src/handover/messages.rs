@@ -52,6 +52,9 @@ pub struct Resources {
     /// The API tokens of the scope `host`. Release 0.3.0 sends none, but loads every valid token file.
     #[serde(default)]
     pub host_tokens: Option<Vec<String>>,
+    /// The API tokens of all other scopes.
+    #[serde(default)]
+    pub other_tokens: Vec<String>,
 }
 
 #[derive(Serialize, Deserialize)]

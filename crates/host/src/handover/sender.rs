@@ -242,6 +242,7 @@ impl ControlSocket {
             storage.release_directory()
         });
         timeout(CACHE_TIMEOUT, release_cache).await.unwrap_or(Ok(Ok(())))??;
+        let (host_tokens, other_tokens) = tokens.partition_tokens();
         Ok(Resources {
             directory_lock: sockets.run_job(|directory| directory.share_lock()).await?,
             control_listener: Descriptor::new(self.listener.as_fd().try_clone_to_owned()?),
@@ -251,7 +252,8 @@ impl ControlSocket {
             accepted_keys: backend.get_accepted_keys(),
             superseded_key_id: self.resources.superseded_key_id.clone(),
             is_certificate_trusted: self.resources.is_certificate_trusted.load(Relaxed),
-            host_tokens: Some(tokens.list_host_tokens()),
+            host_tokens: Some(host_tokens),
+            other_tokens,
         })
     }
 

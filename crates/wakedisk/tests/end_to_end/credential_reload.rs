@@ -136,6 +136,32 @@ async fn only_token_without_a_line_ending_works_after_a_start_an_upgrade_and_a_r
     host.client().list_all_disks().await.unwrap();
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn running_host_loads_a_rotated_token_without_a_line_ending() {
+    let fixture = Fixture::start(StoreKind::DevStore, 0).await;
+    let directory = fixture.cluster.directory();
+    let path = directory.join("tokens");
+    let start_named_host = async |name: &str| {
+        let mut command = build_host_command(&fixture, name);
+        command.arg("--token-file").arg(&path);
+        start_host(command, &directory.join(name).with_extension("log")).await
+    };
+    fs::write(&path, "old-token").unwrap();
+    let (_running_process, running_url) = start_named_host("running").await;
+    fs::write(&path, "new-token").unwrap();
+    let (_started_process, started_url) = start_named_host("started").await;
+    for url in [running_url, started_url] {
+        let client = Client::new(&url, "new-token").unwrap();
+        wait_until("a probe with the new token", async || {
+            let hosts = client.list_hosts().await.unwrap_or_default();
+            hosts.iter().filter(|host| host.state == HostState::Healthy).count() == 2
+        })
+        .await;
+        let error = Client::new(&url, "old-token").unwrap().get_host().await.unwrap_err();
+        assert_eq!(error.kind, ErrorKind::Unauthorized);
+    }
+}
+
 #[tokio::test]
 async fn certificate_that_clients_would_refuse_is_not_loaded() {
     let fixture = Fixture::start(StoreKind::DevStore, 0).await;
