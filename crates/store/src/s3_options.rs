@@ -73,12 +73,15 @@ impl S3Options {
     /// Returns that id if the file supersedes them.
     pub fn select_credential_source(&mut self, superseded_key_id: Option<&str>) -> Option<String> {
         let (file, key_id) = self.get_credentials_file().zip(self.get_static_key_id())?;
-        if superseded_key_id == Some(key_id)
-            || file.read_credential().is_ok_and(|credential| credential.key_id == key_id)
-        {
+        let file_key_id = file.read_credential().map(|credential| credential.key_id);
+        if superseded_key_id == Some(key_id) || file_key_id.as_ref().is_ok_and(|file_key_id| file_key_id == key_id) {
             return self.variables.remove("AWS_ACCESS_KEY_ID");
         }
-        tracing::warn!("AWS_SHARED_CREDENTIALS_FILE is ignored, because AWS_ACCESS_KEY_ID names another key");
+        let cause = file_key_id.map_or_else(
+            |error| format!("AWS_ACCESS_KEY_ID is set and the host {error}"),
+            |_| "AWS_ACCESS_KEY_ID names another key".to_owned(),
+        );
+        tracing::warn!("AWS_SHARED_CREDENTIALS_FILE is ignored, because {cause}");
         self.variables.remove("AWS_SHARED_CREDENTIALS_FILE");
         None
     }

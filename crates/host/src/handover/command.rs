@@ -54,7 +54,12 @@ async fn find_daemon_pid(path: &Path) -> anyhow::Result<i32> {
     rustix::net::sockopt::set_socket_passcred(&stream, true)?;
     let store_name = "this empty request of `wakedisk upgrade`, which only identifies the process".to_owned();
     send_message(&mut stream, &Request::Replace { max_protocol_version: 0, store_name }).await?;
-    Ok(stream.async_io(Interest::READABLE, || peek_sender_pid(&stream)).await?)
+    Ok(wait_for_sender_pid(&stream).await?)
+}
+
+/// Leaves the next message unread. `stream` must have had `SO_PASSCRED` when that was sent.
+pub async fn wait_for_sender_pid(stream: &UnixStream) -> io::Result<i32> {
+    stream.async_io(Interest::READABLE, || peek_sender_pid(stream)).await
 }
 
 /// `stream` must have `SO_PASSCRED`. The `UCred` of rustix cannot represent the process id 0.

@@ -43,7 +43,7 @@ pub struct Resources {
     /// The credentials file may no longer have them. Release 0.3.0 sends none.
     #[serde(default)]
     pub accepted_keys: Vec<AccessKey>,
-    /// The `AWS_ACCESS_KEY_ID` that the credentials file has superseded. Release 0.3.0 sends none.
+    /// The `AWS_ACCESS_KEY_ID` that the credentials file has superseded. Release 0.3.0 sends none, so its successor sets it.
     #[serde(default)]
     pub superseded_key_id: Option<String>,
     /// Whether the certificate in use chained to the `--tls-ca` in use when they were loaded. Release 0.3.0 does not say.

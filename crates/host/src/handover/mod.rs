@@ -20,6 +20,7 @@ mod messages;
 mod orphan;
 mod receiver;
 mod sender;
+mod superseded_key;
 
 pub use self::command::{UpgradeReport, request_upgrade};
 pub use self::container::{leave_successor_group, supervise_successors};

@@ -2,9 +2,11 @@
 
 use std::fs;
 use std::path::Path;
+use std::process::Command;
 
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair, date_time_ymd};
 use wakedisk_api::{Client, ClientOptions, ErrorKind, HostState, Protocol, TOKEN_VARIABLE, WakeRequest};
+use wakedisk_dev_cluster::Process;
 
 use crate::configuration::{build_host_command, start_host};
 use crate::fixture::*;
@@ -213,6 +215,63 @@ async fn certificate_that_clients_would_refuse_is_not_loaded() {
     {
         replace_certificate(issuer, name, years);
         wait_for_error(&format!("token-{index}"), expected).await;
+    }
+}
+
+/// `previous_binary` is of release 0.3.0, which does not tell its successor whether it uses the credentials file.
+pub async fn check_credential_source_after_upgrade(fixture: &Fixture, previous_binary: &Path) {
+    let (directory, control) = (fixture.cluster.directory(), fixture.get_store_control());
+    let path = directory.join("credentials");
+    let write_credentials = |key_id: &str| {
+        let secret = &fixture.cluster.store_access().secret_access_key;
+        replace_file(&path, &format!("[default]\naws_access_key_id={key_id}\naws_secret_access_key={secret}"));
+    };
+    let build_command = |binary: &Path, name: &str, static_key_id: &str| {
+        let (template, mut command) = (build_host_command(fixture, name), Command::new(binary));
+        command.args(template.get_args()).arg("--replace").env_clear();
+        command.envs(template.get_envs().filter_map(|(name, value)| Some((name, value?))));
+        command.env("AWS_ACCESS_KEY_ID", static_key_id).env("AWS_SHARED_CREDENTIALS_FILE", &path);
+        command
+    };
+    let count_requests =
+        async |key_id: &str| control.get_counters().await.unwrap().sum_rows(|row| row.client == key_id).request_count;
+    let get_log_path = |name: &str, index: usize| directory.join(format!("{name}-{index}.log"));
+    let start_process = async |binary: &Path, name: &str, index: usize, static_key_id: &str| {
+        start_host(build_command(binary, name, static_key_id), &get_log_path(name, index)).await
+    };
+    let current_binary = Path::new(BINARY);
+
+    // The second process inherits the control socket, so the peer of a connection to it is the first one.
+    write_credentials("first");
+    let (creator, _) = start_process(previous_binary, "user", 0, "first").await;
+    let (predecessor, _) = start_process(previous_binary, "user", 1, "first").await;
+    creator.wait_for_exit(TIMEOUT).await.unwrap();
+    fs::write(&path, "").unwrap();
+    let command = build_command(current_binary, "user", "first");
+    let refused_successor = Process::spawn("host", command, &get_log_path("user", 2)).unwrap();
+    assert!(!refused_successor.wait_for_exit(TIMEOUT).await.unwrap().success());
+    assert!(refused_successor.read_log_tail().contains("error: cannot use"), "{}", refused_successor.read_log_tail());
+
+    write_credentials("second");
+    let (successor, url) = start_process(current_binary, "user", 3, "first").await;
+    assert!(predecessor.wait_for_exit(TIMEOUT).await.unwrap().success());
+    write_credentials("third");
+    let client = Client::new(&url, fixture.cluster.token()).unwrap();
+    wait_until("a request with the rotated key", async || {
+        client.list_all_disks().await.is_ok() && count_requests("third").await > 0
+    })
+    .await;
+    successor.terminate(TIMEOUT).await.unwrap();
+
+    // The predecessor ignores the file, or the successor has another static key.
+    for (name, file_key_id, static_key_id) in [("ignoring", "other", "first"), ("overriding", "first", "new-static")] {
+        write_credentials(file_key_id);
+        let (predecessor, _) = start_process(previous_binary, name, 0, "first").await;
+        fs::write(&path, "").unwrap();
+        let (successor, _) = start_process(current_binary, name, 1, static_key_id).await;
+        assert!(predecessor.wait_for_exit(TIMEOUT).await.unwrap().success());
+        successor.terminate(TIMEOUT).await.unwrap();
+        assert!(fs::read_to_string(get_log_path(name, 1)).unwrap().contains("has no aws_access_key_id"));
     }
 }
 

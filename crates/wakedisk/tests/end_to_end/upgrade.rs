@@ -79,6 +79,7 @@ define_tests!(
     forced_wake_keeps_the_other_guests_of_the_previous_release,
     previous_release_recovers_a_host_of_this_one,
     upgrade_in_place_under_load_keeps_every_guest,
+    successor_uses_the_credentials_file_only_if_the_previous_release_does,
     successor_closes_the_guest_memory_that_the_previous_release_leaks
 );
 
@@ -440,6 +441,10 @@ async fn upgrade_in_place_under_load_keeps_every_guest(cluster: MixedCluster) {
     fixture.destroy_host(&guests);
     cluster.verify_after_recovery(&guests, 1).await;
     cluster.assert_bucket_is_intact(1).await;
+}
+
+async fn successor_uses_the_credentials_file_only_if_the_previous_release_does(cluster: MixedCluster) {
+    crate::credential_reload::check_credential_source_after_upgrade(&cluster.fixture, &cluster.previous_binary).await;
 }
 
 async fn successor_closes_the_guest_memory_that_the_previous_release_leaks(cluster: MixedCluster) {
