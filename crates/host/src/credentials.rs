@@ -3,11 +3,11 @@
 use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
 use axum_server::tls_rustls::RustlsConfig;
+use parking_lot::Mutex;
 use tokio::signal::unix::Signal;
 use wakedisk_api::{TOKEN_VARIABLE, read_token_variable, validate_token};
 
@@ -25,11 +25,9 @@ const CONFIRMATION_DELAY: Duration = Duration::from_millis(100);
 pub struct Credentials {
     pub tokens: Arc<AcceptedTokens>,
     pub tls_config: Option<RustlsConfig>,
-    /// Whether the certificate in use chained to the `--tls-ca` in use when they were loaded.
-    pub is_certificate_trusted: Arc<AtomicBool>,
     /// The contents that are in use.
     token_file: Option<Result<String, String>>,
-    tls_files: TlsFiles,
+    pub tls_files: Arc<Mutex<TlsFiles>>,
 }
 
 impl Credentials {
@@ -37,7 +35,7 @@ impl Credentials {
         let (token_file, tls_files) = (read_text_file(&settings.token_file).await, TlsFiles::read(settings).await);
         let tokens = AcceptedTokens::from_table(load_tokens(settings, &token_file)?);
         let tls_config = tls_files.create_config(settings).await?;
-        Ok(Self { tokens, tls_config, is_certificate_trusted: Arc::default(), token_file, tls_files })
+        Ok(Self { tokens, tls_config, token_file, tls_files: Arc::new(tls_files.into()) })
     }
 
     /// Fails for files that a reload would refuse. Unlike a start, a replacement can fail without delaying a guest.
@@ -48,15 +46,14 @@ impl Credentials {
             check_reload(host_tokens, &predecessor.other_tokens, text).context("cannot use --token-file")?;
         }
         let previous_address = predecessor.api_listener.duplicate::<TcpListener>()?.local_addr()?;
-        let (files, was_trusted) = (self.tls_files.clone(), predecessor.is_certificate_trusted);
+        let (files, was_trusted) = (self.get_tls_files(), predecessor.is_certificate_trusted);
         tokio::task::spawn_blocking(move || files.check_replacement(previous_address, was_trusted, &api_url)).await?
     }
 
     /// Replaces the tokens and the TLS files, each on its own, whenever they differ from those in use and are valid.
     /// `hangup` starts a check at once. Never returns.
     pub async fn reload_on_change(mut self, daemon: Arc<Daemon>, settings: Settings, mut hangup: Signal) {
-        let problems = find_problems(&self.tls_files, &daemon).await;
-        self.record_trust(&problems);
+        let problems = find_problems(&self.get_tls_files(), &daemon).await;
         // A host that refused to start would leave its suspended guests waiting.
         if let Some(problem) = problems.into_iter().flatten().next() {
             tracing::warn!(problem, daemon.api_url, "a host with the same --tls-ca would refuse --tls-cert");
@@ -80,8 +77,8 @@ impl Credentials {
         }
     }
 
-    fn record_trust(&self, [_, issuer_problem, _]: &Problems) {
-        self.is_certificate_trusted.store(issuer_problem.is_none(), Relaxed);
+    fn get_tls_files(&self) -> TlsFiles {
+        self.tls_files.lock().clone()
     }
 
     async fn reload_tokens(&mut self, daemon: &Daemon, settings: &Settings) -> anyhow::Result<()> {
@@ -100,20 +97,19 @@ impl Credentials {
     /// Refuses files that fail a check which those in use pass. Where both fail it, the check does not apply to this
     /// cluster, or the new files are no worse.
     async fn reload_tls_files(&mut self, daemon: &Daemon, settings: &Settings) -> anyhow::Result<()> {
-        let files = TlsFiles::read(settings).await;
-        if files == self.tls_files {
+        let (old_files, files) = (self.get_tls_files(), TlsFiles::read(settings).await);
+        if files == old_files {
             return Ok(());
         }
         let config = files.create_config(settings).await?;
         let (old_problems, new_problems) =
-            (find_problems(&self.tls_files, daemon).await, find_problems(&files, daemon).await);
-        refuse_new_problems(old_problems, new_problems.clone())?;
+            (find_problems(&old_files, daemon).await, find_problems(&files, daemon).await);
+        refuse_new_problems(old_problems, new_problems)?;
         daemon.peers.reload_tls_ca()?;
         if let Some((current, config)) = self.tls_config.as_ref().zip(config) {
             current.reload_from_config(config.get_inner());
         }
-        self.tls_files = files;
-        self.record_trust(&new_problems);
+        *self.tls_files.lock() = files;
         tracing::info!("reloaded the TLS files");
         Ok(())
     }

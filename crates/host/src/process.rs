@@ -260,7 +260,7 @@ fn announce_readiness(daemon: &Daemon, gate: &RequestGate, url: &str) {
 async fn start_daemon(
     settings: &Settings,
     listener: &TcpListener,
-    Credentials { tokens, is_certificate_trusted, .. }: &Credentials,
+    Credentials { tokens, tls_files, .. }: &Credentials,
     inherited: Option<&Resources>,
 ) -> anyhow::Result<(Arc<Daemon>, SharedResources)> {
     let address = listener.local_addr()?;
@@ -294,7 +294,7 @@ async fn start_daemon(
         backend: backend.clone(),
         superseded_key_id,
         tokens: tokens.clone(),
-        is_certificate_trusted: is_certificate_trusted.clone(),
+        tls_files: tls_files.clone(),
     };
 
     let config = DaemonConfig {

@@ -77,6 +77,11 @@ impl TlsFiles {
         self.find_chain_problems(&self.certificate.as_ref().map(parse_certificates).unwrap_or_default(), api_url)
     }
 
+    /// Returns whether the certificate now chains to the authorities, which depends on its validity period. Blocks.
+    pub fn is_certificate_trusted(&self) -> bool {
+        matches!(self.find_problems(""), [_, None, _])
+    }
+
     /// Fails if these files fail a check that the certificate served at `previous_address` passes. `was_trusted` is
     /// whether that certificate is known to have chained to the predecessor's own `--tls-ca`. Blocks.
     pub fn check_replacement(

@@ -46,7 +46,7 @@ pub struct Resources {
     /// The `AWS_ACCESS_KEY_ID` that the credentials file has superseded. Release 0.3.0 sends none, so its successor sets it.
     #[serde(default)]
     pub superseded_key_id: Option<String>,
-    /// Whether the certificate in use chained to the `--tls-ca` in use when they were loaded. Release 0.3.0 does not say.
+    /// Whether the certificate in use chains to the `--tls-ca` in use. Release 0.3.0 does not say.
     #[serde(default)]
     pub is_certificate_trusted: bool,
     /// The API tokens of the scope `host`. Release 0.3.0 sends none, but loads every valid token file.

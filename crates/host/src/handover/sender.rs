@@ -13,7 +13,6 @@ use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::process::Command;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
@@ -39,6 +38,7 @@ use crate::config_file::REPLACE_FLAG;
 use crate::error::{HostError, HostResult};
 use crate::export::{Export, Phase};
 use crate::exports::Exports;
+use crate::tls::TlsFiles;
 use crate::tokens::AcceptedTokens;
 use crate::unix_sockets::UnixSockets;
 
@@ -62,7 +62,7 @@ pub struct SharedResources {
     pub backend: Arc<S3Backend>,
     pub superseded_key_id: Option<String>,
     pub tokens: Arc<AcceptedTokens>,
-    pub is_certificate_trusted: Arc<AtomicBool>,
+    pub tls_files: Arc<parking_lot::Mutex<TlsFiles>>,
 }
 
 pub struct ControlSocket {
@@ -232,6 +232,8 @@ impl ControlSocket {
     async fn share_resources(&self) -> anyhow::Result<Resources> {
         let SharedResources { sockets, api_listener, api_address, cache, cache_storage, backend, tokens, .. } =
             &self.resources;
+        let tls_files = self.resources.tls_files.lock().clone();
+        let is_certificate_trusted = tokio::task::spawn_blocking(move || tls_files.is_certificate_trusted()).await?;
         // No descriptor has this nonce, so only the process that is told it restores the cache.
         let log_id = self.exports.engine.get_receiving_log().await.id().into();
         let (version, cache, storage) =
@@ -251,7 +253,7 @@ impl ControlSocket {
             cache_version: (version.log_id, version.nonce),
             accepted_keys: backend.get_accepted_keys(),
             superseded_key_id: self.resources.superseded_key_id.clone(),
-            is_certificate_trusted: self.resources.is_certificate_trusted.load(Relaxed),
+            is_certificate_trusted,
             host_tokens: Some(host_tokens),
             other_tokens,
         })

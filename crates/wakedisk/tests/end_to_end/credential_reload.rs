@@ -3,6 +3,7 @@
 use std::fs;
 use std::path::Path;
 use std::process::Command;
+use std::time::{Duration, SystemTime};
 
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair, date_time_ymd};
 use wakedisk_api::{Client, ClientOptions, ErrorKind, HostState, Protocol, TOKEN_VARIABLE, WakeRequest};
@@ -164,17 +165,59 @@ async fn running_host_loads_a_rotated_token_without_a_line_ending() {
     }
 }
 
+fn create_issuer() -> CertifiedIssuer<'static, KeyPair> {
+    let mut parameters = CertificateParams::default();
+    parameters.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+    parameters.distinguished_name.push(DnType::CommonName, "authority");
+    CertifiedIssuer::self_signed(parameters, KeyPair::generate().unwrap()).unwrap()
+}
+
+/// Returns the command of a host with `--replace` and the files `certificate` and `authority` of the cluster's directory.
+fn build_tls_host_command(fixture: &Fixture) -> Command {
+    let [certificate, authority] = ["certificate", "authority"].map(|name| fixture.cluster.directory().join(name));
+    let mut command = build_host_command(fixture, "host");
+    command.arg("--tls-cert").arg(&certificate).arg("--tls-key").arg(&certificate).arg("--tls-ca").arg(&authority);
+    command.arg("--replace");
+    command
+}
+
+/// Writes the file `certificate`, with its key.
+fn write_certificate(directory: &Path, issuer: &CertifiedIssuer<'_, KeyPair>, not_before: SystemTime) {
+    let (mut parameters, key) =
+        (CertificateParams::new(["127.0.0.1".to_owned()]).unwrap(), KeyPair::generate().unwrap());
+    parameters.not_before = not_before.into();
+    let text = parameters.signed_by(&key, issuer).unwrap().pem() + &key.serialize_pem();
+    replace_file(&directory.join("certificate"), &text);
+}
+
+#[tokio::test]
+async fn upgrade_refuses_a_wrong_authority_after_a_start_before_the_validity_period() {
+    let fixture = Fixture::start(StoreKind::DevStore, 0).await;
+    let (directory, issuer) = (fixture.cluster.directory(), create_issuer());
+    let authority = directory.join("authority");
+    replace_file(&authority, &issuer.pem());
+    // The expected results are the same if the start takes longer than this.
+    write_certificate(directory, &issuer, SystemTime::now() + Duration::from_secs(5));
+    let (predecessor, url) = start_host(build_tls_host_command(&fixture), &directory.join("host.log")).await;
+    let options = ClientOptions { tls_ca: Some(authority.clone()), ..Default::default() };
+    let client = Client::with_options(&url, fixture.cluster.token(), &options).unwrap();
+    wait_until("the validity period", async || client.get_host().await.is_ok()).await;
+
+    replace_file(&authority, &create_issuer().pem());
+    let successor = Process::spawn("host", build_tls_host_command(&fixture), &directory.join("refused.log")).unwrap();
+    assert!(!successor.wait_for_exit(TIMEOUT).await.unwrap().success());
+    assert!(successor.read_log_tail().contains("error: cannot replace the running host: other hosts would refuse"));
+
+    replace_file(&authority, &issuer.pem());
+    let _successor = start_host(build_tls_host_command(&fixture), &directory.join("successor.log")).await;
+    assert!(predecessor.wait_for_exit(TIMEOUT).await.unwrap().success());
+}
+
 #[tokio::test]
 async fn certificate_that_clients_would_refuse_is_not_loaded() {
     let fixture = Fixture::start(StoreKind::DevStore, 0).await;
     let directory = fixture.cluster.directory();
     let [tokens, certificate, authority] = ["tokens", "certificate", "authority"].map(|name| directory.join(name));
-    let create_issuer = || {
-        let mut parameters = CertificateParams::default();
-        parameters.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
-        parameters.distinguished_name.push(DnType::CommonName, "authority");
-        CertifiedIssuer::self_signed(parameters, KeyPair::generate().unwrap()).unwrap()
-    };
     let (issuer, other_issuer) = (create_issuer(), create_issuer());
     // One file has the certificate and its key, so that both change at once.
     let replace_certificate = |issuer: &CertifiedIssuer<'_, KeyPair>, name: &str, [first_year, last_year]: [i32; 2]| {
