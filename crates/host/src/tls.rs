@@ -96,11 +96,15 @@ impl TlsFiles {
         }
         // A predecessor without TLS has no chain, and so passes every check.
         let chain = fetch_certificate_chain(previous_address).unwrap_or_default();
+        let needs_own_authority = chain.is_empty() && matches!(new_problems, [None, Some(_), _]);
         let [period_problem, issuer_problem, name_problem] = self.find_chain_problems(&chain, api_url);
         // The predecessor may have refused this `--tls-ca`, and still use an earlier one.
         let issuer_problem =
             issuer_problem.filter(|_| !was_trusted || self.authorities.is_none() || period_problem.is_some());
-        refuse_new_problems([period_problem, issuer_problem, name_problem], new_problems)
+        refuse_new_problems([period_problem, issuer_problem, name_problem], new_problems).map_err(|error| {
+            let advice = "an upgrade that turns TLS on needs the authority of this host's --tls-cert in its --tls-ca";
+            if needs_own_authority { error.context(advice) } else { error }
+        })
     }
 
     fn find_chain_problems(&self, chain: &[CertificateDer], api_url: &str) -> Problems {

@@ -214,6 +214,23 @@ async fn upgrade_refuses_a_wrong_authority_after_a_start_before_the_validity_per
 }
 
 #[tokio::test]
+async fn upgrade_that_turns_tls_on_needs_the_authority_of_its_own_certificate() {
+    let fixture = Fixture::start(StoreKind::DevStore, 0).await;
+    let (directory, own_issuer, peer_issuer) = (fixture.cluster.directory(), create_issuer(), create_issuer());
+    let (predecessor, url) = start_host(build_host_command(&fixture, "host"), &directory.join("host.log")).await;
+    write_certificate(directory, &own_issuer, SystemTime::UNIX_EPOCH);
+    replace_file(&directory.join("authority"), &peer_issuer.pem());
+    let successor = Process::spawn("host", build_tls_host_command(&fixture), &directory.join("refused.log")).unwrap();
+    assert!(!successor.wait_for_exit(TIMEOUT).await.unwrap().success());
+    assert!(successor.read_log_tail().contains("needs the authority of this host's --tls-cert"));
+    Client::new(&url, fixture.cluster.token()).unwrap().get_host().await.unwrap();
+
+    replace_file(&directory.join("authority"), &(peer_issuer.pem() + &own_issuer.pem()));
+    let _successor = start_host(build_tls_host_command(&fixture), &directory.join("successor.log")).await;
+    assert!(predecessor.wait_for_exit(TIMEOUT).await.unwrap().success());
+}
+
+#[tokio::test]
 async fn certificate_that_clients_would_refuse_is_not_loaded() {
     let fixture = Fixture::start(StoreKind::DevStore, 0).await;
     let directory = fixture.cluster.directory();
