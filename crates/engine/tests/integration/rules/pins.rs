@@ -1,7 +1,7 @@
 //! Forks that race with the deletion and collection of their snapshot.
 
 use wakedisk_engine::{EngineError, GcOptions};
-use wakedisk_format::{Pin, decode_object, encode_object};
+use wakedisk_format::{LogDescriptor, LogState, Pin, decode_object, encode_object};
 use wakedisk_sim::{Fault, Method};
 
 use super::script::*;
@@ -296,4 +296,30 @@ async fn keeps_and_reports_the_unmarked_pin_of_a_lost_head() {
     host.collect_garbage().await;
     cluster.store.set_object(FORK_HEAD_KEY, head);
     cluster.assert_content("fork", &image).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn reports_an_unmarked_pin_only_while_no_host_of_an_earlier_release_is_active() {
+    let (cluster, host, _) = create_parent().await;
+    host.create_fork("fork", "parent", "base").await;
+    let (pin_key, completed_pin) = read_only_pin(&cluster);
+    let unmarked_pin = Pin::UnmarkedFork(completed_pin.get_fork_key().unwrap().clone());
+    cluster.store.set_object(FORK_HEAD_KEY, None);
+    let previous_keys = cluster.store.list_keys("logs/");
+    cluster.start_host().await.process.crash();
+    let is_new_descriptor = |key: &String| key.ends_with("/descriptor") && !previous_keys.contains(key);
+    let key = cluster.store.list_keys("logs/").into_iter().find(is_new_descriptor).unwrap();
+    let mut descriptor: LogDescriptor = decode_object(&key, &cluster.store.get_object(&key).unwrap()).unwrap();
+    for (pin, host_version, state, expected_count) in [
+        (&unmarked_pin, "0.3.0", LogState::Active, 0),
+        (&completed_pin, "0.3.0", LogState::Active, 1),
+        (&unmarked_pin, "0.4.0", LogState::Active, 1),
+        (&unmarked_pin, "0.3.0", LogState::Sealing, 1),
+    ] {
+        (descriptor.host_version, descriptor.state) = (host_version.to_owned(), state);
+        cluster.store.set_object(&key, Some(encode_object(&key, &descriptor)));
+        cluster.store.set_object(&pin_key, Some(encode_object(&pin_key, pin)));
+        let problems = host.check_disks().await.problems;
+        assert_eq!(problems.len(), expected_count, "pin={pin:?} host_version={host_version} problems={problems:?}");
+    }
 }
