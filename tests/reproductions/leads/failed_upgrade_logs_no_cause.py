@@ -22,7 +22,7 @@ def run_test():
             environment = {"AWS_ACCESS_KEY_ID": None, "AWS_SHARED_CREDENTIALS_FILE": path}
             host = cluster.start_host("host", store, environment=environment, binary_variable=variable)
             cause = "error: cannot use"
-        replace_file(path, TOKEN if "--token" in sys.argv else "")
+        replace_file(path, f"other-token\n{TOKEN}" if "--token" in sys.argv else "")
         for _ in range(ATTEMPT_COUNT):
             require(
                 run_command(host, "upgrade", f"--socket-dir={cluster.directory}/host")[0] != 0, "the upgrade succeeded"
