@@ -13,4 +13,5 @@ the lost head of an unwritten fork of an earlier release. GC of this release sti
 
 **Rejected.** The pin's age: the store's interface has no modification time, and a fork can stall for any duration.
 
-**Tests.** `fencing/fsck_reports_running_old_fork.py` and `keeps_and_reports_the_unmarked_pin_of_a_lost_head`.
+**Tests.** `fencing/fsck_reports_running_old_fork.py` and `reports_an_unmarked_pin_only_while_no_host_of_an_earlier_release_is_active`.
+`keeps_and_reports_the_unmarked_pin_of_a_lost_head` has no such host, and passes without the fix.
