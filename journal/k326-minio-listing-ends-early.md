@@ -1,15 +1,27 @@
 # K326: MinIO ends a listing of heads early
 
-Open. An independent test of the fix of [K274](k274-listing-omits-overwritten-key.md) found it on MinIO with one drive, without any fault. With the disks `vm-000` to `vm-998`, `vm`,
-and 200 later ones, `list` and `fsck` omitted the last 10, whose names had been reused, and `fsck` exited with 0. Before that fix, `list` omitted 132.
+An independent test of the fix of [K274](k274-listing-omits-overwritten-key.md) found it on MinIO with one drive, without any fault. With the disks `vm-000` to `vm-998`, `vm`,
+and 200 later ones, `list` and `fsck` omitted the last 10, whose names had been reused, and `fsck` exited with 0. The same listing serves `gc`, the search for a host's
+disks and the search for an ancestor. So `delete --purge --damaged` accepted the parent of an omitted fork, which stayed readable.
 
-**Cause**, inferred from MinIO's responses. If `start-after` is inside `heads/vm/`, MinIO walks `heads/vm-*/` and `heads/vm.*/` again, counts those keys against an internal limit of
-about 1,066, and drops them. It returns a short page with `IsTruncated=false`: 67 of 210 keys. The listings of heads trust that flag, and both confirming
-LISTs agree. The listing with a delimiter still implies incarnation 0, but the markers of later incarnations are in the omitted part.
-The same listing serves `gc`, the search for a host's disks and the search for an ancestor. So `delete --purge --damaged` accepted the parent of an omitted fork, which
-stayed readable. The `drain` of a live host was not affected.
+**Cause.** In each directory below the prefix, MinIO's walk (`WalkDir`) skips to the component of `start-after` without its `/`. For `heads/vm/00000000` that is `vm`, which
+sorts before `vm-*` and `vm.*`, although their keys sort before `vm/`. MinIO counts those keys against a limit slightly above `max-keys`, drops them, and takes the end of
+the walk for the end of the listing: a short or empty page has `IsTruncated=false`. Both confirming LISTs agree.
 
-**Lead.** The listing with a delimiter was complete. If it has names beyond the last key of a page, that page is not the last one.
-The continuation token gave a complete result too, and so did a listing with the prefix `heads/vm/` followed by one with `start-after=heads/vm0`.
+**Fix.** In `S3Backend::list`, so that it covers every caller. If a page claims to be the last and `start-after` is in a subdirectory of the prefix, the client also lists
+the rest of that subdirectory with its own prefix, and then the prefix from the subdirectory's successor, `heads/vm0`. It merges the results. Neither request has a `/` in
+`start-after` beyond its prefix, so MinIO drops no directory. A truncated page needs no check, since it is full.
 
-**Test.** `leads/minio_listing_ends_early.py`.
+| Listing | `start-after` in a subdirectory | Exposed before the fix |
+|---|---|---|
+| All heads: `list`, `usage`, `drain`, `gc`, `fsck`, an abandonment, a search for an ancestor, `--damaged` | From the second page, or with `after` | Yes |
+| `packs/`, `pins/`, `logs/`, one disk's pins, one log's slots, undelete markers | From the second page, and in the search for lost heads | Only undelete markers have names as directories. Ids have a fixed width, so none extends another |
+| One name's heads, one disk's packs, one lane, `hosts/`, `takeovers/` | Never | No |
+| Names with the delimiter `/` | Yes | No: the limit counts only objects |
+
+**Rejected.** The listing with a delimiter shows that names are missing, but not that the last name's keys are. A continuation token makes MinIO serve later pages
+from a cached walk, which can be stale, and the API's `after` has no token.
+
+**Cost.** Two more LISTs on the last page of such a listing, or three if the key is two directories deep. A flush, a wake and the sealing of a lane send none.
+
+**Tests.** `check_listing_after_extended_directory_name` in `s3_contract.rs`, on the real MinIO, and `leads/minio_listing_ends_early.py`.

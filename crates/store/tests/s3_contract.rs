@@ -100,6 +100,25 @@ async fn check_listing_and_deletion(backend: S3Backend) {
     assert_eq!(backend.get(&keys[0], None).await.unwrap_err(), StoreError::NotFound);
 }
 
+/// MinIO counts the keys of `vm-*` and `vm.*` against the limit of a page that starts in `vm/`.
+async fn check_listing_after_extended_directory_name(backend: S3Backend) {
+    let directories = (0..12).flat_map(|index| [format!("vm-{index}"), format!("vm.{index}"), format!("vm/a-{index}")]);
+    let directories = directories.chain(["vm", "vm/a", "vm0", "vm0-a", "web"].map(str::to_owned));
+    let mut keys = Vec::from_iter(directories.flat_map(|name| ["0", "1"].map(|leaf| format!("heads/{name}/{leaf}"))));
+    // The successor of the directory `heads/web/`.
+    keys.push("heads/web0".to_owned());
+    keys.sort();
+    for key in &keys {
+        put_text(&backend, key, "body", PutCondition::Absent).await.unwrap();
+    }
+    for prefix in ["heads/", "heads/vm"] {
+        let expected = Vec::from_iter(keys.iter().filter(|key| key.starts_with(prefix)).cloned());
+        for page_size in [1, 3, 25, 50] {
+            assert_eq!(list_keys(&backend, prefix, page_size).await, expected, "prefix={prefix} page_size={page_size}");
+        }
+    }
+}
+
 async fn check_special_characters(backend: S3Backend) {
     let keys = ["a b+c ", "b%2F?x=1&y#z", "c<&>\"'", "d=é雪~*"].map(str::to_owned);
     for key in &keys {
@@ -134,6 +153,7 @@ async fn check_contract(endpoint: &str) {
     check_reads(open_prefix("")).await;
     check_conditional_writes(open_prefix("conditions")).await;
     check_listing_and_deletion(open_prefix("nested/prefix/")).await;
+    check_listing_after_extended_directory_name(open_prefix("siblings")).await;
     check_special_characters(open_prefix("special characters")).await;
     check_rejection(create_backend(endpoint, "absent", "", SECRET_ACCESS_KEY), "NoSuchBucket").await;
     check_rejection(create_backend(endpoint, DEFAULT_BUCKET, "", "wrong-secret"), "SignatureDoesNotMatch").await;
