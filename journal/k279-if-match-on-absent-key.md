@@ -19,3 +19,9 @@ host has changed. Its flush fails at the lane's seal, and no flushed write is lo
 **Open.** The response to a swap that replaced the expected version is the same as to one that created the key, and so is the bucket
 afterwards. A GET before each swap would shorten the window to that between the two requests, at the cost of a round trip for each
 heartbeat and wake; it was not tried. Refusing the store at start would stop existing clusters, for a fault that needs a deletion first.
+
+**A failed attempt: another condition.** On the real MinIO, a PUT to an absent key got 200 with each of `If-Match: *`, and `If-Match` together with
+`If-None-Match`, `If-Modified-Since` or `If-Unmodified-Since`. Its source explains that: `putObject` evaluates no condition unless it finds the object. So no header can fix it.
+
+A check of the log's marker in `hosts/` after a late heartbeat was considered, and not built. It would cover only a descriptor that is deleted after the log's
+clean-up, and every lease would depend on a GET after an outage.
