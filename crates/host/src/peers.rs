@@ -14,11 +14,11 @@ use wakedisk_api::{
     ApiError, Client, ClientOptions, ErrorKind, SleepQuery, Transport, is_cleartext_network_url, parse_api_url,
 };
 use wakedisk_engine::{
-    AttachmentId, AttachmentProbe, ContentVersion, DiskName, EngineError, Peer, Peers, SleepOutcome,
+    AttachmentId, AttachmentProbe, ContentVersion, DiskName, EngineError, HostProbe, Peer, Peers, SleepOutcome,
 };
 
 use crate::config::DaemonConfig;
-use crate::error::is_upgrade_refusal;
+use crate::error::{is_running_handover, is_upgrade_refusal};
 
 /// How long another host has to describe itself before it counts as unreachable.
 pub const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -231,12 +231,24 @@ impl Peers for PeerClients {
         }
     }
 
-    async fn probe_host(&self, peer: &Peer) -> bool {
-        async { self.get_client(peer)?.with_timeout(PROBE_TIMEOUT).get_host().await }.await.is_ok()
+    async fn probe_host(&self, peer: &Peer) -> HostProbe {
+        match async { self.get_client(peer)?.with_timeout(PROBE_TIMEOUT).get_host().await }.await {
+            Ok(_) => HostProbe::Accepted,
+            Err(error) if is_running_handover(&error.message) => HostProbe::HandingOver,
+            Err(_) => HostProbe::Failed,
+        }
     }
 
     async fn probe_store(&self, peer: &Peer) -> bool {
-        async { self.get_client(peer)?.with_timeout(PROBE_TIMEOUT).probe_store().await }.await.is_ok()
+        let send_probe =
+            async |client: Result<Client, ApiError>| client?.with_timeout(PROBE_TIMEOUT).probe_store().await;
+        match send_probe(self.get_client(peer)).await {
+            // The successor has the same machine and store as `peer`, and refuses only its binding.
+            Err(error) if is_running_handover(&error.message) => {
+                send_probe(self.get_unbound_client(&peer.api_url)).await.is_ok()
+            }
+            result => result.is_ok(),
+        }
     }
 
     async fn probe_attachment(&self, peer: &Peer, name: &DiskName, attachment_id: AttachmentId) -> AttachmentProbe {

@@ -37,7 +37,7 @@ use tokio::sync::Semaphore;
 use wakedisk_format::{AttachmentId, LogId};
 use wakedisk_store::Environment;
 
-pub use self::peers::{AttachmentProbe, BindingError, Peer, PeerBinding, Peers, SleepOutcome};
+pub use self::peers::{AttachmentProbe, BindingError, HostProbe, Peer, PeerBinding, Peers, SleepOutcome};
 use self::progress::Takeover;
 pub(crate) use self::release::{DamagePolicy, Release, SleepRequest};
 pub(crate) use self::watcher::run_watcher;

@@ -36,9 +36,9 @@ pub trait Peers: Send + Sync + 'static {
         Ok(if has_ended { SleepOutcome::HeadChanged } else { SleepOutcome::Failed })
     }
 
-    /// Returns whether `peer` promptly accepts a request, which shows that both hosts serve the same store.
-    async fn probe_host(&self, _peer: &Peer) -> bool {
-        false
+    /// Returns how `peer` answers a request within a short timeout.
+    async fn probe_host(&self, _peer: &Peer) -> HostProbe {
+        HostProbe::Failed
     }
 
     /// Returns true if `peer` promptly reports the result of [`crate::DiskManager::probe_store`].
@@ -70,6 +70,16 @@ pub enum SleepOutcome {
     /// The caller must read the head again.
     HeadChanged,
     /// The holder is moving its disks to its next process, and did not run the request.
+    HandingOver,
+    Failed,
+}
+
+/// The result of [`Peers::probe_host`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum HostProbe {
+    /// The host has verified the binding, so both hosts serve the same store.
+    Accepted,
+    /// The host's next process, which is receiving its disks, reports that it is alive. The binding is not verified.
     HandingOver,
     Failed,
 }

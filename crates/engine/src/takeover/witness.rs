@@ -15,7 +15,7 @@ use wakedisk_format::{LogId, LogState};
 use wakedisk_store::Class;
 
 use super::Recoverer;
-use super::peers::{BindingError, Peer, PeerBinding};
+use super::peers::{BindingError, HostProbe, Peer, PeerBinding};
 
 const READS_PER_HEARTBEAT: u32 = 4;
 
@@ -41,11 +41,14 @@ impl Recoverer {
         Ok(())
     }
 
-    /// Returns the host of `log_id` if it accepts a probe, which binds both hosts to each other.
+    /// Returns the host of `log_id` if a probe shows that it is alive. An accepted probe binds both hosts to each other.
     pub(super) async fn probe_host(self: &Arc<Self>, log_id: LogId, api_url: &str) -> Option<Peer> {
         let peer = Peer::bind(&self.logs, api_url, log_id)?;
-        self.peers.probe_host(&peer).await.then_some(())?;
-        self.record_binding(log_id, peer.binding.sender_log_id);
+        match self.peers.probe_host(&peer).await {
+            HostProbe::Accepted => self.record_binding(log_id, peer.binding.sender_log_id),
+            HostProbe::HandingOver => {}
+            HostProbe::Failed => return None,
+        }
         Some(peer)
     }
 

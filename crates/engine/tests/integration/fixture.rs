@@ -16,7 +16,7 @@ use wakedisk_block::{BLOCK_SIZE, BlockDevice};
 use wakedisk_cache::{Cache, MemoryStorage};
 use wakedisk_engine::{
     AttachmentId, AttachmentProbe, Dependencies, Disk, DiskName, Engine, EngineConfig, FsckOptions, FsckReport,
-    GcConfig, GcOptions, GcReport, Peer, Peers, WakeMode,
+    GcConfig, GcOptions, GcReport, HostProbe, Peer, Peers, WakeMode,
 };
 use wakedisk_sim::{Connection, Fault, MemoryStore, Method, Process, ProcessOptions, ZoneConnections, Zones};
 use wakedisk_store::{Backend, StoreError};
@@ -51,11 +51,12 @@ impl Peers for HostRegistry {
         false
     }
 
-    async fn probe_host(&self, peer: &Peer) -> bool {
-        let Some((engine, process)) = self.hosts.lock().get(&peer.api_url).cloned() else { return false };
-        let (Some(engine), binding) = (engine.upgrade(), peer.binding) else { return false };
+    async fn probe_host(&self, peer: &Peer) -> HostProbe {
+        let Some((engine, process)) = self.hosts.lock().get(&peer.api_url).cloned() else { return HostProbe::Failed };
+        let (Some(engine), binding) = (engine.upgrade(), peer.binding) else { return HostProbe::Failed };
         let result = process.run(async move { engine.verify_binding(binding).await });
-        tokio::time::timeout(Duration::from_secs(1), result).await == Ok(Some(Ok(())))
+        let is_accepted = tokio::time::timeout(Duration::from_secs(1), result).await == Ok(Some(Ok(())));
+        if is_accepted { HostProbe::Accepted } else { HostProbe::Failed }
     }
 
     async fn probe_attachment(&self, _: &Peer, _: &DiskName, _: AttachmentId) -> AttachmentProbe {

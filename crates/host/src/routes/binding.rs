@@ -10,7 +10,7 @@ use wakedisk_api::{CHECKS_PEERS_HEADER, ErrorKind, FORWARDED_HEADER, UNVERIFIED_
 use wakedisk_engine::{BindingError, PeerBinding};
 
 use crate::daemon::Daemon;
-use crate::error::{HostError, HostResult, describe_upgraded_process};
+use crate::error::{HostError, HostResult, describe_running_handover, describe_upgraded_process};
 use crate::peers::{MAX_PEER_COUNT, PROBE_TIMEOUT, describe_replaced_process};
 
 pub struct BindingVerifier {
@@ -32,7 +32,11 @@ impl BindingVerifier {
         verify.await.map_err(|error| match error {
             // The sender reads the head, or lists the hosts, again.
             BindingError::WrongReceiver(id) if Some(id) == *self.daemon.exports.predecessor_log_id.lock() => {
-                describe_upgraded_process(&self.daemon.name).into()
+                if self.daemon.exports.incoming_attachments.lock().is_empty() {
+                    describe_upgraded_process(&self.daemon.name).into()
+                } else {
+                    describe_running_handover(&self.daemon.name).into()
+                }
             }
             BindingError::WrongReceiver(_) => describe_replaced_process(&self.daemon.api_url).into(),
             BindingError::MissingLogIds | BindingError::UnknownSender(_) => {

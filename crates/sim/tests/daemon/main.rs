@@ -2,6 +2,7 @@
 
 mod cordons;
 mod deadlines;
+mod failure_detection;
 mod fixture;
 mod forced_wakes;
 mod host_states;
