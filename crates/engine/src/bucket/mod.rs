@@ -11,6 +11,7 @@ mod listing;
 mod log_stores;
 mod omitted_heads;
 mod pins;
+mod recent_heads;
 mod rollback_guard;
 mod slots;
 mod snapshot_pages;

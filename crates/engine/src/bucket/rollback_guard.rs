@@ -2,6 +2,7 @@
 //! time after the read that justified it, and the restored heads may reference its objects.
 //!
 //! The descriptors of this process's logs show a rollback: each heartbeat increments `swap_count`, and none is deleted.
+//! A snapshot that has the last heartbeat is detected by the heads that the process has seen since.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -10,22 +11,49 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::{StreamExt, stream};
 use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use wakedisk_format::{LogDescriptor, LogId, LogState, decode_object, keys};
 use wakedisk_store::{Backend, ETag, Environment, ListPage, Object, PutCondition, StoreError, UplinkStatus};
 
+use super::recent_heads::{RecentHeads, is_head_rolled_back};
 use crate::protocol::descriptor::is_replacement_descriptor;
 
 /// A delete needs no read of its own for this long after a heartbeat or a check was sent, unless a request has failed.
 const CONFIRMATION_TTL: Duration = Duration::from_secs(2);
+/// A check skips the heads that it has not read by then, so an unreadable head blocks no delete.
+const HEAD_CHECK_TIMEOUT: Duration = Duration::from_secs(2);
+/// Bounds the reads of heads while requests keep failing.
+const MIN_HEAD_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+const CONCURRENT_HEAD_READ_COUNT: usize = 16;
+/// The delay before each retry of such a read.
+const HEAD_RETRY_DELAYS: [Duration; 2] = [Duration::from_millis(50), Duration::from_millis(200)];
 const ROLLBACK_MESSAGE: &str =
     "the bucket was restored to an earlier state, so this process sends no DELETE; restart or upgrade the host";
+
+/// The `floors` and `ends` of a descriptor, which never fall.
+#[derive(Clone)]
+struct LaneBounds {
+    floors: Vec<u64>,
+    ends: Vec<u64>,
+}
+
+impl LaneBounds {
+    fn is_ahead_of(&self, descriptor: &LogDescriptor) -> bool {
+        let mut pairs = self.floors.iter().zip(&descriptor.floors).chain(self.ends.iter().zip(&descriptor.ends));
+        pairs.any(|(written, read)| written > read)
+    }
+}
 
 #[derive(Default)]
 struct GuardState {
     /// The highest `swap_count` that this process has written to its newest log, and to older ones not checked since.
     swap_counts: BTreeMap<LogId, u64>,
+    /// For the same logs and versions. A takeover raises `swap_count`, but leaves these unchanged.
+    lane_bounds: BTreeMap<LogId, LaneBounds>,
     newest_log_id: Option<LogId>,
+    recent_heads: RecentHeads,
     /// The boot time at which the last request was sent that ruled out a rollback.
     confirmed_at: Option<Duration>,
     /// The boot time of the last sign that the store may have been stopped or replaced.
@@ -44,6 +72,8 @@ pub(crate) struct RollbackGuard {
     backend: Arc<dyn Backend>,
     environment: Arc<dyn Environment>,
     state: Mutex<GuardState>,
+    /// When the last complete check of the heads began. The running one has the lock.
+    head_check_start: tokio::sync::Mutex<Option<Instant>>,
 }
 
 fn parse_descriptor_key(key: &str) -> Option<LogId> {
@@ -53,7 +83,7 @@ fn parse_descriptor_key(key: &str) -> Option<LogId> {
 
 impl RollbackGuard {
     pub fn new(backend: Arc<dyn Backend>, environment: Arc<dyn Environment>) -> Arc<Self> {
-        Arc::new(Self { backend, environment, state: Mutex::default() })
+        Arc::new(Self { backend, environment, state: Mutex::default(), head_check_start: Default::default() })
     }
 
     fn record_failure(&self) {
@@ -67,9 +97,9 @@ impl RollbackGuard {
         result
     }
 
-    fn record_rollback(&self, log_id: LogId) {
+    fn record_rollback(&self, key: &str) {
         if !std::mem::replace(&mut self.state.lock().is_rolled_back, true) {
-            tracing::error!(log = %log_id, "{ROLLBACK_MESSAGE}");
+            tracing::error!(key, "{ROLLBACK_MESSAGE}");
         }
     }
 
@@ -84,16 +114,22 @@ impl RollbackGuard {
         }
         let swap_count = state.swap_counts.entry(log_id).or_default();
         *swap_count = descriptor.swap_count.max(*swap_count);
+        if *swap_count == descriptor.swap_count {
+            let bounds = LaneBounds { floors: descriptor.floors.clone(), ends: descriptor.ends.clone() };
+            state.lane_bounds.insert(log_id, bounds);
+        }
+        state.recent_heads.record_heartbeat();
         // After a gap, a write confirms nothing: it may have created the descriptor in the restored bucket. MinIO does
         // that even for a PUT with `If-Match`.
         if state.confirmed_at.is_none() || state.is_confirmed(self.environment.get_boot_time()) {
             state.confirmed_at = state.confirmed_at.max(Some(sent_at));
+            state.recent_heads.remove_expired_versions();
         }
     }
 
     /// Fails if the bucket has been rolled back, or if the reads that rule it out fail.
     async fn check_bucket(&self) -> Result<(), StoreError> {
-        let sent_at = self.environment.get_boot_time();
+        let mut sent_at = self.environment.get_boot_time();
         let (swap_counts, newest_log_id) = {
             let state = self.state.lock();
             if state.is_confirmed(sent_at) || state.is_rolled_back {
@@ -102,7 +138,29 @@ impl RollbackGuard {
             }
             (state.swap_counts.clone(), state.newest_log_id)
         };
-        for (&log_id, &swap_count) in &swap_counts {
+        // These reads come first, because only their failure ends the check.
+        self.check_descriptors(&swap_counts).await?;
+        let head_check_start = self.environment.get_boot_time();
+        self.check_heads().await;
+        let now = self.environment.get_boot_time();
+        // The bucket may have been replaced during a slow check of the heads.
+        if now.saturating_sub(head_check_start) >= CONFIRMATION_TTL / 2 {
+            sent_at = now;
+            self.check_descriptors(&swap_counts).await?;
+        }
+        let mut state = self.state.lock();
+        for log_id in swap_counts.keys().filter(|log_id| Some(**log_id) != newest_log_id) {
+            state.swap_counts.remove(log_id);
+            state.lane_bounds.remove(log_id);
+        }
+        state.confirmed_at = state.confirmed_at.max(Some(sent_at));
+        state.recent_heads.remove_expired_versions();
+        drop(state);
+        self.check_state()
+    }
+
+    async fn check_descriptors(&self, swap_counts: &BTreeMap<LogId, u64>) -> Result<(), StoreError> {
+        for (&log_id, &swap_count) in swap_counts {
             // The marker is written before the first heartbeat, and deleted only after the log's recovery.
             let is_marker_missing = self.read_object(&keys::format_log_marker_key(log_id)).await?.is_none();
             let key = keys::format_descriptor_key(log_id);
@@ -111,14 +169,42 @@ impl RollbackGuard {
                     .is_ok_and(|read| swap_count > 0 && !matches!(read.state, LogState::Recovered(_)))
             });
             if is_marker_missing && is_marker_expected {
-                self.record_rollback(log_id);
+                self.record_rollback(&key);
             }
         }
-        let mut state = self.state.lock();
-        state.swap_counts.retain(|log_id, _| Some(*log_id) == newest_log_id || !swap_counts.contains_key(log_id));
-        state.confirmed_at = state.confirmed_at.max(Some(sent_at));
-        drop(state);
-        self.check_state()
+        Ok(())
+    }
+
+    /// Reads the recent heads again. Concurrent callers share a check that began after each of them was called.
+    async fn check_heads(&self) {
+        let called_at = Instant::now();
+        let mut last_start = self.head_check_start.lock().await;
+        if *last_start >= Some(called_at) || self.state.lock().recent_heads.is_empty() {
+            return;
+        }
+        if let Some(last_start) = *last_start {
+            sleep_until(last_start + MIN_HEAD_CHECK_INTERVAL).await;
+        }
+        let (start, versions) = (Instant::now(), self.state.lock().recent_heads.list_versions());
+        let checks = stream::iter(versions)
+            .for_each_concurrent(CONCURRENT_HEAD_READ_COUNT, |(key, bodies)| self.check_head(key, bodies));
+        _ = timeout(HEAD_CHECK_TIMEOUT, checks).await;
+        *last_start = Some(start);
+    }
+
+    /// A missing head proves nothing, since another tool may have deleted it.
+    async fn check_head(&self, key: String, earlier_bodies: Vec<Bytes>) {
+        let mut result = self.observe_result(self.backend.get(&key, None).await);
+        for delay in HEAD_RETRY_DELAYS {
+            if matches!(result, Ok(_) | Err(StoreError::NotFound)) {
+                break;
+            }
+            sleep(delay).await;
+            result = self.observe_result(self.backend.get(&key, None).await);
+        }
+        if result.is_ok_and(|object| is_head_rolled_back(&key, &earlier_bodies, &object.bytes)) {
+            self.record_rollback(&key);
+        }
     }
 
     async fn read_object(&self, key: &str) -> Result<Option<Object>, StoreError> {
@@ -139,13 +225,21 @@ impl Backend for RollbackGuard {
     /// Checks every read of an own descriptor, since a takeover of the restored version raises its `swap_count` again.
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Object, StoreError> {
         let log_id = parse_descriptor_key(key).filter(|_| range.is_none());
-        let written = log_id.and_then(|log_id| Some((log_id, *self.state.lock().swap_counts.get(&log_id)?)));
+        let written = log_id.and_then(|log_id| {
+            let state = self.state.lock();
+            Some((*state.swap_counts.get(&log_id)?, state.lane_bounds.get(&log_id)?.clone()))
+        });
+        let is_head = range.is_none() && keys::parse_head_key(key).is_some();
         let result = self.observe_result(self.backend.get(key, range).await);
-        if let Some((log_id, swap_count)) = written {
+        match &result {
+            Ok(object) if is_head => self.state.lock().recent_heads.record_version(key, object.bytes.clone(), false),
+            Err(StoreError::NotFound) if is_head => self.state.lock().recent_heads.remove_key(key),
+            _ => {}
+        }
+        if let Some((swap_count, bounds)) = written {
+            let is_outdated = |read: &LogDescriptor| read.swap_count < swap_count || bounds.is_ahead_of(read);
             match result.as_ref().map(|object| decode_object::<LogDescriptor>(key, &object.bytes)) {
-                Ok(Ok(read)) if read.swap_count < swap_count && !is_replacement_descriptor(&read) => {
-                    self.record_rollback(log_id)
-                }
+                Ok(Ok(read)) if is_outdated(&read) && !is_replacement_descriptor(&read) => self.record_rollback(key),
                 Err(StoreError::NotFound) => self.record_failure(),
                 _ => {}
             }
@@ -155,8 +249,12 @@ impl Backend for RollbackGuard {
 
     async fn put(&self, key: &str, body: Vec<Bytes>, condition: PutCondition) -> Result<ETag, StoreError> {
         let descriptor_body = parse_descriptor_key(key).map(|log_id| (log_id, Bytes::from(body.concat())));
+        let head_body = keys::parse_head_key(key).map(|_| Bytes::from(body.concat()));
         let sent_at = self.environment.get_boot_time();
         let etag = self.observe_result(self.backend.put(key, body, condition).await)?;
+        if let Some(body) = head_body {
+            self.state.lock().recent_heads.record_version(key, body, true);
+        }
         if let Some((log_id, bytes)) = descriptor_body
             && let Ok(descriptor) = decode_object(key, &bytes)
         {
