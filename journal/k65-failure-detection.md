@@ -9,10 +9,13 @@ heartbeat, and was repeated. A takeover that only failure detection requested no
 and silent now watches all logs for the next 10 s. That costs it two GETs and two probes a second for each host in that
 time.
 
-**Still open.** A later run of `takeover/partition_outage_seals_healthy_host.py` failed. In concurrent runs it then showed the bug in 3 of 24,
-against 4 of 24 on an earlier development build and 24 of 24 on 0.3.0. From reading, the store client keeps repeating the refused claim,
-which can land after the outage before the first heartbeat does. A lead is to give up such a claim, and to restart the failure timeout once
-the descriptor is writable. The script is an intermittent expected failure.
+**A repeated claim arrived before the first heartbeat after an outage.** After the first fix, `takeover/partition_outage_seals_healthy_host.py` still
+showed the bug in 3 of 24 concurrent runs, against 24 of 24 on 0.3.0: the store client kept repeating the refused claim. A watcher now starts the last 10 s
+of a throttled host's 60 s only once the store evaluates its own writes of the descriptor. It learns that from a PUT under an ETag that no version has, which changes
+nothing. Giving up the claim after a timeout was rejected: the next one would race in the same way, and a cancelled PUT can still land.
 
-**Tests.** `watcher_does_not_seal_a_host_whose_heartbeats_have_resumed` and
-`survivor_takes_over_many_hosts_that_crash_together`.
+The race remains for a watcher of 0.3.0, for a host that answers no probe of its store, and if the store starts to refuse the watcher's writes only
+during those last 10 s. This follows from the code, and was not measured.
+
+**Tests.** `watcher_does_not_seal_a_host_whose_heartbeats_have_resumed`, `survivor_takes_over_many_hosts_that_crash_together` and
+`outage_of_one_descriptor_seals_its_host_only_if_no_heartbeat_follows`.

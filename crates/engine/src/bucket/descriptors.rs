@@ -9,7 +9,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::time::timeout;
-use wakedisk_format::{CordonState, LogDescriptor, LogId, LogState, Marker, decode_object, encode_object, keys};
+use wakedisk_format::{Claim, CordonState, LogDescriptor, LogId, LogState, Marker, decode_object, encode_object, keys};
 use wakedisk_store::{Class, ETag, Environment, Object, Store, WriteOutcome};
 
 use crate::error::{EngineError, Result};
@@ -21,6 +21,7 @@ use crate::util::reread::read_until_confirmed;
 const COMMIT_HEDGE_DELAYS: [Duration; 3] =
     [Duration::from_millis(250), Duration::from_millis(500), Duration::from_secs(1)];
 const CORDON_MARKER_DELETE_TIMEOUT: Duration = Duration::from_secs(5);
+const UNMATCHED_ETAG: &str = "00000000000000000000000000000000";
 
 /// One version of a descriptor.
 #[derive(Debug, Clone)]
@@ -184,6 +185,13 @@ impl DescriptorStore {
             },
             WriteOutcome::Missing => Err(EngineError::from_missing_object(&key)),
         }
+    }
+
+    /// Returns once the store evaluates swaps of the descriptor. It sends a claim under an ETag that no version has.
+    pub async fn wait_until_writable(&self, current: StoredDescriptor) {
+        let claim = protocol::descriptor::claim_recovery(&current.descriptor, None, Claim::default());
+        let unmatched = StoredDescriptor { etag: ETag(UNMATCHED_ETAG.to_owned()), ..current };
+        drop(self.swap_descriptor(Class::Control, &unmatched, claim).await);
     }
 
     /// Adds another process's `log_id` to [`Self::list_takeovers`]. That is only displayed, so no takeover waits for it.

@@ -1,15 +1,15 @@
 //! Detects dead hosts. Each host watches the logs whose ids follow its own, and probes their hosts.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::{Instant, MissedTickBehavior, interval, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
 use wakedisk_format::{FORMAT_VERSION, LogId, LogState};
-use wakedisk_store::Class;
+use wakedisk_store::{Class, ETag};
 
 use super::sweep::run_sweeps;
 use super::unused_log::UnusedLogCheck;
@@ -39,7 +39,29 @@ struct WatchedLog {
     unanswered_probe_count: Mutex<Option<u32>>,
     /// The boot time at which the host last showed that it reaches the store, although its heartbeat was overdue.
     store_reached_at: Mutex<Duration>,
+    write_probe: Mutex<Option<WriteProbe>>,
     unused_log_check: UnusedLogCheck,
+}
+
+/// Waits until the store accepts writes of a descriptor whose version `etag` is overdue. Dropping it ends the wait.
+struct WriteProbe {
+    etag: ETag,
+    /// The boot time at which the wait ended.
+    writable_at: Arc<OnceLock<Duration>>,
+    _guard: DropGuard,
+}
+
+impl WriteProbe {
+    fn start(recoverer: &Arc<Recoverer>, stored: &StoredDescriptor) -> Self {
+        let (writable_at, cancellation) = (Arc::new(OnceLock::new()), CancellationToken::new());
+        let (prober, current, result) = (recoverer.clone(), stored.clone(), writable_at.clone());
+        let probe = cancellation.clone().run_until_cancelled_owned(async move {
+            prober.descriptors.wait_until_writable(current).await;
+            _ = result.set(prober.environment.get_boot_time());
+        });
+        recoverer.supervisor.spawn_task("write probe", async { _ = probe.await });
+        Self { etag: stored.etag.clone(), writable_at, _guard: cancellation.drop_guard() }
+    }
 }
 
 fn get_silence_timeout(config: &EngineConfig) -> Duration {
@@ -123,6 +145,7 @@ fn check_log(recoverer: &Arc<Recoverer>, log: &Arc<WatchedLog>, stored: &StoredD
     let (config, log_id) = (&recoverer.config, stored.log_id);
     let is_silent =
         *log.unanswered_probe_count.lock() >= Some(CHECKS_PER_SILENCE_TIMEOUT) && recoverer.is_bound_to(log_id);
+    log.write_probe.lock().take_if(|probe| probe.etag != stored.etag);
     let timeout = match stored.descriptor.state {
         LogState::Active => {
             let is_overdue = started_at >= stored.observed_at + get_silence_timeout(config);
@@ -131,9 +154,19 @@ fn check_log(recoverer: &Arc<Recoverer>, log: &Arc<WatchedLog>, stored: &StoredD
             }
             start_probe(recoverer, log, stored, is_overdue);
             let reachable_time = log.store_reached_at.lock().saturating_sub(stored.observed_at);
-            let timeout =
-                (reachable_time + config.failure_timeout).min(config.failure_timeout * THROTTLED_TIMEOUT_COUNT);
-            if is_silent { get_silence_timeout(config) } else { timeout }
+            let max_timeout = config.failure_timeout * THROTTLED_TIMEOUT_COUNT;
+            if is_silent {
+                get_silence_timeout(config)
+            } else if reachable_time + config.failure_timeout < max_timeout {
+                reachable_time + config.failure_timeout
+            } else {
+                // If the store refuses every host's writes of the descriptor, a claim would race with the first heartbeat
+                // after the outage. So the last failure timeout starts only once this host could write it.
+                let mut probe = log.write_probe.lock();
+                let probe = probe.get_or_insert_with(|| WriteProbe::start(recoverer, stored));
+                let Some(writable_at) = probe.writable_at.get() else { return };
+                max_timeout.max(writable_at.saturating_sub(stored.observed_at) + config.failure_timeout)
+            }
         }
         LogState::Sealing => config.failure_timeout,
         LogState::Recovered(_) => config.failure_timeout * CLEAN_UP_TIMEOUT_COUNT,
