@@ -7,6 +7,7 @@ use std::path::Path;
 
 use anyhow::{Context, ensure};
 use rustix::fs::{Mode, OFlags};
+use rustix::mount::{FsPickFlags, fsconfig_reconfigure, fsconfig_set_flag, fspick};
 
 use super::btrfs::{find_btrfs, is_same_btrfs, query_btrfs_id};
 use super::device_nodes::send_ioctl;
@@ -70,7 +71,7 @@ impl Filesystem {
             // The ext4 of Linux 6.1 still counts as writable then. Only a checkpoint, which needs a journal, shows that
             // the errors are of an earlier mount.
             Self::Open { directory, .. } if read_ext4_counter(volume, "errors_count") > 0 => {
-                let options = fs::read_to_string(format!("/proc/fs/ext4/{}/options", volume.name)).unwrap_or_default();
+                let options = read_ext4_options(volume);
                 match send_ioctl(directory, EXT4_IOC_CHECKPOINT, 0) {
                     Err(error) if error.raw_os_error() != Some(libc::EIO) && !options.contains("errors=remount-ro") => {
                         Ok(())
@@ -82,6 +83,26 @@ impl Filesystem {
         };
         result.context(MESSAGE)
     }
+}
+
+/// Ends the background initialization of the inode tables and block bitmaps of `volume`'s ext4, until its next mount.
+/// Does nothing unless the ext4 is writable, accessible and without recorded errors.
+pub fn stop_lazy_initialization(volume: &Volume) -> io::Result<()> {
+    let is_enabled = read_ext4_options(volume).lines().any(|option| option.starts_with("init_itable"));
+    if !is_enabled || read_ext4_counter(volume, "errors_count") > 0 {
+        return Ok(());
+    }
+    // A reconfiguration without the flag `ro` would make a read-only ext4 writable.
+    let Filesystem::Open { directory, is_writable: true } = Filesystem::open(volume)? else { return Ok(()) };
+    // Unlike `mount` with `MS_REMOUNT`, this keeps the flags of the mount and the superblock.
+    let context = fspick(&directory, "", FsPickFlags::FSPICK_EMPTY_PATH | FsPickFlags::FSPICK_CLOEXEC)?;
+    fsconfig_set_flag(&context, "noinit_itable")?;
+    Ok(fsconfig_reconfigure(&context)?)
+}
+
+/// Returns one option per line, including the defaults, or nothing if `volume` has no mounted ext4.
+fn read_ext4_options(volume: &Volume) -> String {
+    fs::read_to_string(format!("/proc/fs/ext4/{}/options", volume.name)).unwrap_or_default()
 }
 
 /// `errors=remount-ro` makes only the superblock read-only, whereas `mount` also sets the flag of one mount.

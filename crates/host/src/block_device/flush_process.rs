@@ -17,6 +17,7 @@ use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::{Child, Command};
 
 use super::device_nodes::send_ioctl;
+use super::filesystem::stop_lazy_initialization;
 use super::volume::{Volume, has_statistics, read_written_sector_count, set_statistics};
 use super::writeback::{StackedFailure, Writeback};
 use super::{HostDevice, parse_attachment_id};
@@ -152,6 +153,10 @@ pub fn flush_device(path: &Path, is_read_only: Option<bool>) -> anyhow::Result<(
         let writeback = Writeback::open(path)?;
         if is_read_only.is_none() {
             return writeback.flush_all()?.map_or(Ok(()), Err);
+        }
+        for (volume, _) in &writeback.volumes {
+            // Its writes after the last flush would fail the removal, which is also the only effect of an error here.
+            let _ = stop_lazy_initialization(volume);
         }
         // A loop device's writeback to a read-only device fails, and drops the writes.
         if !writeback.volumes.iter().any(|(volume, _)| volume.is_loop_device()) {

@@ -229,6 +229,14 @@ async fn page_cache_of_a_mounted_partition_survives_a_sleep() {
 
 #[tokio::test]
 #[ignore = "needs the guest that prepare.sh builds"]
+async fn lazy_initialization_of_an_ext4_does_not_fail_a_sleep() {
+    let modules = format!("{REPOSITORY}/target/guest/stacked-modules");
+    let inputs = ["dmsetup", "--", &modules].map(AsRef::as_ref);
+    Machine::run_host_scenario("SCENARIO=page-cache CASE=lazy-initialization", &inputs, &[]).await;
+}
+
+#[tokio::test]
+#[ignore = "needs the guest that prepare.sh builds"]
 async fn page_cache_of_a_mounted_ext4_survives_an_outage_beyond_the_request_deadline() {
     Machine::run_host_scenario("SCENARIO=page-cache CASE=journal", &[], &[]).await;
 }

@@ -149,6 +149,24 @@ partition)
   mount /dev/nbd1p1 /second
   grep data /second/file
   ;;
+lazy-initialization)
+  for module in /files/stacked-modules/*; do insmod "$module"; done
+  wakedisk resize disk 64G
+  # The read-only flag of a sleep does not stop the writes of a stacked device.
+  echo "0 134217728 linear $device 0" | dmsetup create --noudevsync volume
+  /bin/mke2fs -q -t ext4 -g 1024 -J size=4 -E lazy_itable_init=1,nodiscard /dev/dm-0
+  sector_count=$(awk '{ print $7 }' /sys/block/dm-0/stat)
+  # The kernel then initializes one inode table after another, without a pause.
+  mount -o init_itable=0,no_prefetch_block_bitmaps,lazytime,nosuid,commit=7 /dev/dm-0 /mnt
+  wait_until awk "{ exit \$7 < $sector_count + 1024 }" /sys/block/dm-0/stat
+  echo data >/mnt/file
+  expected_options=$(grep /mnt /proc/mounts | tr ', ' '\n' | grep -v init_itable)
+  wakedisk sleep disk
+  test "$(grep /mnt /proc/mounts | tr ', ' '\n' | grep -v init_itable)" = "$expected_options"
+  mkdir /second
+  mount -o noinit_itable "$(wake_device disk)" /second
+  grep data /second/file
+  ;;
 btrfs)
   for module in /files/btrfs-modules/*; do insmod "$module"; done
   mkfs.btrfs -q "$device"
