@@ -29,7 +29,8 @@ pub enum EngineError {
     Fenced(String),
     #[error(
         "disk {name} may lack writes that its guest had not flushed, because its holder {host_name} was taken over, \
-         or is restarting with its block device: wait for that host to return, or accept the last flush with \
+         is restarting with its block device, or could not write back that device's page cache (its log then names the \
+         cause): wait for that host if it is down, or accept the last flush with \
          `wakedisk sleep {name} --discard-unflushed`"
     )]
     UnflushedWrites { name: DiskName, host_name: String },
