@@ -7,7 +7,7 @@ case $FILESYSTEM in
 ext4) /bin/mke2fs -q -F -t ext4 "$DEVICE_PATH" ;;
 xfs) /bin/mkfs.xfs -q -f "$DEVICE_PATH" ;;
 esac
-mount -t "$FILESYSTEM" "$DEVICE_PATH" /mnt
+mount -t "$FILESYSTEM" -o "${MOUNT_OPTIONS:-rw}" "$DEVICE_PATH" /mnt
 
 for setting in user.name=guest user.email=guest@example.com init.defaultBranch=main core.fsync=all \
   core.logAllRefUpdates=false maintenance.auto=false; do

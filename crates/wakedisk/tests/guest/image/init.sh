@@ -33,5 +33,9 @@ fi
 export DEVICE_PATH="/dev/$DEVICE" FILESYSTEM="${FILESYSTEM:-ext4}"
 [ -z "$ORDERED" ] || insmod /wakedisk_ordered.ko
 
-if sh -eu "/$SCENARIO.sh"; then echo 'scenario passed'; else echo 'scenario failed'; fi
+if sh -eu "/$SCENARIO.sh"; then result=passed; else result=failed; fi
+# Neither a kernel message nor a background process may split the line. `stty` waits until it has been transmitted.
+dmesg -n 1
+printf '\nscenario %s\n' "$result"
+stty onlcr
 poweroff -f

@@ -18,9 +18,14 @@ find_flush_process() {
   ps | awk '/[f]lush-device/ { print $1 }' | grep .
 }
 
+get_read_count() {
+  wakedisk metrics | awk '/^[a-z_]*guest_reads_total / { print int($2) }'
+}
+
+# Keeps the connection open until the response, since the store drops a request whose sender has closed it.
 send_fault_request() {
-  { printf '%s /_control/faults/1 HTTP/1.0\r\nContent-Length: %s\r\n\r\n%s' "$1" "${#2}" "$2" && sleep 1; } |
-    nc 127.0.0.1 9000 | grep '^HTTP/1.. 20'
+  printf '%s /_control/faults/1 HTTP/1.0\r\nContent-Length: %s\r\n\r\n%s' "$1" "${#2}" "$2" >/tmp/fault-request
+  nc 127.0.0.1 9000 -e sh -c 'cat /tmp/fault-request && grep -q "^HTTP/1.. 20"'
 }
 
 # With 0, Linux writes the first dirty page of a new device back at once.
@@ -284,8 +289,12 @@ stalled-resize)
   export WAKEDISK_API=http://127.0.0.1:7002
   device=$(wake_device disk --on host-2)
   wait_until send_fault_request PUT '{"kind": "disconnect", "request_kind": "get", "key_contains": "packs/"}'
+  # The first `open` reads the partition table, which must not count as the stalled read.
+  exec 3<"$device"
+  read_count=$(get_read_count)
   dd if="$device" of=/dev/null bs=4k skip=230400 count=1 iflag=direct &
-  wait_until sh -c 'wakedisk metrics | grep "guest_reads_total [1-9]"'
+  has_new_read() { test "$(get_read_count)" -gt "$read_count"; }
+  wait_until has_new_read
   wakedisk resize disk 2G &
   wait_until sh -c 'wakedisk status disk --json | grep 2147483648'
   sleep 2

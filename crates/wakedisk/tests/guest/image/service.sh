@@ -4,7 +4,7 @@
 . /cluster.sh
 
 run_systemctl() {
-  nsenter -t "$(pidof systemd)" -p -m /bin/systemctl --no-ask-password "$@"
+  nsenter -t "$systemd_pid" -p -m /bin/systemctl --no-ask-password "$@"
 }
 
 write_cached() {
@@ -55,6 +55,9 @@ socket-dir = "/run/wakedisk"
 END
 env -i container=other unshare -p -f --mount-proc /bin/systemd --system --log-target=null --show-status=no &
 wait_until test -S /run/systemd/private
+# `pidof` would also list a child of systemd that has not executed its program yet.
+systemd_pid=$(ps -o pid,ppid | awk -v parent=$! '$2 == parent { print $1 }')
+wait_until run_systemctl show --property Version
 run_systemctl start wakedisk
 wait_until wakedisk list
 
@@ -119,7 +122,8 @@ udev)
   cp /files/50-udev-default.rules /files/packaging/60-wakedisk.rules /etc/udev/rules.d
   ln -s /bin/udevadm /bin/systemd-udevd
   /bin/systemd-udevd >/tmp/udev.log 2>&1 &
-  wait_until test -S /run/udev/control
+  # The socket exists before the daemon receives the kernel's events.
+  wait_until udevadm control --ping
   udevadm trigger --action=add --subsystem-match=block
   udevadm settle --timeout=120
   test "$(stat -c %g:%a /dev/vda)" = 6:660
