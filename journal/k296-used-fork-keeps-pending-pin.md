@@ -6,18 +6,27 @@ After the parent's purge, the fork's reads failed.
 
 **Cause.** Only a repetition, the first wake and GC completed the pin. Other requests succeeded on a fork that GC still counted as interrupted.
 
-**Fix.** Rule `CompletePinBeforeUse`. The one function that edits sleeping heads completes the pin of a fork that has never been awake,
+**First fix.** Rule `CompletePinBeforeUse`. The one function that edits sleeping heads completes the pin of a fork that has never been awake,
 which covers resizes, labels, snapshots, exports, forks of it, sleeps and soft deletions. An undelete, and a `create` that returns an
 existing fork, complete it too. A request that swaps no head reads it again afterwards.
 
 **Cost.** One GET for each such edit and each undelete of a fork, and two for a request without a swap.
 
-**Limit.** Requests that only read a head complete no pin, and neither does a host of 0.3.0. If such a host is the first to wake the
-fork, later wakes and edits skip the completion, and the fork's first pack protects its pin.
+That skipped every fork with `epoch > 0`. An independent test of the fix woke the fork on 0.3.0 without a write, so it had no pack that
+protected its pin. A later wake and snapshot on this release left the pin pending. After the head was lost, `fsck` was clean, and GC deleted the
+data once the parent was purged.
 
-**Open.** An independent test of this fix woke the fork on 0.3.0 without a write, so it had no pack. A later wake and snapshot on this release left the pin
-pending, because `may_have_pending_pin` requires `epoch == 0`. After the head was lost, `fsck` was clean, and GC deleted the data once the parent
-was purged. The restored head's reads failed: `fencing/pending_pin_after_old_wake.py`. A lead: complete the pin of every fork that has no pack,
-or record the completion in the head ([K323](k323-silent-pins-block-forks.md)).
+**Second fix.** A wake records the completion in the head's `is_pin_completed`, and only that field lets a request skip the pin. Release 0.3.0
+drops the field, which costs another GET. An upgrade opens disks without a wake, so the new process completes the pin of an adopted fork in the
+background: a guest must not wait for `pins/`.
 
-**Tests.** `fencing/pending_pin_of_undeleted_fork_is_released.py` and `completes_a_pending_pin_before_each_acknowledged_use`.
+**Cost.** One GET in the first wake or resumption of each fork after a host of 0.3.0 has written its head, and in each edit until then.
+
+**Rejected.** Completing the pin of every fork without a pack: each wake of an unwritten fork would wait for `pins/`, and a restore can remove a fork's packs.
+
+**Limit.** Requests that only read a head complete no pin, and neither does a host of 0.3.0. If only such hosts have used an unwritten fork whose creation
+was never acknowledged, and its head is lost, the bucket has exactly the objects of a creation that crashed before the PUT of its head. No collector
+can distinguish the two histories.
+
+**Tests.** `fencing/pending_pin_of_undeleted_fork_is_released.py`, `fencing/pending_pin_after_old_wake.py`,
+`completes_a_pending_pin_before_each_acknowledged_use` and the three tests after it in `rules/pins.rs`.

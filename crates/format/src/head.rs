@@ -215,6 +215,8 @@ pub struct Head {
     pub inherited_content: Option<InheritedContent>,
     /// No version of this head was a disk: it is an import, a cancelled one, or a tombstone that was created as such.
     pub was_never_live: bool,
+    /// A wake has found the fork's pin not pending, or has completed it. Releases before 0.4.0 drop this field.
+    pub is_pin_completed: bool,
 }
 
 impl Head {
@@ -251,6 +253,7 @@ impl Head {
             parent_snapshot_name: None,
             inherited_content: None,
             was_never_live: false,
+            is_pin_completed: false,
         }
     }
 

@@ -102,6 +102,7 @@ fn heads_and_pins_round_trip_and_refuse_newer_versions() {
         parent_snapshot_name: "base".parse().ok(),
         inherited_content: Some(wakedisk_format::InheritedContent { generation: 9, id: content_id }),
         was_never_live: true,
+        is_pin_completed: true,
         ..Head::new(1.into(), MAX_DISK_SIZE)
     };
     let id = wakedisk_format::SnapshotObjectId { swap_count: 1, nonce: u64::MAX };

@@ -36,9 +36,9 @@ fn is_fork_of_current_content(head: &Head) -> bool {
     head.parent_snapshot_name.is_none() && head.inherited_content.is_some_and(|content| content.generation == 0)
 }
 
-/// A wake completes the pin, unless it runs on a release before 0.4.0. GC also keeps the pin of a fork that has a pack.
+/// `epoch` is no evidence: GC's maintenance and the wakes of releases before 0.4.0 raise it, and complete no pin.
 pub(super) fn may_have_pending_pin(head: &Head) -> bool {
-    head.parent.is_some() && head.epoch == 0
+    head.parent.is_some() && !head.is_pin_completed
 }
 
 impl DiskManager {
@@ -238,6 +238,16 @@ impl DiskManager {
         }
         self.get_pin_store().complete_parent_pin(head).await;
         check_request_scope(&*self.environment)
+    }
+
+    /// Completes the pin of `head`, which a release before 0.4.0 may have woken, without delaying the adopted guest.
+    pub(super) fn start_pin_completion(&self, head: &Head) {
+        if may_have_pending_pin(head) {
+            let (store, head) = (self.store.clone(), head.clone());
+            self.supervisor.spawn_task("pin completion", async move {
+                PinStore { store: &store, requester: Class::Gc.into() }.complete_parent_pin(&head).await;
+            });
+        }
     }
 
     /// Completes the pin of `stored`, if that is a fork, for a request that succeeds without a swap of that head.

@@ -102,8 +102,8 @@ impl DiskManager {
         handover.await
     }
 
-    /// Opens a disk that another process has handed to `log`. That needs no request to the store, unless the disk must
-    /// be re-attached.
+    /// Opens a disk that another process has handed to `log`. That waits for no request to the store, unless the disk
+    /// must be re-attached.
     pub async fn adopt_disk(
         &self,
         name: &DiskName,
@@ -136,6 +136,7 @@ impl DiskManager {
                     }
                 };
             }
+            manager.start_pin_completion(&stored.head);
             let manifest = Manifest::new(stored.head.manifest.clone());
             let prefetch =
                 WakePrefetch::start(&manager.prefetcher, stored.head.id, manifest.clone(), Admission::Immediate);

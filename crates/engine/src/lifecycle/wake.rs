@@ -311,6 +311,7 @@ impl DiskManager {
             {
                 protocol::head::confirm_release(&mut head);
             }
+            protocol::head::record_pin_completion(&mut head);
             protocol::head::wake_disk(&mut head, holder.clone(), attachment);
             let (epoch, wake_nonce) = (head.epoch, head.wake_nonce);
             match self.heads.swap_head(Class::Control.into(), &stored, head).await? {

@@ -146,6 +146,11 @@ pub(crate) fn wake_disk(head: &mut Head, holder: Holder, attachment: Attachment)
     begin_epoch(head, holder);
 }
 
+/// Is combined with a wake. Rule `CompletePinBeforeUse`: the caller has completed the pin of a fork.
+pub(crate) fn record_pin_completion(head: &mut Head) {
+    head.is_pin_completed = head.parent.is_some();
+}
+
 /// Is combined with the wake that takes a head from a provisional release, which lost no completed write.
 pub(crate) fn confirm_release(head: &mut Head) {
     head.last_holder.iter_mut().for_each(|last| last.reason = ReleaseReason::Sleep);

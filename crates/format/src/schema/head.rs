@@ -37,6 +37,7 @@ define_message!(Head => HeadMessage {
     #[prost(string, optional, tag = "52")] parent_snapshot_name: Option<String>,
     #[prost(message, optional, tag = "53")] inherited_content: Option<InheritedContentMessage>,
     #[prost(bool, tag = "54")] was_never_live: bool,
+    #[prost(bool, tag = "55")] is_pin_completed: bool,
     #[prost(message, optional, tag = "25")] shortcut: Option<ParentMessage>,
 });
 

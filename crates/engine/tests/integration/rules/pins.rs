@@ -1,7 +1,10 @@
 //! Forks that race with the deletion and collection of their snapshot.
 
+use bytes::Bytes;
 use wakedisk_engine::{EngineError, GcOptions};
-use wakedisk_format::{LogDescriptor, LogState, Pin, decode_object, encode_object};
+use wakedisk_format::{
+    Head, LogDescriptor, LogState, Pin, decode_object, decode_peer_message, encode_object, encode_peer_message,
+};
 use wakedisk_sim::{Fault, Method};
 
 use super::script::*;
@@ -280,6 +283,77 @@ async fn completes_a_pending_pin_before_each_acknowledged_use() {
         }
         assert!(read_only_pin(&cluster).1.is_completed(), "operation={operation}");
     }
+}
+
+/// Leaves `fork` asleep and with a pending pin, as after a crash in its creation and a wake on release 0.3.0.
+async fn create_previously_woken_fork(cluster: &Cluster, host: &Host) {
+    let forking_host = cluster.start_host().await;
+    drop(hold_pin_completion(&forking_host).await);
+    forking_host.process.crash();
+    let (pin_key, pending_pin) = read_only_pin(cluster);
+    host.wake_disk("fork").await;
+    host.sleep_disk("fork").await;
+    cluster.store.set_object(&pin_key, Some(encode_object(&pin_key, &pending_pin)));
+    let object = cluster.store.get_object(FORK_HEAD_KEY).unwrap();
+    cluster.store.set_object(FORK_HEAD_KEY, Some(clear_pin_completion(&object)));
+}
+
+/// Returns the head `object` of `fork` as release 0.3.0 writes it.
+fn clear_pin_completion(object: &[u8]) -> Bytes {
+    Head { is_pin_completed: false, ..Head::decode(FORK_HEAD_KEY, object).unwrap() }.encode(FORK_HEAD_KEY)
+}
+
+#[tokio::test(start_paused = true)]
+async fn completes_the_pending_pin_of_a_fork_that_an_earlier_release_has_woken() {
+    for operation in ["wake", "snapshot", "sleep"] {
+        let (cluster, host, image) = create_parent().await;
+        create_previously_woken_fork(&cluster, &host).await;
+        match operation {
+            "wake" => {
+                host.wake_disk("fork").await;
+                host.sleep_disk("fork").await;
+            }
+            "snapshot" => host.create_snapshot("fork", "first").await,
+            _ => drop(host.engine.end_attachment(&parse_name("fork"), None, false).await.unwrap()),
+        }
+        assert!(read_only_pin(&cluster).1.is_completed(), "operation={operation}");
+        assert_restorable(&cluster, &image, false).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn completes_the_pending_pin_of_an_adopted_fork_without_delaying_its_guest() {
+    let (cluster, host, image) = create_parent().await;
+    let (successor, name) = (cluster.start_host().await, parse_name("fork"));
+    host.create_fork("fork", "parent", "base").await;
+    host.wake_disk("fork").await;
+    let log = successor.engine.get_receiving_log().await;
+    let target = host.engine.resolve_handover_target(log.id()).await.unwrap();
+    let moved = host.engine.hand_over_disk(&name, target).await.unwrap();
+    let mut fields: MovedHeadFields = decode_peer_message("", &encode_peer_message("", &moved)).unwrap();
+    fields.object = clear_pin_completion(&fields.object).into();
+    let moved = decode_peer_message("", &encode_peer_message("", &fields)).unwrap();
+    let (pin_key, body) = read_only_pin(&cluster);
+    let pending_pin = Pin::PendingFork(body.get_fork_key().unwrap().clone());
+    cluster.store.set_object(&pin_key, Some(encode_object(&pin_key, &pending_pin)));
+
+    let pin_read = successor.hold_requests(Method::Get, "pins/");
+    image.assert_equal(&successor.engine.adopt_disk(&name, log, moved).await.unwrap()).await;
+    pin_read.open();
+    sleep_seconds(10).await;
+    assert!(read_only_pin(&cluster).1.is_completed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn reads_no_pin_after_the_first_wake_of_a_fork() {
+    let (_cluster, host, _) = create_parent().await;
+    host.create_fork("fork", "parent", "base").await;
+    host.wake_disk("fork").await;
+    host.sleep_disk("fork").await;
+    let requests = host.record_requests();
+    host.create_snapshot("fork", "first").await;
+    host.wake_disk("fork").await;
+    assert_eq!(requests.lock().iter().find(|(_, key)| key.starts_with("pins/")), None);
 }
 
 #[tokio::test(start_paused = true)]

@@ -182,3 +182,12 @@ pub async fn assert_fenced(disk: &Disk) {
     assert!(!try_flush(disk).await, "the previous holder's flush was acknowledged");
     assert!(disk.is_fenced(), "the previous holder's disk is not fenced");
 }
+
+/// The private fields of a `MovedHead`.
+#[derive(serde::Serialize, serde::Deserialize)]
+pub struct MovedHeadFields {
+    name: String,
+    incarnation: u32,
+    etag: String,
+    pub object: Vec<u8>,
+}

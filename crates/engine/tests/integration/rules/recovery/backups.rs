@@ -112,14 +112,6 @@ async fn reports_only_the_outdated_one_of_two_heads_that_were_handed_over() {
 /// A hand-over by release 0.3.0 writes holder number 0.
 #[tokio::test(start_paused = true)]
 async fn reports_only_the_outdated_one_of_two_heads_with_holder_number_zero() {
-    #[derive(serde::Serialize, serde::Deserialize)]
-    struct MovedHeadFields {
-        name: String,
-        incarnation: u32,
-        etag: String,
-        object: Vec<u8>,
-    }
-
     let mut scenario = Scenario::start().await;
     let (sender, receiver) = (scenario.holder.engine.clone(), scenario.peer.engine.clone());
     let log = receiver.get_receiving_log().await;
