@@ -15,6 +15,7 @@ use crate::bucket::{ContentVersion, HeadWrite, SnapshotLoad, SnapshotQuery, Stor
 use crate::disk::{DiskInfo, HeadEdit};
 use crate::error::{EngineError, HolderInfo, Result};
 use crate::protocol;
+use crate::protocol::soft_deletion::is_replacement_tombstone;
 use crate::takeover::DamagePolicy;
 
 fn is_end_of_attachment(old: &Head, new: &Head) -> bool {
@@ -218,7 +219,9 @@ impl DiskManager {
                     let current = self.heads.load_snapshots(requester, current, query).await?;
                     // A tombstone or a redirect has lost the fields that describe the disk.
                     let is_complete = matches!(current.head.state, DiskState::Live | DiskState::SoftDeleted);
-                    if (is_complete || is_deletion) && apply_edit(&current) == Ok(None) {
+                    // The head of another disk, or a tombstone of GC, may have taken the key of a lost head.
+                    let is_same_disk = current.head.id == loaded.head.id || is_replacement_tombstone(&current.head);
+                    if is_same_disk && (is_complete || is_deletion) && apply_edit(&current) == Ok(None) {
                         return Ok(current);
                     }
                     let is_outcome_unknown = may_have_landed

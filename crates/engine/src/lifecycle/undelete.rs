@@ -114,8 +114,9 @@ impl DiskManager {
     }
 
     async fn purge_head(&self, mut stored: StoredHead) -> Result<()> {
-        let requester = Class::Control.into();
-        while stored.head.state == DiskState::SoftDeleted {
+        let (requester, disk_id) = (Class::Control.into(), stored.head.id);
+        // Another disk may have taken the key of a lost head.
+        while stored.head.state == DiskState::SoftDeleted && stored.head.id == disk_id {
             check_request_scope(&*self.environment)?;
             // Rules `PurgeOnlyWithoutDestination` and `FenceAbsentDestination`.
             if stored.head.destination.is_some() {
@@ -136,7 +137,7 @@ impl DiskManager {
         self.collector.request_collection(&stored.key);
         match stored.head.state {
             DiskState::Deleted => Ok(()),
-            _ => Err(refuse_missing_deleted_disk(&stored.key.name, Some(stored.head.id))),
+            _ => Err(refuse_missing_deleted_disk(&stored.key.name, Some(disk_id))),
         }
     }
 

@@ -388,3 +388,24 @@ async fn stalled_undelete_succeeds_if_its_result_has_been_moved_or_purged() {
         assert_eq!(host.engine.list_disks(None, 10).await.unwrap().disks.len(), usize::from(!is_purged));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn purge_by_id_keeps_another_disk_that_has_taken_the_key_of_a_lost_head() {
+    const HEAD_KEY: &str = "heads/disk/00000000";
+    let cluster = Cluster::default();
+    let (host, other, _) = create_deleted_disk(&cluster).await;
+    let disk_id = Head::decode(HEAD_KEY, &cluster.store.get_object(HEAD_KEY).unwrap()).unwrap().id;
+    let (swap, name) = (host.hold_requests(Method::Put, HEAD_KEY), parse_name("disk"));
+    let replace_head = async {
+        swap.wait_until_reached().await;
+        cluster.store.set_object(HEAD_KEY, None);
+        let image = other.create_filled_disk("disk", 5).await;
+        soft_delete_disk(&other, "disk").await;
+        swap.open();
+        image
+    };
+    let (result, image) = tokio::join!(host.engine.purge_disk(&name, Some(disk_id)), replace_head);
+    assert!(matches!(result, Err(EngineError::NotFound(_))), "result={result:?}");
+    undelete_disk(&other, "disk", "disk").await.unwrap();
+    image.assert_equal(&*other.wake_disk("disk").await).await;
+}

@@ -218,6 +218,24 @@ async fn fails_a_fork_whose_head_is_lost_before_its_pin_is_completed() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn fails_a_soft_deletion_whose_head_is_lost_and_replaced_by_a_tombstone() {
+    let (cluster, host, _) = create_parent().await;
+    let (forking_host, deleting_host) = (cluster.start_host().await, cluster.start_host().await);
+    drop(hold_pin_completion(&forking_host).await);
+    forking_host.process.crash();
+    let (pin_read, name) = (deleting_host.hold_requests(Method::Get, "pins/"), parse_name("fork"));
+    let lose_head = async {
+        pin_read.wait_until_reached().await;
+        cluster.store.set_object(FORK_HEAD_KEY, None);
+        host.delete_disk("parent").await;
+        host.collect_garbage().await;
+        pin_read.open();
+    };
+    let (result, ()) = tokio::join!(deleting_host.engine.soft_delete_disk(&name), lose_head);
+    assert!(matches!(result, Err(EngineError::NotFound(_))), "result={result:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn late_duplicate_of_a_pending_pin_does_not_replace_the_completed_one() {
     let (cluster, host, image) = create_parent().await;
     set_script(&host, [inject_once(PIN_PUT, Fault::Duplicate(RESPONSE_DELAY), &Gate::default())]);
