@@ -132,19 +132,26 @@ impl Daemon {
         Ok(client.with_timeout(self.limit_timeout(client.timeout())))
     }
 
-    /// Fails after the API timeout or at the request's deadline, with an error that names the store's current failure.
+    /// Fails after the API timeout, at the request's deadline, or once a stop has expired the requests. The error names
+    /// the store's current failure.
     pub async fn run_with_timeout<T, E: Into<HostError>>(
         &self,
         operation: impl Future<Output = Result<T, E>>,
     ) -> HostResult<T> {
         let queue_time = Duration::from_millis(QUEUE_TIME.try_with(Duration::as_millis).unwrap_or(0).saturating_as());
         let timeout = self.limit_timeout(self.config.api_timeout.saturating_sub(queue_time));
-        let result = tokio::time::timeout(timeout, operation).await.map_err(|_| {
+        let result = tokio::select! {
+            biased;
+            result = tokio::time::timeout(timeout, operation) => {
+                result.map_err(|_| format!("within {}", humantime::format_duration(timeout)))
+            }
+            () = self.exports.are_requests_expired.cancelled() => Err("before its shutdown".to_owned()),
+        };
+        let result = result.map_err(|limit| {
             let cause = self.engine.get_store_error().or_else(|| self.engine.get_takeover_stall());
             let cause = cause.map_or(String::new(), |error| format!(": {error}"));
-            let (name, timeout) = (&self.name, humantime::format_duration(timeout));
             let message =
-                format!("host {name} did not finish the request within {timeout}, and it may still take effect");
+                format!("host {} did not finish the request {limit}, and it may still take effect", self.name);
             HostError::new(ErrorKind::Timeout, message + &cause)
         });
         result?.map_err(Into::into)

@@ -40,6 +40,8 @@ pub struct Exports {
     /// One for each disk that is being resumed or adopted.
     pub open_permits: Arc<tokio::sync::Semaphore>,
     pub environment: Arc<dyn Environment>,
+    /// Makes every API request time out. A stop cancels it if it has no export left, and still waits for a disk's lock.
+    pub are_requests_expired: CancellationToken,
     drain_changed: tokio::sync::Notify,
     metrics: Arc<Metrics>,
     state: Mutex<State>,
@@ -133,6 +135,7 @@ impl Exports {
             environment,
             metrics,
             drain_changed: tokio::sync::Notify::new(),
+            are_requests_expired: CancellationToken::new(),
             cordon: Arc::default(),
             predecessor_log_id: Mutex::default(),
             incoming_attachments: Mutex::default(),

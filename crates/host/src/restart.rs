@@ -5,6 +5,7 @@
 
 mod stop_barrier;
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -24,6 +25,8 @@ use crate::resume_record::ResumeRecord;
 
 /// Guests wait for a restart, and the markers of earlier logs only affect the list of hosts.
 const SUPERSEDE_TIMEOUT: Duration = Duration::from_secs(5);
+/// The interval of the checks of [`expire_blocking_requests`].
+const REQUEST_EXPIRY_INTERVAL: Duration = Duration::from_secs(5);
 const DRAIN_REFUSAL: &str = "the host is draining or shutting down";
 
 /// Makes every completed write durable, suspends every disk and retires the host.
@@ -35,7 +38,12 @@ pub async fn shut_down(exports: &Arc<Exports>) -> anyhow::Result<()> {
     let mut failure_count = 0;
     let (barrier, flush_guards) = StopBarrier::new(exports);
     let suspend = move |exports, export, flush_guard| suspend_export(exports, export, barrier.clone(), flush_guard);
-    for (name, result) in exports.run_on_exports_with_tokens(flush_guards, suspend).await {
+    let results = tokio::select! {
+        biased;
+        results = exports.run_on_exports_with_tokens(flush_guards, suspend) => results,
+        never = expire_blocking_requests(exports) => match never {},
+    };
+    for (name, result) in results {
         skipped_exports.retain(|export| *export.disk().name() != name);
         if let Err(error) = result {
             tracing::error!(disk = %name, error = %error.into_api_error(), "cannot suspend the disk");
@@ -51,6 +59,17 @@ pub async fn shut_down(exports: &Arc<Exports>) -> anyhow::Result<()> {
     failure_count += skipped_exports.len();
     anyhow::ensure!(failure_count == 0, "{failure_count} disks were not suspended and will not be resumed");
     cordon_result
+}
+
+/// Makes API requests time out while no export is left, because the suspended guests wait for this process to exit. An
+/// operation that still reads then releases its disk's lock. One that has begun a swap, and any resumption, continues.
+async fn expire_blocking_requests(exports: &Exports) -> Infallible {
+    loop {
+        tokio::time::sleep(REQUEST_EXPIRY_INTERVAL).await;
+        if exports.list_exports().is_empty() {
+            exports.are_requests_expired.cancel();
+        }
+    }
 }
 
 async fn suspend_export(

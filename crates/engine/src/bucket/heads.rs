@@ -26,7 +26,7 @@ use crate::pacing::hedging::HedgeBudget;
 use crate::protocol;
 use crate::protocol::snapshot_pages::{IdentifiedPage, extract_pages, inline_pages, restore_unchanged_pages};
 use crate::util::bounded_map::{BoundedMap, create_bounded_map};
-use crate::util::request_scope::check_request_scope;
+use crate::util::request_scope::{check_request_scope, run_until_request_end};
 
 /// A proxy may have sent a refused PUT twice. That matters only if other hosts had the time to see and undo its effect.
 const MAX_PROMPT_REFUSAL_DURATION: Duration = Duration::from_secs(1);
@@ -291,8 +291,12 @@ impl HeadStore {
     }
 
     /// Reads the newest incarnation of `name`, which may be deleted. All older ones are.
-    /// Fails if the request's scope has ended by then, because the head may be newer than the request.
+    /// Fails once the request's scope has ended, because the head may be newer than the request.
     pub async fn read_newest_head(&self, requester: Requester, name: &DiskName) -> Result<Option<StoredHead>> {
+        run_until_request_end(self.read_newest_incarnation(requester, name)).await?
+    }
+
+    async fn read_newest_incarnation(&self, requester: Requester, name: &DiskName) -> Result<Option<StoredHead>> {
         let first_key = DiskKey { name: name.clone(), incarnation: 0 };
         match self.read_head(requester, &first_key).await {
             Ok(Some(first)) if !first.head.state.is_name_free() => {

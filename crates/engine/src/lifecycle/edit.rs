@@ -53,7 +53,7 @@ impl DiskManager {
             Ok(())
         };
         let stored =
-            self.run_exclusively(name, async move |manager, name| match manager.get_unpurged_disk(&name).await {
+            self.try_run_exclusively(name, async move |manager, name| match manager.get_unpurged_disk(&name).await {
                 Some(disk) => disk.edit_head(SnapshotQuery::NONE, move |head| resize(head, true)).await,
                 None => {
                     let options = ReleaseOptions { is_repetition_unsafe: true, ..RequireWrites.into() };
@@ -90,7 +90,7 @@ impl DiskManager {
             }
             Ok(())
         };
-        let stored = self.run_exclusively(name, async move |manager, name| {
+        let stored = self.try_run_exclusively(name, async move |manager, name| {
             manager.edit_released_head(&name, options, &SnapshotQuery::NONE, end).await
         });
         let mut info = self.describe_disk(&stored.await?).await?;

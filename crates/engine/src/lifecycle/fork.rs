@@ -17,7 +17,7 @@ use super::{DiskManager, check_labels};
 use crate::bucket::{HeadStore, PinStore, StoredHead};
 use crate::error::{EngineError, Result};
 use crate::protocol;
-use crate::util::request_scope::check_request_scope;
+use crate::util::request_scope::{check_request_scope, run_until_request_end};
 
 /// GC deletes the snapshot of an interrupted [`DiskManager::fork_current_content`] after this long. It exceeds the
 /// difference between clocks that the store accepts.
@@ -236,7 +236,7 @@ impl DiskManager {
         if !may_have_pending_pin(head) {
             return Ok(());
         }
-        self.get_pin_store().complete_parent_pin(head).await;
+        run_until_request_end(self.get_pin_store().complete_parent_pin(head)).await?;
         check_request_scope(&*self.environment)
     }
 
@@ -255,8 +255,8 @@ impl DiskManager {
         if stored.head.parent.is_none() {
             return Ok(());
         }
-        self.get_pin_store().complete_parent_pin(&stored.head).await;
-        self.confirm_fork_head(stored).await
+        run_until_request_end(self.get_pin_store().complete_parent_pin(&stored.head)).await?;
+        run_until_request_end(self.confirm_fork_head(stored)).await?
     }
 
     /// Rule `ConfirmHeadAfterCompletion`: fails if the head `fork` has been lost, since GC may then have released its

@@ -22,6 +22,7 @@ mod wake;
 
 use std::sync::{Arc, Weak};
 
+use tokio::sync::OwnedMutexGuard;
 use wakedisk_format::DiskName;
 use wakedisk_store::{Class, Environment, Store};
 
@@ -48,7 +49,7 @@ use crate::packs::PackStore;
 use crate::prefetch::Prefetcher;
 use crate::takeover::Recoverer;
 use crate::util::name_locks::NameLocks;
-use crate::util::request_scope::RequestScope;
+use crate::util::request_scope::{RequestScope, run_until_request_end};
 use crate::util::reread::read_until_confirmed;
 use crate::util::supervisor::Supervisor;
 
@@ -123,7 +124,33 @@ impl DiskManager {
         T: Send + 'static,
         F: Future<Output = T> + Send + 'static,
     {
-        let guard = self.name_locks.lock_name(name).await;
+        self.run_with_lock(self.name_locks.lock_name(name).await, name, operation).await
+    }
+
+    /// Like [`Self::run_exclusively`], but does not start `operation` if the request ends while it waits for the lock.
+    /// The caller may hold a lock that a stop needs, and the earlier operation may wait for the store without end.
+    async fn try_run_exclusively<T, F>(
+        &self,
+        name: &DiskName,
+        operation: impl FnOnce(Arc<Self>, DiskName) -> F,
+    ) -> Result<T>
+    where
+        T: Send + 'static,
+        F: Future<Output = Result<T>> + Send + 'static,
+    {
+        self.run_with_lock(run_until_request_end(self.name_locks.lock_name(name)).await?, name, operation).await
+    }
+
+    async fn run_with_lock<T, F>(
+        &self,
+        guard: OwnedMutexGuard<()>,
+        name: &DiskName,
+        operation: impl FnOnce(Arc<Self>, DiskName) -> F,
+    ) -> T
+    where
+        T: Send + 'static,
+        F: Future<Output = T> + Send + 'static,
+    {
         let operation = operation(self.to_arc(), name.clone());
         self.environment.run_detached(RequestScope::propagate_to(async move { (operation.await, guard).0 })).await
     }

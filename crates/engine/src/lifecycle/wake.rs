@@ -87,8 +87,10 @@ impl DiskManager {
         mode: WakeMode,
         expected_version: Option<ContentVersion>,
     ) -> Result<Arc<Disk>> {
-        self.run_exclusively(name, async move |manager, name| manager.open_disk(&name, mode, expected_version).await)
-            .await
+        self.try_run_exclusively(name, async move |manager, name| {
+            manager.open_disk(&name, mode, expected_version).await
+        })
+        .await
     }
 
     /// Like [`Self::wake_disk_if`], but returns `None` instead of opening the disk.

@@ -61,6 +61,15 @@ pub(crate) async fn wait_for_request_end() {
     RequestScope::get_current().ended.cancelled().await;
 }
 
+/// Awaits `operation`, which must be cancel-safe, but fails once the caller of the current scope has stopped waiting.
+pub(crate) async fn run_until_request_end<T>(operation: impl Future<Output = T>) -> Result<T> {
+    tokio::select! {
+        biased;
+        output = operation => Ok(output),
+        () = wait_for_request_end() => Err(EngineError::Expired),
+    }
+}
+
 /// Returns the time left until the current scope's deadline.
 pub(crate) fn get_remaining_request_time(environment: &dyn Environment) -> Option<Duration> {
     Some(RequestScope::get_current().deadline?.saturating_sub(environment.get_boot_time()))

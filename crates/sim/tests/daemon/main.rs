@@ -9,6 +9,7 @@ mod host_states;
 mod lost_responses;
 mod names;
 mod sleeps;
+mod stops;
 mod tenants;
 mod transfer_limits;
 
