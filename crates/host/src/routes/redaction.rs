@@ -13,8 +13,8 @@ use crate::tokens::Principal;
 
 /// The fields that can quote a failure of the host, which need not concern the caller's disk.
 const DIAGNOSTIC_FIELDS: [&str; 5] = ["message", "error", "stall_reason", "failure", "cause"];
-/// The first segments of the keys that have a disk's name or id.
-const DISK_KEY_KINDS: [&str; 4] = ["heads", "packs", "pins", "snapshots"];
+/// The first segments of the keys that have a disk's name or id. A test checks them against `docs/formats.md`.
+const DISK_KEY_KINDS: [&str; 5] = ["heads", "packs", "pins", "snapshots", "undeletes"];
 
 fn redact_keys(text: &str, name_prefix: &str) -> String {
     let mut text = text.to_owned();
@@ -76,4 +76,23 @@ fn redacts_foreign_keys_but_neither_own_heads_nor_labels() {
     redact_diagnostics(&mut value, "a.");
     let expected = "500 (PUT heads/...), heads/a.db/00000000, pins/...: ?prefix=s%2Fpacks%2F...&é";
     assert_eq!(value, serde_json::json!({"hosts": [{"error": expected}], "labels": {"error": text}}));
+}
+
+/// Treats every placeholder as a disk's name or id, unless its kind of key is known to have neither.
+#[test]
+fn redacts_every_documented_key_of_a_disk() {
+    const HOST_KEY_KINDS: [&str; 5] = ["cordons/", "hosts/", "logs/", "probes/", "takeovers/"];
+    let specification = include_str!("../../../../docs/formats.md");
+    let section = specification.split("\n## ").find(|section| section.starts_with("Keys\n")).unwrap();
+    let patterns: Vec<_> = section.lines().filter_map(|line| line.strip_prefix("| `")?.split('`').next()).collect();
+    assert!(patterns.iter().any(|pattern| pattern.starts_with("heads/")), "patterns={patterns:?}");
+    for pattern in patterns {
+        if HOST_KEY_KINDS.iter().any(|kind| pattern.starts_with(kind)) {
+            assert!(!pattern.contains("<name>") && !pattern.contains("<disk id>"), "pattern={pattern}");
+            continue;
+        }
+        let key = pattern.split(['<', '>']).step_by(2).collect::<Vec<_>>().join("b.secret");
+        let text = redact_keys(&format!("500 (PUT {key}): ?prefix=s%2F{}&", key.replace('/', "%2F")), "a.");
+        assert!(!text.contains("secret"), "text={text}");
+    }
 }
