@@ -77,6 +77,7 @@ define_tests!(
     from_0_3_0,
     super::PreviousRelease { version: "0.3.0", binary_variable: "WAKEDISK_LATEST_RELEASE_BINARY", refusal: None },
     forced_wake_keeps_the_other_guests_of_the_previous_release,
+    drain_discards_the_unflushed_writes_of_the_previous_release,
     previous_release_recovers_a_host_of_this_one,
     upgrade_in_place_under_load_keeps_every_guest,
     successor_uses_the_credentials_file_only_if_the_previous_release_does,
@@ -423,6 +424,41 @@ async fn release_0_3_0_cannot_discard_an_intact_log_in_log_stores() {
     // The previous release keeps renewing its claim.
     cluster.add_hosts(Release::Current, 1).await;
     fixture.take_over(&guests, 2).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn failed_claim_of_0_3_0_is_taken_over_without_the_failure_timeout() {
+    let Some(cluster) = MixedCluster::start_with_log_stores(from_0_3_0::RELEASE, 3).await else { return };
+    let fixture = &cluster.fixture;
+    cluster.add_hosts(Release::Previous, 1).await;
+    cluster.add_hosts(Release::Current, 1).await;
+    let guests = fixture.create_guests(1, 1).await;
+    crate::log_stores::flush_to_log_stores(fixture, &guests[0]).await;
+    fixture.destroy_host(&guests);
+    let request = WakeRequest { force: true, ..Default::default() };
+    let error = cluster.get_client(0).wake_disk(&guests[0].disk.name, &request).await.unwrap_err();
+    assert_eq!(error.kind, ErrorKind::UnsupportedFormat, "{error}");
+    fixture.cluster.add_host(&[&format!("--failure-timeout={}s", 2 * TIMEOUT.as_secs())]).await.unwrap();
+    cluster.verify_after_recovery(&guests, 2).await;
+}
+
+async fn drain_discards_the_unflushed_writes_of_the_previous_release(cluster: MixedCluster) {
+    let fixture = &cluster.fixture;
+    cluster.add_hosts(Release::Current, 1).await;
+    cluster.add_hosts(Release::Previous, 2).await;
+    let _crashed_guests = [fixture.create_guest("crashed", 1).await, fixture.create_guest("other", 2).await];
+    fixture.get_host(1).kill();
+    fixture.get_host(2).kill();
+    cluster.wait_for_release("crashed", 0).await;
+    cluster.wait_for_release("other", 0).await;
+    let (client, host) = (cluster.get_client(0), fixture.get_host(1));
+    host.restart().await.unwrap();
+    let _guest = fixture.create_guest("awake", 1).await;
+
+    let query = wakedisk_api::DrainQuery { discard_unflushed: true };
+    assert_eq!(client.drain_with_query(host.name(), query).await.unwrap().slept_disks, ["awake", "crashed"]);
+    client.sleep_disk("crashed").await.unwrap();
+    assert_eq!(client.sleep_disk("other").await.unwrap_err().kind, ErrorKind::UnflushedWrites);
 }
 
 /// No guest here can reconnect.
