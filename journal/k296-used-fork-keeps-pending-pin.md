@@ -26,7 +26,7 @@ background: a guest must not wait for `pins/`.
 
 **Limit.** Requests that only read a head complete no pin, and neither does a host of 0.3.0. If only such hosts have used an unwritten fork whose creation
 was never acknowledged, and its head is lost, the bucket has exactly the objects of a creation that crashed before the PUT of its head. No collector
-can distinguish the two histories.
+can distinguish the two histories. `fencing/pending_pin_after_only_old_use.py` shows the loss.
 
 **Tests.** `fencing/pending_pin_of_undeleted_fork_is_released.py`, `fencing/pending_pin_after_old_wake.py`,
 `completes_a_pending_pin_before_each_acknowledged_use` and the three tests after it in `rules/pins.rs`.

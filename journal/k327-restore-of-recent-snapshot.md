@@ -18,7 +18,7 @@ with lower floors or ends than the process wrote, since a takeover changes neith
 | Drop the pending deletes after each outage | Collections and inventories that decided before the outage request further ones |
 | Fail the check while a head is unreadable | One such head would block all deletes without any restore, as in [K312](k312-failing-reads-block-deletes.md) |
 
-**Limits.** These need a snapshot that the descriptor does not reveal, follow from the code, and were not reproduced.
+**Limits.** These need a snapshot that the descriptor does not reveal. `leads/unreadable_heads_hide_restore.py` shows the first. The second follows from the code, and was not reproduced.
 
 - The check cannot read the heads that differ. The host then sees the same responses in two histories: a purge, an outage and a failing read of the head; or a purge, an outage
   with a restore and that failing read. Only blocking the deletes of the first would protect the second.

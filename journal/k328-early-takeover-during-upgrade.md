@@ -16,7 +16,7 @@ while its successor runs is taken over after 60 s.
 | Count every upgrade refusal as an answer | The successor sends it for ever, so a predecessor that dies after the transfer would count as alive |
 | Let the successor accept the probe, which would help peers of 0.3.0 | Without its store it cannot verify the sender, and an accepted probe makes a host on a copy of the bucket a witness |
 
-**Limits.** A peer of 0.3.0 still takes the host over after 2 s. So does any peer if the upgrade turns TLS on or off, or while a predecessor of
-0.3.0 finishes its API requests, since no process answers probes then. These follow from the code, and were not measured.
+**Limits.** A peer of 0.3.0 still takes the host over after 2 s, as `history/old_peer_takes_over_throttled_upgrade.py` shows. So does any peer if the upgrade turns TLS on or off, or while a predecessor of
+0.3.0 finishes its API requests, since no process answers probes then. Those two cases follow from the code, and were not measured.
 
 **Tests.** `failure_detection.rs` and `history/throttled_upgrade_is_taken_over.py`.

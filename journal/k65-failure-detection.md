@@ -15,7 +15,8 @@ of a throttled host's 60 s only once the store evaluates its own writes of the d
 nothing. Giving up the claim after a timeout was rejected: the next one would race in the same way, and a cancelled PUT can still land.
 
 The race remains for a watcher of 0.3.0, for a host that answers no probe of its store, and if the store starts to refuse the watcher's writes only
-during those last 10 s. This follows from the code, and was not measured.
+during those last 10 s. `takeover/old_peer_seals_host_after_outage.py` shows the bug with a watcher of 0.3.0, which also lacks the first fix.
+The other two cases follow from the code, and were not measured.
 
 **Tests.** `watcher_does_not_seal_a_host_whose_heartbeats_have_resumed`, `survivor_takes_over_many_hosts_that_crash_together` and
 `outage_of_one_descriptor_seals_its_host_only_if_no_heartbeat_follows`.

@@ -16,19 +16,20 @@ def check_fork(host):
     send_request(host, "POST", "/v1/disks/fork/sleep")
 
 
-def run_test():
+def run_test(has_old_wake=not IS_CONTROL, has_current_use=True):
     with Cluster() as cluster:
         store = cluster.start_store("--latency=1ms")
         host = cluster.start_host("host", store, *GC_ARGUMENTS)
         create_parent(host)
         create_pending_fork(cluster, store)
-        if not IS_CONTROL:
+        if has_old_wake:
             old_host = cluster.start_host("old", store, "--gc-rate=0", binary_variable=OLD_BINARY)
             check_fork(old_host)
             old_host.terminate()
             old_host.wait()
-        check_fork(host)
-        send_request(host, "PUT", "/v1/disks/fork/snapshots/first")
+        if has_current_use:
+            check_fork(host)
+            send_request(host, "PUT", "/v1/disks/fork/snapshots/first")
         head = send_s3_request(store, "GET", HEAD_PATH)
         send_s3_request(store, "DELETE", HEAD_PATH)
         summary = f"fsck reported {len(list_problems(host))} problems for the missing head"
@@ -47,4 +48,5 @@ def run_test():
         return bool(lost_blocks), f"the restored fork has lost the blocks {lost_blocks}; {summary}"
 
 
-run_main(run_test)
+if __name__ == "__main__":
+    run_main(run_test)

@@ -35,8 +35,8 @@ def find_log_id(cluster, host):
     )
 
 
-def check_upgrade():
-    with Cluster(3) as cluster:
+def check_upgrade(cluster_class=Cluster):
+    with cluster_class(3) as cluster:
         host, *peers = cluster.hosts
         start_guest(host, "disk").write(0, os.urandom(4096))
         time.sleep(4)
@@ -56,4 +56,5 @@ def check_upgrade():
         return is_taken_over, f"after 5 s of failed requests, {is_taken_over=} and {wake_status=}"
 
 
-run_script(check_upgrade)
+if __name__ == "__main__":
+    run_script(check_upgrade)

@@ -14,7 +14,7 @@ def is_heartbeat(method, path):
     return method == "PUT" and path.endswith("/descriptor")
 
 
-def run_test():
+def run_test(is_snapshot_recent=not IS_CONTROL, are_heads_readable=True):
     with Cluster() as cluster:
         store, data_directory = start_minio(cluster), f"{cluster.directory}/data"
         proxy = Proxy(store.url)
@@ -27,8 +27,8 @@ def run_test():
 
         def handle_request(method, path, message):
             if is_restored.is_set():
-                return True
-            if is_heartbeat(method, path) and has_heartbeat.is_set() and not IS_CONTROL:
+                return are_heads_readable or not (method == "GET" and path.startswith("/wakedisk/test/heads/"))
+            if is_heartbeat(method, path) and has_heartbeat.is_set() and is_snapshot_recent:
                 has_crashed.wait()
             elif "delete" in path and b"/packs/" in message:
                 store.kill()
@@ -46,7 +46,7 @@ def run_test():
         store.send_signal(signal.SIGSTOP)
         shutil.copytree(data_directory, f"{data_directory}-backup")
         store.send_signal(signal.SIGCONT)
-        time.sleep(3 if IS_CONTROL else 0)
+        time.sleep(0 if is_snapshot_recent else 3)
         send_request(host, "POST", "/v1/disks/disk/purge", {})
         threading.Thread(target=run_command, args=(host, "gc"), daemon=True).start()
         require(has_crashed.wait(40), "the host sent no DELETE of a pack")
@@ -67,4 +67,5 @@ def run_test():
         return False, f"the restored disk has all its packs; {is_restore_reported=}"
 
 
-run_main(run_test)
+if __name__ == "__main__":
+    run_main(run_test)

@@ -6,14 +6,16 @@ a takeover after 60 s, but cannot claim it. When the claim later conflicts with 
 --control ends the fault after 20 s.
 """
 
+import os
 import time
 from takeover_harness import *
 
 
-def check_promise(is_control):
+def check_promise(is_control, peer_binary_variable="WAKEDISK_BINARY"):
     with Cluster() as cluster:
         holder = cluster.start_host("holder")
         descriptor_key = next(key for key in cluster.list_keys("logs/") if key.endswith("/descriptor"))
+        cluster.binary = os.path.abspath(os.environ[peer_binary_variable])
         cluster.start_host("peer")
         time.sleep(5)
         cluster.set_fault(1, kind="slow_down", request_kind="put", key_contains=descriptor_key)
@@ -24,4 +26,5 @@ def check_promise(is_control):
         return seal_count == 0, f"the healthy holder's log was sealed {seal_count} times after the outage had ended"
 
 
-run_scenario(check_promise)
+if __name__ == "__main__":
+    run_scenario(check_promise)
