@@ -10,6 +10,7 @@ mod config_file;
 mod cordon;
 mod credentials;
 mod daemon;
+mod descriptor_shortage;
 mod error;
 mod export;
 mod exports;

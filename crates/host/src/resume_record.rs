@@ -1,11 +1,12 @@
 //! The file from which a restarted daemon serves a disk at its previous socket.
 
 use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io::Write;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use anyhow::Context;
 use serde::{Deserialize, Serialize};
 use wakedisk_api::Limits;
 
@@ -40,7 +41,7 @@ pub struct RecordReservation {
 }
 
 impl RecordReservation {
-    pub fn create(path: &Path) -> io::Result<Self> {
+    pub fn create(path: &Path) -> anyhow::Result<Self> {
         let reservation = Self::new(path);
         reservation.allocate_file().map(|()| reservation)
     }
@@ -50,7 +51,7 @@ impl RecordReservation {
         Self { path: path.with_extension(RESERVATION_EXTENSION), is_kept: false.into() }
     }
 
-    pub fn allocate_file(&self) -> io::Result<()> {
+    pub fn allocate_file(&self) -> anyhow::Result<()> {
         self.overwrite_file("")
     }
 
@@ -59,16 +60,16 @@ impl RecordReservation {
         self.is_kept.store(true, Ordering::Relaxed);
     }
 
-    pub fn save_record(&self, text: &str) -> io::Result<()> {
+    pub fn save_record(&self, text: &str) -> anyhow::Result<()> {
         self.overwrite_file(text)?;
-        fs::rename(&self.path, self.path.with_extension(RECORD_EXTENSION))
+        Ok(fs::rename(&self.path, self.path.with_extension(RECORD_EXTENSION))?)
     }
 
     /// Pads `text` instead of truncating the file, which would release its space.
-    fn overwrite_file(&self, text: &str) -> io::Result<()> {
+    fn overwrite_file(&self, text: &str) -> anyhow::Result<()> {
         let file = File::options().write(true).create(true).truncate(false).mode(0o600).open(&self.path);
         file.and_then(|mut file| file.write_all(format!("{text:RESERVATION_SIZE$}").as_bytes()))
-            .map_err(|error| io::Error::new(error.kind(), format!("cannot write {}: {error}", self.path.display())))
+            .with_context(|| format!("cannot write {}", self.path.display()))
     }
 }
 

@@ -17,6 +17,7 @@ use wakedisk_export::DetachedServer;
 
 use crate::access::{grant_access, resolve_user};
 use crate::block_device::{HostDevice, RequestMonitor, read_volume_table};
+use crate::descriptor_shortage::retry_during_shortage;
 use crate::resume_record::{RECORD_EXTENSION, RESERVATION_EXTENSION, RecordReservation};
 use crate::runtime::build_runtime;
 use crate::socket_directory::{DEVICE_EXTENSION, SocketDirectory};
@@ -113,7 +114,7 @@ impl Sockets for UnixSockets {
     }
 
     async fn list_device_volumes(&self) -> anyhow::Result<VolumeTable> {
-        self.run_job(|_| read_volume_table()).await
+        retry_during_shortage("list stacked volumes", || self.run_job(|_| read_volume_table())).await
     }
 
     fn get_max_concurrent_opens(&self) -> usize {
@@ -126,9 +127,11 @@ impl Sockets for UnixSockets {
     }
 
     async fn read_record(&self, attachment_id: AttachmentId) -> anyhow::Result<String> {
-        let path = self.directory.get_file_path(attachment_id, RECORD_EXTENSION);
-        self.run_job(move |_| fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display())))
-            .await
+        let read_file = move |directory: &SocketDirectory| {
+            let path = directory.get_file_path(attachment_id, RECORD_EXTENSION);
+            fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))
+        };
+        retry_during_shortage("read a resume record", || self.run_job(read_file)).await
     }
 
     async fn claim_record(&self, attachment_id: AttachmentId) -> anyhow::Result<()> {
@@ -203,7 +206,7 @@ impl UnixSocket {
             result => result,
         };
         let reservation = RecordReservation::new(&directory.get_file_path(id, RESERVATION_EXTENSION));
-        check_file_creation(reservation.allocate_file().map_err(Into::into))?;
+        check_file_creation(reservation.allocate_file())?;
         if protocol == Protocol::BlockDevice {
             let path = directory.get_file_path(id, DEVICE_EXTENSION);
             check_file_creation(fs::write(&path, "").with_context(|| format!("cannot write {}", path.display())))?;
@@ -320,7 +323,8 @@ impl GuestSocket for UnixSocket {
 
     async fn suspend(self: Arc<Self>) -> anyhow::Result<()> {
         self.host_device.iter().for_each(HostDevice::release_flush_processes);
-        let result = self.run_device_job(HostDevice::prepare_suspension).await;
+        let prepare_suspension = || self.run_device_job(HostDevice::prepare_suspension);
+        let result = retry_during_shortage("suspend a block device", prepare_suspension).await;
         self.close_server().await;
         result
     }
@@ -337,8 +341,11 @@ impl GuestSocket for UnixSocket {
 
     async fn flush_page_cache(self: Arc<Self>) -> anyhow::Result<()> {
         let (Some(device), user_id) = (&self.host_device, self.user_id) else { return Ok(()) };
-        self.run_device_job(move |device| device.create_node(user_id)).await?;
-        device.flush_in_child().await
+        let flush_device = || async {
+            self.run_device_job(move |device| device.create_node(user_id)).await?;
+            device.flush_in_child().await
+        };
+        retry_during_shortage("flush a block device", flush_device).await
     }
 
     async fn close_page_cache(self: Arc<Self>) -> anyhow::Result<()> {
@@ -369,10 +376,12 @@ impl GuestSocket for UnixSocket {
     }
 
     async fn save_record(self: Arc<Self>, text: String) -> anyhow::Result<()> {
-        let sockets = self.sockets.clone();
-        sockets
-            .run_job(move |directory| directory.restore().and_then(|()| Ok(self.reservation.save_record(&text)?)))
-            .await
+        let write_file = || {
+            let (socket, text) = (self.clone(), text.clone());
+            self.sockets
+                .run_job(move |directory| directory.restore().and_then(|()| socket.reservation.save_record(&text)))
+        };
+        retry_during_shortage("save a resume record", write_file).await
     }
 }
 

@@ -5,7 +5,7 @@ use std::process::Command;
 
 use az::StrictAs;
 use rustix::fs::{CWD, Mode, OFlags};
-use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
+use rustix::process::{Pid, Resource, Rlimit, Signal, getrlimit, prlimit};
 use wakedisk_api::{Attachment, Client, DiskState, ErrorKind, HostState, Protocol, WakeRequest};
 
 use crate::configuration::{build_host_command, start_host};
@@ -77,6 +77,26 @@ async fn host_near_its_descriptor_limit_refuses_wakes() {
     let set_limit = |limit| prlimit(Pid::from_raw(pid.strict_as::<i32>()), Resource::Nofile, limit).unwrap();
     let original_limit = set_limit(Rlimit { current: Some(64), ..getrlimit(Resource::Nofile) });
     assert_unavailable_until_repair(&fixture, "file descriptors", || _ = set_limit(original_limit)).await;
+}
+
+#[tokio::test]
+async fn stop_waits_for_a_descriptor_for_the_resume_record() {
+    let fixture = Fixture::start(StoreKind::DevStore, 1).await;
+    let (attachment, _client) = write_unflushed(&fixture, Protocol::Nbd).await;
+    let process = fixture.get_host(0).get_process();
+    let set_limit = |limit| prlimit(Pid::from_raw(process.pid().strict_as::<i32>()), Resource::Nofile, limit).unwrap();
+    // The standard streams use all of this limit. The suspension uses the store connections that are already open.
+    let original_limit = set_limit(Rlimit { current: Some(3), ..getrlimit(Resource::Nofile) });
+    process.send_signal(Signal::TERM).unwrap();
+    let log_path = fixture.get_host(0).get_socket_directory().with_file_name("host.log");
+    let is_waiting = async || {
+        assert_eq!(process.get_exit_status(), None, "{}", process.read_log_tail());
+        fs::read_to_string(&log_path).unwrap().contains("waiting for a free file descriptor to save a resume record")
+    };
+    wait_until("the first attempt to save the record", is_waiting).await;
+    set_limit(original_limit);
+    assert!(process.wait_for_exit(TIMEOUT).await.unwrap().success());
+    assert_restart_resumes(&fixture, &attachment).await;
 }
 
 #[tokio::test]

@@ -1,0 +1,60 @@
+//! Repeats the steps of a graceful stop that find no free file descriptor.
+//!
+//! Store connections can use all of `RLIMIT_NOFILE` while guests read. They are closed after an idle timeout.
+
+use std::io;
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+
+use crate::block_device::StackedFailure;
+
+/// Several times the idle timeout of store connections. The guests of the other disks wait for the stop meanwhile.
+const SHORTAGE_TIMEOUT: Duration = Duration::from_secs(60);
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Repeats `operation` for up to [`SHORTAGE_TIMEOUT`] while it fails with `EMFILE` or `ENFILE`.
+pub async fn retry_during_shortage<T, F: Future<Output = anyhow::Result<T>>>(
+    description: &str,
+    operation: impl Fn() -> F,
+) -> anyhow::Result<T> {
+    let mut deadline = None;
+    loop {
+        let error = match operation().await {
+            Err(error) if is_descriptor_shortage(&error) => error,
+            result => return result,
+        };
+        let deadline = *deadline.get_or_insert_with(|| {
+            tracing::warn!(error = format!("{error:#}"), "waiting for a free file descriptor to {description}");
+            Instant::now() + SHORTAGE_TIMEOUT
+        });
+        if Instant::now() >= deadline {
+            return Err(error);
+        }
+        sleep(RETRY_INTERVAL).await;
+    }
+}
+
+fn is_descriptor_shortage(error: &anyhow::Error) -> bool {
+    let error_number = error.downcast_ref().and_then(io::Error::raw_os_error);
+    // A repeated flush would succeed without the writes whose loss a `StackedFailure` reports.
+    matches!(error_number, Some(libc::EMFILE | libc::ENFILE)) && !error.is::<StackedFailure>()
+}
+
+#[tokio::test(start_paused = true)]
+async fn repeats_only_a_descriptor_shortage_until_the_timeout() {
+    for (error_number, has_dropped_writes, expected_duration) in [
+        (libc::EMFILE, false, SHORTAGE_TIMEOUT),
+        (libc::ENFILE, false, SHORTAGE_TIMEOUT),
+        (libc::ENOSPC, false, Duration::ZERO),
+        (libc::EMFILE, true, Duration::ZERO),
+    ] {
+        let return_error = || async move {
+            let error = anyhow::Error::from(io::Error::from_raw_os_error(error_number)).context("cannot open a file");
+            Err::<(), _>(if has_dropped_writes { error.context(StackedFailure::DroppedWrites) } else { error })
+        };
+        let start = Instant::now();
+        retry_during_shortage("open a file", return_error).await.unwrap_err();
+        assert_eq!(start.elapsed(), expected_duration, "error_number={error_number}");
+    }
+}
