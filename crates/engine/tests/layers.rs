@@ -39,6 +39,7 @@ const HOST_LAYERS: Layers = &[
         "sockets",
     ],
     &["block_device", "resume_record"],
+    &["descriptor_shortage"],
     &["config", "metered_device", "settings", "socket_directory"],
     &["config_file", "tls", "tokens", "export", "peers", "unix_sockets"],
     &["api_connections", "exports", "transfers"],

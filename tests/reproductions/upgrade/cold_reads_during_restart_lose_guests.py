@@ -11,7 +11,7 @@ from host_cluster import *
 
 IS_RESUMPTION = "--resumption" in sys.argv
 IDLE_DISK_COUNT = 250 if IS_RESUMPTION else 8
-READER_COUNT, DISK_SIZE = 6, 64 * MIB
+READER_COUNT, DISK_SIZE = 12, 64 * MIB
 
 
 def start_cold_reads(client):
