@@ -19,7 +19,7 @@ devices a filesystem has claimed, but its `close` can wait for requests that onl
 
 **Cost.** An operation that is stalled on a device with another filesystem, such as XFS, delays the suspension of every block device.
 
-**Limit.** A flush of such a filesystem still waits for the next process if a hidden member, such as a `logdev`, was never resumed
+**Limit.** A flush of such a filesystem still waited for the next process if a hidden member, such as a `logdev`, was never resumed
 ([K320](k320-unresumed-xfs-log-blocks-stop.md)).
 
 **Tests.** `guests/external_journal_blocks_stop.py` and `guests/stop_with_unresumed_journal_blocks_filesystem.py`.

@@ -40,6 +40,11 @@ impl Mount {
         let value = options.find_map(|option| option.strip_prefix(name.as_bytes())?.strip_prefix(b"="))?;
         Some(parse_path(value).into())
     }
+
+    /// Returns the paths that an XFS's external log and real-time device had when it was mounted.
+    pub fn list_external_device_paths(&self) -> impl Iterator<Item = OsString> {
+        ["logdev", "rtdev"].into_iter().filter_map(|name| self.get_option(name))
+    }
 }
 
 /// Returns the mounts of this process's mount namespace.
@@ -93,6 +98,16 @@ fn parse_path(field: &[u8]) -> PathBuf {
         bytes.extend(remainder);
     }
     OsString::from_vec(bytes).into()
+}
+
+#[test]
+fn external_devices_of_an_xfs_are_listed() {
+    let list_paths = |options: &str| -> Vec<_> {
+        let line = format!("36 35 43:0 / /mnt rw - xfs /dev/nbd0 {options}");
+        parse_mount(line.as_bytes()).unwrap().list_external_device_paths().collect()
+    };
+    assert_eq!(list_paths("rw,logbufs=8,logdev=/dev/nbd1,rtdev=/dev/nbd2,noquota"), ["/dev/nbd1", "/dev/nbd2"]);
+    assert!(list_paths("rw,logbufs=8,noquota").is_empty());
 }
 
 #[test]

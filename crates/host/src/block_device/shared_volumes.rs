@@ -7,8 +7,10 @@ use std::path::Path;
 use wakedisk_nbd::KernelDevice;
 
 use super::btrfs::find_btrfs;
+use super::device_nodes::read_name;
 use super::filesystem::has_writable_filesystem;
 use super::loop_device::{LoopDevice, list_loop_devices};
+use super::mounts::list_mounts;
 use super::volume::Volume;
 use super::{HostDevice, IDENTIFIER_PREFIX};
 use crate::sockets::{DeviceVolumes, VolumeTable};
@@ -44,6 +46,7 @@ fn read_device_volumes(device: &KernelDevice, loop_devices: &[LoopDevice]) -> an
     let mut has_unknown_members = false;
     for volume in volumes.iter().filter(|volume| may_have_unknown_members(volume)) {
         has_unknown_members = true;
+        names.extend(list_external_devices(volume));
         // Linux does not show which filesystem an external journal belongs to.
         if Path::new("/sys/fs/ext4").join(&volume.name).exists() {
             names.extend(list_external_journals());
@@ -56,6 +59,13 @@ fn read_device_volumes(device: &KernelDevice, loop_devices: &[LoopDevice]) -> an
 fn may_have_unknown_members(volume: &Volume) -> bool {
     let has_internal_journal = Path::new(&format!("{JOURNAL_DIRECTORY}/{}-{EXT4_JOURNAL_INODE}", volume.name)).exists();
     !has_internal_journal && find_btrfs(volume.number).is_none() && has_writable_filesystem(volume).unwrap_or(true)
+}
+
+/// Returns the names of the devices in the mount options of `volume`'s XFS. Omits one whose path no longer exists.
+fn list_external_devices(volume: &Volume) -> Vec<String> {
+    let mount = list_mounts().into_iter().flatten().find(|mount| mount.number == volume.number);
+    let paths = mount.iter().flat_map(|mount| mount.list_external_device_paths());
+    paths.filter_map(|path| read_name(rustix::fs::stat(path).ok()?.st_rdev)).collect()
 }
 
 /// Returns the names of the devices that are the external journal of a mounted ext4.
