@@ -77,7 +77,7 @@ impl TlsFiles {
         self.find_chain_problems(&self.certificate.as_ref().map(parse_certificates).unwrap_or_default(), api_url)
     }
 
-    /// Returns whether the certificate now chains to the authorities, which depends on its validity period. Blocks.
+    /// Returns whether the certificate chains to the authorities. Blocks.
     pub fn is_certificate_trusted(&self) -> bool {
         matches!(self.find_problems(""), [_, None, _])
     }
@@ -99,8 +99,7 @@ impl TlsFiles {
         let needs_own_authority = chain.is_empty() && matches!(new_problems, [None, Some(_), _]);
         let [period_problem, issuer_problem, name_problem] = self.find_chain_problems(&chain, api_url);
         // The predecessor may have refused this `--tls-ca`, and still use an earlier one.
-        let issuer_problem =
-            issuer_problem.filter(|_| !was_trusted || self.authorities.is_none() || period_problem.is_some());
+        let issuer_problem = issuer_problem.filter(|_| !was_trusted || self.authorities.is_none());
         refuse_new_problems([period_problem, issuer_problem, name_problem], new_problems).map_err(|error| {
             let advice = "an upgrade that turns TLS on needs the authority of this host's --tls-cert in its --tls-ca";
             if needs_own_authority { error.context(advice) } else { error }
@@ -119,8 +118,9 @@ impl TlsFiles {
             self.authorities.as_ref().map_or_else(load_system_authorities, parse_certificates),
         );
         let algorithms = rustls::crypto::aws_lc_rs::default_provider().signature_verification_algorithms.all;
-        let chain_error =
-            verify_server_cert_signed_by_trust_anchor(&leaf, &roots, intermediates, UnixTime::now(), algorithms).err();
+        let verify_chain =
+            |time| verify_server_cert_signed_by_trust_anchor(&leaf, &roots, intermediates, time, algorithms).err();
+        let chain_error = verify_chain(UnixTime::now());
         let period_error = chain_error.clone().filter(|error| {
             use CertificateError::{Expired, ExpiredContext, NotValidYet, NotValidYetContext};
             matches!(
@@ -130,9 +130,17 @@ impl TlsFiles {
                 )
             )
         });
+        // A verification ends at its first error, so only one within the validity period checks the issuer.
+        let issuer_error = match chain_error {
+            Some(rustls::Error::InvalidCertificate(
+                CertificateError::ExpiredContext { not_after: time, .. }
+                | CertificateError::NotValidYetContext { not_before: time, .. },
+            )) => verify_chain(time),
+            error => error,
+        };
         let uri = api_url.parse::<Uri>().ok();
         let name = uri.as_ref().and_then(|uri| ServerName::try_from(uri.host()?.trim_matches(['[', ']'])).ok());
         let name_error = name.and_then(|name| verify_server_name(&leaf, &name).err());
-        [period_error, chain_error, name_error].map(|error| error.map(|error| error.to_string()))
+        [period_error, issuer_error, name_error].map(|error| error.map(|error| error.to_string()))
     }
 }

@@ -214,6 +214,34 @@ async fn upgrade_refuses_a_wrong_authority_after_a_start_before_the_validity_per
 }
 
 #[tokio::test]
+async fn host_refuses_a_wrong_authority_outside_the_validity_period() {
+    for [first_year, last_year] in [[2000, 2001], [3000, 4000]] {
+        let fixture = Fixture::start(StoreKind::DevStore, 0).await;
+        let (directory, issuer) = (fixture.cluster.directory(), create_issuer());
+        let (mut parameters, key) =
+            (CertificateParams::new(["127.0.0.1".to_owned()]).unwrap(), KeyPair::generate().unwrap());
+        (parameters.not_before, parameters.not_after) =
+            (date_time_ymd(first_year, 1, 1), date_time_ymd(last_year, 1, 1));
+        let text = parameters.signed_by(&key, &issuer).unwrap().pem() + &key.serialize_pem();
+        replace_file(&directory.join("certificate"), &text);
+        replace_file(&directory.join("authority"), &issuer.pem());
+        let (predecessor, _) = start_host(build_tls_host_command(&fixture), &directory.join("host.log")).await;
+
+        replace_file(&directory.join("authority"), &create_issuer().pem());
+        wait_until("the refusal", async || predecessor.read_log_tail().contains("keeping the previous TLS files"))
+            .await;
+        let successor =
+            Process::spawn("host", build_tls_host_command(&fixture), &directory.join("refused.log")).unwrap();
+        assert!(!successor.wait_for_exit(TIMEOUT).await.unwrap().success());
+        assert!(successor.read_log_tail().contains("error: cannot replace the running host: other hosts would refuse"));
+
+        replace_file(&directory.join("authority"), &issuer.pem());
+        let _successor = start_host(build_tls_host_command(&fixture), &directory.join("successor.log")).await;
+        assert!(predecessor.wait_for_exit(TIMEOUT).await.unwrap().success());
+    }
+}
+
+#[tokio::test]
 async fn upgrade_that_turns_tls_on_needs_the_authority_of_its_own_certificate() {
     let fixture = Fixture::start(StoreKind::DevStore, 0).await;
     let (directory, own_issuer, peer_issuer) = (fixture.cluster.directory(), create_issuer(), create_issuer());
