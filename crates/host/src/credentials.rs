@@ -43,7 +43,8 @@ impl Credentials {
     pub async fn check_replacement(&self, predecessor: &Resources, api_url: String) -> anyhow::Result<()> {
         self.tokens.check_completeness().context("cannot use --token-file")?;
         if let (Some(host_tokens), Some(Ok(text))) = (&predecessor.host_tokens, &self.token_file) {
-            check_reload(host_tokens, &predecessor.other_tokens, text).context("cannot use --token-file")?;
+            check_reload(host_tokens, &predecessor.other_tokens, predecessor.incomplete_host_token.as_deref(), text)
+                .context("cannot use --token-file")?;
         }
         let previous_address = predecessor.api_listener.duplicate::<TcpListener>()?.local_addr()?;
         let (files, was_trusted) = (self.get_tls_files(), predecessor.is_certificate_trusted);

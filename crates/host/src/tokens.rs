@@ -165,9 +165,16 @@ fn find_host_token(table: &[(String, Principal)]) -> Option<&str> {
 }
 
 /// Fails if a host would refuse to reload `text`. The tokens are the result of its [`AcceptedTokens::partition_tokens`].
-pub(crate) fn check_reload(host_tokens: &[String], other_tokens: &[String], text: &str) -> anyhow::Result<()> {
+pub(crate) fn check_reload(
+    host_tokens: &[String],
+    other_tokens: &[String],
+    incomplete_host_token: Option<&str>,
+    text: &str,
+) -> anyhow::Result<()> {
     let host_entries = host_tokens.iter().map(|token| (token.clone(), Principal::Host));
-    let other_entries = other_tokens.iter().map(|token| (token.clone(), Principal::Incomplete { is_host: false }));
+    let other_entries = other_tokens
+        .iter()
+        .map(|token| (token.clone(), Principal::Incomplete { is_host: incomplete_host_token == Some(token) }));
     AcceptedTokens::from_table(host_entries.chain(other_entries).collect()).reload_table(text)
 }
 
@@ -211,14 +218,15 @@ impl AcceptedTokens {
         entry.map(|(_, principal)| principal.clone())
     }
 
-    /// Returns the tokens of the scope `host`, and all others.
-    pub(crate) fn partition_tokens(&self) -> (Vec<String>, Vec<String>) {
+    /// Returns the tokens of the scope `host`, all others, and the one among those that is an incomplete host token.
+    pub(crate) fn partition_tokens(&self) -> (Vec<String>, Vec<String>, Option<String>) {
         let table = self.0.read();
         let list_tokens = |is_host: bool| {
             let entries = table.iter().filter(|(_, principal)| (*principal == Principal::Host) == is_host);
             entries.map(|(token, _)| token.clone()).collect()
         };
-        (list_tokens(true), list_tokens(false))
+        let incomplete_entry = table.iter().find(|entry| entry.1 == Principal::Incomplete { is_host: true });
+        (list_tokens(true), list_tokens(false), incomplete_entry.map(|(token, _)| token.clone()))
     }
 
     /// Returns the token that this host sends to other hosts.
@@ -310,9 +318,9 @@ mod tests {
     /// Returns the results of a reload and of an upgrade, if the file that a host started with is replaced by `text`.
     fn replace_token_file(initial_text: &str, text: &str) -> (Option<TokenTable>, anyhow::Result<()>) {
         let tokens = AcceptedTokens::from_table(parse_initial_token_file(initial_text).unwrap());
-        let (host_tokens, other_tokens) = tokens.partition_tokens();
+        let (host_tokens, other_tokens, incomplete_host_token) = tokens.partition_tokens();
         let table = tokens.reload_table(text).ok().map(|()| tokens.0.read().clone());
-        (table, check_reload(&host_tokens, &other_tokens, text))
+        (table, check_reload(&host_tokens, &other_tokens, incomplete_host_token.as_deref(), text))
     }
 
     #[test]
@@ -321,6 +329,7 @@ mod tests {
             ("old", "new"),
             ("old\n", "new"),
             ("old", "old-2"),
+            ("old\nnew", "new"),
             ("old host\nolder host\n", "new"),
             ("# comment\nold", "# comment\nnew"),
             ("old-0123456789abcdef", "new-01234567"),
@@ -329,7 +338,6 @@ mod tests {
             assert_eq!(table, Some(parse_initial_token_file(text).unwrap()), "{initial_text:?} {text:?}");
             upgrade_result.unwrap();
         }
-        assert_eq!(replace_token_file("old\nnew", "new").0, Some(parse_initial_token_file("new").unwrap()));
     }
 
     #[test]
@@ -343,6 +351,8 @@ mod tests {
             ("old\nolder-0123456789\n", "older-012345678"),
             ("old-0123456789abcdef", "new-0123456"),
             ("old", "################"),
+            ("old\ntenant-0123456789 prefix=a", "tenant-0123456789"),
+            ("old\nnew", "tenant prefix=a\nnew"),
             ("old", "old\nnew-tenant-0123456789"),
         ] {
             let (table, upgrade_result) = replace_token_file(initial_text, text);

@@ -55,6 +55,9 @@ pub struct Resources {
     /// The API tokens of all other scopes.
     #[serde(default)]
     pub other_tokens: Vec<String>,
+    /// The element of `other_tokens` that would have the scope `host` if its line had a line ending.
+    #[serde(default)]
+    pub incomplete_host_token: Option<String>,
 }
 
 #[derive(Serialize, Deserialize)]

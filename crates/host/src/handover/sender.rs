@@ -244,7 +244,7 @@ impl ControlSocket {
             storage.release_directory()
         });
         timeout(CACHE_TIMEOUT, release_cache).await.unwrap_or(Ok(Ok(())))??;
-        let (host_tokens, other_tokens) = tokens.partition_tokens();
+        let (host_tokens, other_tokens, incomplete_host_token) = tokens.partition_tokens();
         Ok(Resources {
             directory_lock: sockets.run_job(|directory| directory.share_lock()).await?,
             control_listener: Descriptor::new(self.listener.as_fd().try_clone_to_owned()?),
@@ -256,6 +256,7 @@ impl ControlSocket {
             is_certificate_trusted,
             host_tokens: Some(host_tokens),
             other_tokens,
+            incomplete_host_token,
         })
     }
 
