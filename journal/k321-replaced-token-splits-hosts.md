@@ -18,12 +18,7 @@ A predecessor also sends its tokens of other scopes, so that its successor appli
 **Cost.** A host with only tokens of the scope `host` cannot tell a rotation from a write in place that stopped inside a first token that is
 new, after 12 characters or more. Until the file is complete, that word has the scope `host`, as after a start. Only the token's holders know it.
 
-**Open (K346).** In the three cases above, and in a file of several tokens whose last one is new and unterminated, a running host still keeps all its
-previous tokens and reports that. If the hosts' own token has changed too, a restarted host disagrees with it.
-
-**Rejected.** A reload that always acts like a start would promote tenants' tokens again. One that loads only the complete lines would revoke the second token
-of `NEW\nOLD\n` if that were truncated, while peers still send it. A forced wake that fails when the holder refuses the token would also fail
-for a dead holder whose address a host of another cluster has taken.
+[K346](k346-refused-token-file-splits-hosts.md) is what remains.
 
 **Tests.** `reload_and_start_agree_on_a_rotated_token_without_a_line_ending`, `reload_and_upgrade_refuse_a_word_that_suggests_a_truncation`,
-`running_host_loads_a_rotated_token_without_a_line_ending` and `upgrade/replaced_token_splits_hosts.py`. `upgrade/replaced_tokens_of_tenants_split_hosts.py` shows K346.
+`running_host_loads_a_rotated_token_without_a_line_ending` and `upgrade/replaced_token_splits_hosts.py`.
