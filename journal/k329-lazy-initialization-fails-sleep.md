@@ -17,10 +17,9 @@ SIGKILL of the service would leave the filesystem's writers blocked until an ope
 operator's own. A frozen filesystem also blocks the flush of a loop device above it, and the thaw itself writes to the removed device.
 
 **Open.** The same false failure remains for other background writers, such as the log worker of XFS, which writes at intervals of 30 s until the log
-is idle, and for an ext4 that has recorded errors or no mount point that the daemon can open. It loses no write of a user.
+is idle, and for an ext4 that has `mmp` (an independent test showed that), recorded errors or no mount point that the daemon can open. It loses no write of a user.
 
-**Limit.** By reading: a `remount,ro` that completes between the daemon's reading of the mount table and its reconfiguration makes the
-superblock writable again.
+The fix caused [K376](k376-sleep-undoes-read-only-remount.md).
 
 **Tests.** `lazy_initialization_of_an_ext4_does_not_fail_a_sleep` and `guests/lazy_initialization_fails_sleep.py`.
 `guests/xfs_log_worker_fails_sleep.py` is expected to fail.

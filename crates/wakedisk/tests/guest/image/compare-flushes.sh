@@ -22,7 +22,8 @@ run_dpkg() {
 
 count_flushes() {
   # The lazy initialization and the commit timer would add flushes at random times.
-  MOUNT_OPTIONS=noinit_itable,commit=3600 sh -eu /format.sh
+  [ "$FILESYSTEM" != ext4 ] || export MOUNT_OPTIONS=noinit_itable,commit=3600
+  sh -eu /format.sh
   [ "$1" = unloaded ] || insmod /wakedisk_ordered.ko
   for job in ${JOBS:-sqlite git dpkg}; do
     sync
