@@ -8,9 +8,13 @@ disks and the search for an ancestor. So `delete --purge --damaged` accepted the
 sorts before `vm-*` and `vm.*`, although their keys sort before `vm/`. MinIO counts those keys against a limit slightly above `max-keys`, drops them, and takes the end of
 the walk for the end of the listing: a short or empty page has `IsTruncated=false`. Both confirming LISTs agree.
 
-**Fix.** In `S3Backend::list`, so that it covers every caller. If a page claims to be the last and `start-after` is in a subdirectory of the prefix, the client also lists
-the rest of that subdirectory with its own prefix, and then the prefix from the subdirectory's successor, `heads/vm0`. It merges the results. Neither request has a `/` in
-`start-after` beyond its prefix, so MinIO drops no directory. A truncated page needs no check, since it is full.
+**First fix, incomplete.** It listed the rest of the subdirectory and what follows it again, but only if a page claimed to be the last: "a truncated page is full".
+An independent test refuted that on eight drives in two erasure sets. With about 1,050 to 1,130 keys of `vm-*`, a full, truncated page had gaps, presumably because each set stops
+at its own limit. `list` and `fsck` saw 2,476 of 2,500 disks. That fix also caused [K336](k336-failed-list-repeats-page.md).
+
+**Fix.** `S3Backend::list` sends no `start-after` in a subdirectory of the prefix. For `heads/vm/00000000` it sends `heads/vm.~`, which sorts after `vm-*` and `vm.*` and
+before `vm/`, and discards the keys up to the requested one. If those fill the page, it lists `heads/vm/` with its own prefix, and then from `heads/vm0`.
+`logs/`, `packs/` and `pins/` are exempt: they are not exposed, and their directories are large.
 
 | Listing | `start-after` in a subdirectory | Exposed before the fix |
 |---|---|---|
@@ -22,6 +26,7 @@ the rest of that subdirectory with its own prefix, and then the prefix from the 
 **Rejected.** The listing with a delimiter shows that names are missing, but not that the last name's keys are. A continuation token makes MinIO serve later pages
 from a cached walk, which can be stale, and the API's `after` has no token.
 
-**Cost.** Two more LISTs on the last page of such a listing, or three if the key is two directories deep. A flush, a wake and the sealing of a lane send none.
+**Cost.** A page of heads repeats the keys of one name. Within a name that has 1,000 keys or more, a page takes two to four LISTs.
 
-**Tests.** `check_listing_after_extended_directory_name` in `s3_contract.rs`, on the real MinIO, and `leads/minio_listing_ends_early.py`.
+**Tests.** `check_listing_after_extended_directory_name` in `s3_contract.rs`, on the real MinIO, `listing_of_names_sends_no_start_after_in_a_subdirectory` in
+`faulty_stores.rs`, `leads/minio_listing_ends_early.py` and `leads/minio_with_erasure_sets_*.py`.

@@ -355,3 +355,62 @@ async fn probe_writes_nothing_while_deletes_fail() {
     assert!(probe_store(&backend, &SystemEnvironment::new()).await.unwrap_err().is_outage());
     assert!(backend.list("", None, 1).await.unwrap().objects.is_empty());
 }
+
+/// Returns the keys of all pages of `prefix` after `start_after`.
+async fn list_remaining_keys(backend: &S3Backend, prefix: &str, start_after: &str, limit: usize) -> Vec<String> {
+    let mut keys = Vec::<String>::new();
+    loop {
+        let page = backend.list(prefix, Some(keys.last().map_or(start_after, String::as_str)), limit).await.unwrap();
+        assert!(page.objects.len() <= limit && !(page.is_truncated && page.objects.is_empty()), "page={page:?}");
+        keys.extend(page.objects.into_iter().map(|object| object.key));
+        if !page.is_truncated {
+            return keys;
+        }
+    }
+}
+
+/// MinIO can omit keys from the response to such a LIST, even if it is truncated.
+#[tokio::test]
+async fn listing_of_names_sends_no_start_after_in_a_subdirectory() {
+    let rule: Rule = |request| {
+        let parameters = url::form_urlencoded::parse(request.uri.query().unwrap_or_default().as_bytes());
+        let get_parameter = |expected_name| parameters.clone().find(|(name, _)| name == expected_name);
+        let ((_, prefix), (_, start_after)) = (get_parameter("prefix")?, get_parameter("start-after")?);
+        start_after.strip_prefix(&*prefix).is_none_or(|suffix| suffix.contains('/')).then_some(DENIAL)
+    };
+    let backend = create_backend(&start_proxy(rule).await);
+    let suffixes = ["a/0", "vm-1/0", "vm.~a/0", "vm/0", "vm/1", "vm/a-1/0", "vm/a/0", "vm/a/1", "vm0", "vm0a/0", "w/0"];
+    let keys = suffixes.map(|suffix| format!("heads/{suffix}"));
+    for key in &keys {
+        backend.put(key, vec!["body".into()], PutCondition::Absent).await.unwrap();
+    }
+    for (prefix, limit) in ["heads/", "heads/vm"].into_iter().flat_map(|prefix| [1, 2, 4, 99].map(|n| (prefix, n))) {
+        let start_keys = keys.iter().map(String::as_str).chain(["heads/vm/z"]);
+        for start_after in start_keys.filter(|key| key.starts_with(prefix)) {
+            let is_expected = |key: &&String| key.starts_with(prefix) && key.as_str() > start_after;
+            let expected = Vec::from_iter(keys.iter().filter(is_expected).cloned());
+            let listed = list_remaining_keys(&backend, prefix, start_after, limit).await;
+            assert_eq!(listed, expected, "prefix={prefix} start_after={start_after} limit={limit}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn page_that_starts_in_a_subdirectory_takes_one_request() {
+    static LIST_COUNT: AtomicUsize = AtomicUsize::new(0);
+    let rule: Rule = |request| {
+        LIST_COUNT.fetch_add(has_query(request, "list-type").into(), Relaxed);
+        None
+    };
+    let backend = create_backend(&start_proxy(rule).await);
+    // A directory of ids may have more keys than a page.
+    for (prefix, limit) in [("heads/", 10), ("logs/", 2), ("packs/", 2), ("pins/", 2)] {
+        let keys = ["a/0", "a/1", "a/2", "a/3", "b/0"].map(|suffix| format!("{prefix}{suffix}"));
+        for key in &keys {
+            backend.put(key, vec!["body".into()], PutCondition::Absent).await.unwrap();
+        }
+        LIST_COUNT.store(0, Relaxed);
+        assert_eq!(list_remaining_keys(&backend, prefix, &keys[2], limit).await, keys[3..]);
+        assert_eq!(LIST_COUNT.load(Relaxed), 1, "prefix={prefix}");
+    }
+}
