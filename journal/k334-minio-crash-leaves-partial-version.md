@@ -18,6 +18,7 @@ replaces it. A DELETE before the PUT was rejected: it could remove a seal. So wa
 
 **Cost.** One more PUT, also on S3, for a conditional write whose response was lost, or whose duplicate was answered first.
 
-**Limits.** A store whose ETags are not MD5s, as with KMS encryption, gets no repair. Nor does a version whose writer has died: see [K335](k335-partial-commit-blocks-takeover.md).
+**Limits.** A store whose ETags are not MD5s, as with KMS encryption, gets no repair. Nor does a version whose writer has died or was cancelled: see [K335](k335-partial-commit-blocks-takeover.md),
+[K337](k337-partial-swap-alternates.md) and [K338](k338-partial-head-blocks-name.md).
 
 **Tests.** `partial_writes.rs`, and `leads/minio_crash_leaves_partial_commit.py` on the real MinIO.

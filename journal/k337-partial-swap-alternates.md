@@ -1,0 +1,18 @@
+# K337: a head's swap on half of MinIO's drives gives alternating answers
+
+Open. An independent test of the fix of [K334](k334-minio-crash-leaves-partial-version.md) found it, with the previous version restored by hand on two of four drives. MinIO and the
+host crash during the swap of `snapshot create`. Its repetition says "already exists", and then up to 30 of 30 `snapshot list` lack the snapshot, and `export` can say that it does not exist.
+
+In some runs the repetition times out instead.
+
+**Cause.** Each GET returns the version of the two drives that answer first, so MinIO is not strongly consistent for that key. Only the original writer completes a partial version.
+
+**Why it is open.** A GET does not show that its version is partial, and a reader that gets the old version does not learn of the new one. A repair by readers would
+take a PUT for every read of a head, which read-only credentials cannot send. No fix was attempted.
+
+**Lead.** A request that reports success or "already exists" without a swap of its own could first rewrite the head that it has read, with `If-Match` set to its MD5.
+That covers a repeated request, but no other reader.
+
+**Workaround.** After a crash of MinIO, heal the bucket (`mc admin heal --recursive`) before repeating the request. That was measured only for the objects of [K335](k335-partial-commit-blocks-takeover.md).
+
+**Test.** `leads/minio_crash_leaves_partial_swap.py`.
