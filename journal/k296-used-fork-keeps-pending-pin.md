@@ -20,7 +20,8 @@ data once the parent was purged.
 drops the field, which costs another GET. An upgrade opens disks without a wake, so the new process completes the pin of an adopted fork in the
 background: a guest must not wait for `pins/`.
 
-**Cost.** One GET in the first wake or resumption of each fork after a host of 0.3.0 has written its head, and in each edit until then.
+**Cost.** One GET in the first wake of each fork after a host of 0.3.0 has written its head, and in each edit until then. A resumption does not
+wait for it ([K368](k368-silent-pins-block-resumption.md)).
 
 **Rejected.** Completing the pin of every fork without a pack: each wake of an unwritten fork would wait for `pins/`, and a restore can remove a fork's packs.
 

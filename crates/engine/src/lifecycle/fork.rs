@@ -240,7 +240,7 @@ impl DiskManager {
         check_request_scope(&*self.environment)
     }
 
-    /// Completes the pin of `head`, which a release before 0.4.0 may have woken, without delaying the adopted guest.
+    /// Completes the pin of `head`, which a release before 0.4.0 may have woken, without delaying its guest.
     pub(super) fn start_pin_completion(&self, head: &Head) {
         if may_have_pending_pin(head) {
             let (store, head) = (self.store.clone(), head.clone());
@@ -255,7 +255,9 @@ impl DiskManager {
         if stored.head.parent.is_none() {
             return Ok(());
         }
-        run_until_request_end(self.get_pin_store().complete_parent_pin(&stored.head)).await?;
+        if may_have_pending_pin(&stored.head) {
+            run_until_request_end(self.get_pin_store().complete_parent_pin(&stored.head)).await?;
+        }
         run_until_request_end(self.confirm_fork_head(stored)).await?
     }
 

@@ -10,11 +10,12 @@ use wakedisk_store::Class;
 use super::DiskManager;
 use super::catalog::skip_damaged;
 use super::create::{Creation, NameState};
+use super::fork::may_have_pending_pin;
 use super::interruption::InterruptionPolicy::DiscardWrites;
 use crate::bucket::{HeadCursor, SnapshotQuery, StoredHead, UndeleteOutcome};
 use crate::error::{EngineError, Result};
 use crate::protocol::{self, soft_deletion};
-use crate::util::request_scope::check_request_scope;
+use crate::util::request_scope::{check_request_scope, run_until_request_end};
 
 /// The incarnations of a name that are read at once, newest first.
 const INCARNATIONS_PER_BATCH: usize = 16;
@@ -136,7 +137,11 @@ impl DiskManager {
         }
         self.collector.request_collection(&stored.key);
         match stored.head.state {
-            DiskState::Deleted => Ok(()),
+            DiskState::Deleted
+                if stored.head.id == disk_id || soft_deletion::is_replacement_tombstone(&stored.head) =>
+            {
+                Ok(())
+            }
             _ => Err(refuse_missing_deleted_disk(&stored.key.name, Some(disk_id))),
         }
     }
@@ -170,10 +175,12 @@ impl DiskManager {
     ) -> Result<Option<StoredHead>> {
         let (requester, key) = (Class::Control.into(), source.key.clone());
         let retained = source.head.clone();
-        // Rule `CompletePinBeforeUse`. The pin names the fork's first key, so it is read even if the fork has been awake.
-        self.get_pin_store().complete_parent_pin(&retained).await;
+        // Rule `CompletePinBeforeUse`. The pin names the fork's first key, so a move reads it even if the fork has been awake.
+        if retained.state != DiskState::Live || may_have_pending_pin(&retained) {
+            run_until_request_end(self.get_pin_store().complete_parent_pin(&retained)).await?;
+        }
         check_request_scope(&*self.environment)?;
-        while source.head.state == DiskState::SoftDeleted {
+        while source.head.state == DiskState::SoftDeleted && source.head.id == retained.id {
             if source.head.destination.is_some() {
                 // The destination may be that of another request, whose host has crashed.
                 let proposed = soft_deletion::create_undeleted_head(&source.head);
@@ -210,6 +217,10 @@ impl DiskManager {
                     )));
                 }
             }
+        }
+        // Another disk may have taken the key of a lost head.
+        if source.head.id != retained.id {
+            return Err(refuse_missing_deleted_disk(&key.name, Some(retained.id)));
         }
         let mut current = source;
         loop {

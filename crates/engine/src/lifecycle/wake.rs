@@ -17,7 +17,7 @@ use crate::prefetch::{Admission, WakePrefetch};
 use crate::protocol;
 use crate::protocol::head::Attachment;
 use crate::takeover::{DamagePolicy, Release, SleepOutcome, SleepRequest};
-use crate::util::request_scope::check_request_scope;
+use crate::util::request_scope::{check_request_scope, run_until_request_end};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum WakeMode {
@@ -202,7 +202,8 @@ impl DiskManager {
             }
             let holder = stored.head.holder.as_ref().filter(|holder| Some(holder.log_id) != recovered_log);
             let Some(holder) = holder else { return Ok(stored) };
-            let mut observed = self.descriptors.read_descriptor(Class::Control, holder.log_id).await?;
+            let mut observed =
+                run_until_request_end(self.descriptors.read_descriptor(Class::Control, holder.log_id)).await??;
             // An eviction cannot be cancelled once it has begun.
             check_request_scope(&*self.environment)?;
             if observed.descriptor.state == LogState::Active {
@@ -305,7 +306,11 @@ impl DiskManager {
             }
             let manifest = Manifest::new(stored.head.manifest.clone());
             let prefetch = WakePrefetch::start(&self.prefetcher, stored.head.id, manifest.clone(), Admission::Queued);
-            self.complete_pin_before_swap(&stored.head).await?;
+            // The guest of a resumption is waiting, and that of a contested attachment has already lost the disk.
+            let is_pin_deferred = matches!(mode, WakeMode::Resume(_)) || progress.contested_attachment.is_some();
+            if !is_pin_deferred {
+                self.complete_pin_before_swap(&stored.head).await?;
+            }
 
             let log = self.logs.wait_for_active().await;
             let (mut head, holder) = (stored.head.clone(), log.allocate_holder());
@@ -313,11 +318,14 @@ impl DiskManager {
             {
                 protocol::head::confirm_release(&mut head);
             }
-            protocol::head::record_pin_completion(&mut head);
+            if !is_pin_deferred {
+                protocol::head::record_pin_completion(&mut head);
+            }
             protocol::head::wake_disk(&mut head, holder.clone(), attachment);
             let (epoch, wake_nonce) = (head.epoch, head.wake_nonce);
             match self.heads.swap_head(Class::Control.into(), &stored, head).await? {
                 HeadWrite::Written(stored) => {
+                    self.start_pin_completion(&stored.head);
                     return Ok(self.start_disk(stored, manifest, log, prefetch));
                 }
                 HeadWrite::Conflict(StoredHead { head, .. }) => {

@@ -409,3 +409,33 @@ async fn purge_by_id_keeps_another_disk_that_has_taken_the_key_of_a_lost_head() 
     undelete_disk(&other, "disk", "disk").await.unwrap();
     image.assert_equal(&*other.wake_disk("disk").await).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn request_by_id_does_not_accept_another_disk_at_the_key_of_a_lost_head() {
+    const HEAD_KEY: &str = "heads/disk/00000000";
+    for is_purge in [false, true] {
+        let cluster = Cluster::default();
+        let (host, other, _) = create_deleted_disk(&cluster).await;
+        let disk_id = Head::decode(HEAD_KEY, &cluster.store.get_object(HEAD_KEY).unwrap()).unwrap().id;
+        let (swap, name) = (host.hold_requests(Method::Put, HEAD_KEY), parse_name("disk"));
+        let replace_head = async {
+            swap.wait_until_reached().await;
+            cluster.store.set_object(HEAD_KEY, None);
+            other.create_filled_disk("disk", 5).await;
+            match is_purge {
+                true => other.engine.purge_disk(&name, None).await.unwrap(),
+                false => soft_delete_disk(&other, "disk").await,
+            }
+            swap.open();
+        };
+        let send_request = async {
+            match is_purge {
+                true => host.engine.purge_disk(&name, Some(disk_id)).await,
+                false => host.engine.undelete_disk(&name, Some(disk_id), &name).await.map(drop),
+            }
+        };
+        let (result, ()) = tokio::join!(send_request, replace_head);
+        assert!(matches!(result, Err(EngineError::NotFound(_))), "is_purge={is_purge} result={result:?}");
+        assert_eq!(count_deleted_disks(&other).await, usize::from(!is_purge), "is_purge={is_purge}");
+    }
+}

@@ -90,3 +90,16 @@ async fn stop_waits_for_an_expired_wake_that_has_sent_its_swap() {
     assert_eq!(result.unwrap_err().kind, ErrorKind::Timeout);
     assert_eq!(peer.client.get_disk_status("disk").await.unwrap().disk.state, DiskState::Suspended);
 }
+
+#[tokio::test(start_paused = true)]
+async fn stop_expires_a_request_that_waits_for_the_descriptor_of_a_peer() {
+    for operation in ["wake", "resize", "sleep"] {
+        let [host, peer] = start_fast_hosts(&Cluster::default()).await;
+        create_parent(&peer).await;
+        peer.client.create_fork("fork", "parent", "base").await.unwrap();
+        peer.client.wake_disk("fork", &WakeRequest::default()).await.unwrap();
+        let prefix = format!("logs/{}/", peer.daemon.engine.get_receiving_log().await.id());
+        host.connection.set_interceptor(move |request| request.key.starts_with(&prefix).then_some(Fault::LoseRequest));
+        assert_stop_expires_request(&host, operation).await;
+    }
+}

@@ -1,7 +1,10 @@
 //! Forks that race with the deletion and collection of their snapshot.
 
+use std::time::Duration;
+
 use bytes::Bytes;
-use wakedisk_engine::{EngineError, GcOptions};
+use tokio::time::timeout;
+use wakedisk_engine::{EngineError, GcOptions, RequestScope, WakeMode};
 use wakedisk_format::{
     Head, LogDescriptor, LogState, Pin, decode_object, decode_peer_message, encode_object, encode_peer_message,
 };
@@ -360,6 +363,74 @@ async fn completes_the_pending_pin_of_an_adopted_fork_without_delaying_its_guest
     pin_read.open();
     sleep_seconds(10).await;
     assert!(read_only_pin(&cluster).1.is_completed());
+}
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Suspends `fork` with a pending pin, as release 0.3.0 may, and resumes it while `host` gets no answer for `pins/`.
+async fn resume_fork_with_pending_pin(cluster: &Cluster, host: &Host) {
+    let (name, attachment_id) = (parse_name("fork"), host.wake_disk("fork").await.attachment_id());
+    host.engine.suspend_disk(&name).await.unwrap();
+    let key = cluster.store.list_keys("heads/fork/").pop().unwrap();
+    let head = Head::decode(&key, &cluster.store.get_object(&key).unwrap()).unwrap();
+    cluster.store.set_object(&key, Some(Head { is_pin_completed: false, ..head }.encode(&key)));
+    let (pin_key, body) = read_only_pin(cluster);
+    let pending_pin = Pin::PendingFork(body.get_fork_key().unwrap().clone());
+    cluster.store.set_object(&pin_key, Some(encode_object(&pin_key, &pending_pin)));
+    set_script(host, [lose_requests(PIN_REQUEST)]);
+    let resumption = timeout(REQUEST_TIMEOUT, host.engine.wake_disk(&name, WakeMode::Resume(attachment_id)));
+    resumption.await.expect("the resumption waits for the pin").unwrap();
+}
+
+const PIN_REQUEST: Matcher = |request| request.key.starts_with("pins/");
+
+#[tokio::test(start_paused = true)]
+async fn resumption_and_eviction_complete_a_pending_pin_in_the_background() {
+    for is_evicted in [false, true] {
+        let (cluster, parent_host, image) = create_parent().await;
+        parent_host.create_fork("fork", "parent", "base").await;
+        parent_host.process.crash();
+        let (host, peer) = (start_passive_host(&cluster, |_| {}).await, start_passive_host(&cluster, |_| {}).await);
+        resume_fork_with_pending_pin(&cluster, &host).await;
+        if is_evicted {
+            set_script(&peer, [lose_requests(PIN_REQUEST)]);
+            image.assert_equal(&*start_forced_wake(&peer, "fork").await).await;
+        }
+        let head = Head::decode(FORK_HEAD_KEY, &cluster.store.get_object(FORK_HEAD_KEY).unwrap()).unwrap();
+        assert!(!head.is_pin_completed && read_only_pin(&cluster).1.is_pending(), "is_evicted={is_evicted}");
+        set_script(if is_evicted { &peer } else { &host }, []);
+        sleep_seconds(300).await;
+        assert!(read_only_pin(&cluster).1.is_completed(), "is_evicted={is_evicted}");
+    }
+}
+
+/// Creates `fork`, deletes it, and undeletes it.
+async fn create_undeleted_fork(host: &Host) {
+    let name = parse_name("fork");
+    host.create_fork("fork", "parent", "base").await;
+    host.engine.soft_delete_disk(&name).await.unwrap();
+    host.engine.undelete_disk(&name, None, &name).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn undelete_that_waits_for_a_pin_releases_the_lock_when_its_request_ends() {
+    let ((cluster, host, _), name) = (create_parent().await, parse_name("fork"));
+    create_undeleted_fork(&host).await;
+    resume_fork_with_pending_pin(&cluster, &host).await;
+    let undelete = RequestScope::run_request(None, host.engine.undelete_disk(&name, None, &name));
+    assert!(timeout(REQUEST_TIMEOUT, undelete).await.is_err(), "the undelete did not wait for the pin");
+    timeout(REQUEST_TIMEOUT, host.engine.suspend_disk(&name)).await.expect("the undelete holds the lock").unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn repeated_fork_and_undelete_of_an_awake_fork_read_no_pin() {
+    let ((_cluster, host, _), name) = (create_parent().await, parse_name("fork"));
+    create_undeleted_fork(&host).await;
+    host.wake_disk("fork").await;
+    let requests = host.record_requests();
+    assert!(host.engine.undelete_disk(&name, None, &name).await.unwrap().already_existed);
+    host.create_fork("fork", "parent", "base").await;
+    assert_eq!(requests.lock().iter().find(|(_, key)| key.starts_with("pins/")), None);
 }
 
 #[tokio::test(start_paused = true)]
