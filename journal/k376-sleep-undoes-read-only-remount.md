@@ -9,4 +9,4 @@ remount came in between.
 
 The fix of K329 stays, since that bug failed sleeps in plain use, and this one needs two concurrent commands.
 
-**Test.** `guests/sleep_undoes_read_only_remount.py`.
+**Tests.** `guests/delayed_fspick_undoes_read_only_remount.py` forces the race. `guests/sleep_undoes_read_only_remount.py` meets it by chance.
