@@ -10,3 +10,6 @@ so the files in use seemed to fail the issuer check, which then did not apply to
 invalid at that time, the issuer check still counts as failed.
 
 **Tests.** `upgrade/expiry_admits_refused_authority.py` and `host_refuses_a_wrong_authority_outside_the_validity_period`.
+
+**Open.** An independent test of the fix showed that limit with an intermediate authority that expires before the certificate, in a reload and in an upgrade:
+`upgrade/expired_intermediate_admits_refused_authority.py`.
