@@ -10,6 +10,7 @@ mod heads;
 mod listing;
 mod log_stores;
 mod omitted_heads;
+mod pack_owner_heads;
 mod pins;
 mod recent_heads;
 mod rollback_guard;

@@ -4,12 +4,11 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use bytes::Bytes;
-use wakedisk_format::Head;
+
+use super::pack_owner_heads::{RETAINED_HEARTBEAT_COUNT, VersionId};
 
 /// Applies to reads and to writes separately, so that a scan of all heads evicts no write.
 const MAX_VERSION_COUNT: usize = 64;
-/// A version is kept for this many heartbeats, which is more than a takeover usually adds to a descriptor's `swap_count`.
-const RETAINED_HEARTBEAT_COUNT: u64 = 10;
 
 struct HeadVersion {
     key: String,
@@ -75,10 +74,9 @@ impl RecentHeads {
 /// Returns whether `current_body` cannot have followed all of `earlier_bodies` at `key`. Returns false if a body is
 /// damaged, since the repair of a single head may go back to an older version.
 pub(super) fn is_head_rolled_back(key: &str, earlier_bodies: &[Bytes], current_body: &[u8]) -> bool {
-    let earlier_heads: Result<Vec<_>, _> = earlier_bodies.iter().map(|body| Head::decode(key, body)).collect();
-    let (Ok(earlier_heads), Ok(current)) = (earlier_heads, Head::decode(key, current_body)) else { return false };
-    earlier_heads.iter().filter(|earlier| earlier.id == current.id).any(|earlier| {
-        earlier.swap_count > current.swap_count
-            || earlier.swap_count == current.swap_count && earlier.nonce != current.nonce
-    })
+    let earlier_versions: Option<Vec<_>> = earlier_bodies.iter().map(|body| VersionId::decode(key, body)).collect();
+    let (Some(earlier_versions), Some(current)) = (earlier_versions, VersionId::decode(key, current_body)) else {
+        return false;
+    };
+    earlier_versions.iter().any(|earlier| earlier.is_rolled_back_to(current))
 }

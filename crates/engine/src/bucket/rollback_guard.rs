@@ -4,7 +4,7 @@
 //! The descriptors of this process's logs show a rollback: each heartbeat increments `swap_count`, and none is deleted.
 //! A snapshot that has the last heartbeat is detected by the heads that the process has seen since.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,9 +14,10 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
-use wakedisk_format::{LogDescriptor, LogId, LogState, decode_object, keys};
+use wakedisk_format::{DiskId, LogDescriptor, LogId, LogState, decode_object, keys};
 use wakedisk_store::{Backend, ETag, Environment, ListPage, Object, PutCondition, StoreError, UplinkStatus};
 
+use super::pack_owner_heads::{PackOwnerHeads, VersionId};
 use super::recent_heads::{RecentHeads, is_head_rolled_back};
 use crate::protocol::descriptor::is_replacement_descriptor;
 
@@ -54,6 +55,7 @@ struct GuardState {
     lane_bounds: BTreeMap<LogId, LaneBounds>,
     newest_log_id: Option<LogId>,
     recent_heads: RecentHeads,
+    pack_owner_heads: PackOwnerHeads,
     /// The boot time at which the last request was sent that ruled out a rollback.
     confirmed_at: Option<Duration>,
     /// The boot time of the last sign that the store may have been stopped or replaced.
@@ -119,16 +121,20 @@ impl RollbackGuard {
             state.lane_bounds.insert(log_id, bounds);
         }
         state.recent_heads.record_heartbeat();
+        state.pack_owner_heads.record_heartbeat();
         // After a gap, a write confirms nothing: it may have created the descriptor in the restored bucket. MinIO does
         // that even for a PUT with `If-Match`.
         if state.confirmed_at.is_none() || state.is_confirmed(self.environment.get_boot_time()) {
             state.confirmed_at = state.confirmed_at.max(Some(sent_at));
             state.recent_heads.remove_expired_versions();
+            state.pack_owner_heads.remove_expired_versions();
         }
     }
 
-    /// Fails if the bucket has been rolled back, or if the reads that rule it out fail.
-    async fn check_bucket(&self) -> Result<(), StoreError> {
+    /// Fails if the bucket has been rolled back, or if the reads that rule it out fail. `disk_ids` are the disks whose packs
+    /// the caller deletes.
+    async fn check_bucket(&self, disk_ids: &BTreeSet<DiskId>) -> Result<(), StoreError> {
+        self.check_skipped_owner_heads(disk_ids).await;
         let mut sent_at = self.environment.get_boot_time();
         let (swap_counts, newest_log_id) = {
             let state = self.state.lock();
@@ -142,6 +148,9 @@ impl RollbackGuard {
         self.check_descriptors(&swap_counts).await?;
         let head_check_start = self.environment.get_boot_time();
         self.check_heads().await;
+        // These reads come last, since the preceding ones may have lasted from an outage until after a restore.
+        let owner_versions = self.state.lock().pack_owner_heads.list_unchecked(disk_ids, u64::MAX);
+        self.check_owner_heads(&owner_versions).await;
         let now = self.environment.get_boot_time();
         // The bucket may have been replaced during a slow check of the heads.
         if now.saturating_sub(head_check_start) >= CONFIRMATION_TTL / 2 {
@@ -154,9 +163,38 @@ impl RollbackGuard {
             state.lane_bounds.remove(log_id);
         }
         state.confirmed_at = state.confirmed_at.max(Some(sent_at));
+        state.pack_owner_heads.check_count += 1;
+        let check_count = state.pack_owner_heads.check_count;
+        state.pack_owner_heads.mark_checked(&owner_versions, check_count);
         state.recent_heads.remove_expired_versions();
+        state.pack_owner_heads.remove_expired_versions();
         drop(state);
         self.check_state()
+    }
+
+    /// The check that confirmed the bucket may have been another DELETE's, which did not read the heads of `disk_ids`.
+    async fn check_skipped_owner_heads(&self, disk_ids: &BTreeSet<DiskId>) {
+        let (versions, check_count) = {
+            let mut state = self.state.lock();
+            if !state.is_confirmed(self.environment.get_boot_time()) || state.is_rolled_back {
+                return;
+            }
+            let check_count = state.pack_owner_heads.check_count;
+            (state.pack_owner_heads.list_unchecked(disk_ids, check_count), check_count)
+        };
+        self.check_owner_heads(&versions).await;
+        self.state.lock().pack_owner_heads.mark_checked(&versions, check_count);
+    }
+
+    async fn check_owner_heads(&self, versions: &[(String, VersionId)]) {
+        let checks =
+            stream::iter(versions).for_each_concurrent(CONCURRENT_HEAD_READ_COUNT, |(key, earlier)| async move {
+                let current = self.read_head(key).await.and_then(|body| VersionId::decode(key, &body));
+                if current.is_some_and(|current| earlier.is_rolled_back_to(current)) {
+                    self.record_rollback(key);
+                }
+            });
+        _ = timeout(HEAD_CHECK_TIMEOUT, checks).await;
     }
 
     async fn check_descriptors(&self, swap_counts: &BTreeMap<LogId, u64>) -> Result<(), StoreError> {
@@ -192,19 +230,35 @@ impl RollbackGuard {
         *last_start = Some(start);
     }
 
-    /// A missing head proves nothing, since another tool may have deleted it.
     async fn check_head(&self, key: String, earlier_bodies: Vec<Bytes>) {
-        let mut result = self.observe_result(self.backend.get(&key, None).await);
+        if self.read_head(&key).await.is_some_and(|body| is_head_rolled_back(&key, &earlier_bodies, &body)) {
+            self.record_rollback(&key);
+        }
+    }
+
+    /// Returns `None` for an unreadable or missing head. That proves nothing, since another tool may have deleted it.
+    async fn read_head(&self, key: &str) -> Option<Bytes> {
+        let mut result = self.observe_result(self.backend.get(key, None).await);
         for delay in HEAD_RETRY_DELAYS {
             if matches!(result, Ok(_) | Err(StoreError::NotFound)) {
                 break;
             }
             sleep(delay).await;
-            result = self.observe_result(self.backend.get(&key, None).await);
+            result = self.observe_result(self.backend.get(key, None).await);
         }
-        if result.is_ok_and(|object| is_head_rolled_back(&key, &earlier_bodies, &object.bytes)) {
-            self.record_rollback(&key);
-        }
+        result.ok().map(|object| object.bytes)
+    }
+
+    /// `check_count` is from before the request.
+    fn record_head(&self, key: &str, body: Bytes, is_write: bool, check_count: u64) {
+        let version = VersionId::decode(key, &body);
+        let mut state = self.state.lock();
+        state.pack_owner_heads.record_version(key, version, check_count);
+        state.recent_heads.record_version(key, body, is_write);
+    }
+
+    fn get_check_count(&self) -> u64 {
+        self.state.lock().pack_owner_heads.check_count
     }
 
     async fn read_object(&self, key: &str) -> Result<Option<Object>, StoreError> {
@@ -230,10 +284,15 @@ impl Backend for RollbackGuard {
             Some((*state.swap_counts.get(&log_id)?, state.lane_bounds.get(&log_id)?.clone()))
         });
         let is_head = range.is_none() && keys::parse_head_key(key).is_some();
+        let check_count = if is_head { self.get_check_count() } else { 0 };
         let result = self.observe_result(self.backend.get(key, range).await);
         match &result {
-            Ok(object) if is_head => self.state.lock().recent_heads.record_version(key, object.bytes.clone(), false),
-            Err(StoreError::NotFound) if is_head => self.state.lock().recent_heads.remove_key(key),
+            Ok(object) if is_head => self.record_head(key, object.bytes.clone(), false, check_count),
+            Err(StoreError::NotFound) if is_head => {
+                let mut state = self.state.lock();
+                state.recent_heads.remove_key(key);
+                state.pack_owner_heads.record_version(key, None, check_count);
+            }
             _ => {}
         }
         if let Some((swap_count, bounds)) = written {
@@ -249,11 +308,11 @@ impl Backend for RollbackGuard {
 
     async fn put(&self, key: &str, body: Vec<Bytes>, condition: PutCondition) -> Result<ETag, StoreError> {
         let descriptor_body = parse_descriptor_key(key).map(|log_id| (log_id, Bytes::from(body.concat())));
-        let head_body = keys::parse_head_key(key).map(|_| Bytes::from(body.concat()));
+        let head_write = keys::parse_head_key(key).map(|_| (Bytes::from(body.concat()), self.get_check_count()));
         let sent_at = self.environment.get_boot_time();
         let etag = self.observe_result(self.backend.put(key, body, condition).await)?;
-        if let Some(body) = head_body {
-            self.state.lock().recent_heads.record_version(key, body, true);
+        if let Some((body, check_count)) = head_write {
+            self.record_head(key, body, true, check_count);
         }
         if let Some((log_id, bytes)) = descriptor_body
             && let Ok(descriptor) = decode_object(key, &bytes)
@@ -277,8 +336,12 @@ impl Backend for RollbackGuard {
     }
 
     async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {
-        self.check_bucket().await?;
-        self.observe_result(self.backend.delete(keys).await)
+        let disk_ids = keys.iter().filter_map(|key| keys::parse_pack_key(key)).map(|pack| pack.disk_id).collect();
+        self.state.lock().pack_owner_heads.set_pending_delete(&disk_ids, true);
+        self.check_bucket(&disk_ids).await?;
+        self.observe_result(self.backend.delete(keys).await)?;
+        self.state.lock().pack_owner_heads.set_pending_delete(&disk_ids, false);
+        Ok(())
     }
 
     fn set_etag_quoting(&self, is_quoted: bool) {

@@ -68,6 +68,16 @@ async fn pending_delete_is_not_sent_after_a_heartbeat_recreates_the_descriptor()
 
 /// Takes a backup, deletes a disk, and stops the store before the next heartbeat and the DELETE of the disk's packs.
 async fn delete_disk_after_backup(cluster: &Cluster, host: &Host, deleting_host: &Host) -> MemoryStore {
+    delete_disk_after_backup_and_run(cluster, host, deleting_host, async {}).await
+}
+
+/// Like [`delete_disk_after_backup`], and runs `last_operation` before the store stops.
+async fn delete_disk_after_backup_and_run(
+    cluster: &Cluster,
+    host: &Host,
+    deleting_host: &Host,
+    last_operation: impl Future<Output = ()>,
+) -> MemoryStore {
     let (heartbeat, deletion) = (Gate::default(), Gate::default());
     let (heartbeat_gate, deletion_gate) = (heartbeat.clone(), deletion.clone());
     host.connection.set_interceptor(move |request| {
@@ -84,6 +94,7 @@ async fn delete_disk_after_backup(cluster: &Cluster, host: &Host, deleting_host:
     deleting_host.delete_disk("disk").await;
     drop(host.run_collection(GcOptions::default()));
     deletion.wait_until_reached().await;
+    last_operation.await;
     host.cut_off_store();
     sleep_seconds(1).await;
     backup
@@ -99,6 +110,31 @@ async fn pending_delete_is_not_sent_to_a_backup_with_the_last_heartbeat() {
         peer.process.crash();
         cluster.store.exchange_objects(&backup);
         host.connection.clear_interceptor();
+        sleep_seconds(120).await;
+        cluster.assert_content("disk", &image).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn scan_of_other_heads_does_not_hide_a_restore() {
+    for has_earlier_check in [false, true] {
+        let cluster = Cluster::default();
+        let (host, peer) = (start_isolated_host(&cluster).await, start_isolated_host(&cluster).await);
+        let image = peer.create_filled_disk("disk", 16).await;
+        for index in 0..100 {
+            peer.create_filled_disk(&format!("other{index}"), 0).await;
+        }
+        let backup = delete_disk_after_backup_and_run(&cluster, &host, &peer, async {
+            host.engine.list_disks(None, 1000).await.unwrap();
+        })
+        .await;
+        peer.process.crash();
+        cluster.store.exchange_objects(&backup);
+        host.connection.clear_interceptor();
+        if has_earlier_check {
+            // This deletes the cordon's marker.
+            host.engine.write_cordon(false).await;
+        }
         sleep_seconds(120).await;
         cluster.assert_content("disk", &image).await;
     }
