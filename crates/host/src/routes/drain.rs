@@ -61,8 +61,7 @@ async fn drain_disks(daemon: Arc<Daemon>, query: DrainQuery) -> HostResult<Json<
         for (name, result) in results.await? {
             slept_disks.extend(result.map_err(|error| describe_failure(&name, error))?.then(|| name.to_string()));
         }
-        let names = drain_earlier_processes(&daemon, &daemon.name, query, &undos).await?;
-        slept_disks.extend(names.iter().map(DiskName::to_string));
+        slept_disks.extend(drain_earlier_processes(&daemon, query, &undos).await?.iter().map(DiskName::to_string));
         HostResult::Ok(Json(DrainReport { host: daemon.name.clone(), slept_disks }))
     };
     daemon.run_with_timeout(drain).await
@@ -104,23 +103,18 @@ async fn drain_export(exports: Arc<Exports>, export: Arc<Export>, undos: watch::
     }
 }
 
-/// Ends each attachment that a head still assigns to the host `host_name`, although it has no export. For another host,
-/// ends only those that a takeover has interrupted. Returns their disks.
+/// Ends each attachment that a head still assigns to this host, although it has no export. Returns their disks.
 async fn drain_earlier_processes(
     daemon: &Daemon,
-    host_name: &str,
     query: DrainQuery,
     undos: &watch::Receiver<()>,
 ) -> HostResult<Vec<DiskName>> {
-    let is_local = host_name == daemon.name;
-    // A restart can change the URL. `connect_to_host` has found only one running host with another `host_name`.
-    let other_urls = if is_local { daemon.list_other_urls_with_own_name().await? } else { Vec::new() };
-    let is_own_host = |host: &HolderInfo| host.host_name == host_name && !other_urls.contains(&host.api_url);
+    // A restart can change the URL.
+    let other_urls = daemon.list_other_urls_with_own_name().await?;
+    let is_own_host = |host: &HolderInfo| host.host_name == daemon.name && !other_urls.contains(&host.api_url);
     let find_own_attachment = |info: &DiskInfo| match &info.details.interrupted_holder {
         Some(last) => is_own_host(&last.holder.clone().into()).then_some(last.attachment_id),
-        None => {
-            info.attachment_id.filter(|_| is_local && info.holder.iter().chain(&info.suspended_by).any(is_own_host))
-        }
+        None => info.attachment_id.filter(|_| info.holder.iter().chain(&info.suspended_by).any(is_own_host)),
     };
     let is_own_disk = |info: &DiskInfo| find_own_attachment(info).is_some();
     let end_attachment = async |info: DiskInfo| loop {
@@ -179,32 +173,11 @@ async fn drain_named_host(
     query: QueryParameters<DrainQuery>,
 ) -> HostResult<Json<DrainReport>> {
     let result = match connect_to_host(&daemon, origin, &host_name).await? {
-        Some(client) if query.0.discard_unflushed => match client.drain_with_query(&host_name, query.0).await {
-            // Release 0.3.0 refuses the parameter, and earlier releases lack the route.
-            Err(ApiError { kind: ErrorKind::InvalidArgument | ErrorKind::NotFound, .. }) => {
-                return drain_older_release(&daemon, &client, &host_name, query.0).await.map(Json);
-            }
-            result => result,
-        },
+        Some(client) if query.0.discard_unflushed => client.drain_with_query(&host_name, query.0).await,
         Some(client) => client.drain_host().await,
         None => return drain_disks(daemon, query.0).await,
     };
     result.map(Json).map_err(HostError::from_listed_host)
-}
-
-/// The drain of a release before 0.4.0 skips the disks that a takeover has released, so this host applies `query` to them.
-async fn drain_older_release(
-    daemon: &Daemon,
-    client: &Client,
-    host_name: &str,
-    query: DrainQuery,
-) -> HostResult<DrainReport> {
-    let mut report = client.drain_host().await.map_err(HostError::from_listed_host)?;
-    // Only the drained host learns of an undo.
-    let (_sender, undos) = watch::channel(());
-    let names = daemon.run_with_timeout(drain_earlier_processes(daemon, host_name, query, &undos)).await?;
-    report.slept_disks.extend(names.iter().map(DiskName::to_string));
-    Ok(report)
 }
 
 /// Undo the drain of a host

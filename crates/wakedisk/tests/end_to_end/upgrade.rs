@@ -77,7 +77,7 @@ define_tests!(
     from_0_3_0,
     super::PreviousRelease { version: "0.3.0", binary_variable: "WAKEDISK_LATEST_RELEASE_BINARY", refusal: None },
     forced_wake_keeps_the_other_guests_of_the_previous_release,
-    drain_discards_the_unflushed_writes_of_the_previous_release,
+    refused_drain_of_the_previous_release_discards_nothing,
     previous_release_recovers_a_host_of_this_one,
     upgrade_in_place_under_load_keeps_every_guest,
     successor_uses_the_credentials_file_only_if_the_previous_release_does,
@@ -442,7 +442,7 @@ async fn failed_claim_of_0_3_0_is_taken_over_without_the_failure_timeout() {
     cluster.verify_after_recovery(&guests, 2).await;
 }
 
-async fn drain_discards_the_unflushed_writes_of_the_previous_release(cluster: MixedCluster) {
+async fn refused_drain_of_the_previous_release_discards_nothing(cluster: MixedCluster) {
     let fixture = &cluster.fixture;
     cluster.add_hosts(Release::Current, 1).await;
     cluster.add_hosts(Release::Previous, 2).await;
@@ -456,9 +456,11 @@ async fn drain_discards_the_unflushed_writes_of_the_previous_release(cluster: Mi
     let _guest = fixture.create_guest("awake", 1).await;
 
     let query = wakedisk_api::DrainQuery { discard_unflushed: true };
-    assert_eq!(client.drain_with_query(host.name(), query).await.unwrap().slept_disks, ["awake", "crashed"]);
-    client.sleep_disk("crashed").await.unwrap();
-    assert_eq!(client.sleep_disk("other").await.unwrap_err().kind, ErrorKind::UnflushedWrites);
+    assert_eq!(client.drain_with_query(host.name(), query).await.unwrap_err().kind, ErrorKind::InvalidArgument);
+    assert_eq!(cluster.get_client(1).drain_host().await.unwrap().slept_disks, ["awake"]);
+    for name in ["crashed", "other"] {
+        assert_eq!(client.sleep_disk(name).await.unwrap_err().kind, ErrorKind::UnflushedWrites);
+    }
 }
 
 /// No guest here can reconnect.
