@@ -9,7 +9,7 @@ open files` and exited with status 1, and the next daemon did not serve 4 to 8 o
 an export frees went to the reads of the disks that were still draining.
 
 **Fix.** Each step of the stop that needs a descriptor is repeated for up to 60 s: saving the record, and for a block device
-listing volumes, reading other records, flushing and setting the reconnection timeout. The engine already repeats its
+listing volumes (which its own timeout ends after 5 s), reading other records, flushing and setting the reconnection timeout. The engine already repeats its
 store requests. Reads end with their exports, and the next store request closes the connections that have been idle for 15 s.
 
 **Rejected.** Keeping each reservation open costs a third descriptor per export, and does nothing for block devices. A reserve

@@ -23,8 +23,11 @@ pub struct SocketFile {
 impl SocketFile {
     /// Listens at `path` with mode 0600, replacing a socket on which nothing listens. The listener is non-blocking.
     pub fn bind(path: &Path) -> io::Result<(Self, UnixListener)> {
-        Self::bind_absolute(std::path::absolute(path)?)
-            .map_err(|error| io::Error::new(error.kind(), format!("cannot listen on {}: {error}", path.display())))
+        Self::bind_absolute(std::path::absolute(path)?).map_err(|error| match Errno::from_io_error(&error) {
+            // Callers detect a descriptor shortage by its error number.
+            Some(Errno::MFILE | Errno::NFILE) => error,
+            _ => io::Error::new(error.kind(), format!("cannot listen on {}: {error}", path.display())),
+        })
     }
 
     fn bind_absolute(path: PathBuf) -> io::Result<(Self, UnixListener)> {

@@ -85,15 +85,22 @@ impl Sockets for UnixSockets {
         options: SocketOptions,
         predecessor: Option<DetachedSocket>,
     ) -> anyhow::Result<Arc<dyn GuestSocket>> {
-        let sockets = self.clone();
-        let socket = self.run_job(move |directory| {
-            let id = disk.attachment_id();
-            UnixSocket::bind(sockets, disk, device, options, predecessor).inspect_err(|_| {
-                // The next daemon removes what remains.
-                let _ = directory.remove_attachment_files(id);
-            })
-        });
-        let socket = Arc::new(socket.await?);
+        let id = disk.attachment_id();
+        let run_bind_job = |predecessor| {
+            let (sockets, disk, device) = (self.clone(), disk.clone(), device.clone());
+            self.run_job(move |_| UnixSocket::bind(sockets, disk, device, options, predecessor))
+        };
+        // A failed attempt closes the connection of `predecessor` or of the kernel, so it cannot be repeated.
+        let result = if predecessor.is_some() || options.protocol == Protocol::BlockDevice {
+            run_bind_job(predecessor).await
+        } else {
+            retry_during_shortage("create a socket", || run_bind_job(None)).await
+        };
+        if result.is_err() {
+            // The next daemon removes what remains.
+            let _ = self.run_job(move |directory| directory.remove_attachment_files(id)).await;
+        }
+        let socket = Arc::new(result?);
         // The flag outlasts the kernel device's previous connection.
         if let Some(device) = socket.host_device.as_ref().filter(|device| device.is_read_only())
             && let Err(error) = device.allow_writes_in_child().await
@@ -110,7 +117,8 @@ impl Sockets for UnixSockets {
     }
 
     async fn has_block_device(&self, attachment_id: AttachmentId) -> bool {
-        self.run_job(move |_| Ok(HostDevice::find(attachment_id)?.is_some())).await.unwrap_or(false)
+        let find_device = || self.run_job(move |_| Ok(HostDevice::find(attachment_id)?.is_some()));
+        retry_during_shortage("find a block device", find_device).await.unwrap_or(false)
     }
 
     async fn list_device_volumes(&self) -> anyhow::Result<VolumeTable> {

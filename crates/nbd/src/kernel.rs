@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use az::StrictAs;
 use bytes::{Buf, BufMut};
+use rustix::io::Errno;
 use rustix::net::{self, AddressFamily, RecvFlags, SendFlags, SocketFlags, SocketType};
 use wakedisk_block::SECTOR_SIZE;
 
@@ -82,9 +83,15 @@ impl KernelDevice {
     pub fn find(identifier: &str) -> io::Result<Option<Self>> {
         for entry in fs::read_dir("/sys/block")? {
             let index = entry?.file_name().to_str().and_then(|name| name.strip_prefix("nbd")?.parse().ok());
-            let device = index.map(|index| Self { index, identifier: identifier.to_owned() });
-            if device.as_ref().is_some_and(Self::is_connected) {
-                return Ok(device);
+            let Some(index) = index else { continue };
+            let device = Self { index, identifier: identifier.to_owned() };
+            match device.read_sysfs_file("backend") {
+                Ok(backend) if backend == identifier => return Ok(Some(device)),
+                // A descriptor shortage does not show that the device is disconnected.
+                Err(error) if matches!(Errno::from_io_error(&error), Some(Errno::MFILE | Errno::NFILE)) => {
+                    return Err(error);
+                }
+                _ => {}
             }
         }
         Ok(None)

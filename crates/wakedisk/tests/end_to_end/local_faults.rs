@@ -7,6 +7,7 @@ use az::StrictAs;
 use rustix::fs::{CWD, Mode, OFlags};
 use rustix::process::{Pid, Resource, Rlimit, Signal, getrlimit, prlimit};
 use wakedisk_api::{Attachment, Client, DiskState, ErrorKind, HostState, Protocol, WakeRequest};
+use wakedisk_dev_store::{Fault, FaultKind};
 
 use crate::configuration::{build_host_command, start_host};
 use crate::fixture::*;
@@ -97,6 +98,40 @@ async fn stop_waits_for_a_descriptor_for_the_resume_record() {
     set_limit(original_limit);
     assert!(process.wait_for_exit(TIMEOUT).await.unwrap().success());
     assert_restart_resumes(&fixture, &attachment).await;
+}
+
+#[tokio::test]
+async fn resumption_waits_for_a_descriptor_for_the_socket() {
+    let fixture = Fixture::start(StoreKind::DevStore, 1).await;
+    let (host, control) = (fixture.get_host(0), fixture.get_store_control());
+    let (attachment, _client) = write_unflushed(&fixture, Protocol::Nbd).await;
+    assert!(host.terminate().await.unwrap().success());
+    // This fault blocks the resumption, and keeps the store connections open.
+    let fault = Fault::new(FaultKind::SlowDown).with_key_containing(format!("heads/{}", attachment.disk));
+    control.add_fault(&fault).await.unwrap();
+    host.restart().await.unwrap();
+    let has_record = || {
+        fs::read_dir(host.get_socket_directory())
+            .unwrap()
+            .flatten()
+            .any(|entry| entry.path().extension().is_some_and(|extension| extension == "resume"))
+    };
+    wait_until("the claim of the record", async || !has_record()).await;
+    assert_refused(&attachment);
+    let pid = Pid::from_raw(host.get_process().pid().strict_as::<i32>());
+    let set_limit = |limit| prlimit(pid, Resource::Nofile, limit).unwrap();
+    let original_limit = set_limit(Rlimit { current: Some(3), ..getrlimit(Resource::Nofile) });
+    control.clear_faults().await.unwrap();
+    let log_path = host.get_socket_directory().with_file_name("host.log");
+    let is_waiting = async || {
+        let log = fs::read_to_string(&log_path).unwrap();
+        assert!(!log.contains("disk was not resumed"), "{log}");
+        log.contains("waiting for a free file descriptor to create a socket")
+    };
+    wait_until("the first attempt to create the socket", is_waiting).await;
+    set_limit(original_limit);
+    wait_until_resumed(&fixture, &attachment).await;
+    assert_eq!(connect_client(&attachment).await.read(0, DATA.len()).await.unwrap(), DATA);
 }
 
 #[tokio::test]

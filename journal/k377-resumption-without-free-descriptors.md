@@ -1,0 +1,16 @@
+# K377: a descriptor shortage during the resumption ended guests
+
+Fixed for sockets. An independent test of the fix of [K363](k363-stop-without-free-descriptors.md) found it, with 262 disks, a hard `RLIMIT_NOFILE` of
+1,024 and a store latency of 300 to 500 ms. The cold reads of the first resumed guests opened store connections up to the limit, and up to 84
+disks were put to sleep instead of being resumed.
+
+**Cause.** The first `EMFILE` in the creation of a socket or of its record's reservation was final. The search for a block device took `EMFILE` for a
+disconnected device.
+
+**Fix.** Both are repeated for up to 60 s. An attachment's files are removed only after the last attempt, since a jail may have mounted its
+directory. `SocketFile::bind` and `KernelDevice::find` now return the error number of a shortage. A wake still fails at once if the shortage precedes it.
+
+**Limits.** The reconnection of a block device is not repeated, because a failed attempt can close the connection that the kernel has just
+accepted: a shortage at that step still ends its guest, as does any shortage of over 60 s. No test searches for a block device during a shortage.
+
+**Tests.** `resumption_waits_for_a_descriptor_for_the_socket`, `upgrade/cold_reads_during_resumption.py`.
