@@ -29,5 +29,9 @@ wait for it ([K368](k368-silent-pins-block-resumption.md)).
 was never acknowledged, and its head is lost, the bucket has exactly the objects of a creation that crashed before the PUT of its head. No collector
 can distinguish the two histories. `fencing/pending_pin_after_only_old_use.py` shows the loss.
 
+**Open.** The fix of K368 gave up a part of the second fix. Nothing waits for the background completion, so the pin stays pending if the host stops while `pins/` fails
+after a resumption or forced wake. An independent test showed that in 3 of 3 runs: `fencing/pending_pin_after_forced_wake.py`. A bounded wait at a sleep or stop
+would narrow it, and has not been tried.
+
 **Tests.** `fencing/pending_pin_of_undeleted_fork_is_released.py`, `fencing/pending_pin_after_old_wake.py`,
 `completes_a_pending_pin_before_each_acknowledged_use` and the three tests after it in `rules/pins.rs`.

@@ -39,7 +39,8 @@ The check also has false positives: [K373](k373-older-head-stops-deletes.md).
 | Check every remembered head | After a scan, each check would read all heads of the bucket |
 | Fail the check while a head is unreadable | One such head would block all deletes without any restore, as in [K312](k312-failing-reads-block-deletes.md) |
 
-**Limits.** These need a snapshot that the descriptor does not reveal. `leads/unreadable_heads_hide_restore.py` shows the first. The others follow from the code, and were not reproduced.
+**Limits.** These need a snapshot that the descriptor does not reveal. `leads/unreadable_heads_hide_restore.py` shows the first. The second follows from the code. An independent test of the second fix
+reproduced the third: `leads/head_scan_hides_restore_of_pin.py` and `leads/head_scan_hides_restore_of_fork.py`. It also measured 8.7 s instead of 2.7 s for a deletion while GETs of heads hang.
 
 - The check cannot read the heads that differ. The host then sees the same responses in two histories: a purge, an outage and a failing read of the head; or a purge, an outage
   with a restore and that failing read. Only blocking the deletes of the first would protect the second.

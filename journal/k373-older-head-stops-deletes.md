@@ -16,4 +16,7 @@ one head went back. In both, the DELETE would remove packs that the head referen
 | Require two older heads | A restore may undo a single purge |
 | Refuse only the DELETEs of that disk's packs | One head may be the only evidence for a restore that affects other deletes too |
 
+K327's second fix widened it: after a refused DELETE of packs, the head's version does not expire (`pack_owner_heads.rs`). An independent test showed that
+in 4 of 6 runs after 30 s, with `leads/rejected_delete_retains_head.py`. That fix stays, since it prevents a loss of data.
+
 **Tests.** `leads/partial_head_stops_deletes.py` and `leads/restored_head_stops_deletes.py` are expected failures.

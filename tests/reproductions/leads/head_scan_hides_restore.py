@@ -30,12 +30,17 @@ def run_test():
         require(pack_keys, "the sleep created no pack")
         has_heartbeat, has_crashed, is_restored = threading.Event(), threading.Event(), threading.Event()
 
+        first_delete_lock = threading.Lock()
+
         def handle_request(method, path, message):
             if is_restored.is_set():
                 return True
             if is_heartbeat(method, path) and has_heartbeat.is_set() and "--no-hold" not in sys.argv:
                 has_crashed.wait()
             elif "delete" in path and b"/packs/" in message:
+                if not first_delete_lock.acquire(blocking=False):
+                    has_crashed.wait()
+                    return False
                 if "--list" in sys.argv:
                     send_request(host, "GET", "/v1/disks")
                 else:
@@ -65,7 +70,7 @@ def run_test():
         os.rename(f"{data_directory}-backup", data_directory)
         is_restored.set()
         store = start_minio(cluster, store.url.removeprefix("http://"))
-        time.sleep(10)
+        time.sleep(15)
         missing_keys = pack_keys - set(list_objects(store, "wakedisk", "test/packs/"))
         is_restore_reported = "restored to an earlier" in read_log(host)
         kill_process(host)

@@ -1,0 +1,93 @@
+"""K327: like head_scan_hides_restore.py, but the purged disk is a fork that has inherited the packs of its purged parent.
+With --control, there are 10 other disks instead of 500. With --list, a client lists the disks while the DELETE is in flight. Needs `minio` on PATH.
+"""
+
+from minio_support import *
+
+ENVIRONMENT = {"AWS_ACCESS_KEY_ID": "script"}
+BASE_NAME = "template"  # Sorts after the fork, so that `gc` reaches the fork first.
+BLOCKS = range(8)
+DELETE_LATENCY_SECONDS = 0.5
+
+
+def is_heartbeat(method, path):
+    return method == "PUT" and path.endswith("/descriptor")
+
+
+def run_test():
+    with Cluster() as cluster:
+        store, data_directory = start_minio(cluster), f"{cluster.directory}/data"
+        proxy = Proxy(store.url)
+        host = cluster.start_host("host", proxy, environment=ENVIRONMENT)
+        peer = cluster.start_host("peer", store, "--gc-rate=0", environment=ENVIRONMENT)
+        flush_blocks(NbdClient(wake_disk(host, BASE_NAME, MIB)), BLOCKS)
+        send_request(host, "POST", f"/v1/disks/{BASE_NAME}/sleep", {})
+        for arguments in (["create", "disk", "--from", BASE_NAME], ["delete", BASE_NAME, "--purge"], ["gc"], ["gc"]):
+            require(run_command(host, *arguments)[0] == 0, f"{arguments} failed")
+        for index in range(10 if IS_CONTROL else 500):
+            send_request(peer, "PUT", f"/v1/disks/other{index}", {"size": MIB})
+        pack_keys = set(list_objects(store, "wakedisk", "test/packs/"))
+        require(pack_keys, "the sleep created no pack")
+        has_heartbeat, has_crashed, is_restored = threading.Event(), threading.Event(), threading.Event()
+
+        first_delete_lock = threading.Lock()
+
+        def handle_request(method, path, message):
+            if is_restored.is_set():
+                return True
+            if is_heartbeat(method, path) and has_heartbeat.is_set() and "--no-hold" not in sys.argv:
+                has_crashed.wait()
+            elif "delete" in path and b"/packs/" in message:
+                if not first_delete_lock.acquire(blocking=False):
+                    has_crashed.wait()
+                    return False
+                if "--list" in sys.argv:
+                    send_request(host, "GET", "/v1/disks")
+                else:
+                    time.sleep(DELETE_LATENCY_SECONDS)
+                store.kill()
+                has_crashed.set()
+            return not has_crashed.is_set()
+
+        def record_heartbeat(method, path, _):
+            if is_heartbeat(method, path):
+                has_heartbeat.set()
+            return True
+
+        time.sleep(3)
+        proxy.handle_request, proxy.handle_response = handle_request, record_heartbeat
+        require(has_heartbeat.wait(10), "the host sent no heartbeat")
+        store.send_signal(signal.SIGSTOP)
+        shutil.copytree(data_directory, f"{data_directory}-backup")
+        store.send_signal(signal.SIGCONT)
+        send_request(peer, "POST", "/v1/disks/disk/purge", {})
+        kill_process(peer)
+        threading.Thread(target=run_command, args=(host, "gc"), daemon=True).start()
+        require(has_crashed.wait(15), "the host sent no DELETE of a pack")
+        store.wait()
+        time.sleep(4)
+        shutil.rmtree(data_directory)
+        os.rename(f"{data_directory}-backup", data_directory)
+        is_restored.set()
+        store = start_minio(cluster, store.url.removeprefix("http://"))
+        time.sleep(15)
+        missing_keys = pack_keys - set(list_objects(store, "wakedisk", "test/packs/"))
+        is_restore_reported = "restored to an earlier" in read_log(host)
+        kill_process(host)
+        reader = cluster.start_host("reader", store, environment=ENVIRONMENT)
+        if missing_keys:
+            try:
+                outcome = list_lost_blocks(
+                    NbdClient(wake_disk(reader, "disk", force=True, timeout=20), timeout=20), BLOCKS
+                )
+            except (OSError, ApiError) as error:
+                outcome = error
+            return (
+                True,
+                f"the host deleted {len(missing_keys)} packs of the restored disk; {is_restore_reported=}; read: {outcome}",
+            )
+        require(not list_lost_blocks(NbdClient(wake_disk(reader, "disk")), BLOCKS), "the disk has wrong data")
+        return False, f"the restored disk has all its packs; {is_restore_reported=}"
+
+
+run_main(run_test)
