@@ -14,3 +14,6 @@ directory. `SocketFile::bind` and `KernelDevice::find` now return the error numb
 accepted: a shortage at that step still ends its guest, as does any shortage of over 60 s. No test searches for a block device during a shortage.
 
 **Tests.** `resumption_waits_for_a_descriptor_for_the_socket`, `upgrade/cold_reads_during_resumption.py`.
+
+**Open.** An independent test of the fix showed the block device's case, with `guests/descriptor_shortage_ends_block_device.py`. The device stayed connected, and a read still
+hung 20 s after `sleep --discard-unflushed`. The step that failed there precedes any connection to the kernel, so it could be repeated.

@@ -39,7 +39,7 @@ def run_test():
                 return f"{result.kind}+ended"
 
         results = list(pool.map(force_wake, range(20)))
-        return set(results) != {"woken"}, f"{dict((result, results.count(result)) for result in results)}"
+        return set(results) != {"woken"}, str({result: results.count(result) for result in results})
 
 
 run_main(run_test)

@@ -22,7 +22,9 @@ def check_drain(is_control):
         host.start_process(binary=binary)
         exit_status, output = upgraded_host.run_command("drain", "drained", "--discard-unflushed")
         if exit_status != 0 and "unknown query parameter" in output:
-            return False, f"the drain was refused (K351): {output}"
+            # The refusal of K351. Its documented workaround must end the attachment instead.
+            require_condition(upgraded_host.run_command("drain", "drained")[0] == 0, "the plain drain failed")
+            exit_status, output = upgraded_host.run_command("sleep", "disk", "--discard-unflushed")
         require_condition(exit_status == 0, f"the drain failed: {output}")
         time.sleep(15)
         state = upgraded_host.require_response("GET", "/v1/disks/disk")["state"]
