@@ -24,8 +24,13 @@ def check_drain(is_control):
         if exit_status != 0 and "unknown query parameter" in output:
             # The refusal of K351. Its documented workaround must end the attachment instead.
             require_condition(upgraded_host.run_command("drain", "drained")[0] == 0, "the plain drain failed")
-            exit_status, output = upgraded_host.run_command("sleep", "disk", "--discard-unflushed")
-        require_condition(exit_status == 0, f"the drain failed: {output}")
+            # The sleep fails until the earlier process has been taken over.
+            is_asleep = wait_until(
+                lambda: upgraded_host.run_command("sleep", "disk", "--discard-unflushed")[0] == 0, 60, 1
+            )
+            require_condition(is_asleep, "the sleep failed for 60 s")
+        else:
+            require_condition(exit_status == 0, f"the drain failed: {output}")
         time.sleep(15)
         state = upgraded_host.require_response("GET", "/v1/disks/disk")["state"]
         status, body = upgraded_host.send_request("PUT", "/v1/disks/disk/snapshots/first")
