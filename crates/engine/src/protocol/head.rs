@@ -476,9 +476,11 @@ pub(crate) enum Release {
 }
 
 /// Rule `ReadHeadBeforePins`. A snapshot that was marked only after its pins were listed stays, and so does
-/// the previous manifest of a later compaction.
+/// the previous manifest of a later compaction. A named one stays too: a replaced holder's `head` can be older than
+/// the version in which the collector saw the mark.
 pub(crate) fn release_snapshots(head: &mut Head, releases: &BTreeMap<SnapshotId, Release>) {
-    head.snapshots.retain(|snapshot| releases.get(&snapshot.id) != Some(&Release::MarkedSnapshot));
+    head.snapshots
+        .retain(|snapshot| snapshot.name.is_some() || releases.get(&snapshot.id) != Some(&Release::MarkedSnapshot));
     for snapshot in &mut head.snapshots {
         if let Some(Release::PreviousManifest(released)) = releases.get(&snapshot.id) {
             snapshot.previous_manifest.take_if(|manifest| manifest == released);

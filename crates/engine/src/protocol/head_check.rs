@@ -176,6 +176,13 @@ mod tests {
     const RESUME: Edit = |head| wake_disk(head, get_holder(2), Attachment { wake_nonce: 2, ..get_attachment(1) });
 
     #[test]
+    fn release_keeps_a_snapshot_that_only_a_later_version_has_marked() {
+        let mut head = create_awake_head();
+        release_snapshots(&mut head, &[1, 2].map(|id: u128| (id.into(), Release::MarkedSnapshot)).into());
+        assert_eq!(head.snapshots, create_awake_head().snapshots[..1]);
+    }
+
+    #[test]
     fn accepts_each_transition() {
         let cases: &[(Edit, Edit)] = &[
             (AWAKE, |head| publish_checkpoint(head, 6, get_manifest(6), PackPosition::default())),
@@ -260,11 +267,7 @@ mod tests {
             (AWAKE, |head| head.size = 512, "only a restore reduces size"),
             (AWAKE, |head| head.watermark.sequence -= 1, "watermark never falls"),
             (AWAKE, |head| head.watermark.epoch += 1, "NumberDeltaAboveWatermark"),
-            (
-                AWAKE,
-                |head| release_snapshots(head, &[(1.into(), Release::MarkedSnapshot)].into()),
-                "ReadHeadBeforePins",
-            ),
+            (AWAKE, |head| head.snapshots.retain(|snapshot| snapshot.id != 1.into()), "ReadHeadBeforePins"),
             (AWAKE, |head| head.snapshots[0].manifest = get_manifest(6), "RetainPreviousManifests"),
             (AWAKE, |head| head.snapshots[0].generation += 1, "a snapshot is immutable"),
             (AWAKE, |head| head.snapshots[1].name = "other".parse().ok(), "a snapshot's name is only removed"),
