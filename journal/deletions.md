@@ -1,7 +1,7 @@
 # What justifies each DELETE
 
-[K24](k24-stale-head-and-shortcut.md), [K25](k25-shared-inventory.md), [K26](k26-holder-deletes-seals.md) and
-[K34](k34-corrupted-listing-of-pins.md) were one mistake: a delete relied on a read that was stale, corrupted or another's.
+[K24](bugs/k24-stale-head-and-shortcut.md), [K25](bugs/k25-shared-inventory.md), [K26](bugs/k26-holder-deletes-seals.md) and
+[K34](bugs/k34-corrupted-listing-of-pins.md) were one mistake: a delete relied on a read that was stale, corrupted or another's.
 This is every delete of the engine. A delete can arrive at any later time, so its reason must hold for ever.
 
 A listing that only **proposes** keys needs no confirmation: each key is judged by itself, so a wrong one is absent or garbage too.
@@ -26,7 +26,7 @@ Dropping a root is no DELETE, but makes packs garbage. The holder applies such a
 | Root | Reads | Why they suffice |
 |---|---|---|
 | A marked snapshot | A version with the mark, then a confirmed listing without a needed pin | The mark is permanent, and a later pin's confirmation sees it |
-| A snapshot's previous manifest | A version with that manifest, then such a listing | A later pin's confirmation sees the new manifest. The edit [names the manifest](k113-delayed-release.md) |
+| A snapshot's previous manifest | A version with that manifest, then such a listing | A later pin's confirmation sees the new manifest. The edit [names the manifest](bugs/k113-delayed-release.md) |
 
 ## Pins
 
@@ -46,7 +46,7 @@ Dropping a root is no DELETE, but makes packs garbage. The holder applies such a
 | A slot of a dropped lane group | Two such swaps, of which the first has the group or a newer one | A group never returns |
 | A superseded checkpoint table | Such a swap that names another table | Table numbers are not reused |
 | The slots, tables and marker of a recovered log | Its `Recovered` descriptor, then the heads of its damaged disks. A listing proposes | That state is final and names the seals, and no head names the log again. An unreadable head keeps the slots |
-| Its slots in a log store | The same, and a [witness](k06-gc-in-a-copy.md) | Each lane first gets a seal, and a small object goes only if its header shows a commit |
+| Its slots in a log store | The same, and a [witness](bugs/k06-gc-in-a-copy.md) | Each lane first gets a seal, and a small object goes only if its header shows a commit |
 
 Cordon markers are deleted on request, and probe objects have random keys.
 

@@ -77,7 +77,7 @@ A later audit found two rules that accept more than they need to:
   That is still one point in the write order, but the rule that only a flush cuts a generation is not checked there.
 - A call that timed out or never ended explains every later error on its disk. The report now counts the errors that
   depend on a failed or unfinished call from before the wake: 7 of 4,837 in G and 4 of 4,394 in H. In all 11 histories,
-  another machine's forced wake had no response yet when the guest's wake returned. [K138](k138-old-calls-excuse-errors.md) bounds this rule.
+  another machine's forced wake had no response yet when the guest's wake returned. [K138](bugs/k138-old-calls-excuse-errors.md) bounds this rule.
 
 ## Does it find bugs?
 
@@ -443,7 +443,7 @@ acknowledged flushes and 32,778 zombie flushes. The network also had three parti
 destroyed, and one lost power. It contained the witness bug.
 
 In that round an operator took 55 s of the 90 s that it may take after the last fault, mostly in timeouts of requests to
-the destroyed machine. Operators then used only their own host once the faults had stopped, until [K137](k137-operators-avoid-forwarding.md).
+the destroyed machine. Operators then used only their own host once the faults had stopped, until [K137](bugs/k137-operators-avoid-forwarding.md).
 
 Rounds 6 and 7 ran for 360 s with the same seeds. Each also had five partitions of the network, three destroyed machines, two
 power losses, 25 s of packet loss and a clock that was 3 days ahead for a minute. Round 7 added 73 pauses of 14 s, and a campaign
@@ -464,10 +464,10 @@ Round 7 had 76 raced takeovers, of which 24 woke within a second, 96 upgrades in
   rate, round 7 alone does not show that it is fixed.
 - **Two disks showed a generation that no flush had cut (fast store and `rollback`); the check was wrong.** An upgrade in place
   publishes the completed writes, and both hosts were lost or cut off before the guest's next flush. The check now allows a cut
-  [during an upgrade](k136-upgrade-exemption.md). Both records then had no violation.
+  [during an upgrade](bugs/k136-upgrade-exemption.md). Both records then had no violation.
 - **Two suspensions seemed to have been ended by a normal wake (`--no-lease`); the check was wrong.** The logs show that both
   disks were resumed, and that another host woke them 2 s later, during a partition and before their guests had reconnected.
-  The check cannot see a resumption that no guest used, so guests [now reconnect earlier](k138-old-calls-excuse-errors.md).
+  The check cannot see a resumption that no guest used, so guests [now reconnect earlier](bugs/k138-old-calls-excuse-errors.md).
 
 Block devices ran in a QEMU guest with 3 hosts, 9 guests and 15 disks. A run at fd511f8 hung. The suspected cause is that the
 campaign opened and closed devices on its runtime's threads, which can block until a host starts again. It no longer does, and

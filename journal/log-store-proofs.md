@@ -57,7 +57,7 @@ violation.
 
 ## The tests without their rules
 
-After [K2](k02-silent-zone-hides-loss.md), which also lifted the limit above, each rule was removed from the engine
+After [K2](bugs/k02-silent-zone-hides-loss.md), which also lifted the limit above, each rule was removed from the engine
 behind an environment variable. The tests of all seven failed: `ReadDescriptorWithoutLease`, `CheckStoreIdentity`,
 `ReadEveryAnsweringStore`, `ReadMisroutedSlots`, `CheckPublishedEnds`, `CheckWitnessedEnds` and `CheckSealsAfterLease`. So
 did those of `SealLanesInEveryStore`, `ValidateZonalWrite`, `CheckMarkersAfterLease`, `SealZonalQuorum`,
@@ -68,7 +68,7 @@ did those of `SealLanesInEveryStore`, `ValidateZonalWrite`, `CheckMarkersAfterLe
 | `WaitForHeartbeatLease` | Its flush came before the end of the commit lease | The rule now names `recovers_a_flush_that_replaced_a_deleted_seal`, which fails |
 | `SweepOnlyDroppedGroups` | The recoverer had replaced the deleted seals by the time of the comparison | The test also compares them at once |
 
-The simulator had a fault for [K26](k26-holder-deletes-seals.md), but with the fix removed none of 2,500 seeds found it.
+The simulator had a fault for [K26](bugs/k26-holder-deletes-seals.md), but with the fix removed none of 2,500 seeds found it.
 The fault dropped listings, so their retry rarely came between the seals and the heartbeat's response, and it dropped the
 recoverer's too. It now holds only the holder's listings, and releases them once the takeover has begun. Five of 1,500
 seeds then report the deleted seal.

@@ -3,7 +3,7 @@
 ## Problem
 
 The upload pipeline was tuned on a loopback device, which has no delay, no jitter and an exact rate. These runs repeat
-three [scenarios](../docs/bench.md#scenarios) between machines.
+three [scenarios](../docs/internals/bench.md#scenarios) between machines.
 
 ## Method
 

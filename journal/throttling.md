@@ -114,7 +114,7 @@ hid the excess; the run of 503s that followed drove it to 11 within a second, an
 | Half-life 15 to 45 s, rising with the factor | 339-398 (12) | Unfair: one of two hosts got 1.35 shares |
 | Half-life 30 s, increase by the squared fraction (chosen) | 349-375 in ten of 12; 463 and 537 | |
 
-[K269](k269-throttle-recovers-within-its-cycle.md) explains such outliers.
+[K269](bugs/k269-throttle-recovers-within-its-cycle.md) explains such outliers.
 
 ### Limits
 

@@ -4,8 +4,8 @@
 
 On the standard store a flush takes about 58 ms, and hedging has little left to gain: the fastest of four PUTs of 20 to
 200 ms averages 56. A zonal bucket answers in about 6 ms, but can be destroyed together with the host. The goal was to keep
-all five promises when a host and any one zone are lost. [Log stores](../docs/log-stores.md) describes the result. [K2](k02-silent-zone-hides-loss.md) and
-[K3](k03-misrouted-copies.md) later reversed the first two choices below.
+all five promises when a host and any one zone are lost. [Log stores](../docs/log-stores.md) describes the result. [K2](bugs/k02-silent-zone-hides-loss.md) and
+[K3](bugs/k03-misrouted-copies.md) later reversed the first two choices below.
 
 ## Options
 

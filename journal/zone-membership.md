@@ -1,6 +1,6 @@
 # Which log stores belong to a lane group
 
-Since [K2](k02-silent-zone-hides-loss.md), a group always has three members, and every failure hurries checkpoints.
+Since [K2](bugs/k02-silent-zone-hides-loss.md), a group always has three members, and every failure hurries checkpoints.
 
 ## Problem
 

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Runs the reproduction scripts of manifest.txt. Those of open bugs are expected to fail. See docs/testing.md."""
+"""Runs the reproduction scripts of manifest.txt. Those of open bugs are expected to fail. See docs/internals/testing.md."""
 
 import argparse
 import os

@@ -1,4 +1,4 @@
-//! The objects that wakedisk stores, and their encodings. `docs/formats.md` is the specification.
+//! The objects that wakedisk stores, and their encodings. `docs/internals/formats.md` is the specification.
 //!
 //! The public types are what the engine works with. `schema` maps each to its protobuf message, `invariants` checks it
 //! on writing and on reading, and `format1` reads what release 0.1.0 stored.

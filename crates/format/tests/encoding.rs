@@ -1,4 +1,4 @@
-//! The encodings against `docs/formats.md`. The engine's `compatibility` tests read a whole bucket of each format.
+//! The encodings against `docs/internals/formats.md`. The engine's `compatibility` tests read a whole bucket of each format.
 
 use std::fmt::Debug;
 use std::panic::{AssertUnwindSafe, catch_unwind};

@@ -1,4 +1,4 @@
-//! Fuzz targets for the parsers of guest, client and stored input. See `docs/testing.md`.
+//! Fuzz targets for the parsers of guest, client and stored input. See `docs/internals/testing.md`.
 
 mod import;
 mod keys;

@@ -1,4 +1,4 @@
-//! Exhaustive stateright models of the wakedisk protocol. See `docs/model.md`.
+//! Exhaustive stateright models of the wakedisk protocol. See `docs/internals/model.md`.
 //!
 //! Each model has a `Rule` enum and a `removed_rule` field. The tests check that the properties hold with all rules,
 //! and that removing any one rule produces a counterexample.

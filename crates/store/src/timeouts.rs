@@ -1,4 +1,4 @@
-//! Chooses how long a request may go without progress. See `journal/k200-slow-uploads-time-out.md`.
+//! Chooses how long a request may go without progress. See `journal/bugs/k200-slow-uploads-time-out.md`.
 
 use std::time::Duration;
 

@@ -1,6 +1,6 @@
 """A purge without a `wakedisk-deadline` header that a proxy delays beyond its client's timeout destroys a later disk.
 
-Default settings. With --control, the request has a deadline. journal/k04-foreign-deadline.md shows why a host cannot refuse it.
+Default settings. With --control, the request has a deadline. journal/bugs/k04-foreign-deadline.md shows why a host cannot refuse it.
 """
 
 from store_support import *

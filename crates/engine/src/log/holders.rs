@@ -1,4 +1,4 @@
-//! Numbers the holders of a log, and tracks what their heads are known to have. See `journal/k80-torn-backup.md`.
+//! Numbers the holders of a log, and tracks what their heads are known to have. See `journal/bugs/k80-torn-backup.md`.
 
 use rustc_hash::FxHashMap;
 use wakedisk_format::{DiskId, Head, HeadGenerations, RecordId};

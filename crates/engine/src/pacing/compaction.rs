@@ -1,5 +1,5 @@
 //! Measures how far compaction lags behind the writes of awake disks. The upload scheduler raises compaction's share of
-//! the link with that lag, until it frees bytes as fast as guests add them. See `journal/k20-compaction-lags.md`.
+//! the link with that lag, until it frees bytes as fast as guests add them. See `journal/bugs/k20-compaction-lags.md`.
 
 use std::sync::Arc;
 

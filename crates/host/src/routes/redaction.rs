@@ -13,7 +13,7 @@ use crate::tokens::Principal;
 
 /// The fields that can quote a failure of the host, which need not concern the caller's disk.
 const DIAGNOSTIC_FIELDS: [&str; 5] = ["message", "error", "stall_reason", "failure", "cause"];
-/// The first segments of the keys that have a disk's name or id. A test checks them against `docs/formats.md`.
+/// The first segments of the keys that have a disk's name or id. A test checks them against `docs/internals/formats.md`.
 const DISK_KEY_KINDS: [&str; 5] = ["heads", "packs", "pins", "snapshots", "undeletes"];
 
 fn redact_keys(text: &str, name_prefix: &str) -> String {
@@ -82,7 +82,7 @@ fn redacts_foreign_keys_but_neither_own_heads_nor_labels() {
 #[test]
 fn redacts_every_documented_key_of_a_disk() {
     const HOST_KEY_KINDS: [&str; 5] = ["cordons/", "hosts/", "logs/", "probes/", "takeovers/"];
-    let specification = include_str!("../../../../docs/formats.md");
+    let specification = include_str!("../../../../docs/internals/formats.md");
     let section = specification.split("\n## ").find(|section| section.starts_with("Keys\n")).unwrap();
     let patterns: Vec<_> = section.lines().filter_map(|line| line.strip_prefix("| `")?.split('`').next()).collect();
     assert!(patterns.iter().any(|pattern| pattern.starts_with("heads/")), "patterns={patterns:?}");

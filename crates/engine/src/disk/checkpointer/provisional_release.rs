@@ -1,7 +1,7 @@
 //! Releases a disk to a conditional forced wake, so that only the wake's own swap ends the guest.
 //!
 //! The holder pauses the disk and leaves the head as a takeover would, so other operations ask it whether it can
-//! re-attach the disk. It does that unless the wake has taken the head in time. See `journal/k10-refused-wake-ends-guest.md`.
+//! re-attach the disk. It does that unless the wake has taken the head in time. See `journal/bugs/k10-refused-wake-ends-guest.md`.
 
 use std::time::Duration;
 

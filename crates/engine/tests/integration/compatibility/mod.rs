@@ -128,7 +128,7 @@ async fn recovers_a_stored_zonal_log_without_any_one_zone() {
     }
 }
 
-/// Returns the codec of each section in `bytes`, using only the layout in `docs/formats.md`.
+/// Returns the codec of each section in `bytes`, using only the layout in `docs/internals/formats.md`.
 fn list_codecs(mut bytes: &[u8]) -> Vec<&'static str> {
     let mut codecs = Vec::new();
     while !bytes.is_empty() {

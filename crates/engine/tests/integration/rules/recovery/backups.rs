@@ -222,7 +222,7 @@ async fn conflict_with_a_head_that_has_the_new_holder_does_not_release_it() {
     assert!(head.holder.is_some() && !read_descriptor(&scenario).is_head_outdated(&head));
 }
 
-/// The proof in `journal/k80-torn-backup.md`. The same seeds give both histories the same ids and nonces.
+/// The proof in `journal/bugs/k80-torn-backup.md`. The same seeds give both histories the same ids and nonces.
 #[tokio::test(start_paused = true)]
 async fn copy_that_reads_the_slots_last_equals_the_bucket_of_an_unacknowledged_flush() {
     let mut buckets = Vec::new();

@@ -3,7 +3,7 @@
 **Found by** `retries_drain_after_the_write_limit_drops_during_gc`, whose p99 became 1,748 ms (limit 900) when the larger
 objects of [K18](k18-damaged-header-blocks-other-disks.md) shifted its random latencies.
 
-**Cause.** This is the remainder of [a sudden limit](throttling.md#a-sudden-limit). A trace of every request showed:
+**Cause.** This is the remainder of [a sudden limit](../throttling.md#a-sudden-limit). A trace of every request showed:
 
 1. The throttle factor stayed near its maximum of 10, nearly all of it transient. Only requests accepted outside a run of 503s
    earned a lasting increase, and the run hardly paused.

@@ -10,7 +10,7 @@ that a tombstone has no pack left for its successor, and that a name has no newe
 enough, since a faulty proxy can corrupt both alike. A changed key names no object, so a GET also checks each listed pin, the
 one listed pack, and each malformed key among incarnations. After four equal contradictions the operation fails.
 
-A key that every listing omits stays undetectable. The other listings only [propose keys](deletions.md), or list [lanes](k34-corrupted-lane-listing.md). That missed [K140](k140-corrupted-listing-of-heads.md).
+A key that every listing omits stays undetectable. The other listings only [propose keys](../deletions.md), or list [lanes](k34-corrupted-lane-listing.md). That missed [K140](k140-corrupted-listing-of-heads.md).
 
 **Cost.** Two concurrent LISTs instead of one, also in `create` and for a reused name, and a GET for each listed pin.
 

@@ -5,7 +5,7 @@ Fixed. An independent test of token scopes found it. While the store failed a re
 
 **Cause.** Redaction has a list of the kinds of key that name a disk. `undeletes/` was added to the layout, but not to that list.
 
-**Fix.** The list has it, and a test applies the redaction to every row of the key table in `docs/formats.md`. A new kind fails that test
+**Fix.** The list has it, and a test applies the redaction to every row of the key table in `docs/internals/formats.md`. A new kind fails that test
 until it is redacted or declared to concern hosts only, as `cordons/`, `hosts/`, `logs/`, `probes/` and `takeovers/` do. Redacting every word
 with a slash was rejected, since it would also remove the URLs and paths that errors need.
 

@@ -1,11 +1,11 @@
 # K138: an old call excused every later error on its disk
 
-Found by an audit of the [campaign's check](fault-campaign.md). The same calls excused a suspension that was not resumed, and
+Found by an audit of the [campaign's check](../fault-campaign.md). The same calls excused a suspension that was not resumed, and
 disabled the checks of later sleeps and kills.
 
 **Cause.** The rule predates request deadlines: a call that timed out or never ended could take effect at any time.
 
-**Fix.** The check now follows [the promise](../docs/cli.md#timeouts):
+**Fix.** The check now follows [the promise](../../docs/cli.md#timeouts):
 
 | Call | Explains nothing in a session |
 |---|---|

@@ -1,6 +1,6 @@
 # K23: a chain of short-lived forks keeps its overwritten data
 
-**Open. Found by** the [measurements of space](space.md). Each fork overwrites a quarter of the disk, lives for 2 s, and is purged once
+**Open. Found by** the [measurements of space](../space.md). Each fork overwrites a quarter of the disk, lives for 2 s, and is purged once
 it has a fork. `leads/fork_chain_keeps_garbage.py` measured 8.8 times the disk's size after 40 forks.
 
 **Cause.** Random overwrites empty no pack, so only compaction frees space. The transfer of the parent's packs, the merge and the copy

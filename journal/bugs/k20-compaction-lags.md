@@ -1,6 +1,6 @@
 # K20: compaction lagged on a full link, and the bucket kept growing
 
-**Found by** the `long-storm` scenario ([overload.md](overload.md)): at 5,000 flushes/s on 1 Gbit/s, the bucket grew by 200 MiB a minute.
+**Found by** the `long-storm` scenario ([overload.md](../overload.md)): at 5,000 flushes/s on 1 Gbit/s, the bucket grew by 200 MiB a minute.
 
 **Cause.** Compaction had a fixed share of a scarce link, 5% of an overloaded one, and a quarter of the weight of the packs that add garbage.
 Nothing related that share to the garbage. Deletion had two limits of the same kind: `--gc-rate`, whatever the rate of new objects, and rounds

@@ -20,7 +20,7 @@ it finds keeps its claim. A head that names the log later is `damaged` ([K256](k
 the disks that it found, and searches again only once the log holds none of them.
 
 Hosts of 0.3.0 ignore K256's field. Steps 1 and 2 protect them too, unless the third store has also lost the flush
-[without a trace](../docs/log-stores.md#what-cannot-be-detected) and the head is missing.
+[without a trace](../../docs/log-stores.md#what-cannot-be-detected) and the head is missing.
 
 | Rejected | Reason |
 |---|---|

@@ -6,7 +6,7 @@ Neither bug was released.
 **K113.** The test delayed that pass's listing of pins by 3 s, and a fork gave EIO for good. A release did not say which previous
 manifest had been seen without a pin. That was safe only while one task both compacted and released. The delayed pass cleared
 the previous manifest of the next compaction, which a new fork used. A release now names the manifest, as it always did in the
-model `forks`, and the pass drops only marked snapshots. The [audit of deletes](deletions.md) had left out the dropping of roots.
+model `forks`, and the pass drops only marked snapshots. The [audit of deletes](../deletions.md) had left out the dropping of roots.
 
 **K114.** The pass asked each awake disk for its head, and so waited for any stalled checkpoint. It now reads the head from the
 store, and waits at most 20 s for an edit that is due. It then reports the disk as skipped.
