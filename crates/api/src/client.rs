@@ -407,7 +407,7 @@ impl Client {
             );
             return ApiError::new(ErrorKind::UnknownRoute, message);
         }
-        error
+        error.infer_reason()
     }
 
     /// A probe precedes every request that has effects, so a host that would ignore the binding never receives one.

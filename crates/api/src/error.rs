@@ -21,6 +21,10 @@ pub enum ErrorKind {
     HeldElsewhere,
     /// The state of the disk or host does not allow the request.
     Conflict,
+    /// A process has the disk open. Retry after it has closed the disk.
+    Busy,
+    /// The request can destroy data, and has neither a precondition nor a deadline. It did not run.
+    PreconditionRequired,
     /// The disk's content is not the wake's `if_content_version`.
     ContentChanged,
     /// The host lost the disk to another host.
@@ -57,9 +61,11 @@ impl ErrorKind {
             Self::AlreadyExists
             | Self::HeldElsewhere
             | Self::Conflict
+            | Self::Busy
             | Self::ContentChanged
             | Self::Fenced
             | Self::UnflushedWrites => 409,
+            Self::PreconditionRequired => 428,
             Self::Damaged | Self::Internal => 500,
             Self::UnsupportedFormat => 501,
             Self::HostUnreachable | Self::PeerRefused | Self::Store => 502,
@@ -69,20 +75,103 @@ impl ErrorKind {
     }
 }
 
+/// Refines an [`ErrorKind`] where one host's reaction to another's error depends on the cause. The request did not run.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ErrorReason {
+    /// The request names a process that has handed its disks to the receiver in an upgrade.
+    ProcessUpgraded,
+    /// Like `process_upgraded`, while that process is alive and may still serve guests.
+    HandoverRunning,
+    /// The request names an earlier process at the receiver's URL.
+    ProcessReplaced,
+    /// A reason that this client does not know.
+    #[serde(other)]
+    Unknown,
+}
+
+impl ErrorReason {
+    /// Returns whether a successor has taken over, or is taking over, the disks of the process that the request named.
+    pub fn is_upgrade(self) -> bool {
+        matches!(self, Self::ProcessUpgraded | Self::HandoverRunning)
+    }
+}
+
+// Release 0.4.0 has no `reason`, and both sends and matches these texts instead.
+const UPGRADE_SUFFIX: &str = "has moved its disks to a new process in an upgrade";
+const HANDOVER_PREFIX: &str = "a hand-over is running: ";
+const REPLACEMENT_PREFIX: &str = "the process that listened at ";
+
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema, thiserror::Error)]
 #[error("{message}")]
 pub struct ApiError {
     pub kind: ErrorKind,
     /// Names the cause, for people. Programs use `kind`.
     pub message: String,
+    /// For other hosts. Clients need only `kind`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reason: Option<ErrorReason>,
 }
 
 impl ApiError {
     pub fn new(kind: ErrorKind, message: impl Into<String>) -> Self {
-        Self { kind, message: message.into() }
+        Self { kind, message: message.into(), reason: None }
     }
 
     pub fn invalid_argument(message: impl Into<String>) -> Self {
         Self::new(ErrorKind::InvalidArgument, message)
+    }
+
+    pub fn with_reason(self, reason: ErrorReason) -> Self {
+        Self { reason: Some(reason), ..self }
+    }
+
+    pub fn from_upgraded_process(host_name: &str) -> Self {
+        Self::new(ErrorKind::HeldElsewhere, format!("host {host_name} {UPGRADE_SUFFIX}"))
+            .with_reason(ErrorReason::ProcessUpgraded)
+    }
+
+    pub fn from_running_handover(host_name: &str) -> Self {
+        Self::new(ErrorKind::HeldElsewhere, format!("{HANDOVER_PREFIX}host {host_name} {UPGRADE_SUFFIX}"))
+            .with_reason(ErrorReason::HandoverRunning)
+    }
+
+    pub fn from_replaced_process(api_url: &str) -> Self {
+        Self::new(ErrorKind::HostUnreachable, format!("{REPLACEMENT_PREFIX}{api_url} has been replaced"))
+            .with_reason(ErrorReason::ProcessReplaced)
+    }
+
+    /// See [`ErrorReason::is_upgrade`].
+    pub fn is_upgrade_refusal(&self) -> bool {
+        self.reason.is_some_and(ErrorReason::is_upgrade)
+    }
+
+    /// Derives a missing `reason` from `message`.
+    pub(crate) fn infer_reason(self) -> Self {
+        let inferred = match self.kind {
+            ErrorKind::HeldElsewhere if self.message.ends_with(UPGRADE_SUFFIX) => {
+                let is_running = self.message.starts_with(HANDOVER_PREFIX);
+                Some(if is_running { ErrorReason::HandoverRunning } else { ErrorReason::ProcessUpgraded })
+            }
+            ErrorKind::HostUnreachable if self.message.starts_with(REPLACEMENT_PREFIX) => {
+                Some(ErrorReason::ProcessReplaced)
+            }
+            _ => None,
+        };
+        Self { reason: self.reason.or(inferred), ..self }
+    }
+}
+
+#[test]
+fn exchanges_reasons_with_a_host_that_knows_only_their_messages() {
+    let upgraded = "host a has moved its disks to a new process in an upgrade";
+    for (error, kind, message) in [
+        (ApiError::from_upgraded_process("a"), "held_elsewhere", upgraded),
+        (ApiError::from_running_handover("a"), "held_elsewhere", &format!("a hand-over is running: {upgraded}")),
+        (ApiError::from_replaced_process("a"), "host_unreachable", "the process that listened at a has been replaced"),
+        (ApiError::invalid_argument(upgraded), "invalid_argument", upgraded),
+    ] {
+        let received: ApiError = serde_json::from_value(serde_json::json!({"kind": kind, "message": message})).unwrap();
+        assert_eq!(received.infer_reason(), error);
     }
 }

@@ -27,7 +27,7 @@ pub use deadline::{CLOCK_HEADER, DEADLINE_HEADER, HostTime};
 pub use deletion::*;
 pub use details::*;
 pub use dev_file::DevFile;
-pub use error::{ApiError, ErrorKind};
+pub use error::{ApiError, ErrorKind, ErrorReason};
 pub use lifecycle::*;
 pub use lost_log::*;
 pub use maintenance::*;

@@ -305,6 +305,9 @@ pub struct Host {
     pub awake_disk_count: u64,
     /// Why the host is stalled, incompatible or unreachable, bypasses its cache, cannot delete garbage, or cannot reload a file.
     pub error: Option<String>,
+    /// The reason of the probe's error. It is known only to the host that sent the probe.
+    #[serde(skip)]
+    pub reason: Option<crate::ErrorReason>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

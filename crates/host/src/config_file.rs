@@ -179,9 +179,9 @@ mod tests {
     fn flags_override_the_file_and_the_file_overrides_defaults() {
         let text = format!("{REQUIRED}cache-size = '2G'\ndisk-iops = 5_000\nname = 'file'\ntls-key = 'key.pem'");
         let settings = load_settings(&text, &["--name", "flag", "--tls-cert", "cert.pem"]).unwrap();
-        assert_eq!((settings.cache_size, settings.disk_iops.unwrap().get()), (2 << 30, 5000));
+        assert_eq!((settings.cache_size, settings.limits.disk_iops.unwrap().get()), (2 << 30, 5000));
         assert_eq!((settings.name.unwrap().as_str(), settings.socket_dir.to_str().unwrap()), ("flag", "run"));
-        assert_eq!(settings.max_awake_disks, 4096);
+        assert_eq!(settings.limits.max_awake_disks, 4096);
     }
 
     #[test]

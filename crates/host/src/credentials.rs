@@ -32,7 +32,7 @@ pub struct Credentials {
 
 impl Credentials {
     pub async fn load(settings: &Settings) -> anyhow::Result<Self> {
-        let (token_file, tls_files) = (read_text_file(&settings.token_file).await, TlsFiles::read(settings).await);
+        let (token_file, tls_files) = (read_text_file(&settings.api.token_file).await, TlsFiles::read(settings).await);
         let tokens = AcceptedTokens::from_table(load_tokens(settings, &token_file)?);
         let tls_config = tls_files.create_config(settings).await?;
         Ok(Self { tokens, tls_config, token_file, tls_files: Arc::new(tls_files.into()) })
@@ -83,8 +83,8 @@ impl Credentials {
     }
 
     async fn reload_tokens(&mut self, daemon: &Daemon, settings: &Settings) -> anyhow::Result<()> {
-        let token_file = read_text_file(&settings.token_file).await;
-        if let Some((path, text)) = settings.token_file.as_ref().zip(token_file.clone())
+        let token_file = read_text_file(&settings.api.token_file).await;
+        if let Some((path, text)) = settings.api.token_file.as_ref().zip(token_file.clone())
             && token_file != self.token_file
         {
             reload_token_file(&self.tokens, path, text).await.with_context(|| describe_token_file_error(path))?;
@@ -143,9 +143,9 @@ async fn find_problems(files: &TlsFiles, daemon: &Daemon) -> Problems {
     daemon.environment.run_blocking(move || files.find_problems(&api_url)).await
 }
 
-/// `token_file` is the content of `settings.token_file`.
+/// `token_file` is the content of `settings.api.token_file`.
 fn load_tokens(settings: &Settings, token_file: &Option<Result<String, String>>) -> anyhow::Result<TokenTable> {
-    let Some((path, text)) = settings.token_file.as_ref().zip(token_file.clone()) else {
+    let Some((path, text)) = settings.api.token_file.as_ref().zip(token_file.clone()) else {
         let token = read_token_variable()?.with_context(|| {
             format!("no API token: set {TOKEN_VARIABLE} or pass --token-file, with the same token on every host")
         })?;

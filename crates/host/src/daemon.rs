@@ -102,6 +102,7 @@ impl Daemon {
                 None => HostState::Healthy,
             },
             awake_disk_count: self.exports.get_awake_count() as u64,
+            reason: None,
             error: error
                 .or_else(|| self.engine.get_cache_error())
                 .or_else(|| self.engine.get_deletion_error())

@@ -6,32 +6,6 @@ use axum::{Extension, Json};
 use wakedisk_api::{ApiError, ErrorKind};
 use wakedisk_engine::{DiskName, EngineError, HolderInfo};
 
-/// Ends the message of [`describe_upgraded_process`]. Other hosts recognize it, so it must not change.
-const UPGRADE_REFUSAL_SUFFIX: &str = "has moved its disks to a new process in an upgrade";
-/// Starts the message of [`describe_running_handover`], and must not change either.
-const RUNNING_HANDOVER_PREFIX: &str = "a hand-over is running: ";
-
-/// Returns the error for a request to the process that this one has replaced in a hand-over.
-pub fn describe_upgraded_process(host_name: &str) -> ApiError {
-    ApiError::new(ErrorKind::HeldElsewhere, format!("host {host_name} {UPGRADE_REFUSAL_SUFFIX}"))
-}
-
-/// Returns whether `message` is that of [`describe_upgraded_process`]. The request did not run.
-pub fn is_upgrade_refusal(message: &str) -> bool {
-    message.ends_with(UPGRADE_REFUSAL_SUFFIX)
-}
-
-/// Like [`describe_upgraded_process`], while that process is alive and may still serve guests.
-pub fn describe_running_handover(host_name: &str) -> ApiError {
-    let ApiError { kind, message } = describe_upgraded_process(host_name);
-    ApiError::new(kind, format!("{RUNNING_HANDOVER_PREFIX}{message}"))
-}
-
-/// Returns whether `message` is that of [`describe_running_handover`].
-pub fn is_running_handover(message: &str) -> bool {
-    message.starts_with(RUNNING_HANDOVER_PREFIX) && is_upgrade_refusal(message)
-}
-
 pub type HostResult<T> = Result<T, HostError>;
 
 #[derive(Debug)]
@@ -61,11 +35,7 @@ impl HostError {
 
     /// Converts the `error` of a request to a host from the listing. The handler runs again if that host was upgraded.
     pub fn from_listed_host(error: ApiError) -> Self {
-        if error.kind == ErrorKind::HeldElsewhere && is_upgrade_refusal(&error.message) {
-            Self::HolderChanged(error)
-        } else {
-            Self::Other(error)
-        }
+        if error.is_upgrade_refusal() { Self::HolderChanged(error) } else { Self::Other(error) }
     }
 
     pub fn into_api_error(self) -> ApiError {

@@ -11,14 +11,14 @@ use futures::future::select_ok;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 use wakedisk_api::{
-    ApiError, Client, ClientOptions, ErrorKind, SleepQuery, Transport, is_cleartext_network_url, parse_api_url,
+    ApiError, Client, ClientOptions, ErrorKind, ErrorReason, SleepQuery, Transport, is_cleartext_network_url,
+    parse_api_url,
 };
 use wakedisk_engine::{
     AttachmentId, AttachmentProbe, ContentVersion, DiskName, EngineError, HostProbe, Peer, Peers, SleepOutcome,
 };
 
 use crate::config::DaemonConfig;
-use crate::error::{is_running_handover, is_upgrade_refusal};
 
 /// How long another host has to describe itself before it counts as unreachable.
 pub const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -37,11 +37,6 @@ const ATTACHMENT_PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 const FORWARDING_MARGIN: Duration = Duration::from_secs(5);
 /// Bounds the state kept for hosts that have left the cluster.
 pub const MAX_PEER_COUNT: usize = 4096;
-
-/// Returns the error for a request to an earlier process at this host's `api_url`.
-pub fn describe_replaced_process(api_url: &str) -> ApiError {
-    ApiError::new(ErrorKind::HostUnreachable, format!("the process that listened at {api_url} has been replaced"))
-}
 
 pub struct PeerClients {
     own_url: String,
@@ -90,7 +85,7 @@ impl PeerClients {
     /// Its requests can reach a host of another store, so they must have no effect.
     fn get_unbound_client(&self, api_url: &str) -> Result<Client, ApiError> {
         if api_url == self.own_url {
-            return Err(describe_replaced_process(api_url));
+            return Err(ApiError::from_replaced_process(api_url));
         }
         if !self.is_cleartext_allowed && is_cleartext_network_url(api_url) {
             let message = format!("the host at {api_url} has no TLS, and this host has no --allow-cleartext-tokens");
@@ -218,12 +213,12 @@ impl Peers for PeerClients {
         expected_version: Option<ContentVersion>,
     ) -> Result<SleepOutcome, EngineError> {
         let is_conditional = expected_version.is_some();
-        let Err(ApiError { kind, message }) = self.send_sleep(peer, name, attachment_id, expected_version).await else {
+        let Err(error) = self.send_sleep(peer, name, attachment_id, expected_version).await else {
             return Ok(if is_conditional { SleepOutcome::Confirmed } else { SleepOutcome::HeadChanged });
         };
-        match kind {
-            _ if is_upgrade_refusal(&message) => Ok(SleepOutcome::HandingOver),
-            ErrorKind::ContentChanged => Err(EngineError::ContentChanged(message)),
+        match error.kind {
+            _ if error.is_upgrade_refusal() => Ok(SleepOutcome::HandingOver),
+            ErrorKind::ContentChanged => Err(EngineError::ContentChanged(error.message)),
             ErrorKind::UnflushedWrites | ErrorKind::Conflict => Ok(SleepOutcome::HeadChanged),
             // A host of release 0.3.0 does not know the condition.
             ErrorKind::InvalidArgument if is_conditional => self.request_release(peer, name, attachment_id, None).await,
@@ -234,7 +229,7 @@ impl Peers for PeerClients {
     async fn probe_host(&self, peer: &Peer) -> HostProbe {
         match async { self.get_client(peer)?.with_timeout(PROBE_TIMEOUT).get_host().await }.await {
             Ok(_) => HostProbe::Accepted,
-            Err(error) if is_running_handover(&error.message) => HostProbe::HandingOver,
+            Err(error) if error.reason == Some(ErrorReason::HandoverRunning) => HostProbe::HandingOver,
             Err(_) => HostProbe::Failed,
         }
     }
@@ -244,7 +239,7 @@ impl Peers for PeerClients {
             async |client: Result<Client, ApiError>| client?.with_timeout(PROBE_TIMEOUT).probe_store().await;
         match send_probe(self.get_client(peer)).await {
             // The successor has the same machine and store as `peer`, and refuses only its binding.
-            Err(error) if is_running_handover(&error.message) => {
+            Err(error) if error.reason == Some(ErrorReason::HandoverRunning) => {
                 send_probe(self.get_unbound_client(&peer.api_url)).await.is_ok()
             }
             result => result.is_ok(),

@@ -11,11 +11,11 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use tokio::time::Instant;
-use wakedisk_api::{ApiError, Attachment, ErrorKind, Host, HostState, WakeRequest};
+use wakedisk_api::{ApiError, Attachment, ErrorKind, ErrorReason, Host, HostState, WakeRequest};
 use wakedisk_engine::{DiskName, HostInfo, LogId, TakeoverInfo};
 
 use crate::daemon::Daemon;
-use crate::error::{HostError, HostResult, is_upgrade_refusal};
+use crate::error::{HostError, HostResult};
 use crate::host_directory::DEAD_HOST_RETENTION;
 use crate::peers::PROBE_TIMEOUT;
 
@@ -40,7 +40,7 @@ fn group_logs_by_host(hosts: &[HostInfo]) -> Vec<&[HostInfo]> {
 
 /// Returns whether the probe that described `host` named a process that a hand-over has replaced.
 fn is_upgraded(host: &Host) -> bool {
-    host.state == HostState::Unreachable && host.error.as_deref().is_some_and(is_upgrade_refusal)
+    host.reason.is_some_and(ErrorReason::is_upgrade)
 }
 
 fn describe_takeover(TakeoverInfo { host, began_at, is_complete }: TakeoverInfo) -> Host {
@@ -50,7 +50,7 @@ fn describe_takeover(TakeoverInfo { host, began_at, is_complete }: TakeoverInfo)
         true => (HostState::Dead, 0, format!("taken over at {time}; `wakedisk list --host {name}` shows its disks")),
         false => (HostState::Unreachable, awake_disk_count, format!("its takeover began at {time}")),
     };
-    Host { name, api_url, version, state, awake_disk_count, error: Some(error) }
+    Host { name, api_url, version, state, awake_disk_count, error: Some(error), reason: None }
 }
 
 /// Returns the host that probably caches the data of a fork: the one on which its parent is awake, or else the one that
@@ -92,15 +92,16 @@ impl Daemon {
             };
             self.hosts.share_probe(info.log_id, send_probe).await
         };
+        let reason = answer.as_ref().err().and_then(|error| error.reason);
         let (state, error) = match answer {
             Ok(host) if host.name == info.name => return host,
             Ok(host) => (HostState::Unreachable, format!("host {} answers at its URL", host.name)),
-            Err(ApiError { kind: ErrorKind::PeerRefused, message }) => (HostState::Incompatible, message),
-            Err(ApiError { kind: ErrorKind::Store, message }) => (HostState::Stalled, message),
+            Err(ApiError { kind: ErrorKind::PeerRefused, message, .. }) => (HostState::Incompatible, message),
+            Err(ApiError { kind: ErrorKind::Store, message, .. }) => (HostState::Stalled, message),
             Err(error) => (HostState::Unreachable, error.message),
         };
         let HostInfo { name, api_url, version, awake_disk_count, .. } = info.clone();
-        Host { name, api_url, version, state, awake_disk_count, error: Some(error) }
+        Host { name, api_url, version, state, awake_disk_count, error: Some(error), reason }
     }
 
     /// Probes the `logs` of one host, and returns its state under the log of its running process.
@@ -264,7 +265,7 @@ impl Daemon {
     async fn is_host_reachable(&self, api_url: &str, log_id: LogId) -> bool {
         let probe =
             async { self.get_peer_client(api_url, log_id)?.with_timeout(PROBE_TIMEOUT).get_host_unverified().await };
-        api_url == self.api_url || probe.await.err().is_none_or(|error| is_upgrade_refusal(&error.message))
+        api_url == self.api_url || probe.await.err().is_none_or(|error| error.is_upgrade_refusal())
     }
 
     async fn wake_on_least_loaded_host(

@@ -300,11 +300,11 @@ async fn start_daemon(
     let config = DaemonConfig {
         engine: EngineConfig { log_stores, store_endpoint, ..settings.engine.to_config(name, api_url) },
         store_name: settings.describe_store(),
-        api_timeout: settings.api_timeout,
-        tls_ca: settings.tls_ca.clone(),
-        is_cleartext_allowed: settings.allow_cleartext_tokens,
-        max_awake_disks: settings.max_awake_disks,
-        default_limits: settings.get_default_limits(),
+        api_timeout: settings.api.api_timeout,
+        tls_ca: settings.api.tls_ca.clone(),
+        is_cleartext_allowed: settings.api.allow_cleartext_tokens,
+        max_awake_disks: settings.limits.max_awake_disks,
+        default_limits: settings.limits.get_default_limits(),
     };
     let environment = Arc::new(SystemEnvironment::new());
     let dependencies =

@@ -48,15 +48,17 @@ pub fn refuse_new_problems(old_problems: Problems, new_problems: Problems) -> an
 impl TlsFiles {
     pub async fn read(settings: &Settings) -> Self {
         Self {
-            certificate: read_text_file(&settings.tls_cert).await,
-            key: read_text_file(&settings.tls_key).await,
-            authorities: read_text_file(&settings.tls_ca).await,
+            certificate: read_text_file(&settings.api.tls_cert).await,
+            key: read_text_file(&settings.api.tls_key).await,
+            authorities: read_text_file(&settings.api.tls_ca).await,
         }
     }
 
     /// Returns `None` if the API is served without TLS.
     pub async fn create_config(&self, settings: &Settings) -> anyhow::Result<Option<RustlsConfig>> {
-        let (Some(certificate_path), Some(key_path)) = (&settings.tls_cert, &settings.tls_key) else { return Ok(None) };
+        let (Some(certificate_path), Some(key_path)) = (&settings.api.tls_cert, &settings.api.tls_key) else {
+            return Ok(None);
+        };
         let get_pem = |file: &Option<Result<String, String>>| {
             file.clone().unwrap_or(Ok(String::new())).map(|text| text.trim().into()).map_err(|cause| anyhow!(cause))
         };

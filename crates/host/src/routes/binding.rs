@@ -6,12 +6,12 @@ use axum::extract::{Request, State};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use quick_cache::sync::Cache;
-use wakedisk_api::{CHECKS_PEERS_HEADER, ErrorKind, FORWARDED_HEADER, UNVERIFIED_HEADER};
+use wakedisk_api::{ApiError, CHECKS_PEERS_HEADER, ErrorKind, FORWARDED_HEADER, UNVERIFIED_HEADER};
 use wakedisk_engine::{BindingError, PeerBinding};
 
 use crate::daemon::Daemon;
-use crate::error::{HostError, HostResult, describe_running_handover, describe_upgraded_process};
-use crate::peers::{MAX_PEER_COUNT, PROBE_TIMEOUT, describe_replaced_process};
+use crate::error::{HostError, HostResult};
+use crate::peers::{MAX_PEER_COUNT, PROBE_TIMEOUT};
 
 pub struct BindingVerifier {
     daemon: Arc<Daemon>,
@@ -33,12 +33,12 @@ impl BindingVerifier {
             // The sender reads the head, or lists the hosts, again.
             BindingError::WrongReceiver(id) if Some(id) == *self.daemon.exports.predecessor_log_id.lock() => {
                 if self.daemon.exports.incoming_attachments.lock().is_empty() {
-                    describe_upgraded_process(&self.daemon.name).into()
+                    ApiError::from_upgraded_process(&self.daemon.name).into()
                 } else {
-                    describe_running_handover(&self.daemon.name).into()
+                    ApiError::from_running_handover(&self.daemon.name).into()
                 }
             }
-            BindingError::WrongReceiver(_) => describe_replaced_process(&self.daemon.api_url).into(),
+            BindingError::WrongReceiver(_) => ApiError::from_replaced_process(&self.daemon.api_url).into(),
             BindingError::MissingLogIds | BindingError::UnknownSender(_) => {
                 let message = format!("host {} refused another host's request: {error}", self.daemon.name);
                 HostError::new(ErrorKind::PeerRefused, message)

@@ -68,7 +68,7 @@ async fn drain_disks(daemon: Arc<Daemon>, query: DrainQuery) -> HostResult<Json<
 }
 
 fn describe_failure(name: &DiskName, error: HostError) -> HostError {
-    let ApiError { kind, message } = error.into_api_error();
+    let ApiError { kind, message, .. } = error.into_api_error();
     HostError::new(kind, format!("cannot put disk {name} to sleep: {message}"))
 }
 

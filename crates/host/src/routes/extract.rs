@@ -12,7 +12,7 @@ use wakedisk_engine::{DiskName, HolderInfo};
 
 use crate::daemon::Daemon;
 use crate::error::{HostError, HostResult};
-use crate::peers::{PROBE_TIMEOUT, describe_replaced_process};
+use crate::peers::PROBE_TIMEOUT;
 
 pub fn parse_name(text: &str) -> HostResult<DiskName> {
     text.parse::<DiskName>().map_err(|error| HostError::invalid_argument(error.to_string()))
@@ -122,7 +122,7 @@ impl Origin {
         let (name, HolderInfo { host_name, api_url, log_id }) = match local_result {
             Err(HostError::HeldElsewhere { name, holder }) if !self.is_forwarded => (name, holder),
             Err(HostError::HeldElsewhere { holder, .. }) if holder.api_url == daemon.api_url => {
-                return Err(describe_replaced_process(&holder.api_url).into());
+                return Err(ApiError::from_replaced_process(&holder.api_url).into());
             }
             result => return result,
         };
