@@ -9,7 +9,7 @@ use wakedisk_block::{BlockDevice, SECTOR_SIZE};
 use wakedisk_cache::{Cache, MemoryStorage};
 use wakedisk_engine::{AttachmentId, Dependencies, DiskName, Engine, EngineConfig, EngineError, Peer, Peers, WakeMode};
 use wakedisk_format::CHUNK_SIZE;
-use wakedisk_sim::{MemoryStore, Process};
+use wakedisk_test_support::{MemoryStore, Process};
 
 use crate::AcceptedKinds;
 

@@ -13,8 +13,8 @@ use tokio_util::sync::CancellationToken;
 use wakedisk_store::StoreError;
 
 pub use self::zones::{ZoneLoss, connect_damaged_copy, inject_zone_faults, match_zone_problems};
+use crate::MAX_DELAY_MILLISECONDS;
 use crate::host::Host;
-use crate::memory_store::MAX_DELAY_MILLISECONDS;
 use crate::scenario::generate_fault_rates;
 use crate::store_observer::KeyKind;
 use crate::world::World;

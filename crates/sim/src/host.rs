@@ -198,7 +198,7 @@ impl Host {
     ) -> Option<T> {
         let cancellation = CancellationToken::new();
         let _guard = cancellation.clone().drop_guard();
-        let call = cancellation.run_until_cancelled_owned(RequestTrace::attach_to(Some(trace), call));
+        let call = cancellation.run_until_cancelled_owned(RequestTrace::attach_to(trace, call));
         tokio::select! {
             biased;
             result = self.process.run(call) => result.flatten(),

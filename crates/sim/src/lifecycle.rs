@@ -306,7 +306,7 @@ mod tests {
     use wakedisk_block::BlockDevice;
 
     use super::*;
-    use crate::memory_store::MAX_DELAY_MILLISECONDS;
+    use crate::MAX_DELAY_MILLISECONDS;
     use crate::{Fault, FaultRates, Method};
 
     /// Starts a host with an awake disk that has an expired snapshot, and whose checkpoint a fault stalls.

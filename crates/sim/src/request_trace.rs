@@ -7,18 +7,15 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 use wakedisk_engine::AttachmentId;
+use wakedisk_test_support::task_context;
 
-use crate::memory_store::MAX_DELAY_MILLISECONDS;
+use crate::MAX_DELAY_MILLISECONDS;
 use crate::oracle::AttemptIndex;
 use crate::sockets::{MemorySocket, OpenEdit};
 use crate::world::DiskRecord;
 
 /// The time within which every store request that has been sent takes effect or is lost.
 pub const SETTLING_TIME: Duration = Duration::from_millis(MAX_DELAY_MILLISECONDS + 1000);
-
-tokio::task_local! {
-    static CURRENT_TRACE: Option<Arc<RequestTrace>>;
-}
 
 /// Every task that a request spawns inherits its trace, so the request has ended when the trace is dropped.
 #[derive(Default)]
@@ -40,11 +37,11 @@ pub struct RequestTrace {
 
 impl RequestTrace {
     pub fn get_current() -> Option<Arc<Self>> {
-        CURRENT_TRACE.try_with(Clone::clone).ok().flatten()
+        task_context::get_current()?.downcast().ok()
     }
 
-    pub fn attach_to<F: Future>(trace: Option<Arc<Self>>, task: F) -> impl Future<Output = F::Output> {
-        CURRENT_TRACE.scope(trace, task)
+    pub fn attach_to<F: Future>(trace: Arc<Self>, task: F) -> impl Future<Output = F::Output> {
+        task_context::attach_to(Some(trace), task)
     }
 
     pub fn take_attempt(&self) -> Option<AttemptIndex> {

@@ -9,10 +9,10 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep};
 use wakedisk_api::{Transport, TransportError};
 
+use crate::MAX_DELAY_MILLISECONDS;
 use crate::api_observer::serve_request;
 use crate::faults::Network;
 use crate::host::Host;
-use crate::memory_store::MAX_DELAY_MILLISECONDS;
 use crate::world::World;
 
 const RETRANSMISSION_INTERVAL: Duration = Duration::from_millis(500);

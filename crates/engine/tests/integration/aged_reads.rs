@@ -1,6 +1,6 @@
 //! The GETs of sequential reads and of fsck on a disk that scattered overwrites have fragmented.
 
-use wakedisk_sim::Method;
+use wakedisk_test_support::Method;
 
 use crate::fixture::{BLOCK_BYTES, Cluster, Host, Image, parse_name, sleep_seconds};
 

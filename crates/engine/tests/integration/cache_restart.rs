@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use wakedisk_cache::MemoryStorage;
-use wakedisk_sim::MemoryStore;
+use wakedisk_test_support::MemoryStore;
 
 use crate::fixture::{Cluster, Image, sleep_seconds};
 

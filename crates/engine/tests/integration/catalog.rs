@@ -3,7 +3,7 @@
 use wakedisk_block::BlockDevice;
 use wakedisk_engine::{EngineError, WakeMode};
 use wakedisk_format::{DiskKey, Head, keys};
-use wakedisk_sim::Method;
+use wakedisk_test_support::Method;
 
 use crate::fixture::{Cluster, DISK_SIZE, Image, parse_name, sleep_seconds};
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use wakedisk_block::BlockDevice;
 use wakedisk_engine::EngineConfig;
-use wakedisk_sim::Method;
+use wakedisk_test_support::Method;
 
 use crate::fixture::{Cluster, generate_block, sleep_seconds};
 

@@ -6,7 +6,7 @@ use futures::future::join_all;
 use tokio::time::Instant;
 use wakedisk_block::BlockDevice;
 use wakedisk_engine::GcOptions;
-use wakedisk_sim::{Fault, Method};
+use wakedisk_test_support::{Fault, Method};
 
 use crate::fixture::{Cluster, DISK_SIZE, Host, Image, parse_name, sleep_seconds};
 

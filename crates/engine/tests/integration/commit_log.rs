@@ -9,7 +9,7 @@ use tokio::time::{Instant, timeout};
 use wakedisk_block::BlockDevice;
 use wakedisk_engine::{EngineConfig, EngineError, WakeMode};
 use wakedisk_format::{CommitHeader, keys};
-use wakedisk_sim::Method;
+use wakedisk_test_support::Method;
 
 use crate::fixture::{Cluster, Host, Image, parse_name, sleep_seconds};
 

@@ -6,7 +6,7 @@ use futures::future::join_all;
 use tokio::time::Instant;
 use wakedisk_block::BlockDevice;
 use wakedisk_engine::EngineConfig;
-use wakedisk_sim::Method;
+use wakedisk_test_support::Method;
 
 use crate::fixture::{Cluster, Host, Image, sleep_seconds};
 

@@ -6,7 +6,7 @@ use rand::{Rng, SeedableRng};
 use rand_distr::Zipf;
 use wakedisk_block::BlockDevice;
 use wakedisk_engine::{FsckReport, GcOptions};
-use wakedisk_sim::Method;
+use wakedisk_test_support::Method;
 
 use crate::fixture::{Cluster, Image, sleep_seconds};
 

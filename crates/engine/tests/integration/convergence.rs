@@ -7,7 +7,7 @@ use rand::{Rng, SeedableRng};
 use wakedisk_block::{BLOCK_SIZE, BlockDevice};
 use wakedisk_engine::EngineConfig;
 use wakedisk_format::{CHUNK_SIZE, Head, keys};
-use wakedisk_sim::Method;
+use wakedisk_test_support::Method;
 
 use crate::fixture::{BLOCK_BYTES, Cluster, Host, Image, parse_name, sleep_seconds};
 

@@ -9,8 +9,8 @@ use bytes::Bytes;
 use wakedisk_block::BlockDevice;
 use wakedisk_engine::{GcOptions, WakeMode};
 use wakedisk_format::{DiskId, FORMAT_1_FINAL_TOMBSTONE_SIZE, keys};
-use wakedisk_sim::{Connection, Zones};
 use wakedisk_store::{Backend, ETag, ListPage, Object, PutCondition, StoreError};
+use wakedisk_test_support::{Connection, Zones};
 
 use crate::fixture::{Cluster, DISK_SIZE, Host, Image, parse_name, sleep_seconds};
 use crate::rules::script::{ANY_REQUEST, lose_requests};

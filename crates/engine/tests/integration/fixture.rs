@@ -18,8 +18,8 @@ use wakedisk_engine::{
     AttachmentId, AttachmentProbe, Dependencies, Disk, DiskName, Engine, EngineConfig, FsckOptions, FsckReport,
     GcConfig, GcOptions, GcReport, HostProbe, Peer, Peers, WakeMode,
 };
-use wakedisk_sim::{Connection, Fault, MemoryStore, Method, Process, ProcessOptions, ZoneConnections, Zones};
 use wakedisk_store::{Backend, StoreError};
+use wakedisk_test_support::{Connection, Fault, MemoryStore, Method, Process, ProcessOptions, ZoneConnections, Zones};
 
 pub const DISK_SIZE: u64 = 1 << 30;
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use tokio::time::Instant;
 use wakedisk_engine::EngineError;
-use wakedisk_sim::Method;
+use wakedisk_test_support::Method;
 
 use crate::fixture::{Cluster, parse_name};
 
@@ -106,7 +106,7 @@ async fn pins_during_the_listing_of_its_name_and_again_if_that_finds_a_head() {
         host.delete_disk("fork").await;
     }
     cluster.store.set_object("heads/fork/00000000", None);
-    let listing = host.hold_requests(wakedisk_sim::Method::List, "heads/fork/");
+    let listing = host.hold_requests(wakedisk_test_support::Method::List, "heads/fork/");
     tokio::join!(host.create_fork("fork", "parent", "base"), async {
         crate::fixture::sleep_seconds(1).await;
         assert_eq!(cluster.count_objects("pins/"), 1);

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use wakedisk_block::BlockDevice;
 use wakedisk_engine::{FsckOptions, WakeMode};
-use wakedisk_sim::Method;
+use wakedisk_test_support::Method;
 
 use crate::fixture::{Cluster, Host, Image, parse_name, sleep_seconds};
 

@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use wakedisk_block::BlockDevice;
 use wakedisk_engine::FsckOptions;
 use wakedisk_format::keys;
-use wakedisk_sim::{Method, Zones};
+use wakedisk_test_support::{Method, Zones};
 
 use crate::fixture::{Cluster, Gate, Image, parse_name, sleep_seconds};
 use crate::stored_objects::{flip_stored_bit, format_packs_prefix, read_head};

@@ -7,7 +7,7 @@ use tokio::time::{Instant, timeout};
 use wakedisk_block::{BLOCK_SIZE, BlockDevice};
 use wakedisk_engine::{Disk, EngineConfig, IndexConfig, WakeMode};
 use wakedisk_format::{Head, RunRef, keys};
-use wakedisk_sim::{Fault, Method};
+use wakedisk_test_support::{Fault, Method};
 
 use crate::fixture::{BLOCK_BYTES, Cluster, DISK_SIZE, Gate, Host, Image, parse_name, sleep_seconds};
 

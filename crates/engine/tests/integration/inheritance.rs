@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use wakedisk_engine::GcOptions;
-use wakedisk_sim::{Fault, Method};
+use wakedisk_test_support::{Fault, Method};
 
 use crate::fixture::{Cluster, Gate, Host, Image, parse_name, sleep_seconds};
 use crate::stored_objects::read_head;

@@ -6,7 +6,7 @@ use futures::future::join_all;
 use tokio::time::timeout;
 use wakedisk_block::{BLOCK_SIZE, BlockDevice};
 use wakedisk_engine::Disk;
-use wakedisk_sim::Method;
+use wakedisk_test_support::Method;
 
 use crate::fixture::{BLOCK_BYTES, Cluster, Host, Image, parse_name};
 

@@ -18,8 +18,8 @@ use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep};
 use wakedisk_block::BlockDevice;
 use wakedisk_engine::{Disk, EngineConfig};
-use wakedisk_sim::{Connection, Network, NetworkProfile, Random};
 use wakedisk_store::{Backend, ETag, ListPage, Object, PutCondition, SaturatingDuration, StoreError};
+use wakedisk_test_support::{Connection, Network, NetworkProfile, Random};
 
 use crate::fixture::{BLOCK_BYTES, Cluster, Host, generate_block, sleep_seconds};
 

@@ -8,8 +8,8 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::join_all;
 use wakedisk_format::keys;
-use wakedisk_sim::{Connection, MemoryStore};
 use wakedisk_store::{Backend, ETag, ListPage, Object, PutCondition, StoreError};
+use wakedisk_test_support::{Connection, MemoryStore};
 
 use crate::fixture::{Cluster, DISK_SIZE, Host, parse_name};
 

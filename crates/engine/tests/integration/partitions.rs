@@ -8,8 +8,8 @@ use parking_lot::Mutex;
 use tokio::time::{Duration, Instant, sleep};
 use wakedisk_block::BlockDevice;
 use wakedisk_format::keys;
-use wakedisk_sim::{Fault, Method, NetworkProfile};
 use wakedisk_store::StoreError;
+use wakedisk_test_support::{Fault, Method, NetworkProfile};
 
 use crate::fixture::{Cluster, Image, sleep_seconds};
 

@@ -9,8 +9,8 @@ use rand::{Rng, SeedableRng};
 use rand_distr::Zipf;
 use tokio::time::{Duration, Instant, sleep};
 use wakedisk_block::{BLOCK_SIZE, BlockDevice};
-use wakedisk_sim::{Fault, Method, NetworkProfile};
 use wakedisk_store::StoreError;
+use wakedisk_test_support::{Fault, Method, NetworkProfile};
 
 use crate::fixture::{Cluster, Image, sleep_seconds};
 

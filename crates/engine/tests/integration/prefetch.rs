@@ -8,7 +8,7 @@ use tokio::time::Instant;
 use wakedisk_block::{BLOCK_SIZE, BlockDevice};
 use wakedisk_engine::{Disk, EngineConfig, WakeMode};
 use wakedisk_format::{CHUNK_SIZE, Head, keys};
-use wakedisk_sim::{Fault, FaultRates, Method};
+use wakedisk_test_support::{Fault, FaultRates, Method};
 
 use crate::fixture::{BLOCK_BYTES, Cluster, Host, Image, parse_name, sleep_seconds};
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use wakedisk_block::{BlockDevice, BlockError};
 use wakedisk_engine::{GcOptions, WakeMode};
-use wakedisk_sim::{Fault, Method};
+use wakedisk_test_support::{Fault, Method};
 
 use crate::fixture::{Cluster, DISK_SIZE, Image, generate_block, parse_name, sleep_seconds};
 

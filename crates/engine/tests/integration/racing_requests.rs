@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use wakedisk_block::BlockDevice;
 use wakedisk_engine::{EngineError, WakeMode};
-use wakedisk_sim::{Fault, Method};
+use wakedisk_test_support::{Fault, Method};
 
 use crate::fixture::{Cluster, DISK_SIZE, Gate, Host, Image, parse_name, sleep_seconds};
 

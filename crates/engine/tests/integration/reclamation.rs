@@ -10,8 +10,8 @@ use parking_lot::Mutex;
 use wakedisk_block::BlockDevice;
 use wakedisk_engine::GcOptions;
 use wakedisk_format::keys;
-use wakedisk_sim::{Connection, Fault, Method};
 use wakedisk_store::{Backend, ETag, ListPage, Object, PutCondition, StoreError};
+use wakedisk_test_support::{Connection, Fault, Method};
 
 use crate::fixture::{BLOCK_BYTES, Cluster, DISK_SIZE, Gate, Host, Image, generate_block, parse_name, sleep_seconds};
 use crate::stored_objects::{flip_stored_bit, format_packs_prefix, read_head};

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use wakedisk_block::BlockDevice;
 use wakedisk_engine::{EngineConfig, GcOptions};
-use wakedisk_sim::{Fault, MemoryStore};
 use wakedisk_store::{Method, StoreError};
+use wakedisk_test_support::{Fault, MemoryStore};
 
 use crate::fixture::{Cluster, Gate, Host, Image, sleep_seconds};
 

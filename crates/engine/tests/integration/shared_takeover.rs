@@ -8,7 +8,7 @@ use rand::{Rng, SeedableRng};
 use wakedisk_block::BlockDevice;
 use wakedisk_engine::{EngineError, WakeMode};
 use wakedisk_format::{PackPosition, keys};
-use wakedisk_sim::Method;
+use wakedisk_test_support::Method;
 
 use crate::fixture::{Cluster, Host, Image, parse_name, sleep_seconds};
 

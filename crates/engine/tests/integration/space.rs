@@ -6,7 +6,7 @@ use std::time::Duration;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use wakedisk_block::BlockDevice;
-use wakedisk_sim::NetworkProfile;
+use wakedisk_test_support::NetworkProfile;
 
 use crate::fixture::{BLOCK_BYTES, Cluster, Host, Image, parse_name, sleep_seconds};
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use wakedisk_block::BlockDevice;
 use wakedisk_engine::{AttachmentProbe, Disk, EngineError, RequestScope, WakeMode};
-use wakedisk_sim::{Fault, Method};
+use wakedisk_test_support::{Fault, Method};
 
 use crate::fixture::{Cluster, Host, Image, parse_name, sleep_seconds};
 

@@ -12,8 +12,8 @@ use tokio::time::timeout;
 use wakedisk_block::{BLOCK_SIZE, BlockDevice};
 use wakedisk_engine::WakeMode;
 use wakedisk_format::{LogDescriptor, LogState, decode_object};
-use wakedisk_sim::{Connection, Fault, Method};
 use wakedisk_store::{Backend, ETag, ListPage, Object, PutCondition, StoreError};
+use wakedisk_test_support::{Connection, Fault, Method};
 
 use crate::fixture::{Cluster, Host, Image, parse_name, sleep_seconds};
 

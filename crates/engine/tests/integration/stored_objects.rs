@@ -1,7 +1,7 @@
 //! Direct access to the objects of a test's bucket.
 
 use wakedisk_format::{Head, keys};
-use wakedisk_sim::MemoryStore;
+use wakedisk_test_support::MemoryStore;
 
 use crate::fixture::Cluster;
 

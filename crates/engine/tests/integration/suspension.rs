@@ -3,7 +3,7 @@
 use wakedisk_block::BlockDevice;
 use wakedisk_engine::{EngineError, WakeMode};
 
-use wakedisk_sim::{Fault, Method};
+use wakedisk_test_support::{Fault, Method};
 
 use crate::fixture::{Cluster, Gate, Host, parse_name, sleep_seconds};
 

@@ -6,8 +6,8 @@ use futures::future::join_all;
 use wakedisk_block::BlockDevice;
 use wakedisk_engine::GcOptions;
 use wakedisk_format::{PackId, PackPosition, keys};
-use wakedisk_sim::{Fault, FaultRates, Method};
 use wakedisk_store::StoreError;
+use wakedisk_test_support::{Fault, FaultRates, Method};
 
 use crate::fixture::{Cluster, Image, parse_name, sleep_seconds};
 use crate::loaded_fleet::{Activity, Conditions, LoadedFleet};

@@ -8,8 +8,8 @@ use tokio::time::{Instant, sleep, timeout};
 use wakedisk_block::BlockDevice;
 use wakedisk_engine::{Disk, EngineConfig, WakeMode};
 use wakedisk_format::keys;
-use wakedisk_sim::{Fault, Method, NetworkProfile, Zones};
 use wakedisk_store::StoreError;
+use wakedisk_test_support::{Fault, Method, NetworkProfile, Zones};
 
 use crate::fixture::{Cluster, Host, Image, parse_name, sleep_seconds};
 

@@ -7,7 +7,7 @@ use wakedisk_api::{DiskState, ErrorKind, HostState, WakeRequest};
 use wakedisk_engine::WakeMode;
 use wakedisk_format::{Marker, encode_object};
 use wakedisk_host::shut_down;
-use wakedisk_sim::{Fault, Method};
+use wakedisk_test_support::{Fault, Method};
 
 use crate::fixture::{Cluster, Host};
 use crate::{DISK_SIZE, create_awake_disk};

@@ -17,7 +17,7 @@ use wakedisk_api::{
     WakeRequest,
 };
 use wakedisk_host::{AcceptedTokens, build_router, parse_token_file};
-use wakedisk_sim::Fault;
+use wakedisk_test_support::Fault;
 
 use crate::fixture::{Cluster, Host};
 

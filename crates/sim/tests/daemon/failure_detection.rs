@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tokio::time::sleep;
-use wakedisk_sim::{Fault, Method};
+use wakedisk_test_support::{Fault, Method};
 
 use crate::create_awake_disk;
 use crate::fixture::{Cluster, Host};

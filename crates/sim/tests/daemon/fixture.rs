@@ -21,7 +21,7 @@ use wakedisk_host::{
     AcceptedTokens, Daemon, DaemonConfig, DaemonDependencies, DetachedSocket, GuestSocket, SocketOptions, Sockets,
     build_router, parse_token_file,
 };
-use wakedisk_sim::{Connection, MemoryStore, Process, ZoneConnections, Zones};
+use wakedisk_test_support::{Connection, MemoryStore, Process, ZoneConnections, Zones};
 
 const TOKEN_FILE: &str = "token host\nowner prefix=disk\ntenant prefix=other";
 

@@ -8,7 +8,7 @@ use tokio_util::sync::CancellationToken;
 use wakedisk_api::{ErrorKind, Limits, Protocol, ReleaseReason, SleepQuery, WakeRequest};
 use wakedisk_block::{BLOCK_SIZE, BlockDevice};
 use wakedisk_host::{ExportSource, SocketOptions, shut_down};
-use wakedisk_sim::{Fault, Method};
+use wakedisk_test_support::{Fault, Method};
 
 use crate::DISK_SIZE;
 use crate::fixture::{Cluster, Host};

@@ -5,8 +5,8 @@ use std::time::Duration;
 use tokio::time::sleep;
 use wakedisk_api::{HostState, WakeRequest};
 use wakedisk_host::shut_down;
-use wakedisk_sim::Fault;
 use wakedisk_store::StoreError;
+use wakedisk_test_support::Fault;
 
 use crate::DISK_SIZE;
 use crate::fixture::{Cluster, Host};

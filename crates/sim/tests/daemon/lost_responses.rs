@@ -4,7 +4,7 @@ use tokio::time::{Duration, sleep};
 use tokio_util::sync::CancellationToken;
 use wakedisk_api::{DiskState, ErrorKind, ForkRequest, Limits, Protocol, SleepQuery, WakeRequest};
 use wakedisk_block::BlockDevice;
-use wakedisk_sim::{Fault, Method};
+use wakedisk_test_support::{Fault, Method};
 
 use crate::DISK_SIZE;
 use crate::fixture::{Cluster, Host};

@@ -5,9 +5,12 @@ mod deadlines;
 mod failure_detection;
 mod fixture;
 mod forced_wakes;
+mod former_holders;
 mod host_states;
 mod lost_responses;
 mod names;
+mod regressions;
+mod simulation;
 mod sleeps;
 mod stops;
 mod tenants;
@@ -20,7 +23,7 @@ use futures::future::try_join_all;
 use wakedisk_api::{ApiError, ErrorKind, ExportRequest, HostState, WakeRequest};
 use wakedisk_engine::WakeMode;
 use wakedisk_host::resume_export;
-use wakedisk_sim::{Fault, Zones};
+use wakedisk_test_support::{Fault, Zones};
 
 use self::fixture::{Cluster, Host};
 

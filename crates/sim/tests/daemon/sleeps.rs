@@ -10,8 +10,8 @@ use wakedisk_api::{ApiError, DiskState, ErrorKind, Limits, Protocol, SleepQuery,
 use wakedisk_block::{BLOCK_SIZE, BlockDevice};
 use wakedisk_engine::WakeMode;
 use wakedisk_host::{resume_exports, shut_down};
-use wakedisk_sim::{Fault, Method};
 use wakedisk_store::StoreError;
+use wakedisk_test_support::{Fault, Method};
 
 use crate::DISK_SIZE;
 use crate::fixture::{Cluster, Host};

@@ -7,7 +7,7 @@ use wakedisk_api::{DiskState, ErrorKind, Protocol, WakeRequest};
 use wakedisk_block::{BLOCK_SIZE, BlockDevice};
 use wakedisk_engine::WakeMode;
 use wakedisk_host::shut_down;
-use wakedisk_sim::Fault;
+use wakedisk_test_support::Fault;
 
 use crate::DISK_SIZE;
 use crate::fixture::{Cluster, Host};

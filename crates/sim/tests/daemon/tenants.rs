@@ -5,7 +5,7 @@ use std::time::Duration;
 use axum::body::Bytes;
 use tokio_util::sync::CancellationToken;
 use wakedisk_api::{ByteRange, Client, ErrorKind, ExportRequest, UndeleteRequest, WakeRequest, encode_extents};
-use wakedisk_sim::{Fault, Method};
+use wakedisk_test_support::{Fault, Method};
 
 use crate::fixture::Cluster;
 

@@ -8,7 +8,7 @@ use futures::future::join_all;
 use tower::ServiceExt;
 use wakedisk_api::{ByteRange, ErrorKind, ExportRequest, encode_extents};
 use wakedisk_host::{AcceptedTokens, build_router, parse_token_file};
-use wakedisk_sim::{Fault, Method};
+use wakedisk_test_support::{Fault, Method};
 
 use crate::fixture::Cluster;
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use wakedisk_block::BlockDevice;
 use wakedisk_engine::{Disk, EngineError, WakeMode};
 use wakedisk_format::CommitHeader;
-use wakedisk_sim::Method;
+use wakedisk_test_support::Method;
 
 use super::damage_records;
 use crate::fixture::{Cluster, Host, Image, parse_name, sleep_seconds};

@@ -13,7 +13,7 @@ use sha2::{Digest, Sha256};
 use wakedisk_block::{BLOCK_SIZE, BlockDevice};
 use wakedisk_engine::{Codec, Disk, GcOptions, LogStoreAddress, WakeMode};
 use wakedisk_format::{BLOCKS_PER_CHUNK, CHUNK_SIZE};
-use wakedisk_sim::{MemoryStore, Method, Zones};
+use wakedisk_test_support::{MemoryStore, Method, Zones};
 
 use super::{STORED_VERSIONS, format_digest, get_data_directory};
 use crate::fixture::{BLOCK_BYTES, Cluster, Host, generate_block, parse_name, sleep_seconds};

@@ -17,7 +17,7 @@ use wakedisk_format::{
     LOG_STORE_COUNT, LogDescriptor, LogState, Marker, Pin, Record, SnapshotDirectory, SnapshotPage, decode_object,
     decode_pack_entry, decode_page, keys,
 };
-use wakedisk_sim::MemoryStore;
+use wakedisk_test_support::MemoryStore;
 
 use crate::fixture::{Cluster, Host, parse_name, sleep_seconds};
 

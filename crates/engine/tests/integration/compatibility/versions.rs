@@ -6,7 +6,7 @@ use wakedisk_format::{
     CheckpointTable, CommitHeader, FORMAT_VERSION, Head, LogDescriptor, LogId, LogState, Marker, RecoveryOutcome,
     decode_object, encode_object, keys,
 };
-use wakedisk_sim::{MemoryStore, Method, Zones};
+use wakedisk_test_support::{MemoryStore, Method, Zones};
 
 use super::{assert_digests, load_cluster, read_digests};
 use crate::fixture::{Cluster, DISK_SIZE, Image, parse_name, sleep_seconds};

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use wakedisk_sim::Fault;
+use wakedisk_test_support::Fault;
 
 use super::eviction::rewrite_head;
 use super::script::*;

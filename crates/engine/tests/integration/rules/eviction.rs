@@ -6,7 +6,7 @@ use tokio::time::timeout;
 use wakedisk_block::BlockDevice;
 use wakedisk_engine::{EngineError, WakeMode};
 use wakedisk_format::Head;
-use wakedisk_sim::Fault;
+use wakedisk_test_support::Fault;
 
 use super::script::*;
 use crate::fixture::{Cluster, Gate, Image, sleep_seconds};

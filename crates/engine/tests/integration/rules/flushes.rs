@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use wakedisk_sim::Fault;
+use wakedisk_test_support::Fault;
 
 use super::script::*;
 use crate::fixture::{Gate, Image, sleep_seconds};
@@ -149,7 +149,7 @@ async fn empty_flush_ignores_a_slot_that_was_issued_before_it() {
     let slot = Gate::default();
     // Without a lease, the last request of a commit is its read of the descriptor.
     let descriptor_get: Matcher =
-        |request| request.method == wakedisk_sim::Method::Get && request.key.ends_with("descriptor");
+        |request| request.method == wakedisk_test_support::Method::Get && request.key.ends_with("descriptor");
     let delay_response = inject_once(descriptor_get, Fault::DelayResponse(RESPONSE_DELAY), &slot);
     set_script(&scenario.holder, [delay_response, lose_requests(|request| !SLOT_PUT(request))]);
     scenario.write_blocks([0]).await;

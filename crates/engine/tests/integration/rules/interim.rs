@@ -6,7 +6,7 @@ use std::time::Duration;
 use wakedisk_block::BlockDevice;
 use wakedisk_engine::{Disk, EngineConfig, EngineError, RequestScope, WakeMode};
 use wakedisk_format::{CommitEntry, CommitHeader, encode_object, keys};
-use wakedisk_sim::{Fault, Zones};
+use wakedisk_test_support::{Fault, Zones};
 
 use super::script::*;
 use crate::fixture::{Cluster, Gate, Host, Image, parse_name, sleep_seconds};

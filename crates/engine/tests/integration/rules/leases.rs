@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
 use wakedisk_block::BlockDevice;
-use wakedisk_sim::{Fault, Zones};
+use wakedisk_test_support::{Fault, Zones};
 
 use super::script::*;
 use crate::fixture::{BLOCK_BYTES, Gate, generate_block, sleep_seconds};
@@ -180,7 +180,7 @@ async fn lost_read_of_the_descriptor_stalls_no_guest_until_its_timeout() {
     let mut scenario = Scenario::start_configured(|config| config.lease_duration = Duration::ZERO).await;
     let read = Gate::default();
     let descriptor_get: Matcher =
-        |request| request.method == wakedisk_sim::Method::Get && request.key.ends_with("descriptor");
+        |request| request.method == wakedisk_test_support::Method::Get && request.key.ends_with("descriptor");
     set_script(&scenario.holder, [inject_once(descriptor_get, Fault::LoseRequest, &read)]);
     timeout(Duration::from_millis(500), scenario.write_and_flush([0])).await.unwrap();
     read.wait_until_reached().await;

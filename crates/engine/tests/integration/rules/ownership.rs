@@ -7,7 +7,7 @@ use tokio::time::{sleep, timeout};
 use wakedisk_block::BlockDevice;
 use wakedisk_engine::{EngineError, WakeMode};
 use wakedisk_format::keys;
-use wakedisk_sim::{ProcessOptions, Zones};
+use wakedisk_test_support::{ProcessOptions, Zones};
 
 use super::script::*;
 use crate::fixture::{BLOCK_BYTES, Cluster, Image, parse_name, sleep_seconds};

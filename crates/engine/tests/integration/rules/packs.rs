@@ -1,6 +1,6 @@
 //! A pack exists for as long as a record or a head can name it.
 
-use wakedisk_sim::Fault;
+use wakedisk_test_support::Fault;
 
 use super::script::*;
 use crate::fixture::{Gate, sleep_seconds};

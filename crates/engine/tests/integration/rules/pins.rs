@@ -8,7 +8,7 @@ use wakedisk_engine::{EngineError, GcOptions, RequestScope, WakeMode};
 use wakedisk_format::{
     Head, LogDescriptor, LogState, Pin, decode_object, decode_peer_message, encode_object, encode_peer_message,
 };
-use wakedisk_sim::{Fault, Method};
+use wakedisk_test_support::{Fault, Method};
 
 use super::script::*;
 use crate::fixture::{Cluster, DISK_SIZE, Gate, Host, Image, parse_name, sleep_seconds};

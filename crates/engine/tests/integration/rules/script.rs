@@ -7,7 +7,7 @@ use tokio::time::timeout;
 use wakedisk_block::BlockDevice;
 use wakedisk_engine::{Disk, EngineConfig, WakeMode};
 use wakedisk_format::keys;
-use wakedisk_sim::{Fault, Method, Request};
+use wakedisk_test_support::{Fault, Method, Request};
 
 use crate::fixture::{Cluster, Gate, Host, Image, parse_name, sleep_seconds};
 

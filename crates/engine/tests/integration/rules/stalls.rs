@@ -5,7 +5,7 @@ use std::time::Duration;
 use tokio::time::timeout;
 use wakedisk_engine::{EngineError, FlushLoss, TakeoverState, WakeMode};
 use wakedisk_format::{CommitHeader, keys};
-use wakedisk_sim::{MemoryStore, Zones};
+use wakedisk_test_support::{MemoryStore, Zones};
 
 use super::script::*;
 use crate::fixture::{Cluster, Host, Image, parse_name, sleep_seconds};

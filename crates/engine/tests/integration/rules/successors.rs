@@ -2,7 +2,7 @@
 
 use wakedisk_engine::GcOptions;
 use wakedisk_format::{Pin, decode_object, encode_object};
-use wakedisk_sim::Method;
+use wakedisk_test_support::Method;
 
 use crate::fixture::{Cluster, Host, Image};
 

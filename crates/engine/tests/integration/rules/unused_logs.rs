@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use wakedisk_engine::{EngineError, WakeMode};
 use wakedisk_format::{LogDescriptor, LogState, decode_object, keys};
-use wakedisk_sim::{MemoryStore, Method, Zones};
+use wakedisk_test_support::{MemoryStore, Method, Zones};
 
 use super::script::*;
 use crate::fixture::{Host, parse_name, sleep_seconds};

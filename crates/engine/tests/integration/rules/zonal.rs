@@ -9,7 +9,7 @@ use wakedisk_format::{
     CommitHeader, LogDescriptor, LogStoreAddress, decode_object, encode_object, encode_peer_message, get_first_lane,
     keys,
 };
-use wakedisk_sim::{Fault, Method, Zones};
+use wakedisk_test_support::{Fault, Method, Zones};
 
 mod last_slots;
 mod mirrors;

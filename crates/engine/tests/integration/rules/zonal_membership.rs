@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
-use wakedisk_sim::{FaultRates, Zones};
+use wakedisk_test_support::{FaultRates, Zones};
 
 use super::script::*;
 use crate::fixture::{Gate, sleep_seconds};

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use wakedisk_block::BlockDevice;
 use wakedisk_engine::{EngineError, TakeoverState, WakeMode};
 use wakedisk_format::{Head, HeadGenerations, decode_peer_message, encode_peer_message, keys};
-use wakedisk_sim::{Fault, Method};
+use wakedisk_test_support::{Fault, Method};
 
 use super::support::*;
 use crate::fixture::{Cluster, Gate, Image, generate_block, parse_name, sleep_seconds};

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use tokio::time::timeout;
 use wakedisk_engine::{EngineError, WakeMode};
-use wakedisk_sim::{Fault, Method};
 use wakedisk_store::StoreError;
+use wakedisk_test_support::{Fault, Method};
 
 use super::support::*;
 use crate::fixture::{BLOCK_BYTES, Cluster, DISK_SIZE, Gate, parse_name, sleep_seconds};

@@ -6,8 +6,8 @@ use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 use wakedisk_engine::{EngineError, WakeMode};
 use wakedisk_format::{LogState, keys};
-use wakedisk_sim::{Fault, Method};
 use wakedisk_store::StoreError;
+use wakedisk_test_support::{Fault, Method};
 
 use super::support::*;
 use crate::fixture::{Cluster, Gate, Host, Image, parse_name, sleep_seconds};

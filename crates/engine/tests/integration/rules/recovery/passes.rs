@@ -9,8 +9,8 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 use wakedisk_engine::{EngineError, WakeMode};
 use wakedisk_format::{LogDescriptor, LogState, decode_object, keys};
-use wakedisk_sim::{Fault, Method, Zones};
 use wakedisk_store::StoreError;
+use wakedisk_test_support::{Fault, Method, Zones};
 
 use super::support::{list_seals_and_commits, lose_zone_requests};
 use crate::commit_log::damage_records;

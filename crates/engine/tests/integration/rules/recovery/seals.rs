@@ -9,8 +9,8 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use tokio::time::sleep;
 use wakedisk_format::{Marker, encode_object, keys};
-use wakedisk_sim::{Connection, Fault, Method, Zones};
 use wakedisk_store::{Backend, ETag, ListPage, Object, PutCondition, StoreError};
+use wakedisk_test_support::{Connection, Fault, Method, Zones};
 
 use super::support::*;
 use crate::fixture::{Gate, sleep_seconds};

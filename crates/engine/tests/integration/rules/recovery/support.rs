@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use wakedisk_format::{CommitHeader, LogDescriptor, decode_object, encode_object, keys};
-use wakedisk_sim::{MemoryStore, Zones};
+use wakedisk_test_support::{MemoryStore, Zones};
 
 use crate::fixture::Host;
 use crate::rules::script::*;

@@ -8,8 +8,8 @@ use bytes::Bytes;
 use wakedisk_cache::{Cache, MemoryStorage};
 use wakedisk_engine::{Dependencies, Engine, EngineConfig, LogStoreAddress};
 use wakedisk_format::LogState;
-use wakedisk_sim::{Connection, Process, Zones};
 use wakedisk_store::{Backend, ETag, ListPage, Object, PutCondition, StoreError};
+use wakedisk_test_support::{Connection, Process, Zones};
 
 use super::*;
 

@@ -7,7 +7,7 @@ use tokio_util::sync::CancellationToken;
 use wakedisk_block::BlockDevice;
 use wakedisk_cache::{Cache, MemoryStorage};
 use wakedisk_engine::{AttachmentId, Dependencies, DiskName, Engine, EngineConfig, Peer, Peers, WakeMode};
-use wakedisk_sim::{Connection, Fault, MemoryStore, Method, Process};
+use wakedisk_test_support::{Connection, Fault, MemoryStore, Method, Process};
 
 /// The holder puts the disk to sleep, but its response is lost.
 struct UnansweredPeers(Option<Arc<Engine>>);

@@ -13,8 +13,7 @@ use tokio_util::sync::CancellationToken;
 use tracing::Instrument;
 use wakedisk_store::Environment;
 
-use crate::Random;
-use crate::request_trace::RequestTrace;
+use crate::{Random, task_context};
 
 /// More polls than this at one instant are a busy loop, which would stop the paused clock forever.
 const MAX_POLLS_PER_INSTANT: u64 = 2_000_000;
@@ -107,7 +106,7 @@ impl Process {
         scheduling.paused_wakers.drain(..).for_each(Waker::wake);
     }
 
-    pub(crate) fn has_pause_since(&self, start_time: Instant) -> bool {
+    pub fn has_pause_since(&self, start_time: Instant) -> bool {
         let scheduling = self.0.scheduling.lock();
         scheduling.is_paused || scheduling.resumed_at >= Some(start_time)
     }
@@ -176,7 +175,7 @@ impl Environment for Process {
                 () = poll_task => {}
             }
         };
-        tokio::spawn(RequestTrace::attach_to(RequestTrace::get_current(), gated_task).instrument(self.0.span.clone()));
+        tokio::spawn(task_context::attach_to(task_context::get_current(), gated_task).instrument(self.0.span.clone()));
     }
 
     fn spawn_job(&self, _: wakedisk_store::Pool, job: Box<dyn FnOnce() + Send>) {

@@ -22,7 +22,7 @@ use wakedisk_store::{
 use crate::{Network, NetworkProfile, Random};
 
 /// The longest that [`FaultRates`] delays a request, a response or a duplicate.
-pub(crate) const MAX_DELAY_MILLISECONDS: u64 = 30_000;
+pub const MAX_DELAY_MILLISECONDS: u64 = 30_000;
 
 #[derive(Debug, Clone, Copy)]
 pub struct Request<'a> {
@@ -269,7 +269,7 @@ impl Connection {
     }
 
     /// Returns whether a request that a fault failed or delayed was in flight at `start_time` or later.
-    pub(crate) fn has_fault_since(&self, start_time: Instant) -> bool {
+    pub fn has_fault_since(&self, start_time: Instant) -> bool {
         let history = self.fault_history.lock();
         history.in_flight_count > 0 || history.last_ended_at >= Some(start_time)
     }

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::time::{sleep, timeout};
-use wakedisk_sim::{Fault, MemoryStore, Process, ProcessOptions};
 use wakedisk_store::{Backend, Environment, PutCondition, StoreError};
+use wakedisk_test_support::{Fault, MemoryStore, Process, ProcessOptions};
 
 const SECOND: Duration = Duration::from_secs(1);
 

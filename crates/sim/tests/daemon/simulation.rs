@@ -1,4 +1,4 @@
-//! A short run of the simulator. CI also runs many more seeds with the release binary.
+//! A short run of the simulator. CI also runs many more seeds with the `wakedisk-sim` binary.
 
 use wakedisk_sim::{run_seed, run_seeds};
 

@@ -1,9 +1,5 @@
 //! Requests for a disk whose holder was taken over, sent to that holder or to another host.
 
-#[expect(dead_code, reason = "the other tests of the daemon use the rest")]
-#[path = "daemon/fixture.rs"]
-mod fixture;
-
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,8 +10,8 @@ use wakedisk_api::{
 };
 use wakedisk_block::{BLOCK_SIZE, BlockDevice};
 use wakedisk_engine::Disk;
-use wakedisk_sim::{Fault, Method};
 use wakedisk_store::StoreError;
+use wakedisk_test_support::{Fault, Method};
 
 use crate::fixture::{Cluster, Host};
 
