@@ -1,15 +1,31 @@
 #!/usr/bin/env bash
-# Installs what the tests need and runs them. Arguments go to `cargo nextest run`, as in `scripts/test.sh promises`.
+# Installs what the tests need and runs them.
+#
+# Usage: scripts/test.sh [--guests] [--unoptimized] [ARGUMENTS OF `cargo nextest run`]
+#   --guests       Also runs the Linux guests, which crates/wakedisk/tests/guest/prepare.sh builds.
+#   --unoptimized  Rebuilds much faster after an edit, and runs up to 15 times slower. For single tests.
 set -euo pipefail
 cd "$(dirname "$0")/.."
+
+filter='all()'
+run_ignored=default
+while (($# > 0)); do
+  case $1 in
+    # The only other ignored test writes into the source tree.
+    --guests) run_ignored=all filter='not test(compatibility::generator::)' ;;
+    # Unlike a profile of its own, this shares the optimized dependencies in target/debug.
+    --unoptimized) export CARGO_PROFILE_DEV_OPT_LEVEL=0 ;;
+    *) break ;;
+  esac
+  shift
+done
 
 scripts/install-test-dependencies.sh
 export PATH="$PATH:$PWD/target/tools/bin:$PWD/target/openapi/bin"
 
-filter='all()'
 if ((EUID != 0)); then
   echo "Skipping the tests that mount filesystems, which need root." >&2
-  filter='not test(privileged::)'
+  filter+=' and not test(privileged::)'
 fi
-cargo nextest run --locked --workspace --filterset "$filter" "$@"
+cargo nextest run --locked --workspace --run-ignored "$run_ignored" --filterset "$filter" "$@"
 (($# > 0)) || cargo test --locked --workspace --doc
