@@ -55,7 +55,9 @@ impl Host {
         let name = format!("{}-{index}", cluster.config.host_name_prefix);
         let directory = cluster.directory.join(&name);
         fs::create_dir_all(&directory).with_context(|| format!("cannot create {}", directory.display()))?;
-        let port = ReservedPort::reserve()?;
+        let port_number = cluster.config.get_host_port(index)?;
+        let port = ReservedPort::reserve_number(port_number)
+            .with_context(|| format!("{name} cannot listen on port {port_number}"))?;
         let store = cluster.store.get_client_access(&name);
         let address = port.address().to_string();
         let mut args =

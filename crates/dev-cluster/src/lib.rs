@@ -34,6 +34,8 @@ pub struct ClusterConfig {
     pub host_count: usize,
     /// A host is named `PREFIX-INDEX`.
     pub host_name_prefix: String,
+    /// Each host listens on this port plus its index. By default, on a free port.
+    pub first_host_port: Option<u16>,
     /// The bearer token of every host's API.
     pub token: String,
     /// Appended to every host's command line.
@@ -56,6 +58,7 @@ impl ClusterConfig {
             host_binary: binary,
             host_count: 1,
             host_name_prefix: "host".to_owned(),
+            first_host_port: None,
             token: format!("{:032x}", rand::random::<u128>()),
             host_args: Vec::new(),
             host_variables: Vec::new(),
@@ -63,6 +66,14 @@ impl ClusterConfig {
             log_store_count: 0,
             directory: None,
         }
+    }
+
+    /// Returns 0 if the host may listen on any free port.
+    fn get_host_port(&self, host_index: usize) -> Result<u16> {
+        let port_number = self.first_host_port.map_or(0, |first_port| usize::from(first_port) + host_index);
+        u16::try_from(port_number)
+            .ok()
+            .with_context(|| format!("host {host_index} needs port {port_number}, above 65535"))
     }
 }
 

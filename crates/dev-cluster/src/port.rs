@@ -1,4 +1,4 @@
-//! Free loopback ports for child processes.
+//! Loopback ports for child processes.
 
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
@@ -15,10 +15,16 @@ pub struct ReservedPort {
 }
 
 impl ReservedPort {
+    /// Reserves any free port.
     pub fn reserve() -> io::Result<Self> {
+        Self::reserve_number(0)
+    }
+
+    /// Fails if another socket listens on `port_number`.
+    pub fn reserve_number(port_number: u16) -> io::Result<Self> {
         let socket = TcpSocket::new_v4()?;
         socket.set_reuseaddr(true)?;
-        socket.bind((Ipv4Addr::LOCALHOST, 0).into())?;
+        socket.bind((Ipv4Addr::LOCALHOST, port_number).into())?;
         Ok(Self { address: socket.local_addr()?, _socket: socket })
     }
 

@@ -16,6 +16,9 @@ pub struct DevArgs {
     /// Number of hosts
     #[arg(long, value_name = "COUNT", default_value_t = 3, value_parser = clap::value_parser!(u16).range(1..=1000))]
     hosts: u16,
+    /// API port of the first host, on 127.0.0.1. The other hosts use the following ports [default: free ports]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
+    port: Option<u16>,
     /// Keep the disks, logs and caches here, across runs [default: disks in memory, the rest in a temporary directory]
     #[arg(long)]
     dir: Option<PathBuf>,
@@ -50,6 +53,7 @@ pub async fn serve_until_interrupted(server: impl Future<Output = Result<()>>) -
 pub async fn run(args: DevArgs) -> Result<()> {
     let config = ClusterConfig {
         host_count: args.hosts.into(),
+        first_host_port: args.port,
         host_args: args.host_args,
         log_store_count: args.log_stores,
         store: if args.dir.is_some() { StoreConfig::OnDisk(args.store) } else { StoreConfig::InMemory(args.store) },
@@ -72,7 +76,7 @@ pub async fn run(args: DevArgs) -> Result<()> {
     run_until_interrupted(stop_cluster(cluster)).await?
 }
 
-/// Drains the hosts first: the next run has other addresses, so it could not resume suspended disks.
+/// Drains the hosts first: the next run may have other addresses, so it could not resume suspended disks.
 async fn stop_cluster(cluster: Cluster) -> Result<()> {
     for host in cluster.get_hosts().iter().filter(|host| host.get_process().get_exit_status().is_none()) {
         if let Err(error) = host.client().drain_host().await {

@@ -7,7 +7,7 @@ use std::process::Command;
 use serde_json::Value;
 use wakedisk_api::TOKEN_VARIABLE;
 use wakedisk_block::BlockDevice;
-use wakedisk_dev_cluster::{Process, ResourceUsage};
+use wakedisk_dev_cluster::{Process, ReservedPort, ResourceUsage};
 
 use crate::fixture::*;
 
@@ -56,6 +56,34 @@ async fn dev_keeps_its_disks_and_leaves_no_process() {
     // An exited process that nobody has reaped has no resident memory.
     let has_exited = |&pid: &u32| ResourceUsage::read(pid).unwrap_or_default().resident_bytes == 0;
     wait_until("the exit of the store and the hosts", async || pids.iter().all(has_exited)).await;
+}
+
+fn reserve_consecutive_ports() -> [ReservedPort; 2] {
+    loop {
+        let first_port = ReservedPort::reserve().unwrap();
+        if let Ok(second_port) = ReservedPort::reserve_number(first_port.address().port() + 1) {
+            return [first_port, second_port];
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn dev_listens_on_the_given_ports_and_refuses_occupied_ones() {
+    let (directory, ports) = (tempfile::tempdir().unwrap(), reserve_consecutive_ports());
+    let port_number = ports[0].address().port();
+    let build_dev_command = || build_command(directory.path(), &format!("dev --hosts 2 --port {port_number}"));
+    let process = Process::spawn("dev", build_dev_command(), &directory.path().join("dev.log")).unwrap();
+    process.wait_until_ready(|| async { process.read_log_tail().contains("is ready") }).await.unwrap();
+
+    let output = build_dev_command().output().unwrap();
+    let message = String::from_utf8_lossy(&output.stderr);
+    assert!(!output.status.success(), "{message}");
+    assert!(message.contains(&format!("cannot listen on port {port_number}: Address already in use")), "{message}");
+
+    let dev_file: Value = serde_json::from_slice(&fs::read(directory.path().join("dev.json")).unwrap()).unwrap();
+    assert_eq!(dev_file["api_urls"], serde_json::json!([ports[0].get_url(), ports[1].get_url()]));
+    assert!(ports[0].is_listening().await && ports[1].is_listening().await);
+    assert!(process.terminate(TIMEOUT).await.unwrap().success(), "{}", process.read_log_tail());
 }
 
 #[test]
