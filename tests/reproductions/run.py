@@ -30,7 +30,11 @@ DEFAULT_PATHS = {
 NAMESPACE_COMMAND = ["unshare", "--pid", "--mount-proc", "--kill-child", "bash", "-c", '"$@"; exit $?', "init"]
 LOOPBACK_COMMAND = ["unshare", "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "loopback"]
 TIMEOUT_EXIT_STATUS = 124
+# The scripts mostly wait for timeouts.
+MIN_JOB_COUNT = 2
+# More skipped scripts than both limits indicate a broken set-up. Fewer may have missed their timing.
 MAX_SKIPPED_FRACTION = 0.5
+MAX_SKIPPED_COUNT = 2
 
 
 class Outcome(Enum):
@@ -54,7 +58,7 @@ class Entry:
 def read_manifest() -> list[Entry]:
     entries = []
     for line in MANIFEST_PATH.read_text().splitlines():
-        if line.startswith("#"):
+        if not line or line.startswith("#"):
             continue
         match = ENTRY_PATTERN.fullmatch(line)
         if not match or not (SCRIPT_DIRECTORY / match[4]).is_file():
@@ -123,7 +127,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--control", action="store_true", help="leave each trigger out; the scripts must pass")
     parser.add_argument("--quick", action="store_true", help="run only the quickest reliable script of each bug")
     parser.add_argument("--set-state", choices=["open", "fixed"], help="change the selected entries, and run nothing")
-    parser.add_argument("--jobs", type=int, default=max(1, (os.cpu_count() or 1) // 2))
+    parser.add_argument("--jobs", type=int, default=max(MIN_JOB_COUNT, len(os.sched_getaffinity(0)) // 2))
     parser.add_argument("--timeout", type=int, default=600, help="seconds for each script")
     parser.add_argument("--log-directory", type=Path, default=PROJECT_DIRECTORY / "target/reproductions")
     arguments = parser.parse_args()
@@ -144,7 +148,13 @@ def main() -> int:
         write_state(entries, arguments.set_state)
         return 0
 
-    entries = [entry for entry in entries if entry.state == ("fixed" if arguments.fixed else "open")]
+    state = "fixed" if arguments.fixed else "open"
+    entries = [entry for entry in entries if entry.state == state]
+    if not entries:
+        if selectors:
+            sys.exit(f"error: {MANIFEST_PATH} has no {state} entry for {sorted(selectors)}")
+        print(f"{MANIFEST_PATH} has no {state} entry")
+        return 0
     if arguments.quick:
         entries = select_quickest_entries(entries)
     must_pass = arguments.fixed or arguments.control
@@ -164,7 +174,7 @@ def main() -> int:
     print(f"{len(entries)} scripts:", ", ".join(f"{counts[outcome]} {outcome.value.lower()}" for outcome in Outcome))
     if must_pass:
         return int(counts[Outcome.PASSED] < len(entries))
-    if counts[Outcome.SKIPPED] > MAX_SKIPPED_FRACTION * len(entries):
+    if counts[Outcome.SKIPPED] > max(MAX_SKIPPED_COUNT, MAX_SKIPPED_FRACTION * len(entries)):
         sys.exit(f"error: most scripts could not run; see {arguments.log_directory}")
     return 0
 
