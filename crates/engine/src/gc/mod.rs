@@ -15,6 +15,7 @@ mod roots;
 mod sleeping;
 mod snapshot_merges;
 mod snapshot_pages;
+mod timers;
 mod tombstones;
 mod unflushed;
 
@@ -27,13 +28,13 @@ use az::SaturatingAs;
 use parking_lot::Mutex;
 use rustc_hash::FxBuildHasher;
 use tokio::sync::{Notify, Semaphore};
-use tokio::time::Instant;
 use wakedisk_format::DiskKey;
 use wakedisk_store::{Class, Direction, ETag, Environment, ListedObject, MAX_KEYS_PER_REQUEST, Requester, Store};
 
 pub(crate) use self::awake::run_awake_collection;
 pub use self::pass::GcOptions;
 pub(crate) use self::pass::start_collector;
+use self::timers::VersionTimers;
 use crate::bucket::{Deleter, DescriptorStore, HeadStore};
 use crate::config::{EngineConfig, GcConfig};
 use crate::error::{EngineError, Result};
@@ -46,7 +47,6 @@ use crate::util::bounded_map::{BoundedMap, create_bounded_map};
 
 /// Bounds the heads that are remembered as having no garbage, at about 50 bytes each.
 const MAX_SETTLED_COUNT: u64 = 1 << 20;
-const MAX_OBSERVATION_COUNT: u64 = 1 << 17;
 /// Requests beyond this are left to the next pass.
 const MAX_REQUEST_COUNT: usize = 1 << 16;
 const MAX_REPORTED_ERROR_COUNT: usize = 100;
@@ -96,15 +96,14 @@ impl GcReport {
     }
 }
 
-/// A host's GC state. Losing it costs only requests.
+/// A host's GC state. Losing it costs requests, and restarts the `timers`.
 pub(crate) struct GcState {
     limiter: RateLimiter,
     totals: Mutex<GcReport>,
     /// The hashes of head versions that have no garbage, and the Unix second until which that holds.
     /// Also those of the successors that need no further check.
     settled: BoundedMap<u64, u64>,
-    /// When each object version that waits for a timeout was first seen, by its hash.
-    observations: BoundedMap<u64, Instant>,
+    timers: VersionTimers,
     requests: Mutex<BTreeSet<DiskKey>>,
     request_added: Notify,
     /// The sleeping disks whose merge or compaction is due.
@@ -126,7 +125,7 @@ impl GcState {
             limiter: RateLimiter::new(config.rate),
             totals: Mutex::default(),
             settled: create_bounded_map(MAX_SETTLED_COUNT),
-            observations: create_bounded_map(MAX_OBSERVATION_COUNT),
+            timers: VersionTimers::default(),
             requests: Mutex::default(),
             request_added: Notify::new(),
             maintenance_requests: Mutex::default(),
@@ -247,17 +246,9 @@ impl<'a> Collection<'a> {
         self.charge_operations(count * multiplier).await;
     }
 
-    /// Returns whether the object version `version` was first seen at least `timeout` ago.
-    fn is_unchanged_for(self, version: impl Hash, timeout: Duration) -> bool {
-        self.get_unchanged_duration(version) >= timeout
-    }
-
-    /// Returns the time since the object version `version` was first seen.
-    fn get_unchanged_duration(self, version: impl Hash) -> Duration {
-        let (hash, mut observations) = (compute_hash(version), self.collector.state.observations.lock());
-        let first_seen = observations.get(&hash).copied().unwrap_or_else(Instant::now);
-        observations.insert(hash, first_seen);
-        first_seen.elapsed()
+    /// See [`VersionTimers::observe_version`].
+    fn observe_version(self, object_id: impl Hash, etag: &ETag) -> Duration {
+        self.collector.state.timers.observe_version(object_id, etag)
     }
 
     /// Passes each page of the objects under `prefix` to `visit`.

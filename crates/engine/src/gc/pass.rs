@@ -3,10 +3,12 @@
 use std::collections::BTreeSet;
 use std::num::NonZeroU64;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, Stream, StreamExt, stream};
 use parking_lot::Mutex;
+use tokio::time::Instant;
 use wakedisk_format::{DiskId, DiskKey, DiskName, LogId, LogState};
 use wakedisk_store::Class;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -20,6 +22,8 @@ use crate::pacing::gc_rate::{GcPriority, HEAD_PAGE_COST};
 use crate::util::supervisor::Supervisor;
 
 const CONCURRENT_DISK_COUNT: usize = 64;
+/// An awake disk observes its timers once in each pass interval, or this much later during a compaction.
+const MAX_OBSERVATION_DELAY: Duration = Duration::from_secs(3600);
 
 #[derive(Debug, Clone, Copy)]
 pub struct GcOptions {
@@ -93,8 +97,7 @@ async fn run_passes(collector: Arc<Collector>) {
         let keys = stream_heads(collector).filter_map(select_head);
         let collection =
             Collection { is_maintenance_deferred: true, ..Collection::new(collector, GcPriority::Sleeping) };
-        collection.collect_disks(keys.boxed(), false).await;
-        collection.sweep_export_pins(|_| true).await;
+        collection.run_pass(keys.boxed(), false, |_| true).await;
     }
 }
 
@@ -151,6 +154,21 @@ async fn run_maintenance(collector: Arc<Collector>) {
 }
 
 impl<'a> Collection<'a> {
+    /// Collects the disks at `keys` and the export pins of the disks that satisfy `is_selected`, and then removes the timers
+    /// that this has not observed.
+    async fn run_pass(
+        self,
+        keys: stream::BoxStream<'a, DiskKey>,
+        is_awake_swept: bool,
+        is_selected: impl Fn(DiskId) -> bool,
+    ) {
+        let started_at = Instant::now();
+        self.collect_disks(keys, is_awake_swept).await;
+        self.sweep_export_pins(is_selected).await;
+        let max_idle_duration = started_at.elapsed() + self.collector.config.gc.pass_interval + MAX_OBSERVATION_DELAY;
+        self.collector.state.timers.remove_idle_timers(max_idle_duration);
+    }
+
     /// Collects the disks at `keys`, and then the disks that this has affected.
     async fn collect_disks(self, mut keys: stream::BoxStream<'a, DiskKey>, is_awake_swept: bool) {
         let mut followed_successors = BTreeSet::new();
@@ -216,10 +234,8 @@ impl Collector {
             let expire_snapshots = |disk: Arc<Disk>| async move { collection.expire_awake_snapshots(&disk).await };
             stream::iter(awake_disks).for_each_concurrent(CONCURRENT_DISK_COUNT, expire_snapshots).await;
         }
-        collection.collect_disks(keys.boxed(), true).await;
-        collection
-            .sweep_export_pins(|disk_id| hash_disk_id(disk_id) % options.shard_count == options.shard_index)
-            .await;
+        let is_selected = |disk_id| hash_disk_id(disk_id) % options.shard_count == options.shard_index;
+        collection.run_pass(keys.boxed(), true, is_selected).await;
     }
 }
 

@@ -129,7 +129,7 @@ impl<'a> Collection<'a> {
         let (collector, requester) = (self.collector, self.get_requester());
         self.charge_operations(2).await;
         let Some((body, etag)) = self.get_pin_store().read_pin(pin).await? else { return Ok(None) };
-        let is_abandoned = || self.is_unchanged_for((pin.owner_id, &etag), collector.config.gc.grace_period);
+        let is_abandoned = || self.observe_version(pin.owner_id, &etag) >= collector.config.gc.grace_period;
         let Some(key) = body.get_fork_key() else {
             return Ok((!is_abandoned()).then_some(NeededPin { successor: None }));
         };

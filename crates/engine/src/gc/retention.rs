@@ -26,7 +26,7 @@ impl Collection<'_> {
     /// Advances a head that is `SoftDeleted` or `Moved`. Returns whether its packs are to be collected: those of a
     /// tombstone, and of a retained disk that has inherited the packs of a purged one.
     pub(super) async fn expire_disk(self, stored: &mut StoredHead, outcome: &mut Outcome) -> Result<bool> {
-        let elapsed = self.get_unchanged_duration((&stored.key, &stored.etag));
+        let elapsed = self.observe_version(&stored.key, &stored.etag);
         // Rules `PurgeOnlyWithoutDestination` and `RetainMovedDisk`.
         if let Some(destination) = &stored.head.destination {
             // The head at `destination` is known to exist only once this one is `Moved`.
@@ -45,7 +45,7 @@ impl Collection<'_> {
                 return Ok(false);
             }
             // Starts the measurement of the new version.
-            self.get_unchanged_duration((&stored.key, &stored.etag));
+            self.observe_version(&stored.key, &stored.etag);
         }
         Ok(!self.find_inherited_disks(&stored.head).await?.is_empty())
     }

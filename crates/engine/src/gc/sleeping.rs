@@ -55,7 +55,7 @@ impl<'a> Collection<'a> {
     async fn collect_head(self, stored: &mut StoredHead, is_awake_swept: bool, outcome: &mut Outcome) -> Result<()> {
         let config = &self.collector.config.gc;
         if stored.head.state == DiskState::Importing {
-            if self.is_dry_run || !self.is_unchanged_for((&stored.key, &stored.etag), config.grace_period) {
+            if self.is_dry_run || self.observe_version(&stored.key, &stored.etag) < config.grace_period {
                 return Ok(());
             }
             let mut head = stored.head.clone();
@@ -149,7 +149,7 @@ impl<'a> Collection<'a> {
             }
             // A holder that did not sleep the disk may be alive, and maintenance would stop it from re-attaching.
             let is_released = !protocol::head::may_be_reattached(head);
-            if !is_released && !self.is_unchanged_for((&stored.key, &stored.etag), config.reattach_timeout) {
+            if !is_released && self.observe_version(&stored.key, &stored.etag) < config.reattach_timeout {
                 break;
             } else if self.is_maintenance_deferred {
                 self.collector.request_maintenance(&stored.key);

@@ -1,4 +1,7 @@
 //! A map that evicts entries beyond its capacity, in a deterministic order.
+//!
+//! It is only for caches: a miss must be answered by reading or computing the value again. A scan of more keys than the
+//! capacity can miss the same ones every time, so state that work waits for, such as a timer, must not be kept here.
 
 use std::hash::Hash;
 
