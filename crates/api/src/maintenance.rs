@@ -1,4 +1,4 @@
-//! GC and fsck: their bodies and client calls. Both answer with one [`Progress`] a line.
+//! GC, fsck and the finalization: their bodies and client calls. They answer with one [`Progress`] a line.
 
 use std::num::NonZeroU64;
 use std::time::Duration;
@@ -84,7 +84,27 @@ pub struct FsckReport {
     pub problems: Vec<String>,
 }
 
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct FinalizeRequest {}
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct FinalizeReport {
+    /// The bucket was finalized before this request, so nothing was examined.
+    pub was_finalized: bool,
+    /// The disks to examine, including deleted ones.
+    pub disk_count: u64,
+    pub examined_disk_count: u64,
+    /// Disks that were skipped because they are damaged. `fsck` names them.
+    pub damaged_disk_count: u64,
+}
+
 impl Client {
+    /// Moves the bucket to format 5. Dropping the future interrupts that, and the next call resumes it.
+    pub async fn finalize_bucket(&self, on_progress: impl FnMut(FinalizeReport)) -> Result<FinalizeReport, ApiError> {
+        self.follow_progress("/v1/finalize", &FinalizeRequest {}, on_progress).await
+    }
+
     /// Runs a GC pass on the host. Dropping the future stops the pass.
     pub async fn collect_garbage(
         &self,

@@ -1,5 +1,6 @@
 //! One host's engine: the construction of its components, their supervision, and its shutdown.
 
+mod admission;
 mod log_stores;
 mod metrics;
 mod saved_cache;
@@ -15,14 +16,14 @@ use wakedisk_format::LogId;
 use wakedisk_store::{Backend, Environment, Method, Store, probe_store};
 
 use crate::bucket::{
-    Deleter, DescriptorStore, HeadStore, LogStore, LogStoreConnector, LogStores, RollbackGuard, SlotStore,
+    Deleter, DescriptorStore, FormatGate, HeadStore, LogStore, LogStoreConnector, LogStores, RollbackGuard, SlotStore,
 };
 use crate::config::EngineConfig;
 use crate::disk::{CheckpointerServices, DiskServices, OpenDisks, WritebackServices, run_writeback};
 use crate::error::{EngineError, Result};
 use crate::fsck::{Fsck, FsckOptions, FsckReport};
 use crate::gc::{Collector, GcOptions, GcReport, GcState, start_collector};
-use crate::lifecycle::DiskManager;
+use crate::lifecycle::{DiskManager, FinalizeReport, Finalizer};
 use crate::log::{LogCleaner, LogWriter, OwnLogs, run_logs};
 use crate::metrics::Counters;
 use crate::pacing::backlog::Backlog;
@@ -84,6 +85,10 @@ impl Engine {
             .map_err(|error| EngineError::Store(error.to_string()))?;
         let engine = Self::start_components(Arc::new(config), dependencies).await?;
         engine.wait_for_log().await;
+        // A finalization that began before this host's log was listed does not wait for it.
+        if !engine.gate.is_finalized().await? {
+            engine.supervisor.spawn_task("format poll", engine.gate.clone().poll_until_finalized());
+        }
         Ok(Arc::new(engine))
     }
 
@@ -98,8 +103,14 @@ impl Engine {
         let hedges = HedgeBudget::new(config.read_hedge_count, store.clone(), window.clone(), backlog.clone());
 
         let deleter = Deleter::new(store.clone());
-        let heads =
-            HeadStore::new(store.clone(), hedges.clone(), environment.clone(), config.index.page_snapshot_count);
+        let gate = FormatGate::new(store.clone());
+        let heads = HeadStore::new(
+            store.clone(),
+            gate.clone(),
+            hedges.clone(),
+            environment.clone(),
+            config.index.page_snapshot_count,
+        );
         let descriptors = DescriptorStore::new(store.clone(), hedges.clone(), environment.clone());
         let slots = SlotStore::new(store.clone(), deleter.clone(), memory.clone());
         let log_stores = Arc::new(LogStores {
@@ -110,7 +121,10 @@ impl Engine {
             connected: Mutex::default(),
         });
         let own_log_stores = log_stores.connect_all(&config.log_stores)?;
-        log_stores::probe_log_stores(&own_log_stores).await?;
+        futures::try_join!(
+            log_stores::probe_log_stores(&own_log_stores),
+            admission::check_bucket(&config, &gate, &descriptors)
+        )?;
 
         let reader =
             PackReader { store: store.clone(), hedges, memory: memory.clone(), environment: environment.clone() };
@@ -129,6 +143,7 @@ impl Engine {
             store: store.clone(),
             window: window.clone(),
             descriptors: descriptors.clone(),
+            gate: gate.clone(),
             slots: slots.clone(),
             log_stores: own_log_stores.clone(),
             cleaner: cleaner.clone(),
@@ -196,6 +211,7 @@ impl Engine {
             environment: environment.clone(),
             store: store.clone(),
             deleter,
+            gate: gate.clone(),
             heads: heads.clone(),
             descriptors: descriptors.clone(),
             packs: packs.clone(),
@@ -226,6 +242,7 @@ impl Engine {
             environment: environment.clone(),
             supervisor: supervisor.clone(),
             store: store.clone(),
+            gate,
             heads,
             descriptors: descriptors.clone(),
             packs,
@@ -320,6 +337,11 @@ impl Engine {
     /// Checks the disks and their holders' logs, and keeps `report` up to date. Damage is reported there.
     pub async fn check_disks(&self, options: &FsckOptions, report: &Mutex<FsckReport>) -> Result<()> {
         self.fsck.check_disks(options, report).await
+    }
+
+    /// Moves the bucket to format 5, and keeps `report` up to date. Fails while a host of 0.4.0 runs.
+    pub async fn finalize_bucket(&self, report: &Mutex<FinalizeReport>) -> Result<()> {
+        Finalizer { manager: &self.manager, report }.finalize_bucket().await
     }
 
     /// Addresses the host that registered `log_id` at `api_url`.

@@ -28,9 +28,9 @@ pub use error::{EngineError, HolderInfo};
 pub use fsck::{FsckOptions, FsckReport};
 pub use gc::{GcOptions, GcReport};
 pub use lifecycle::{
-    ContentUsage, Creation, DeletedDiskInfo, DeletedDiskPage, DiskFilter, DiskManager, DiskPage, DiskUsage, FlushLoss,
-    HandoverTarget, HostInfo, ImageExport, Import, MAX_TRANSFER_SIZE, MovedHead, ReceivingLog, SnapshotInfo,
-    TakeoverInfo, TakeoverState, WakeMode, check_labels,
+    ContentUsage, Creation, DeletedDiskInfo, DeletedDiskPage, DiskFilter, DiskManager, DiskPage, DiskUsage,
+    FinalizeReport, FlushLoss, HandoverTarget, HostInfo, ImageExport, Import, MAX_TRANSFER_SIZE, MovedHead,
+    ReceivingLog, SnapshotInfo, TakeoverInfo, TakeoverState, WakeMode, check_labels,
 };
 pub use metrics::{Metric, MetricKind};
 pub use takeover::{AttachmentProbe, BindingError, HostProbe, Peer, PeerBinding, Peers, SleepOutcome};

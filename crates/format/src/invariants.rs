@@ -5,10 +5,10 @@ use std::collections::BTreeSet;
 use wakedisk_block::SECTOR_SIZE;
 
 use crate::{
-    AccessHistory, BLOCK_SIZE, CHUNK_SIZE, ChangeSet, CommitHeader, CordonState, Directory, DiskState, FormatError,
-    FragmentTable, GroupMarker, Head, LANES_PER_RANGE, LOG_STORE_COUNT, LaneGroup, LogDescriptor, LogState,
-    MAX_DISK_SIZE, ManifestRef, Marker, PackPosition, Pin, Record, RunUsage, Snapshot, SnapshotDirectory, SnapshotPage,
-    WRITE_QUORUM,
+    AccessHistory, BLOCK_SIZE, BucketFormat, CHUNK_SIZE, ChangeSet, CommitHeader, CordonState, Directory, DiskState,
+    FormatError, FragmentTable, GroupMarker, Head, LANES_PER_RANGE, LOG_STORE_COUNT, LaneGroup, LogDescriptor,
+    LogState, MAX_DISK_SIZE, ManifestRef, Marker, PackPosition, Pin, Record, RunUsage, Snapshot, SnapshotDirectory,
+    SnapshotPage, WRITE_QUORUM,
 };
 
 const MAX_BLOCK_COUNT: u64 = MAX_DISK_SIZE / BLOCK_SIZE as u64;
@@ -43,6 +43,7 @@ pub trait Invariants: Sized {
 impl Invariants for AccessHistory {}
 impl Invariants for CommitHeader {}
 impl Invariants for CordonState {}
+impl Invariants for BucketFormat {}
 impl Invariants for Marker {}
 impl Invariants for GroupMarker {}
 impl Invariants for RunUsage {}

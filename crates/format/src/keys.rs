@@ -5,7 +5,9 @@
 
 use crate::{DiskId, DiskKey, DiskName, LogId, PackId, PackPosition, PinId, SnapshotId, SnapshotObjectId};
 
+pub const BUCKET_FORMAT_KEY: &str = "cluster/format";
 pub const HEADS_PREFIX: &str = "heads/";
+pub const LOGS_PREFIX: &str = "logs/";
 /// Holds one marker for each log that has not been recovered and cleaned up.
 pub const LOG_MARKERS_PREFIX: &str = "hosts/";
 /// Holds one marker for each log that another host has sealed, in the order of time.

@@ -3,6 +3,7 @@
 //! The public types are what the engine works with. `schema` maps each to its protobuf message, `invariants` checks it
 //! on writing and on reading, and `format1` reads what release 0.1.0 stored.
 
+mod bucket_format;
 mod checkpoint_table;
 mod format1;
 mod head;
@@ -24,6 +25,7 @@ mod schema;
 mod section;
 mod snapshot_pages;
 
+pub use bucket_format::{BucketFormat, FINALIZED_VERSION, Features};
 pub use checkpoint_table::{CheckpointTable, InterimCheckpoint};
 pub use format1::FORMAT_1_FINAL_TOMBSTONE_SIZE;
 pub use head::{
@@ -42,7 +44,9 @@ pub use log_stores::{
     get_first_lane,
 };
 pub use manifest::{BlockMask, ChangeSet, Fragment, FragmentTable, LocationTable, ManifestRef, Masks, PackUsage};
-pub use object::{CordonState, Marker, StoredObject, decode_object, encode_object};
+pub use object::{
+    CordonState, Marker, StoredObject, decode_object, encode_finalized_object, encode_object, is_finalized_object,
+};
 pub use pack::{Location, PackBuilder, decode_pack_entry};
 pub use page::{StoredPage, decode_page, encode_page};
 pub use peer_message::{decode_peer_message, encode_peer_message};
@@ -55,7 +59,7 @@ pub use snapshot_pages::{
 };
 pub use wakedisk_block::BLOCK_SIZE;
 
-/// The highest version of any object that this release writes.
+/// The version of messages between hosts, and the `host_format_version` that release 0.4.0 expects of its peers.
 pub const FORMAT_VERSION: u8 = 3;
 /// A chunk is the most that one frame holds.
 pub const BLOCKS_PER_CHUNK: u64 = 16;

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::object::decode_leading_object;
 use crate::{
-    AttachmentId, DiskEpoch, DiskId, DiskKey, FormatError, GroupEnds, Head, HeadGenerations, LaneGroup,
+    AttachmentId, DiskEpoch, DiskId, DiskKey, Features, FormatError, GroupEnds, Head, HeadGenerations, LaneGroup,
     LogStoreAddress, Record,
 };
 
@@ -72,6 +72,8 @@ pub struct LogDescriptor {
     pub host_version: String,
     /// The [`FORMAT_VERSION`](crate::FORMAT_VERSION) of that release. It cannot recover a log with a higher one.
     pub host_format_version: u8,
+    /// Empty before release 0.5.0. A recoverer of 0.4.0 drops them.
+    pub features: Features,
     /// The zonal buckets of this log: none or [`LOG_STORE_COUNT`](crate::LOG_STORE_COUNT).
     pub log_stores: Vec<LogStoreAddress>,
     /// The lanes in `log_stores` that recovery must read, in order of number.

@@ -6,8 +6,8 @@ use prost::Message;
 use crate::schema::{self, Wire, parse_message};
 use crate::section::{append_section, decode_section};
 use crate::{
-    CheckpointTable, Codec, CommitHeader, FormatError, GroupMarker, Head, Invariants, LogDescriptor, Pin,
-    SnapshotDirectory, SnapshotPage, format1,
+    BucketFormat, CheckpointTable, Codec, CommitHeader, FINALIZED_VERSION, Features, FormatError, GroupMarker, Head,
+    Invariants, LogDescriptor, Pin, SnapshotDirectory, SnapshotPage, format1,
 };
 
 const MIRRORED_COMMIT_VERSION: u8 = 4;
@@ -40,7 +40,7 @@ pub trait StoredObject: Invariants + Wire<Self::Message> {
 }
 
 macro_rules! define_object {
-    ($name:ty, version = $version:literal, $message:ty, $parse_format_1:path $(, $get_version:path $(, max_version = $max_version:expr)?)?) => {
+    ($name:ty, version = $version:literal, $message:ty, $parse_format_1:path $(, max_version = $max_version:expr $(, $get_version:path)?)?) => {
         impl StoredObject for $name {
             const VERSION: u8 = $version;
             type Message = $message;
@@ -49,21 +49,22 @@ macro_rules! define_object {
                 $parse_format_1(payload)
             }
 
+            $(const MAX_VERSION: u8 = $max_version;
             $(fn get_version(&self) -> u8 {
                 $get_version(self)
-            }
-            $(const MAX_VERSION: u8 = $max_version;)?)?
+            })?)?
         }
     };
 }
 
-define_object!(Head, version = 3, schema::HeadMessage, format1::parse_head);
-define_object!(Pin, version = 3, schema::PinMessage, format1::parse_pin);
+define_object!(Head, version = 3, schema::HeadMessage, format1::parse_head, max_version = FINALIZED_VERSION);
+define_object!(Pin, version = 3, schema::PinMessage, format1::parse_pin, max_version = FINALIZED_VERSION);
 define_object!(
     LogDescriptor,
     version = 3,
     schema::DescriptorMessage,
     format1::parse_descriptor,
+    max_version = FINALIZED_VERSION,
     get_descriptor_version
 );
 define_object!(
@@ -71,9 +72,10 @@ define_object!(
     version = 3,
     schema::CommitHeaderMessage,
     format1::parse_commit_header,
-    get_commit_version,
-    max_version = MIRRORED_COMMIT_VERSION
+    max_version = MIRRORED_COMMIT_VERSION,
+    get_commit_version
 );
+define_object!(BucketFormat, version = 5, schema::BucketFormatMessage, refuse_format_1);
 define_object!(Marker, version = 2, schema::EmptyMessage, format1::parse_marker);
 define_object!(CordonState, version = 3, schema::CordonStateMessage, refuse_format_1);
 define_object!(GroupMarker, version = 3, schema::GroupMarkerMessage, refuse_format_1);
@@ -81,9 +83,8 @@ define_object!(CheckpointTable, version = 3, schema::CheckpointTableMessage, ref
 define_object!(SnapshotPage, version = 3, schema::SnapshotPageMessage, refuse_format_1);
 define_object!(SnapshotDirectory, version = 3, schema::SnapshotDirectoryMessage, refuse_format_1);
 
-/// The log's host must be able to read which attachment a takeover evicts. Release 0.2.0 otherwise ends them all.
 fn get_descriptor_version(descriptor: &LogDescriptor) -> u8 {
-    if descriptor.host_format_version == 2 { 2 } else { LogDescriptor::VERSION }
+    if descriptor.features.contains(Features::WRITES_FORMAT_5) { FINALIZED_VERSION } else { LogDescriptor::VERSION }
 }
 
 /// Release 0.3.0 must not recover a mirrored group: it would check each lane in only one store, and take one copy of a
@@ -101,9 +102,24 @@ fn refuse_format_1<T>(_payload: &[u8]) -> Result<T, FormatError> {
 ///
 /// If `value` violates its [`Invariants`].
 pub fn encode_object<T: StoredObject>(key: &str, value: &T) -> Bytes {
+    encode_version(key, value, value.get_version())
+}
+
+/// Like [`encode_object`], but release 0.4.0 refuses the result whatever `value` is.
+pub fn encode_finalized_object<T: StoredObject>(key: &str, value: &T) -> Bytes {
+    const { assert!(T::MAX_VERSION == FINALIZED_VERSION) };
+    encode_version(key, value, FINALIZED_VERSION)
+}
+
+/// Returns whether the object in `bytes`, which has been decoded, has [`FINALIZED_VERSION`].
+pub fn is_finalized_object(bytes: &[u8]) -> bool {
+    bytes.first() == Some(&FINALIZED_VERSION)
+}
+
+fn encode_version<T: StoredObject>(key: &str, value: &T, version: u8) -> Bytes {
     value.assert_invariants();
     let mut output = Vec::new();
-    append_section(&mut output, key.as_bytes(), value.get_version(), Codec::Lz4, &value.to_wire().encode_to_vec());
+    append_section(&mut output, key.as_bytes(), version, Codec::Lz4, &value.to_wire().encode_to_vec());
     output.into()
 }
 

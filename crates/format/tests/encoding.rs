@@ -141,9 +141,11 @@ fn log_objects_round_trip_and_refuse_newer_versions() {
             host_format_version: 2,
             ..LogDescriptor::default()
         };
-        // The descriptor of a host of release 0.2.0 stays in that host's format.
-        let encoded = encode_object(KEY, &descriptor);
-        assert_eq!((encoded[0], decode_object(KEY, &encoded)), (2, Ok(descriptor.clone())));
+        for (features, version) in [(Features::READS_FORMAT_5, 3), (Features::from_bits_retain(u64::MAX), 5)] {
+            let descriptor = LogDescriptor { features, ..descriptor.clone() };
+            let encoded = encode_object(KEY, &descriptor);
+            assert_eq!((encoded[0], decode_object(KEY, &encoded)), (version, Ok(descriptor)));
+        }
         let other_evicted_attachments = Vec::from_iter(descriptor.evicted_attachment.map(|_| 1.into()));
         assert_object_round_trip(LogDescriptor {
             host_format_version: 3,
@@ -171,6 +173,7 @@ fn log_objects_round_trip_and_refuse_newer_versions() {
     assert_object_round_trip(GroupMarker { store_index: Some(0) });
     assert_object_round_trip(CommitHeader::Seal);
     assert_object_round_trip(Marker);
+    assert_object_round_trip(BucketFormat { is_finalized: true });
     assert_object_round_trip(CordonState { is_set: true, nonce: 7 });
 }
 

@@ -67,6 +67,8 @@ enum Command {
     Usage(ClientCommand<commands::usage::UsageArgs>),
     /// Check that all referenced data exists, and report space usage
     Fsck(ClientCommand<maintenance::FsckArgs>),
+    /// End an upgrade: move the bucket to the format that only this release reads
+    Finalize(ClientCommand<commands::finalize::FinalizeArgs>),
     /// Show what a disk whose log is lost would lose, or make it continue from its last checkpoint
     AcceptCheckpoint(ClientCommand<commands::lost_log::AcceptCheckpointArgs>),
     /// List the hosts and their health
@@ -116,6 +118,7 @@ async fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Gc(command) => command.run().await,
         Command::Usage(command) => command.run().await,
         Command::Fsck(command) => command.run().await,
+        Command::Finalize(command) => command.run().await,
         Command::AcceptCheckpoint(command) => command.run().await,
         Command::Hosts(command) => command.run().await,
         Command::Cordon(command) => command.run().await,

@@ -5,18 +5,20 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::{Either, maybe_done, select};
 use futures::{Stream, StreamExt, stream};
 use tokio::sync::Mutex as AsyncMutex;
 use tokio::time::Instant;
 use wakedisk_format::{
     DiskId, DiskKey, DiskName, DiskState, FORMAT_1_FINAL_TOMBSTONE_SIZE, Head, Marker, SnapshotId, SnapshotName,
-    SnapshotObjectId, encode_object, keys,
+    SnapshotObjectId, encode_finalized_object, encode_object, is_finalized_object, keys,
 };
 use wakedisk_store::{
     Class, ETag, Environment, ListPage, ListedObject, MAX_KEYS_PER_REQUEST, Object, Requester, Store, WriteOutcome,
 };
 
+use super::format_gate::{FormatGate, FormatStage};
 use super::listing::{list_confirmed_page, list_merged_objects, list_merged_page, merge_pages};
 use super::omitted_heads::add_omitted_heads;
 use super::snapshot_pages::{SnapshotPageStore, SnapshotQuery};
@@ -39,6 +41,8 @@ pub(crate) struct StoredHead {
     pub key: DiskKey,
     pub head: Head,
     pub etag: ETag,
+    /// Release 0.4.0 refuses this version.
+    pub is_format_5: bool,
     /// Set in a [`HeadWrite::Conflict`] if the attempted version may have been written before this one.
     pub may_follow_own_swap: bool,
     /// The pages of snapshots that are inlined in `head`, but not in the stored object.
@@ -69,7 +73,14 @@ impl StoredHead {
         let object_key = keys::format_head_key(key);
         let head = Head::decode(&object_key, &object.bytes)
             .map_err(|error| EngineError::from_format_error(&object_key, error))?;
-        Ok(Self { key: key.clone(), head, etag: object.etag, may_follow_own_swap: false, loaded_pages: Arc::default() })
+        Ok(Self {
+            key: key.clone(),
+            head,
+            is_format_5: is_finalized_object(&object.bytes),
+            etag: object.etag,
+            may_follow_own_swap: false,
+            loaded_pages: Arc::default(),
+        })
     }
 }
 
@@ -130,6 +141,7 @@ impl HeadCursor {
 
 pub(crate) struct HeadStore {
     store: Arc<Store>,
+    gate: Arc<FormatGate>,
     hedges: Arc<HedgeBudget>,
     environment: Arc<dyn Environment>,
     snapshot_pages: SnapshotPageStore,
@@ -151,6 +163,7 @@ impl HeadStore {
 
     pub fn new(
         store: Arc<Store>,
+        gate: Arc<FormatGate>,
         hedges: Arc<HedgeBudget>,
         environment: Arc<dyn Environment>,
         snapshots_per_page: usize,
@@ -158,6 +171,7 @@ impl HeadStore {
         let snapshot_pages = SnapshotPageStore::new(store.clone());
         Arc::new(Self {
             store,
+            gate,
             hedges,
             environment,
             snapshot_pages,
@@ -171,7 +185,13 @@ impl HeadStore {
 
     /// Returns a copy that has no page of snapshots cached.
     pub fn clone_without_cache(&self) -> Arc<Self> {
-        Self::new(self.store.clone(), self.hedges.clone(), self.environment.clone(), self.snapshots_per_page)
+        Self::new(
+            self.store.clone(),
+            self.gate.clone(),
+            self.hedges.clone(),
+            self.environment.clone(),
+            self.snapshots_per_page,
+        )
     }
 
     /// Adds the snapshots that match `query` to `stored.head.snapshots`.
@@ -521,8 +541,26 @@ impl HeadStore {
     pub async fn create_head(&self, requester: Requester, key: DiskKey, mut head: Head) -> Result<HeadWrite> {
         protocol::head::prepare_creation(&mut head);
         let object_key = keys::format_head_key(&key);
-        let outcome = self.store.create(requester, &object_key, vec![head.encode(&object_key)]).await;
-        interpret_outcome(key, head, outcome)
+        let body = self.encode_head(&object_key, &head);
+        let outcome = self.store.create(requester, &object_key, vec![body.clone()]).await;
+        interpret_outcome(key, head, &body, outcome)
+    }
+
+    pub fn encode_head(&self, object_key: &str, head: &Head) -> Bytes {
+        match self.gate.get_known_stage() {
+            FormatStage::Compatible => head.encode(object_key),
+            _ => encode_finalized_object(object_key, head),
+        }
+    }
+
+    /// Replaces `current`, which has no snapshots loaded, by the same head with version 5. No earlier version has had
+    /// that body, so `swap_count` stays.
+    pub async fn rewrite_head(&self, requester: Requester, current: &StoredHead) -> Result<HeadWrite> {
+        self.write_incarnation_marker(requester, &current.key).await;
+        let object_key = keys::format_head_key(&current.key);
+        let body = encode_finalized_object(&object_key, &current.head);
+        let outcome = self.store.swap(requester, &object_key, &current.etag, body.clone()).await;
+        interpret_outcome(current.key.clone(), current.head.clone(), &body, outcome)
     }
 
     /// Replaces the version `current` by `head`. The result has no snapshots loaded.
@@ -534,9 +572,10 @@ impl HeadStore {
         self.write_incarnation_marker(requester, &current.key).await;
         let object_key = keys::format_head_key(&current.key);
         let (body, swap_count, start_time) =
-            (head.encode(&object_key), head.swap_count, self.environment.get_boot_time());
-        let (outcome, send_count) = self.store.swap_and_count_sends(requester, &object_key, &current.etag, body).await;
-        let mut write = interpret_outcome(current.key.clone(), head, outcome)?;
+            (self.encode_head(&object_key, &head), head.swap_count, self.environment.get_boot_time());
+        let (outcome, send_count) =
+            self.store.swap_and_count_sends(requester, &object_key, &current.etag, body.clone()).await;
+        let mut write = interpret_outcome(current.key.clone(), head, &body, outcome)?;
         if let HeadWrite::Conflict(conflicting) = &mut write {
             let is_slow = self.environment.get_boot_time().saturating_sub(start_time) > MAX_PROMPT_REFUSAL_DURATION;
             conflicting.may_follow_own_swap = conflicting.head.swap_count > swap_count && (send_count > 1 || is_slow);
@@ -562,12 +601,13 @@ fn get_next_key(key: &DiskKey) -> Option<DiskKey> {
     Some(DiskKey { name: key.name.clone(), incarnation: key.incarnation.checked_add(1)? })
 }
 
-fn interpret_outcome(key: DiskKey, head: Head, outcome: WriteOutcome) -> Result<HeadWrite> {
+fn interpret_outcome(key: DiskKey, head: Head, body: &[u8], outcome: WriteOutcome) -> Result<HeadWrite> {
     match outcome {
         WriteOutcome::Written(etag) => Ok(HeadWrite::Written(StoredHead {
             key,
             head,
             etag,
+            is_format_5: is_finalized_object(body),
             may_follow_own_swap: false,
             loaded_pages: Arc::default(),
         })),

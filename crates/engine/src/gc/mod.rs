@@ -35,7 +35,7 @@ pub(crate) use self::awake::run_awake_collection;
 pub use self::pass::GcOptions;
 pub(crate) use self::pass::start_collector;
 use self::timers::VersionTimers;
-use crate::bucket::{Deleter, DescriptorStore, HeadStore};
+use crate::bucket::{Deleter, DescriptorStore, FormatGate, HeadStore};
 use crate::config::{EngineConfig, GcConfig};
 use crate::error::{EngineError, Result};
 use crate::log::OwnLogs;
@@ -145,6 +145,7 @@ pub(crate) struct Collector {
     pub environment: Arc<dyn Environment>,
     pub store: Arc<Store>,
     pub deleter: Arc<Deleter>,
+    pub gate: Arc<FormatGate>,
     pub heads: Arc<HeadStore>,
     pub descriptors: Arc<DescriptorStore>,
     pub packs: Arc<PackStore>,

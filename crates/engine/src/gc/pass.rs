@@ -15,7 +15,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::deletions::run_deletions;
 use super::{Collection, Collector, GcReport, compute_hash};
-use crate::bucket::ListedHead;
+use crate::bucket::{ListedHead, StoredDescriptor};
 use crate::disk::Disk;
 use crate::error::EngineError;
 use crate::pacing::gc_rate::{GcPriority, HEAD_PAGE_COST};
@@ -106,7 +106,11 @@ async fn list_other_collectors(collector: &Collector, own_log_id: LogId) -> Vec<
     let select_log = |log_id: LogId| async move {
         collector.state.limiter.take_tokens(GcPriority::Sleeping, 1).await;
         let is_collecting = match collector.descriptors.read_descriptor(Class::Gc, log_id).await {
-            Ok(stored) => stored.descriptor.state == LogState::Active && !stored.descriptor.is_gc_disabled,
+            Ok(StoredDescriptor { descriptor, .. }) => {
+                descriptor.state == LogState::Active
+                    && !descriptor.is_gc_disabled
+                    && !collector.gate.is_excluded(descriptor.features)
+            }
             // A host of a later release has written it.
             Err(error) => matches!(error, EngineError::UnsupportedFormat(_)),
         };

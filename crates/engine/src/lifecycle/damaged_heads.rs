@@ -111,7 +111,8 @@ impl DiskManager {
                 HeadStore::format_key(&key),
                 soft_deletion::create_replacement_tombstone(self.environment.generate_random()),
             );
-            match self.store.swap(requester, &object_key, &etag, tombstone.encode(&object_key)).await {
+            match self.store.swap(requester, &object_key, &etag, self.heads.encode_head(&object_key, &tombstone)).await
+            {
                 WriteOutcome::Written(etag) => self.heads.write_marker(requester, &key, &etag).await,
                 _ => return Err(refuse_changed_head(&key)),
             }

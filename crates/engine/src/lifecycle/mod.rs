@@ -6,6 +6,7 @@ mod damaged_heads;
 mod delete;
 mod edit;
 mod export;
+mod finalize;
 mod fork;
 mod handover;
 mod hosts;
@@ -30,6 +31,8 @@ use self::catalog::HeadCache;
 pub use self::catalog::{DiskFilter, DiskPage};
 pub use self::create::Creation;
 pub use self::export::ImageExport;
+pub use self::finalize::FinalizeReport;
+pub(crate) use self::finalize::Finalizer;
 pub use self::handover::{HandoverTarget, MovedHead, ReceivingLog};
 pub use self::hosts::{HostInfo, TakeoverInfo};
 pub use self::import::Import;
@@ -39,7 +42,7 @@ pub use self::snapshots::SnapshotInfo;
 pub use self::undelete::{DeletedDiskInfo, DeletedDiskPage};
 pub use self::usage::{ContentUsage, DiskUsage};
 pub use self::wake::WakeMode;
-use crate::bucket::{DescriptorStore, HeadStore};
+use crate::bucket::{DescriptorStore, FormatGate, HeadStore};
 use crate::config::EngineConfig;
 use crate::disk::{CheckpointerServices, Disk, DiskServices, OpenDisks};
 use crate::error::Result;
@@ -62,6 +65,7 @@ pub struct DiskManager {
     pub(crate) environment: Arc<dyn Environment>,
     pub(crate) supervisor: Arc<Supervisor>,
     pub(crate) store: Arc<Store>,
+    pub(crate) gate: Arc<FormatGate>,
     pub(crate) heads: Arc<HeadStore>,
     pub(crate) descriptors: Arc<DescriptorStore>,
     pub(crate) packs: Arc<PackStore>,

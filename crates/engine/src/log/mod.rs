@@ -30,7 +30,7 @@ pub(crate) use self::progress::Progress;
 use self::queue::{Destination, LogQueue, Route};
 pub(crate) use self::truncation::LogCleaner;
 use self::zonal::state::ZonalLog;
-use crate::bucket::{DescriptorStore, LogStore, SlotStore, StoredDescriptor};
+use crate::bucket::{DescriptorStore, FormatGate, LogStore, SlotStore, StoredDescriptor};
 use crate::config::EngineConfig;
 use crate::error::Result;
 use crate::metrics::Counters;
@@ -416,6 +416,7 @@ pub(crate) struct LogWriter {
     pub store: Arc<Store>,
     pub window: Arc<Window>,
     pub descriptors: Arc<DescriptorStore>,
+    pub gate: Arc<FormatGate>,
     pub slots: Arc<SlotStore>,
     /// Those of `config.log_stores`.
     pub log_stores: Vec<Arc<LogStore>>,
@@ -427,7 +428,11 @@ pub(crate) struct LogWriter {
 
 impl LogWriter {
     fn get_host_status(&self) -> HostStatus {
-        HostStatus { awake_disk_count: (self.count_awake_disks)(), is_draining: self.logs.is_draining() }
+        HostStatus {
+            awake_disk_count: (self.count_awake_disks)(),
+            is_draining: self.logs.is_draining(),
+            features: self.gate.get_features(),
+        }
     }
 }
 

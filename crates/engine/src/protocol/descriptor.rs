@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use wakedisk_format::{
-    AttachmentId, Claim, FORMAT_VERSION, HeadGenerations, LaneGroup, LogDescriptor, LogState, RecoveryOutcome,
+    AttachmentId, Claim, FORMAT_VERSION, Features, HeadGenerations, LaneGroup, LogDescriptor, LogState, RecoveryOutcome,
 };
 
 use super::{Violation, check_rule};
@@ -17,11 +17,12 @@ pub(crate) fn is_replacement_descriptor(descriptor: &LogDescriptor) -> bool {
     descriptor.checkpoint_table == Some(LOST_CHECKPOINT_TABLE)
 }
 
-/// What a host advertises in each version of its descriptor. It does not affect the protocol.
+/// What a host advertises in each version of its descriptor.
 #[derive(Debug, Clone, Copy, Default)]
 pub(crate) struct HostStatus {
     pub awake_disk_count: u64,
     pub is_draining: bool,
+    pub features: Features,
 }
 
 /// Makes `new` the version that follows `old`. Rule `UseUniqueSwapBodies`.
@@ -52,6 +53,7 @@ pub(crate) fn open_log(config: &EngineConfig, nonce: u64, status: HostStatus) ->
         is_gc_disabled: !config.gc.is_enabled,
         host_version: env!("CARGO_PKG_VERSION").to_owned(),
         host_format_version: FORMAT_VERSION,
+        features: status.features,
         log_stores: config.log_stores.clone(),
         store_endpoint: config.store_endpoint.clone(),
         ..LogDescriptor::default()
@@ -61,8 +63,8 @@ pub(crate) fn open_log(config: &EngineConfig, nonce: u64, status: HostStatus) ->
 /// A heartbeat. Rules `RenewLeaseOnlyActive`, `TruncateOnlyActive` and `TruncateOnlyCheckpointed`.
 pub(crate) fn renew_lease(current: &LogDescriptor, floors: Vec<u64>, status: HostStatus) -> LogDescriptor {
     assert_eq!(current.state, LogState::Active, "only an active log has heartbeats");
-    let HostStatus { awake_disk_count, is_draining } = status;
-    LogDescriptor { floors, awake_disk_count, is_draining, ..current.clone() }
+    let HostStatus { awake_disk_count, is_draining, features } = status;
+    LogDescriptor { floors, awake_disk_count, is_draining, features, ..current.clone() }
 }
 
 /// Part of a heartbeat. Rules `RaiseZonalFloorsOnlyWhileActive` and `DropOnlyCheckpointedGroups`.
@@ -142,6 +144,8 @@ pub(crate) fn check_transition(old: &LogDescriptor, new: &LogDescriptor) -> Resu
             check_rule(new.floors.len() >= old.floors.len(), "the lane count never falls")?;
             check_rule(old.floors.iter().zip(&new.floors).all(|(old, new)| old <= new), "floors never fall")?;
             check_rule(old.ends.iter().zip(&new.ends).all(|(old, new)| old <= new), "ends never fall")?;
+            check_rule(new.features.contains(old.features), "features are only added")?;
+            allowed.features = new.features;
             allowed.floors.clone_from(&new.floors);
             allowed.ends.clone_from(&new.ends);
             allowed.head_generations.clone_from(&new.head_generations);
@@ -189,7 +193,11 @@ mod tests {
             EngineConfig { lane_count: 1, lease_duration: Duration::from_micros(1001), ..EngineConfig::default() };
         let active = open_log(&config, 0, HostStatus::default());
         assert_eq!(active.lease_milliseconds, 2);
-        let truncated = renew_lease(&active, vec![3], HostStatus { awake_disk_count: 1, is_draining: true });
+        let truncated = renew_lease(
+            &active,
+            vec![3],
+            HostStatus { awake_disk_count: 1, is_draining: true, features: Features::all() },
+        );
         let sealing = claim_recovery(&truncated, Some(1.into()), Claim::default());
         let recovered = finish_recovery(
             &sealing,

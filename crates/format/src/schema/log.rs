@@ -30,6 +30,7 @@ define_message!(LogDescriptor => DescriptorMessage {
     #[prost(bytes = "vec", repeated, tag = "33")] other_evicted_attachments: Vec<IdBytes>,
     #[prost(uint64, repeated, tag = "34")] head_generations: Vec<u64>,
     #[prost(bool, tag = "35")] is_abandoned: bool,
+    #[prost(uint64, tag = "41")] features: u64,
 });
 
 /// Pairs of the distance from the previous first number, and the generation plus 1, so that `RELEASED` takes one byte.

@@ -7,8 +7,8 @@
 use prost::Message;
 
 use crate::{
-    AttachmentId, CordonState, DiskId, DiskKey, DiskName, FormatError, Location, LogId, Marker, PackId, PackPosition,
-    SnapshotId,
+    AttachmentId, BucketFormat, CordonState, DiskId, DiskKey, DiskName, Features, FormatError, Location, LogId, Marker,
+    PackId, PackPosition, SnapshotId,
 };
 
 /// Defines `$message` with the fields of `$name`, and converts each through [`Wire`].
@@ -143,6 +143,21 @@ define_message!(CordonState => CordonStateMessage {
     #[prost(bool, tag = "1")] is_set: bool,
     #[prost(fixed64, tag = "2")] nonce: u64,
 });
+
+define_message!(BucketFormat => BucketFormatMessage {
+    #[prost(bool, tag = "1")] is_finalized: bool,
+});
+
+/// Unknown flags are kept.
+impl Wire<u64> for Features {
+    fn to_wire(&self) -> u64 {
+        self.bits()
+    }
+
+    fn from_wire(wire: u64) -> Result<Self, FormatError> {
+        Ok(Self::from_bits_retain(wire))
+    }
+}
 
 define_message!(DiskKey => DiskKeyMessage {
     #[prost(string, tag = "1")] name: String,

@@ -1,4 +1,4 @@
-//! `/v1/gc` and `/v1/fsck`, which stream their progress.
+//! `/v1/gc`, `/v1/fsck` and `/v1/finalize`, which stream their progress.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -13,7 +13,9 @@ use serde::Serialize;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 use utoipa_axum::routes;
-use wakedisk_api::{ApiError, ErrorKind, FsckReport, FsckRequest, GcReport, GcRequest, Progress};
+use wakedisk_api::{
+    ApiError, ErrorKind, FinalizeReport, FinalizeRequest, FsckReport, FsckRequest, GcReport, GcRequest, Progress,
+};
 use wakedisk_engine::{self as engine, FsckOptions, GcOptions};
 
 use super::Routes;
@@ -24,7 +26,7 @@ use crate::error::{HostError, HostResult};
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
 
 pub fn build_routes() -> Routes {
-    Routes::new().routes(routes!(collect_garbage)).routes(routes!(check_disks))
+    Routes::new().routes(routes!(collect_garbage)).routes(routes!(check_disks)).routes(routes!(finalize_bucket))
 }
 
 /// Runs `job` for as long as the client stays connected, and sends it `get_report()` as it goes.
@@ -36,7 +38,7 @@ fn stream_progress<T: Serialize + Send + 'static>(
     let permit = daemon.maintenance_permits.clone().try_acquire_owned().map_err(|_| {
         HostError::new(
             ErrorKind::HostUnavailable,
-            format!("the host already runs {MAX_MAINTENANCE_JOB_COUNT} gc and fsck requests"),
+            format!("the host already runs {MAX_MAINTENANCE_JOB_COUNT} gc, fsck and finalize requests"),
         )
     })?;
     let (sender, mut receiver) = mpsc::channel(1);
@@ -144,5 +146,24 @@ async fn check_disks(
             problem_count: report.problem_count,
             problems: report.problems,
         }
+    })
+}
+
+/// Move the bucket to format 5, after which no host of release 0.4.0 can use it
+///
+/// Fails with `conflict` while such a host runs. Closing the connection interrupts the work, and a repetition resumes it.
+#[utoipa::path(post, path = "/v1/finalize", tag = "maintenance", request_body = FinalizeRequest, responses(
+    (status = OK, body = Progress<FinalizeReport>, content_type = "application/x-ndjson"), (status = "default", body = ApiError)))]
+async fn finalize_bucket(
+    State(daemon): State<Arc<Daemon>>,
+    JsonBody(FinalizeRequest {}): JsonBody<FinalizeRequest>,
+) -> HostResult<Response> {
+    let (engine, report) = (daemon.engine.clone(), Arc::new(Mutex::default()));
+    let job_report = report.clone();
+    let job = async move { Ok(engine.finalize_bucket(&job_report).await?) };
+    stream_progress(daemon, job, move || {
+        let engine::FinalizeReport { was_finalized, disk_count, examined_disk_count, damaged_disk_count } =
+            report.lock().clone();
+        FinalizeReport { was_finalized, disk_count, examined_disk_count, damaged_disk_count }
     })
 }

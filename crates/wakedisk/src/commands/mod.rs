@@ -2,6 +2,7 @@
 
 pub mod deletion;
 pub mod disks;
+pub mod finalize;
 pub mod hosts;
 pub mod lifecycle;
 pub mod lost_log;

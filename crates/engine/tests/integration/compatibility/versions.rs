@@ -3,7 +3,7 @@
 use wakedisk_block::BlockDevice;
 use wakedisk_engine::{EngineError, GcOptions, WakeMode};
 use wakedisk_format::{
-    CheckpointTable, CommitHeader, FORMAT_VERSION, Head, LogDescriptor, LogId, LogState, Marker, RecoveryOutcome,
+    CheckpointTable, CommitHeader, FINALIZED_VERSION, Head, LogDescriptor, LogId, LogState, Marker, RecoveryOutcome,
     decode_object, encode_object, keys,
 };
 use wakedisk_test_support::{MemoryStore, Method, Zones};
@@ -11,9 +11,7 @@ use wakedisk_test_support::{MemoryStore, Method, Zones};
 use super::{assert_digests, load_cluster, read_digests};
 use crate::fixture::{Cluster, DISK_SIZE, Image, parse_name, sleep_seconds};
 
-const NEWER_VERSION: u8 = FORMAT_VERSION + 1;
-/// Above that of the commit objects of mirrored lane groups.
-const NEWER_LOG_VERSION: u8 = 5;
+const NEWER_VERSION: u8 = FINALIZED_VERSION + 1;
 
 /// Gives the section at `offset` of the object at `key` another version and a valid checksum.
 fn set_section_version(store: &MemoryStore, key: &str, offset: usize, context: &[u8], version: u8) {
@@ -89,7 +87,7 @@ async fn keeps_a_head_of_a_newer_version_and_its_packs() {
     assert_unsupported(host.engine.delete_disk(&name).await);
     let report = host.run_collection(GcOptions::default()).await;
     assert_eq!((report.error_count, report.deleted_object_count), (1, 0));
-    set_section_version(&cluster.store, key, 0, key.as_bytes(), FORMAT_VERSION);
+    set_section_version(&cluster.store, key, 0, key.as_bytes(), FINALIZED_VERSION);
     cluster.assert_content("disk", &image).await;
 }
 
@@ -151,7 +149,7 @@ async fn lists_disks_without_reading_the_final_tombstones_of_either_format() {
 
     let requests = host.record_requests();
     host.engine.list_disks(None, 100).await.unwrap();
-    for (key, version) in [("heads/reused/00000000", 1), (head_key, FORMAT_VERSION)] {
+    for (key, version) in [("heads/reused/00000000", 1), (head_key, FINALIZED_VERSION)] {
         let object = cluster.store.get_object(key).unwrap();
         assert!(object[0] == version && Head::decode(key, &object).unwrap().is_final_tombstone(), "key={key}");
         assert!(!requests.lock().contains(&(Method::Get, key.to_owned())), "key={key}");
@@ -194,7 +192,7 @@ async fn assert_newer_log_is_kept(is_selected: fn(&str) -> bool) {
     sleep_seconds(1).await;
     for store in &cluster.zones.0 {
         for key in store.list_keys("logs/").iter().filter(|key| is_selected(key)) {
-            set_section_version(store, key, 0, key.as_bytes(), NEWER_LOG_VERSION);
+            set_section_version(store, key, 0, key.as_bytes(), NEWER_VERSION);
         }
     }
     let host = cluster.start_host().await;

@@ -98,18 +98,6 @@ async fn takeover_replaces_the_markers_of_a_host_of_release_0_2_0() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn takeover_keeps_the_descriptor_readable_for_a_host_of_release_0_2_0() {
-    let scenario = Scenario::start().await;
-    scenario.holder.process.crash();
-    sleep_seconds(1).await;
-    edit_descriptor(&scenario, |descriptor| descriptor.host_format_version = 2);
-    scenario.begin_sealing().await;
-    assert_eq!(scenario.get_descriptor_bytes()[0], 2);
-    scenario.recover_log().await;
-    assert_eq!(scenario.get_descriptor_bytes()[0], 2);
-}
-
-#[tokio::test(start_paused = true)]
 async fn host_of_release_0_2_0_without_a_lease_gets_time_to_move_its_disks() {
     let mut scenario = Scenario::start_configured(|config| config.lease_duration = Duration::ZERO).await;
     scenario.write_and_flush([0]).await;

@@ -1,0 +1,54 @@
+//! Decides whether this host may join the bucket's other hosts.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use wakedisk_format::{LogDescriptor, LogState};
+use wakedisk_store::Class;
+
+use crate::bucket::{DescriptorStore, FormatGate, FormatStage, StoredDescriptor};
+use crate::config::EngineConfig;
+use crate::error::{EngineError, Result};
+
+/// A running host changes its descriptor within this time.
+const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(3);
+/// The releases whose data this one reads, but whose hosts it cannot run beside.
+const UNSUPPORTED_VERSIONS: [&str; 3] = ["0.1.0", "0.2.0", "0.3.0"];
+
+/// Loads the bucket's stage into `gate`, and finalizes a new bucket. Fails if the bucket has a later format, or a
+/// running host of an unsupported release.
+pub(super) async fn check_bucket(
+    config: &EngineConfig,
+    gate: &FormatGate,
+    descriptors: &DescriptorStore,
+) -> Result<()> {
+    if gate.read_stage().await? > FormatStage::Compatible {
+        return Ok(());
+    }
+    if config.is_new_bucket_finalized && gate.is_bucket_new().await {
+        return gate.advance_stage(FormatStage::Finalized).await;
+    }
+    let check_log = async |log_id| match descriptors.read_descriptor(Class::Control, log_id).await {
+        Ok(stored) if is_unsupported(&stored.descriptor) => refuse_running_host(descriptors, stored).await,
+        _ => Ok(()),
+    };
+    join_all(descriptors.list_logs(Class::Control).await.into_iter().map(check_log)).await.into_iter().collect()
+}
+
+fn is_unsupported(descriptor: &LogDescriptor) -> bool {
+    descriptor.state == LogState::Active && UNSUPPORTED_VERSIONS.contains(&descriptor.host_version.as_str())
+}
+
+/// The log of a host that has crashed is no obstacle: this release recovers it.
+async fn refuse_running_host(descriptors: &DescriptorStore, stored: StoredDescriptor) -> Result<()> {
+    tokio::time::sleep(HEARTBEAT_TIMEOUT).await;
+    let current = descriptors.read_descriptor(Class::Control, stored.log_id).await?;
+    if current.etag == stored.etag || !is_unsupported(&current.descriptor) {
+        return Ok(());
+    }
+    let LogDescriptor { host_name, api_url, .. } = current.descriptor;
+    Err(EngineError::Conflict(format!(
+        "host {host_name} ({api_url}) runs a release before 0.4.0, which cannot run beside this one: upgrade every host \
+         to 0.4.0 first, or stop them all"
+    )))
+}
