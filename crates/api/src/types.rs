@@ -109,7 +109,8 @@ pub struct ListQuery {
 pub struct SleepQuery {
     /// The `id` of the attachment to end. If the disk was woken again since, the request succeeds and leaves it awake.
     pub attachment: Option<String>,
-    /// Accepts the last flush of a holder that was taken over, instead of failing with `unflushed_writes`.
+    /// Accepts the last flush of a holder that was taken over, instead of failing with `unflushed_writes`, and ends the
+    /// programs' access to an open file, instead of failing with `busy`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub discard_unflushed: bool,
     /// Sleeps the disk only if it is awake, and fails with `content_changed` unless it has this `content_version`.
@@ -123,7 +124,8 @@ pub struct SleepQuery {
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub struct DrainQuery {
-    /// Accepts the last flush of the disks that a crashed process held, instead of failing with `unflushed_writes`.
+    /// Accepts the last flush of the disks that a crashed process held, instead of failing with `unflushed_writes`, and
+    /// ends the programs' access to open files, instead of failing with `busy`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub discard_unflushed: bool,
 }
@@ -159,6 +161,15 @@ pub struct ExportStatus {
     /// The guest has written since its last flush.
     #[serde(default)]
     pub has_unflushed_writes: bool,
+    /// Each write completes only once it is durable: a `file` without `write_cache`.
+    #[serde(default)]
+    pub is_write_through: bool,
+    /// The age of the oldest write that no flush has followed. Null if there is none.
+    #[serde(default)]
+    pub oldest_unflushed_write_seconds: Option<u64>,
+    /// The guest sent no flush within 30 s of its first write, and none since, so its `fsync` may make nothing durable.
+    #[serde(default)]
+    pub is_missing_flushes: bool,
     /// Null if the holder runs a release before 0.3.0.
     pub activity: Option<Activity>,
 }
@@ -179,6 +190,8 @@ pub enum Protocol {
     #[default]
     Nbd,
     VhostUserBlk,
+    /// A regular file on the host.
+    File,
     /// A block device of the host.
     BlockDevice,
 }
@@ -188,6 +201,7 @@ impl fmt::Display for Protocol {
         formatter.write_str(match self {
             Self::Nbd => "nbd",
             Self::VhostUserBlk => "vhost-user-blk",
+            Self::File => "file",
             Self::BlockDevice => "block-device",
         })
     }
@@ -216,7 +230,11 @@ pub struct WakeRequest {
     pub on: Option<String>,
     #[serde(default)]
     pub protocol: Protocol,
-    /// The name or id of a user of the host who may open the socket or device, besides the daemon's own user.
+    /// For the protocol `file`: states that the VMM sends flushes, so that a write is durable only after the next `fsync`.
+    /// Otherwise each write completes once it is durable. The other protocols always have a write cache.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub write_cache: bool,
+    /// The name or id of a user of the host who may open the socket besides the daemon's own user, or who owns the file.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub user: Option<String>,
     /// Replaces the host's default limits. If the disk is already awake, a limit given here replaces the current one.
@@ -236,7 +254,7 @@ pub(crate) fn deserialize_non_null<'de, D: serde::Deserializer<'de>>(
     String::deserialize(deserializer).map(Some)
 }
 
-/// An awake disk and the socket or block device that serves it.
+/// An awake disk and the socket or file that serves it.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Attachment {
     /// Lasts from a wake to the next sleep or forced wake, also across a graceful restart of the host.
@@ -251,15 +269,19 @@ pub struct Attachment {
     pub epoch: u64,
     pub generation: u64,
     pub protocol: Protocol,
-    /// `nbd+unix:///NAME?socket=PATH`, `vhost-user-blk+unix:///NAME?socket=PATH`, or the `device_path`.
+    /// `nbd+unix:///NAME?socket=PATH`, `vhost-user-blk+unix:///NAME?socket=PATH`, or the `file_path`.
     pub uri: String,
-    /// The Unix socket on `host`, or the `device_path`.
+    /// The Unix socket on `host`, or the `file_path`.
     #[schema(value_type = String)]
     pub socket_path: PathBuf,
     /// The block device on `host`. Null unless `protocol` is `block-device`.
     #[serde(default)]
     #[schema(value_type = Option<String>)]
     pub device_path: Option<PathBuf>,
+    /// The file on `host`. Null unless `protocol` is `file`.
+    #[serde(default)]
+    #[schema(value_type = Option<String>)]
+    pub file_path: Option<PathBuf>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -45,7 +45,7 @@ pub struct Extent {
 
 /// A disk with a volatile write cache. Any number of requests may run concurrently, at any byte alignment.
 ///
-/// A trim is `write_zeroes`, and a FUA write is `write` followed by `flush`.
+/// A trim is `write_zeroes`.
 #[async_trait]
 pub trait BlockDevice: Send + Sync + 'static {
     /// The size in bytes. It can grow while the device is open.
@@ -65,6 +65,12 @@ pub trait BlockDevice: Send + Sync + 'static {
 
     async fn write(&self, offset: u64, data: Bytes) -> Result<(), BlockError>;
 
+    /// Completes once the write is durable.
+    async fn write_durably(&self, offset: u64, data: Bytes) -> Result<(), BlockError> {
+        self.write(offset, data).await?;
+        self.flush().await
+    }
+
     async fn write_zeroes(&self, offset: u64, length: u64) -> Result<(), BlockError>;
 
     /// Makes durable every write that completed before this call.
@@ -72,6 +78,9 @@ pub trait BlockDevice: Send + Sync + 'static {
 
     /// Returns consecutive extents from `offset`. They cover at least one byte and at most `length` bytes.
     async fn get_extents(&self, offset: u64, length: u64) -> Result<Vec<Extent>, BlockError>;
+
+    /// Reports that later requests come from another client, which need not flush like the previous one.
+    fn record_new_client(&self) {}
 
     /// Reports that the guest's protocol state is lost, so that no later server may let it continue.
     async fn abandon_guest(&self) {}

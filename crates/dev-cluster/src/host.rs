@@ -110,6 +110,14 @@ impl Host {
         self.get_process().kill();
     }
 
+    /// Lets the host's directory be deleted without waiting for its mount service.
+    pub(crate) fn unmount_files(&self) {
+        for entry in fs::read_dir(self.get_socket_directory().join("files")).into_iter().flatten().flatten() {
+            // A failure means that the service has removed the file.
+            let _ = rustix::mount::unmount(entry.path(), rustix::mount::UnmountFlags::DETACH);
+        }
+    }
+
     /// Kills the host and deletes its cache, as the loss of its machine would.
     pub fn destroy(&self) -> Result<()> {
         self.kill();

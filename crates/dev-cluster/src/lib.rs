@@ -179,6 +179,7 @@ impl Drop for Cluster {
     fn drop(&mut self) {
         for host in self.hosts.get_mut() {
             host.kill();
+            host.unmount_files();
             if std::thread::panicking() {
                 eprintln!("--- end of the log of {} ---\n{}", host.name(), host.get_process().read_log_tail());
             }

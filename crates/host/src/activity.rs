@@ -30,9 +30,17 @@ pub struct ActivityWindow {
     intervals: VecDeque<(u64, Counts)>,
     /// The interval number and the microseconds of the latest flushes.
     flush_samples: VecDeque<(u32, u32)>,
-    first_write_at: Option<Duration>,
-    /// Whether a flush has arrived, or [`Self::detect_missing_flushes`] has returned true.
-    is_flush_check_done: bool,
+    flush_check: FlushCheck,
+}
+
+/// Detects a client that sends no flush within [`MAX_TIME_WITHOUT_FLUSH`] of its first write.
+#[derive(Default, PartialEq)]
+enum FlushCheck {
+    #[default]
+    NoWrite,
+    FirstWriteAt(Duration),
+    Passed,
+    Failed,
 }
 
 fn get_first_interval(now: Duration) -> u64 {
@@ -51,15 +59,34 @@ impl ActivityWindow {
         &mut self.intervals.back_mut().expect("an interval was added").1
     }
 
-    /// Is called for each write. Returns true, once, if writes span [`MAX_TIME_WITHOUT_FLUSH`] before the first flush.
-    pub fn detect_missing_flushes(&mut self, now: Duration) -> bool {
-        let is_late = now.saturating_sub(*self.first_write_at.get_or_insert(now)) >= MAX_TIME_WITHOUT_FLUSH;
-        is_late && !std::mem::replace(&mut self.is_flush_check_done, true)
+    pub fn record_new_client(&mut self) {
+        self.flush_check = FlushCheck::NoWrite;
     }
 
-    /// Precedes the flush, which can stall.
-    pub fn record_flush_start(&mut self) {
-        self.is_flush_check_done = true;
+    /// Is called for each write that only a later flush makes durable.
+    pub fn record_cached_write(&mut self, now: Duration) {
+        if self.flush_check == FlushCheck::NoWrite {
+            self.flush_check = FlushCheck::FirstWriteAt(now);
+        }
+    }
+
+    /// Is called before each flush, which can stall.
+    pub fn pass_flush_check(&mut self) {
+        self.flush_check = FlushCheck::Passed;
+    }
+
+    /// Returns `None`, once for each client, if its first flush is overdue. Otherwise returns the time until the next call.
+    pub fn run_flush_check(&mut self, now: Duration) -> Option<Duration> {
+        let FlushCheck::FirstWriteAt(time) = self.flush_check else { return Some(MAX_TIME_WITHOUT_FLUSH) };
+        let delay = (time + MAX_TIME_WITHOUT_FLUSH).saturating_sub(now);
+        if delay.is_zero() {
+            self.flush_check = FlushCheck::Failed;
+        }
+        Some(delay).filter(|delay| !delay.is_zero())
+    }
+
+    pub fn is_missing_flushes(&self) -> bool {
+        self.flush_check == FlushCheck::Failed
     }
 
     pub fn record_flush(&mut self, now: Duration, latency: Duration) {

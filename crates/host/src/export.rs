@@ -13,7 +13,7 @@ use wakedisk_engine::{Disk, EngineConfig};
 use crate::block_device::StackedFailure;
 use crate::error::{HostError, HostResult};
 use crate::metered_device::MeteredDevice;
-use crate::sockets::{DetachedSocket, GuestSocket, SocketOptions, Sockets};
+use crate::sockets::{DetachedSocket, GuestSocket, OpenBarrier, SocketOptions, Sockets};
 
 /// How long the client of a lost disk stays connected, so that its requests get errors instead of a disconnection.
 const LOST_EXPORT_LINGER: Duration = Duration::from_secs(60);
@@ -49,6 +49,7 @@ impl Export {
         predecessor: Option<DetachedSocket>,
     ) -> anyhow::Result<Self> {
         device.has_page_cache = options.protocol == Protocol::BlockDevice;
+        device.is_write_through = options.is_write_through;
         let device = Arc::new(device);
         let socket = sockets.bind_socket(device.disk.clone(), device.clone(), options, predecessor).await?;
         let (phase, is_closed) = (Mutex::new(Phase::Serving), CancellationToken::new());
@@ -66,6 +67,24 @@ impl Export {
     fn begin_draining(&self, phase: Phase) {
         *self.phase.lock() = phase;
         self.device.limiter.bypass_permanently();
+    }
+
+    /// Fails with `busy` while a program has the file open, since that program may cache writes. Otherwise none can open
+    /// it until the result is dropped.
+    pub async fn refuse_opens(&self) -> HostResult<Option<OpenBarrier>> {
+        match self.socket.refuse_opens().await {
+            // No later write can reach such a disk.
+            None if self.get_phase() != Phase::Serving || self.disk().is_fenced() => Ok(None),
+            None => {
+                let (name, path) = (self.disk().name(), self.socket.path().display());
+                let message = format!(
+                    "disk {name} is busy, because {path} is open: stop its VMM and detach its loop devices, or add \
+                     --discard-unflushed to end their access"
+                );
+                Err(HostError::new(ErrorKind::Busy, message))
+            }
+            barrier => Ok(barrier),
+        }
     }
 
     /// Removes the socket and completes the requests in flight. Afterwards the guest cannot change the disk.
@@ -207,6 +226,10 @@ impl Export {
         };
         if options.protocol != self.options.protocol {
             return refuse(format!("protocol {}", self.options.protocol), options.protocol.to_string());
+        } else if options.is_write_through != self.options.is_write_through {
+            let describe_mode =
+                |is_write_through| if is_write_through { "write-through" } else { "a write cache" }.to_owned();
+            return refuse(describe_mode(self.options.is_write_through), describe_mode(options.is_write_through));
         } else if let Some(user_id) = options.user_id.filter(|&id| Some(id) != self.options.user_id) {
             let current = self.options.user_id.map_or("no user".to_owned(), |id| format!("user {id}"));
             return refuse(current, format!("user {user_id}"));
@@ -229,6 +252,7 @@ impl Export {
             uri: self.socket.uri().to_owned(),
             socket_path: self.socket.path().to_owned(),
             device_path: (self.options.protocol == Protocol::BlockDevice).then(|| self.socket.path().to_owned()),
+            file_path: (self.options.protocol == Protocol::File).then(|| self.socket.path().to_owned()),
         }
     }
 
@@ -243,6 +267,9 @@ impl Export {
             checkpoint_generation: status.checkpoint_generation,
             dirty_bytes: status.dirty_bytes,
             has_unflushed_writes: self.disk().get_content_version().is_none(),
+            is_write_through: self.options.is_write_through,
+            oldest_unflushed_write_seconds: status.unflushed_write_age.map(|age| age.as_secs()),
+            is_missing_flushes: self.device.is_missing_flushes(),
             activity: Some(self.device.get_activity()),
         }
     }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{OptionFuture, join_all};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
@@ -212,7 +212,7 @@ impl Exports {
 
     /// Wakes the disk `name` on this host, whatever `request.on` says.
     pub async fn wake_disk(self: &Arc<Self>, name: &DiskName, request: &WakeRequest) -> HostResult<Attachment> {
-        let WakeRequest { force, protocol, limits, .. } = *request;
+        let WakeRequest { force, protocol, write_cache, limits, .. } = *request;
         let expected_version = request.if_content_version.as_deref().map(str::parse).transpose()?;
         let user = request.user.clone();
         let mode = if force { WakeMode::Force } else { WakeMode::Normal };
@@ -220,7 +220,7 @@ impl Exports {
             let start = Instant::now();
             let is_repeated = this.get_export(&name).is_some();
             let mut _admission = this.admit_wake(&name, is_repeated)?;
-            let options = this.sockets.resolve_options(protocol, user).await.map_err(|error| {
+            let options = this.resolve_options(protocol, write_cache, user).await.map_err(|error| {
                 HostError::invalid_argument(format!("host {}: {error:#}", this.config.engine.host_name))
             })?;
             match this.get_export(&name) {
@@ -258,6 +258,22 @@ impl Exports {
         .await
     }
 
+    async fn resolve_options(
+        &self,
+        protocol: Protocol,
+        has_write_cache: bool,
+        user: Option<String>,
+    ) -> anyhow::Result<SocketOptions> {
+        let is_file = protocol == Protocol::File;
+        anyhow::ensure!(
+            is_file || !has_write_cache,
+            "`write_cache` is only for protocol file; {protocol} always has one"
+        );
+        self.sockets.check_protocol(protocol).await?;
+        let user_id = OptionFuture::from(user.map(|user| self.sockets.resolve_user(user))).await.transpose()?;
+        Ok(SocketOptions { protocol, user_id, is_write_through: is_file && !has_write_cache })
+    }
+
     /// Counts a wake of `name` as pending until the result is dropped, or refuses it. One that `is_repeated` adds no disk.
     fn admit_wake(&self, name: &DiskName, is_repeated: bool) -> HostResult<impl Sized + use<'_>> {
         let mut state = self.state.lock();
@@ -288,16 +304,13 @@ impl Exports {
         source: ExportSource,
     ) -> HostResult<Arc<Export>> {
         let may_have_cached_writes = options.protocol == Protocol::BlockDevice && !matches!(source, ExportSource::Wake);
+        let device = MeteredDevice::new(disk.clone(), limits, &self.metrics);
+        if !matches!(source, ExportSource::Wake) {
+            device.skip_flush_check();
+        }
         let predecessor = if let ExportSource::Adoption(socket) = source { Some(*socket) } else { None };
         let name = disk.name().clone();
-        let export = match Export::bind(
-            &*self.sockets,
-            MeteredDevice::new(disk.clone(), limits, &self.metrics),
-            options,
-            predecessor,
-        )
-        .await
-        {
+        let export = match Export::bind(&*self.sockets, device, options, predecessor).await {
             Ok(export) => Arc::new(export),
             Err(error) => {
                 match may_have_cached_writes {
@@ -317,7 +330,11 @@ impl Exports {
     }
 
     async fn remove_export_when_closed(self: Arc<Self>, export: Arc<Export>) {
-        let reason = export.disk().wait_until_closed().await;
+        let reason = tokio::select! {
+            biased;
+            reason = export.disk().wait_until_closed() => reason,
+            never = export.device.report_missing_flushes() => match never {},
+        };
         self.remove_export(&export);
         if export.mark_lost() {
             if !export.disk().is_released_to_wake() {
@@ -366,8 +383,8 @@ impl Exports {
         resize.await
     }
 
-    /// With `attachment_id`, leaves any other attachment of the disk awake. Fails if the holder was taken over, unless
-    /// `may_discard_unflushed`. With `expected_version`, affects only an export of this host that has this content.
+    /// With `attachment_id`, leaves any other attachment of the disk awake. Fails if the holder was taken over or the file
+    /// is open, unless `may_discard_unflushed`. With `expected_version`, affects only an export of this host that has this content.
     pub async fn sleep_disk(
         self: &Arc<Self>,
         name: &DiskName,
@@ -377,7 +394,7 @@ impl Exports {
     ) -> HostResult<DiskInfo> {
         self.run_exclusively(name, async move |this, name| match this.get_export(&name) {
             Some(export) if attachment_id.is_none_or(|id| id == export.disk().attachment_id()) => {
-                let info = this.sleep_export_if(&export, expected_version).await?;
+                let info = this.sleep_export(&export, may_discard_unflushed, expected_version).await?;
                 if attachment_id.is_none() {
                     export.disk().check_sleep_repeatable()?;
                 }
@@ -446,17 +463,15 @@ impl Exports {
         }
     }
 
-    /// Closes `export` and puts its disk to sleep. The caller runs exclusively.
-    pub async fn sleep_export(&self, export: &Arc<Export>) -> HostResult<DiskInfo> {
-        self.sleep_export_if(export, None).await
-    }
-
-    /// Like [`Self::sleep_export`], but the guest continues unless the disk has `expected_version`, if that is given.
-    async fn sleep_export_if(
+    /// Closes `export` and puts its disk to sleep. The guest continues if the disk lacks `expected_version`, or if its
+    /// file is open and not `may_discard_unflushed`. The caller runs exclusively.
+    pub async fn sleep_export(
         &self,
         export: &Arc<Export>,
+        may_discard_unflushed: bool,
         expected_version: Option<ContentVersion>,
     ) -> HostResult<DiskInfo> {
+        let _barrier = if may_discard_unflushed { None } else { export.refuse_opens().await? };
         let info = match expected_version {
             Some(version) if !export.device.has_page_cache => {
                 let (device, closing_export) = (export.device.clone(), export.clone());

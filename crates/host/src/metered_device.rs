@@ -1,13 +1,15 @@
-//! The layer between a guest protocol and a disk that applies rate limits and records metrics.
+//! The layer between a guest protocol and a disk that applies rate limits and write-through, and records metrics.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use prometheus_client::metrics::histogram::Histogram;
+use tokio::time::Instant;
 use wakedisk_api::{Activity, Limits};
 use wakedisk_block::{BlockDevice, BlockError, Extent};
 use wakedisk_engine::Disk;
@@ -22,6 +24,8 @@ const DELAYED_REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 pub struct MeteredDevice {
     pub disk: Arc<Disk>,
     pub limiter: Limiter,
+    /// Whether each write completes only once it is durable.
+    pub is_write_through: bool,
     /// Whether writes come from the page cache of a host block device.
     pub has_page_cache: bool,
     pub has_failed_writeback: AtomicBool,
@@ -41,6 +45,7 @@ impl MeteredDevice {
         Self {
             disk,
             limiter: Limiter::new(limits),
+            is_write_through: false,
             has_page_cache: false,
             has_failed_writeback: false.into(),
             counters,
@@ -96,14 +101,64 @@ impl MeteredDevice {
         let counts = activity.record_request(now);
         counts.write_count += 1;
         counts.written_bytes += byte_count as u64;
-        if activity.detect_missing_flushes(now) {
-            self.counters.add(GuestCounter::MissingFlushes, 1);
-            tracing::warn!(
-                disk = %self.disk.name(),
-                "the guest has written for {MAX_TIME_WITHOUT_FLUSH:?} without any flush, so its fsync may make nothing \
-                 durable: check the VMM's cache mode, which in Firecracker must be \"cache_type\": \"Writeback\""
-            );
+        if !self.is_write_through {
+            activity.record_cached_write(now);
         }
+    }
+
+    pub fn is_missing_flushes(&self) -> bool {
+        self.activity.lock().is_missing_flushes()
+    }
+
+    /// For a guest that an earlier process has checked. The writes that follow its last flush would fail a new check.
+    pub fn skip_flush_check(&self) {
+        self.activity.lock().pass_flush_check();
+    }
+
+    /// Reports each client that sends no flush within [`MAX_TIME_WITHOUT_FLUSH`] of its first write.
+    pub async fn report_missing_flushes(&self) -> Infallible {
+        loop {
+            let delay = self.activity.lock().run_flush_check(self.opened_at.elapsed());
+            if delay.is_none() {
+                self.counters.add(GuestCounter::MissingFlushes, 1);
+                tracing::warn!(
+                    disk = %self.disk.name(),
+                    "the guest's first write is {MAX_TIME_WITHOUT_FLUSH:?} old without any flush, so its fsync may make \
+                     nothing durable: check the VMM's cache mode, which in Firecracker must be \"cache_type\": \"Writeback\""
+                );
+            }
+            tokio::time::sleep(delay.unwrap_or(MAX_TIME_WITHOUT_FLUSH)).await;
+        }
+    }
+
+    /// Flushes the disk for a request that arrived at `start`, and that the limiter has admitted.
+    async fn flush_disk(&self, start: Instant) -> Result<(), BlockError> {
+        let guard = self.flush_lock.read().await;
+        let result =
+            if self.has_page_cache { self.disk.flush_without_deadline().await } else { self.disk.flush().await };
+        drop(guard);
+        // The reply waits for `hold_flushes`, so that the guest cannot send its next flush before that has returned.
+        drop(self.flush_lock.read().await);
+        let latency = start.elapsed();
+        self.flush_duration.observe(latency.as_secs_f64());
+        self.activity.lock().record_flush(start + latency - self.opened_at, latency);
+        result
+    }
+
+    /// Runs the write that `start_write` returns and a flush, which count as one request against the limits.
+    async fn run_durable_write<F: Future<Output = Result<(), BlockError>>>(
+        &self,
+        byte_count: usize,
+        start_write: impl FnOnce() -> F,
+    ) -> Result<(), BlockError> {
+        let start = Instant::now();
+        self.count_write(byte_count);
+        self.activity.lock().pass_flush_check();
+        let write_and_flush = || async move {
+            start_write().await?;
+            self.flush_disk(start).await
+        };
+        self.run_request(byte_count, write_and_flush).await
     }
 }
 
@@ -123,7 +178,7 @@ impl BlockDevice for MeteredDevice {
     }
 
     fn try_write(&self, offset: u64, data: &[u8]) -> bool {
-        let is_complete = !self.limiter.is_throttling() && self.disk.try_write(offset, data);
+        let is_complete = !self.is_write_through && !self.limiter.is_throttling() && self.disk.try_write(offset, data);
         if is_complete {
             self.limiter.charge_request(data.len());
             self.count_write(data.len());
@@ -140,6 +195,9 @@ impl BlockDevice for MeteredDevice {
     }
 
     async fn write(&self, offset: u64, data: Bytes) -> Result<(), BlockError> {
+        if self.is_write_through {
+            return self.write_durably(offset, data).await;
+        }
         self.count_write(data.len());
         if self.has_page_cache {
             let result = self.run_request(data.len(), || self.disk.write_back_data(offset, data)).await;
@@ -148,7 +206,14 @@ impl BlockDevice for MeteredDevice {
         self.run_request(data.len(), || self.disk.write(offset, data)).await
     }
 
+    async fn write_durably(&self, offset: u64, data: Bytes) -> Result<(), BlockError> {
+        self.run_durable_write(data.len(), || self.disk.write(offset, data)).await
+    }
+
     async fn write_zeroes(&self, offset: u64, length: u64) -> Result<(), BlockError> {
+        if self.is_write_through {
+            return self.run_durable_write(0, || self.disk.write_zeroes(offset, length)).await;
+        }
         self.count_write(0);
         if self.has_page_cache {
             let result = self.run_request(0, || self.disk.write_back_zeroes(offset, length)).await;
@@ -159,21 +224,12 @@ impl BlockDevice for MeteredDevice {
 
     async fn flush(&self) -> Result<(), BlockError> {
         let start = Instant::now();
-        self.activity.lock().record_flush_start();
-        let flush = async || {
-            let guard = self.flush_lock.read().await;
-            let result =
-                if self.has_page_cache { self.disk.flush_without_deadline().await } else { self.disk.flush().await };
-            drop(guard);
-            // The reply waits for `hold_flushes`, so that the guest cannot send its next flush before that has returned.
-            drop(self.flush_lock.read().await);
-            result
-        };
-        let result = self.run_request(0, flush).await;
-        let latency = start.elapsed();
-        self.flush_duration.observe(latency.as_secs_f64());
-        self.activity.lock().record_flush(start + latency - self.opened_at, latency);
-        result
+        self.activity.lock().pass_flush_check();
+        self.run_request(0, || self.flush_disk(start)).await
+    }
+
+    fn record_new_client(&self) {
+        self.activity.lock().record_new_client();
     }
 
     async fn abandon_guest(&self) {

@@ -156,7 +156,8 @@ impl PeerClients {
             attachment: Some(attachment_id.to_string()),
             if_content_version: expected_version.map(|version| version.to_string()),
             provisional: expected_version.is_some(),
-            discard_unflushed: false,
+            // An open file must not refuse the sleep. A provisional release only pauses its requests.
+            discard_unflushed: expected_version.is_none(),
         };
         let request_sleep = async {
             let (client, probe_client) = (self.get_takeover_client(peer)?, self.get_client(peer)?);

@@ -276,10 +276,14 @@ async fn start_daemon(
     let store_endpoint = normalize_url(store_options.get_endpoint().unwrap_or_default()).to_owned();
     let log_store_connector = Some(create_connector(backend.clone(), &settings.store, store_options));
     let log_stores = settings.log_stores.get_addresses()?;
-    let sockets = Arc::new(UnixSockets::new(match inherited {
+    let directory = match inherited {
         Some(resources) => SocketDirectory::inherit(&settings.socket_dir, &resources.directory_lock)?,
         None => SocketDirectory::open(&settings.socket_dir)?,
-    }));
+    };
+    let sockets = Arc::new(UnixSockets::new(directory, settings.mount_socket.clone()));
+    if inherited.is_none() {
+        sockets.remove_stale_mounts()?;
+    }
     let cache_version =
         inherited.map(|resources| resources.cache_version).map(|(log_id, nonce)| StoreVersion { log_id, nonce });
     let cache_storage =

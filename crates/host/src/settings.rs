@@ -38,6 +38,9 @@ pub struct Settings {
     /// Directory of the disks' Unix sockets (required)
     #[arg(long, env = "WAKEDISK_SOCKET_DIR", value_name = "DIR")]
     pub socket_dir: PathBuf,
+    /// Socket of the service that mounts the files of `--protocol file` [default: start one, which needs CAP_SYS_ADMIN]
+    #[arg(long, env = "WAKEDISK_MOUNT_SOCKET", value_name = "PATH")]
+    pub mount_socket: Option<PathBuf>,
     /// Maximum size of the cache
     #[arg(long, env = "WAKEDISK_CACHE_SIZE", value_name = "SIZE", value_parser = parse_size, default_value = "10G")]
     pub cache_size: u64,

@@ -5,6 +5,8 @@
 //! | `ID.sock` | The socket |
 //! | `ID/sock` | The socket of another user. A bind mount of its directory stays valid across a restart |
 //! | `ID.device` | Marks an attachment that may have a host block device |
+//! | `ID.mount` | Marks an attachment that may have a file, which the next daemon then removes |
+//! | `files/ID` | That file, if the daemon starts the mount service itself |
 //! | `ID.awake`, `ID.resume` | The reservation for a resume record, and the record |
 
 use std::collections::BTreeSet;
@@ -13,9 +15,11 @@ use std::io;
 use std::os::unix::fs::{DirBuilderExt, FileTypeExt, MetadataExt, PermissionsExt};
 use std::os::unix::net::UnixDatagram;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, bail, ensure};
 use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 use wakedisk_engine::AttachmentId;
 use wakedisk_export::Descriptor;
 
@@ -27,18 +31,26 @@ use crate::resume_record::{RECORD_EXTENSION, RESERVATION_EXTENSION, RecordReserv
 const MAX_DIRECTORY_LENGTH: usize = 107 - 38;
 const SOCKET_EXTENSION: &str = "sock";
 pub const DEVICE_EXTENSION: &str = "device";
+pub const MOUNT_EXTENSION: &str = "mount";
 const LOCK_FILE_NAME: &str = "wakedisk.lock";
 const PROBE_FILE_NAME: &str = "wakedisk.probe";
 /// A wake needs this many unused file descriptors, for its guest's connections and for store requests.
 const MIN_FREE_DESCRIPTOR_COUNT: usize = 64;
+/// The most threads that a hung filesystem can block. The cache needs the same pool.
+const MAX_JOB_COUNT: usize = 8;
 
 /// A directory that this process has locked.
 pub struct SocketDirectory {
     path: PathBuf,
     lock_file: Mutex<File>,
+    job_permits: Arc<Semaphore>,
 }
 
 impl SocketDirectory {
+    fn new(path: PathBuf, lock_file: File) -> Self {
+        Self { path, lock_file: Mutex::new(lock_file), job_permits: Arc::new(Semaphore::new(MAX_JOB_COUNT)) }
+    }
+
     /// Creates `path` if necessary, locks it, and removes what a killed daemon left there.
     pub fn open(path: &Path) -> anyhow::Result<Self> {
         Self::open_absolute(std::path::absolute(path)?.components().collect())
@@ -51,14 +63,31 @@ impl SocketDirectory {
             length <= MAX_DIRECTORY_LENGTH,
             "its absolute path has {length} bytes, and the length limit of Unix sockets allows {MAX_DIRECTORY_LENGTH}"
         );
-        let directory = Self { lock_file: Mutex::new(lock_directory(&path)?), path };
+        let directory = Self::new(path.clone(), lock_directory(&path)?);
         directory.list_attachments()?.into_iter().try_for_each(|id| directory.remove_attachment_files(id))?;
         Ok(directory)
     }
 
     /// Continues to use the directory `path` of a running daemon, which has shared its `lock`.
     pub fn inherit(path: &Path, lock: &Descriptor) -> anyhow::Result<Self> {
-        Ok(Self { path: std::path::absolute(path)?.components().collect(), lock_file: Mutex::new(lock.duplicate()?) })
+        Ok(Self::new(std::path::absolute(path)?.components().collect(), lock.duplicate()?))
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    /// Runs `job` outside the runtime's threads, which send commits.
+    pub async fn run_job<T: Send + 'static>(
+        self: &Arc<Self>,
+        job: impl FnOnce(&Self) -> anyhow::Result<T> + Send + 'static,
+    ) -> anyhow::Result<T> {
+        let (permit, directory) = (self.job_permits.clone().acquire_owned().await?, self.clone());
+        tokio::task::spawn_blocking(move || {
+            let _permit = permit;
+            job(&directory)
+        })
+        .await?
     }
 
     pub fn share_lock(&self) -> anyhow::Result<Descriptor> {
@@ -69,7 +98,7 @@ impl SocketDirectory {
     /// Lists the attachments that have any file but a resume record.
     pub fn list_attachments(&self) -> anyhow::Result<BTreeSet<AttachmentId>> {
         let mut ids = BTreeSet::new();
-        for extension in ["", SOCKET_EXTENSION, RESERVATION_EXTENSION, DEVICE_EXTENSION] {
+        for extension in ["", SOCKET_EXTENSION, RESERVATION_EXTENSION, DEVICE_EXTENSION, MOUNT_EXTENSION] {
             ids.extend(self.list_files(extension)?);
         }
         Ok(ids)
@@ -82,7 +111,7 @@ impl SocketDirectory {
                 fs::remove_file(path)?;
             }
         }
-        ignore_missing_file(fs::remove_file(self.get_file_path(id, RESERVATION_EXTENSION)))?;
+        self.remove_file(id, RESERVATION_EXTENSION)?;
         if self.get_file_path(id, RECORD_EXTENSION).exists() {
             return Ok(());
         }
@@ -94,6 +123,16 @@ impl SocketDirectory {
         // Only the daemon can create files in it, and an empty directory that remains is harmless.
         let _ = fs::remove_dir(self.get_file_path(id, ""));
         Ok(())
+    }
+
+    /// Succeeds too if the file does not exist.
+    pub fn remove_file(&self, id: AttachmentId, extension: &str) -> anyhow::Result<()> {
+        Ok(ignore_missing_file(fs::remove_file(self.get_file_path(id, extension)))?)
+    }
+
+    /// Returns whether the attachment may have a mounted file, and has no record from which that could be resumed.
+    pub fn has_unresumable_mount(&self, id: AttachmentId) -> bool {
+        self.get_file_path(id, MOUNT_EXTENSION).exists() && !self.get_file_path(id, RECORD_EXTENSION).exists()
     }
 
     /// Creates the directory of a socket for another user, unless it exists.

@@ -13,19 +13,27 @@ use wakedisk_engine::{AttachmentId, Disk};
 use wakedisk_export::DetachedServer;
 
 /// How a disk is served. It does not change during an attachment.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SocketOptions {
     pub protocol: Protocol,
     /// The user who may connect, besides the daemon's own.
     #[serde(default)]
     pub user_id: Option<u32>,
+    /// Whether each write completes only once it is durable.
+    #[serde(default)]
+    pub is_write_through: bool,
 }
+
+/// Keeps programs from opening a file until it is dropped.
+pub type OpenBarrier = Box<dyn Send + Sync>;
 
 /// A socket that has stopped serving, with its guest still connected.
 #[derive(Serialize, Deserialize)]
 pub enum DetachedSocket {
     Nbd(DetachedServer<wakedisk_nbd::Session>),
     Vhost(DetachedServer<wakedisk_vhost::Session>),
+    /// `None` if the file was closed before.
+    File(Option<wakedisk_fuse::Session>),
 }
 
 pub type VolumeTable = BTreeMap<AttachmentId, DeviceVolumes>;
@@ -44,8 +52,15 @@ pub trait Sockets: Send + Sync {
     /// Checks that [`Self::bind_socket`] would succeed.
     async fn check_usable(&self) -> anyhow::Result<()>;
 
-    /// Checks that this machine has `protocol` and `user`.
-    async fn resolve_options(&self, protocol: Protocol, user: Option<String>) -> anyhow::Result<SocketOptions>;
+    /// Checks that this machine can serve `protocol`.
+    async fn check_protocol(&self, _protocol: Protocol) -> anyhow::Result<()> {
+        Ok(())
+    }
+
+    /// `user` is a user id, or a name in this machine's user database.
+    async fn resolve_user(&self, user: String) -> anyhow::Result<u32> {
+        Ok(user.parse()?)
+    }
 
     /// Serves `device`, which is `disk` behind its rate limits, and reserves the space for a resume record.
     /// Continues `predecessor` if it is given.
@@ -100,6 +115,11 @@ pub trait GuestSocket: Send + Sync {
 
     /// Prevents new connections. Existing connections are not affected.
     async fn remove_file(self: Arc<Self>) -> anyhow::Result<()>;
+
+    /// Returns `None` if a program has the file open. A socket's client does not count.
+    async fn refuse_opens(&self) -> Option<OpenBarrier> {
+        Some(Box::new(()))
+    }
 
     /// Removes the socket and completes the requests in flight. Idempotent and cancel-safe.
     async fn close(self: Arc<Self>);

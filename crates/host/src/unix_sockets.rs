@@ -8,41 +8,52 @@ use std::time::Duration;
 
 use anyhow::{Context, bail};
 use async_trait::async_trait;
-use tokio::runtime::Runtime;
 use tokio::sync::Semaphore;
 use wakedisk_api::Protocol;
 use wakedisk_block::BlockDevice;
 use wakedisk_engine::{AttachmentId, Disk};
 use wakedisk_export::DetachedServer;
+use wakedisk_fuse::MountClient;
 
 use crate::access::{grant_access, resolve_user};
 use crate::block_device::{HostDevice, RequestMonitor, read_volume_table};
 use crate::descriptor_shortage::retry_during_shortage;
+use crate::file_export::{FileExport, remove_mount};
+use crate::mount_service::create_mount_client;
 use crate::resume_record::{RECORD_EXTENSION, RESERVATION_EXTENSION, RecordReservation};
-use crate::runtime::build_runtime;
-use crate::socket_directory::{DEVICE_EXTENSION, SocketDirectory};
+use crate::runtime::GUEST_RUNTIME;
+use crate::socket_directory::{DEVICE_EXTENSION, MOUNT_EXTENSION, SocketDirectory};
 use crate::sockets::{DetachedSocket, GuestSocket, SocketOptions, Sockets, VolumeTable};
 
-/// The most threads that a hung filesystem can block. The cache needs the same pool.
-const MAX_JOB_COUNT: usize = 8;
 /// One disk is opened at a time for each this many descriptors of `RLIMIT_NOFILE`. Its store requests need several.
 const DESCRIPTORS_PER_OPEN: u64 = 128;
-
-/// Serves guests' requests, and nothing else. An upload needs a poll for each write to its socket, so in a run queue
-/// behind a thousand busy guests, commits and heartbeats would take seconds. See `journal/flush-cpu.md`.
-static GUEST_RUNTIME: LazyLock<Runtime> =
-    LazyLock::new(|| build_runtime("guest").expect("threads can be created at start"));
 
 #[derive(Clone)]
 pub struct UnixSockets {
     directory: Arc<SocketDirectory>,
-    job_permits: Arc<Semaphore>,
+    mounts: Arc<MountClient>,
 }
 
 impl UnixSockets {
-    pub fn new(directory: SocketDirectory) -> Self {
+    /// Without `mount_socket`, starts a mount service when a file needs one.
+    pub fn new(directory: SocketDirectory, mount_socket: Option<PathBuf>) -> Self {
         LazyLock::force(&GUEST_RUNTIME);
-        Self { directory: Arc::new(directory), job_permits: Arc::new(Semaphore::new(MAX_JOB_COUNT)) }
+        let mounts = Arc::new(create_mount_client(directory.path(), mount_socket));
+        Self { directory: Arc::new(directory), mounts }
+    }
+
+    /// Starts to remove the files of a killed daemon, in case its mount service was killed too. Must precede any wake.
+    pub fn remove_stale_mounts(&self) -> anyhow::Result<()> {
+        let ids = self.directory.list_files(MOUNT_EXTENSION)?;
+        for id in ids.into_iter().filter(|&id| self.directory.has_unresumable_mount(id)) {
+            let Self { directory, mounts } = self.clone();
+            tokio::spawn(async move {
+                if let Err(error) = remove_mount(&directory, &mounts, id).await {
+                    tracing::warn!(%id, error = format!("{error:#}"), "cannot remove the file of an earlier process");
+                }
+            });
+        }
+        Ok(())
     }
 
     /// Runs `job` outside the runtime's threads, which send commits.
@@ -50,12 +61,7 @@ impl UnixSockets {
         &self,
         job: impl FnOnce(&SocketDirectory) -> anyhow::Result<T> + Send + 'static,
     ) -> anyhow::Result<T> {
-        let (permit, directory) = (self.job_permits.clone().acquire_owned().await?, self.directory.clone());
-        tokio::task::spawn_blocking(move || {
-            let _permit = permit;
-            job(&directory)
-        })
-        .await?
+        self.directory.run_job(job).await
     }
 }
 
@@ -65,17 +71,20 @@ impl Sockets for UnixSockets {
         self.run_job(SocketDirectory::check_usable).await
     }
 
-    async fn resolve_options(&self, protocol: Protocol, user: Option<String>) -> anyhow::Result<SocketOptions> {
-        if protocol != Protocol::BlockDevice && user.is_none() {
-            return Ok(SocketOptions { protocol, user_id: None });
-        }
-        let job = self.run_job(move |_| {
-            if protocol == Protocol::BlockDevice {
-                HostDevice::check_support().context("protocol block-device is not available")?;
+    async fn check_protocol(&self, protocol: Protocol) -> anyhow::Result<()> {
+        match protocol {
+            Protocol::Nbd | Protocol::VhostUserBlk => Ok(()),
+            Protocol::File => self.mounts.check_support().await.context(
+                "protocol file needs FUSE, and either a mount service at --mount-socket or a daemon that may mount",
+            ),
+            Protocol::BlockDevice => {
+                self.run_job(|_| HostDevice::check_support().context("protocol block-device is not available")).await
             }
-            Ok(SocketOptions { protocol, user_id: user.as_deref().map(resolve_user).transpose()? })
-        });
-        job.await
+        }
+    }
+
+    async fn resolve_user(&self, user: String) -> anyhow::Result<u32> {
+        self.run_job(move |_| resolve_user(&user)).await
     }
 
     async fn bind_socket(
@@ -86,6 +95,18 @@ impl Sockets for UnixSockets {
         predecessor: Option<DetachedSocket>,
     ) -> anyhow::Result<Arc<dyn GuestSocket>> {
         let id = disk.attachment_id();
+        if options.protocol == Protocol::File {
+            let session = if let Some(DetachedSocket::File(session)) = predecessor { session } else { None };
+            let Self { directory, mounts } = self.clone();
+            return match FileExport::bind(directory, mounts, id, device, options.user_id, session).await {
+                Ok(export) => Ok(Arc::new(export)),
+                // The next daemon removes what remains.
+                Err(error) => {
+                    drop(self.release_record(id).await);
+                    Err(error)
+                }
+            };
+        }
         let run_bind_job = |predecessor| {
             let (sockets, disk, device) = (self.clone(), disk.clone(), device.clone());
             self.run_job(move |_| UnixSocket::bind(sockets, disk, device, options, predecessor))
@@ -148,7 +169,10 @@ impl Sockets for UnixSockets {
     }
 
     async fn release_record(&self, attachment_id: AttachmentId) -> anyhow::Result<()> {
-        self.run_job(move |directory| directory.remove_attachment_files(attachment_id)).await
+        let remove_files = self.run_job(move |directory| {
+            directory.remove_attachment_files(attachment_id).map(|()| directory.has_unresumable_mount(attachment_id))
+        });
+        if remove_files.await? { remove_mount(&self.directory, &self.mounts, attachment_id).await } else { Ok(()) }
     }
 }
 
@@ -173,6 +197,9 @@ impl Server {
             }
             Some(DetachedSocket::Vhost(server)) => {
                 wakedisk_vhost::Server::start(path, name, device, Some(server)).map(Self::Vhost)
+            }
+            Some(DetachedSocket::File(_)) => {
+                Err(std::io::Error::other(format!("a file cannot continue as {protocol}")))
             }
             None if protocol == Protocol::Nbd => wakedisk_nbd::Server::bind(path, name, device).map(Self::Nbd),
             None => wakedisk_vhost::Server::bind(path, name, device).map(Self::Vhost),
@@ -200,7 +227,7 @@ impl UnixSocket {
         sockets: UnixSockets,
         disk: Arc<Disk>,
         device: Arc<dyn BlockDevice>,
-        SocketOptions { protocol, user_id }: SocketOptions,
+        SocketOptions { protocol, user_id, .. }: SocketOptions,
         predecessor: Option<DetachedSocket>,
     ) -> anyhow::Result<Self> {
         let (directory, id, name) = (&sockets.directory, disk.attachment_id(), disk.name().as_str());
@@ -222,7 +249,7 @@ impl UnixSocket {
         let (host_device, predecessor) = match protocol {
             Protocol::BlockDevice => open_host_device(&disk, predecessor)
                 .map(|(host_device, predecessor)| (Some(host_device), Some(predecessor)))?,
-            Protocol::Nbd | Protocol::VhostUserBlk => (None, predecessor),
+            _ => (None, predecessor),
         };
         let path = host_device
             .as_ref()

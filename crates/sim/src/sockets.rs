@@ -9,7 +9,6 @@ use anyhow::Context;
 use async_trait::async_trait;
 use futures::FutureExt;
 use parking_lot::Mutex;
-use wakedisk_api::Protocol;
 use wakedisk_block::BlockDevice;
 use wakedisk_engine::{AttachmentId, Disk, DiskName};
 use wakedisk_host::{DetachedSocket, GuestSocket, SocketOptions, Sockets};
@@ -71,10 +70,6 @@ fn open_session(world: &World, record: &DiskRecord, disk: &Disk) -> Result<Sessi
 impl Sockets for MemorySockets {
     async fn check_usable(&self) -> anyhow::Result<()> {
         Ok(())
-    }
-
-    async fn resolve_options(&self, protocol: Protocol, _: Option<String>) -> anyhow::Result<SocketOptions> {
-        Ok(SocketOptions { protocol, user_id: None })
     }
 
     async fn bind_socket(

@@ -83,6 +83,8 @@ enum Command {
     Metrics(ClientCommand<hosts::MetricsArgs>),
     /// Run the daemon that serves this machine's disks
     Host(wakedisk_host::HostArgs),
+    /// Mount the files of `wake --protocol file` for an unprivileged daemon. Standard input is the listening socket
+    MountService(wakedisk_host::MountServiceArgs),
     /// Replace this machine's daemon with this executable, while its guests stay connected
     Upgrade(commands::upgrade::UpgradeArgs),
     /// Show the durability promises and the flush figures on a temporary cluster
@@ -129,6 +131,7 @@ async fn run_command(command: Command) -> anyhow::Result<()> {
             Some(help) => output::print_text(&help),
             None => wakedisk_host::run(args).await,
         },
+        Command::MountService(args) => wakedisk_host::run_mount_service(args).await,
         Command::Upgrade(args) => commands::upgrade::run(args).await,
         Command::Demo => dev::run_until_interrupted(demo::run()).await?,
         Command::Dev(args) => dev::run(args).await,
@@ -168,6 +171,7 @@ fn main() -> ExitCode {
     wakedisk_dev_store::reserve_descriptor_table();
     let runtime = match cli.command {
         Command::Host(_) => wakedisk_host::build_runtime("engine"),
+        Command::MountService(_) => tokio::runtime::Builder::new_current_thread().enable_all().build(),
         _ => tokio::runtime::Runtime::new(),
     };
     let result = runtime.map_err(anyhow::Error::from).and_then(|runtime| {

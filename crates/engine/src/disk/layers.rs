@@ -76,6 +76,8 @@ pub(super) struct Layers {
     pub reserved_packs: BTreeSet<PackPosition>,
     /// The memory of the extents of every layer but `open`.
     closed_extent_bytes: u64,
+    /// When the first write after the newest cut completed.
+    pub unflushed_since: Option<Instant>,
     /// `None` until the first write.
     charge: Option<ExtentCharge>,
 }
@@ -120,6 +122,7 @@ impl Layers {
     pub fn apply_write(&mut self, account: &Arc<MemoryAccount>, write: impl FnOnce(&mut Layer)) {
         self.charge.get_or_insert_with(|| ExtentCharge::new(account.clone()));
         write(&mut self.open);
+        self.unflushed_since.get_or_insert_with(Instant::now);
         self.update_charge();
     }
 
@@ -233,7 +236,7 @@ impl Layers {
     /// Ends the current generation after the last completed write.
     pub fn cut_generation(&mut self) {
         self.queue.extend([QueueEntry::Ready(take(&mut self.open)), QueueEntry::Cut]);
-        self.upload_deferred_since = None;
+        (self.upload_deferred_since, self.unflushed_since) = (None, None);
         self.generation += 1;
         self.update_totals();
     }

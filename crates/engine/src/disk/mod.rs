@@ -61,6 +61,8 @@ pub struct DiskStatus {
     pub checkpoint_generation: u64,
     /// Written data in memory.
     pub dirty_bytes: u64,
+    /// The age of the oldest write that no flush has followed.
+    pub unflushed_write_age: Option<std::time::Duration>,
     pub stall_reason: Option<String>,
     /// Why every request fails.
     pub failure: Option<String>,
@@ -256,6 +258,7 @@ impl Disk {
             durable_generation,
             checkpoint_generation: state.checkpoint_generation,
             dirty_bytes: self.memory.get_used_bytes(),
+            unflushed_write_age: state.layers.unflushed_since.map(|since| since.elapsed()),
             stall_reason,
             failure: state.phase.describe_failure(self.name()),
         }

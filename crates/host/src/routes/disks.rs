@@ -174,7 +174,7 @@ async fn get_disk_status(
     Ok(Json(status))
 }
 
-/// Open a disk and serve it on a Unix socket
+/// Open a disk and serve it on a Unix socket or as a file
 ///
 /// Returns the existing attachment if the disk is already awake on the selected host.
 #[utoipa::path(post, path = "/v1/disks/{name}/wake", tag = "disks", params(("name" = String, Path)),
@@ -195,7 +195,7 @@ async fn wake_disk(
 /// Close a disk's export, make its completed writes durable and release it
 ///
 /// Succeeds too if the disk is asleep. A suspended disk becomes asleep, and its guest cannot continue. Fails with
-/// `unflushed_writes` if the holder was taken over and cannot re-attach the disk.
+/// `unflushed_writes` if the holder was taken over and cannot re-attach the disk, and with `busy` if its file is open.
 #[utoipa::path(post, path = "/v1/disks/{name}/sleep", tag = "disks", params(("name" = String, Path), SleepQuery),
     responses((status = OK, body = Disk), (status = "default", body = ApiError)))]
 async fn sleep_disk(
@@ -216,8 +216,6 @@ async fn sleep_disk(
         }
     };
     let result = daemon.run_with_timeout(sleep).await.map(describe_disk);
-    // A holder has nothing to discard, and one of release 0.3.0 refuses the parameter.
-    let query = SleepQuery { discard_unflushed: false, ..query };
     origin
         .forward_to_holder(&daemon, result, async |client| client.sleep_attachment(name.as_str(), &query).await)
         .await

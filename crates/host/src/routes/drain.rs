@@ -43,7 +43,7 @@ async fn connect_to_host(daemon: &Daemon, origin: Origin, host_name: &str) -> Ho
 /// Make this host refuse wakes, and put all its disks to sleep
 ///
 /// That includes the disks that an earlier process of this host has suspended or held. If that process crashed, the
-/// request fails with `unflushed_writes` once the other disks are asleep.
+/// request fails with `unflushed_writes` once the other disks are asleep. Likewise it fails with `busy` if a file is open.
 #[utoipa::path(post, path = "/v1/host/drain", tag = "hosts",
     responses((status = OK, body = DrainReport), (status = "default", body = ApiError)))]
 async fn drain_host(State(daemon): State<Arc<Daemon>>) -> HostResult<Json<DrainReport>> {
@@ -54,7 +54,7 @@ async fn drain_disks(daemon: Arc<Daemon>, query: DrainQuery) -> HostResult<Json<
     let undos = daemon.drain_undos.subscribe();
     daemon.exports.set_draining(true);
     // The drain outlasts its request, in a scope that ends when it is undone.
-    let drain_exports = RequestScope::run_request(None, drain_exports(daemon.exports.clone(), undos.clone()));
+    let drain_exports = RequestScope::run_request(None, drain_exports(daemon.exports.clone(), query, undos.clone()));
     let results = daemon.environment.run_detached(drain_exports);
     let drain = async {
         let mut slept_disks = Vec::new();
@@ -83,10 +83,11 @@ fn check_draining(undos: &watch::Receiver<()>) -> HostResult<()> {
 
 async fn drain_exports(
     exports: Arc<Exports>,
+    query: DrainQuery,
     mut undos: watch::Receiver<()>,
 ) -> HostResult<Vec<(DiskName, HostResult<bool>)>> {
     let export_undos = undos.clone();
-    let drain_export = move |exports, export| drain_export(exports, export, export_undos.clone());
+    let drain_export = move |exports, export| drain_export(exports, export, query, export_undos.clone());
     tokio::select! {
         biased;
         _ = undos.changed() => Err(describe_undone_drain()),
@@ -95,9 +96,14 @@ async fn drain_exports(
 }
 
 /// Returns false if another host has taken the disk, which leaves nothing to drain.
-async fn drain_export(exports: Arc<Exports>, export: Arc<Export>, undos: watch::Receiver<()>) -> HostResult<bool> {
+async fn drain_export(
+    exports: Arc<Exports>,
+    export: Arc<Export>,
+    query: DrainQuery,
+    undos: watch::Receiver<()>,
+) -> HostResult<bool> {
     check_draining(&undos)?;
-    match exports.sleep_export(&export).await {
+    match exports.sleep_export(&export, query.discard_unflushed, None).await {
         Err(_) if export.disk().is_fenced() => Ok(false),
         result => result.map(|info| info.holder.is_none()),
     }

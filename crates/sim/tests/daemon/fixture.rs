@@ -13,7 +13,7 @@ use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 use tower::ServiceExt;
-use wakedisk_api::{Client, ClientOptions, Protocol, Transport, TransportError};
+use wakedisk_api::{Client, ClientOptions, Transport, TransportError};
 use wakedisk_block::BlockDevice;
 use wakedisk_cache::{Cache, MemoryStorage};
 use wakedisk_engine::{AttachmentId, Disk, EngineConfig};
@@ -107,10 +107,6 @@ struct MockSockets(Arc<MockSocket>);
 impl Sockets for MockSockets {
     async fn check_usable(&self) -> anyhow::Result<()> {
         Ok(())
-    }
-
-    async fn resolve_options(&self, protocol: Protocol, _: Option<String>) -> anyhow::Result<SocketOptions> {
-        Ok(SocketOptions { protocol, user_id: None })
     }
 
     async fn bind_socket(

@@ -180,7 +180,7 @@ async fn forced_wake_during_a_handover_keeps_the_unflushed_writes() {
         let log = exports.engine.get_receiving_log().await;
         let head = old_engine.hand_over_disk(&name, old_engine.resolve_handover_target(log.id()).await.unwrap()).await;
         let disk = exports.engine.adopt_disk(&name, log, head.unwrap()).await.unwrap();
-        let options = SocketOptions { protocol: Protocol::Nbd, user_id: None };
+        let options = SocketOptions::default();
         assert!(exports.open_export(disk, options, Limits::default(), ExportSource::Resumption).await.is_ok());
     };
     let request = create_forced_wake(&SleepQuery::default());

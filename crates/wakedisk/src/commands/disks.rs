@@ -87,7 +87,10 @@ pub struct WakeArgs {
     /// Protocol of the export
     #[arg(long, value_enum, default_value_t)]
     protocol: Protocol,
-    /// Also let this user of the host open the socket or device, by name or id
+    /// With `--protocol file`: the VMM sends flushes, so a write need not be durable before the next fsync
+    #[arg(long)]
+    write_cache: bool,
+    /// Let this user of the host open the socket or file, by name or id
     #[arg(long)]
     user: Option<String>,
     #[command(flatten)]
@@ -103,6 +106,7 @@ impl Action for WakeArgs {
             force: self.force,
             on: self.on.clone(),
             protocol: self.protocol,
+            write_cache: self.write_cache,
             user: self.user.clone(),
             limits,
             if_content_version: self.if_content_version.clone(),
@@ -117,7 +121,7 @@ impl Action for WakeArgs {
             ("epoch", attachment.epoch.to_string()),
             ("generation", attachment.generation.to_string()),
             (
-                if attachment.device_path.is_some() { "device" } else { "socket" },
+                if attachment.file_path.is_some() { "file" } else { "socket" },
                 attachment.socket_path.display().to_string(),
             ),
             ("uri", attachment.uri.clone()),
@@ -129,7 +133,8 @@ impl Action for WakeArgs {
 pub struct SleepArgs {
     /// Name of the disk
     name: String,
-    /// If the holder was taken over and cannot re-attach the disk, accept its last flush instead of failing
+    /// If the holder was taken over and cannot re-attach the disk, accept its last flush instead of failing. If the
+    /// file is open, make its requests fail
     #[arg(long)]
     discard_unflushed: bool,
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use serde::Serialize;
-use wakedisk_api::{Activity, Client, ContentUsage, DiskStatus, Latency, format_size};
+use wakedisk_api::{Activity, Client, ContentUsage, DiskStatus, ExportStatus, Latency, format_size};
 
 use super::Action;
 use super::disks::{format_labels, format_limits};
@@ -44,6 +44,14 @@ fn format_activity(activity: &Activity) -> Vec<(&'static str, String)> {
         let [p50, p99, max] = [p50_microseconds, p99_microseconds, max_microseconds].map(|value| value as f64 / 1000.0);
         fields.push(("flush latency", format!("p50 {p50:.1} ms, p99 {p99:.1} ms, max {max:.1} ms")));
     }
+    fields
+}
+
+fn format_write_state(export: &ExportStatus) -> Vec<(&'static str, String)> {
+    let mut fields = vec![("mode", if export.is_write_through { "write-through" } else { "write cache" }.to_owned())];
+    fields.extend(export.oldest_unflushed_write_seconds.map(|age| ("oldest unflushed write", format!("{age} s"))));
+    let warning = "the guest has never flushed, so its fsync may make nothing durable: check the VMM's cache mode";
+    fields.extend(export.is_missing_flushes.then(|| ("warning", warning.to_owned())));
     fields
 }
 
@@ -91,6 +99,7 @@ impl Action for StatusArgs {
                 ("limits", format_limits(&export.limits)),
                 ("uri", export.uri.clone()),
             ]);
+            fields.extend(format_write_state(export));
             fields.extend(export.activity.iter().flat_map(format_activity));
         }
         fields.extend(status.stall_reason.clone().map(|reason| ("stalled", reason)));

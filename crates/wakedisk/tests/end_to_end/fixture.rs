@@ -190,7 +190,9 @@ pub struct Mount(std::path::PathBuf);
 
 impl Mount {
     pub fn create(args: &[&dyn AsRef<OsStr>], directory: &std::path::Path) -> Self {
-        fs::create_dir_all(directory).unwrap();
+        if !directory.is_file() {
+            fs::create_dir_all(directory).unwrap();
+        }
         read_stdout(Command::new("mount").args(args).arg(directory));
         Self(directory.to_owned())
     }

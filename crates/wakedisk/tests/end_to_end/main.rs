@@ -14,6 +14,7 @@ mod credential_reload;
 mod disk_commands;
 mod export_durability;
 mod fault_campaign;
+mod files;
 mod fixture;
 mod guest_memory;
 mod handover;

@@ -20,7 +20,7 @@ pub async fn connect_client(attachment: &Attachment) -> Arc<dyn BlockDevice> {
     match attachment.protocol {
         Protocol::Nbd => Arc::new(wakedisk_nbd::Client::connect(&attachment.uri).await.unwrap()),
         Protocol::VhostUserBlk => Arc::new(wakedisk_vhost::Client::connect(&attachment.uri).await.unwrap()),
-        Protocol::BlockDevice => unreachable!("the tests of host block devices run in a guest"),
+        Protocol::File | Protocol::BlockDevice => unreachable!("{} has no socket", attachment.protocol),
     }
 }
 

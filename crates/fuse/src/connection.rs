@@ -1,0 +1,64 @@
+//! The server's end of `/dev/fuse`.
+
+use std::fs::File;
+use std::io::{self, IoSlice};
+use std::sync::Arc;
+
+use rustix::io::Errno;
+use tokio::io::Interest;
+use tokio::io::unix::{AsyncFd, AsyncFdReadyGuard};
+use wakedisk_export::Descriptor;
+
+use crate::protocol::{
+    FUSE_NOTIFY_INVAL_INODE, FUSE_NOTIFY_STORE, encode_attribute_invalidation, encode_header, encode_size_extension,
+};
+
+/// The kernel reports an ended connection only as an error.
+const INTEREST: Interest = Interest::READABLE.add(Interest::ERROR);
+
+pub struct Connection(AsyncFd<Arc<File>>);
+
+impl Connection {
+    /// `descriptor` must be non-blocking.
+    pub fn new(descriptor: Descriptor) -> io::Result<Self> {
+        // SAFETY: the file stays open and unchanged while this value shares it.
+        Ok(Self(unsafe { AsyncFd::register_with_interest(descriptor.0, INTEREST) }?))
+    }
+
+    /// Waits until a request may be queued, or the connection has ended. Cancel-safe.
+    pub async fn wait_for_requests(&self) -> io::Result<AsyncFdReadyGuard<'_, Arc<File>>> {
+        self.0.ready(INTEREST).await
+    }
+
+    /// Waits until the file is unmounted and closed, or the connection is aborted.
+    pub async fn wait_until_ended(&self) -> io::Result<()> {
+        self.0.ready(Interest::ERROR).await.map(drop)
+    }
+
+    /// Reads one request. Fails with `ENODEV` once the file is unmounted and closed, or the connection is aborted.
+    pub fn read_request<'a>(&self, buffer: &'a mut [u8]) -> io::Result<&'a [u8]> {
+        let length = rustix::io::retry_on_intr(|| rustix::io::read(self.0.get_ref(), &mut *buffer))?;
+        Ok(&buffer[..length])
+    }
+
+    /// Never blocks.
+    pub fn send_reply(&self, unique: u64, result: Result<&[u8], Errno>) {
+        let (status, body) = result.map_or_else(|error| (-error.raw_os_error(), &[][..]), |body| (0, body));
+        self.send_message(unique, status, body);
+    }
+
+    pub fn announce_size(&self, size: u64) {
+        // A loop device, and an asynchronous read, use the kernel's copy of the size without revalidating it.
+        self.send_message(0, FUSE_NOTIFY_STORE, &encode_size_extension(size));
+        self.send_message(0, FUSE_NOTIFY_INVAL_INODE, &encode_attribute_invalidation());
+    }
+
+    fn send_message(&self, unique: u64, status: i32, body: &[u8]) {
+        let header = encode_header(unique, status, body.len());
+        match rustix::io::writev(self.0.get_ref(), &[IoSlice::new(&header), IoSlice::new(body)]) {
+            // The connection has ended, or the buffer of the requesting process is not mapped.
+            Ok(_) | Err(Errno::NOENT | Errno::NODEV | Errno::FAULT) => {}
+            Err(error) => tracing::warn!(unique, status, %error, "the kernel refused a FUSE message"),
+        }
+    }
+}

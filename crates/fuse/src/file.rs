@@ -1,0 +1,183 @@
+//! What each operation on the file does to the device. The file behaves like a block device: its size is fixed.
+
+use std::cell::RefCell;
+use std::sync::Arc;
+
+use az::{SaturatingAs, StrictAs};
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use rustix::fs::FallocateFlags;
+use rustix::io::Errno;
+use tokio::sync::watch;
+use wakedisk_block::{BlockDevice, BlockError};
+use wakedisk_export::MAX_INLINE_SIZE;
+
+use crate::mount::Owner;
+use crate::protocol::*;
+
+thread_local! {
+    /// For reads that complete inline. A connection therefore holds no buffer while it is idle.
+    static READ_BUFFER: RefCell<Vec<u8>> = RefCell::new(vec![0; MAX_INLINE_SIZE]);
+}
+
+#[derive(Clone, Copy)]
+pub struct Opens {
+    /// The open file descriptions, including those that only a mapping or a loop device keeps.
+    pub count: u64,
+    pub is_refused: bool,
+}
+
+pub struct DeviceFile {
+    pub device: Arc<dyn BlockDevice>,
+    pub owner: Owner,
+    pub opens: watch::Sender<Opens>,
+}
+
+/// A request that waits for the device.
+pub struct PendingRequest {
+    /// The memory of its payload or reply.
+    pub byte_count: usize,
+    pub reply: BoxFuture<'static, Result<Bytes, Errno>>,
+}
+
+impl DeviceFile {
+    /// Either calls `send_reply`, unless `operation` takes no reply, or returns the request.
+    pub fn start_operation(
+        &self,
+        operation: Operation,
+        send_reply: impl FnOnce(Result<&[u8], Errno>),
+    ) -> Option<PendingRequest> {
+        let result = match operation {
+            Operation::Read { offset, length } => return self.start_read(offset, length, send_reply),
+            Operation::Write { offset, data, is_sync } => return self.start_write(offset, data, is_sync, send_reply),
+            // After one reply of `ENOSYS`, the kernel would report every `fsync` as successful.
+            Operation::Sync => return self.defer(0, async |device| device.flush().await.map(|()| Bytes::new())),
+            Operation::Allocate { offset, length, mode } => match self.get_zeroed_length(offset, length, mode) {
+                Ok(0) => Ok(Vec::new()),
+                Ok(length) => {
+                    return self.defer(0, async move |device| {
+                        device.write_zeroes(offset, length).await.map(|()| Bytes::new())
+                    });
+                }
+                Err(error) => Err(error),
+            },
+            Operation::Init { is_supported: true, max_readahead, flags } => Ok(encode_init_reply(max_readahead, flags)),
+            Operation::Init { .. } => Err(Errno::PROTO),
+            Operation::GetAttributes => Ok(encode_attributes(self.device.size(), self.owner)),
+            Operation::SetAttributes(changes) => self.check_attribute_changes(&changes),
+            Operation::GetFilesystemStatus => Ok(encode_filesystem_status(self.device.size())),
+            Operation::Open => self.add_open(),
+            Operation::Release => {
+                self.opens.send_modify(|opens| opens.count = opens.count.saturating_sub(1));
+                Ok(Vec::new())
+            }
+            Operation::Ignored => return None,
+            Operation::Unsupported => Err(Errno::NOSYS),
+            Operation::Malformed => Err(Errno::INVAL),
+        };
+        send_reply(result.as_deref().map_err(|error| *error));
+        None
+    }
+
+    fn add_open(&self) -> Result<Vec<u8>, Errno> {
+        let mut previous = Opens { count: 0, is_refused: true };
+        self.opens.send_modify(|opens| {
+            previous = *opens;
+            opens.count += u64::from(!opens.is_refused);
+        });
+        if previous.is_refused {
+            return Err(Errno::BUSY);
+        } else if previous.count == 0 {
+            self.device.record_new_client();
+        }
+        Ok(encode_open_reply())
+    }
+
+    /// A truncation fails instead of being ignored: `cp` and `qemu-img` would then skip the ranges that they take for zeros.
+    fn check_attribute_changes(&self, changes: &AttributeChanges) -> Result<Vec<u8>, Errno> {
+        let size = self.device.size();
+        let is_unchanged = changes.size.is_none_or(|requested| requested == size)
+            && changes.mode.is_none_or(|mode| mode == FILE_MODE)
+            && changes.user_id.is_none_or(|id| id == self.owner.user_id)
+            && changes.group_id.is_none_or(|id| id == self.owner.group_id);
+        if is_unchanged { Ok(encode_attributes(size, self.owner)) } else { Err(Errno::PERM) }
+    }
+
+    /// Returns how many of the `length` bytes at `offset` lie within the device.
+    fn clamp_length(&self, offset: u64, length: u64) -> u64 {
+        length.min(self.device.size().saturating_sub(offset))
+    }
+
+    fn start_read(
+        &self,
+        offset: u64,
+        length: u32,
+        send_reply: impl FnOnce(Result<&[u8], Errno>),
+    ) -> Option<PendingRequest> {
+        let length: usize = self.clamp_length(offset, length.into()).strict_as();
+        let is_complete = READ_BUFFER.with_borrow_mut(|buffer| {
+            let Some(buffer) = buffer.get_mut(..length) else { return false };
+            (length == 0 || self.device.try_read(offset, buffer)).then(|| send_reply(Ok(buffer))).is_some()
+        });
+        if is_complete { None } else { self.defer(length, async move |device| device.read(offset, length).await) }
+    }
+
+    fn start_write(
+        &self,
+        offset: u64,
+        data: &[u8],
+        is_sync: bool,
+        send_reply: impl FnOnce(Result<&[u8], Errno>),
+    ) -> Option<PendingRequest> {
+        let data = &data[..self.clamp_length(offset, data.len() as u64).saturating_as()];
+        let reply = encode_write_reply(data.len());
+        if data.is_empty() {
+            send_reply(Err(Errno::NOSPC));
+            return None;
+        } else if !is_sync && data.len() <= MAX_INLINE_SIZE && self.device.try_write(offset, data) {
+            send_reply(Ok(&reply));
+            return None;
+        }
+        let data = Bytes::copy_from_slice(data);
+        self.defer(data.len(), async move |device| {
+            if is_sync {
+                device.write_durably(offset, data).await?
+            } else {
+                device.write(offset, data).await?
+            }
+            Ok(Bytes::copy_from_slice(&reply))
+        })
+    }
+
+    /// Returns how many bytes at `offset` a `fallocate` sets to zero. A preallocation has no effect on a thin device.
+    fn get_zeroed_length(&self, offset: u64, length: u64, mode: FallocateFlags) -> Result<u64, Errno> {
+        let (clamped_length, operation) = (self.clamp_length(offset, length), mode - FallocateFlags::KEEP_SIZE);
+        if clamped_length < length && !mode.contains(FallocateFlags::KEEP_SIZE) {
+            Err(Errno::NOSPC)
+        } else if operation == FallocateFlags::PUNCH_HOLE || operation == FallocateFlags::ZERO_RANGE {
+            Ok(clamped_length)
+        } else if operation.is_empty() {
+            Ok(0)
+        } else {
+            Err(Errno::OPNOTSUPP)
+        }
+    }
+
+    fn defer<F: Future<Output = Result<Bytes, BlockError>> + Send + 'static>(
+        &self,
+        byte_count: usize,
+        execute: impl FnOnce(Arc<dyn BlockDevice>) -> F,
+    ) -> Option<PendingRequest> {
+        let reply = execute(self.device.clone()).map(|result| result.map_err(get_error_number)).boxed();
+        Some(PendingRequest { byte_count, reply })
+    }
+}
+
+fn get_error_number(error: BlockError) -> Errno {
+    tracing::debug!(%error, "a request to a file failed");
+    match error {
+        BlockError::OutOfRange { .. } | BlockError::LimitExceeded(_) => Errno::NOSPC,
+        BlockError::Closed(_) | BlockError::Io(_) => Errno::IO,
+    }
+}

@@ -1,0 +1,114 @@
+//! The unprivileged side.
+
+use std::io::{self, ErrorKind};
+use std::os::fd::OwnedFd;
+use std::path::PathBuf;
+use std::process::Stdio;
+use std::time::Duration;
+
+use anyhow::Context;
+use serde::de::DeserializeOwned;
+use tokio::net::UnixStream;
+use tokio::process::Command;
+use tokio::sync::Mutex;
+use wakedisk_export::{Descriptor, SocketFile, receive_message, send_message};
+
+use super::{KeptFile, OpenedFile, Reply, Request};
+use crate::server::Session;
+
+/// Includes the wait for the requests of all other files, as in a stop.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
+/// A connection can reach a service that is just ending because it was idle.
+const MAX_ATTEMPT_COUNT: usize = 3;
+
+pub struct MountClient {
+    socket_path: PathBuf,
+    /// The lock also keeps concurrent requests within the service's listen backlog.
+    service_command: Mutex<Option<Command>>,
+}
+
+impl MountClient {
+    /// Uses the service at `socket_path`. Whenever nothing listens there, runs `service_command`, if that is given, with
+    /// a listening socket as its standard input.
+    pub fn new(socket_path: PathBuf, service_command: Option<Command>) -> Self {
+        Self { socket_path, service_command: Mutex::new(service_command) }
+    }
+
+    /// Fails unless the service can mount files.
+    pub async fn check_support(&self) -> anyhow::Result<()> {
+        self.send_request(Request::CheckSupport).await.map(|((), _)| ())
+    }
+
+    /// Returns the session that [`Self::keep_session`] has left as `name`, or else mounts a new file.
+    pub async fn open_session(&self, name: &str) -> anyhow::Result<Session> {
+        let (OpenedFile { path, file }, stream) = self.send_request(Request::Open { name: name.to_owned() }).await?;
+        let state = file.state.as_deref().map(serde_json::from_str).transpose()?.unwrap_or_default();
+        Ok(Session { path, connection: file.connection, lease: Descriptor::new(stream.into_std()?), state })
+    }
+
+    /// Makes the requests of `session` wait for the next [`Self::open_session`] of any process, or fail after `timeout`.
+    pub async fn keep_session(&self, name: &str, session: &Session, timeout: Duration) -> anyhow::Result<()> {
+        let file =
+            KeptFile { connection: session.connection.clone(), state: Some(serde_json::to_string(&session.state)?) };
+        let request = Request::Keep { name: name.to_owned(), file, timeout_seconds: timeout.as_secs() };
+        self.send_request(request).await.map(|((), _)| ())
+    }
+
+    /// Fails if another program has unmounted the file.
+    pub async fn check_mount(&self, name: &str) -> anyhow::Result<()> {
+        self.send_request(Request::CheckMount { name: name.to_owned() }).await.map(|((), _)| ())
+    }
+
+    /// Removes the path of the file, and ends its session if that is kept. Idempotent.
+    pub async fn remove_file(&self, name: &str) -> anyhow::Result<()> {
+        self.send_request(Request::Remove { name: name.to_owned() }).await.map(|((), _)| ())
+    }
+
+    async fn send_request<T: DeserializeOwned>(&self, request: Request) -> anyhow::Result<(T, UnixStream)> {
+        let exchange_messages = async {
+            let mut service_command = self.service_command.lock().await;
+            let mut result = Err(ErrorKind::ConnectionReset.into());
+            for _ in 0..MAX_ATTEMPT_COUNT {
+                let mut stream = self.connect(service_command.as_mut()).await?;
+                let reply = async { send_message(&mut stream, &request).await.and(receive_message(&mut stream).await) };
+                result = reply.await.map(|reply: Reply<T>| (reply, stream));
+                if result.is_ok() {
+                    break;
+                }
+            }
+            result
+        };
+        let result = tokio::time::timeout(REQUEST_TIMEOUT, exchange_messages).await;
+        let (reply, stream) = result
+            .unwrap_or_else(|_| Err(ErrorKind::TimedOut.into()))
+            .with_context(|| format!("cannot reach the mount service at {}", self.socket_path.display()))?;
+        Ok((reply.map_err(anyhow::Error::msg)?, stream))
+    }
+
+    async fn connect(&self, service_command: Option<&mut Command>) -> io::Result<UnixStream> {
+        match (UnixStream::connect(&self.socket_path).await, service_command) {
+            (Err(error), Some(command))
+                if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::ConnectionRefused) =>
+            {
+                self.start_service(command)?;
+                UnixStream::connect(&self.socket_path).await
+            }
+            (result, _) => result,
+        }
+    }
+
+    fn start_service(&self, command: &mut Command) -> io::Result<()> {
+        let (socket_file, listener) = match SocketFile::bind(&self.socket_path) {
+            // The other process of an upgrade has started it.
+            Err(error) if error.kind() == ErrorKind::AddrInUse => return Ok(()),
+            result => result?,
+        };
+        socket_file.keep();
+        let result = command.stdin(OwnedFd::from(listener)).spawn();
+        // The listener must close when the service exits.
+        command.stdin(Stdio::null());
+        let mut child = result?;
+        tokio::spawn(async move { child.wait().await });
+        Ok(())
+    }
+}

@@ -1,0 +1,201 @@
+//! The production [`GuestSocket`] of the protocol `file`.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use async_trait::async_trait;
+use parking_lot::Mutex;
+use wakedisk_block::BlockDevice;
+use wakedisk_engine::AttachmentId;
+use wakedisk_fuse::{MountClient, Owner, Server, Session};
+
+use crate::access::allow_search;
+use crate::descriptor_shortage::retry_during_shortage;
+use crate::resume_record::{RESERVATION_EXTENSION, RecordReservation};
+use crate::runtime::GUEST_RUNTIME;
+use crate::socket_directory::{MOUNT_EXTENSION, SocketDirectory};
+use crate::sockets::{DetachedSocket, GuestSocket, OpenBarrier};
+
+/// How long the requests to a suspended disk wait for the next daemon before they fail.
+const RESTART_TIMEOUT: Duration = Duration::from_secs(600);
+/// How long a sleep waits for the file to be closed. The kernel releases an `io_uring` or a loop device asynchronously.
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
+
+pub struct FileExport {
+    directory: Arc<SocketDirectory>,
+    mounts: Arc<MountClient>,
+    attachment_id: AttachmentId,
+    device: Arc<dyn BlockDevice>,
+    owner: Owner,
+    path: PathBuf,
+    reservation: RecordReservation,
+    /// Is replaced if another program has unmounted the file.
+    server: Mutex<Arc<Server>>,
+    /// Stays in this process until its record is saved, so that a crash before then makes its requests fail.
+    suspended_session: Mutex<Option<Session>>,
+    /// Whether the mount is no longer this value's to remove: a later export of the attachment may have the same one.
+    is_mount_released: AtomicBool,
+}
+
+fn start_server(session: Session, device: &Arc<dyn BlockDevice>, owner: Owner) -> anyhow::Result<Arc<Server>> {
+    let _context = GUEST_RUNTIME.enter();
+    let server = Server::start(session, device.clone(), owner)?;
+    // A resize can follow the detachment of the previous server.
+    server.announce_size();
+    Ok(Arc::new(server))
+}
+
+async fn open_session(mounts: &MountClient, attachment_id: AttachmentId) -> anyhow::Result<Session> {
+    let name = attachment_id.to_string();
+    retry_during_shortage("mount a file", || mounts.open_session(&name)).await
+}
+
+/// Removes the file of `attachment_id` and its marker.
+pub async fn remove_mount(
+    directory: &Arc<SocketDirectory>,
+    mounts: &MountClient,
+    attachment_id: AttachmentId,
+) -> anyhow::Result<()> {
+    mounts.remove_file(&attachment_id.to_string()).await?;
+    directory.run_job(move |directory| directory.remove_file(attachment_id, MOUNT_EXTENSION)).await
+}
+
+impl FileExport {
+    /// Continues `predecessor`, or the file that an earlier process has suspended, or else mounts a new one.
+    pub async fn bind(
+        directory: Arc<SocketDirectory>,
+        mounts: Arc<MountClient>,
+        attachment_id: AttachmentId,
+        device: Arc<dyn BlockDevice>,
+        user_id: Option<u32>,
+        predecessor: Option<Session>,
+    ) -> anyhow::Result<Self> {
+        let create_files = || directory.run_job(move |directory| create_files(directory, attachment_id, user_id));
+        let reservation = RecordReservation::new(&directory.get_file_path(attachment_id, RESERVATION_EXTENSION));
+        let session = match predecessor {
+            // The predecessor has created the files, and a stop creates a reservation that is missing.
+            Some(session) => session,
+            None => {
+                retry_during_shortage("create a marker", create_files).await?;
+                open_session(&mounts, attachment_id).await?
+            }
+        };
+        let user_id = user_id.unwrap_or_else(|| rustix::process::geteuid().as_raw());
+        let owner = Owner { user_id, group_id: rustix::process::getegid().as_raw() };
+        let server = start_server(session, &device, owner)?;
+        let (path, is_mount_released) = (server.path().to_owned(), false.into());
+        Ok(Self {
+            directory,
+            mounts,
+            attachment_id,
+            device,
+            owner,
+            path,
+            reservation,
+            server: server.into(),
+            suspended_session: Mutex::default(),
+            is_mount_released,
+        })
+    }
+
+    fn get_server(&self) -> Arc<Server> {
+        self.server.lock().clone()
+    }
+
+    /// After a failure the disk is still suspended with every completed write, and the next process mounts a new file.
+    async fn keep_suspended_session(&self) {
+        let Some(session) = self.suspended_session.lock().take() else { return };
+        let name = self.attachment_id.to_string();
+        let keep_session = || self.mounts.keep_session(&name, &session, RESTART_TIMEOUT);
+        if let Err(error) = retry_during_shortage("keep a file", keep_session).await {
+            tracing::error!(path = %self.path.display(), error = format!("{error:#}"), "the file's requests will fail");
+        }
+    }
+}
+
+fn create_files(directory: &SocketDirectory, attachment_id: AttachmentId, user_id: Option<u32>) -> anyhow::Result<()> {
+    let reservation = RecordReservation::create(&directory.get_file_path(attachment_id, RESERVATION_EXTENSION))?;
+    reservation.keep();
+    let path = directory.get_file_path(attachment_id, MOUNT_EXTENSION);
+    fs::write(&path, "").with_context(|| format!("cannot write {}", path.display()))?;
+    // The file of a mount service that the daemon has started is below this directory.
+    user_id.map_or(Ok(()), |_| allow_search(directory.path()))
+}
+
+#[async_trait]
+impl GuestSocket for FileExport {
+    fn uri(&self) -> &str {
+        self.path.to_str().expect("the path has been decoded from UTF-8")
+    }
+
+    fn path(&self) -> &Path {
+        &self.path
+    }
+
+    async fn restore_file(self: Arc<Self>) -> anyhow::Result<()> {
+        let Err(error) = self.mounts.check_mount(&self.attachment_id.to_string()).await else {
+            ensure!(!self.get_server().has_ended(), "the connection of {} was aborted", self.path.display());
+            return Ok(());
+        };
+        let server = self.get_server();
+        if tokio::time::timeout(CLOSE_TIMEOUT, server.wait_until_ended()).await.is_err() {
+            return Err(error);
+        }
+        *self.server.lock() =
+            start_server(open_session(&self.mounts, self.attachment_id).await?, &self.device, self.owner)?;
+        Ok(())
+    }
+
+    async fn remove_file(self: Arc<Self>) -> anyhow::Result<()> {
+        if self.is_mount_released.swap(true, Ordering::Relaxed) {
+            return Ok(());
+        }
+        remove_mount(&self.directory, &self.mounts, self.attachment_id).await
+    }
+
+    async fn refuse_opens(&self) -> Option<OpenBarrier> {
+        Some(Box::new(self.get_server().refuse_opens(CLOSE_TIMEOUT).await?))
+    }
+
+    async fn close(self: Arc<Self>) {
+        drop(self.get_server().detach().await);
+        drop(self.suspended_session.lock().take());
+        if let Err(error) = self.clone().remove_file().await {
+            tracing::error!(path = %self.path.display(), error = format!("{error:#}"), "cannot remove the file");
+        }
+    }
+
+    async fn suspend(self: Arc<Self>) -> anyhow::Result<()> {
+        *self.suspended_session.lock() = self.get_server().detach().await;
+        Ok(())
+    }
+
+    async fn detach(&self) -> DetachedSocket {
+        self.is_mount_released.store(true, Ordering::Relaxed);
+        self.reservation.keep();
+        DetachedSocket::File(self.get_server().detach().await)
+    }
+
+    async fn flush_page_cache(self: Arc<Self>) -> anyhow::Result<()> {
+        Ok(())
+    }
+
+    async fn announce_size(self: Arc<Self>) -> anyhow::Result<()> {
+        self.get_server().announce_size();
+        Ok(())
+    }
+
+    async fn save_record(self: Arc<Self>, text: String) -> anyhow::Result<()> {
+        self.keep_suspended_session().await;
+        let write_file = || {
+            let (export, text) = (self.clone(), text.clone());
+            self.directory
+                .run_job(move |directory| directory.restore().and_then(|()| export.reservation.save_record(&text)))
+        };
+        retry_during_shortage("save a resume record", write_file).await
+    }
+}
