@@ -9,8 +9,9 @@ directory=$PWD/target/releases/$commit
 if [[ ! -x $directory/wakedisk ]]; then
   mkdir -p "$directory/source"
   git archive "$commit" | tar --extract --directory "$directory/source"
-  (cd "$directory/source" && CARGO_INCREMENTAL=0 CARGO_PROFILE_DEV_DEBUG=false \
-    cargo build --locked --package wakedisk --target-dir target) >&2
+  # The tests put little load on this binary, so optimizing it would cost far more time than it saves.
+  (cd "$directory/source" && CARGO_INCREMENTAL=0 CARGO_PROFILE_DEV_DEBUG=false CARGO_PROFILE_DEV_OPT_LEVEL=0 \
+    cargo build --locked --package wakedisk --target-dir target --config 'profile.dev.package."*".opt-level=0') >&2
   mv "$directory/source/target/debug/wakedisk" "$directory/wakedisk"
   rm -r "$directory/source"
 fi
