@@ -1,5 +1,6 @@
 //! The wakedisk HTTP API: its JSON types, its errors and an asynchronous client.
 
+mod changes;
 mod client;
 mod client_args;
 mod deadline;
@@ -18,6 +19,7 @@ mod transport;
 mod types;
 mod usage;
 
+pub use changes::*;
 pub use client::{
     CHECKS_PEERS_HEADER, Client, ClientOptions, FORWARDED_HEADER, IDLE_TIMEOUT, UNVERIFIED_HEADER,
     is_cleartext_network_url, parse_api_url, validate_token,

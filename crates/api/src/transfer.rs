@@ -1,5 +1,7 @@
 //! Import and export: their bodies and client calls.
 
+use std::ops::Range;
+
 use az::StrictAs;
 use bytes::{Buf, BufMut, Bytes};
 use reqwest::{Method, RequestBuilder};
@@ -40,10 +42,25 @@ pub struct ByteRange {
     pub length: u64,
 }
 
+impl From<ByteRange> for Range<u64> {
+    fn from(ByteRange { offset, length }: ByteRange) -> Self {
+        offset..offset.saturating_add(length)
+    }
+}
+
+impl From<Range<u64>> for ByteRange {
+    fn from(Range { start, end }: Range<u64>) -> Self {
+        Self { offset: start, length: end - start }
+    }
+}
+
 #[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
 pub struct ImageExport {
     /// Valid on every host.
     pub id: String,
+    /// The `id` of the exported snapshot, whose name may have been reused.
+    #[serde(default)]
+    pub snapshot_id: String,
     pub size: u64,
     /// In ascending order. Everything outside them is zeros.
     pub ranges: Vec<ByteRange>,
@@ -112,7 +129,7 @@ impl Client {
         self.get_response(self.build_transfer_request(Method::DELETE, "exports", id, "")?).await.map(drop)
     }
 
-    fn build_transfer_request(
+    pub(crate) fn build_transfer_request(
         &self,
         method: Method,
         kind: &str,

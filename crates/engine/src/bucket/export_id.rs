@@ -3,7 +3,7 @@
 use std::fmt;
 use std::str::FromStr;
 
-use wakedisk_format::{DiskKey, DiskName, PinId, keys};
+use wakedisk_format::{DiskKey, DiskName, PinId, SnapshotId, keys};
 
 use crate::error::{EngineError, Result};
 
@@ -18,6 +18,10 @@ impl ExportId {
     /// Returns the name that the disk had when the export began.
     pub fn get_disk_name(&self) -> &DiskName {
         &self.key.name
+    }
+
+    pub fn get_snapshot_id(&self) -> SnapshotId {
+        self.pin.snapshot_id
     }
 }
 

@@ -1,18 +1,18 @@
 //! Exports: reading a pinned snapshot. All their state is in the bucket, so any host can serve any read.
 
+mod reader;
+
 use std::ops::Range;
 
-use az::StrictAs;
 use bytes::Bytes;
-use wakedisk_format::{BLOCK_SIZE, BlockMask, CHUNK_SIZE, DiskName, Pin, PinId, Snapshot, SnapshotName};
-use wakedisk_store::{Class, Requester};
+use wakedisk_format::{CHUNK_SIZE, DiskName, Pin, PinId, Snapshot, SnapshotName};
+use wakedisk_store::Class;
 
-use super::{DiskManager, MAX_TRANSFER_SIZE};
+use self::reader::ExportReader;
+use super::DiskManager;
 use crate::bucket::{ExportId, PinStore, StoredHead};
 use crate::error::{EngineError, Result};
-use crate::packs::layer::{ChunkView, get_chunk_blocks};
 use crate::packs::manifest::Manifest;
-use crate::packs::reader::decode_live_blocks;
 
 /// The ranges of an export are aligned to this, which bounds their number.
 const REGION_SIZE: u64 = REGION_CHUNK_COUNT as u64 * CHUNK_SIZE;
@@ -53,10 +53,10 @@ impl DiskManager {
             },
         };
         let id = ExportId { key: source.key, pin };
-        let Snapshot { size, manifest, .. } = self.read_exported_snapshot(&id).await?;
-        let manifest = Manifest::new(manifest);
+        let reader = self.open_export(&id).await?;
+        let (size, manifest) = (reader.snapshot.size, Manifest::new(reader.snapshot.manifest.clone()));
         let regions = manifest.load_mapped_regions(&self.packs.pages, Class::Control.into(), REGION_CHUNK_COUNT).await;
-        let regions = self.explain_export_error(&id, &manifest, regions).await?;
+        let regions = reader.explain_error(regions).await?;
         let ranges = regions.iter().map(|range| range.start * REGION_SIZE..size.min(range.end * REGION_SIZE)).collect();
         Ok(ImageExport { id, size, ranges })
     }
@@ -64,58 +64,11 @@ impl DiskManager {
     /// Returns the data within `bytes`, which starts on a block boundary, as ascending pairs of a byte offset and
     /// data. What lies between them is zeros.
     pub async fn read_export(&self, id: &ExportId, bytes: Range<u64>) -> Result<Vec<(u64, Bytes)>> {
-        let snapshot = self.read_exported_snapshot(id).await?;
-        if !bytes.start.is_multiple_of(BLOCK_SIZE as u64)
-            || bytes.end > snapshot.size
-            || bytes.end.checked_sub(bytes.start).is_none_or(|length| length > MAX_TRANSFER_SIZE)
-        {
-            return Err(EngineError::InvalidArgument(format!(
-                "range {bytes:?} is not aligned to {BLOCK_SIZE}, longer than {MAX_TRANSFER_SIZE} or beyond the size of {}",
-                snapshot.size
-            )));
-        }
-        let requester = Requester { class: Class::Prefetch, owner: id.pin.owner_id.into() };
-        let manifest = Manifest::new(snapshot.manifest);
-        let result = self.read_manifest_range(requester, &manifest, bytes).await;
-        self.explain_export_error(id, &manifest, result).await
+        self.open_export(id).await?.read_extents(bytes).await
     }
 
-    async fn explain_export_error<T>(&self, id: &ExportId, manifest: &Manifest, result: Result<T>) -> Result<T> {
-        // An expired export explains a missing pack better than damage does.
-        if result.is_err() && self.read_exported_snapshot(id).await?.manifest != manifest.reference {
-            return Err(refuse_ended_export(id));
-        }
-        result
-    }
-
-    async fn read_manifest_range(
-        &self,
-        requester: Requester,
-        manifest: &Manifest,
-        bytes: Range<u64>,
-    ) -> Result<Vec<(u64, Bytes)>> {
-        let chunks = (bytes.start / CHUNK_SIZE).strict_as::<u32>()..bytes.end.div_ceil(CHUNK_SIZE).strict_as::<u32>();
-        let mut views: Vec<ChunkView> = chunks.map(|chunk| ChunkView::new(chunk, BlockMask::MAX)).collect();
-        manifest.resolve_views(&self.packs.pages, requester, &mut views).await?;
-        let fragments: Vec<_> =
-            views.iter().flat_map(|view| view.fragments.iter().map(|fragment| (view.chunk, *fragment))).collect();
-        let locations: Vec<_> = fragments.iter().map(|(_, fragment)| fragment.location).collect();
-        let entries = self.packs.reader.read_entries(requester, &locations).await?;
-        let decode = move || {
-            let mut extents = Vec::new();
-            for ((chunk, fragment), entry) in fragments.into_iter().zip(entries) {
-                for (block_offset, mut data) in decode_live_blocks(fragment, &entry)? {
-                    let offset = (get_chunk_blocks(chunk).start + u64::from(block_offset)) * BLOCK_SIZE as u64;
-                    if bytes.contains(&offset) {
-                        data.truncate((bytes.end - offset).strict_as::<usize>());
-                        extents.push((offset, data));
-                    }
-                }
-            }
-            extents.sort_by_key(|(offset, _)| *offset);
-            Ok(extents)
-        };
-        self.environment.run_blocking(decode).await
+    pub async fn open_export<'a>(&'a self, id: &'a ExportId) -> Result<ExportReader<'a>> {
+        Ok(ExportReader { manager: self, id, snapshot: self.read_exported_snapshot(id).await? })
     }
 
     /// Restarts the grace period of the export's pin.

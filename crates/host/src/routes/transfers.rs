@@ -10,11 +10,14 @@ use axum::http::request::Parts;
 use axum::{Extension, Json};
 use az::StrictAs;
 use futures::TryStreamExt;
+use futures::future::OptionFuture;
 use utoipa_axum::routes;
 use wakedisk_api::{
-    ApiError, ByteRange, Disk, ExportRequest, ImageExport, ImageImport, ImportRequest, decode_extents, encode_extents,
+    ApiError, ByteRange, Change, ChangePage, ChangeQuery, Disk, ExportRequest, ImageExport, ImageImport, ImportRequest,
+    RangeDigest, RangesRequest, compress_ranges, decode_extents, encode_extents,
 };
 use wakedisk_engine::{ExportId, MAX_TRANSFER_SIZE};
+use wakedisk_store::Pool;
 
 use super::Routes;
 use super::disks::describe_disk;
@@ -36,15 +39,21 @@ impl FromRequestParts<Arc<Daemon>> for ExportPath {
     type Rejection = HostError;
 
     async fn from_request_parts(parts: &mut Parts, daemon: &Arc<Daemon>) -> HostResult<Self> {
-        let id: ExportId = IdPath::from_request_parts(parts, daemon).await?.0.parse()?;
+        let PathSegments(id) = IdPath::from_request_parts(parts, daemon).await?;
         let principal: &Principal = parts.extensions.get().expect("every request with a token has a principal");
-        principal.check_disk_name(id.get_disk_name())?;
-        if !principal.get_name_prefix().is_empty() {
-            let current_name = daemon.run_with_timeout(daemon.engine.resolve_export_name(&id)).await?;
-            principal.check_disk_name(&current_name).map_err(|_| principal.refuse_request("this export"))?;
-        }
-        Ok(Self(id))
+        authorize_export(daemon, principal, &id).await.map(Self)
     }
+}
+
+/// Parses `id`, and fails unless its disk is within the scope of `principal`.
+async fn authorize_export(daemon: &Daemon, principal: &Principal, id: &str) -> HostResult<ExportId> {
+    let id: ExportId = id.parse()?;
+    principal.check_disk_name(id.get_disk_name())?;
+    if !principal.get_name_prefix().is_empty() {
+        let current_name = daemon.run_with_timeout(daemon.engine.resolve_export_name(&id)).await?;
+        principal.check_disk_name(&current_name).map_err(|_| principal.refuse_request("this export"))?;
+    }
+    Ok(id)
 }
 
 /// A response body, which keeps its permit until it has been sent.
@@ -67,6 +76,9 @@ pub fn build_routes() -> Routes {
         .routes(routes!(cancel_import))
         .routes(routes!(begin_export))
         .routes(routes!(read_export))
+        .routes(routes!(list_changes))
+        .routes(routes!(read_ranges))
+        .routes(routes!(get_range_digest))
         .routes(routes!(renew_export))
         .routes(routes!(end_export))
 }
@@ -165,9 +177,9 @@ async fn begin_export(
         daemon.run_with_timeout(daemon.exports.flush_page_cache(&name)).await?;
     }
     let result = daemon.run_with_timeout(daemon.engine.begin_export(&name, snapshot.as_ref())).await.map(|export| {
-        let ranges =
-            export.ranges.iter().map(|range| ByteRange { offset: range.start, length: range.end - range.start });
-        ImageExport { id: export.id.to_string(), size: export.size, ranges: ranges.collect() }
+        let (snapshot_id, ranges) =
+            (export.id.get_snapshot_id().to_string(), export.ranges.into_iter().map(Into::into));
+        ImageExport { id: export.id.to_string(), snapshot_id, size: export.size, ranges: ranges.collect() }
     });
     origin.forward_to_holder(&daemon, result, async |client| client.begin_export(&request).await).await.map(Json)
 }
@@ -181,15 +193,84 @@ async fn read_export(
     State(daemon): State<Arc<Daemon>>,
     ExportPath(id): ExportPath,
     Extension(principal): Extension<Principal>,
-    QueryParameters(ByteRange { offset, length }): QueryParameters<ByteRange>,
+    QueryParameters(range): QueryParameters<ByteRange>,
 ) -> HostResult<Bytes> {
     let read = async {
         let permit = daemon.transfers.admit_data_request(&principal).await;
-        let extents = daemon.engine.read_export(&id, offset..offset.saturating_add(length)).await?;
+        let extents = daemon.engine.read_export(&id, range.into()).await?;
         let encode = move || Bytes::from_owner(ExportData { bytes: encode_extents(&extents), _permit: permit });
         Ok::<_, HostError>(daemon.environment.run_blocking(encode).await)
     };
     daemon.run_with_timeout(read).await
+}
+
+/// List one page of the ranges that changed since another export
+///
+/// Reads no data. Outside the ranges, both exports have the same bytes. A range that was written again with the same
+/// bytes can be listed.
+#[utoipa::path(get, path = "/v1/exports/{id}/changes", tag = "images", params(("id" = String, Path), ChangeQuery),
+    responses((status = OK, body = ChangePage), (status = "default", body = ApiError)))]
+async fn list_changes(
+    State(daemon): State<Arc<Daemon>>,
+    ExportPath(id): ExportPath,
+    Extension(principal): Extension<Principal>,
+    QueryParameters(ChangeQuery { base, offset }): QueryParameters<ChangeQuery>,
+) -> HostResult<Json<ChangePage>> {
+    let base_id = OptionFuture::from(base.as_deref().map(|base| authorize_export(&daemon, &principal, base)));
+    let base_id = base_id.await.transpose()?;
+    let list = async {
+        let _permit = daemon.transfers.admit_data_request(&principal).await;
+        let base = OptionFuture::from(base_id.as_ref().map(|base_id| daemon.engine.open_export(base_id)));
+        let (reader, base) = futures::join!(daemon.engine.open_export(&id), base);
+        reader?.list_changes(base.transpose()?.as_ref(), offset).await
+    };
+    let page = daemon.run_with_timeout(list).await?;
+    let changes = page.changes.into_iter().map(|change| {
+        let ByteRange { offset, length } = change.bytes.into();
+        Change { offset, length, zero: change.is_zero }
+    });
+    Ok(Json(ChangePage { changes: changes.collect(), next_offset: page.next_offset }))
+}
+
+/// Download several ranges of an image, compressed
+///
+/// The body is one zstd frame with the bytes of all ranges, one after another.
+#[utoipa::path(post, path = "/v1/exports/{id}/ranges", tag = "images", params(("id" = String, Path)),
+    request_body = RangesRequest,
+    responses((status = OK, content_type = "application/octet-stream"), (status = "default", body = ApiError)))]
+async fn read_ranges(
+    State(daemon): State<Arc<Daemon>>,
+    ExportPath(id): ExportPath,
+    Extension(principal): Extension<Principal>,
+    JsonBody(RangesRequest { ranges }): JsonBody<RangesRequest>,
+) -> HostResult<Bytes> {
+    let read = async {
+        let permit = daemon.transfers.admit_data_request(&principal).await;
+        let reader = daemon.engine.open_export(&id).await?;
+        let data = reader.read_ranges(ranges.into_iter().map(Into::into).collect()).await?;
+        let compress = move || Bytes::from_owner(ExportData { bytes: compress_ranges(&data), _permit: permit });
+        Ok::<_, HostError>(daemon.environment.run_job(Pool::Background, compress).await)
+    };
+    daemon.run_with_timeout(read).await
+}
+
+/// Compute the SHA-256 of part of an image
+///
+/// The range starts at a multiple of 4096 and is at most 32 MiB long.
+#[utoipa::path(get, path = "/v1/exports/{id}/digest", tag = "images", params(("id" = String, Path), ByteRange),
+    responses((status = OK, body = RangeDigest), (status = "default", body = ApiError)))]
+async fn get_range_digest(
+    State(daemon): State<Arc<Daemon>>,
+    ExportPath(id): ExportPath,
+    Extension(principal): Extension<Principal>,
+    QueryParameters(range): QueryParameters<ByteRange>,
+) -> HostResult<Json<RangeDigest>> {
+    let compute = async {
+        let _permit = daemon.transfers.admit_data_request(&principal).await;
+        let data = daemon.engine.open_export(&id).await?.read_ranges(vec![range.into()]).await?;
+        Ok::<_, HostError>(daemon.environment.run_job(Pool::Background, move || RangeDigest::compute(&data)).await)
+    };
+    daemon.run_with_timeout(compute).await.map(Json)
 }
 
 /// Keep an export from expiring

@@ -3,6 +3,7 @@
 //! A manifest is a log-structured merge tree. A checkpoint appends its changes as a run, and `policy` decides when
 //! merging the newest runs is worth its cost. [`Manifest`](super::manifest::Manifest) does the lookups.
 
+mod changes;
 mod extents;
 mod policy;
 mod run;
@@ -12,6 +13,7 @@ mod update;
 mod usage;
 mod writer;
 
+pub(crate) use changes::{BlockChange, find_changes};
 pub(crate) use extents::resolve_in_page;
 pub(crate) use policy::{MergePolicy, RunSize, SIZE_RATIO};
 pub(crate) use run::{Run, find_page, iter_page_usage, iter_pages, load_run_usage, measure_run_pages};

@@ -60,10 +60,20 @@ impl<'a> RunScan<'a> {
 
     /// Returns the extents of the next chunks, without the blocks that a newer one of the runs overwrites.
     pub async fn read_batch(&mut self) -> Result<Option<Extents>> {
+        self.read_batch_up_to(u64::MAX).await
+    }
+
+    /// Returns the chunk at which the next batch starts.
+    pub(super) fn get_next_chunk(&self) -> u32 {
+        self.chunks.start
+    }
+
+    /// Like [`Self::read_batch`], but stops loading pages once they take `max_size` bytes.
+    pub(super) async fn read_batch_up_to(&mut self, max_size: u64) -> Result<Option<Extents>> {
         if self.chunks.is_empty() {
             return Ok(None);
         }
-        let (start, max_size) = (self.chunks.start, self.packs.config.memory_limit / BATCH_SIZE_DIVISOR);
+        let (start, max_size) = (self.chunks.start, max_size.min(self.packs.config.memory_limit / BATCH_SIZE_DIVISOR));
         self.load_next_pages(max_size).await?;
 
         // Added changes and deltas of format 1 are single pages of any size.
