@@ -20,10 +20,11 @@ pub fn parse_name(text: &str) -> HostResult<DiskName> {
 
 /// Like [`parse_name`], for a disk that is to be created.
 pub fn parse_new_name(text: &str) -> HostResult<DiskName> {
-    const RESERVED_SUFFIX: &str = "__XLDIR__";
+    /// Each suffix, and the store that omits directories with it from listings. A disk can be copied to any store.
+    const RESERVED_SUFFIXES: [(&str, &str); 2] = [("__XLDIR__", "MinIO"), (".versions", "SeaweedFS")];
     let name = parse_name(text)?;
-    if text.ends_with(RESERVED_SUFFIX) {
-        let message = format!("invalid name {text:?}: MinIO does not list names that end in {RESERVED_SUFFIX}");
+    if let Some((suffix, store)) = RESERVED_SUFFIXES.iter().find(|(suffix, _)| text.ends_with(suffix)) {
+        let message = format!("invalid name {text:?}: {store} does not list names that end in {suffix}");
         return Err(HostError::invalid_argument(message));
     }
     Ok(name)
