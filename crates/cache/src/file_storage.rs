@@ -23,7 +23,7 @@ pub struct FileStorage {
     path: PathBuf,
     layout: Layout,
     inherited_version: Option<StoreVersion>,
-    /// `None` until the filesystem has had space for the files. Write-locked only to open the directory.
+    /// `None` until the filesystem has accepted the files. Write-locked only to open the directory.
     directory: RwLock<Option<Directory>>,
     /// Whether another process may be writing to the files.
     is_released: AtomicBool,
@@ -65,6 +65,14 @@ impl Directory {
     fn is_deleted(&self) -> bool {
         self.handle.metadata().is_ok_and(|metadata| metadata.nlink() == 0)
     }
+}
+
+fn is_configuration_error(error: &io::Error) -> bool {
+    use ErrorKind::*;
+    matches!(
+        error.kind(),
+        ResourceBusy | PermissionDenied | NotFound | NotADirectory | AlreadyExists | InvalidFilename | InvalidInput
+    )
 }
 
 /// Returns the size of `segment_count` segments with `item_size` bytes for each block.
@@ -110,15 +118,15 @@ impl FileStorage {
         Self { inherited_version, ..self }
     }
 
-    /// Creates the directory if necessary, and fails if another cache is open there. On a full filesystem it
-    /// succeeds, and nothing is stored until there is space.
+    /// Creates the directory if necessary, and fails if another cache is open there. It also fails for a wrong path
+    /// or permission. On a full, read-only or failing filesystem it succeeds, and nothing is stored until that works.
     pub fn open_directory(&self) -> io::Result<()> {
         self.replace_missing_directory().or_else(|error| {
             let path = self.path.display();
-            if !matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) {
+            if is_configuration_error(&error) {
                 return Err(io::Error::new(error.kind(), format!("cannot open the cache directory {path}: {error}")));
             }
-            tracing::warn!(%error, %path, "nothing is cached until the cache's filesystem has space");
+            tracing::warn!(%error, %path, "nothing is cached until the cache's filesystem can be written");
             Ok(())
         })
     }

@@ -110,6 +110,16 @@ mod privileged {
 
     test_on_both_stores!(full_cache_filesystem_changes_no_read, starts_on_a_filesystem_without_free_inodes);
 
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn starts_on_a_read_only_filesystem() {
+        let fixture = Fixture::start(StoreKind::DevStore, 2).await;
+        let host = fixture.get_host(1);
+        assert!(host.terminate().await.unwrap().success());
+        let _mount = Mount::create(&[&"--types=tmpfs", &"--options=ro", &"tmpfs"], &host.get_cache_directory());
+        host.restart().await.unwrap();
+        fixture.verify_disks(&read_into_cache(&fixture).await).await;
+    }
+
     async fn starts_on_a_filesystem_without_free_inodes(store_kind: StoreKind) {
         let fixture = Fixture::start(store_kind, 2).await;
         let host = fixture.get_host(1);
