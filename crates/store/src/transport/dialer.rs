@@ -1,26 +1,21 @@
 //! Opens connections: directly or through a proxy, with or without TLS. Each error names the step that failed.
 
-use std::time::Duration;
-
 use http::header::{HOST, PROXY_AUTHORIZATION};
 use http::uri::{Authority, Scheme};
 use http::{Request, Uri};
 use hyper::client::conn::http1;
-use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::client::proxy::matcher::{Intercept, Matcher};
 use hyper_util::rt::TokioIo;
 use object_store::client::HttpRequestBody;
 use object_store::{ClientConfigKey, ClientOptions};
-use tower::Service;
+use tokio::net::TcpStream;
 
 use super::BoxError;
 use super::connection::{Connection, Stream};
 use super::resolver::Resolver;
 use super::socket::{SharedSocketState, Socket};
+use super::tcp::connect_to_any;
 use super::tls::TlsClient;
-
-/// Allows for one retransmitted SYN.
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(super) struct Dialer {
     allows_http: bool,
@@ -76,18 +71,13 @@ impl Dialer {
         if !matches!(server.scheme_str(), Some("http" | "https")) {
             return Err("its URL does not start with http:// or https://".into());
         }
-        let addresses = self.resolver.resolve_host(get_host(server)).await?;
-        let mut connector = HttpConnector::new_with_resolver(tower::service_fn(move |_| {
-            std::future::ready(Ok::<_, BoxError>(addresses.clone().into_iter()))
-        }));
-        connector.enforce_http(false);
-        connector.set_nodelay(true);
-        connector.set_connect_timeout(Some(CONNECT_TIMEOUT));
-        let stream = connector.call(server.clone()).await.map_err(|error| {
-            let cause = std::error::Error::source(&error).unwrap_or(&error);
-            format!("cannot connect to {}: {cause}", get_address(server))
-        })?;
-        let socket = Box::new(Socket::new(stream.into_inner(), state.clone())?);
+        let mut addresses = self.resolver.resolve_host(get_host(server)).await?;
+        addresses.iter_mut().for_each(|address| address.set_port(get_port(server)));
+        let stream = connect_to_any(addresses, TcpStream::connect)
+            .await
+            .map_err(|error| format!("cannot connect to {}: {error}", get_address(server)))?;
+        stream.set_nodelay(true)?;
+        let socket = Box::new(Socket::new(stream, state.clone())?);
         if is_encrypted(server) { self.tls.connect(get_host(server), socket).await } else { Ok(socket) }
     }
 }
@@ -101,10 +91,13 @@ fn get_host(uri: &Uri) -> &str {
     uri.host().unwrap_or_default().trim_matches(['[', ']'])
 }
 
+fn get_port(uri: &Uri) -> u16 {
+    uri.port_u16().unwrap_or(if is_encrypted(uri) { 443 } else { 80 })
+}
+
 /// Returns `HOST:PORT`.
 fn get_address(uri: &Uri) -> String {
-    let port = uri.port_u16().unwrap_or(if is_encrypted(uri) { 443 } else { 80 });
-    format!("{}:{port}", uri.host().unwrap_or_default())
+    format!("{}:{}", uri.host().unwrap_or_default(), get_port(uri))
 }
 
 async fn open_tunnel(stream: Box<dyn Stream>, proxy: &Intercept, origin: &Uri) -> Result<Box<dyn Stream>, BoxError> {

@@ -7,6 +7,7 @@ mod connection;
 mod dialer;
 mod resolver;
 mod socket;
+mod tcp;
 #[cfg(test)]
 mod tests;
 mod tls;
