@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::ensure;
 use wakedisk_api::trim_setting;
 use wakedisk_engine::{LOG_STORE_COUNT, LogStoreAddress, LogStoreConnector};
-use wakedisk_store::{S3Backend, S3Options};
+use wakedisk_store::{S3Backend, S3Options, parse_zone_id};
 
 #[derive(Debug, Clone, clap::Args)]
 #[command(next_help_heading = "Log stores")]
@@ -41,8 +41,7 @@ impl LogStoreSettings {
         for LogStoreAddress { url, endpoint } in &addresses {
             ensure!(url.starts_with("s3://"), "--log-store {url:?} is not s3://BUCKET/PREFIX");
             let bucket = url.split('/').nth(2).unwrap_or_default();
-            let zone = bucket.strip_suffix("--x-s3").and_then(|name| Some(name.rsplit_once("--")?.1));
-            let (kind, name) = zone.map_or(("bucket", bucket), |zone| ("zone", zone));
+            let (kind, name) = parse_zone_id(bucket).map_or(("bucket", bucket), |zone| ("zone", zone));
             ensure!(
                 failure_domains.insert((endpoint, name)),
                 "--log-store names {kind} {name} twice, so one failure could destroy both copies of a flush"
@@ -84,6 +83,7 @@ mod tests {
             ("s3://aaa,s3://bbb,s3://ccc", "https://a", Err("--log-store-endpoint has 1")),
             ("s3://aaa/1,s3://bbb,s3://aaa/2", "", Err("bucket aaa twice")),
             ("s3://a--az1--x-s3,s3://b--az1--x-s3,s3://c--az2--x-s3", "", Err("zone az1 twice")),
+            ("s3://a--az1--x-s3,s3://b--az1--xa-s3,s3://c--az2--x-s3", "", Err("zone az1 twice")),
             ("aaa,bbb,ccc", "", Err("is not s3://")),
         ] {
             let [log_store, log_store_endpoint] =

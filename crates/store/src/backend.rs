@@ -10,6 +10,9 @@ use crate::transport::uplink::UplinkStatus;
 /// The most keys in one listing page or one bulk delete.
 pub const MAX_KEYS_PER_REQUEST: usize = 1000;
 
+/// Ends the [`StoreError::Unproven`] of a PUT that the store accepted, but whose body a GET then did not return.
+pub(crate) const UNCONFIRMED_WRITE_DEFECT: &str = "reports a write that a GET does not show";
+
 /// Identifies the content of an object. Equal bodies can have equal ETags.
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
 pub struct ETag(pub String);
@@ -121,6 +124,11 @@ pub trait Backend: Send + Sync + 'static {
 
     /// Sets whether `If-Match` quotes its ETag, as HTTP requires. Ceph RGW 16 matches only an unquoted one.
     fn set_etag_quoting(&self, _is_quoted: bool) {}
+
+    /// Uploads `key` with a wrong checksum. If the store accepts and echoes that, no echo proves a write from now on.
+    async fn test_upload_checksum(&self, _key: &str) -> Result<(), StoreError> {
+        Ok(())
+    }
 
     /// Ends the discovery of proofs: from now on, responses must have those that the store has given so far.
     fn freeze_proofs(&self) {}

@@ -119,7 +119,7 @@ impl Health {
     }
 
     pub(crate) fn start_operation<'a>(&'a self, requester: Requester, method: Method, key: &'a str) -> Operation<'a> {
-        Operation { health: self, requester, method, key, errors: Mutex::default() }
+        Operation { health: self, requester, method, key, key_limit_end: None, errors: Mutex::default() }
     }
 }
 
@@ -141,6 +141,8 @@ pub(crate) struct Operation<'a> {
     pub requester: Requester,
     pub method: Method,
     key: &'a str,
+    /// Until then, throttling is the store's limit for this one key, and says nothing about its other keys.
+    pub key_limit_end: Option<Instant>,
     errors: Mutex<ErrorHistory>,
 }
 
@@ -156,6 +158,10 @@ impl Drop for SilenceReport<'_> {
 impl Operation<'_> {
     fn create_failure(&self, error: StoreError, is_in_flight: bool) -> Failure {
         Failure { requester: self.requester, method: self.method, key: self.key.to_owned(), error, is_in_flight }
+    }
+
+    pub fn is_key_limit(&self, error: &StoreError) -> bool {
+        *error == StoreError::Throttled && self.key_limit_end.is_some_and(|end| Instant::now() < end)
     }
 
     /// Returns the sum of the timeouts that have expired.

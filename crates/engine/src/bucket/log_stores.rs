@@ -8,7 +8,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 use wakedisk_format::{FormatError, GroupMarker, LogId, LogStoreAddress, decode_object, encode_object, keys};
-use wakedisk_store::{Backend, Class, Environment, ProbeError, Store, WriteOutcome, probe_store};
+use wakedisk_store::{Backend, Capabilities, Class, Environment, ProbeError, Store, WriteOutcome, probe_store};
 
 use super::deleter::Deleter;
 use super::slots::{RecordLocation, SlotStore};
@@ -28,13 +28,13 @@ pub(crate) struct LogStore {
     pub slots: Arc<SlotStore>,
     backend: Arc<dyn Backend>,
     pub environment: Arc<dyn Environment>,
-    probed: OnceCell<()>,
+    probed: OnceCell<Capabilities>,
 }
 
 impl LogStore {
     /// Checks that the store honours conditional writes, unless that has succeeded before.
     pub async fn probe_once(&self) -> Result<(), ProbeError> {
-        self.probed.get_or_try_init(|| probe_store(&*self.backend, &*self.environment)).await.copied()
+        self.probed.get_or_try_init(|| probe_store(&*self.backend, &*self.environment)).await.map(drop)
     }
 
     /// Returns whether the marker was written. Rule `WriteMarkerOnce`: it counts only after a swap, so a duplicate of

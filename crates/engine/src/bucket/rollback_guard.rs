@@ -348,6 +348,10 @@ impl Backend for RollbackGuard {
         self.backend.set_etag_quoting(is_quoted);
     }
 
+    async fn test_upload_checksum(&self, key: &str) -> Result<(), StoreError> {
+        self.backend.test_upload_checksum(key).await
+    }
+
     fn freeze_proofs(&self) {
         self.backend.freeze_proofs();
     }

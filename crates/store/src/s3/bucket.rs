@@ -1,6 +1,7 @@
 //! The four requests of the S3 API that wakedisk sends. Each has the proofs that its response must give.
 
 use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use az::SaturatingAs;
 use base64::Engine;
@@ -14,10 +15,11 @@ use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 
 use super::http_client::MAX_DOCUMENT_SIZE;
 use super::responses::{
-    CHECKSUM_HEADER, ListQuery, Listing, Proofs, Response, compute_checksum, require_proof, verify_deletion,
-    verify_get, verify_listing, verify_put,
+    CHECKSUM_HEADER, ListQuery, Listing, Proofs, Response, compute_checksum, is_wrong_checksum_echoed, require_proof,
+    verify_deletion, verify_get, verify_listing, verify_put,
 };
 use super::signing::BucketClient;
+use crate::backend::UNCONFIRMED_WRITE_DEFECT;
 use crate::{ETag, Object, Progress, StoreError};
 
 /// What Signature Version 4 encodes in a query, and in a path.
@@ -34,6 +36,10 @@ pub(super) struct Bucket {
     /// The headers of server-side encryption.
     pub put_headers: HeaderMap,
     pub get_headers: HeaderMap,
+    /// A directory bucket of S3 Express One Zone.
+    pub is_zonal: bool,
+    /// The store has echoed a wrong checksum, so its echo does not prove that it has the body.
+    pub echoes_unverified_checksums: AtomicBool,
 }
 
 /// A media type that no other request has. It also keeps a caching proxy from answering.
@@ -86,6 +92,31 @@ impl Bucket {
         verify_get(&self.send_request(request, HttpRequestBody::empty(), max_size).await?, key, range, &nonce, proofs)
     }
 
+    async fn send_put(
+        &self,
+        key: &str,
+        payload: PutPayload,
+        checksum: &str,
+        condition: Option<(&str, &str)>,
+    ) -> Result<Response, StoreError> {
+        let request = self.build_request(Method::PUT, Some(key), &[]);
+        let request = self.put_headers.iter().fold(request, |request, (name, value)| request.header(name, value));
+        let request = condition.into_iter().fold(request, |request, (name, value)| request.header(name, value));
+        let request = request.header(CHECKSUM_HEADER, checksum).header("content-length", payload.content_length());
+        self.send_request(request, payload.into(), MAX_DOCUMENT_SIZE).await
+    }
+
+    /// See [`crate::Backend::test_upload_checksum`].
+    pub async fn test_upload_checksum(&self, key: &str) -> Result<(), StoreError> {
+        let wrong_checksum = compute_checksum(&["another body".into()]);
+        let response = self.send_put(key, "body".into(), &wrong_checksum, None).await?;
+        if is_wrong_checksum_echoed(&response, &wrong_checksum)? {
+            tracing::info!(bucket = self.url, "the object store does not verify {CHECKSUM_HEADER}");
+            self.echoes_unverified_checksums.store(true, Relaxed);
+        }
+        Ok(())
+    }
+
     /// Succeeds only on the cheapest of three proofs that the store gives: it echoes the body's checksum, or the ETag
     /// is the body's MD5, or a GET returns the body. `condition` is a header's name and value.
     pub async fn put_object(
@@ -96,12 +127,9 @@ impl Bucket {
         proofs: Proofs,
     ) -> Result<ETag, StoreError> {
         let (payload, checksum) = (body.iter().cloned().collect::<PutPayload>(), compute_checksum(body));
-        let request = self.build_request(Method::PUT, Some(key), &[]);
-        let request = self.put_headers.iter().fold(request, |request, (name, value)| request.header(name, value));
-        let request = condition.into_iter().fold(request, |request, (name, value)| request.header(name, value));
-        let request = request.header(CHECKSUM_HEADER, &checksum).header("content-length", payload.content_length());
-        let response = self.send_request(request, payload.clone().into(), MAX_DOCUMENT_SIZE).await?;
-        let (etag, is_proven) = verify_put(&response, &checksum)?;
+        let response = self.send_put(key, payload.clone(), &checksum, condition).await?;
+        let (etag, has_echo) = verify_put(&response, &checksum)?;
+        let is_proven = has_echo && !self.echoes_unverified_checksums.load(Relaxed);
         if is_proven || compute_md5(payload).await.is_some_and(|md5| md5.eq_ignore_ascii_case(&etag.0)) {
             return Ok(etag);
         }
@@ -110,7 +138,7 @@ impl Bucket {
             Err(StoreError::NotFound) => None,
             Err(error) => return Err(error.into_transient()),
         };
-        require_proof(&response, stored_etag.is_some(), "reports a write that a GET does not show")?;
+        require_proof(&response, stored_etag.is_some(), UNCONFIRMED_WRITE_DEFECT)?;
         Ok(stored_etag.unwrap_or(etag))
     }
 
@@ -124,7 +152,7 @@ impl Bucket {
             ("prefix", Some(query.prefix.as_str())),
             ("start-after", query.start_after.as_deref()),
             // S3 ignores a parameter whose name starts with "x-".
-            ("x-nonce", proofs.echoes_nonce.then_some(nonce.as_str())),
+            ("x-nonce", proofs.accepts_list_nonce.then_some(nonce.as_str())),
         ];
         let request = self.build_request(Method::GET, None, &parameters);
         let response = self.send_request(request, HttpRequestBody::empty(), MAX_DOCUMENT_SIZE).await?;
@@ -140,13 +168,15 @@ impl Bucket {
         let objects: String = keys.iter().map(format_object).collect();
         let body = format!("<Delete xmlns=\"http://s3.amazonaws.com/doc/2006-03-01/\">{objects}</Delete>");
         let sha256 = <sha2::Sha256 as sha2::Digest>::digest(&body);
-        // Directory buckets need a checksum header, and older stores need Content-MD5.
-        let request = self
+        // Directory buckets need a checksum header and have no MD5 checksums. Older stores need Content-MD5.
+        let mut request = self
             .build_request(Method::POST, None, &[("delete", Some(""))])
             .header("content-type", "application/xml")
             .header("content-length", body.len())
-            .header("content-md5", BASE64_STANDARD.encode(md5::compute(&body).0))
             .header("x-amz-checksum-sha256", BASE64_STANDARD.encode(sha256));
+        if !self.is_zonal {
+            request = request.header("content-md5", BASE64_STANDARD.encode(md5::compute(&body).0));
+        }
         verify_deletion(&self.send_request(request, body.into(), MAX_DOCUMENT_SIZE).await?, keys, proofs)
     }
 }

@@ -9,8 +9,8 @@ use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::client::HttpConnector;
 use object_store::{ClientOptions, RetryConfig};
 
-use super::ZONAL_BUCKET_SUFFIX;
 use super::bucket::Bucket;
+use super::endpoint::{format_bucket_url, is_zonal_bucket};
 use super::http_client::{SizeLimited, describe_error};
 use super::signing::{BucketClient, Credentials, Signer};
 use crate::transport::TransportConnector;
@@ -42,11 +42,17 @@ pub(super) fn configure_bucket(
     let url = format_bucket_url(bucket_name, &region, options)?;
     let credentials = credentials.unwrap_or_else(|| Credentials::new(validated_client.credentials().clone()));
     let mut client = BucketClient::new(Signer::new(http_client, region, is_requester_paying, credentials));
-    if bucket_name.ends_with(ZONAL_BUCKET_SUFFIX) {
+    let is_zonal = is_zonal_bucket(bucket_name);
+    if is_zonal {
         client = client.with_sessions(url.clone(), options.get_endpoint().is_some());
     }
-    let (put_headers, get_headers) = get_encryption_headers(options)?;
-    Ok(Bucket { client, url, put_headers, get_headers })
+    let (mut put_headers, mut get_headers) = get_encryption_headers(options)?;
+    // A directory bucket refuses any encryption settings but its default ones.
+    if is_zonal && !put_headers.is_empty() {
+        tracing::warn!(bucket_name, "a zonal bucket uses its default encryption instead of AWS_SERVER_SIDE_ENCRYPTION");
+        (put_headers, get_headers) = Default::default();
+    }
+    Ok(Bucket { client, url, put_headers, get_headers, is_zonal, echoes_unverified_checksums: false.into() })
 }
 
 fn get_client_options(options: &S3Options) -> ClientOptions {
@@ -56,29 +62,6 @@ fn get_client_options(options: &S3Options) -> ClientOptions {
             _ => client_options,
         }
     })
-}
-
-fn format_bucket_url(bucket_name: &str, region: &str, options: &S3Options) -> Result<String, S3ConfigError> {
-    let is_virtual_hosted = options.is_enabled("AWS_VIRTUAL_HOSTED_STYLE_REQUEST");
-    let dual_stack = if options.is_enabled("AWS_USE_DUALSTACK_ENDPOINT") { ".dualstack" } else { "" };
-    let domain = format!("{dual_stack}.{region}.amazonaws.com");
-    let endpoint = options.get_endpoint().map(|endpoint| endpoint.trim_end_matches('/'));
-    let url = match (endpoint, bucket_name.strip_suffix(ZONAL_BUCKET_SUFFIX)) {
-        (Some(endpoint), _) if is_virtual_hosted => endpoint.to_owned(),
-        (Some(endpoint), _) => format!("{endpoint}/{bucket_name}"),
-        (None, Some(base_name)) => {
-            let describe_name = || S3ConfigError::Invalid(format!("bucket {bucket_name:?} is not NAME--ZONE--x-s3"));
-            format!(
-                "https://{bucket_name}.s3express-{}{domain}",
-                base_name.rsplit_once("--").ok_or_else(describe_name)?.1
-            )
-        }
-        (None, None) if is_virtual_hosted => format!("https://{bucket_name}.s3{domain}"),
-        (None, None) => format!("https://s3{domain}/{bucket_name}"),
-    };
-    // The signature covers the normalized form, such as a host name in lower case and no default port.
-    let url = url::Url::parse(&url).map_err(|error| S3ConfigError::Invalid(format!("bucket URL {url:?}: {error}")))?;
-    Ok(url.as_str().trim_end_matches('/').to_owned())
 }
 
 /// Returns the headers of server-side encryption for a PUT, and for a GET.
@@ -123,21 +106,6 @@ mod tests {
     fn create_options(variables: &[(&str, &str)]) -> S3Options {
         let variables = variables.iter().map(|&(name, value)| (name.to_owned(), value.to_owned())).collect();
         S3Options { variables, use_instance_credentials: false }
-    }
-
-    #[test]
-    fn formats_bucket_urls() {
-        let virtual_hosted = ("AWS_VIRTUAL_HOSTED_STYLE_REQUEST", "true");
-        for (bucket_name, variables, expected) in [
-            ("data", &[][..], "https://s3.eu-west-1.amazonaws.com/data"),
-            ("data", &[virtual_hosted], "https://data.s3.eu-west-1.amazonaws.com"),
-            ("data", &[("AWS_USE_DUALSTACK_ENDPOINT", "1")], "https://s3.dualstack.eu-west-1.amazonaws.com/data"),
-            ("log--euw1-az1--x-s3", &[], "https://log--euw1-az1--x-s3.s3express-euw1-az1.eu-west-1.amazonaws.com"),
-            ("data", &[("AWS_ENDPOINT_URL", "https://Store.example:443/")], "https://store.example/data"),
-            ("data", &[("AWS_ENDPOINT_URL", "https://data.example/"), virtual_hosted], "https://data.example"),
-        ] {
-            assert_eq!(format_bucket_url(bucket_name, "eu-west-1", &create_options(variables)).unwrap(), expected);
-        }
     }
 
     #[test]

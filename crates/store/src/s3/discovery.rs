@@ -4,7 +4,7 @@ use bytes::Bytes;
 use futures::future::{join, join_all};
 
 use super::bucket::Bucket;
-use super::responses::Proofs;
+use super::responses::{ListQuery, Proofs};
 use crate::StoreError;
 
 /// A proof is given up only if all of these responses lack it.
@@ -39,18 +39,29 @@ pub(super) async fn discover_proofs(bucket: &Bucket, scratch_prefix: &str) -> Re
     let body = Bytes::from(format!("{:032x}", rand::random::<u128>()));
     bucket.put_object(&keys[0], std::slice::from_ref(&body), None, Proofs::NONE).await?;
     let read_object = async |proofs| Ok(bucket.get_object(&keys[0], None, proofs).await?.bytes == body);
+    let read_range = async |proofs| Ok(bucket.get_object(&keys[0], Some(&(1..5)), proofs).await?.bytes == body[1..5]);
+    let query = ListQuery { prefix: scratch_prefix.to_owned(), ..ListQuery::default() };
+    let list_objects = async |proofs| bucket.list_objects(&query, proofs).await.map(|_| true);
     let read_absent_object = async |proofs| match bucket.get_object(&keys[1], None, proofs).await {
         Err(StoreError::NotFound) => Ok(true),
         result => result.map(|_| false),
     };
-    let read_results = futures::try_join!(
+    let (range_result, list_result, nonce_result, request_id_result, absence_result) = futures::join!(
+        detect_proof(read_range, Proofs { echoes_nonce: true, echoes_range_nonce: true, ..Proofs::NONE }),
+        detect_proof(list_objects, Proofs { accepts_list_nonce: true, ..Proofs::NONE }),
         detect_proof(read_object, Proofs { echoes_nonce: true, ..Proofs::NONE }),
         detect_proof(read_object, Proofs { has_request_id: true, ..Proofs::NONE }),
         detect_proof(read_absent_object, Proofs { names_absent_key: true, ..Proofs::NONE }),
     );
     let delete_objects = async |proofs| bucket.delete_objects(&keys, proofs).await.map(|()| true);
     let delete_result = detect_proof(delete_objects, Proofs { names_deleted_keys: true, ..Proofs::NONE }).await;
-    let (echoes_nonce, has_request_id, names_absent_key) = read_results?;
-    // A store that fails deletes can still be read and written.
-    Ok(Proofs { echoes_nonce, has_request_id, names_absent_key, names_deleted_keys: delete_result.unwrap_or(true) })
+    Ok(Proofs {
+        echoes_nonce: nonce_result?,
+        has_request_id: request_id_result?,
+        names_absent_key: absence_result?,
+        // A store that fails one of these kinds of request can still serve the others.
+        echoes_range_nonce: range_result.unwrap_or(true),
+        accepts_list_nonce: list_result.unwrap_or(true),
+        names_deleted_keys: delete_result.unwrap_or(true),
+    })
 }

@@ -122,7 +122,14 @@ async fn parse_response(response: Response) -> Vec<&'static str> {
         Credentials::new(provider),
     ));
     let url = "https://127.0.0.1:1".to_owned();
-    let bucket = Bucket { client, url: url.clone(), put_headers: Default::default(), get_headers: Default::default() };
+    let bucket = Bucket {
+        client,
+        url: url.clone(),
+        put_headers: Default::default(),
+        get_headers: Default::default(),
+        is_zonal: false,
+        echoes_unverified_checksums: false.into(),
+    };
     let (proofs, mut accepted) = (Proofs { echoes_nonce: false, ..Proofs::ALL }, Vec::new());
 
     match bucket.get_object(KEY, Some(&(2..5)), proofs).await {

@@ -23,6 +23,10 @@ pub(super) type Response = http::Response<Bytes>;
 pub(super) struct Proofs {
     /// A GET's `Content-Type` repeats its `response-content-type` parameter, which is random.
     pub echoes_nonce: bool,
+    /// So does that of a GET with a range.
+    pub echoes_range_nonce: bool,
+    /// A LIST may have an unknown parameter, whose random value keeps a caching proxy from answering.
+    pub accepts_list_nonce: bool,
     /// Every response has `x-amz-request-id`.
     pub has_request_id: bool,
     /// A `NoSuchKey` error has the requested `Key`.
@@ -32,10 +36,22 @@ pub(super) struct Proofs {
 }
 
 impl Proofs {
-    pub const ALL: Self =
-        Self { echoes_nonce: true, has_request_id: true, names_absent_key: true, names_deleted_keys: true };
-    pub const NONE: Self =
-        Self { echoes_nonce: false, has_request_id: false, names_absent_key: false, names_deleted_keys: false };
+    pub const ALL: Self = Self {
+        echoes_nonce: true,
+        echoes_range_nonce: true,
+        accepts_list_nonce: true,
+        has_request_id: true,
+        names_absent_key: true,
+        names_deleted_keys: true,
+    };
+    pub const NONE: Self = Self {
+        echoes_nonce: false,
+        echoes_range_nonce: false,
+        accepts_list_nonce: false,
+        has_request_id: false,
+        names_absent_key: false,
+        names_deleted_keys: false,
+    };
 }
 
 #[derive(Deserialize)]
@@ -221,12 +237,13 @@ pub(super) fn verify_get(
         require_proof(response, is_proven, "does not name the absent key")?;
         return Err(StoreError::NotFound);
     }
-    if response.status() != if range.is_some() { StatusCode::PARTIAL_CONTENT } else { StatusCode::OK } {
+    if response.status() != StatusCode::OK && (response.status() != StatusCode::PARTIAL_CONTENT || range.is_none()) {
         return Err(classify_failure(response));
     }
     check_request_id(response, proofs)?;
     let content_type = get_header(response, "content-type").unwrap_or_default();
-    let is_proven = if proofs.echoes_nonce { content_type == nonce } else { !content_type.starts_with("text/html") };
+    let echoes_nonce = proofs.echoes_nonce && (range.is_none() || proofs.echoes_range_nonce);
+    let is_proven = if echoes_nonce { content_type == nonce } else { !content_type.starts_with("text/html") };
     require_proof(response, is_proven, "does not have the requested Content-Type")?;
     let bytes = response.body().clone();
     match (range, get_header(response, CHECKSUM_HEADER)) {
@@ -237,12 +254,16 @@ pub(super) fn verify_get(
         }
         (None, None) => {}
     }
-    Ok(Object { bytes, etag: get_etag(response)? })
+    let etag = get_etag(response)?;
+    if range.is_some() && bytes.is_empty() { Err(StoreError::InvalidRange) } else { Ok(Object { bytes, etag }) }
 }
 
 /// Whether the body is the part of `range` that the object has.
 fn has_range(response: &Response, range: &Range<u64>) -> bool {
-    let content_range = get_header(response, "content-range").unwrap_or_default();
+    let Some(content_range) = get_header(response, "content-range") else {
+        // A server may answer any range with the whole object (RFC 9110, section 14.2).
+        return response.status() == StatusCode::OK && range.start == 0 && response.body().len() as u64 <= range.end;
+    };
     let object_size = content_range.rsplit_once('/').and_then(|(_, size)| size.parse::<u64>().ok()).unwrap_or(0);
     let end = range.end.min(object_size);
     range.start < end
@@ -263,6 +284,19 @@ pub(super) fn verify_put(response: &Response, checksum: &str) -> Result<(ETag, b
     let echoed_checksum = get_header(response, CHECKSUM_HEADER);
     require_proof(response, echoed_checksum.is_none_or(|echoed| echoed == checksum), "has another body's checksum")?;
     Ok((get_etag(response)?, echoed_checksum.is_some()))
+}
+
+/// Checks the response to a PUT whose `wrong_checksum` is not that of its body.
+pub(super) fn is_wrong_checksum_echoed(response: &Response, wrong_checksum: &str) -> Result<bool, StoreError> {
+    let code = parse_document::<ErrorDocument>(response, "Error").map(|error| error.code);
+    match (response.status(), code.as_deref()) {
+        (StatusCode::OK, None) => {
+            get_etag(response).map(|_| get_header(response, CHECKSUM_HEADER) == Some(wrong_checksum))
+        }
+        // Stores differ in the code for a mismatch.
+        (StatusCode::BAD_REQUEST, Some(code)) if code != "RequestTimeout" => Ok(false),
+        _ => Err(classify_failure(response).into_transient()),
+    }
 }
 
 fn parse_result<T: DeserializeOwned>(response: &Response, root_name: &str, proofs: Proofs) -> Result<T, StoreError> {

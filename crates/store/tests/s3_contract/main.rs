@@ -1,11 +1,17 @@
 //! Holds `S3Backend` to the `Backend` contract on each store. The MinIO test needs `minio` on PATH.
 
+mod variants;
+
 use bytes::Bytes;
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt};
 use wakedisk_dev_cluster::Minio;
 use wakedisk_dev_store::{DEFAULT_BUCKET, DevStore, DevStoreArgs, SECRET_ACCESS_KEY};
-use wakedisk_store::{Backend, ETag, PutCondition, S3Backend, S3Options, StoreError, SystemEnvironment, probe_store};
+use wakedisk_store::{
+    Backend, ETag, ProbeError, PutCondition, S3Backend, S3Options, StoreError, SystemEnvironment, probe_store,
+};
+
+use self::variants::{Variant, start_variant};
 
 const ACCESS_KEY_ID: &str = Minio::ACCESS_KEY_ID;
 const RACING_WRITER_COUNT: usize = 16;
@@ -13,6 +19,11 @@ const RACING_WRITER_COUNT: usize = 16;
 fn create_backend(endpoint: &str, bucket: &str, prefix: &str, secret: &str) -> S3Backend {
     let options = S3Options::for_endpoint(endpoint, ACCESS_KEY_ID, secret);
     S3Backend::new(&format!("s3://{bucket}/{prefix}"), &options).unwrap()
+}
+
+async fn open_probed_backend(endpoint: &str, prefix: &str) -> Result<S3Backend, ProbeError> {
+    let backend = create_backend(endpoint, DEFAULT_BUCKET, prefix, SECRET_ACCESS_KEY);
+    probe_store(&backend, &SystemEnvironment::new()).await.map(|_| backend)
 }
 
 /// MinIO closes a connection after refusing a PUT on it, so a request that reuses one can fail without being processed.
@@ -54,6 +65,8 @@ async fn check_reads(backend: S3Backend) {
         (None, &expected[..]),
         (Some(0..1), &expected[..1]),
         (Some(4096..3_000_000), &expected[4096..3_000_000]),
+        (Some(0..size), &expected[..]),
+        (Some(0..size + 100), &expected[..]),
         (Some(size - 2..size + 100), &expected[expected.len() - 2..]),
     ] {
         let object = backend.get("object", range.clone()).await.unwrap();
@@ -65,6 +78,7 @@ async fn check_reads(backend: S3Backend) {
 
     backend.put("empty", Vec::new(), PutCondition::Absent).await.unwrap();
     assert_eq!(backend.get("empty", None).await.unwrap().bytes, "");
+    assert_eq!(backend.get("empty", Some(0..1)).await.unwrap_err(), StoreError::InvalidRange);
 }
 
 async fn check_conditional_writes(backend: S3Backend) {
@@ -92,6 +106,13 @@ async fn check_listing_and_deletion(backend: S3Backend) {
     }
     assert_eq!(list_keys(&backend, "packs/1/05", 1000).await, keys[500..600]);
     assert!(list_keys(&backend, "absent/", 1000).await.is_empty());
+
+    for (after, expected) in [("a", &keys[800..]), ("packs/1/0500", &keys[800..]), ("q", &[])] {
+        let page = backend.list("packs/2", Some(after), 1000).await.unwrap();
+        assert_eq!(Vec::from_iter(page.objects.into_iter().map(|object| object.key)), expected, "after={after}");
+        let directories = backend.list_directories("packs/2", Some(after), None).await.unwrap();
+        assert_eq!(directories, ["packs/2/"][..expected.len().min(1)], "after={after}");
+    }
 
     backend.delete(&[]).await.unwrap();
     backend.delete(&keys[..1000]).await.unwrap();
@@ -148,13 +169,12 @@ async fn check_rejection(backend: S3Backend, expected_code: &str) {
 }
 
 async fn check_contract(endpoint: &str) {
-    let open_prefix = |prefix| create_backend(endpoint, DEFAULT_BUCKET, prefix, SECRET_ACCESS_KEY);
-    probe_store(&open_prefix(""), &SystemEnvironment::new()).await.unwrap();
-    check_reads(open_prefix("")).await;
-    check_conditional_writes(open_prefix("conditions")).await;
-    check_listing_and_deletion(open_prefix("nested/prefix/")).await;
-    check_listing_after_extended_directory_name(open_prefix("siblings")).await;
-    check_special_characters(open_prefix("special characters")).await;
+    let open_prefix = async |prefix| open_probed_backend(endpoint, prefix).await.unwrap();
+    check_reads(open_prefix("").await).await;
+    check_conditional_writes(open_prefix("conditions").await).await;
+    check_listing_and_deletion(open_prefix("nested/prefix/").await).await;
+    check_listing_after_extended_directory_name(open_prefix("siblings").await).await;
+    check_special_characters(open_prefix("special characters").await).await;
     check_rejection(create_backend(endpoint, "absent", "", SECRET_ACCESS_KEY), "NoSuchBucket").await;
     check_rejection(create_backend(endpoint, DEFAULT_BUCKET, "", "wrong-secret"), "SignatureDoesNotMatch").await;
 }
@@ -190,4 +210,59 @@ async fn dev_store_with_shards() {
 async fn minio() {
     let server = Minio::start().await.unwrap();
     check_contract(&server.get_access().endpoint).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn dev_store_with_the_variants_that_s3_allows() {
+    let variants: [Variant; 5] = [
+        variants::answer_whole_range_with_200,
+        variants::ignore_nonce_of_range,
+        variants::refuse_unknown_list_parameter,
+        variants::refuse_start_after_before_prefix,
+        variants::echo_unverified_checksum,
+    ];
+    for (index, variant) in variants.into_iter().enumerate() {
+        println!("variant {index}");
+        check_contract(&start_variant(variant).await).await;
+    }
+}
+
+#[tokio::test]
+async fn incompatible_variant_is_refused_with_its_cause() {
+    let cases: [(Variant, &str); 3] = [
+        (variants::list_in_directory_order, "must return all keys in byte order"),
+        (variants::answer_every_range_with_200, "GET with Range"),
+        (variants::refuse_delimiter, "LIST with a delimiter"),
+    ];
+    for (variant, expected) in cases {
+        let error = open_probed_backend(&start_variant(variant).await, "").await.expect_err(expected);
+        assert!(error.to_string().contains(expected) && !error.is_outage(), "expected={expected} error={error}");
+    }
+}
+
+#[tokio::test]
+async fn echo_of_an_unverified_checksum_proves_no_write() {
+    let backend = open_probed_backend(&start_variant(variants::echo_unverified_checksum).await, "").await.unwrap();
+    let result = put_text(&backend, "corrupted", "body", PutCondition::None).await;
+    assert!(matches!(result, Err(StoreError::Unproven(_))), "result={result:?}");
+}
+
+#[tokio::test]
+async fn zonal_bucket_gets_only_the_headers_that_it_supports() {
+    let endpoint = start_variant(variants::refuse_md5_and_encryption_headers).await;
+    let mut options = S3Options::for_endpoint(&endpoint, ACCESS_KEY_ID, SECRET_ACCESS_KEY);
+    options.variables.insert("AWS_SERVER_SIDE_ENCRYPTION".to_owned(), "aws:kms".to_owned());
+    let backend = S3Backend::new(&format!("s3://{}", variants::ZONAL_BUCKET), &options).unwrap();
+    probe_store(&backend, &SystemEnvironment::new()).await.unwrap();
+    check_conditional_writes(backend).await;
+}
+
+/// The server needs an empty bucket `wakedisk`, and the access key `test` with the secret `wakedisk-secret`.
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+#[ignore = "needs a server at WAKEDISK_TEST_STORE_ENDPOINT"]
+async fn external_server() {
+    match std::env::var("WAKEDISK_TEST_STORE_ENDPOINT") {
+        Ok(endpoint) => check_contract(&endpoint).await,
+        Err(_) => println!("skipped, because WAKEDISK_TEST_STORE_ENDPOINT is not set"),
+    }
 }
