@@ -94,7 +94,9 @@ async fn auto_placement_takes_a_stalled_host_only_if_none_is_healthy() {
 #[tokio::test(start_paused = true)]
 async fn concurrent_listings_share_the_probes_of_a_silent_host() {
     let cluster = Cluster::default();
-    let [host, peer] = cluster.start_hosts().await;
+    // A watcher's probes would be counted too.
+    let start_host = || cluster.start_host(|config, _| config.failure_timeout = Duration::from_secs(3600));
+    let (host, peer) = (start_host().await, start_host().await);
     host.process.pause();
     let states = futures::future::join_all((0..100).map(|_| get_first_host_state(&peer))).await;
     assert_eq!(states, [Some(HostState::Unreachable); 100]);
