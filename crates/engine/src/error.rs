@@ -34,6 +34,9 @@ pub enum EngineError {
          `wakedisk sleep {name} --discard-unflushed`"
     )]
     UnflushedWrites { name: DiskName, host_name: String },
+    /// A running host has refused this one's request, because they differ in their token, store or use of TLS.
+    #[error("{0}")]
+    PeerRefused(String),
     /// An object is missing or fails verification.
     #[error("{0}")]
     Damaged(String),

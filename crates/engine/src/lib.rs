@@ -33,7 +33,7 @@ pub use lifecycle::{
     ReceivingLog, SnapshotInfo, TakeoverInfo, TakeoverState, WakeMode, check_labels,
 };
 pub use metrics::{Metric, MetricKind};
-pub use takeover::{AttachmentProbe, BindingError, HostProbe, Peer, PeerBinding, Peers, SleepOutcome};
+pub use takeover::{BindingError, HostProbe, Peer, PeerBinding, Peers, SleepOutcome, TAKEOVER_PROBE_TIMEOUT};
 pub use util::request_scope::RequestScope;
 pub use wakedisk_format::{
     AttachmentId, Claim, Codec, DiskId, DiskKey, DiskName, LOG_STORE_COUNT, Labels, LastHolder, LogId, LogStoreAddress,

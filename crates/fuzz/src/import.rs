@@ -2,12 +2,11 @@
 
 use std::sync::Arc;
 
-use async_trait::async_trait;
 use bytes::Bytes;
 use wakedisk_api::{DataExtent, decode_extents};
 use wakedisk_block::{BlockDevice, SECTOR_SIZE};
 use wakedisk_cache::{Cache, MemoryStorage};
-use wakedisk_engine::{AttachmentId, Dependencies, DiskName, Engine, EngineConfig, EngineError, Peer, Peers, WakeMode};
+use wakedisk_engine::{Dependencies, Engine, EngineConfig, EngineError, Peers, WakeMode};
 use wakedisk_format::CHUNK_SIZE;
 use wakedisk_test_support::{MemoryStore, Process};
 
@@ -18,16 +17,7 @@ const DISK_SIZE: u64 = 2 * CHUNK_SIZE + SECTOR_SIZE;
 
 struct NoPeers;
 
-#[async_trait]
-impl Peers for NoPeers {
-    async fn request_sleep(&self, _: &Peer, _: &DiskName, _: AttachmentId) -> bool {
-        false
-    }
-
-    async fn request_repack(&self, _: &Peer, _: Bytes) -> Option<Bytes> {
-        None
-    }
-}
+impl Peers for NoPeers {}
 
 /// The disk must hold exactly the extents of an accepted body, and nothing of a refused one.
 pub fn check_upload(input: &[u8]) -> AcceptedKinds {

@@ -71,6 +71,7 @@ impl From<EngineError> for HostError {
             EngineError::ContentChanged(_) => ErrorKind::ContentChanged,
             EngineError::Fenced(_) => ErrorKind::Fenced,
             EngineError::UnflushedWrites { .. } => ErrorKind::UnflushedWrites,
+            EngineError::PeerRefused(_) => ErrorKind::PeerRefused,
             EngineError::Damaged(_) => ErrorKind::Damaged,
             EngineError::UnsupportedFormat(_) => ErrorKind::UnsupportedFormat,
             EngineError::Expired => ErrorKind::Timeout,

@@ -15,22 +15,20 @@ use wakedisk_api::{
     parse_api_url,
 };
 use wakedisk_engine::{
-    AttachmentId, AttachmentProbe, ContentVersion, DiskName, EngineError, HostProbe, Peer, Peers, SleepOutcome,
+    AttachmentId, ContentVersion, DiskName, EngineError, HostProbe, Peer, Peers, SleepOutcome, TAKEOVER_PROBE_TIMEOUT,
 };
 
 use crate::config::DaemonConfig;
 
 /// How long another host has to describe itself before it counts as unreachable.
 pub const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
-/// How long a takeover waits for another host to answer a probe. A host that does is given time for the request.
-const TAKEOVER_PROBE_TIMEOUT: Duration = Duration::from_millis(300);
 /// How long a forced wake waits for the holder to show that it reaches the store, without which its sleep cannot finish.
 const STORE_PROBE_TIMEOUT: Duration = Duration::from_millis(400);
 /// When that probe is sent, unless an earlier one has been answered. One slow request must not get a host sealed.
 const STORE_PROBE_DELAYS: [Duration; 3] = [Duration::ZERO, Duration::from_millis(80), Duration::from_millis(160)];
-/// How long a holder that was taken over has to answer at all. A wake after the loss of a machine waits this long.
-const FORMER_HOLDER_PROBE_TIMEOUT: Duration = Duration::from_secs(1);
-/// How long such a holder has to show that it can write to the store, for which it may have to open a new log.
+/// A host that uses the other scheme closes a connection, or answers a health check, within this time.
+const SCHEME_CHECK_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long a former holder has to show that it can write to the store, for which it may have to open a new log.
 const ATTACHMENT_PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Lets the other host's timeout error, which names the cause, arrive before ours.
@@ -107,27 +105,25 @@ impl PeerClients {
         Ok(self.get_client(peer)?.with_probe_timeout(TAKEOVER_PROBE_TIMEOUT))
     }
 
-    async fn send_attachment_probe(
+    /// Runs `send_probe` with a client of `peer`, and again with the other scheme if the connection fails within `timeout`.
+    async fn probe_either_scheme<T, F: Future<Output = Result<T, ApiError>>>(
         &self,
         peer: &Peer,
-        name: &DiskName,
-        attachment_id: AttachmentId,
-    ) -> AttachmentProbe {
-        let Ok(client) = self.get_client(peer) else { return AttachmentProbe::Failed };
-        let client = client.with_timeout(ATTACHMENT_PROBE_TIMEOUT).with_probe_timeout(FORMER_HOLDER_PROBE_TIMEOUT);
-        let id = attachment_id.to_string();
-        match client.probe_attachment(&id).await {
-            Ok(()) => AttachmentProbe::Confirmed,
-            Err(error) if is_from_earlier_release(&error) => {
-                let Ok(client) = self.get_unbound_client(&peer.api_url) else { return AttachmentProbe::Failed };
-                let status = client.with_timeout(PROBE_TIMEOUT).get_disk_status(name.as_str()).await;
-                let export = status.ok().and_then(|status| status.export);
-                // Before release 0.3.0, only the socket's path has the id.
-                let is_open = export.is_some_and(|export| export.attachment == id || export.uri.contains(&id));
-                if is_open { AttachmentProbe::Open } else { AttachmentProbe::Failed }
+        timeout: Duration,
+        send_probe: impl Fn(Client) -> F,
+    ) -> Result<T, ApiError> {
+        let start = Instant::now();
+        let result = send_probe(self.get_client(peer)?).await;
+        if result.is_err()
+            && start.elapsed() < timeout.min(SCHEME_CHECK_TIMEOUT)
+            && let Some(api_url) = self.find_url_after_tls_change(&peer.api_url).await
+        {
+            let other_result = async { send_probe(self.get_client(&Peer { api_url, ..*peer })?).await }.await;
+            if !other_result.as_ref().is_err_and(|error| error.kind == ErrorKind::HostUnreachable) {
+                return other_result;
             }
-            Err(_) => AttachmentProbe::Failed,
         }
+        result
     }
 
     /// Returns `api_url` with the other scheme. During an upgrade that turns TLS on or off, the successor answers there
@@ -140,7 +136,7 @@ impl PeerClients {
             self.get_unbound_client(&other_url).ok()?;
             // The token must not be sent in clear text to a host that still has TLS.
             let client = Client::with_options(&other_url, "none", &options).ok()?;
-            client.with_timeout(FORMER_HOLDER_PROBE_TIMEOUT).check_health().await.ok()?;
+            client.with_timeout(SCHEME_CHECK_TIMEOUT).check_health().await.ok()?;
         }
         Some(other_url)
     }
@@ -179,13 +175,7 @@ fn swap_scheme(api_url: &str) -> Option<String> {
     parse_api_url(&format!("{scheme}://{}:{}{}", uri.host()?, uri.port_u16().unwrap_or(default_port), uri.path())).ok()
 }
 
-/// A host of release 0.2.0 cannot verify a binding, because it cannot read the sender's descriptor.
-fn is_from_earlier_release(error: &ApiError) -> bool {
-    error.kind == ErrorKind::UnknownRoute
-        || error.kind == ErrorKind::PeerRefused && error.message.contains("reads up to version 2")
-}
-
-/// Returns only if the host does not reach its store. A host of an older release refuses the probe, and counts as reaching it.
+/// Returns only if the host does not reach its store.
 async fn wait_for_store_failure<F: Future<Output = Result<(), ApiError>>>(probe_store: impl Fn() -> F) -> ApiError {
     let send_probe = async |delay| {
         tokio::time::sleep(delay).await;
@@ -202,10 +192,6 @@ async fn wait_for_store_failure<F: Future<Output = Result<(), ApiError>>>(probe_
 
 #[async_trait]
 impl Peers for PeerClients {
-    async fn request_sleep(&self, peer: &Peer, name: &DiskName, attachment_id: AttachmentId) -> bool {
-        self.send_sleep(peer, name, attachment_id, None).await.is_ok()
-    }
-
     async fn request_release(
         &self,
         peer: &Peer,
@@ -221,8 +207,8 @@ impl Peers for PeerClients {
             _ if error.is_upgrade_refusal() => Ok(SleepOutcome::HandingOver),
             ErrorKind::ContentChanged => Err(EngineError::ContentChanged(error.message)),
             ErrorKind::UnflushedWrites | ErrorKind::Conflict => Ok(SleepOutcome::HeadChanged),
-            // A host of release 0.3.0 does not know the condition.
-            ErrorKind::InvalidArgument if is_conditional => self.request_release(peer, name, attachment_id, None).await,
+            ErrorKind::PeerRefused => Err(EngineError::PeerRefused(error.message)),
+            ErrorKind::HostUnreachable => Ok(SleepOutcome::Unreachable),
             _ => Ok(SleepOutcome::Failed),
         }
     }
@@ -247,17 +233,17 @@ impl Peers for PeerClients {
         }
     }
 
-    async fn probe_attachment(&self, peer: &Peer, name: &DiskName, attachment_id: AttachmentId) -> AttachmentProbe {
-        let start = Instant::now();
-        let result = self.send_attachment_probe(peer, name, attachment_id).await;
-        // A host that answers with the other scheme closes the connection at once.
-        if matches!(result, AttachmentProbe::Failed)
-            && start.elapsed() < FORMER_HOLDER_PROBE_TIMEOUT
-            && let Some(api_url) = self.find_url_after_tls_change(&peer.api_url).await
-        {
-            return self.send_attachment_probe(&Peer { api_url, binding: peer.binding }, name, attachment_id).await;
+    async fn probe_attachment(&self, peer: &Peer, attachment_id: AttachmentId, answer_timeout: Duration) -> bool {
+        let (id, deadline) = (&attachment_id.to_string(), Instant::now() + ATTACHMENT_PROBE_TIMEOUT);
+        let send_probe = |client: Client| async move {
+            client.with_timeout(ATTACHMENT_PROBE_TIMEOUT).with_probe_timeout(answer_timeout).probe_attachment(id).await
+        };
+        let result = self.probe_either_scheme(peer, answer_timeout, send_probe).await;
+        if result.as_ref().is_err_and(|error| error.kind == ErrorKind::PeerRefused) {
+            // A holder that can write re-attaches the disk meanwhile, so the caller's swap of the head conflicts.
+            tokio::time::sleep_until(deadline).await;
         }
-        result
+        result.is_ok()
     }
 
     async fn has_writes_after(&self, peer: &Peer, name: &DiskName, generation: u64) -> bool {

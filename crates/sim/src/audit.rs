@@ -3,12 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use async_trait::async_trait;
 use wakedisk_block::{BlockDevice, BlockError};
 use wakedisk_cache::{Cache, MemoryStorage};
-use wakedisk_engine::{
-    AttachmentId, Dependencies, Disk, DiskName, Engine, EngineConfig, EngineError, GcConfig, Peer, Peers, WakeMode,
-};
+use wakedisk_engine::{Dependencies, Disk, Engine, EngineConfig, EngineError, GcConfig, Peers, WakeMode};
 
 use crate::faults::connect_damaged_copy;
 use crate::guest::read_stamps;
@@ -23,12 +20,7 @@ pub const PROBABILITY_PER_FLUSH: f64 = 0.02;
 /// Hosts that never answer.
 pub struct UnreachablePeers;
 
-#[async_trait]
-impl Peers for UnreachablePeers {
-    async fn request_sleep(&self, _peer: &Peer, _name: &DiskName, _attachment_id: AttachmentId) -> bool {
-        false
-    }
-}
+impl Peers for UnreachablePeers {}
 
 /// Runs `inspect` on a new, fault-free host of `store`, which is a copy of the bucket.
 pub fn inspect_store<T, I, F>(

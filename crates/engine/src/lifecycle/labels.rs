@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use wakedisk_format::{DiskName, DiskState, Head, Labels};
 
 use super::DiskManager;
-use super::wake::ReleaseOptions;
+use super::release::ReleaseOptions;
 use crate::bucket::SnapshotQuery;
 use crate::disk::DiskInfo;
 use crate::error::{EngineError, Result};

@@ -4,7 +4,7 @@ use wakedisk_format::{Claim, DiskName, LogDescriptor, LogState};
 use wakedisk_store::Class;
 
 use super::DiskManager;
-use super::wake::ReleaseOptions;
+use super::release::ReleaseOptions;
 use crate::bucket::{HeadWrite, StoredHead};
 use crate::disk::DiskInfo;
 use crate::error::{EngineError, Result};

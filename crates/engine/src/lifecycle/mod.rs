@@ -14,6 +14,7 @@ mod import;
 mod interruption;
 mod labels;
 mod lost_log;
+mod release;
 mod snapshots;
 mod suspension;
 mod undelete;

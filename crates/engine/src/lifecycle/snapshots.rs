@@ -8,7 +8,7 @@ use wakedisk_store::Class;
 
 use super::DiskManager;
 use super::interruption::InterruptionPolicy;
-use super::wake::ReleaseOptions;
+use super::release::ReleaseOptions;
 use crate::bucket::{ContentVersion, SnapshotQuery, StoredHead};
 use crate::disk::DiskInfo;
 use crate::error::{EngineError, Result};

@@ -2,11 +2,12 @@
 
 use std::sync::Arc;
 
-use wakedisk_format::{AttachmentId, DiskName, DiskState, Holder, LogState};
+use wakedisk_format::{AttachmentId, DiskName};
 use wakedisk_store::Class;
 
 use super::DiskManager;
 use super::interruption::InterruptionPolicy;
+use super::release::{ReleaseOptions, ReleaseProgress};
 use crate::bucket::{ContentVersion, HeadWrite, StoredHead, check_content_version};
 use crate::disk::{Disk, DiskInfo};
 use crate::error::{EngineError, Result};
@@ -16,8 +17,7 @@ use crate::packs::manifest::Manifest;
 use crate::prefetch::{Admission, WakePrefetch};
 use crate::protocol;
 use crate::protocol::head::Attachment;
-use crate::takeover::{DamagePolicy, Release, SleepOutcome, SleepRequest};
-use crate::util::request_scope::{check_request_scope, run_until_request_end};
+use crate::util::request_scope::check_request_scope;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum WakeMode {
@@ -27,31 +27,6 @@ pub enum WakeMode {
     Force,
     /// Continues an attachment after a graceful restart. Refuses if anything may have changed the disk since.
     Resume(AttachmentId),
-}
-
-/// How [`Engine::ensure_released`] treats a disk whose head names a holder.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct ReleaseOptions {
-    /// Begins a takeover if the holder does not release the disk.
-    pub is_forced: bool,
-    pub damage_policy: DamagePolicy,
-    /// Refuses any head with another version, before its holder is disturbed and again after the release.
-    pub expected_version: Option<ContentVersion>,
-    pub interruption_policy: InterruptionPolicy,
-    /// Limits `interruption_policy` to this attachment.
-    pub attachment_id: Option<AttachmentId>,
-    /// The edit cannot tell a head that never had it from one in which another request has undone it.
-    pub is_repetition_unsafe: bool,
-}
-
-impl From<InterruptionPolicy> for ReleaseOptions {
-    fn from(interruption_policy: InterruptionPolicy) -> Self {
-        Self { interruption_policy, ..Self::default() }
-    }
-}
-
-fn refuse_held_disk(name: &DiskName, holder: &Holder) -> EngineError {
-    EngineError::HeldElsewhere { name: name.clone(), holder: holder.clone().into() }
 }
 
 /// Awaits `finish_requests` only if `disk` has `expected_version`.
@@ -64,14 +39,6 @@ async fn finish_requests_if(
     disk.check_open_version(expected_version)?;
     finish_requests.await;
     Ok(())
-}
-
-/// What a forced wake has learned about the attachment that it tries to end.
-#[derive(Default)]
-struct ReleaseProgress {
-    contested_attachment: Option<AttachmentId>,
-    /// The epoch that its holder has released with every completed write.
-    confirmed_epoch: Option<u64>,
 }
 
 impl DiskManager {
@@ -162,91 +129,6 @@ impl DiskManager {
         Ok(DiskInfo::from(&stored.await?))
     }
 
-    /// Finishes any takeover of the disk, or begins one if `options.is_forced`, and returns the head once nobody holds
-    /// the disk. The head may still name a `Recovered` log.
-    pub(crate) async fn ensure_released(&self, name: &DiskName, options: ReleaseOptions) -> Result<StoredHead> {
-        let mut stored = self.wait_for_release(name, options, &mut ReleaseProgress::default()).await?;
-        while options.attachment_id.is_none_or(|id| id == stored.head.attachment_id)
-            && let Err(error) = self.check_interruption(&stored, options.interruption_policy).await
-        {
-            // The holder may have re-attached and slept the disk before it was asked.
-            let current = self.wait_for_release(name, options, &mut ReleaseProgress::default()).await?;
-            if current.etag == stored.etag {
-                return Err(error);
-            }
-            stored = current;
-        }
-        Ok(stored)
-    }
-
-    async fn wait_for_release(
-        &self,
-        name: &DiskName,
-        options: ReleaseOptions,
-        progress: &mut ReleaseProgress,
-    ) -> Result<StoredHead> {
-        let ReleaseOptions { is_forced, damage_policy, expected_version, .. } = options;
-        let (mut recovered_log, mut changed_head, mut eviction) = (None, None::<StoredHead>, None);
-        let mut has_attempted_takeover = false;
-        loop {
-            let stored = match changed_head.take().filter(|stored| stored.head.state == DiskState::Live) {
-                Some(stored) => check_request_scope(&*self.environment).map(|()| stored)?,
-                None => self.heads.read_live_head(Class::Control.into(), name).await?,
-            };
-            if let Err(error) = check_content_version(name, expected_version, Some((&stored.head).into())) {
-                let has_ended = |id| id != stored.head.attachment_id || stored.head.is_resumable;
-                return Err(match progress.contested_attachment.is_some_and(has_ended) {
-                    true => EngineError::Fenced(format!("the previous attachment has ended, but now {error}")),
-                    false => error,
-                });
-            }
-            let holder = stored.head.holder.as_ref().filter(|holder| Some(holder.log_id) != recovered_log);
-            let Some(holder) = holder else { return Ok(stored) };
-            let mut observed =
-                run_until_request_end(self.descriptors.read_descriptor(Class::Control, holder.log_id)).await??;
-            // An eviction cannot be cancelled once it has begun.
-            check_request_scope(&*self.environment)?;
-            if observed.descriptor.state == LogState::Active {
-                let is_own = self.logs.contains(holder.log_id);
-                if !is_forced && !is_own {
-                    return Err(refuse_held_disk(name, holder));
-                } else if !is_forced {
-                    return Err(EngineError::Conflict(format!("disk {name} is awake on this host")));
-                }
-                if expected_version.is_some()
-                    && !is_own
-                    && self.recoverer.has_holder_written(holder, name, stored.head.generation).await
-                {
-                    check_content_version(name, expected_version, None)?;
-                }
-                check_request_scope(&*self.environment)?;
-                progress.contested_attachment = Some(stored.head.attachment_id);
-                let request = SleepRequest { expected_version, has_survived_takeover: has_attempted_takeover };
-                match self.recoverer.prepare_eviction(&stored, &mut observed, request).await? {
-                    SleepOutcome::Confirmed => {
-                        progress.confirmed_epoch = Some(stored.head.epoch);
-                        continue;
-                    }
-                    SleepOutcome::HeadChanged | SleepOutcome::HandingOver => continue,
-                    SleepOutcome::Failed => {}
-                }
-            }
-            // Until a first takeover has shown the holder's flushes, the wake may still be refused.
-            let may_evict = expected_version.is_none() || has_attempted_takeover;
-            let evicted_attachment = (is_forced && may_evict).then_some(stored.head.attachment_id);
-            has_attempted_takeover = true;
-            // A holder that is alive may move the disk to its next log first. Any seal of that log then evicts it.
-            drop(eviction.take());
-            if is_forced && expected_version.is_none() {
-                eviction = self.recoverer.recoveries.pending_evictions.register_eviction(&stored.head);
-            }
-            match self.recoverer.release_disk(&stored, Some(observed), evicted_attachment, damage_policy).await? {
-                Release::LogRecovered(_) => recovered_log = Some(holder.log_id),
-                Release::HeadChanged(current) => changed_head = Some(*current),
-            }
-        }
-    }
-
     /// `stored` names `log` as the holder, and `manifest` is its manifest.
     pub(super) fn start_disk(
         &self,
@@ -314,8 +196,7 @@ impl DiskManager {
 
             let log = self.logs.wait_for_active().await;
             let (mut head, holder) = (stored.head.clone(), log.allocate_holder());
-            if (progress.contested_attachment, progress.confirmed_epoch) == (Some(head.attachment_id), Some(head.epoch))
-            {
+            if progress.is_release_confirmed(&head) {
                 protocol::head::confirm_release(&mut head);
             }
             if !is_pin_deferred {

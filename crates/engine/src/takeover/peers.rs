@@ -6,6 +6,7 @@
 
 use std::fmt;
 use std::str::FromStr;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -16,24 +17,25 @@ use crate::bucket::{ContentVersion, DescriptorStore};
 use crate::error::{EngineError, Result};
 use crate::log::OwnLogs;
 
-/// The transport to the other hosts. The receiver runs a request only if [`crate::Engine::verify_binding`] succeeds.
+/// How long a takeover or a forced wake waits for another host to answer at all. One that does gets time for the request.
+pub const TAKEOVER_PROBE_TIMEOUT: Duration = Duration::from_millis(300);
+
+/// The transport to the other hosts. The receiver runs a request only if [`crate::Engine::verify_binding`] succeeds. By
+/// default, every request fails.
 #[async_trait]
 pub trait Peers: Send + Sync + 'static {
-    /// Asks `peer` to end `attachment_id` by putting the disk to sleep, and returns whether it has ended. The request
-    /// may arrive at any later time, so it must not affect another attachment.
-    async fn request_sleep(&self, peer: &Peer, name: &DiskName, attachment_id: AttachmentId) -> bool;
-
-    /// Like [`Self::request_sleep`]. With `expected_version`, `peer` may release the disk provisionally instead, and
-    /// the request fails if it keeps the attachment because it does not have that version.
+    /// Asks `peer` to end `attachment_id` by putting the disk to sleep. The request may arrive at any later time, so it
+    /// must not affect another attachment. With `expected_version`, `peer` may release the disk provisionally instead.
+    ///
+    /// Fails with [`EngineError::ContentChanged`] or [`EngineError::PeerRefused`].
     async fn request_release(
         &self,
-        peer: &Peer,
-        name: &DiskName,
-        attachment_id: AttachmentId,
+        _peer: &Peer,
+        _name: &DiskName,
+        _attachment_id: AttachmentId,
         _expected_version: Option<ContentVersion>,
     ) -> Result<SleepOutcome> {
-        let has_ended = self.request_sleep(peer, name, attachment_id).await;
-        Ok(if has_ended { SleepOutcome::HeadChanged } else { SleepOutcome::Failed })
+        Ok(SleepOutcome::Failed)
     }
 
     /// Returns how `peer` answers a request within a short timeout.
@@ -46,9 +48,10 @@ pub trait Peers: Send + Sync + 'static {
         false
     }
 
-    /// Runs [`crate::DiskManager::probe_attachment`] on `peer`.
-    async fn probe_attachment(&self, _peer: &Peer, _name: &DiskName, _attachment_id: AttachmentId) -> AttachmentProbe {
-        AttachmentProbe::Failed
+    /// Returns true if `peer` answers at all within `answer_timeout`, and [`crate::DiskManager::probe_attachment`]
+    /// succeeds there.
+    async fn probe_attachment(&self, _peer: &Peer, _attachment_id: AttachmentId, _answer_timeout: Duration) -> bool {
+        false
     }
 
     /// Returns true if `peer` reports that it holds the disk, and has completed writes that `generation` lacks.
@@ -71,6 +74,8 @@ pub enum SleepOutcome {
     HeadChanged,
     /// The holder is moving its disks to its next process, and did not run the request.
     HandingOver,
+    /// The holder has not answered within [`TAKEOVER_PROBE_TIMEOUT`], or its connection has failed.
+    Unreachable,
     Failed,
 }
 
@@ -81,16 +86,6 @@ pub enum HostProbe {
     Accepted,
     /// The host's next process, which is receiving its disks, reports that it is alive. The binding is not verified.
     HandingOver,
-    Failed,
-}
-
-/// The result of [`Peers::probe_attachment`].
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum AttachmentProbe {
-    /// The host has the attachment open, and can write to the store.
-    Confirmed,
-    /// A host of an earlier release has the attachment open. It cannot show that it can write.
-    Open,
     Failed,
 }
 
@@ -127,7 +122,7 @@ impl FromStr for PeerBinding {
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum BindingError {
-    #[error("the request has no log ids, so its sender runs an older release: upgrade the sender")]
+    #[error("the request does not name the logs of both hosts")]
     MissingLogIds,
     #[error("log {0} does not belong to the receiving process")]
     WrongReceiver(LogId),

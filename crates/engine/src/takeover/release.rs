@@ -1,30 +1,24 @@
 //! What an operation on one disk does until its holder's log releases it.
 
-use std::convert::Infallible;
 use std::future::pending;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::{sleep, timeout};
-use wakedisk_format::{AttachmentId, BlockMask, DiskName, FORMAT_VERSION, Holder, LastHolder, LogDescriptor, LogId};
+use tokio::time::sleep;
+use wakedisk_format::{AttachmentId, BlockMask, LogDescriptor, LogId};
 use wakedisk_store::{Class, Requester};
 
-use super::peers::{AttachmentProbe, Peer, SleepOutcome};
 use super::{Goal, Recoverer, TakeoverRequest};
-use crate::bucket::{ContentVersion, HeadWrite, StoredDescriptor, StoredHead};
+use crate::bucket::{StoredDescriptor, StoredHead};
 use crate::error::{EngineError, Result};
 use crate::packs::layer::ChunkView;
 use crate::packs::manifest::Manifest;
 use crate::protocol::head::is_held_by;
 use crate::util::request_scope::wait_for_request_end;
 
-/// How long a forced wake waits for the holder to report its writes, and to put the disk to sleep.
-const HOLDER_REQUEST_TIMEOUT: Duration = Duration::from_millis(1500);
-/// Replaces that for a holder that has shown that it can write, whose eviction would skip the comparison of versions.
-const HEALTHY_HOLDER_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long a restore or purge waits for a stalled takeover, whose end would spare the log's other disks a repair.
 const STALL_TIMEOUT: Duration = Duration::from_secs(10);
-const POLL_DELAY: Duration = Duration::from_millis(100);
+pub(super) const POLL_DELAY: Duration = Duration::from_millis(100);
 
 /// What to do about a disk whose records cannot be read.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -36,14 +30,6 @@ pub(crate) enum DamagePolicy {
     FailOnStall,
     /// Succeeds, because the caller discards the disk's content.
     Ignore,
-}
-
-/// What a forced wake asks of the holder.
-#[derive(Clone, Copy)]
-pub(crate) struct SleepRequest {
-    pub expected_version: Option<ContentVersion>,
-    /// The disk has a holder again after this wake has sealed a log.
-    pub has_survived_takeover: bool,
 }
 
 pub(crate) enum Release {
@@ -166,97 +152,13 @@ impl Recoverer {
     }
 
     /// A sealed host that is still alive releases the disk long before a takeover would. The polls are not hedged.
-    async fn poll_head(&self, stored: &StoredHead, log_id: LogId) -> StoredHead {
+    pub(super) async fn poll_head(&self, stored: &StoredHead, log_id: LogId) -> StoredHead {
         let _permit = self.recoveries.polling_wakes.acquire().await;
         loop {
             sleep(POLL_DELAY).await;
             match self.heads.read_existing_head(Class::Heartbeat.into(), &stored.key).await {
                 Ok(current) if !is_held_by(&current.head, log_id) => return current,
                 _ => {}
-            }
-        }
-    }
-
-    /// Asks `last`, which was taken over, about its attachment.
-    pub async fn probe_former_holder(&self, last: &LastHolder, name: &DiskName) -> AttachmentProbe {
-        let Some(peer) = Peer::bind(&self.logs, &last.holder.api_url, last.holder.log_id) else {
-            return AttachmentProbe::Failed;
-        };
-        self.peers.probe_attachment(&peer, name, last.attachment_id).await
-    }
-
-    /// Returns whether the holder promptly reports writes since `generation`, which its head need not show yet.
-    pub async fn has_holder_written(&self, holder: &Holder, name: &DiskName, generation: u64) -> bool {
-        let Some(peer) = Peer::bind(&self.logs, &holder.api_url, holder.log_id) else { return false };
-        timeout(HOLDER_REQUEST_TIMEOUT, self.peers.has_writes_after(&peer, name, generation)).await == Ok(true)
-    }
-
-    /// Precedes the takeover of a forced wake, which must follow only [`SleepOutcome::Failed`]. `observed` is the
-    /// `Active` descriptor of the holder's log. Fails if the holder answers that it does not have the expected version.
-    pub async fn prepare_eviction(
-        &self,
-        stored: &StoredHead,
-        observed: &mut StoredDescriptor,
-        request: SleepRequest,
-    ) -> Result<SleepOutcome> {
-        let outcome = match self.logs.contains(observed.log_id) {
-            true => SleepOutcome::Failed,
-            false => self.request_sleep(stored, observed, request).await?,
-        };
-        if outcome != SleepOutcome::Failed || observed.descriptor.host_format_version >= FORMAT_VERSION {
-            return Ok(outcome);
-        }
-        // The holder could not read its eviction, and would move the disk to its next log. A head that it cannot read
-        // either makes it close the disk instead.
-        let write = self.heads.swap_head(Class::Control.into(), stored, stored.head.clone()).await?;
-        Ok(if matches!(write, HeadWrite::Written(_)) { SleepOutcome::Failed } else { SleepOutcome::HeadChanged })
-    }
-
-    /// Returns [`SleepOutcome::Failed`] unless the holder promptly released the disk, or handed it over.
-    async fn request_sleep(
-        &self,
-        stored @ StoredHead { key, head, .. }: &StoredHead,
-        observed: &mut StoredDescriptor,
-        SleepRequest { expected_version, has_survived_takeover }: SleepRequest,
-    ) -> Result<SleepOutcome> {
-        let log_id = observed.log_id;
-        let Some(peer) = Peer::bind(&self.logs, &observed.descriptor.api_url, log_id) else {
-            return Ok(SleepOutcome::Failed);
-        };
-        let request = async {
-            let outcome = self.peers.request_release(&peer, &key.name, head.attachment_id, expected_version).await?;
-            if outcome == SleepOutcome::HandingOver {
-                self.poll_head(stored, log_id).await;
-            }
-            Ok(outcome)
-        };
-        let is_healthy = has_survived_takeover && expected_version.is_some();
-        let result = tokio::select! {
-            biased;
-            result = timeout(if is_healthy { HEALTHY_HOLDER_TIMEOUT } else { HOLDER_REQUEST_TIMEOUT }, request) => result,
-            () = wait_for_request_end() => return Err(EngineError::Expired),
-            never = self.poll_descriptor(observed) => match never {},
-        };
-        let outcome = result.unwrap_or(Ok::<_, EngineError>(SleepOutcome::Failed))?;
-        if outcome == SleepOutcome::Failed {
-            return Ok(outcome);
-        }
-        // The answer may come from a later process at the holder's address, so only the head counts.
-        let current = self.heads.read_live_head(Class::Control.into(), &key.name).await;
-        let is_unchanged = current.is_ok_and(|current| {
-            current.head.holder == head.holder && current.head.attachment_id == head.attachment_id
-        });
-        Ok(if is_unchanged { SleepOutcome::Failed } else { outcome })
-    }
-
-    /// Keeps `observed` up to date. The wait for the lease counts from the first read of the last heartbeat, which may
-    /// have been in flight when the wake began.
-    async fn poll_descriptor(&self, observed: &mut StoredDescriptor) -> Infallible {
-        let _permit = self.recoveries.polling_wakes.acquire().await;
-        loop {
-            sleep(POLL_DELAY).await;
-            if let Ok(current) = self.descriptors.refresh_descriptor(Class::Heartbeat, observed.clone()).await {
-                *observed = current;
             }
         }
     }

@@ -15,12 +15,9 @@ use super::sweep::run_sweeps;
 use super::unused_log::UnusedLogCheck;
 use super::{Goal, Recoverer, TakeoverRequest};
 use crate::bucket::StoredDescriptor;
-use crate::config::EngineConfig;
 
 /// Passive logs are watched on top of these.
 const WATCHED_LOG_COUNT: usize = 3;
-/// A host that has stopped answering probes too is taken over after the failure timeout divided by this.
-const SILENCE_TIMEOUT_DIVISOR: u32 = 5;
 const CHECKS_PER_SILENCE_TIMEOUT: u32 = 4;
 /// The list of logs is read again after this many checks, or as soon as an unknown host sends a request.
 const CHECKS_PER_LISTING: u32 = 8;
@@ -66,15 +63,11 @@ impl WriteProbe {
     }
 }
 
-fn get_silence_timeout(config: &EngineConfig) -> Duration {
-    (config.failure_timeout / SILENCE_TIMEOUT_DIVISOR).max(config.heartbeat_interval * 2).min(config.failure_timeout)
-}
-
 pub(crate) async fn run_watcher(recoverer: Arc<Recoverer>) {
     if recoverer.config.gc.is_enabled {
         recoverer.supervisor.spawn_service("log sweeps", run_sweeps(recoverer.clone()));
     }
-    let listing_interval = get_silence_timeout(&recoverer.config) / CHECKS_PER_SILENCE_TIMEOUT * CHECKS_PER_LISTING;
+    let listing_interval = recoverer.config.get_silence_timeout() / CHECKS_PER_SILENCE_TIMEOUT * CHECKS_PER_LISTING;
     let mut watched: BTreeMap<LogId, (Arc<WatchedLog>, DropGuard)> = BTreeMap::new();
     let mut watch_all_until = Instant::now();
     loop {
@@ -111,7 +104,7 @@ fn start_watch(recoverer: &Arc<Recoverer>, log_id: LogId) -> (Arc<WatchedLog>, D
 }
 
 async fn watch_log(recoverer: Arc<Recoverer>, log_id: LogId, log: Arc<WatchedLog>) {
-    let mut checks = interval(get_silence_timeout(&recoverer.config) / CHECKS_PER_SILENCE_TIMEOUT);
+    let mut checks = interval(recoverer.config.get_silence_timeout() / CHECKS_PER_SILENCE_TIMEOUT);
     // Probes are counted instead of timed, so a pause of this host does not count against the other.
     checks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let mut observed = None;
@@ -150,7 +143,7 @@ fn check_log(recoverer: &Arc<Recoverer>, log: &Arc<WatchedLog>, stored: &StoredD
     log.write_probe.lock().take_if(|probe| probe.etag != stored.etag);
     let timeout = match stored.descriptor.state {
         LogState::Active => {
-            let is_overdue = started_at >= stored.observed_at + get_silence_timeout(config);
+            let is_overdue = started_at >= stored.observed_at + config.get_silence_timeout();
             if is_overdue && log.unanswered_probe_count.lock().is_none_or(|count| count >= CHECKS_PER_SILENCE_TIMEOUT) {
                 log.is_suspected.store(true, Relaxed);
             }
@@ -158,7 +151,7 @@ fn check_log(recoverer: &Arc<Recoverer>, log: &Arc<WatchedLog>, stored: &StoredD
             let reachable_time = log.store_reached_at.lock().saturating_sub(stored.observed_at);
             let max_timeout = config.failure_timeout * THROTTLED_TIMEOUT_COUNT;
             if is_silent {
-                get_silence_timeout(config)
+                config.get_silence_timeout()
             } else if reachable_time + config.failure_timeout < max_timeout {
                 reachable_time + config.failure_timeout
             } else {

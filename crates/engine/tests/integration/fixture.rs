@@ -15,8 +15,8 @@ pub use wakedisk_block::BLOCK_BYTES;
 use wakedisk_block::{BLOCK_SIZE, BlockDevice};
 use wakedisk_cache::{Cache, MemoryStorage};
 use wakedisk_engine::{
-    AttachmentId, AttachmentProbe, Dependencies, Disk, DiskName, Engine, EngineConfig, FsckOptions, FsckReport,
-    GcConfig, GcOptions, GcReport, HostProbe, Peer, Peers, WakeMode,
+    AttachmentId, ContentVersion, Dependencies, Disk, DiskName, Engine, EngineConfig, EngineError, FsckOptions,
+    FsckReport, GcConfig, GcOptions, GcReport, HostProbe, Peer, Peers, SleepOutcome, WakeMode,
 };
 use wakedisk_store::{Backend, StoreError};
 use wakedisk_test_support::{Connection, Fault, MemoryStore, Method, Process, ProcessOptions, ZoneConnections, Zones};
@@ -39,16 +39,20 @@ pub struct HostRegistry {
     hosts: Mutex<BTreeMap<String, (Weak<Engine>, Process)>>,
     /// How long a sleep request takes to fail.
     pub sleep_request_latency: Mutex<Duration>,
-    /// The answer to each probe of an attachment. By default it fails.
-    pub attachment_probe: Mutex<Option<AttachmentProbe>>,
 }
 
 #[async_trait]
 impl Peers for HostRegistry {
-    async fn request_sleep(&self, _: &Peer, _: &DiskName, _: AttachmentId) -> bool {
+    async fn request_release(
+        &self,
+        _: &Peer,
+        _: &DiskName,
+        _: AttachmentId,
+        _: Option<ContentVersion>,
+    ) -> Result<SleepOutcome, EngineError> {
         let latency = *self.sleep_request_latency.lock();
         tokio::time::sleep(latency).await;
-        false
+        Ok(SleepOutcome::Failed)
     }
 
     async fn probe_host(&self, peer: &Peer) -> HostProbe {
@@ -57,10 +61,6 @@ impl Peers for HostRegistry {
         let result = process.run(async move { engine.verify_binding(binding).await });
         let is_accepted = tokio::time::timeout(Duration::from_secs(1), result).await == Ok(Some(Ok(())));
         if is_accepted { HostProbe::Accepted } else { HostProbe::Failed }
-    }
-
-    async fn probe_attachment(&self, _: &Peer, _: &DiskName, _: AttachmentId) -> AttachmentProbe {
-        self.attachment_probe.lock().unwrap_or(AttachmentProbe::Failed)
     }
 
     async fn probe_store(&self, peer: &Peer) -> bool {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use wakedisk_block::BlockDevice;
-use wakedisk_engine::{AttachmentProbe, Disk, EngineError, RequestScope, WakeMode};
+use wakedisk_engine::{Disk, EngineError, RequestScope, WakeMode};
 use wakedisk_test_support::{Fault, Method};
 
 use crate::fixture::{Cluster, Host, Image, parse_name, sleep_seconds};
@@ -113,23 +113,6 @@ async fn wake_that_ended_an_attachment_is_not_reported_as_refused() {
     let name = parse_name("disk");
     let result = futures::join!(waker.engine.wake_disk(&name, WakeMode::Normal), take_over).0.map(drop);
     assert!(matches!(result, Err(EngineError::Fenced(_))), "{result:?}");
-}
-
-#[tokio::test(start_paused = true)]
-async fn stale_holder_of_an_earlier_release_keeps_its_disk_only_if_it_can_write() {
-    for can_write in [true, false] {
-        let cluster = Cluster::default();
-        let stale = StaleHolder::start(&cluster).await;
-        *cluster.registry.attachment_probe.lock() = Some(AttachmentProbe::Open);
-        let failing_prefix = if can_write { "heads/" } else { "" };
-        stale.holder.connection.set_interceptor(move |request| {
-            (request.method == Method::Put && request.key.starts_with(failing_prefix)).then_some(Fault::LoseRequest)
-        });
-        sleep_seconds(30).await;
-        let result = stale.peer.engine.wake_disk(&parse_name("disk"), WakeMode::Normal).await.map(drop);
-        assert_eq!(matches!(result, Err(EngineError::HeldElsewhere { .. })), can_write, "result={result:?}");
-        assert_eq!(result.is_ok(), !can_write, "result={result:?}");
-    }
 }
 
 #[tokio::test(start_paused = true)]

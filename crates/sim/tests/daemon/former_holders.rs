@@ -269,3 +269,81 @@ async fn automatic_placement_leaves_a_disk_to_the_holder_that_reattaches_it() {
     let attachment = run_during(peer.client.wake_disk("disk", &request), || gate.cancel()).await.unwrap();
     assert_eq!(attachment.id, disk.attachment_id().to_string());
 }
+
+/// Returns a holder whose log is sealed, and that can write everything but heads until the token is cancelled. With
+/// `is_recovered`, the takeover has ended too.
+async fn interrupt_holder(holder: &Host, peer: &Host, is_recovered: bool) -> CancellationToken {
+    let gate = CancellationToken::new();
+    let fault = Fault::Hold(gate.clone());
+    holder.connection.set_interceptor(move |request| {
+        (request.method == Method::Put && request.key.starts_with("heads/")).then(|| fault.clone())
+    });
+    holder.process.pause();
+    while peer.daemon.engine.get_disk_and_takeover(&"disk".parse().unwrap()).await.unwrap().1.is_none() {
+        sleep(Duration::from_millis(100)).await;
+    }
+    if is_recovered {
+        wait_for_takeover(peer).await;
+    }
+    holder.process.resume();
+    gate
+}
+
+#[tokio::test(start_paused = true)]
+async fn forced_wake_keeps_the_writes_of_a_holder_that_is_reattaching() {
+    for (is_recovered, is_conditional) in [(false, false), (false, true), (true, false), (true, true)] {
+        let [holder, peer] = Cluster::default().start_hosts().await;
+        let disk = create_written_disk(&holder).await;
+        let version = peer.client.list_snapshots("disk").await.unwrap().snapshots.remove(0).content_version;
+        let gate = interrupt_holder(&holder, &peer, is_recovered).await;
+        let if_content_version = version.filter(|_| is_conditional);
+        let request = WakeRequest { force: true, if_content_version, ..WakeRequest::default() };
+        let open_gate = async {
+            sleep(Duration::from_secs(10)).await;
+            gate.cancel();
+        };
+        let (result, ()) = tokio::join!(peer.client.wake_disk("disk", &request), open_gate);
+        let case = format!("is_recovered={is_recovered} is_conditional={is_conditional}");
+        assert_eq!(get_error_kind(result), is_conditional.then_some(ErrorKind::ContentChanged), "{case}");
+        let current_disk = if is_conditional { disk } else { wake_disk(&peer, "disk").await };
+        assert!(current_disk.read(0, BLOCK_SIZE).await.unwrap() == UNFLUSHED_DATA, "{case}");
+        current_disk.flush().await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn forced_wake_takes_the_disk_from_a_holder_that_never_reattaches_it() {
+    let [holder, peer] = Cluster::default().start_hosts().await;
+    let disk = create_written_disk(&holder).await;
+    let gate = interrupt_holder(&holder, &peer, true).await;
+    peer.client.wake_disk("disk", &WakeRequest { force: true, ..WakeRequest::default() }).await.unwrap();
+    gate.cancel();
+    assert!(disk.flush().await.is_err());
+}
+
+#[tokio::test(start_paused = true)]
+async fn forced_wake_that_the_holder_refuses_succeeds_only_without_its_heartbeats() {
+    let [holder, peer] = Cluster::default().start_hosts().await;
+    let disk = create_written_disk(&holder).await;
+    peer.daemon.peers.replace_token("unknown".to_owned());
+    let request = WakeRequest { force: true, ..WakeRequest::default() };
+    assert_eq!(get_error_kind(peer.client.wake_disk("disk", &request).await), Some(ErrorKind::PeerRefused));
+    disk.flush().await.unwrap();
+    holder.connection.set_interceptor(|_| Some(Fault::LoseRequest));
+    peer.client.wake_disk("disk", &request).await.unwrap();
+    assert!(wake_disk(&peer, "disk").await.read(0, BLOCK_SIZE).await.unwrap() == UNFLUSHED_DATA);
+}
+
+#[tokio::test(start_paused = true)]
+async fn former_holder_that_refuses_probes_has_time_to_reattach() {
+    for (force, expected_kind) in [(false, ErrorKind::HeldElsewhere), (true, ErrorKind::PeerRefused)] {
+        let [holder, peer] = Cluster::default().start_hosts().await;
+        let disk = create_written_disk(&holder).await;
+        let gate = interrupt_holder(&holder, &peer, true).await;
+        peer.daemon.peers.replace_token("unknown".to_owned());
+        let request = WakeRequest { force, ..WakeRequest::default() };
+        let result = run_during(peer.client.wake_disk("disk", &request), || gate.cancel()).await;
+        assert_eq!(get_error_kind(result), Some(expected_kind));
+        disk.flush().await.unwrap();
+    }
+}

@@ -6,7 +6,10 @@ use async_trait::async_trait;
 use tokio_util::sync::CancellationToken;
 use wakedisk_block::BlockDevice;
 use wakedisk_cache::{Cache, MemoryStorage};
-use wakedisk_engine::{AttachmentId, Dependencies, DiskName, Engine, EngineConfig, Peer, Peers, WakeMode};
+use wakedisk_engine::{
+    AttachmentId, ContentVersion, Dependencies, DiskName, Engine, EngineConfig, EngineError, Peer, Peers, SleepOutcome,
+    WakeMode,
+};
 use wakedisk_test_support::{Connection, Fault, MemoryStore, Method, Process};
 
 /// The holder puts the disk to sleep, but its response is lost.
@@ -14,9 +17,15 @@ struct UnansweredPeers(Option<Arc<Engine>>);
 
 #[async_trait]
 impl Peers for UnansweredPeers {
-    async fn request_sleep(&self, _peer: &Peer, name: &DiskName, _attachment_id: AttachmentId) -> bool {
+    async fn request_release(
+        &self,
+        _: &Peer,
+        name: &DiskName,
+        _: AttachmentId,
+        _: Option<ContentVersion>,
+    ) -> Result<SleepOutcome, EngineError> {
         self.0.as_ref().unwrap().sleep_disk(name).await.unwrap();
-        false
+        Ok(SleepOutcome::Failed)
     }
 }
 
