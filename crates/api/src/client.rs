@@ -16,8 +16,9 @@ use crate::deadline::can_affect_later_requests;
 use crate::probe::{ProbeResult, SharedProbe};
 use crate::transport::{Transport, TransportError, get_root_cause};
 use crate::{
-    ApiError, Attachment, CLOCK_HEADER, CreateRequest, Creation, DEADLINE_HEADER, Disk, DiskPage, DiskStatus,
-    ErrorKind, Host, HostList, HostTime, Labels, Limits, ListQuery, SleepQuery, WakeRequest,
+    ApiError, Attachment, CAPPED_LIMITS_HEADER, CLOCK_HEADER, CreateRequest, Creation, DEADLINE_HEADER, Disk, DiskPage,
+    DiskStatus, ErrorKind, Host, HostList, HostTime, Labels, Limits, ListQuery, SleepQuery, VERSION_HEADER,
+    WakeRequest,
 };
 
 /// Marks a request that one host sends to another, which must not forward it again. It has the log ids of both.
@@ -38,7 +39,7 @@ const MAX_GET_ATTEMPT_COUNT: usize = 3;
 pub struct ClientOptions {
     /// A PEM file of certificates to trust instead of the system's.
     pub tls_ca: Option<PathBuf>,
-    /// What [`Self::with_loaded_tls_ca`] read from `tls_ca`. Without it, each new client reads the file.
+    /// Replaces `tls_ca`, which each new client reads.
     pub loaded_tls_ca: Option<Vec<Certificate>>,
     /// The time limit of one call. The default exceeds a host's own limit, whose error names the cause.
     pub timeout: Duration,
@@ -49,13 +50,6 @@ pub struct ClientOptions {
 impl Default for ClientOptions {
     fn default() -> Self {
         Self { tls_ca: None, loaded_tls_ca: None, timeout: Duration::from_secs(90), transport: None }
-    }
-}
-
-impl ClientOptions {
-    /// Reads `tls_ca` now, so that later changes of the file affect no client with the returned options.
-    pub fn with_loaded_tls_ca(&self) -> Result<Self, ApiError> {
-        Ok(Self { loaded_tls_ca: self.tls_ca.as_deref().map(load_certificates).transpose()?, ..self.clone() })
     }
 }
 
@@ -71,6 +65,8 @@ pub struct Client {
     probe_timeout: Option<Duration>,
     probe: Arc<SharedProbe>,
     peer_binding: Option<String>,
+    /// Sent with every request but a GET.
+    restrictions: Vec<(&'static str, String)>,
 }
 
 /// Normalizes an API URL to have a scheme and no trailing slash. `HOST:PORT` means `http://HOST:PORT`.
@@ -149,6 +145,7 @@ impl Client {
             timeout: options.timeout,
             probe_timeout: None,
             peer_binding: None,
+            restrictions: Vec::new(),
             probe: Arc::default(),
         })
     }
@@ -168,6 +165,18 @@ impl Client {
     /// receiver that would ignore it.
     pub fn with_peer_binding(&self, binding: String) -> Self {
         Self { peer_binding: Some(binding), ..self.clone() }
+    }
+
+    /// Returns a client whose changes fail with `precondition_failed` unless their disk or snapshot has `version`.
+    pub fn with_version(mut self, version: &str) -> Self {
+        self.restrictions.push((VERSION_HEADER, version.to_owned()));
+        self
+    }
+
+    /// Returns a client that sends [`CAPPED_LIMITS_HEADER`].
+    pub fn with_capped_limits(mut self) -> Self {
+        self.restrictions.push((CAPPED_LIMITS_HEADER, "1".to_owned()));
+        self
     }
 
     /// Returns a client with the same token and options for another host.
@@ -279,7 +288,9 @@ impl Client {
     }
 
     pub(crate) fn build_request(&self, method: Method, path: &str) -> RequestBuilder {
+        let restrictions = if method.is_safe() { &[][..] } else { &self.restrictions };
         let request = self.http.request(method, format!("{}{path}", self.api_url)).timeout(self.timeout);
+        let request = restrictions.iter().fold(request, |request, (name, value)| request.header(*name, value));
         match &self.peer_binding {
             Some(binding) => request.header(FORWARDED_HEADER, binding),
             None => request,

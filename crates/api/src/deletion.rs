@@ -54,6 +54,9 @@ pub struct DeletedDiskQuery {
 pub struct DeletedDisk {
     pub name: String,
     pub id: String,
+    /// Opaque text for the header `wakedisk-if-version`. Empty if the host runs release 0.4.0.
+    #[serde(default)]
+    pub version: String,
     pub size: u64,
     pub snapshot_count: u64,
     /// In seconds since the Unix epoch.

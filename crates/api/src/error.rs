@@ -25,6 +25,8 @@ pub enum ErrorKind {
     Busy,
     /// The request can destroy data, and has neither a precondition nor a deadline. It did not run.
     PreconditionRequired,
+    /// The disk or snapshot does not have the version that the request names.
+    PreconditionFailed,
     /// The disk's content is not the wake's `if_content_version`.
     ContentChanged,
     /// The host lost the disk to another host.
@@ -65,6 +67,7 @@ impl ErrorKind {
             | Self::ContentChanged
             | Self::Fenced
             | Self::UnflushedWrites => 409,
+            Self::PreconditionFailed => 412,
             Self::PreconditionRequired => 428,
             Self::Damaged | Self::Internal => 500,
             Self::UnsupportedFormat => 501,

@@ -13,6 +13,9 @@ use crate::{ApiError, Client, Creation, Disk, Labels};
 pub struct Snapshot {
     pub disk: String,
     pub name: String,
+    /// Opaque text for the header `wakedisk-if-version`. Empty if the host runs release 0.4.0.
+    #[serde(default)]
+    pub version: String,
     pub size: u64,
     pub generation: u64,
     /// In seconds since the Unix epoch.
@@ -114,4 +117,12 @@ impl Client {
     ) -> Result<RequestBuilder, ApiError> {
         self.build_disk_request(method, disk, &format!("/snapshots/{}{suffix}", encode_name(snapshot)?))
     }
+}
+
+/// Returns whether `name` is `backup-<8 hex digits>-<16 hex digits>`, which a token of the scope `backup` may use.
+pub fn is_backup_snapshot(name: &str) -> bool {
+    let is_hex =
+        |text: &str, length| text.len() == length && text.bytes().all(|byte| matches!(byte, b'0'..=b'9' | b'a'..=b'f'));
+    let parts = name.strip_prefix("backup-").and_then(|rest| rest.split_once('-'));
+    parts.is_some_and(|(target_id, nonce)| is_hex(target_id, 8) && is_hex(nonce, 16))
 }

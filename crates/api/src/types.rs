@@ -5,6 +5,7 @@ use std::fmt;
 use std::num::NonZeroU64;
 use std::path::PathBuf;
 
+pub use reqwest::Certificate;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -12,6 +13,12 @@ use crate::{Activity, Labels, LastHolder, Parent};
 
 /// The most disks in one page of a list.
 pub const MAX_PAGE_SIZE: usize = 1000;
+
+/// The `version` of the disk or snapshot that a request may affect.
+pub const VERSION_HEADER: &str = "wakedisk-if-version";
+/// Marks a forwarded request that must not exceed the receiver's default rate limits. It lacks the prefix `wakedisk-`,
+/// so that a host without such a ceiling ignores it.
+pub const CAPPED_LIMITS_HEADER: &str = "x-wakedisk-capped-limits";
 
 /// The value of [`WakeRequest::on`] that selects a healthy, lightly loaded host.
 pub const AUTO_HOST: &str = "auto";
@@ -41,6 +48,9 @@ pub struct Disk {
     pub name: String,
     /// Never reused, unlike the name.
     pub id: String,
+    /// Opaque text for the header `wakedisk-if-version`. Empty if the host runs release 0.4.0.
+    #[serde(default)]
+    pub version: String,
     pub size: u64,
     pub state: DiskState,
     /// The name of the host that holds the disk, or has suspended it.

@@ -21,6 +21,9 @@ pub enum EngineError {
     /// The operation is not possible in the disk's current state.
     #[error("{0}")]
     Conflict(String),
+    /// The disk or snapshot does not have the version that the request names.
+    #[error("{0}")]
+    PreconditionFailed(String),
     /// The disk does not have the content version that a wake requires.
     #[error("{0}")]
     ContentChanged(String),

@@ -34,6 +34,7 @@ pub use lifecycle::{
 };
 pub use metrics::{Metric, MetricKind};
 pub use takeover::{BindingError, HostProbe, Peer, PeerBinding, Peers, SleepOutcome, TAKEOVER_PROBE_TIMEOUT};
+pub use util::precondition::{DiskVersion, Precondition};
 pub use util::request_scope::RequestScope;
 pub use wakedisk_format::{
     AttachmentId, Claim, Codec, DiskId, DiskKey, DiskName, LOG_STORE_COUNT, Labels, LastHolder, LogId, LogStoreAddress,

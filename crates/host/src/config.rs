@@ -1,10 +1,9 @@
 //! The configuration of a daemon, and what it is given to reach the outside.
 
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use wakedisk_api::{Limits, Transport};
+use wakedisk_api::{Certificate, Limits, Transport};
 use wakedisk_cache::Cache;
 use wakedisk_engine::{EngineConfig, LogStoreConnector};
 use wakedisk_store::{Backend, Environment};
@@ -17,7 +16,8 @@ pub struct DaemonConfig {
     /// Identifies the store in resume records.
     pub store_name: String,
     pub api_timeout: Duration,
-    pub tls_ca: Option<PathBuf>,
+    /// All that this host trusts in other hosts, until a reload.
+    pub tls_ca: Option<Vec<Certificate>>,
     /// Whether the token may be sent to other machines without TLS.
     pub is_cleartext_allowed: bool,
     pub max_awake_disks: usize,

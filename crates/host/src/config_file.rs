@@ -91,6 +91,12 @@ impl HostArgs {
         Some((self.0.get_one(FLUSH_DEVICE_FLAG)?, self.0.get_one(READ_ONLY_FLAG).copied()))
     }
 
+    /// Also works if another setting is invalid.
+    pub(crate) fn find_socket_directory(&self) -> Option<PathBuf> {
+        let read_file_value = || read_values(self.0.get_one::<PathBuf>("config")?).ok()?.remove("socket-dir");
+        self.0.get_one("socket_dir").cloned().or_else(|| read_file_value().map(PathBuf::from))
+    }
+
     pub(crate) fn load_settings(&self) -> anyhow::Result<Settings> {
         let Some(path) = self.0.get_one::<PathBuf>("config") else { return self.merge_values(BTreeMap::new()) };
         let settings = read_values(path).and_then(|values| self.merge_values(values));

@@ -7,7 +7,7 @@ use anyhow::Context;
 use az::SaturatingAs;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
-use wakedisk_api::{ApiError, Client, ErrorKind, Host, HostState, HostTime};
+use wakedisk_api::{ApiError, Client, ErrorKind, Host, HostState, HostTime, Limits};
 use wakedisk_engine::{Dependencies, Engine, LogId};
 use wakedisk_store::Environment;
 
@@ -17,6 +17,7 @@ use crate::exports::Exports;
 use crate::host_directory::HostDirectory;
 use crate::metrics::Metrics;
 use crate::peers::PeerClients;
+use crate::restrictions::Restrictions;
 use crate::transfers::Transfers;
 
 /// The most gc and fsck requests that run at once.
@@ -117,6 +118,11 @@ impl Daemon {
         self.peers.get_client(&self.engine.bind_peer(api_url, log_id).ok_or_else(describe_shutdown)?)
     }
 
+    /// Returns the highest rate limits that the current request may set on this host.
+    pub fn get_limit_ceiling(&self) -> Limits {
+        Restrictions::get_current().get_limit_ceiling(self.config.default_limits)
+    }
+
     pub fn read_clock(&self) -> HostTime {
         HostTime { clock_id: self.clock_id, time: self.engine.get_boot_time() }
     }
@@ -127,10 +133,10 @@ impl Daemon {
         self.engine.get_remaining_request_time().map_or(timeout, |remaining| timeout.min(round_down(remaining)))
     }
 
-    /// Returns a client of another host whose next call expires before the current request does.
+    /// Returns a client of another host whose next call has the current request's restrictions, and expires before it.
     pub fn get_forwarding_client(&self, api_url: &str, log_id: LogId) -> Result<Client, ApiError> {
         let client = self.get_peer_client(api_url, log_id)?;
-        Ok(client.with_timeout(self.limit_timeout(client.timeout())))
+        Ok(Restrictions::get_current().restrict_client(client.with_timeout(self.limit_timeout(client.timeout()))))
     }
 
     /// Fails after the API timeout, at the request's deadline, or once a stop has expired the requests. The error names

@@ -68,6 +68,7 @@ impl From<EngineError> for HostError {
             EngineError::NotFound(_) => ErrorKind::NotFound,
             EngineError::AlreadyExists(_) => ErrorKind::AlreadyExists,
             EngineError::Conflict(_) => ErrorKind::Conflict,
+            EngineError::PreconditionFailed(_) => ErrorKind::PreconditionFailed,
             EngineError::ContentChanged(_) => ErrorKind::ContentChanged,
             EngineError::Fenced(_) => ErrorKind::Fenced,
             EngineError::UnflushedWrites { .. } => ErrorKind::UnflushedWrites,

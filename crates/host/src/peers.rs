@@ -11,8 +11,8 @@ use futures::future::select_ok;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 use wakedisk_api::{
-    ApiError, Client, ClientOptions, ErrorKind, ErrorReason, SleepQuery, Transport, is_cleartext_network_url,
-    parse_api_url,
+    ApiError, Certificate, Client, ClientOptions, ErrorKind, ErrorReason, SleepQuery, Transport,
+    is_cleartext_network_url, parse_api_url,
 };
 use wakedisk_engine::{
     AttachmentId, ContentVersion, DiskName, EngineError, HostProbe, Peer, Peers, SleepOutcome, TAKEOVER_PROBE_TIMEOUT,
@@ -52,10 +52,8 @@ struct State {
 impl PeerClients {
     pub fn new(config: &DaemonConfig, token: &str, transport: Option<Arc<dyn Transport>>) -> Result<Self, ApiError> {
         let (own_url, timeout) = (config.engine.api_url.clone(), config.api_timeout + FORWARDING_MARGIN);
-        let options = ClientOptions { tls_ca: config.tls_ca.clone(), timeout, transport, ..ClientOptions::default() };
-        let options = options.with_loaded_tls_ca()?;
-        // Reports an unusable `tls_ca` at start.
-        Client::with_options(&own_url, token, &options)?;
+        let options =
+            ClientOptions { loaded_tls_ca: config.tls_ca.clone(), timeout, transport, ..ClientOptions::default() };
         let state = State { token: token.to_owned(), options, clients: HashMap::new() };
         Ok(Self { own_url, is_cleartext_allowed: config.is_cleartext_allowed, state: Mutex::new(state) })
     }
@@ -65,14 +63,9 @@ impl PeerClients {
         (state.token, state.clients) = (token, HashMap::new());
     }
 
-    /// Makes later requests trust the current contents of `tls_ca`. Changes nothing if they are invalid.
-    pub fn reload_tls_ca(&self) -> Result<(), ApiError> {
-        let options = self.state.lock().options.clone();
-        let options = options.with_loaded_tls_ca()?;
+    pub fn replace_authorities(&self, authorities: Option<Vec<Certificate>>) {
         let mut state = self.state.lock();
-        Client::with_options(&self.own_url, &state.token, &options)?;
-        (state.options, state.clients) = (options, HashMap::new());
-        Ok(())
+        (state.options.loaded_tls_ca, state.clients) = (authorities, HashMap::new());
     }
 
     /// Fails for this host's own URL: whoever registered it before this process cannot answer there.
@@ -90,6 +83,10 @@ impl PeerClients {
             return Err(ApiError::new(ErrorKind::PeerRefused, message));
         }
         let State { token, options, clients } = &mut *self.state.lock();
+        if options.loaded_tls_ca.is_none() && api_url.starts_with("https:") {
+            let message = format!("the host at {api_url} has TLS, and this host has no --tls-ca");
+            return Err(ApiError::new(ErrorKind::PeerRefused, message));
+        }
         if let Some(client) = clients.get(api_url) {
             return Ok(client.clone());
         }

@@ -18,6 +18,7 @@ use crate::daemon::Daemon;
 use crate::error::{HostError, HostResult};
 use crate::host_directory::DEAD_HOST_RETENTION;
 use crate::peers::PROBE_TIMEOUT;
+use crate::restrictions::cap_limits;
 
 /// A burst of wakes shares one listing of this age at most.
 const MAX_LISTING_AGE: Duration = Duration::from_secs(2);
@@ -177,6 +178,11 @@ impl Daemon {
         Some(candidates.remove(index))
     }
 
+    pub async fn wake_on_this_host(&self, name: &DiskName, request: &WakeRequest) -> HostResult<Attachment> {
+        let request = WakeRequest { limits: cap_limits(request.limits, self.get_limit_ceiling()), ..request.clone() };
+        self.run_with_timeout(self.exports.wake_disk(name, &request)).await
+    }
+
     async fn wake_at_url(
         self: &Arc<Self>,
         api_url: &str,
@@ -185,7 +191,7 @@ impl Daemon {
         request: &WakeRequest,
     ) -> HostResult<Attachment> {
         if api_url == self.api_url {
-            return self.run_with_timeout(self.exports.wake_disk(name, request)).await;
+            return self.wake_on_this_host(name, request).await;
         }
         self.get_forwarding_client(api_url, log_id)?
             .wake_disk(name.as_str(), &WakeRequest { on: None, ..request.clone() })

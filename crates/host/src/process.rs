@@ -2,7 +2,7 @@
 
 use std::convert::Infallible;
 use std::io::Write;
-use std::net::TcpListener;
+use std::net::{SocketAddr, TcpListener};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,17 +16,18 @@ use tokio::signal::unix::{SignalKind, signal};
 use wakedisk_cache::{Cache, FileStorage, StoreVersion};
 use wakedisk_engine::EngineConfig;
 use wakedisk_export::Descriptor;
-use wakedisk_store::{S3Backend, S3Options, SystemEnvironment, probe_store};
+use wakedisk_store::{S3Backend, SystemEnvironment, probe_store};
 
 use crate::api_server::{ServerHandle, serve_api};
 use crate::block_device::flush_device;
 use crate::config::{DaemonConfig, DaemonDependencies};
+use crate::config_check::load_credentials;
 use crate::config_file::HostArgs;
 use crate::credentials::Credentials;
 use crate::daemon::Daemon;
 use crate::handover::{
     ControlSocket, Predecessor, Resources, SharedResources, close_leaked_descriptors, leave_successor_group,
-    supervise_successors,
+    supervise_successors, write_failure_report,
 };
 use crate::log_stores::{create_connector, normalize_url};
 use crate::routes::RequestGate;
@@ -51,13 +52,24 @@ const HANDOVER_RESPONSE_GRACE: Duration = Duration::from_secs(5);
 
 /// Runs the daemon until a termination signal or a hand-over. Once it is ready, it prints `listening on URL` on standard output.
 pub async fn run(args: HostArgs) -> anyhow::Result<()> {
+    let result = run_daemon(&args).await;
+    if let Err(error) = &result
+        && args.is_replacement()
+        && let Some(socket_directory) = args.find_socket_directory()
+    {
+        write_failure_report(&socket_directory, error);
+    }
+    result
+}
+
+async fn run_daemon(args: &HostArgs) -> anyhow::Result<()> {
     if let Some((path, is_read_only)) = args.get_device_to_flush() {
         return flush_device(path, is_read_only);
     }
     let mut signals = TerminationSignals::register_for_daemon()?;
     let hangup = signal(SignalKind::hangup())?;
     let settings = args.load_settings()?;
-    let credentials = Credentials::load(&settings).await?;
+    let credentials = load_credentials(&settings, args.is_replacement()).await?;
     if args.is_replacement() {
         close_leaked_descriptors();
     }
@@ -71,16 +83,11 @@ pub async fn run(args: HostArgs) -> anyhow::Result<()> {
     let inherited = predecessor.as_ref().map(|predecessor| &predecessor.resources);
     let listener = match inherited.filter(|resources| resources.api_address == settings.listen) {
         Some(resources) => resources.api_listener.duplicate()?,
-        None => {
-            bind_listener(&settings.listen).await.with_context(|| format!("cannot listen on {:?}", settings.listen))?
-        }
+        None => bind_listener(settings.resolve_listen_address().await?)
+            .with_context(|| format!("cannot listen on {:?}", settings.listen))?,
     };
     let address = listener.local_addr()?;
     settings.check_token_protection(address)?;
-    if let Some(resources) = inherited {
-        let result = credentials.check_replacement(resources, settings.get_advertised_url(address)?).await;
-        result.context("cannot replace the running host")?;
-    }
     // The heads of the disks that the predecessor still serves name its address, which it stops serving.
     let previous_listener = inherited.filter(|resources| resources.api_address != settings.listen);
     let mut previous_listener: Option<TcpListener> =
@@ -94,7 +101,7 @@ pub async fn run(args: HostArgs) -> anyhow::Result<()> {
         result = start_daemon(&settings, &listener, &credentials, inherited) => result?,
         name = signals.receive() => bail!("interrupted by {name} during start-up"),
     };
-    tokio::spawn(credentials.reload_on_change(daemon.clone(), settings.clone(), hangup));
+    tokio::spawn(credentials.reload_on_change(daemon.clone(), settings.api.clone(), hangup));
     let (sockets, control_listener) =
         (shared.sockets.clone(), inherited.map(|resources| resources.control_listener.clone()));
     let cache = shared.cache.clone();
@@ -260,15 +267,12 @@ fn announce_readiness(daemon: &Daemon, gate: &RequestGate, url: &str) {
 async fn start_daemon(
     settings: &Settings,
     listener: &TcpListener,
-    Credentials { tokens, tls_files, .. }: &Credentials,
+    Credentials { tokens, authorities, .. }: &Credentials,
     inherited: Option<&Resources>,
 ) -> anyhow::Result<(Arc<Daemon>, SharedResources)> {
     let address = listener.local_addr()?;
     let (name, api_url) = (settings.get_host_name(address), settings.get_advertised_url(address)?);
-    let mut store_options = S3Options::from_environment();
-    store_options.use_instance_credentials = settings.instance_credentials;
-    let superseded_key_id =
-        store_options.select_credential_source(inherited.and_then(|resources| resources.superseded_key_id.as_deref()));
+    let store_options = settings.get_store_options();
     let backend = Arc::new(S3Backend::new(&settings.store, &store_options)?);
     if let Some(resources) = inherited.filter(|_| store_options.has_credentials_file()) {
         backend.add_accepted_keys(&resources.accepted_keys);
@@ -296,16 +300,13 @@ async fn start_daemon(
         cache: cache.clone(),
         cache_storage,
         backend: backend.clone(),
-        superseded_key_id,
-        tokens: tokens.clone(),
-        tls_files: tls_files.clone(),
     };
 
     let config = DaemonConfig {
         engine: EngineConfig { log_stores, store_endpoint, ..settings.engine.to_config(name, api_url) },
         store_name: settings.describe_store(),
         api_timeout: settings.api.api_timeout,
-        tls_ca: settings.api.tls_ca.clone(),
+        tls_ca: authorities.clone(),
         is_cleartext_allowed: settings.api.allow_cleartext_tokens,
         max_awake_disks: settings.limits.max_awake_disks,
         default_limits: settings.limits.get_default_limits(),
@@ -363,9 +364,7 @@ async fn duplicate_listener(listener: Arc<TcpListener>) -> TcpListener {
     }
 }
 
-async fn bind_listener(address: &str) -> anyhow::Result<TcpListener> {
-    let mut addresses = tokio::net::lookup_host(address).await.context("expected HOST:PORT, such as 0.0.0.0:7070")?;
-    let address = addresses.next().context("the name has no address")?;
+fn bind_listener(address: SocketAddr) -> anyhow::Result<TcpListener> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
     socket.set_reuseaddr(true)?;
     socket.set_nodelay(true)?;

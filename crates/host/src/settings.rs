@@ -67,6 +67,11 @@ pub struct Settings {
 }
 
 impl Settings {
+    pub async fn resolve_listen_address(&self) -> anyhow::Result<SocketAddr> {
+        let context = || format!("cannot listen on {:?}: expected HOST:PORT, such as 0.0.0.0:7070", self.listen);
+        tokio::net::lookup_host(&self.listen).await.with_context(context)?.next().with_context(context)
+    }
+
     pub fn get_host_name(&self, bound_address: SocketAddr) -> String {
         self.name.clone().unwrap_or_else(|| format!("{}-{}", get_hostname(), bound_address.port()))
     }
@@ -102,6 +107,12 @@ impl Settings {
              or --allow-cleartext-tokens if the network is trusted"
         );
         Ok(())
+    }
+
+    pub fn get_store_options(&self) -> S3Options {
+        let mut options = S3Options::from_environment();
+        options.use_instance_credentials = self.instance_credentials;
+        options
     }
 
     /// Identifies the store by `store` and the endpoint. Its contents cannot, since a copy of the bucket has the same.

@@ -1,148 +1,142 @@
-//! The API's TLS files, and the checks that another host would apply to them.
+//! Loads the API's TLS files, and verifies them as another host with the same files would.
 
-use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, anyhow, bail};
+use anyhow::{Context, anyhow, ensure};
 use axum::http::Uri;
-use axum_server::tls_rustls::RustlsConfig;
 use rustls::client::{verify_server_cert_signed_by_trust_anchor, verify_server_name};
+use rustls::crypto::aws_lc_rs::default_provider;
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::ParsedCertificate;
-use rustls::{CertificateError, RootCertStore};
+use rustls::{CertificateError, RootCertStore, ServerConfig};
+use wakedisk_api::{Certificate, trim_setting};
 
-use crate::served_certificate::fetch_certificate_chain;
-use crate::settings::Settings;
+use crate::settings::ApiSettings;
 
-/// The contents of `--tls-cert`, `--tls-key` and `--tls-ca` at one time. The error is why a file cannot be read.
+/// The content of a file at one time.
+#[derive(Clone, PartialEq, Eq)]
+pub struct FileContent {
+    path: PathBuf,
+    /// The error is why the file cannot be read.
+    text: Result<String, String>,
+}
+
+impl FileContent {
+    pub async fn read(path: &Path) -> Self {
+        Self { path: path.to_owned(), text: tokio::fs::read_to_string(path).await.map_err(|error| error.to_string()) }
+    }
+
+    /// Errors name the file and the `flag` that configures it.
+    pub fn parse_with<T>(&self, flag: &str, parse: impl FnOnce(&str) -> anyhow::Result<T>) -> anyhow::Result<T> {
+        let result = self.text.as_deref().map_err(|cause| anyhow!("{cause}")).and_then(parse);
+        result.with_context(|| format!("cannot use {flag} {}", self.path.display()))
+    }
+}
+
+/// The contents of `--tls-cert`, `--tls-key` and `--tls-ca` at one time.
 #[derive(Clone, PartialEq, Eq)]
 pub struct TlsFiles {
-    certificate: Option<Result<String, String>>,
-    key: Option<Result<String, String>>,
-    authorities: Option<Result<String, String>>,
+    identity: Option<(FileContent, FileContent)>,
+    authorities: Option<FileContent>,
 }
 
-/// Why a client would refuse a certificate: its validity period, its issuer and its names.
-pub type Problems = [Option<String>; 3];
-
-/// Returns `None` without a `path`.
-pub async fn read_text_file(path: &Option<PathBuf>) -> Option<Result<String, String>> {
-    let text = tokio::fs::read_to_string(path.as_ref()?).await;
-    Some(text.map(|text| text.trim_start_matches('\u{feff}').to_owned()).map_err(|error| error.to_string()))
-}
-
-fn parse_certificates(pem: &Result<String, String>) -> Vec<CertificateDer<'static>> {
-    CertificateDer::pem_slice_iter(pem.as_deref().unwrap_or_default().trim().as_bytes()).flatten().collect()
-}
-
-/// Fails if a check has a problem in `new_problems` and none in `old_problems`.
-pub fn refuse_new_problems(old_problems: Problems, new_problems: Problems) -> anyhow::Result<()> {
-    match old_problems.into_iter().zip(new_problems).find_map(|(old, new)| new.filter(|_| old.is_none())) {
-        Some(problem) => bail!("other hosts would refuse --tls-cert: {problem}"),
-        None => Ok(()),
-    }
+pub struct Tls {
+    /// `None` if the API is served without TLS.
+    pub server_config: Option<Arc<ServerConfig>>,
+    /// All that this host trusts in other hosts.
+    pub authorities: Option<Vec<Certificate>>,
+    /// Why the chain is not valid now. This is the only defect that can arise without a change of the files.
+    pub validity_error: Option<anyhow::Error>,
 }
 
 impl TlsFiles {
-    pub async fn read(settings: &Settings) -> Self {
+    pub async fn read(settings: &ApiSettings) -> Self {
+        let read_file = async |path: &Option<PathBuf>| Some(FileContent::read(path.as_ref()?).await);
         Self {
-            certificate: read_text_file(&settings.api.tls_cert).await,
-            key: read_text_file(&settings.api.tls_key).await,
-            authorities: read_text_file(&settings.api.tls_ca).await,
+            identity: read_file(&settings.tls_cert).await.zip(read_file(&settings.tls_key).await),
+            authorities: read_file(&settings.tls_ca).await,
         }
     }
 
-    /// Returns `None` if the API is served without TLS.
-    pub async fn create_config(&self, settings: &Settings) -> anyhow::Result<Option<RustlsConfig>> {
-        let (Some(certificate_path), Some(key_path)) = (&settings.api.tls_cert, &settings.api.tls_key) else {
-            return Ok(None);
-        };
-        let get_pem = |file: &Option<Result<String, String>>| {
-            file.clone().unwrap_or(Ok(String::new())).map(|text| text.trim().into()).map_err(|cause| anyhow!(cause))
-        };
-        let config = async {
-            let config = RustlsConfig::from_pem(get_pem(&self.certificate)?, get_pem(&self.key)?).await?;
-            let mut config = Arc::unwrap_or_clone(config.get_inner());
-            config.alpn_protocols = vec![b"http/1.1".to_vec()];
-            anyhow::Ok(RustlsConfig::from_config(config.into()))
-        };
-        config.await.map(Some).with_context(|| {
-            format!("cannot use --tls-cert {} with --tls-key {}", certificate_path.display(), key_path.display())
-        })
-    }
-
-    /// Verifies the certificate as a host with the same `--tls-ca` that connects to `api_url` would. Blocks while it
-    /// reads the system's authorities.
-    pub fn find_problems(&self, api_url: &str) -> Problems {
-        self.find_chain_problems(&self.certificate.as_ref().map(parse_certificates).unwrap_or_default(), api_url)
-    }
-
-    /// Returns whether the certificate chains to the authorities. Blocks.
-    pub fn is_certificate_trusted(&self) -> bool {
-        matches!(self.find_problems(""), [_, None, _])
-    }
-
-    /// Fails if these files fail a check that the certificate served at `previous_address` passes. `was_trusted` is
-    /// whether that certificate is known to have chained to the predecessor's own `--tls-ca`. Blocks.
-    pub fn check_replacement(
-        &self,
-        previous_address: SocketAddr,
-        was_trusted: bool,
-        api_url: &str,
-    ) -> anyhow::Result<()> {
-        let new_problems = self.find_problems(api_url);
-        if new_problems == Problems::default() {
-            return Ok(());
-        }
-        // A predecessor without TLS has no chain, and so passes every check.
-        let chain = fetch_certificate_chain(previous_address).unwrap_or_default();
-        let needs_own_authority = chain.is_empty() && matches!(new_problems, [None, Some(_), _]);
-        let [period_problem, issuer_problem, name_problem] = self.find_chain_problems(&chain, api_url);
-        // The predecessor may have refused this `--tls-ca`, and still use an earlier one.
-        let issuer_problem = issuer_problem.filter(|_| !was_trusted || self.authorities.is_none());
-        refuse_new_problems([period_problem, issuer_problem, name_problem], new_problems).map_err(|error| {
-            let advice = "an upgrade that turns TLS on needs the authority of this host's --tls-cert in its --tls-ca";
-            if needs_own_authority { error.context(advice) } else { error }
-        })
-    }
-
-    fn find_chain_problems(&self, chain: &[CertificateDer], api_url: &str) -> Problems {
-        let Some((leaf, intermediates)) = chain.split_first() else { return Problems::default() };
-        let leaf = match ParsedCertificate::try_from(leaf) {
-            Ok(leaf) => leaf,
-            Err(error) => return std::array::from_fn(|_| Some(error.to_string())),
-        };
-        let mut roots = RootCertStore::empty();
-        let load_system_authorities = || rustls_native_certs::load_native_certs().certs;
-        roots.add_parsable_certificates(
-            self.authorities.as_ref().map_or_else(load_system_authorities, parse_certificates),
+    /// Fails unless a host with the same `--tls-ca` would accept the certificate at `api_url`, at some time.
+    pub fn load(&self, api_url: &str) -> anyhow::Result<Tls> {
+        let authorities = self.authorities.as_ref().map(|file| file.parse_with("--tls-ca", parse_authorities));
+        let (roots, authorities) = authorities.transpose()?.unzip();
+        ensure!(
+            roots.is_some() || self.identity.is_none() && !api_url.starts_with("https:"),
+            "--tls-cert and an https --advertise-url need --tls-ca, with the authorities of all hosts' certificates; \
+             for a public authority, pass the system's bundle, such as /etc/ssl/certs/ca-certificates.crt"
         );
-        let algorithms = rustls::crypto::aws_lc_rs::default_provider().signature_verification_algorithms.all;
-        let verify_chain =
-            |time| verify_server_cert_signed_by_trust_anchor(&leaf, &roots, intermediates, time, algorithms).err();
-        let chain_error = verify_chain(UnixTime::now());
-        let period_error = chain_error.clone().filter(|error| {
-            use CertificateError::{Expired, ExpiredContext, NotValidYet, NotValidYetContext};
-            matches!(
-                error,
-                rustls::Error::InvalidCertificate(
-                    Expired | ExpiredContext { .. } | NotValidYet | NotValidYetContext { .. }
-                )
-            )
-        });
-        // A verification ends at its first error, so only one within the validity period checks the issuer.
-        let issuer_error = match chain_error {
-            Some(rustls::Error::InvalidCertificate(
-                CertificateError::ExpiredContext { not_after: time, .. }
-                | CertificateError::NotValidYetContext { not_before: time, .. },
-            )) => verify_chain(time),
-            error => error,
+        let Some(((certificate_file, key_file), roots)) = self.identity.as_ref().zip(roots) else {
+            return Ok(Tls { server_config: None, authorities, validity_error: None });
         };
-        let uri = api_url.parse::<Uri>().ok();
-        let name = uri.as_ref().and_then(|uri| ServerName::try_from(uri.host()?.trim_matches(['[', ']'])).ok());
-        let name_error = name.and_then(|name| verify_server_name(&leaf, &name).err());
-        [period_error, issuer_error, name_error].map(|error| error.map(|error| error.to_string()))
+        let chain = certificate_file.parse_with("--tls-cert", parse_certificates)?;
+        let server_config = key_file.parse_with("--tls-key", |text| create_server_config(chain.clone(), text))?;
+        let context =
+            || format!("other hosts would refuse --tls-cert {} at {api_url}", certificate_file.path.display());
+        let validity_error = verify_chain(&chain, &roots, api_url).with_context(context)?;
+        let validity_error = validity_error.map(|error| anyhow!(error).context(context()));
+        Ok(Tls { server_config: Some(server_config.into()), authorities, validity_error })
     }
+}
+
+fn parse_certificates(text: &str) -> anyhow::Result<Vec<CertificateDer<'static>>> {
+    let certificates = CertificateDer::pem_slice_iter(trim_setting(text).as_bytes()).collect::<Result<Vec<_>, _>>()?;
+    ensure!(!certificates.is_empty(), "it has no PEM certificate");
+    Ok(certificates)
+}
+
+fn parse_authorities(text: &str) -> anyhow::Result<(RootCertStore, Vec<Certificate>)> {
+    let (mut roots, mut certificates) = (RootCertStore::empty(), Vec::new());
+    for (number, certificate) in (1..).zip(parse_certificates(text)?) {
+        certificates.push(Certificate::from_der(&certificate)?);
+        roots.add(certificate).with_context(|| format!("certificate {number}"))?;
+    }
+    Ok((roots, certificates))
+}
+
+fn create_server_config(chain: Vec<CertificateDer<'static>>, key_text: &str) -> anyhow::Result<ServerConfig> {
+    // The parser's errors can quote a line of the key.
+    let key = PrivateKeyDer::from_pem_slice(trim_setting(key_text).as_bytes()).ok();
+    let key = key.context("it has no complete and unencrypted PEM private key")?;
+    let builder =
+        ServerConfig::builder_with_provider(default_provider().into()).with_safe_default_protocol_versions()?;
+    let mut config =
+        builder.with_no_client_auth().with_single_cert(chain, key).context("it is no usable key of --tls-cert")?;
+    config.alpn_protocols = vec![b"http/1.1".to_vec()];
+    Ok(config)
+}
+
+/// Returns a time within the validity period of the certificate, if `error` is that the time was outside it.
+fn find_valid_time(error: &rustls::Error) -> Option<UnixTime> {
+    match error {
+        rustls::Error::InvalidCertificate(
+            CertificateError::ExpiredContext { not_after: time, .. }
+            | CertificateError::NotValidYetContext { not_before: time, .. },
+        ) => Some(*time),
+        _ => None,
+    }
+}
+
+/// Verifies the names and the issuers of `chain`. Returns the error of its validity period at the current time.
+fn verify_chain(
+    chain: &[CertificateDer],
+    roots: &RootCertStore,
+    api_url: &str,
+) -> anyhow::Result<Option<rustls::Error>> {
+    let (leaf, uri) = (ParsedCertificate::try_from(&chain[0])?, api_url.parse::<Uri>()?);
+    verify_server_name(&leaf, &ServerName::try_from(uri.host().unwrap_or_default().trim_matches(['[', ']']))?)?;
+    let algorithms = default_provider().signature_verification_algorithms.all;
+    let verify_at = |time| verify_server_cert_signed_by_trust_anchor(&leaf, roots, &chain[1..], time, algorithms).err();
+    let current_error = verify_at(UnixTime::now());
+    // A verification ends at its first error, so only one within the period of every certificate reaches the root.
+    let mut error = current_error.clone();
+    for _ in chain {
+        if let Some(time) = error.as_ref().and_then(find_valid_time) {
+            error = verify_at(time);
+        }
+    }
+    error.map_or(Ok(current_error), |error| Err(anyhow!(error).context("it does not chain to --tls-ca")))
 }

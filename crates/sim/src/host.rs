@@ -14,7 +14,7 @@ use tokio_util::sync::CancellationToken;
 use wakedisk_api::{ApiError, Client, ClientOptions, ErrorKind};
 use wakedisk_cache::{Cache, MemoryStorage};
 use wakedisk_engine::{AttachmentId, Disk, DiskName, Engine, MetricKind, WakeMode};
-use wakedisk_host::{AcceptedTokens, Daemon, DaemonDependencies};
+use wakedisk_host::{AcceptedTokens, Daemon, DaemonDependencies, TokenTable};
 
 use crate::api_observer::{DiskRequest, observe_disk_request};
 use crate::faults::Network;
@@ -79,7 +79,8 @@ impl Host {
                 let resume = |(id, (record, _))| world.tasks.spawn(host.clone().resume_attachment(record, id));
                 // The API also starts if resuming takes long.
                 _ = timeout(random.draw_duration(1..10_000), join_all(records.into_iter().map(resume))).await;
-                let tokens = AcceptedTokens::new(vec![API_TOKEN.to_owned()]);
+                let tokens =
+                    AcceptedTokens::new(TokenTable::from_host_token(API_TOKEN.to_owned()).expect("the token is valid"));
                 host.router.get_or_init(|| wakedisk_host::build_router(daemon, tokens));
                 return host;
             }

@@ -20,6 +20,8 @@ pub enum S3ConfigError {
          AWS_SHARED_CREDENTIALS_FILE, or enable instance credentials"
     )]
     MissingCredentials,
+    #[error("AWS_ACCESS_KEY_ID and AWS_SHARED_CREDENTIALS_FILE are both set: unset the one that is not to be used")]
+    AmbiguousCredentials,
     #[error("{0} contains a control character or is not UTF-8")]
     InvalidVariable(String),
     #[error("cannot use {path:?} (AWS_SHARED_CREDENTIALS_FILE): {reason}")]
@@ -68,24 +70,6 @@ impl S3Options {
         ["AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL", "AWS_ENDPOINT"].into_iter().find_map(|name| self.get_variable(name))
     }
 
-    /// If both a credentials file and static keys are configured, removes one. As in the AWS tools, the static keys take
-    /// precedence, unless their id is that in the file, or `superseded_key_id`: the result of this call in a predecessor.
-    /// Returns that id if the file supersedes them.
-    pub fn select_credential_source(&mut self, superseded_key_id: Option<&str>) -> Option<String> {
-        let (file, key_id) = self.get_credentials_file().zip(self.get_static_key_id())?;
-        let file_key_id = file.read_credential().map(|credential| credential.key_id);
-        if superseded_key_id == Some(key_id) || file_key_id.as_ref().is_ok_and(|file_key_id| file_key_id == key_id) {
-            return self.variables.remove("AWS_ACCESS_KEY_ID");
-        }
-        let cause = file_key_id.map_or_else(
-            |error| format!("AWS_ACCESS_KEY_ID is set and the host {error}"),
-            |_| "AWS_ACCESS_KEY_ID names another key".to_owned(),
-        );
-        tracing::warn!("AWS_SHARED_CREDENTIALS_FILE is ignored, because {cause}");
-        self.variables.remove("AWS_SHARED_CREDENTIALS_FILE");
-        None
-    }
-
     pub fn has_credentials_file(&self) -> bool {
         self.get_credentials_file().is_some()
     }
@@ -124,18 +108,20 @@ impl S3Options {
         }
         let builder = match provider {
             Some(provider) => builder.with_credentials(provider),
-            None => self.clone().configure_credentials(builder)?,
+            None => self.configure_credentials(builder)?,
         };
         self.validate_endpoint()?;
         Ok(builder)
     }
 
-    fn configure_credentials(mut self, builder: AmazonS3Builder) -> Result<AmazonS3Builder, S3ConfigError> {
-        self.select_credential_source(None);
+    fn configure_credentials(&self, builder: AmazonS3Builder) -> Result<AmazonS3Builder, S3ConfigError> {
         let Some(file) = self.get_credentials_file() else {
             let has_credentials = self.get_static_key_id().is_some() || self.use_instance_credentials;
             return if has_credentials { Ok(builder) } else { Err(S3ConfigError::MissingCredentials) };
         };
+        if self.get_variable("AWS_ACCESS_KEY_ID").is_some() {
+            return Err(S3ConfigError::AmbiguousCredentials);
+        }
         let credential = file.read_credential()?;
         let provider = file.start_reloading(credential).map_err(|error| S3ConfigError::Invalid(error.to_string()))?;
         Ok(builder.with_credentials(provider))

@@ -192,7 +192,7 @@ async fn each_page_of_a_listing_restarts_its_timeout() {
 }
 
 #[tokio::test]
-async fn follows_the_credentials_file_unless_the_environment_has_another_key() {
+async fn follows_the_credentials_file_and_refuses_a_static_key_beside_it() {
     let rule: Rule = |request| {
         let is_valid =
             has_header(request, "authorization", "=new-key/") && has_header(request, "x-amz-security-token", "a#b;c==");
@@ -206,9 +206,11 @@ async fn follows_the_credentials_file_unless_the_environment_has_another_key() {
     };
     options.variables.insert("AWS_SHARED_CREDENTIALS_FILE".to_owned(), file.path().display().to_string());
     options.variables.insert("AWS_PROFILE".to_owned(), "hosts".to_owned());
-    options.variables.insert("AWS_ACCESS_KEY_ID".to_owned(), "other-key".to_owned());
     write_credentials("old-key");
-    let static_backend = create_backend(&options);
+    for static_key_id in ["old-key", "other-key"] {
+        options.variables.insert("AWS_ACCESS_KEY_ID".to_owned(), static_key_id.to_owned());
+        assert!(S3Backend::new("s3://data", &options).unwrap_err().to_string().contains("are both set"));
+    }
     options.variables.remove("AWS_ACCESS_KEY_ID");
     let backend = create_backend(&options);
     let is_accepted = async |backend: &S3Backend| backend.list("", None, 1).await.is_ok();
@@ -222,7 +224,7 @@ async fn follows_the_credentials_file_unless_the_environment_has_another_key() {
 
     std::fs::write(&file, "").unwrap();
     tokio::time::sleep(Duration::from_millis(1500)).await;
-    assert!(is_accepted(&backend).await && !is_accepted(&static_backend).await);
+    assert!(is_accepted(&backend).await);
     assert!(S3Backend::new("s3://data", &options).unwrap_err().to_string().contains("AWS_SHARED_CREDENTIALS_FILE"));
 }
 
@@ -242,6 +244,7 @@ async fn previous_keys_serve_the_requests_of_all_buckets_that_new_keys_may_not_m
             std::fs::write(&file, format!("[default]\n{keys}")).unwrap();
         };
         options.variables.insert("AWS_SHARED_CREDENTIALS_FILE".to_owned(), file.path().display().to_string());
+        options.variables.remove("AWS_ACCESS_KEY_ID");
         write_credentials("old-key");
         let backend = create_backend(&options);
         backend.put("key", vec!["data".into()], PutCondition::None).await.unwrap();
@@ -254,30 +257,6 @@ async fn previous_keys_serve_the_requests_of_all_buckets_that_new_keys_may_not_m
         for backend in [backend, sibling] {
             backend.put("key", vec!["data".into()], PutCondition::None).await.unwrap();
         }
-    }
-}
-
-/// Adds a credentials file with `key_id`. The environment of `options` keeps the key `static-key`.
-fn add_credentials_file(options: &mut S3Options, key_id: &str) -> tempfile::NamedTempFile {
-    let file = tempfile::NamedTempFile::new().unwrap();
-    let keys = format!("aws_access_key_id={key_id}\naws_secret_access_key={SECRET_ACCESS_KEY}\n");
-    std::fs::write(&file, format!("[default]\n{keys}")).unwrap();
-    options.variables.insert("AWS_SHARED_CREDENTIALS_FILE".to_owned(), file.path().display().to_string());
-    options.variables.insert("AWS_ACCESS_KEY_ID".to_owned(), "static-key".to_owned());
-    file
-}
-
-#[tokio::test]
-async fn successor_follows_the_credentials_file_only_if_it_has_superseded_the_same_static_key() {
-    let rule: Rule = |request| (!has_header(request, "authorization", "=file-key/")).then_some(DENIAL);
-    let mut options = start_proxy(rule).await;
-    let _file = add_credentials_file(&mut options, "file-key");
-    for (superseded_key_id, is_followed) in [(None, false), (Some("other-key"), false), (Some("static-key"), true)] {
-        let mut options = options.clone();
-        let expected_key_id = is_followed.then_some("static-key");
-        assert_eq!(options.select_credential_source(superseded_key_id).as_deref(), expected_key_id);
-        assert_eq!(options.has_credentials_file(), is_followed);
-        assert_eq!(create_backend(&options).list("", None, 1).await.is_ok(), is_followed);
     }
 }
 

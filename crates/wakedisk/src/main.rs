@@ -85,6 +85,9 @@ enum Command {
     Host(wakedisk_host::HostArgs),
     /// Mount the files of `wake --protocol file` for an unprivileged daemon. Standard input is the listening socket
     MountService(wakedisk_host::MountServiceArgs),
+    /// Check a host's settings and credentials, or convert its token file
+    #[command(subcommand)]
+    Config(commands::config::ConfigCommand),
     /// Replace this machine's daemon with this executable, while its guests stay connected
     Upgrade(commands::upgrade::UpgradeArgs),
     /// Show the durability promises and the flush figures on a temporary cluster
@@ -132,6 +135,7 @@ async fn run_command(command: Command) -> anyhow::Result<()> {
             None => wakedisk_host::run(args).await,
         },
         Command::MountService(args) => wakedisk_host::run_mount_service(args).await,
+        Command::Config(command) => commands::config::run(command).await,
         Command::Upgrade(args) => commands::upgrade::run(args).await,
         Command::Demo => dev::run_until_interrupted(demo::run()).await?,
         Command::Dev(args) => dev::run(args).await,

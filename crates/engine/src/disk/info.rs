@@ -5,11 +5,13 @@ use wakedisk_format::{AttachmentId, DiskId, DiskName, Head, Labels, LastHolder, 
 use crate::bucket::{ContentVersion, StoredHead};
 use crate::error::HolderInfo;
 use crate::protocol::head::find_interrupted_attachment;
+use crate::util::precondition::DiskVersion;
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct DiskInfo {
     pub name: DiskName,
     pub id: String,
+    pub version: DiskVersion,
     pub size: u64,
     pub epoch: u64,
     /// The checkpointed generation. The holder may have acknowledged later ones.
@@ -36,6 +38,7 @@ pub struct DiskDetails {
     /// The attachment whose completed writes are exactly the content of a sleeping disk, unless it has been ended since.
     pub slept_attachment_id: Option<AttachmentId>,
     pub parent: Option<ParentInfo>,
+    pub(crate) wake_nonce: u64,
 }
 
 /// The source of a fork, under the names that it had then.
@@ -61,6 +64,7 @@ impl From<&Head> for DiskDetails {
             interrupted_holder,
             slept_attachment_id,
             parent,
+            wake_nonce: head.wake_nonce,
         }
     }
 }
@@ -70,6 +74,7 @@ impl From<&StoredHead> for DiskInfo {
         Self {
             name: key.name.clone(),
             id: head.id.to_string(),
+            version: DiskVersion::new(key, head),
             size: head.size,
             epoch: head.epoch,
             generation: head.generation,

@@ -50,6 +50,7 @@ use crate::packs::PackStore;
 use crate::packs::manifest::Manifest;
 use crate::prefetch::{Prefetcher, ReadTracker};
 use crate::util::memory::{MemoryAccount, MemoryBudget};
+use crate::util::precondition::DiskVersion;
 use crate::util::supervisor::Supervisor;
 
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -177,10 +178,12 @@ impl Disk {
     }
 
     pub(crate) fn get_info(&self) -> DiskInfo {
-        let state = self.state.lock();
+        let (state, details) = (self.state.lock(), self.details.lock().clone());
+        let (incarnation, wake_nonce) = (self.key.incarnation, details.wake_nonce);
         DiskInfo {
             name: self.name().clone(),
             id: self.id.to_string(),
+            version: DiskVersion { id: self.id, incarnation, wake_nonce, generation: state.checkpoint_generation },
             size: self.size(),
             epoch: state.epoch(),
             generation: state.checkpoint_generation,
@@ -189,7 +192,7 @@ impl Disk {
             suspended_by: None,
             content_version: None,
             created_at: self.created_at,
-            details: self.details.lock().clone(),
+            details,
         }
     }
 

@@ -7,6 +7,7 @@ use super::DiskManager;
 use crate::bucket::{SnapshotQuery, StoredHead};
 use crate::error::{EngineError, Result};
 use crate::protocol;
+use crate::util::precondition::check_disk_version;
 
 impl DiskManager {
     /// Makes a tombstone of `stored` if it is an unfinished import. Returns the head's newest known version.
@@ -43,6 +44,7 @@ impl DiskManager {
         let stored = self.heads.read_newest_head(requester, name).await?;
         let import = stored.filter(|stored| stored.head.state == DiskState::Importing);
         let import = import.ok_or_else(|| EngineError::from_missing_disk(name))?;
+        check_disk_version(&import.key, &import.head)?;
         if self.cancel_import(requester, import).await?.head.state == DiskState::Live {
             return Err(EngineError::Conflict(format!("the import of {name} just finished; delete it again")));
         }

@@ -17,6 +17,7 @@ use crate::error::{EngineError, HolderInfo, Result};
 use crate::protocol;
 use crate::protocol::soft_deletion::is_replacement_tombstone;
 use crate::takeover::DamagePolicy;
+use crate::util::precondition::check_disk_version;
 
 fn is_end_of_attachment(old: &Head, new: &Head) -> bool {
     let mut ended = old.clone();
@@ -192,6 +193,7 @@ impl DiskManager {
                         }
                         return Ok(loaded);
                     };
+                    check_disk_version(&loaded.key, &loaded.head)?;
                     if head.state != DiskState::Deleted {
                         self.complete_pin_before_swap(&loaded.head).await?;
                     }

@@ -12,6 +12,7 @@ use crate::bucket::{ContentVersion, StoredDescriptor, StoredHead, check_content_
 use crate::error::{EngineError, Result};
 use crate::protocol::head::find_interrupted_attachment;
 use crate::takeover::{DamagePolicy, Release, SleepOutcome, SleepRequest};
+use crate::util::precondition::{DiskVersion, check_attachment_version};
 use crate::util::request_scope::{check_request_scope, run_until_request_end};
 
 /// How long a forced wake waits for a former holder that can write to the store to re-attach the disk.
@@ -70,7 +71,9 @@ impl ReleaseProgress {
 
     fn check_version(&self, stored: &StoredHead, expected_version: Option<ContentVersion>) -> Result<()> {
         let has_ended = |id| id != stored.head.attachment_id || stored.head.is_resumable;
-        check_content_version(&stored.key.name, expected_version, Some((&stored.head).into())).map_err(|error| {
+        let StoredHead { key, head, .. } = stored;
+        let result = check_attachment_version(&key.name, DiskVersion::new(key, head));
+        result.and(check_content_version(&key.name, expected_version, Some(head.into()))).map_err(|error| {
             match self.contested_attachment.is_some_and(has_ended) {
                 true => EngineError::Fenced(format!("the previous attachment has ended, but now {error}")),
                 false => error,

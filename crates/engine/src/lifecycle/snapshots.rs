@@ -13,6 +13,8 @@ use crate::bucket::{ContentVersion, SnapshotQuery, StoredHead};
 use crate::disk::DiskInfo;
 use crate::error::{EngineError, Result};
 use crate::protocol;
+use crate::util::precondition::check_snapshot_version;
+use crate::util::request_scope::RequestScope;
 
 /// These bound the memory of listing, GC and fsck, which read all snapshots of a disk. Neither refuses an export.
 const MAX_NAMED_SNAPSHOT_COUNT: u64 = 10_000;
@@ -21,6 +23,7 @@ const MAX_SNAPSHOT_COUNT: u64 = 2 * MAX_NAMED_SNAPSHOT_COUNT;
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct SnapshotInfo {
     pub name: SnapshotName,
+    pub id: SnapshotId,
     pub size: u64,
     pub generation: u64,
     /// Unix seconds.
@@ -32,9 +35,9 @@ pub struct SnapshotInfo {
 }
 
 fn describe_snapshot(snapshot: &Snapshot) -> Option<SnapshotInfo> {
-    let Snapshot { size, generation, created_at, expires_at, .. } = *snapshot;
+    let Snapshot { id, size, generation, created_at, expires_at, .. } = *snapshot;
     let content_version = snapshot.content_id.map(ContentVersion);
-    Some(SnapshotInfo { name: snapshot.name.clone()?, size, generation, created_at, expires_at, content_version })
+    Some(SnapshotInfo { name: snapshot.name.clone()?, id, size, generation, created_at, expires_at, content_version })
 }
 
 pub(super) fn refuse_missing_snapshot(disk_name: &DiskName, name: &SnapshotName) -> EngineError {
@@ -143,6 +146,8 @@ impl DiskManager {
     pub async fn delete_snapshot(&self, disk_name: &DiskName, name: &SnapshotName) -> Result<()> {
         let query = SnapshotQuery::from_name(name);
         let (disk, name, resolved_id) = (disk_name.clone(), name.clone(), Arc::new(OnceLock::new()));
+        // The edit of an awake disk runs in its checkpointer's task.
+        let scope = RequestScope::get_current();
         let mark = move |head: &mut Head, are_pages_loaded: bool| {
             // A `Moved` head lacks the snapshot even if the undeleted disk still has it.
             if head.state == DiskState::Moved {
@@ -153,6 +158,7 @@ impl DiskManager {
                 Some(id) => *id,
                 None => get_snapshot(&disk, head, &name).map(|snapshot| *resolved_id.get_or_init(|| snapshot.id))?,
             };
+            check_snapshot_version(&scope, &disk, &name, id)?;
             // Without the pages, the absence of `id` does not show that the snapshot has been deleted.
             if !are_pages_loaded && head.find_snapshot(id).is_none() {
                 return Err(refuse_missing_snapshot(&disk, &name));

@@ -15,6 +15,7 @@ use super::interruption::InterruptionPolicy::DiscardWrites;
 use crate::bucket::{HeadCursor, SnapshotQuery, StoredHead, UndeleteOutcome};
 use crate::error::{EngineError, Result};
 use crate::protocol::{self, soft_deletion};
+use crate::util::precondition::{DiskVersion, check_disk_version};
 use crate::util::request_scope::{check_request_scope, run_until_request_end};
 
 /// The incarnations of a name that are read at once, newest first.
@@ -24,6 +25,7 @@ const INCARNATIONS_PER_BATCH: usize = 16;
 pub struct DeletedDiskInfo {
     pub name: DiskName,
     pub id: DiskId,
+    pub version: DiskVersion,
     pub size: u64,
     pub snapshot_count: u64,
     /// Unix seconds.
@@ -119,6 +121,7 @@ impl DiskManager {
         // Another disk may have taken the key of a lost head.
         while stored.head.state == DiskState::SoftDeleted && stored.head.id == disk_id {
             check_request_scope(&*self.environment)?;
+            check_disk_version(&stored.key, &stored.head)?;
             // Rules `PurgeOnlyWithoutDestination` and `FenceAbsentDestination`.
             if stored.head.destination.is_some() {
                 let tombstone = Head::new_final_tombstone(self.environment.generate_id());
@@ -304,6 +307,7 @@ impl DiskManager {
             let info = DeletedDiskInfo {
                 name: key.name.clone(),
                 id: *id,
+                version: DiskVersion::new(&key, &stored.head),
                 size: *size,
                 snapshot_count,
                 deleted_at: *deleted_at,

@@ -17,6 +17,7 @@ use crate::packs::manifest::Manifest;
 use crate::prefetch::{Admission, WakePrefetch};
 use crate::protocol;
 use crate::protocol::head::Attachment;
+use crate::util::precondition::check_attachment_version;
 use crate::util::request_scope::check_request_scope;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -77,6 +78,7 @@ impl DiskManager {
     ) -> Result<Option<Arc<Disk>>> {
         self.close_purged_disk(name).await?;
         let Some(disk) = self.get_owned_disk(name).await else { return Ok(None) };
+        check_attachment_version(name, disk.get_info().version)?;
         check_content_version(name, expected_version, disk.get_content_version())?;
         Ok(Some(disk))
     }
@@ -166,7 +168,11 @@ impl DiskManager {
                 WakeMode::Force | WakeMode::Resume(_) => self.wait_for_release(name, options, &mut progress).await,
             };
             let stored = match result {
-                Err(error @ (EngineError::HeldElsewhere { .. } | EngineError::Suspended(_))) if may_have_landed => {
+                Err(
+                    error @ (EngineError::HeldElsewhere { .. }
+                    | EngineError::Suspended(_)
+                    | EngineError::PreconditionFailed(_)),
+                ) if may_have_landed => {
                     return Err(EngineError::Fenced(format!(
                         "this host may have held the disk briefly, but now {error}"
                     )));

@@ -10,6 +10,7 @@ use std::time::Duration;
 use tokio_util::sync::CancellationToken;
 use wakedisk_store::Environment;
 
+use super::precondition::Precondition;
 use crate::error::{EngineError, Result};
 
 tokio::task_local! {
@@ -22,6 +23,7 @@ pub struct RequestScope {
     ended: CancellationToken,
     /// A boot time. Unlike a timer, it also holds in a process that has just been resumed.
     deadline: Option<Duration>,
+    pub(super) precondition: Option<Precondition>,
 }
 
 impl RequestScope {
@@ -29,7 +31,12 @@ impl RequestScope {
     pub async fn run_request<T>(deadline: Option<Duration>, request: impl Future<Output = T>) -> T {
         let ended = CancellationToken::new();
         let _guard = ended.clone().drop_guard();
-        CURRENT_SCOPE.scope(Self { ended, deadline }, request).await
+        CURRENT_SCOPE.scope(Self { ended, deadline, precondition: None }, request).await
+    }
+
+    /// Runs `request` in the current scope, and lets it affect only what `precondition` names.
+    pub async fn run_with_precondition<T>(precondition: Option<Precondition>, request: impl Future<Output = T>) -> T {
+        CURRENT_SCOPE.scope(Self { precondition, ..Self::get_current() }, request).await
     }
 
     /// Makes `task` keep the current scope when it is spawned.
@@ -39,7 +46,7 @@ impl RequestScope {
 
     /// Fails if the scope has ended.
     pub(crate) fn check_deadline(&self, environment: &dyn Environment) -> Result<()> {
-        let Self { ended, deadline } = self;
+        let Self { ended, deadline, .. } = self;
         if ended.is_cancelled() || deadline.is_some_and(|deadline| environment.get_boot_time() >= deadline) {
             return Err(EngineError::Expired);
         }

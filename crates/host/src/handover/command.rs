@@ -11,6 +11,7 @@ use tokio::net::UnixStream;
 use wakedisk_export::{receive_message, send_message};
 
 use super::container::{check_upgraded_process, is_outside_container};
+use super::failure_report::take_failure_report;
 use super::messages::{Reply, Request, get_control_path};
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -35,11 +36,15 @@ pub async fn request_upgrade(socket_directory: &Path, binary: PathBuf) -> anyhow
             check_upgraded_process(find_daemon_pid(&path).await.context("cannot find the host's process")?)?;
         }
     }
+    take_failure_report(socket_directory);
     let mut stream = connect_to_daemon(&path).await?;
     send_message(&mut stream, &Request::Upgrade { binary }).await?;
     let reply: Reply<UpgradeReport> =
         receive_message(&mut stream).await.context("the host ended during the upgrade")?;
-    reply.map_err(anyhow::Error::msg)
+    reply.map_err(|message| match take_failure_report(socket_directory) {
+        Some(cause) => anyhow::Error::msg(cause).context("the new process failed to start"),
+        None => anyhow::Error::msg(message),
+    })
 }
 
 async fn connect_to_daemon(path: &Path) -> anyhow::Result<UnixStream> {
@@ -58,7 +63,7 @@ async fn find_daemon_pid(path: &Path) -> anyhow::Result<i32> {
 }
 
 /// Leaves the next message unread. `stream` must have had `SO_PASSCRED` when that was sent.
-pub async fn wait_for_sender_pid(stream: &UnixStream) -> io::Result<i32> {
+async fn wait_for_sender_pid(stream: &UnixStream) -> io::Result<i32> {
     stream.async_io(Interest::READABLE, || peek_sender_pid(stream)).await
 }
 

@@ -43,21 +43,6 @@ pub struct Resources {
     /// The credentials file may no longer have them. Release 0.3.0 sends none.
     #[serde(default)]
     pub accepted_keys: Vec<AccessKey>,
-    /// The `AWS_ACCESS_KEY_ID` that the credentials file has superseded. Release 0.3.0 sends none, so its successor sets it.
-    #[serde(default)]
-    pub superseded_key_id: Option<String>,
-    /// Whether the certificate in use chains to the `--tls-ca` in use. Release 0.3.0 does not say.
-    #[serde(default)]
-    pub is_certificate_trusted: bool,
-    /// The API tokens of the scope `host`. Release 0.3.0 sends none, but loads every valid token file.
-    #[serde(default)]
-    pub host_tokens: Option<Vec<String>>,
-    /// The API tokens of all other scopes.
-    #[serde(default)]
-    pub other_tokens: Vec<String>,
-    /// The element of `other_tokens` that would have the scope `host` if its line had a line ending.
-    #[serde(default)]
-    pub incomplete_host_token: Option<String>,
 }
 
 #[derive(Serialize, Deserialize)]

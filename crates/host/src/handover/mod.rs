@@ -15,16 +15,17 @@
 mod command;
 mod container;
 mod descriptor_limit;
+mod failure_report;
 mod leaked_descriptors;
 mod messages;
 mod orphan;
 mod receiver;
 mod sender;
-mod superseded_key;
 
 pub use self::command::{UpgradeReport, request_upgrade};
 pub use self::container::{leave_successor_group, supervise_successors};
+pub use self::failure_report::write_failure_report;
 pub use self::leaked_descriptors::close_leaked_descriptors;
-pub use self::messages::Resources;
+pub use self::messages::{Resources, get_control_path};
 pub use self::receiver::Predecessor;
 pub use self::sender::{ControlSocket, SharedResources};

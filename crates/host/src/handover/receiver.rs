@@ -7,7 +7,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail};
-use rustix::net::sockopt::set_socket_passcred;
 use tokio::net::UnixStream;
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
@@ -15,13 +14,11 @@ use wakedisk_cache::Cache;
 use wakedisk_engine::{DiskName, ReceivingLog};
 use wakedisk_export::{receive_message, send_message, wait_for_free_descriptors};
 
-use super::command::wait_for_sender_pid;
 use super::container::refuse_main_process;
 use super::descriptor_limit::check_descriptor_limit;
 use super::messages::{
     AdoptionReport, MovedDisk, PROTOCOL_VERSION, Ready, Reply, Request, Resources, Transfer, get_control_path,
 };
-use super::superseded_key::find_superseded_key_id;
 use crate::error::{HostError, HostResult};
 use crate::exports::{ExportSource, Exports};
 use crate::settings::Settings;
@@ -55,18 +52,9 @@ impl Predecessor {
         let request =
             Request::Replace { max_protocol_version: PROTOCOL_VERSION, store_name: settings.describe_store() };
         let mut stream = ManuallyDrop::new(stream);
-        set_socket_passcred(&*stream, true)?;
         send_message(&mut stream, &request).await?;
-        let sender_pid = wait_for_sender_pid(&stream).await.ok();
-        // `receive_message` has no space for credentials.
-        set_socket_passcred(&*stream, false)?;
         let reply: Reply<Resources> = receive_message(&mut stream).await.context("the running host did not answer")?;
-        let mut resources = reply.map_err(anyhow::Error::msg)?;
-        let is_release_0_3_0 = resources.host_tokens.is_none();
-        if is_release_0_3_0 {
-            resources.superseded_key_id = sender_pid.and_then(find_superseded_key_id);
-        }
-        Ok(Some(Self { stream, resources }))
+        Ok(Some(Self { stream, resources: reply.map_err(anyhow::Error::msg)? }))
     }
 
     /// Waits until the predecessor has finished its API requests, and meanwhile may call `start_server`. The returned

@@ -38,8 +38,6 @@ use crate::config_file::REPLACE_FLAG;
 use crate::error::{HostError, HostResult};
 use crate::export::{Export, Phase};
 use crate::exports::Exports;
-use crate::tls::TlsFiles;
-use crate::tokens::AcceptedTokens;
 use crate::unix_sockets::UnixSockets;
 
 /// Bounds the uploads that compete with those for which a paused guest waits.
@@ -60,9 +58,6 @@ pub struct SharedResources {
     pub cache: Arc<Cache>,
     pub cache_storage: Arc<FileStorage>,
     pub backend: Arc<S3Backend>,
-    pub superseded_key_id: Option<String>,
-    pub tokens: Arc<AcceptedTokens>,
-    pub tls_files: Arc<parking_lot::Mutex<TlsFiles>>,
 }
 
 pub struct ControlSocket {
@@ -230,10 +225,7 @@ impl ControlSocket {
     }
 
     async fn share_resources(&self) -> anyhow::Result<Resources> {
-        let SharedResources { sockets, api_listener, api_address, cache, cache_storage, backend, tokens, .. } =
-            &self.resources;
-        let tls_files = self.resources.tls_files.lock().clone();
-        let is_certificate_trusted = tokio::task::spawn_blocking(move || tls_files.is_certificate_trusted()).await?;
+        let SharedResources { sockets, api_listener, api_address, cache, cache_storage, backend } = &self.resources;
         // No descriptor has this nonce, so only the process that is told it restores the cache.
         let log_id = self.exports.engine.get_receiving_log().await.id().into();
         let (version, cache, storage) =
@@ -244,7 +236,6 @@ impl ControlSocket {
             storage.release_directory()
         });
         timeout(CACHE_TIMEOUT, release_cache).await.unwrap_or(Ok(Ok(())))??;
-        let (host_tokens, other_tokens, incomplete_host_token) = tokens.partition_tokens();
         Ok(Resources {
             directory_lock: sockets.run_job(|directory| directory.share_lock()).await?,
             control_listener: Descriptor::new(self.listener.as_fd().try_clone_to_owned()?),
@@ -252,11 +243,6 @@ impl ControlSocket {
             api_address: api_address.clone(),
             cache_version: (version.log_id, version.nonce),
             accepted_keys: backend.get_accepted_keys(),
-            superseded_key_id: self.resources.superseded_key_id.clone(),
-            is_certificate_trusted,
-            host_tokens: Some(host_tokens),
-            other_tokens,
-            incomplete_host_token,
         })
     }
 

@@ -11,6 +11,7 @@ use axum::http::Method;
 use axum::http::header::{AUTHORIZATION, WWW_AUTHENTICATE};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
+use tracing::Instrument;
 use wakedisk_api::{ErrorKind, FORWARDED_HEADER};
 
 use super::extract::NamePath;
@@ -25,24 +26,19 @@ pub async fn check_token(State(tokens): State<Arc<AcceptedTokens>>, mut request:
     }
     let credentials = request.headers().get(AUTHORIZATION).and_then(|value| value.to_str().ok()?.split_once(' '));
     let token = credentials.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer")).map(|(_, token)| token.trim());
-    let resolve_principal = |token| match tokens.find_principal(token)? {
-        Principal::Incomplete { is_host: true } if is_peer_probe(&request) => Some(Principal::Host),
-        principal => Some(principal),
-    };
-    let message = match token.map(resolve_principal) {
-        Some(Some(principal @ Principal::Incomplete { .. })) => {
-            return principal.refuse_request("any request").into_response();
-        }
-        Some(Some(principal)) if principal != Principal::Host && request.headers().contains_key(FORWARDED_HEADER) => {
+    let message = match token.map(|token| tokens.find_principal(token)) {
+        Some(Some((_, principal)))
+            if principal != Principal::Host && request.headers().contains_key(FORWARDED_HEADER) =>
+        {
             return principal.refuse_request("requests between hosts").into_response();
         }
-        Some(Some(principal)) => {
+        Some(Some((name, principal))) => {
             let connection = request.extensions().get::<Connection>();
             if let Some(Err(error)) = connection.map(|connection| connection.assign_principal(&principal)) {
                 return error.into_response();
             }
             request.extensions_mut().insert(principal);
-            return next.run(request).await;
+            return next.run(request).instrument(tracing::info_span!("request", token = name)).await;
         }
         Some(None) => "the API token is wrong: WAKEDISK_TOKEN must equal one of the host's tokens",
         None => "the request has no `Authorization: Bearer TOKEN` header",
@@ -50,11 +46,13 @@ pub async fn check_token(State(tokens): State<Arc<AcceptedTokens>>, mut request:
     ([(WWW_AUTHENTICATE, "Bearer")], HostError::new(ErrorKind::Unauthorized, message)).into_response()
 }
 
-/// A probe changes nothing, and names no disk.
-fn is_peer_probe(request: &Request) -> bool {
-    let path = request.uri().path();
-    let is_probe_path = matches!(path, "/v1/host" | "/v1/host/store") || path.starts_with("/v1/host/attachments/");
-    is_probe_path && request.method() == Method::GET && request.headers().contains_key(FORWARDED_HEADER)
+/// The handlers pass the name of a snapshot to [`Principal::check_snapshot_name`].
+fn is_backup_route(method: &Method, path: &str) -> bool {
+    match path {
+        "/v1/host" | "/v1/openapi.json" | "/v1/disks" | "/v1/disks/{name}" => method.is_safe(),
+        "/v1/disks/{name}/snapshots" | "/v1/disks/{name}/snapshots/{snapshot}" => true,
+        _ => path.starts_with("/v1/exports"),
+    }
 }
 
 pub async fn check_scope(
@@ -68,9 +66,9 @@ pub async fn check_scope(
     let Some(Extension(principal)) = principal else { return Ok(next.run(request).await) };
     let is_allowed = match &principal {
         Principal::Host => true,
-        Principal::Incomplete { .. } => false,
         Principal::Admin => path != "/v1/host/repack",
         Principal::ReadOnly => method.is_safe() && !path.starts_with("/v1/exports"),
+        Principal::Backup => is_backup_route(method, path),
         Principal::Metrics => path == "/metrics",
         Principal::Disks { source_prefixes, .. } if path.starts_with("/v1/disks/{name}") => {
             let NamePath(name) = name?;

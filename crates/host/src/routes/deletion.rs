@@ -17,6 +17,7 @@ use super::disks::describe_creation;
 use super::extract::{JsonBody, NamePath, QueryParameters, parse_new_name};
 use crate::daemon::Daemon;
 use crate::error::{HostError, HostResult};
+use crate::restrictions::Restrictions;
 use crate::tokens::Principal;
 
 pub fn build_routes() -> Routes {
@@ -73,6 +74,11 @@ async fn purge_disk(
 ) -> HostResult<StatusCode> {
     match (id.map(parse_disk_id).transpose()?, damaged) {
         (id, false) => daemon.run_with_timeout(daemon.engine.purge_disk(&name, id)).await?,
+        (None, true) if Restrictions::get_current().version().is_some() => {
+            return Err(HostError::invalid_argument(
+                "a damaged head has no version: send a deadline with damaged=true",
+            ));
+        }
         (None, true) => daemon.run_with_timeout(daemon.engine.purge_damaged_heads(&name)).await.map_err(|error| {
             let message = format!(
                 "cannot purge disk {name}: a fork or an unfinished undelete depends on a damaged head, or a head has \
@@ -88,8 +94,7 @@ async fn purge_disk(
 
 /// Delete or purge a disk
 ///
-/// Prefer `POST /v1/disks/{name}/delete` and `/purge`: a host of release 0.1.0 answers this request by purging the live
-/// disk, whatever its parameters are.
+/// The same as `POST /v1/disks/{name}/delete` and `/purge`.
 #[utoipa::path(delete, path = "/v1/disks/{name}", tag = "disks", params(("name" = String, Path), DeleteQuery),
     responses((status = NO_CONTENT), (status = "default", body = ApiError)))]
 async fn delete_or_purge_disk(
@@ -140,9 +145,10 @@ async fn list_deleted_disks(
 ) -> HostResult<Json<DeletedDiskPage>> {
     let after = query.after.filter(|after| !after.is_empty()).map(parse_cursor).transpose()?;
     let page = daemon.run_query(daemon.engine.find_deleted_disks(principal.get_name_prefix(), after.as_ref())).await?;
-    let describe_disk = |DeletedDiskInfo { name, id, size, snapshot_count, deleted_at }| DeletedDisk {
+    let describe_disk = |DeletedDiskInfo { name, id, version, size, snapshot_count, deleted_at }| DeletedDisk {
         name: name.to_string(),
         id: id.to_string(),
+        version: version.to_string(),
         size,
         snapshot_count,
         deleted_at,

@@ -17,7 +17,8 @@ use super::Routes;
 use super::extract::{JsonBody, NamePath, Origin, PathSegments, QueryParameters, parse_new_name};
 use crate::daemon::Daemon;
 use crate::error::{HostError, HostResult};
-use crate::export::Phase;
+use crate::export::{Phase, merge_limits};
+use crate::restrictions::cap_limits;
 
 /// How long a status waits for the confirmation that this host still holds the disk.
 const OWNERSHIP_TIMEOUT: Duration = Duration::from_secs(1);
@@ -63,6 +64,7 @@ pub fn describe_disk(info: DiskInfo) -> Disk {
     Disk {
         name: info.name.to_string(),
         id: info.id,
+        version: info.version.to_string(),
         size: info.size,
         state,
         host,
@@ -187,7 +189,7 @@ async fn wake_disk(
     let attachment = match request.on.as_deref() {
         Some(AUTO_HOST) => daemon.wake_on_any_host(&name, &request).await,
         Some(host_name) if host_name != daemon.name => daemon.wake_on_named_host(host_name, &name, &request).await,
-        _ => daemon.run_with_timeout(daemon.exports.wake_disk(&name, &request)).await,
+        _ => daemon.wake_on_this_host(&name, &request).await,
     };
     attachment.map(Json)
 }
@@ -241,7 +243,8 @@ async fn set_limits(
     origin: Origin,
     JsonBody(limits): JsonBody<Limits>,
 ) -> HostResult<Json<Limits>> {
-    let result = apply_limits(&daemon, &name, limits).await;
+    let ceiling = daemon.get_limit_ceiling();
+    let result = apply_limits(&daemon, &name, merge_limits(cap_limits(limits, ceiling), ceiling)).await;
     origin
         .forward_to_holder(&daemon, result, async |client| client.set_limits(name.as_str(), limits).await)
         .await

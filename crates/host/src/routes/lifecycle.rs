@@ -38,11 +38,12 @@ fn parse_snapshot_path(PathSegments((disk, snapshot)): SnapshotPath) -> HostResu
 }
 
 fn describe_snapshot(disk: &DiskName, info: SnapshotInfo) -> Snapshot {
-    let SnapshotInfo { name, size, generation, created_at, expires_at, content_version } = info;
+    let SnapshotInfo { name, id, size, generation, created_at, expires_at, content_version } = info;
     let content_version = content_version.map(|version| version.to_string());
     Snapshot {
         disk: disk.to_string(),
         name: name.to_string(),
+        version: id.to_string(),
         size,
         generation,
         created_at,
@@ -85,10 +86,11 @@ async fn create_snapshot(
     State(daemon): State<Arc<Daemon>>,
     path: SnapshotPath,
     origin: Origin,
+    principal: Extension<Principal>,
 ) -> HostResult<Json<Snapshot>> {
     let (disk, snapshot) = parse_snapshot_path(path)?;
     let request = SnapshotRequest { name: snapshot.to_string(), expires_in_seconds: None };
-    create_expiring_snapshot(State(daemon), NamePath(disk), origin, JsonBody(request)).await
+    create_expiring_snapshot(State(daemon), NamePath(disk), origin, principal, JsonBody(request)).await
 }
 
 /// Snapshot an awake or sleeping disk, with an optional expiry
@@ -100,9 +102,11 @@ async fn create_expiring_snapshot(
     State(daemon): State<Arc<Daemon>>,
     NamePath(disk): NamePath,
     origin: Origin,
+    Extension(principal): Extension<Principal>,
     JsonBody(request): JsonBody<SnapshotRequest>,
 ) -> HostResult<Json<Snapshot>> {
     let name = parse_name(&request.name)?;
+    principal.check_snapshot_name(&name)?;
     daemon.run_with_timeout(daemon.exports.flush_page_cache(&disk)).await?;
     let lifetime = request.expires_in_seconds.map(|seconds| Duration::from_secs(seconds.get().into()));
     let result = daemon.run_with_timeout(daemon.engine.create_expiring_snapshot(&disk, &name, lifetime)).await;
@@ -121,8 +125,10 @@ async fn delete_snapshot(
     State(daemon): State<Arc<Daemon>>,
     path: SnapshotPath,
     origin: Origin,
+    Extension(principal): Extension<Principal>,
 ) -> HostResult<StatusCode> {
     let (disk, snapshot) = parse_snapshot_path(path)?;
+    principal.check_snapshot_name(&snapshot)?;
     delete_snapshot_on_holder(&daemon, origin, &disk, &snapshot).await.map(|()| StatusCode::NO_CONTENT)
 }
 

@@ -18,6 +18,7 @@ mod listing;
 mod lost_log;
 mod maintenance;
 mod openapi;
+mod preconditions;
 mod redaction;
 mod repack;
 mod request_gate;
@@ -56,6 +57,7 @@ static ROUTER: LazyLock<Router<Arc<Daemon>>> = LazyLock::new(|| {
         .split_for_parts();
     let document = Arc::new(openapi::Document::new(document));
     router
+        .route_layer(middleware::from_fn(preconditions::require_precondition))
         .route_layer(middleware::from_fn_with_state(document.clone(), input::refuse_undeclared_input))
         .route_layer(middleware::from_fn(authorization::check_scope))
         .layer(Extension(document))

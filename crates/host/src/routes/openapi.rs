@@ -7,9 +7,10 @@ use axum::{Extension, Json};
 use serde_json::{Value, json};
 use utoipa::OpenApi;
 use utoipa_axum::routes;
-use wakedisk_api::{ApiError, CLOCK_HEADER, DEADLINE_HEADER};
+use wakedisk_api::{ApiError, CLOCK_HEADER, DEADLINE_HEADER, VERSION_HEADER};
 
 use super::Routes;
+use super::preconditions::{Destruction, PreconditionKind, get_route_policy};
 
 #[derive(OpenApi)]
 #[openapi(
@@ -41,15 +42,10 @@ impl Document {
         });
         document["paths"]["/v1/host"]["get"]["responses"]["200"]["headers"][CLOCK_HEADER] =
             json!({"description": "The host's time, as `CLOCK_ID:MILLISECONDS`.", "schema": time_schema});
-        for operation in iterate_fields(&mut document["paths"]).flat_map(iterate_fields) {
-            let mut parameters = operation["parameters"].as_array().cloned().unwrap_or_default();
-            parameters.push(json!({"$ref": "#/components/parameters/Deadline"}));
-            operation["parameters"] = parameters.into();
-            // OpenAPI 3.1 requires a description of each response.
-            for (status, response) in operation["responses"].as_object_mut().into_iter().flatten() {
-                if response.get("description").is_none() {
-                    response["description"] = if status.starts_with('2') { "Success" } else { "Failure" }.into();
-                }
+        for (path, operations) in document["paths"].as_object_mut().into_iter().flatten() {
+            for (method, operation) in operations.as_object_mut().into_iter().flatten() {
+                let method = method.to_uppercase().parse().expect("a path has only operations");
+                complete_operation(operation, get_route_policy(&method, path));
             }
         }
         Self(document)
@@ -62,8 +58,28 @@ impl Document {
     }
 }
 
-fn iterate_fields(object: &mut Value) -> impl Iterator<Item = &mut Value> {
-    object.as_object_mut().into_iter().flat_map(|fields| fields.values_mut())
+fn complete_operation(operation: &mut Value, (destruction, kind): (Destruction, PreconditionKind)) {
+    let mut parameters = operation["parameters"].as_array().cloned().unwrap_or_default();
+    parameters.push(json!({"$ref": "#/components/parameters/Deadline"}));
+    if matches!(kind, PreconditionKind::DiskVersion | PreconditionKind::SnapshotVersion) {
+        let object = if kind == PreconditionKind::DiskVersion { "disk" } else { "snapshot" };
+        let description = format!("Fails with `precondition_failed` unless the {object} has this `version`.");
+        parameters.push(
+            json!({"name": VERSION_HEADER, "in": "header", "description": description, "schema": {"type": "string"}}),
+        );
+    }
+    operation["parameters"] = parameters.into();
+    if destruction != Destruction::Never {
+        operation["responses"]["428"] = operation["responses"]["default"].clone();
+        operation["responses"]["428"]["description"] =
+            "It can destroy data, and has no precondition or deadline".into();
+    }
+    // OpenAPI 3.1 requires a description of each response.
+    for (status, response) in operation["responses"].as_object_mut().into_iter().flatten() {
+        if response.get("description").is_none() {
+            response["description"] = if status.starts_with('2') { "Success" } else { "Failure" }.into();
+        }
+    }
 }
 
 /// Get this document

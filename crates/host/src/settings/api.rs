@@ -10,16 +10,16 @@ use super::parsers::parse_duration;
 #[derive(Debug, Clone, clap::Args)]
 #[command(next_help_heading = "API")]
 pub struct ApiSettings {
-    /// File of accepted API tokens, one `TOKEN [SCOPE]` per line [default: WAKEDISK_TOKEN, with every permission]
+    /// JSON array of the accepted API tokens, each with a name, token and scope [default: WAKEDISK_TOKEN, with every permission]
     #[arg(long, env = "WAKEDISK_TOKEN_FILE", value_name = "FILE")]
     pub token_file: Option<PathBuf>,
-    /// PEM certificate chain. With --tls-key, the API is served over https
+    /// PEM certificate chain. With --tls-key and --tls-ca, the API is served over https
     #[arg(long, env = "WAKEDISK_TLS_CERT", value_name = "FILE", requires = "tls_key")]
     pub tls_cert: Option<PathBuf>,
     /// PEM private key of --tls-cert
     #[arg(long, env = "WAKEDISK_TLS_KEY", value_name = "FILE", requires = "tls_cert")]
     pub tls_key: Option<PathBuf>,
-    /// PEM certificates to trust in other hosts, instead of the system's
+    /// PEM authorities of all hosts' certificates, this one's included. No others are trusted
     #[arg(long, env = "WAKEDISK_TLS_CA", value_name = "FILE")]
     pub tls_ca: Option<PathBuf>,
     // Saves the certificates. Off, because whoever reads a token on the network can delete every disk. Turn it on where

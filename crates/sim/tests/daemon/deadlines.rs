@@ -16,7 +16,7 @@ use wakedisk_api::{
     Client, ClientOptions, DEADLINE_HEADER, ErrorKind, HostState, HostTime, Limits, Transport, TransportError,
     WakeRequest,
 };
-use wakedisk_host::{AcceptedTokens, build_router, parse_token_file};
+use wakedisk_host::{AcceptedTokens, TokenTable, build_router};
 use wakedisk_test_support::Fault;
 
 use crate::fixture::{Cluster, Host};
@@ -26,7 +26,7 @@ const DISK_SIZE: u64 = 1 << 20;
 type TransportResult = Result<reqwest::Response, TransportError>;
 
 fn create_router(host: &Host) -> Router {
-    build_router(host.daemon.clone(), AcceptedTokens::from_table(parse_token_file("token").unwrap()))
+    build_router(host.daemon.clone(), AcceptedTokens::new(TokenTable::from_scopes(&[("token", "host")]).unwrap()))
 }
 
 /// Sends each request to the next of `routers`.

@@ -19,11 +19,11 @@ use wakedisk_cache::{Cache, MemoryStorage};
 use wakedisk_engine::{AttachmentId, Disk, EngineConfig};
 use wakedisk_host::{
     AcceptedTokens, Daemon, DaemonConfig, DaemonDependencies, DetachedSocket, GuestSocket, SocketOptions, Sockets,
-    build_router, parse_token_file,
+    TokenTable, build_router,
 };
 use wakedisk_test_support::{Connection, MemoryStore, Process, ZoneConnections, Zones};
 
-const TOKEN_FILE: &str = "token host\nowner prefix=disk\ntenant prefix=other";
+const TOKEN_SCOPES: &[(&str, &str)] = &[("token", "host"), ("owner", "prefix=disk"), ("tenant", "prefix=other")];
 
 #[derive(Default)]
 pub struct MockSocket {
@@ -218,7 +218,7 @@ impl Cluster {
             log_store_connector: Some(zone_connections.create_connector()),
         };
         let daemon = Daemon::start(config, "token", dependencies).await.unwrap();
-        let router = build_router(daemon.clone(), AcceptedTokens::from_table(parse_token_file(TOKEN_FILE).unwrap()));
+        let router = build_router(daemon.clone(), AcceptedTokens::new(TokenTable::from_scopes(TOKEN_SCOPES).unwrap()));
         self.network.0.lock().insert(name.clone(), (process.clone(), router));
         Host { daemon, client: self.create_client(&name, "token"), process, socket, connection, zone_connections }
     }

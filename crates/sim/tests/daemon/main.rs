@@ -9,6 +9,7 @@ mod former_holders;
 mod host_states;
 mod lost_responses;
 mod names;
+mod preconditions;
 mod regressions;
 mod simulation;
 mod sleeps;

@@ -7,7 +7,7 @@ use axum::http::Request;
 use futures::future::join_all;
 use tower::ServiceExt;
 use wakedisk_api::{ByteRange, ErrorKind, ExportRequest, encode_extents};
-use wakedisk_host::{AcceptedTokens, build_router, parse_token_file};
+use wakedisk_host::{AcceptedTokens, TokenTable, build_router};
 use wakedisk_test_support::{Fault, Method};
 
 use crate::fixture::Cluster;
@@ -33,7 +33,7 @@ async fn unread_export_responses_are_bounded_and_block_no_other_principal() {
     host.client.write_import(&import_id, encode_extents(&[(0, Bytes::from(vec![1; 4096]))])).await.unwrap();
     host.client.finish_import(&import_id).await.unwrap();
     let id = host.client.begin_export(&ExportRequest { name: "disk".into(), snapshot: None }).await.unwrap().id;
-    let tokens = AcceptedTokens::from_table(parse_token_file("token host\nowner prefix=disk").unwrap());
+    let tokens = AcceptedTokens::new(TokenTable::from_scopes(&[("token", "host"), ("owner", "prefix=disk")]).unwrap());
     let router = build_router(host.daemon.clone(), tokens);
     let responses = join_all((0..40).map(|_| {
         let request = Request::get(format!("/v1/exports/{id}/data?offset=0&length=4096"));

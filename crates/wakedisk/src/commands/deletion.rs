@@ -83,7 +83,7 @@ impl Action for ListDeletedArgs {
     }
 
     fn format_output(&self, page: &DeletedDiskPage) -> String {
-        let rows = page.disks.iter().map(|DeletedDisk { name, id, size, snapshot_count, deleted_at }| {
+        let rows = page.disks.iter().map(|DeletedDisk { name, id, size, snapshot_count, deleted_at, .. }| {
             [name.clone(), id.clone(), format_size(*size), snapshot_count.to_string(), format_timestamp(*deleted_at)]
         });
         format_table(["NAME", "ID", "SIZE", "SNAPSHOTS", "DELETED"], rows) + &format_damaged_names(&page.damaged_names)

@@ -1,5 +1,6 @@
 //! Commands that call the HTTP API. A new one implements [`Action`] and is registered in `main.rs`.
 
+pub mod config;
 pub mod deletion;
 pub mod disks;
 pub mod finalize;

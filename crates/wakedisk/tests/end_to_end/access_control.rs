@@ -3,8 +3,9 @@
 use std::fs;
 use std::process::Command;
 
+use serde_json::json;
 use wakedisk_api::{
-    ApiError, ByteRange, Client, ErrorKind, ExportRequest, ForkRequest, HostState, ListQuery, TOKEN_VARIABLE,
+    ApiError, ByteRange, Client, ErrorKind, ExportRequest, ForkRequest, HostState, Limits, ListQuery, TOKEN_VARIABLE,
     UndeleteRequest, WakeRequest,
 };
 
@@ -12,14 +13,32 @@ use crate::configuration::{build_host_command, start_host};
 use crate::fixture::*;
 use crate::http_api::send_request;
 
-/// Starts two hosts that accept the tokens `admin-token`, `reader`, `scraper` and `tenant` besides their own.
+/// Returns a token file with `pairs` of a token and its scope. The name of each is `name-TOKEN`.
+pub fn format_token_file(pairs: &[(&str, &str)]) -> String {
+    let build_entry =
+        |(token, scope): &(&str, &str)| json!({"name": format!("name-{token}"), "token": token, "scope": scope});
+    serde_json::to_string_pretty(&Vec::from_iter(pairs.iter().map(build_entry))).unwrap()
+}
+
+/// Starts two hosts that accept the tokens `admin-token`, `reader`, `scraper`, `copier` and `tenant` besides their own.
 pub async fn start_with_scoped_tokens() -> Fixture {
+    start_hosts_with_scoped_tokens([&[]; 2]).await
+}
+
+async fn start_hosts_with_scoped_tokens(host_args: [&[&str]; 2]) -> Fixture {
     let fixture = Fixture::start(StoreKind::DevStore, 0).await;
     let path = fixture.cluster.directory().join("tokens");
-    let scoped_tokens = "admin-token admin\nreader read-only\nscraper metrics\ntenant prefix=agent- fork-from=base";
-    fs::write(&path, format!("{scoped_tokens}\n{} host\n", fixture.cluster.token())).unwrap();
-    for _ in 0..2 {
-        fixture.cluster.add_host(&["--token-file", path.to_str().unwrap()]).await.unwrap();
+    let pairs = [
+        ("admin-token", "admin"),
+        ("reader", "read-only"),
+        ("scraper", "metrics"),
+        ("copier", "backup"),
+        ("tenant", "prefix=agent- fork-from=base"),
+        (fixture.cluster.token(), "host"),
+    ];
+    fs::write(&path, format_token_file(&pairs)).unwrap();
+    for args in host_args {
+        fixture.cluster.add_host(&[&["--token-file", path.to_str().unwrap()], args].concat()).await.unwrap();
     }
     fixture
 }
@@ -56,6 +75,14 @@ async fn each_scope_reaches_only_its_routes() {
     let is_read_only = |route: &str| route.starts_with("GET ") && route != "GET /v1/exports/{id}/data";
     assert_eq!(list_allowed_routes("reader").await, select_routes(is_read_only));
     assert_eq!(list_allowed_routes("scraper").await, ["GET /metrics"]);
+    let is_for_backup = |route: &str| {
+        let queries = ["disks", "disks/{name}", "host", "openapi.json"];
+        route.contains("/v1/exports")
+            || route.ends_with("/snapshots")
+            || route.ends_with("/snapshots/{snapshot}")
+            || route.strip_prefix("GET /v1/").is_some_and(|path| queries.contains(&path))
+    };
+    assert_eq!(list_allowed_routes("copier").await, select_routes(is_for_backup));
     let is_without_disk_name = |route: &str| {
         let queries = ["deleted-disks", "disks", "host", "hosts", "openapi.json"];
         route.contains("/v1/imports")
@@ -90,6 +117,9 @@ async fn prefix_token_affects_and_sees_only_its_disks() {
     tenant.create_snapshot("agent-1", "v1").await.unwrap();
     tenant.end_export(&tenant.begin_export(&build_export("agent-1")).await.unwrap().id).await.unwrap();
     tenant.delete_disk("agent-2").await.unwrap();
+    let is_attributed = |line: &str| line.contains("name-tenant") && line.contains("disk was deleted");
+    wait_until("the log line", async || fixture.get_host(0).get_process().read_log_tail().lines().any(is_attributed))
+        .await;
 
     let fork = ForkRequest { name: "outside".into(), labels: Default::default() };
     assert_forbidden(tenant.fork_disk("agent-1", None, &fork).await);
@@ -122,6 +152,51 @@ async fn prefix_token_affects_and_sees_only_its_disks() {
     let mut disks = admin.list_all_disks().await.unwrap();
     disks.retain(|disk| disk.name != "agent-1");
     assert_eq!(disks, expected_disks);
+}
+
+#[tokio::test]
+async fn backup_token_changes_only_the_snapshots_of_backups() {
+    let fixture = start_with_scoped_tokens().await;
+    let admin = fixture.get_host(0).client().clone();
+    let copier = Client::new(admin.api_url(), "copier").unwrap();
+    let _guest = fixture.create_guest("disk", 1).await;
+    for name in ["daily", "backup-monday"] {
+        assert_forbidden(copier.create_snapshot("disk", name).await);
+        let request = wakedisk_api::SnapshotRequest { name: name.to_owned(), expires_in_seconds: 60.try_into().ok() };
+        assert_forbidden(copier.create_expiring_snapshot("disk", &request).await);
+        admin.create_snapshot("disk", name).await.unwrap();
+        assert_forbidden(copier.delete_snapshot("disk", name).await);
+    }
+    let name = "backup-0123abcd-0123456789abcdef";
+    copier.create_snapshot("disk", name).await.unwrap();
+    assert_forbidden(copier.restore_snapshot("disk", name).await);
+    copier.delete_snapshot("disk", name).await.unwrap();
+    assert_eq!(copier.list_snapshots("disk").await.unwrap().snapshots.len(), 2);
+}
+
+#[tokio::test]
+async fn prefix_token_cannot_exceed_the_default_limits_of_the_holder() {
+    let fixture = start_hosts_with_scoped_tokens([&[], &["--disk-iops=100", "--disk-bandwidth=1000000"]]).await;
+    let build_limits =
+        |iops: u64, bandwidth: u64| Limits { iops: iops.try_into().ok(), bandwidth: bandwidth.try_into().ok() };
+    for receiver_index in [0, 1] {
+        let (admin, name) = (fixture.get_host(receiver_index).client().clone(), format!("agent-{receiver_index}"));
+        let tenant = Client::new(admin.api_url(), "tenant").unwrap();
+        let get_limits = async || admin.get_disk_status(&name).await.unwrap().export.unwrap().limits;
+        tenant.create_disk(&name, DISK_SIZE).await.unwrap();
+        // The second wake is a repetition.
+        for _ in 0..2 {
+            let request =
+                WakeRequest { on: Some("host-1".into()), limits: build_limits(101, 5000), ..Default::default() };
+            tenant.wake_disk(&name, &request).await.unwrap();
+            assert_eq!(get_limits().await, build_limits(100, 5000));
+        }
+        for (limits, expected) in [((0, 0), (100, 1_000_000)), ((7, 2_000_000), (7, 1_000_000))] {
+            let (limits, expected) = (build_limits(limits.0, limits.1), build_limits(expected.0, expected.1));
+            assert_eq!((tenant.set_limits(&name, limits).await.unwrap(), get_limits().await), (expected, expected));
+            assert_eq!((admin.set_limits(&name, limits).await.unwrap(), get_limits().await), (limits, limits));
+        }
+    }
 }
 
 #[tokio::test]

@@ -39,7 +39,7 @@ async fn flags_override_the_environment_which_overrides_the_file() {
     let fixture = Fixture::start(StoreKind::DevStore, 0).await;
     let directory = fixture.cluster.directory();
     let (config_path, token_path) = (directory.join("host.toml"), directory.join("token"));
-    fs::write(&token_path, "token-from-file\r\n").unwrap();
+    fs::write(&token_path, crate::access_control::format_token_file(&[("token-from-file", "host")])).unwrap();
     let settings = format!("name = 'file'\ndisk-iops = 1\ndisk-bandwidth = '3M'\ntoken-file = {token_path:?}\n");
     fs::write(&config_path, fs::read_to_string(EXAMPLE_CONFIG).unwrap() + &settings).unwrap();
     let mut command = build_host_command(&fixture, "environment");

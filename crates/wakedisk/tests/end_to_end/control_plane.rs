@@ -204,7 +204,7 @@ async fn example_starts_the_guests_of_an_interrupted_wake_and_of_a_rebooted_host
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn example_starts_an_agent_behind_a_round_robin_load_balancer() {
+async fn example_starts_and_removes_an_agent_behind_a_round_robin_load_balancer() {
     let fixture = start_with_scoped_tokens().await;
     run_json(&fixture, 0, "create base --size 1G");
     run_json(&fixture, 0, "snapshot create base@v1");
@@ -222,4 +222,11 @@ async fn example_starts_an_agent_behind_a_round_robin_load_balancer() {
     command.args([EXAMPLE, "--api", &url, "start", "agent-1", "--base=base@v1"]).env(TOKEN_VARIABLE, "tenant");
     read_stdout(&mut command);
     assert_eq!(list_names(&fixture, "--state awake"), ["agent-1"]);
+    for _ in 0..2 {
+        read_stdout(
+            Command::new("python3").args([EXAMPLE, "--api", &url, "remove", "agent-1"]).env(TOKEN_VARIABLE, "tenant"),
+        );
+        assert_eq!(list_names(&fixture, "--state asleep"), ["base"]);
+    }
+    assert_eq!(run_json(&fixture, 0, "list-deleted").to_string().matches("agent-1").count(), 1);
 }

@@ -3,12 +3,14 @@
 use futures::future::join_all;
 use reqwest::Method;
 use serde_json::Value;
-use wakedisk_api::{ApiError, DiskState, ErrorKind, ListQuery, Protocol, WakeRequest};
+use wakedisk_api::{
+    ApiError, CLOCK_HEADER, DEADLINE_HEADER, DiskState, ErrorKind, HostTime, ListQuery, Protocol, WakeRequest,
+};
 use wakedisk_dev_store::{Fault, FaultKind};
 
-use crate::fixture::{DISK_SIZE, Fixture, StoreKind, read_stdout, run_command, wait_until};
+use crate::fixture::{DISK_SIZE, Fixture, StoreKind, TIMEOUT, read_stdout, run_command, wait_until};
 
-/// Returns the status and body of a request to the first host.
+/// Returns the status and body of a request to the first host, with a deadline that does not pass.
 pub async fn send_request(
     fixture: &Fixture,
     token: Option<&str>,
@@ -17,8 +19,12 @@ pub async fn send_request(
     body: &str,
 ) -> (u16, String) {
     let client = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
-    let url = format!("{}{path}", fixture.get_host(0).client().api_url());
-    let mut request = client.request(method.parse::<Method>().unwrap(), url).body(body.to_owned());
+    let api_url = fixture.get_host(0).client().api_url().to_owned();
+    let response = client.get(format!("{api_url}/v1/host")).bearer_auth(fixture.cluster.token()).send().await.unwrap();
+    let now: HostTime = response.headers()[CLOCK_HEADER].to_str().unwrap().parse().unwrap();
+    let deadline = HostTime { time: now.time + TIMEOUT, ..now };
+    let request = client.request(method.parse::<Method>().unwrap(), format!("{api_url}{path}"));
+    let mut request = request.header(DEADLINE_HEADER, deadline.to_string()).body(body.to_owned());
     if let Some(token) = token {
         request = request.bearer_auth(token);
     }

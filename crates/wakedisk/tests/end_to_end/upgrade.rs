@@ -80,7 +80,6 @@ define_tests!(
     refused_drain_of_the_previous_release_discards_nothing,
     previous_release_recovers_a_host_of_this_one,
     upgrade_in_place_under_load_keeps_every_guest,
-    successor_uses_the_credentials_file_only_if_the_previous_release_does,
     successor_closes_the_guest_memory_that_the_previous_release_leaks
 );
 
@@ -479,10 +478,6 @@ async fn upgrade_in_place_under_load_keeps_every_guest(cluster: MixedCluster) {
     fixture.destroy_host(&guests);
     cluster.verify_after_recovery(&guests, 1).await;
     cluster.assert_bucket_is_intact(1).await;
-}
-
-async fn successor_uses_the_credentials_file_only_if_the_previous_release_does(cluster: MixedCluster) {
-    crate::credential_reload::check_credential_source_after_upgrade(&cluster.fixture, &cluster.previous_binary).await;
 }
 
 async fn successor_closes_the_guest_memory_that_the_previous_release_leaks(cluster: MixedCluster) {

@@ -1,0 +1,40 @@
+//! The checks that precede a start and an upgrade, and that `wakedisk config check` runs alone. They change nothing, and
+//! send no request to the store.
+
+use tokio::net::UnixStream;
+use wakedisk_store::S3Backend;
+
+use crate::config_file::HostArgs;
+use crate::credentials::Credentials;
+use crate::handover::get_control_path;
+use crate::settings::Settings;
+use crate::tokens::TokenTable;
+
+/// Returns the credentials, and why the certificate is outside its validity period.
+async fn check_settings(settings: &Settings) -> anyhow::Result<(Credentials, Option<anyhow::Error>)> {
+    let address = settings.resolve_listen_address().await?;
+    let result = Credentials::load(&settings.api, &settings.get_advertised_url(address)?).await?;
+    settings.check_token_protection(address)?;
+    S3Backend::new(&settings.store, &settings.get_store_options())?;
+    settings.log_stores.get_addresses()?;
+    Ok(result)
+}
+
+/// A certificate outside its validity period fails only a replacement of a running host: a host that refused to start
+/// would leave its suspended guests waiting, whereas a refused upgrade delays no guest.
+pub async fn load_credentials(settings: &Settings, is_replacement: bool) -> anyhow::Result<Credentials> {
+    let (credentials, validity_error) = check_settings(settings).await?;
+    if let Some(error) = validity_error {
+        if is_replacement && UnixStream::connect(get_control_path(&settings.socket_dir)).await.is_ok() {
+            return Err(error);
+        }
+        tracing::warn!("{error:#}");
+    }
+    Ok(credentials)
+}
+
+/// Fails if an upgrade with `args` and this process's environment would be refused. Returns the accepted tokens.
+pub async fn check_config(args: &HostArgs) -> anyhow::Result<TokenTable> {
+    let (credentials, validity_error) = check_settings(&args.load_settings()?).await?;
+    validity_error.map_or(Ok(credentials.tokens.get_table()), Err)
+}
