@@ -15,6 +15,7 @@ import threading
 import time
 import traceback
 import urllib.parse
+from request_support import exchange_with_deadline, format_token_file
 
 HOST_TOKEN = "host-token-0123456789"
 ADMIN_TOKEN = "admin-token-0123456789"
@@ -22,13 +23,16 @@ TENANT_TOKEN = "tenant-token-0123456789"
 OTHER_TENANT_TOKEN = "other-tenant-token-0123456789"
 READ_ONLY_TOKEN = "read-only-token-0123456789"
 METRICS_TOKEN = "metrics-token-0123456789"
-TOKEN_FILE = f"""{HOST_TOKEN} host
-{ADMIN_TOKEN} admin
-{TENANT_TOKEN} prefix=team-a. fork-from=base
-{OTHER_TENANT_TOKEN} prefix=team-b.
-{READ_ONLY_TOKEN} read-only
-{METRICS_TOKEN} metrics
-"""
+TOKEN_FILE = format_token_file(
+    {
+        HOST_TOKEN: "host",
+        ADMIN_TOKEN: "admin",
+        TENANT_TOKEN: "prefix=team-a. fork-from=base",
+        OTHER_TENANT_TOKEN: "prefix=team-b.",
+        READ_ONLY_TOKEN: "read-only",
+        METRICS_TOKEN: "metrics",
+    }
+)
 MIB = 1 << 20
 TLS_CONTEXT = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
 
@@ -75,8 +79,8 @@ def send_request(url, method, path, body=None, token=ADMIN_TOKEN, headers=None, 
         connection = http.client.HTTPConnection(*parse_address(url), timeout=timeout)
     try:
         data = body if body is None or isinstance(body, bytes) else json.dumps(body).encode()
-        connection.request(method, path, data, {"Authorization": f"Bearer {token}", **(headers or {})})
-        response = connection.getresponse()
+        headers = {"Authorization": f"Bearer {token}", **(headers or {})}
+        response = exchange_with_deadline(connection, method, path, data, headers)
         content = response.read()
         is_json = content and response.headers.get("content-type") == "application/json"
         return response.status, json.loads(content) if is_json else content

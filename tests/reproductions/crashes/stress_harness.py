@@ -3,11 +3,12 @@
 import hashlib, hmac, json, os, random, re, selectors, shutil, signal, socket, struct, subprocess, sys, tempfile
 import concurrent.futures, itertools, threading, time, traceback
 import urllib.error, urllib.parse, urllib.request
+from request_support import DeadlineHandler
 
 TOKEN = "stress-test-token-0123456789abcdef"
 BLOCK_SIZE, MIB = 4096, 1 << 20
 READ, WRITE, FLUSH, TRIM = 0, 1, 3, 4
-OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}), DeadlineHandler)
 
 
 class ApiError(Exception):

@@ -12,7 +12,7 @@ def run_test():
     with Cluster() as cluster:
         store, token_path = cluster.start_store("--latency=5ms"), f"{cluster.directory}/tokens"
         with open(token_path, "w") as file:
-            file.write(f"{TOKEN}\n{TENANT_TOKEN} prefix=team-a.\n")
+            file.write(format_token_file({TOKEN: "host", TENANT_TOKEN: "prefix=team-a."}))
         host = cluster.start_host("host", store, f"--token-file={token_path}", environment={"WAKEDISK_TOKEN": ""})
         for name in ["team-a.disk", "team-b.secret"]:
             send_request(host, "PUT", f"/v1/disks/{name}", {"size": MIB})

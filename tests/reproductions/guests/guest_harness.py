@@ -5,6 +5,7 @@ WAKEDISK_GUEST_DIR is the output directory of crates/wakedisk/tests/guest/prepar
 
 import io, json, os, re, shutil, signal, socket, struct, subprocess, sys, tarfile, tempfile, time, traceback
 import urllib.error, urllib.request
+from request_support import DeadlineHandler
 
 TOKEN = "guest-token-0123456789abcdef"
 MIB, GIB = 1 << 20, 1 << 30
@@ -104,7 +105,11 @@ def send_request(process, method, path, body=None):
         data=None if body is None else json.dumps(body).encode(),
     )
     try:
-        text = urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=120).read()
+        text = (
+            urllib.request.build_opener(urllib.request.ProxyHandler({}), DeadlineHandler)
+            .open(request, timeout=120)
+            .read()
+        )
     except urllib.error.HTTPError as error:
         raise RuntimeError(f"{method} {path}: {error.code} {error.read().decode()}") from None
     return json.loads(text) if text.startswith(b"{") else text.decode()

@@ -14,6 +14,7 @@ import tempfile
 import time
 import traceback
 from pathlib import Path
+from request_support import exchange_with_deadline
 
 TOKEN = "test-token"
 MIB = 1 << 20
@@ -38,13 +39,13 @@ def send_http(port, method, path, body=None, timeout=70, headers=None):
     """Returns the status and the decoded last line of the JSON response."""
     connection = http.client.HTTPConnection("127.0.0.1", port, timeout=timeout)
     try:
-        connection.request(
+        response = exchange_with_deadline(
+            connection,
             method,
             path,
             None if body is None else json.dumps(body),
             {"Authorization": f"Bearer {TOKEN}", **(headers or {})},
         )
-        response = connection.getresponse()
         content = response.read()
         return response.status, json.loads(content.splitlines()[-1]) if content.startswith(b"{") else content.decode()
     finally:

@@ -1,6 +1,7 @@
 """Starts a private dev-store and hosts from the release binary, and provides a pipelining NBD client."""
 
 import json, os, shutil, signal, socket, struct, subprocess, tempfile, time, urllib.request
+from request_support import DeadlineHandler
 
 BINARY = os.path.abspath(os.environ["WAKEDISK_BINARY"])
 TOKEN = "audit-token-0123456789abcdef"
@@ -81,7 +82,9 @@ def send_request(process, method, path, body=None):
         headers={"Authorization": f"Bearer {TOKEN}"},
         data=None if body is None else json.dumps(body).encode(),
     )
-    text = urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=120).read()
+    text = (
+        urllib.request.build_opener(urllib.request.ProxyHandler({}), DeadlineHandler).open(request, timeout=120).read()
+    )
     return json.loads(text) if text.startswith(b"{") else text.decode()
 
 

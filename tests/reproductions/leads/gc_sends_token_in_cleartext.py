@@ -28,7 +28,7 @@ def run_test():
                 capture_output=True,
             )
         with open(f"{directory}/tokens", "w") as file:
-            file.write(f"{TOKEN} host\n{ADMIN_TOKEN} admin\n")
+            file.write(format_token_file({TOKEN: "host", ADMIN_TOKEN: "admin"}))
         store, environment = cluster.start_store("--latency=5ms"), {"WAKEDISK_TOKEN": None}
         arguments = ["--allow-cleartext-tokens", f"--token-file={directory}/tokens", f"--tls-ca={directory}/ca.pem"]
         secure = cluster.start_host(

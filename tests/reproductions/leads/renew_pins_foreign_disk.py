@@ -12,7 +12,7 @@ def run_test():
     with Cluster() as cluster:
         store, token_path = cluster.start_store("--latency=5ms"), f"{cluster.directory}/tokens"
         with open(token_path, "w") as file:
-            file.write(f"{TOKEN} host\n{TENANT_TOKEN} prefix=team-a.\n")
+            file.write(format_token_file({TOKEN: "host", TENANT_TOKEN: "prefix=team-a."}))
         host = cluster.start_host("host", store, f"--token-file={token_path}", environment={"WAKEDISK_TOKEN": None})
         wake_disk(host, "team-b.disk", MIB)
         foreign_id = send_request(host, "POST", "/v1/disks/team-b.disk/sleep")["content_version"].split("-")[0]

@@ -1,6 +1,6 @@
 """A purge without a `wakedisk-deadline` header that a proxy delays beyond its client's timeout destroys a later disk.
 
-Default settings. With --control, the request has a deadline. journal/bugs/k04-foreign-deadline.md shows why a host cannot refuse it.
+Default settings. With --control, the request has a deadline.
 """
 
 from store_support import *
@@ -20,7 +20,7 @@ def run_test():
             clock_id, now = connection.getresponse().headers["wakedisk-clock"].split(":")
             headers["wakedisk-deadline"] = f"{clock_id}:{int(now) + 900}"
         try:
-            send_http(proxy.url, "POST", "/v1/disks/disk/purge", None, headers, timeout=1)
+            send_http(proxy.url, "POST", "/v1/disks/disk/purge", None, headers, timeout=1, may_add_deadline=False)
             raise SetupError("the first purge did not time out")
         except TimeoutError:
             send_request(host, "POST", "/v1/disks/disk/purge")

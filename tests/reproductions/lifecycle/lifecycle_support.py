@@ -2,11 +2,12 @@
 
 import datetime, hashlib, hmac, http.client, json, os, re, shutil, socket, struct, subprocess, sys, tempfile, time
 import traceback, urllib.error, urllib.parse, urllib.request
+from request_support import DeadlineHandler
 
 TOKEN = "lifecycle-token-0123456789abcdef"
 MIB, GIB, BLOCK_SIZE = 1 << 20, 1 << 30, 4096
 IS_CONTROL = "--control" in sys.argv
-OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}), DeadlineHandler)
 
 
 def get_binary(variable="WAKEDISK_BINARY"):

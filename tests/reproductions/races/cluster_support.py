@@ -2,11 +2,12 @@
 
 import datetime, hashlib, hmac, json, os, re, shutil, signal, socket, struct, subprocess, sys, tempfile, threading, time
 import traceback, urllib.error, urllib.parse, urllib.request
+from request_support import DeadlineHandler
 
 TOKEN = "test-token-0123456789abcdef"
 KIB, MIB, GIB = 1 << 10, 1 << 20, 1 << 30
 READ, WRITE, FLUSH, TRIM, WRITE_ZEROES = 0, 1, 3, 4, 6
-OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}), DeadlineHandler)
 
 
 class ApiError(Exception):

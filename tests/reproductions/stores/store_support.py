@@ -2,6 +2,7 @@
 
 import datetime, hashlib, hmac, http.client, json, os, re, select, shutil, signal, socket, struct, subprocess, sys
 import tempfile, threading, time, traceback, urllib.parse
+from request_support import exchange_with_deadline, format_token_file
 
 TOKEN = "test-token-0123456789abcdef"
 SECRET = "wakedisk-secret"
@@ -49,11 +50,14 @@ def wait_until(condition, timeout, interval=0.05):
     return False
 
 
-def send_http(url, method, path, body=None, headers={}, timeout=120):
+def send_http(url, method, path, body=None, headers={}, timeout=120, may_add_deadline=True):
     connection = http.client.HTTPConnection(url.removeprefix("http://"), timeout=timeout)
     try:
-        connection.request(method, path, body, headers)
-        response = connection.getresponse()
+        if may_add_deadline:
+            response = exchange_with_deadline(connection, method, path, body, headers)
+        else:
+            connection.request(method, path, body, headers)
+            response = connection.getresponse()
         return response.status, response.read()
     finally:
         connection.close()

@@ -2,13 +2,14 @@
 
 import ctypes, json, os, shutil, signal, socket, struct, subprocess, sys, tempfile, threading, time, traceback
 import urllib.error, urllib.request
+from request_support import DeadlineHandler
 
 TOKEN = "test-token-0123456789abcdef"
 KIB, MIB = 1 << 10, 1 << 20
 READ, WRITE, FLUSH, TRIM = 0, 1, 3, 4
 LOG_BUCKETS = [f"log--use1-az{index}--x-s3" for index in (1, 2, 3)]
 PR_SET_CHILD_SUBREAPER = 36
-OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}), DeadlineHandler)
 
 
 class SetupError(Exception):

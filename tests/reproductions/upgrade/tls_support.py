@@ -5,7 +5,7 @@ from host_cluster import *
 
 CONTEXT = ssl._create_unverified_context()
 host_cluster.OPENER = urllib.request.build_opener(
-    urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=CONTEXT)
+    urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=CONTEXT), DeadlineHandler
 )
 
 
