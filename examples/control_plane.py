@@ -4,9 +4,12 @@
     export WAKEDISK_TOKEN=...   # scope: prefix=agent- fork-from=base
     control_plane.py --api URL1,URL2 start agent-1 --base base@v1
     control_plane.py --api URL1,URL2 supervise --idle-seconds 600
+    control_plane.py --api URL1,URL2 remove agent-1
 
 It stores no state: a label marks the fleet's disks, and each disk records why it was
 released. Every step can be repeated, so the process may be killed at any time.
+Each wake and deletion names the disk's `version`, and each sleep its attachment, so a
+request that the network delays cannot affect a later guest or a later disk.
 `--vmm PROGRAM` is run as `PROGRAM start|stop DISK`, with the API's description of the
 disk on standard input. Both actions must be idempotent. After a takeover, `stop` is
 for the guest on `last_holder.host`, and may fail, because that machine may be dead.
@@ -14,6 +17,7 @@ for the guest on `last_holder.host`, and may fail, because that machine may be d
 
 import argparse
 import contextlib
+import functools
 import http.client
 import json
 import os
@@ -21,7 +25,7 @@ import subprocess
 import sys
 import time
 import urllib.parse
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
@@ -29,7 +33,7 @@ Json = dict[str, Any]
 
 TIMEOUT_SECONDS = 30
 CONCURRENT_DISK_COUNT = 32
-MAX_DEADLINE_COUNT = 64
+MAX_ATTEMPT_COUNT = 5
 CONNECTION_TYPES = {
     "http": http.client.HTTPConnection,
     "https": http.client.HTTPSConnection,
@@ -39,11 +43,30 @@ RETRYABLE_KINDS = {"host_unreachable", "host_unavailable", "timeout"}
 
 
 class ApiError(Exception):
-    def __init__(self, kind: str, message: str, clock: str | None = None) -> None:
+    def __init__(self, kind: str, message: str) -> None:
         super().__init__(f"{kind}: {message}")
         self.kind = kind
-        # The clock of a process that refused the request's deadlines.
-        self.clock = clock
+
+
+def exchange_messages(
+    method: str, url: str, headers: dict[str, str], body: Json | None
+) -> Json:
+    target = urllib.parse.urlsplit(url)
+    path = target._replace(scheme="", netloc="").geturl()
+    connection = CONNECTION_TYPES[target.scheme](target.netloc, timeout=TIMEOUT_SECONDS)
+    try:
+        with contextlib.closing(connection):
+            data = None if body is None else json.dumps(body)
+            connection.request(method, path, data, headers)
+            response = connection.getresponse()
+            result: Json = {} if response.status == 204 else json.load(response)
+    except (OSError, ValueError, http.client.HTTPException) as error:
+        raise ApiError("host_unreachable", f"{url}: {error}") from error
+    if response.status < 300:
+        return result
+    # A proxy that answers in a host's place sends no `kind`.
+    message = result.get("message", f"{url}: status {response.status}")
+    raise ApiError(result.get("kind", "host_unreachable"), message)
 
 
 class Api:
@@ -53,75 +76,27 @@ class Api:
         self.urls = urls
         self.token = token
 
-    def send_request(self, method: str, path: str, body: Json | None = None) -> Json:
+    def send_request(
+        self,
+        method: str,
+        path: str,
+        body: Json | None = None,
+        version: str | None = None,
+    ) -> Json:
+        """Fails with `precondition_failed` if `version` is no longer the disk's."""
+        headers = {"Authorization": f"Bearer {self.token}"}
+        if version is not None:
+            headers["wakedisk-if-version"] = version
         urls = self.urls
         for index, url in enumerate(urls):
             try:
-                result = self.send_to_host(url, method, path, body)
+                result = exchange_messages(method, url + path, headers, body)
                 self.urls = urls[index:] + urls[:index]
                 return result
             except ApiError as error:
                 if error.kind not in RETRYABLE_KINDS or index == len(urls) - 1:
                     raise
         raise ValueError("--api has no URL")
-
-    def send_to_host(self, url: str, method: str, path: str, body: Json | None) -> Json:
-        deadlines: list[str] = []
-        expires_at = 0.0
-        clock = None
-        try:
-            if method != "GET":
-                # The deadline keeps a delayed request from running after its retry.
-                clock = self.exchange_messages(url, "GET", "/v1/host", None, [])[0]
-                expires_at = time.monotonic() + TIMEOUT_SECONDS
-            while True:
-                if clock is not None:
-                    clock_id, now = clock.split(":")
-                    remaining_seconds = max(0.0, expires_at - time.monotonic())
-                    deadlines.append(
-                        f"{clock_id}:{int(now) + int(remaining_seconds * 900)}"
-                    )
-                try:
-                    return self.exchange_messages(url, method, path, body, deadlines)[1]
-                except ApiError as error:
-                    # Behind a load balancer, another process may get the request. It
-                    # refuses it without a deadline on its own clock.
-                    clock = error.clock
-                    if clock is None or not 0 < len(deadlines) < MAX_DEADLINE_COUNT:
-                        raise
-        except (OSError, ValueError, http.client.HTTPException) as error:
-            # A request that was sent can arrive until its deadline, even if its
-            # connection is lost or a proxy has answered.
-            time.sleep(max(0.0, expires_at - time.monotonic()))
-            raise ApiError("host_unreachable", f"{url}: {error}") from error
-
-    def exchange_messages(
-        self, url: str, method: str, path: str, body: Json | None, deadlines: list[str]
-    ) -> tuple[str | None, Json]:
-        """Returns the clock and the body. Raises ValueError unless a host answered."""
-        target = urllib.parse.urlsplit(url + path)
-        connection = CONNECTION_TYPES[target.scheme](
-            target.netloc, timeout=TIMEOUT_SECONDS
-        )
-        data = b"" if body is None else json.dumps(body).encode()
-        with contextlib.closing(connection):
-            connection.putrequest(
-                method, target._replace(scheme="", netloc="").geturl()
-            )
-            connection.putheader("Authorization", f"Bearer {self.token}")
-            connection.putheader("Content-Length", str(len(data)))
-            for deadline in deadlines:
-                connection.putheader("wakedisk-deadline", deadline)
-            connection.endheaders(data)
-            response = connection.getresponse()
-            result = json.load(response)
-        clock = response.getheader("wakedisk-clock")
-        if response.status < 300:
-            return clock, result
-        if "kind" not in result:
-            raise ValueError(f"status {response.status} without a wakedisk error")
-        is_refusal = response.status == 503
-        raise ApiError(result["kind"], result["message"], clock if is_refusal else None)
 
     def list_disks(self, **filters: str) -> Iterator[Json]:
         while True:
@@ -131,6 +106,17 @@ class Api:
             if page["next_after"] is None:
                 return
             filters["after"] = page["next_after"]
+
+
+def repeat_on_change(operation: Callable[[], None]) -> None:
+    """Repeats `operation`, which reads a disk's version, while that is outdated."""
+    for attempt_count in range(1, MAX_ATTEMPT_COUNT + 1):
+        try:
+            return operation()
+        except ApiError as error:
+            is_outdated = error.kind == "precondition_failed"
+            if not is_outdated or attempt_count == MAX_ATTEMPT_COUNT:
+                raise
 
 
 def quote(name: str) -> str:
@@ -174,7 +160,23 @@ class Fleet:
         path = f"/v1/disks/{quote(disk)}/snapshots/{quote(snapshot)}/forks"
         body = {"name": name, "labels": {"fleet": self.name}}
         self.api.send_request("POST", path, body)
-        self.wake_agent(name, "started")
+        repeat_on_change(lambda: self.wake_agent(name, "started"))
+
+    def remove_agent(self, name: str) -> None:
+        """Stops the guest of `name`, and deletes its disk, which can be undeleted."""
+        path = f"/v1/disks/{quote(name)}"
+        try:
+            disk = self.api.send_request("GET", path)
+            self.run_vmm("stop", name, disk)
+            if disk["export"] is not None:
+                query = f"attachment={disk['export']['attachment']}"
+                disk = self.api.send_request("POST", f"{path}/sleep?{query}")
+            self.api.send_request("POST", f"{path}/delete", version=disk["version"])
+        except ApiError as error:
+            # An earlier attempt may have deleted it.
+            if error.kind != "not_found":
+                raise
+        log_event("removed", name)
 
     def wake_agent(self, name: str, event: str, known_id: str | None = None) -> None:
         """Wakes `name` unless it is awake. Logs `event` unless it has `known_id`."""
@@ -183,7 +185,8 @@ class Fleet:
         if previous["state"] == "asleep":
             # A guest can outlive its host process, and `start` would have no effect.
             self.stop_fenced_guest(previous)
-        attachment = self.api.send_request("POST", f"{path}/wake", {"on": "auto"})
+        body, version = {"on": "auto"}, previous["version"]
+        attachment = self.api.send_request("POST", f"{path}/wake", body, version)
         if previous["state"] != "asleep" and attachment["id"] != known_id:
             # The wake may have waited for a takeover.
             status = self.api.send_request("GET", path)
@@ -244,6 +247,8 @@ def parse_arguments() -> argparse.Namespace:
     start = commands.add_parser("start", help="start new or sleeping agents")
     start.add_argument("names", nargs="+")
     start.add_argument("--base", required=True, metavar="DISK@SNAPSHOT")
+    remove = commands.add_parser("remove", help="stop agents and delete their disks")
+    remove.add_argument("names", nargs="+")
     supervise = commands.add_parser("supervise", help="sleep and recover agents")
     supervise.add_argument("--idle-seconds", type=int, default=600)
     supervise.add_argument("--interval-seconds", type=float, default=5)
@@ -268,6 +273,10 @@ def main() -> None:
     if arguments.command == "start":
         for name in arguments.names:
             fleet.start_agent(name, arguments.base)
+        return
+    if arguments.command == "remove":
+        for name in arguments.names:
+            repeat_on_change(functools.partial(fleet.remove_agent, name))
         return
     while True:
         try:
