@@ -72,7 +72,7 @@ async fn each_scope_reaches_only_its_routes() {
     };
     assert!(all_routes.len() > 30 && all_routes.contains(&"POST /v1/host/repack".to_owned()));
     assert_eq!(list_allowed_routes("admin-token").await, select_routes(|route| route != "POST /v1/host/repack"));
-    let is_read_only = |route: &str| route.starts_with("GET ") && route != "GET /v1/exports/{id}/data";
+    let is_read_only = |route: &str| route.starts_with("GET ") && !route.starts_with("GET /v1/exports");
     assert_eq!(list_allowed_routes("reader").await, select_routes(is_read_only));
     assert_eq!(list_allowed_routes("scraper").await, ["GET /metrics"]);
     let is_for_backup = |route: &str| {
