@@ -118,11 +118,3 @@ impl Client {
         self.build_disk_request(method, disk, &format!("/snapshots/{}{suffix}", encode_name(snapshot)?))
     }
 }
-
-/// Returns whether `name` is `backup-<8 hex digits>-<16 hex digits>`, which a token of the scope `backup` may use.
-pub fn is_backup_snapshot(name: &str) -> bool {
-    let is_hex =
-        |text: &str, length| text.len() == length && text.bytes().all(|byte| matches!(byte, b'0'..=b'9' | b'a'..=b'f'));
-    let parts = name.strip_prefix("backup-").and_then(|rest| rest.split_once('-'));
-    parts.is_some_and(|(target_id, nonce)| is_hex(target_id, 8) && is_hex(nonce, 16))
-}
