@@ -22,7 +22,9 @@ def check_wake(is_control):
         context = ssl.create_default_context(cafile=certificate_path)
         OPENER.handle_open["https"] = []
         OPENER.add_handler(urllib.request.HTTPSHandler(context=context))
-        holder = cluster.add_host("a", tls_cert=certificate_path, tls_key=key_path).start_process()
+        holder = cluster.add_host(
+            "a", tls_cert=certificate_path, tls_key=key_path, tls_ca=certificate_path
+        ).start_process()
         peer = cluster.add_host("b", tls_ca=certificate_path).start_process()
         for name in ["moved", "stalled-forced", "stalled-other"]:
             client = NbdClient(holder.wake_disk(holder.create_disk(name)["name"]))
