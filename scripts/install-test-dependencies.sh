@@ -9,8 +9,6 @@ packages+=(android-sdk-libsparse-utils btrfs-progs bzip2 dosfstools fdisk libarc
   squashfs-tools wimtools xfsprogs xz-utils zip zstd)
 # A guest runs the packaged unit under a copy of this.
 packages+=(systemd)
-# A guest stacks a device on a host block device, and delays a system call of its daemon.
-packages+=(dmsetup strace)
 # tests/reproductions uses these.
 packages+=(curl iproute2 openssl python3)
 command -v aws >/dev/null || packages+=(awscli)

@@ -1,10 +1,10 @@
 #!/bin/sh
 # shellcheck shell=dash
-# Firecracker in its jailer, on a host block device. Run it as root, with wakedisk, firecracker, jailer, curl and jq on PATH.
+# Firecracker in its jailer, on a file. Run it as root, with wakedisk, firecracker, jailer, curl and jq on PATH.
 set -eu
-PROTOCOL=block-device
+PROTOCOL=file
 VMM_USER_ID=1000
-WAKE_FLAGS="--user $VMM_USER_ID"
+WAKE_FLAGS="--write-cache --user $VMM_USER_ID"
 # shellcheck source=examples/microvms/scenarios.sh
 . "$(dirname "$0")/scenarios.sh"
 jail=$directory/jails/firecracker/agent/root
@@ -19,8 +19,7 @@ start_vmm() {
   cp "$GUEST_KERNEL" "$jail/kernel"
   cp "$GUEST_INITRD" "$jail/initrd"
   mount --bind "$directory/snapshot" "$jail/snapshot"
-  # A memory snapshot records the drive's path, which is /drive on every host. A sleep revokes a bind mount of the
-  # device, but not a copy made with mknod.
+  # A memory snapshot records the drive's path, which is /drive on every host.
   touch "$jail/drive"
   mount --bind "$disk_path" "$jail/drive"
   jailer --id agent --exec-file "$(command -v firecracker)" --uid "$VMM_USER_ID" --gid "$VMM_USER_ID" \
@@ -40,7 +39,7 @@ boot_guest() {
   call_api PUT /machine-config '{"vcpu_count": 1, "mem_size_mib": 384}'
   call_api PUT /boot-source "{\"kernel_image_path\": \"/kernel\", \"initrd_path\": \"/initrd\",
     \"boot_args\": \"$KERNEL_ARGUMENTS $1\"}"
-  # Without Writeback, the guest's fsync makes nothing durable. `discard` needs Firecracker 1.17.
+  # `wake --write-cache` requires Writeback. `discard` needs Firecracker 1.17.
   call_api PUT /drives/data '{"drive_id": "data", "path_on_host": "/drive", "is_root_device": false,
     "cache_type": "Writeback", "discard": true}'
   call_api PUT /actions '{"action_type": "InstanceStart"}'

@@ -62,11 +62,11 @@ stop_guest() {
   release_vmm
 }
 
-# Wakes the disk on the host $1, and sets disk_path to its socket or device. The other arguments are flags.
+# Wakes the disk on the host $1, and sets disk_path to its socket or file. The other arguments are flags.
 wake_disk() {
   # shellcheck disable=SC2086 # One argument per flag.
   wakedisk wake agent --protocol "$PROTOCOL" $WAKE_FLAGS --json --on "$@" >"$directory/attachment.json"
-  disk_path=$(jq -r '.device_path // .socket_path' "$directory/attachment.json")
+  disk_path=$(jq -r '.file_path // .socket_path' "$directory/attachment.json")
   echo "awake on $1 at $disk_path"
 }
 
@@ -119,7 +119,7 @@ run_crash() {
   host_pids=${host_pids% *}
   WAKEDISK_API=$(wait_for_url "$directory/host-1.out")
   wake_disk host-1 --force
-  # The guest cannot continue. The daemon's next start fails its waiting requests, and removes its socket or device.
+  # The guest cannot continue. The daemon's next start removes its socket.
   start_host host-0
   stop_guest
   verify_commits

@@ -202,7 +202,8 @@ pub enum Protocol {
     VhostUserBlk,
     /// A regular file on the host.
     File,
-    /// A block device of the host.
+    /// Only a host of release 0.4.0 serves it. Later ones refuse it, and name its replacement.
+    #[value(hide = true)]
     BlockDevice,
 }
 
@@ -284,10 +285,6 @@ pub struct Attachment {
     /// The Unix socket on `host`, or the `file_path`.
     #[schema(value_type = String)]
     pub socket_path: PathBuf,
-    /// The block device on `host`. Null unless `protocol` is `block-device`.
-    #[serde(default)]
-    #[schema(value_type = Option<String>)]
-    pub device_path: Option<PathBuf>,
     /// The file on `host`. Null unless `protocol` is `file`.
     #[serde(default)]
     #[schema(value_type = Option<String>)]

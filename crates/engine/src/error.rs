@@ -31,10 +31,8 @@ pub enum EngineError {
     #[error("{0}")]
     Fenced(String),
     #[error(
-        "disk {name} may lack writes that its guest had not flushed, because its holder {host_name} was taken over, \
-         is restarting with its block device, or could not write back that device's page cache (its log then names the \
-         cause): wait for that host if it is down, or accept the last flush with \
-         `wakedisk sleep {name} --discard-unflushed`"
+        "disk {name} may lack writes that its guest had not flushed, because its holder {host_name} was taken over: \
+         wait for that host if it is down, or accept the last flush with `wakedisk sleep {name} --discard-unflushed`"
     )]
     UnflushedWrites { name: DiskName, host_name: String },
     /// A running host has refused this one's request, because they differ in their token, store or use of TLS.

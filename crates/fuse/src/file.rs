@@ -174,6 +174,15 @@ impl DeviceFile {
     }
 }
 
+/// Executes one encoded request on `device` without a mount, and discards its reply. For fuzzing.
+pub async fn execute_request(device: Arc<dyn BlockDevice>, bytes: &[u8]) {
+    let (owner, opens) = (Owner { user_id: 0, group_id: 0 }, Opens { count: 0, is_refused: false });
+    let file = DeviceFile { device, owner, opens: watch::Sender::new(opens) };
+    if let Some(request) = decode_request(bytes).and_then(|request| file.start_operation(request.operation, |_| {})) {
+        drop(request.reply.await);
+    }
+}
+
 fn get_error_number(error: BlockError) -> Errno {
     tracing::debug!(%error, "a request to a file failed");
     match error {

@@ -9,10 +9,6 @@ mod mount;
 mod protocol;
 mod server;
 
+pub use file::execute_request;
 pub use mount::{MountClient, MountService, Owner};
 pub use server::{OpenBarrier, Server, Session};
-
-/// Returns whether `bytes` are a well-formed request of the kernel. For fuzzing.
-pub fn is_valid_request(bytes: &[u8]) -> bool {
-    protocol::decode_request(bytes).is_some_and(|request| request.operation != protocol::Operation::Malformed)
-}

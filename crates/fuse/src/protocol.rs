@@ -232,9 +232,16 @@ pub fn encode_write_reply(length: usize) -> [u8; 8] {
     output
 }
 
-/// Encodes a `fuse_notify_store_out` without data, which extends the kernel's copy of the size to `size`.
+/// Encodes a `fuse_notify_store_out` that extends the kernel's copy of the size to `size`, which is a multiple of 512.
+/// That takes at least one byte of data. Since it does not start a page, the kernel never takes that page for valid.
 pub fn encode_size_extension(size: u64) -> Vec<u8> {
-    [ROOT_NODE_ID, size, 0].map(u64::to_ne_bytes).concat()
+    let mut output = Vec::new();
+    output.put_u64_ne(ROOT_NODE_ID);
+    output.put_u64_ne(size.saturating_sub(1));
+    output.put_u32_ne(1);
+    // The padding, and the byte.
+    output.put_bytes(0, 5);
+    output
 }
 
 /// Encodes a `fuse_notify_inval_inode_out` whose negative offset invalidates only the attributes.

@@ -34,6 +34,11 @@ fn replays_nbd_sessions() {
 }
 
 #[test]
+fn replays_fuse_requests() {
+    replay_corpus("fuse", DEVICE_CALLS);
+}
+
+#[test]
 fn replays_virtqueues() {
     replay_corpus("virtio", DEVICE_CALLS);
 }

@@ -1,4 +1,4 @@
-//! Lets one other user open a socket or a device node.
+//! Lets one other user open a socket.
 //!
 //! An ACL needs no privilege. Unlike an owner, its user cannot grant the access again after it has been revoked.
 

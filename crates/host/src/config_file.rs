@@ -11,7 +11,6 @@ use clap::builder::Resettable;
 use clap::parser::ValueSource;
 use clap::{Arg, ArgAction, ArgMatches, Args, Command, FromArgMatches};
 
-use crate::block_device::{FLUSH_DEVICE_FLAG, READ_ONLY_FLAG};
 use crate::settings::{Settings, TUNING_HEADING};
 
 pub const REPLACE_FLAG: &str = "replace";
@@ -39,12 +38,7 @@ impl Args for HostArgs {
             .long(REPLACE_FLAG)
             .action(ArgAction::SetTrue)
             .help("If a host is running with this --socket-dir, take its guests over without disconnecting them");
-        let flush_device =
-            Arg::new(FLUSH_DEVICE_FLAG).long(FLUSH_DEVICE_FLAG).value_parser(clap::value_parser!(PathBuf));
-        let command =
-            command.arg(config).arg(replace).arg(help_tuning.display_order(usize::MAX)).arg(flush_device.hide(true));
-        let command = command
-            .arg(Arg::new(READ_ONLY_FLAG).long(READ_ONLY_FLAG).value_parser(clap::value_parser!(bool)).hide(true));
+        let command = command.arg(config).arg(replace).arg(help_tuning.display_order(usize::MAX));
         // The file can supply a required setting, so `load_settings` checks those.
         Settings::augment_args(command).mut_args(|arg| {
             let is_hidden = arg.is_hide_set() || is_tuning_option(&arg);
@@ -85,10 +79,6 @@ impl HostArgs {
 
     pub(crate) fn is_replacement(&self) -> bool {
         self.0.get_flag(REPLACE_FLAG)
-    }
-
-    pub(crate) fn get_device_to_flush(&self) -> Option<(&PathBuf, Option<bool>)> {
-        Some((self.0.get_one(FLUSH_DEVICE_FLAG)?, self.0.get_one(READ_ONLY_FLAG).copied()))
     }
 
     /// Also works if another setting is invalid.

@@ -7,8 +7,6 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
 
-use crate::block_device::StackedFailure;
-
 /// Several times the idle timeout of store connections. The guests of the other disks wait for the stop meanwhile.
 const SHORTAGE_TIMEOUT: Duration = Duration::from_secs(60);
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
@@ -37,22 +35,17 @@ pub async fn retry_during_shortage<T, F: Future<Output = anyhow::Result<T>>>(
 
 fn is_descriptor_shortage(error: &anyhow::Error) -> bool {
     let error_number = error.downcast_ref().and_then(io::Error::raw_os_error);
-    // A repeated flush would succeed without the writes whose loss a `StackedFailure` reports.
-    matches!(error_number, Some(libc::EMFILE | libc::ENFILE)) && !error.is::<StackedFailure>()
+    matches!(error_number, Some(libc::EMFILE | libc::ENFILE))
 }
 
 #[tokio::test(start_paused = true)]
 async fn repeats_only_a_descriptor_shortage_until_the_timeout() {
-    for (error_number, has_dropped_writes, expected_duration) in [
-        (libc::EMFILE, false, SHORTAGE_TIMEOUT),
-        (libc::ENFILE, false, SHORTAGE_TIMEOUT),
-        (libc::ENOSPC, false, Duration::ZERO),
-        (libc::EMFILE, true, Duration::ZERO),
-    ] {
-        let return_error = || async move {
-            let error = anyhow::Error::from(io::Error::from_raw_os_error(error_number)).context("cannot open a file");
-            Err::<(), _>(if has_dropped_writes { error.context(StackedFailure::DroppedWrites) } else { error })
-        };
+    use anyhow::Context;
+    for (error_number, expected_duration) in
+        [(libc::EMFILE, SHORTAGE_TIMEOUT), (libc::ENFILE, SHORTAGE_TIMEOUT), (libc::ENOSPC, Duration::ZERO)]
+    {
+        let return_error =
+            || async move { Err::<(), _>(io::Error::from_raw_os_error(error_number)).context("cannot open a file") };
         let start = Instant::now();
         retry_during_shortage("open a file", return_error).await.unwrap_err();
         assert_eq!(start.elapsed(), expected_duration, "error_number={error_number}");

@@ -1,16 +1,13 @@
-//! One awake disk and the socket that serves it.
+//! One awake disk and the socket or file that serves it.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio_util::sync::CancellationToken;
 use wakedisk_api::{Attachment, ErrorKind, ExportStatus, Limits, Protocol};
 use wakedisk_block::BlockDevice;
 use wakedisk_engine::{Disk, EngineConfig};
 
-use crate::block_device::StackedFailure;
 use crate::error::{HostError, HostResult};
 use crate::metered_device::MeteredDevice;
 use crate::sockets::{DetachedSocket, GuestSocket, OpenBarrier, SocketOptions, Sockets};
@@ -35,10 +32,6 @@ pub struct Export {
     pub options: SocketOptions,
     socket: Arc<dyn GuestSocket>,
     phase: Mutex<Phase>,
-    /// Cancelled once a close has ended its own flush of the page cache, and no other can begin.
-    is_closed: CancellationToken,
-    /// Each flush of the page cache that runs outside the disk's lock shares it.
-    pub page_cache_lock: Arc<tokio::sync::RwLock<()>>,
 }
 
 impl Export {
@@ -48,12 +41,10 @@ impl Export {
         options: SocketOptions,
         predecessor: Option<DetachedSocket>,
     ) -> anyhow::Result<Self> {
-        device.has_page_cache = options.protocol == Protocol::BlockDevice;
         device.is_write_through = options.is_write_through;
         let device = Arc::new(device);
         let socket = sockets.bind_socket(device.disk.clone(), device.clone(), options, predecessor).await?;
-        let (phase, is_closed) = (Mutex::new(Phase::Serving), CancellationToken::new());
-        Ok(Self { device, options, socket, phase, is_closed, page_cache_lock: Arc::default() })
+        Ok(Self { device, options, socket, phase: Mutex::new(Phase::Serving) })
     }
 
     pub fn disk(&self) -> &Arc<Disk> {
@@ -89,52 +80,14 @@ impl Export {
 
     /// Removes the socket and completes the requests in flight. Afterwards the guest cannot change the disk.
     pub async fn close(&self) {
-        self.device.limiter.bypass_permanently();
-        self.finish_close(self.run_page_cache_flush(self.socket.clone().close_page_cache()).await).await;
-    }
-
-    /// Ends the attachment as a crash does if `page_cache_result` is an error.
-    async fn finish_close(&self, page_cache_result: HostResult<()>) {
-        if let Err(error) = page_cache_result {
-            tracing::error!(disk = %self.disk().name(), error = %error.into_api_error(), "cannot close the page cache");
-            self.disk().abandon_attachment().await;
-        }
         self.begin_draining(Phase::Closing);
-        self.is_closed.cancel();
         self.socket.clone().close().await;
     }
 
-    /// Waits until this export is closed and no flush of its page cache runs. The disk's sleep can take longer.
-    pub async fn wait_until_page_cache_closed(&self) {
-        self.is_closed.cancelled().await;
-        drop(self.page_cache_lock.write().await);
-    }
-
-    /// Like [`Self::close`], but fails if the page cache cannot be flushed and still has its device. The guest then continues.
-    pub async fn try_close(&self) -> HostResult<()> {
-        let result = self.run_page_cache_flush(self.socket.clone().close_page_cache()).await;
-        if result.is_ok() || self.socket.is_page_cache_disconnected() {
-            self.finish_close(result).await;
-            return Ok(());
-        } else if let Err(error) = self.socket.clone().reopen_page_cache().await {
-            tracing::error!(disk = %self.disk().name(), error = format!("{error:#}"), "the device may stay read-only");
-        }
-        result
-    }
-
-    /// Like [`Self::close`], but the guest can continue once the next process has resumed the disk. Returns the result
-    /// of `get_time` from just before the connection closed. Awaits `barrier` once no flush of the page cache can run.
-    pub async fn suspend(
-        &self,
-        barrier: impl Future<Output = ()>,
-        get_time: impl FnOnce() -> Duration,
-    ) -> anyhow::Result<Duration> {
-        // A flush process would wait for the next daemon, which a service manager starts only once that has exited.
-        let _guard = self.page_cache_lock.write().await;
-        barrier.await;
+    /// Like [`Self::close`], but the guest can continue once the next process has resumed the disk.
+    pub async fn suspend(&self) {
         self.begin_draining(Phase::Closing);
-        let suspended_at = get_time();
-        self.socket.clone().suspend().await.map(|()| suspended_at)
+        self.socket.clone().suspend().await;
     }
 
     /// Completes the requests in flight. The guest waits until another process serves the result.
@@ -145,51 +98,8 @@ impl Export {
         futures::join!(self.socket.detach(), async { drop(flush_guard) }).0
     }
 
-    /// Passes to the disk what the host's page cache holds for it. Succeeds too if the disk takes no more writes.
-    pub async fn flush_page_cache(&self) -> HostResult<()> {
-        self.run_page_cache_flush(self.socket.clone().flush_page_cache()).await
-    }
-
-    /// Like [`Self::flush_page_cache`], but leaves a [`StackedFailure`] to [`Self::try_close`], which ends the attachment.
-    pub async fn flush_page_cache_before_close(&self) -> HostResult<()> {
-        let flush = async {
-            match self.socket.clone().flush_page_cache().await {
-                Err(error) if error.downcast_ref() == Some(&StackedFailure::FailedFlush) => Ok(()),
-                result => result,
-            }
-        };
-        match self.run_page_cache_flush(flush).await {
-            Err(_) if self.disk().is_fenced() => Ok(()),
-            result => result,
-        }
-    }
-
-    async fn run_page_cache_flush(&self, flush: impl Future<Output = anyhow::Result<()>>) -> HostResult<()> {
-        let has_lost_write = || self.device.has_failed_writeback.load(Ordering::Relaxed) && !self.disk().is_fenced();
-        let is_writable = || self.get_phase() == Phase::Serving && self.disk().get_status().failure.is_none();
-        match if is_writable() { flush.await } else { Ok(()) } {
-            Err(error) if is_writable() || has_lost_write() => {
-                let message = format!("disk {} lacks writes of the host's page cache: {error:#}", self.disk().name());
-                // A later flush would succeed without those writes.
-                if error.downcast_ref() == Some(&StackedFailure::DroppedWrites) {
-                    tracing::error!(disk = %self.disk().name(), error = format!("{error:#}"), "ending the attachment");
-                    self.disk().abandon_attachment().await;
-                }
-                Err(HostError::new(ErrorKind::Internal, message))
-            }
-            _ => Ok(()),
-        }
-    }
-
-    /// The caller runs exclusively.
-    pub async fn announce_size(&self) -> HostResult<()> {
-        // Linux 6.12 waits for the requests in flight, uninterruptibly and with the machine's generic netlink lock.
-        let _bypass = self.device.has_page_cache.then(|| self.device.limiter.begin_bypass());
-        let result =
-            if self.get_phase() == Phase::Serving { self.socket.clone().announce_size().await } else { Ok(()) };
-        let describe_error =
-            |error| format!("disk {} has grown, but its guest was not told: {error:#}", self.disk().name());
-        result.map_err(|error| HostError::new(ErrorKind::Internal, describe_error(error)))
+    pub fn announce_size(&self) {
+        self.socket.announce_size();
     }
 
     /// Changes the phase from `Serving` to `Lost`. Returns false in any other phase.
@@ -251,7 +161,6 @@ impl Export {
             protocol: self.options.protocol,
             uri: self.socket.uri().to_owned(),
             socket_path: self.socket.path().to_owned(),
-            device_path: (self.options.protocol == Protocol::BlockDevice).then(|| self.socket.path().to_owned()),
             file_path: (self.options.protocol == Protocol::File).then(|| self.socket.path().to_owned()),
         }
     }

@@ -35,8 +35,6 @@ pub struct Exports {
     pub predecessor_log_id: Mutex<Option<LogId>>,
     /// The attachments of that process, until the transfer has ended.
     pub incoming_attachments: Mutex<BTreeSet<AttachmentId>>,
-    /// Includes those that have ended.
-    pub device_resumptions: Mutex<BTreeMap<AttachmentId, DeviceResumption>>,
     /// One for each disk that is being resumed or adopted.
     pub open_permits: Arc<tokio::sync::Semaphore>,
     pub environment: Arc<dyn Environment>,
@@ -96,13 +94,6 @@ fn check_conditional_sleep(
     Err(HostError::new(kind, format!("disk {name} does not satisfy `if_content_version`: it {cause}")))
 }
 
-/// The resumption of a host block device, which has no export until that has succeeded.
-#[derive(Clone)]
-pub struct DeviceResumption {
-    pub name: DiskName,
-    pub has_ended: CancellationToken,
-}
-
 /// Why an export is opened.
 pub enum ExportSource {
     Wake,
@@ -139,7 +130,6 @@ impl Exports {
             cordon: Arc::default(),
             predecessor_log_id: Mutex::default(),
             incoming_attachments: Mutex::default(),
-            device_resumptions: Mutex::default(),
             state: Mutex::default(),
         })
     }
@@ -223,10 +213,8 @@ impl Exports {
             let options = this.resolve_options(protocol, write_cache, user).await.map_err(|error| {
                 HostError::invalid_argument(format!("host {}: {error:#}", this.config.engine.host_name))
             })?;
-            match this.get_export(&name) {
-                None => this.check_sockets().await?,
-                Some(export) if expected_version.is_some() => export.flush_page_cache().await?,
-                Some(_) => {}
+            if this.get_export(&name).is_none() {
+                this.check_sockets().await?;
             }
             let disk = if is_repeated && let Some(disk) = this.engine.repeat_wake(&name, expected_version).await? {
                 disk
@@ -303,7 +291,6 @@ impl Exports {
         limits: Limits,
         source: ExportSource,
     ) -> HostResult<Arc<Export>> {
-        let may_have_cached_writes = options.protocol == Protocol::BlockDevice && !matches!(source, ExportSource::Wake);
         let device = MeteredDevice::new(disk.clone(), limits, &self.metrics);
         if !matches!(source, ExportSource::Wake) {
             device.skip_flush_check();
@@ -313,10 +300,7 @@ impl Exports {
         let export = match Export::bind(&*self.sockets, device, options, predecessor).await {
             Ok(export) => Arc::new(export),
             Err(error) => {
-                match may_have_cached_writes {
-                    true => disk.abandon_attachment().await,
-                    false => drop(self.engine.sleep_disk(&name).await?),
-                }
+                self.engine.sleep_disk(&name).await?;
                 return Err(HostError::new(
                     ErrorKind::HostUnavailable,
                     format!("cannot export disk {name}: {error:#}"),
@@ -352,31 +336,12 @@ impl Exports {
         }
     }
 
-    /// Must precede an operation that captures the content of the disk `name`, in case it is awake on this host.
-    pub async fn flush_page_cache(self: &Arc<Self>, name: &DiskName) -> HostResult<()> {
-        if let Some(export) = self.get_export(name).filter(|export| !export.device.has_page_cache) {
-            return export.flush_page_cache().await;
-        }
-        // During a suspension or a resumption, the disk is open although its page cache cannot be flushed.
-        let lock_page_cache = self.run_exclusively(name, async |this, name| {
-            let Some(export) = this.get_export(&name) else { return Ok(None) };
-            Ok(Some((export.page_cache_lock.clone().read_owned().await, export)))
-        });
-        let Some((guard, export)) = lock_page_cache.await? else { return Ok(()) };
-        // The flush process outlasts a request that times out.
-        let flush = async move {
-            let _guard = guard;
-            export.flush_page_cache().await
-        };
-        self.environment.run_detached(flush).await
-    }
-
     /// Grows the disk `name`, and tells its guest if it is awake on this host.
     pub async fn resize_disk(self: &Arc<Self>, name: &DiskName, size: u64) -> HostResult<DiskInfo> {
         let resize = self.run_exclusively(name, async move |this, name| {
             let info = this.engine.resize_disk(&name, size).await?;
             if let Some(export) = this.get_export(&name) {
-                export.announce_size().await?;
+                export.announce_size();
             }
             Ok(info)
         });
@@ -425,10 +390,8 @@ impl Exports {
         expected_version: ContentVersion,
     ) -> HostResult<DiskInfo> {
         let release = self.run_exclusively(name, async move |this, name| {
-            // A page cache would go on completing writes that the wake discards.
-            let export = this.get_export(&name).filter(|export| {
-                attachment_id.is_none_or(|id| id == export.disk().attachment_id()) && !export.device.has_page_cache
-            });
+            let export = this.get_export(&name);
+            let export = export.filter(|export| attachment_id.is_none_or(|id| id == export.disk().attachment_id()));
             let Some(export) = export else { return Ok(None) };
             let device = export.device.clone();
             let finish_requests = async move { device.finish_delayed_requests().await };
@@ -473,24 +436,16 @@ impl Exports {
     ) -> HostResult<DiskInfo> {
         let _barrier = if may_discard_unflushed { None } else { export.refuse_opens().await? };
         let info = match expected_version {
-            Some(version) if !export.device.has_page_cache => {
+            Some(version) => {
                 let (device, closing_export) = (export.device.clone(), export.clone());
                 let finish_requests = async move { device.finish_delayed_requests().await };
                 let drain_export = async move { closing_export.close().await };
                 self.engine.sleep_disk_conditionally(export.disk(), version, finish_requests, drain_export).await?
             }
-            // A page cache can still pass completed writes to the disk while it closes, so the disk must accept them.
-            _ => {
-                let check_version =
-                    || expected_version.map_or(Ok(()), |version| export.disk().check_content_version(version));
-                // A sleep that is refused from the start lets no request exceed the limits.
-                check_version()?;
-                let _bypass = export.device.limiter.begin_bypass();
-                export.flush_page_cache_before_close().await?;
-                // The flush can outlast the request, whose caller then expects the guest to continue.
+            None => {
+                // The wait for the barrier can outlast the request, whose caller then expects the guest to continue.
                 self.engine.check_request_scope()?;
-                check_version()?;
-                export.try_close().await?;
+                export.close().await;
                 self.engine.sleep_disk(export.disk().name()).await?
             }
         };
@@ -533,29 +488,14 @@ impl Exports {
         T: Send + 'static,
         F: Future<Output = HostResult<T>> + Send + 'static,
     {
-        self.run_on_exports_with_tokens(BTreeMap::new(), move |this, export, _: Option<()>| operation(this, export))
-            .await
-    }
-
-    /// Like [`Self::run_on_exports`], but passes each operation its disk's entry of `tokens`. The entry of a disk that has no
-    /// export is dropped once no other operation runs on it.
-    pub async fn run_on_exports_with_tokens<T, F, K: Send + 'static>(
-        self: &Arc<Self>,
-        mut tokens: BTreeMap<DiskName, K>,
-        operation: impl Fn(Arc<Self>, Arc<Export>, Option<K>) -> F + Clone + Send + 'static,
-    ) -> Vec<(DiskName, HostResult<T>)>
-    where
-        T: Send + 'static,
-        F: Future<Output = HostResult<T>> + Send + 'static,
-    {
         let names: BTreeSet<DiskName> = {
             let state = self.state.lock();
-            state.exports.keys().chain(state.disk_locks.keys()).chain(tokens.keys()).cloned().collect()
+            state.exports.keys().chain(state.disk_locks.keys()).cloned().collect()
         };
         let results = join_all(names.iter().map(|name| {
-            let (operation, token) = (operation.clone(), tokens.remove(name));
+            let operation = operation.clone();
             self.run_exclusively(name, async move |this, name| match this.get_export(&name) {
-                Some(export) => operation(this, export, token).await.map(Some),
+                Some(export) => operation(this, export).await.map(Some),
                 None => Ok(None),
             })
         }))

@@ -43,10 +43,7 @@ pub struct FileExport {
 
 fn start_server(session: Session, device: &Arc<dyn BlockDevice>, owner: Owner) -> anyhow::Result<Arc<Server>> {
     let _context = GUEST_RUNTIME.enter();
-    let server = Server::start(session, device.clone(), owner)?;
-    // A resize can follow the detachment of the previous server.
-    server.announce_size();
-    Ok(Arc::new(server))
+    Ok(Arc::new(Server::start(session, device.clone(), owner)?))
 }
 
 async fn open_session(mounts: &MountClient, attachment_id: AttachmentId) -> anyhow::Result<Session> {
@@ -169,9 +166,8 @@ impl GuestSocket for FileExport {
         }
     }
 
-    async fn suspend(self: Arc<Self>) -> anyhow::Result<()> {
+    async fn suspend(self: Arc<Self>) {
         *self.suspended_session.lock() = self.get_server().detach().await;
-        Ok(())
     }
 
     async fn detach(&self) -> DetachedSocket {
@@ -180,13 +176,8 @@ impl GuestSocket for FileExport {
         DetachedSocket::File(self.get_server().detach().await)
     }
 
-    async fn flush_page_cache(self: Arc<Self>) -> anyhow::Result<()> {
-        Ok(())
-    }
-
-    async fn announce_size(self: Arc<Self>) -> anyhow::Result<()> {
+    fn announce_size(&self) {
         self.get_server().announce_size();
-        Ok(())
     }
 
     async fn save_record(self: Arc<Self>, text: String) -> anyhow::Result<()> {

@@ -4,7 +4,6 @@ mod access;
 mod activity;
 mod api_connections;
 mod api_server;
-mod block_device;
 mod config;
 mod config_check;
 mod config_file;

@@ -2,7 +2,6 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -26,9 +25,6 @@ pub struct MeteredDevice {
     pub limiter: Limiter,
     /// Whether each write completes only once it is durable.
     pub is_write_through: bool,
-    /// Whether writes come from the page cache of a host block device.
-    pub has_page_cache: bool,
-    pub has_failed_writeback: AtomicBool,
     counters: Arc<GuestCounters>,
     flush_duration: Histogram,
     /// Each running flush shares it.
@@ -46,8 +42,6 @@ impl MeteredDevice {
             disk,
             limiter: Limiter::new(limits),
             is_write_through: false,
-            has_page_cache: false,
-            has_failed_writeback: false.into(),
             counters,
             flush_duration,
             flush_lock: tokio::sync::RwLock::default(),
@@ -134,8 +128,7 @@ impl MeteredDevice {
     /// Flushes the disk for a request that arrived at `start`, and that the limiter has admitted.
     async fn flush_disk(&self, start: Instant) -> Result<(), BlockError> {
         let guard = self.flush_lock.read().await;
-        let result =
-            if self.has_page_cache { self.disk.flush_without_deadline().await } else { self.disk.flush().await };
+        let result = self.disk.flush().await;
         drop(guard);
         // The reply waits for `hold_flushes`, so that the guest cannot send its next flush before that has returned.
         drop(self.flush_lock.read().await);
@@ -188,9 +181,6 @@ impl BlockDevice for MeteredDevice {
 
     async fn read(&self, offset: u64, length: usize) -> Result<Bytes, BlockError> {
         self.count_read(length);
-        if self.has_page_cache {
-            return self.run_request(length, || self.disk.read_without_deadline(offset, length)).await;
-        }
         self.run_request(length, || self.disk.read(offset, length)).await
     }
 
@@ -199,10 +189,6 @@ impl BlockDevice for MeteredDevice {
             return self.write_durably(offset, data).await;
         }
         self.count_write(data.len());
-        if self.has_page_cache {
-            let result = self.run_request(data.len(), || self.disk.write_back_data(offset, data)).await;
-            return result.inspect_err(|_| self.has_failed_writeback.store(true, Ordering::Relaxed));
-        }
         self.run_request(data.len(), || self.disk.write(offset, data)).await
     }
 
@@ -215,10 +201,6 @@ impl BlockDevice for MeteredDevice {
             return self.run_durable_write(0, || self.disk.write_zeroes(offset, length)).await;
         }
         self.count_write(0);
-        if self.has_page_cache {
-            let result = self.run_request(0, || self.disk.write_back_zeroes(offset, length)).await;
-            return result.inspect_err(|_| self.has_failed_writeback.store(true, Ordering::Relaxed));
-        }
         self.run_request(0, || self.disk.write_zeroes(offset, length)).await
     }
 

@@ -19,7 +19,6 @@ use wakedisk_export::Descriptor;
 use wakedisk_store::{S3Backend, SystemEnvironment, probe_store};
 
 use crate::api_server::{ServerHandle, serve_api};
-use crate::block_device::flush_device;
 use crate::config::{DaemonConfig, DaemonDependencies};
 use crate::config_check::load_credentials;
 use crate::config_file::HostArgs;
@@ -33,7 +32,7 @@ use crate::log_stores::{create_connector, normalize_url};
 use crate::routes::RequestGate;
 use crate::settings::Settings;
 use crate::signals::{ABORT_MESSAGE, TerminationSignals, get_forwarded_signal};
-use crate::socket_directory::SocketDirectory;
+use crate::socket_directory::{SocketDirectory, refuse_block_devices};
 use crate::unix_sockets::UnixSockets;
 use crate::{restart, routes};
 
@@ -63,12 +62,10 @@ pub async fn run(args: HostArgs) -> anyhow::Result<()> {
 }
 
 async fn run_daemon(args: &HostArgs) -> anyhow::Result<()> {
-    if let Some((path, is_read_only)) = args.get_device_to_flush() {
-        return flush_device(path, is_read_only);
-    }
     let mut signals = TerminationSignals::register_for_daemon()?;
     let hangup = signal(SignalKind::hangup())?;
     let settings = args.load_settings()?;
+    refuse_block_devices(&settings.socket_dir)?;
     let credentials = load_credentials(&settings, args.is_replacement()).await?;
     if args.is_replacement() {
         close_leaked_descriptors();

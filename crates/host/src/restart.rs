@@ -3,23 +3,18 @@
 //! A record states that every write that the guest saw complete is durable. It is therefore written only after a
 //! successful suspension, and removed before the guest can write again.
 
-mod stop_barrier;
-
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
 use futures::future::{BoxFuture, join_all};
-use tokio_util::sync::{CancellationToken, DropGuard};
-use wakedisk_api::{ApiError, ErrorKind, Protocol};
+use wakedisk_api::{ApiError, ErrorKind};
 use wakedisk_engine::{AttachmentId, DiskName, WakeMode};
 
-use self::stop_barrier::StopBarrier;
-use crate::block_device::MAX_SUSPENSION_TIME;
 use crate::error::{HostError, HostResult};
 use crate::export::{Export, Phase};
-use crate::exports::{DeviceResumption, ExportSource, Exports};
+use crate::exports::{ExportSource, Exports};
 use crate::host_directory::DEAD_HOST_RETENTION;
 use crate::resume_record::ResumeRecord;
 
@@ -36,11 +31,9 @@ pub async fn shut_down(exports: &Arc<Exports>) -> anyhow::Result<()> {
     exports.begin_shutdown();
     let mut skipped_exports = exports.list_exports();
     let mut failure_count = 0;
-    let (barrier, flush_guards) = StopBarrier::new(exports);
-    let suspend = move |exports, export, flush_guard| suspend_export(exports, export, barrier.clone(), flush_guard);
     let results = tokio::select! {
         biased;
-        results = exports.run_on_exports_with_tokens(flush_guards, suspend) => results,
+        results = exports.run_on_exports(suspend_export) => results,
         never = expire_blocking_requests(exports) => match never {},
     };
     for (name, result) in results {
@@ -72,13 +65,8 @@ async fn expire_blocking_requests(exports: &Exports) -> Infallible {
     }
 }
 
-async fn suspend_export(
-    exports: Arc<Exports>,
-    export: Arc<Export>,
-    barrier: Arc<StopBarrier>,
-    flush_guard: Option<DropGuard>,
-) -> HostResult<()> {
-    let result = suspend_and_record(&exports, &export, &barrier, flush_guard).await;
+async fn suspend_export(exports: Arc<Exports>, export: Arc<Export>) -> HostResult<()> {
+    let result = suspend_and_record(&exports, &export).await;
     if result.is_err() {
         export.close().await;
     }
@@ -86,44 +74,17 @@ async fn suspend_export(
     if export.disk().is_released_to_wake() { Ok(()) } else { result }
 }
 
-async fn suspend_and_record(
-    exports: &Exports,
-    export: &Export,
-    barrier: &StopBarrier,
-    flush_guard: Option<DropGuard>,
-) -> HostResult<()> {
+async fn suspend_and_record(exports: &Exports, export: &Export) -> HostResult<()> {
     let disk = export.disk();
-    export.device.limiter.bypass_permanently();
-    let flush = async {
-        if export.device.has_page_cache {
-            barrier.wait_until_flushable(disk.attachment_id()).await?;
-        }
-        anyhow::Ok(export.flush_page_cache().await.map_err(HostError::into_api_error)?)
-    };
-    // The machine may be about to power off. After a failure the page cache keeps its writes for the next process.
-    if let Err(error) = flush.await {
-        tracing::error!(disk = %disk.name(), error = format!("{error:#}"), "cannot flush the page cache");
-    }
-    let barrier = async move {
-        drop(flush_guard);
-        if export.device.has_page_cache {
-            barrier.wait_until_suspendable(disk.attachment_id()).await;
-        }
-    };
-    let suspension = export.suspend(barrier, || exports.engine.get_boot_time()).await;
-    let suspended_at = suspension.map_err(|error| HostError::new(ErrorKind::Internal, format!("{error:#}")))?;
-    let info = match export.device.has_page_cache {
-        true => exports.engine.suspend_disk_with_page_cache(disk.name()).await?,
-        false => exports.engine.suspend_disk(disk.name()).await?,
-    };
+    export.suspend().await;
+    let info = exports.engine.suspend_disk(disk.name()).await?;
     tracing::info!(disk = %info.name, generation = info.generation, "disk is suspended");
     let record = ResumeRecord {
         disk: disk.name().to_string(),
         options: export.options,
         limits: export.device.limiter.get_limits(),
-        store: Some(exports.config.store_name.clone()),
-        generation: Some(info.generation),
-        suspended_at: export.device.has_page_cache.then_some(suspended_at.as_secs()),
+        store: exports.config.store_name.clone(),
+        generation: info.generation,
     };
     let result = export.save_record(serde_json::to_string(&record).expect("records always serialize")).await;
     result.map_err(|error| HostError::new(ErrorKind::Internal, format!("cannot save the resume record: {error:#}")))
@@ -152,32 +113,14 @@ fn resume_or_defer(exports: Arc<Exports>, attachment_id: AttachmentId) -> BoxFut
 
 pub async fn resume_export(exports: &Arc<Exports>, attachment_id: AttachmentId) -> anyhow::Result<()> {
     let record: ResumeRecord = serde_json::from_str(&exports.sockets.read_record(attachment_id).await?)?;
-    let store = &exports.config.store_name;
-    if let Some(expected) = record.store.as_ref().filter(|expected| *expected != store) {
+    let (store, expected) = (&exports.config.store_name, &record.store);
+    if expected != store {
         anyhow::bail!("disk {} is in {expected}, not in {store}: restart with that store to resume it", record.disk);
     }
     let name: DiskName = record.disk.parse().map_err(|error| anyhow::anyhow!("{error}"))?;
-    let suspended_at = match record.suspended_at {
-        None if record.options.protocol == Protocol::BlockDevice => {
-            let age = exports.sockets.get_record_age(attachment_id).await?;
-            Some(exports.engine.get_boot_time().saturating_sub(age).as_secs())
-        }
-        time => time,
-    };
-    let has_ended = CancellationToken::new();
-    if record.options.protocol == Protocol::BlockDevice {
-        let resumption = DeviceResumption { name: name.clone(), has_ended: has_ended.clone() };
-        exports.device_resumptions.lock().insert(attachment_id, resumption);
-    }
-    let end_guard = has_ended.drop_guard();
     let resumption = exports.run_exclusively(&name, async move |exports, name| {
-        let _end_guard = end_guard;
         // The disk's lock is held meanwhile, so that no wake or sleep precedes the resumption.
         let _permit = exports.open_permits.acquire().await;
-        // A record of 0.1.0 names no store, and must outlast a start with another one.
-        if record.store.is_none() {
-            exports.engine.get_disk_info(&name).await?;
-        }
         // A drain or shutdown that has begun would miss this disk. The record stays for the next process.
         if exports.engine.is_draining() {
             return Err(HostError::new(ErrorKind::HostUnavailable, DRAIN_REFUSAL));
@@ -186,26 +129,11 @@ pub async fn resume_export(exports: &Arc<Exports>, attachment_id: AttachmentId) 
         let claim = exports.sockets.claim_record(attachment_id).await;
         claim.map_err(|error| HostError::new(ErrorKind::Conflict, format!("cannot claim its record: {error:#}")))?;
         let generation = exports.engine.get_disk_info(&name).await?.generation;
-        if exports.get_export(&name).is_some() || record.generation.is_some_and(|expected| expected != generation) {
+        if exports.get_export(&name).is_some() || record.generation != generation {
             return Err(HostError::new(ErrorKind::Conflict, "it was opened or changed since the record was written"));
         }
-        // A new device would lack the writes that were cached for the previous one.
-        if record.options.protocol == Protocol::BlockDevice && !exports.sockets.has_block_device(attachment_id).await {
-            return Err(HostError::new(ErrorKind::Conflict, "its block device has been disconnected"));
-        }
         let disk = exports.engine.wake_disk(&name, WakeMode::Resume(attachment_id)).await?;
-        // After its timeout the kernel drops cached writes, but still accepts a reconnection.
-        let deadline = suspended_at.map(|time| time.saturating_add(MAX_SUSPENSION_TIME.as_secs()));
-        let has_expired = || deadline.is_some_and(|deadline| exports.engine.get_boot_time().as_secs() >= deadline);
-        if !has_expired() {
-            exports.open_export(disk.clone(), record.options, record.limits, ExportSource::Resumption).await?;
-        }
-        if has_expired() {
-            disk.abandon_attachment().await;
-            let message = format!("its block device waited over {MAX_SUSPENSION_TIME:?}, and may have dropped writes");
-            return Err(HostError::new(ErrorKind::Conflict, message));
-        }
-        Ok(())
+        exports.open_export(disk, record.options, record.limits, ExportSource::Resumption).await.map(drop)
     });
     let result = resumption.await;
     if result.is_err() {

@@ -24,13 +24,10 @@ pub struct ResumeRecord {
     #[serde(flatten)]
     pub options: SocketOptions,
     pub limits: Limits,
-    /// The store that holds the disk. Absent in format 1, like `generation`.
-    pub store: Option<String>,
+    /// The store that holds the disk.
+    pub store: String,
     /// The disk's generation when it slept. Unlike the epoch, compaction does not change it.
-    pub generation: Option<u64>,
-    /// The `CLOCK_BOOTTIME` second from which a host block device waits. Absent before 0.4.0.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub suspended_at: Option<u64>,
+    pub generation: u64,
 }
 
 /// A blank file that holds the space for the record of an awake disk, in case the filesystem is full at shutdown.

@@ -4,7 +4,6 @@
 //! |---|---|
 //! | `ID.sock` | The socket |
 //! | `ID/sock` | The socket of another user. A bind mount of its directory stays valid across a restart |
-//! | `ID.device` | Marks an attachment that may have a host block device |
 //! | `ID.mount` | Marks an attachment that may have a file, which the next daemon then removes |
 //! | `files/ID` | That file, if the daemon starts the mount service itself |
 //! | `ID.awake`, `ID.resume` | The reservation for a resume record, and the record |
@@ -24,13 +23,13 @@ use wakedisk_engine::AttachmentId;
 use wakedisk_export::Descriptor;
 
 use crate::access::allow_search;
-use crate::block_device::HostDevice;
 use crate::resume_record::{RECORD_EXTENSION, RESERVATION_EXTENSION, RecordReservation};
 
 /// A socket path has at most 107 bytes, of which a separator, 32 hex digits and `.sock` take 38.
 const MAX_DIRECTORY_LENGTH: usize = 107 - 38;
 const SOCKET_EXTENSION: &str = "sock";
-pub const DEVICE_EXTENSION: &str = "device";
+/// Marks an attachment with the removed protocol `block-device`.
+const DEVICE_EXTENSION: &str = "device";
 pub const MOUNT_EXTENSION: &str = "mount";
 const LOCK_FILE_NAME: &str = "wakedisk.lock";
 const PROBE_FILE_NAME: &str = "wakedisk.probe";
@@ -98,7 +97,7 @@ impl SocketDirectory {
     /// Lists the attachments that have any file but a resume record.
     pub fn list_attachments(&self) -> anyhow::Result<BTreeSet<AttachmentId>> {
         let mut ids = BTreeSet::new();
-        for extension in ["", SOCKET_EXTENSION, RESERVATION_EXTENSION, DEVICE_EXTENSION, MOUNT_EXTENSION] {
+        for extension in ["", SOCKET_EXTENSION, RESERVATION_EXTENSION, MOUNT_EXTENSION] {
             ids.extend(self.list_files(extension)?);
         }
         Ok(ids)
@@ -115,11 +114,7 @@ impl SocketDirectory {
         if self.get_file_path(id, RECORD_EXTENSION).exists() {
             return Ok(());
         }
-        let marker_path = self.get_file_path(id, DEVICE_EXTENSION);
-        if marker_path.exists() {
-            HostDevice::remove(id)?;
-            ignore_missing_file(fs::remove_file(marker_path))?;
-        }
+        self.remove_file(id, DEVICE_EXTENSION)?;
         // Only the daemon can create files in it, and an empty directory that remains is harmless.
         let _ = fs::remove_dir(self.get_file_path(id, ""));
         Ok(())
@@ -127,7 +122,10 @@ impl SocketDirectory {
 
     /// Succeeds too if the file does not exist.
     pub fn remove_file(&self, id: AttachmentId, extension: &str) -> anyhow::Result<()> {
-        Ok(ignore_missing_file(fs::remove_file(self.get_file_path(id, extension)))?)
+        match fs::remove_file(self.get_file_path(id, extension)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            result => Ok(result?),
+        }
     }
 
     /// Returns whether the attachment may have a mounted file, and has no record from which that could be resumed.
@@ -188,18 +186,32 @@ impl SocketDirectory {
 
     /// Lists the attachments that have a file with `extension`.
     pub fn list_files(&self, extension: &str) -> io::Result<Vec<AttachmentId>> {
-        let mut ids = Vec::new();
-        for entry in fs::read_dir(&self.path)? {
-            let path = entry?.path();
-            let attachment_id = path.file_stem().and_then(|stem| stem.to_str()?.parse().ok());
-            ids.extend(attachment_id.filter(|&id| path == self.get_file_path(id, extension)));
-        }
-        Ok(ids)
+        list_files(&self.path, extension)
     }
 }
 
-fn ignore_missing_file(result: io::Result<()>) -> io::Result<()> {
-    result.or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
+fn list_files(directory: &Path, extension: &str) -> io::Result<Vec<AttachmentId>> {
+    let mut ids = Vec::new();
+    for entry in fs::read_dir(directory)? {
+        let path = entry?.path();
+        let attachment_id = path.file_stem().and_then(|stem| stem.to_str()?.parse::<AttachmentId>().ok());
+        ids.extend(attachment_id.filter(|id| path == directory.join(id.to_string()).with_extension(extension)));
+    }
+    Ok(ids)
+}
+
+/// Fails if the previous process of `directory` serves or has suspended a block device, whose completed writes may be
+/// only in the page cache. Changes nothing.
+pub fn refuse_block_devices(directory: &Path) -> anyhow::Result<()> {
+    // A later step reports a directory that cannot be read.
+    let ids = list_files(directory, DEVICE_EXTENSION).unwrap_or_default();
+    let Some(first_id) = ids.first() else { return Ok(()) };
+    bail!(
+        "this release cannot serve the {} block devices of {}, such as /dev/wakedisk/{first_id}: run release 0.4.0, stop \
+         their guests and sleep their disks, then wake them on this release with `--protocol file --write-cache`",
+        ids.len(),
+        directory.display()
+    )
 }
 
 fn lock_directory(path: &Path) -> anyhow::Result<File> {

@@ -1,9 +1,7 @@
 //! What the daemon needs of its machine to serve guests, injected so that the simulator runs the production daemon.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
 
 use async_trait::async_trait;
 use serde::{Deserialize, Serialize};
@@ -16,7 +14,7 @@ use wakedisk_export::DetachedServer;
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SocketOptions {
     pub protocol: Protocol,
-    /// The user who may connect, besides the daemon's own.
+    /// The user who may connect besides the daemon's own, or who owns the file.
     #[serde(default)]
     pub user_id: Option<u32>,
     /// Whether each write completes only once it is durable.
@@ -34,16 +32,6 @@ pub enum DetachedSocket {
     Vhost(DetachedServer<wakedisk_vhost::Session>),
     /// `None` if the file was closed before.
     File(Option<wakedisk_fuse::Session>),
-}
-
-pub type VolumeTable = BTreeMap<AttachmentId, DeviceVolumes>;
-
-/// The volumes that a flush of one host block device writes to.
-pub struct DeviceVolumes {
-    /// A name for each device and btrfs above it, and for each possible external journal of an ext4 on those.
-    pub names: BTreeSet<String>,
-    /// Whether a filesystem above it may also write to any other device.
-    pub has_unknown_members: bool,
 }
 
 /// The sockets of one process, and the resume records that outlive it. Both are named by attachment id.
@@ -76,21 +64,6 @@ pub trait Sockets: Send + Sync {
 
     async fn read_record(&self, attachment_id: AttachmentId) -> anyhow::Result<String>;
 
-    /// Returns the age of a record by the wall clock.
-    async fn get_record_age(&self, _attachment_id: AttachmentId) -> anyhow::Result<Duration> {
-        Ok(Duration::ZERO)
-    }
-
-    /// Returns whether the kernel is known to have a host block device of `attachment_id`.
-    async fn has_block_device(&self, _attachment_id: AttachmentId) -> bool {
-        true
-    }
-
-    /// Includes the devices that an earlier process has suspended.
-    async fn list_device_volumes(&self) -> anyhow::Result<VolumeTable> {
-        Ok(VolumeTable::new())
-    }
-
     /// Returns how many disks can be resumed or handed over at once within the limit on file descriptors.
     fn get_max_concurrent_opens(&self) -> usize {
         tokio::sync::Semaphore::MAX_PERMITS
@@ -103,7 +76,7 @@ pub trait Sockets: Send + Sync {
     async fn release_record(&self, attachment_id: AttachmentId) -> anyhow::Result<()>;
 }
 
-/// The socket or host block device of one attachment, with its guest's connections.
+/// The socket or file of one attachment, with its guest's connections.
 #[async_trait]
 pub trait GuestSocket: Send + Sync {
     fn uri(&self) -> &str;
@@ -125,31 +98,15 @@ pub trait GuestSocket: Send + Sync {
     async fn close(self: Arc<Self>);
 
     /// Like [`Self::close`], but keeps what the guest needs to reach the next process.
-    async fn suspend(self: Arc<Self>) -> anyhow::Result<()>;
+    async fn suspend(self: Arc<Self>) {
+        self.close().await;
+    }
 
     /// Completes the requests in flight, and leaves the files and the guest's connection to another process.
     async fn detach(&self) -> DetachedSocket;
 
-    /// Passes to the disk the writes that the guest saw complete, but that this machine's kernel still holds.
-    async fn flush_page_cache(self: Arc<Self>) -> anyhow::Result<()>;
-
-    /// Like [`Self::flush_page_cache`], but after a success that kernel accepts no more writes.
-    async fn close_page_cache(self: Arc<Self>) -> anyhow::Result<()> {
-        Ok(())
-    }
-
-    /// Returns whether [`Self::close_page_cache`] has cut that cache off from the disk, even if it has failed.
-    fn is_page_cache_disconnected(&self) -> bool {
-        false
-    }
-
-    /// Makes that kernel accept writes again, after [`Self::close_page_cache`] has failed.
-    async fn reopen_page_cache(self: Arc<Self>) -> anyhow::Result<()> {
-        Ok(())
-    }
-
     /// Tells the guest the disk's size, if the protocol can.
-    async fn announce_size(self: Arc<Self>) -> anyhow::Result<()>;
+    fn announce_size(&self) {}
 
     async fn save_record(self: Arc<Self>, text: String) -> anyhow::Result<()>;
 }

@@ -1,10 +1,9 @@
-//! The production [`Sockets`]: NBD and vhost-user servers in `--socket-dir`, and host block devices.
+//! The production [`Sockets`]: NBD and vhost-user servers in `--socket-dir`, and files.
 
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, LazyLock};
-use std::time::Duration;
 
 use anyhow::{Context, bail};
 use async_trait::async_trait;
@@ -12,18 +11,16 @@ use tokio::sync::Semaphore;
 use wakedisk_api::Protocol;
 use wakedisk_block::BlockDevice;
 use wakedisk_engine::{AttachmentId, Disk};
-use wakedisk_export::DetachedServer;
 use wakedisk_fuse::MountClient;
 
 use crate::access::{grant_access, resolve_user};
-use crate::block_device::{HostDevice, RequestMonitor, read_volume_table};
 use crate::descriptor_shortage::retry_during_shortage;
 use crate::file_export::{FileExport, remove_mount};
 use crate::mount_service::create_mount_client;
 use crate::resume_record::{RECORD_EXTENSION, RESERVATION_EXTENSION, RecordReservation};
 use crate::runtime::GUEST_RUNTIME;
-use crate::socket_directory::{DEVICE_EXTENSION, MOUNT_EXTENSION, SocketDirectory};
-use crate::sockets::{DetachedSocket, GuestSocket, SocketOptions, Sockets, VolumeTable};
+use crate::socket_directory::{MOUNT_EXTENSION, SocketDirectory};
+use crate::sockets::{DetachedSocket, GuestSocket, SocketOptions, Sockets};
 
 /// One disk is opened at a time for each this many descriptors of `RLIMIT_NOFILE`. Its store requests need several.
 const DESCRIPTORS_PER_OPEN: u64 = 128;
@@ -77,9 +74,10 @@ impl Sockets for UnixSockets {
             Protocol::File => self.mounts.check_support().await.context(
                 "protocol file needs FUSE, and either a mount service at --mount-socket or a daemon that may mount",
             ),
-            Protocol::BlockDevice => {
-                self.run_job(|_| HostDevice::check_support().context("protocol block-device is not available")).await
-            }
+            Protocol::BlockDevice => bail!(
+                "protocol block-device has been removed: use `--protocol file`, with `--write-cache` if the VMM sends \
+                 flushes, and `losetup` where a device is needed"
+            ),
         }
     }
 
@@ -111,8 +109,8 @@ impl Sockets for UnixSockets {
             let (sockets, disk, device) = (self.clone(), disk.clone(), device.clone());
             self.run_job(move |_| UnixSocket::bind(sockets, disk, device, options, predecessor))
         };
-        // A failed attempt closes the connection of `predecessor` or of the kernel, so it cannot be repeated.
-        let result = if predecessor.is_some() || options.protocol == Protocol::BlockDevice {
+        // A failed attempt closes the connection of `predecessor`, so it cannot be repeated.
+        let result = if predecessor.is_some() {
             run_bind_job(predecessor).await
         } else {
             retry_during_shortage("create a socket", || run_bind_job(None)).await
@@ -121,29 +119,7 @@ impl Sockets for UnixSockets {
             // The next daemon removes what remains.
             let _ = self.run_job(move |directory| directory.remove_attachment_files(id)).await;
         }
-        let socket = Arc::new(result?);
-        // The flag outlasts the kernel device's previous connection.
-        if let Some(device) = socket.host_device.as_ref().filter(|device| device.is_read_only())
-            && let Err(error) = device.allow_writes_in_child().await
-        {
-            socket.close().await;
-            return Err(error);
-        }
-        Ok(socket)
-    }
-
-    async fn get_record_age(&self, attachment_id: AttachmentId) -> anyhow::Result<Duration> {
-        let path = self.directory.get_file_path(attachment_id, RECORD_EXTENSION);
-        self.run_job(move |_| Ok(fs::metadata(path)?.modified()?.elapsed().unwrap_or_default())).await
-    }
-
-    async fn has_block_device(&self, attachment_id: AttachmentId) -> bool {
-        let find_device = || self.run_job(move |_| Ok(HostDevice::find(attachment_id)?.is_some()));
-        retry_during_shortage("find a block device", find_device).await.unwrap_or(false)
-    }
-
-    async fn list_device_volumes(&self) -> anyhow::Result<VolumeTable> {
-        retry_during_shortage("list stacked volumes", || self.run_job(|_| read_volume_table())).await
+        Ok(Arc::new(result?))
     }
 
     fn get_max_concurrent_opens(&self) -> usize {
@@ -211,13 +187,9 @@ struct UnixSocket {
     sockets: UnixSockets,
     disk: Arc<Disk>,
     user_id: Option<u32>,
-    /// The socket, or the node of `host_device`.
     path: PathBuf,
     reservation: RecordReservation,
     server: Server,
-    host_device: Option<HostDevice>,
-    /// Is in front of the disk of `host_device`.
-    monitor: Option<Arc<RequestMonitor>>,
     /// Whether the files are no longer this value's to remove: a later socket of the attachment may have the same ones.
     are_files_released: AtomicBool,
 }
@@ -242,35 +214,18 @@ impl UnixSocket {
         };
         let reservation = RecordReservation::new(&directory.get_file_path(id, RESERVATION_EXTENSION));
         check_file_creation(reservation.allocate_file())?;
-        if protocol == Protocol::BlockDevice {
-            let path = directory.get_file_path(id, DEVICE_EXTENSION);
-            check_file_creation(fs::write(&path, "").with_context(|| format!("cannot write {}", path.display())))?;
-        }
-        let (host_device, predecessor) = match protocol {
-            Protocol::BlockDevice => open_host_device(&disk, predecessor)
-                .map(|(host_device, predecessor)| (Some(host_device), Some(predecessor)))?,
-            _ => (None, predecessor),
-        };
-        let path = host_device
-            .as_ref()
-            .map_or_else(|| directory.get_socket_path(id, user_id.is_some()), |device| device.node_path.clone());
-        if user_id.is_some() && host_device.is_none() {
+        let path = directory.get_socket_path(id, user_id.is_some());
+        if user_id.is_some() {
             check_file_creation(directory.create_user_directory(id))?;
         }
-        let monitor = host_device.is_some().then(|| Arc::new(RequestMonitor::new(device.clone(), id)));
-        let device = monitor.clone().map_or(device, |monitor| monitor);
         let server = Server::start(&path, name, protocol, device, predecessor)?;
-        let are_files_released = false.into();
-        let socket =
-            Self { sockets, disk, user_id, path, reservation, server, host_device, monitor, are_files_released };
+        let socket = Self { sockets, disk, user_id, path, reservation, server, are_files_released: false.into() };
         check_file_creation(socket.create_file()).map(|()| socket)
     }
 
     /// Creates `path` unless it exists, and grants `user_id` access to it.
     fn create_file(&self) -> anyhow::Result<()> {
-        if let Some(device) = &self.host_device {
-            return device.create_node(self.user_id);
-        } else if self.user_id.is_some() {
+        if self.user_id.is_some() {
             self.sockets.directory.create_user_directory(self.disk.attachment_id())?;
         }
         match &self.server {
@@ -286,37 +241,12 @@ impl UnixSocket {
             Server::Vhost(server) => server.close().await,
         }
     }
-
-    async fn run_device_job(
-        self: &Arc<Self>,
-        job: impl FnOnce(&HostDevice) -> anyhow::Result<()> + Send + 'static,
-    ) -> anyhow::Result<()> {
-        if self.host_device.is_none() {
-            return Ok(());
-        }
-        let socket = self.clone();
-        self.sockets.run_job(move |_| socket.host_device.as_ref().map_or(Ok(()), job)).await
-    }
-}
-
-/// Returns the host block device of `disk`, and its connection. The device is new unless an earlier process left one.
-fn open_host_device(disk: &Disk, predecessor: Option<DetachedSocket>) -> anyhow::Result<(HostDevice, DetachedSocket)> {
-    let id = disk.attachment_id();
-    let (device, stream) = match (HostDevice::find(id)?, predecessor) {
-        (Some(device), Some(predecessor)) => return Ok((device, predecessor)),
-        (None, Some(_)) => bail!("its host block device has been disconnected"),
-        (Some(device), None) => device.resume().map(|stream| (device, stream))?,
-        (None, None) => HostDevice::connect(id, disk.size())?,
-    };
-    let session = Some(wakedisk_nbd::Session::from_stream(stream));
-    Ok((device, DetachedSocket::Nbd(DetachedServer { session, ..DetachedServer::default() })))
 }
 
 #[async_trait]
 impl GuestSocket for UnixSocket {
     fn uri(&self) -> &str {
         match &self.server {
-            _ if self.host_device.is_some() => self.path.to_str().expect("the path of a node is ASCII"),
             Server::Nbd(server) => server.uri(),
             Server::Vhost(server) => server.uri(),
         }
@@ -331,83 +261,37 @@ impl GuestSocket for UnixSocket {
     }
 
     async fn remove_file(self: Arc<Self>) -> anyhow::Result<()> {
-        let sockets = self.sockets.clone();
-        let job = sockets.run_job(move |_| match self.host_device {
-            Some(_) => HostDevice::remove_node(self.disk.attachment_id()),
-            None => Ok(fs::remove_file(&self.path)?),
-        });
-        job.await
+        self.sockets.clone().run_job(move |_| Ok(fs::remove_file(&self.path)?)).await
     }
 
     async fn close(self: Arc<Self>) {
         self.close_server().await;
         let id = self.disk.attachment_id();
-        let has_more_files = self.user_id.is_some() || self.host_device.is_some();
-        if has_more_files && !self.are_files_released.swap(true, Ordering::Relaxed) {
-            let has_device = self.host_device.is_some();
-            // The marker of the device may have been deleted.
-            let removal = self.sockets.run_job(move |directory| {
-                if has_device { HostDevice::remove(id) } else { Ok(()) }
-                    .and_then(|()| directory.remove_attachment_files(id))
-            });
-            if let Err(error) = removal.await {
-                tracing::error!(path = %self.path.display(), error = format!("{error:#}"), "cannot remove the export");
-            }
+        if self.user_id.is_some()
+            && !self.are_files_released.swap(true, Ordering::Relaxed)
+            && let Err(error) = self.sockets.run_job(move |directory| directory.remove_attachment_files(id)).await
+        {
+            tracing::error!(path = %self.path.display(), error = format!("{error:#}"), "cannot remove the export");
         }
     }
 
-    async fn suspend(self: Arc<Self>) -> anyhow::Result<()> {
-        self.host_device.iter().for_each(HostDevice::release_flush_processes);
-        let prepare_suspension = || self.run_device_job(HostDevice::prepare_suspension);
-        let result = retry_during_shortage("suspend a block device", prepare_suspension).await;
+    async fn suspend(self: Arc<Self>) {
         self.close_server().await;
-        result
     }
 
     async fn detach(&self) -> DetachedSocket {
         self.are_files_released.store(true, Ordering::Relaxed);
         self.reservation.keep();
-        self.host_device.iter().for_each(HostDevice::release_flush_processes);
         match &self.server {
             Server::Nbd(server) => DetachedSocket::Nbd(server.detach().await),
             Server::Vhost(server) => DetachedSocket::Vhost(server.detach().await),
         }
     }
 
-    async fn flush_page_cache(self: Arc<Self>) -> anyhow::Result<()> {
-        let (Some(device), user_id) = (&self.host_device, self.user_id) else { return Ok(()) };
-        let flush_device = || async {
-            self.run_device_job(move |device| device.create_node(user_id)).await?;
-            device.flush_in_child().await
-        };
-        retry_during_shortage("flush a block device", flush_device).await
-    }
-
-    async fn close_page_cache(self: Arc<Self>) -> anyhow::Result<()> {
-        let Some(device) = &self.host_device else { return Ok(()) };
-        device.end_writes_in_child().await
-    }
-
-    fn is_page_cache_disconnected(&self) -> bool {
-        self.host_device.as_ref().is_some_and(HostDevice::is_removed)
-    }
-
-    async fn reopen_page_cache(self: Arc<Self>) -> anyhow::Result<()> {
-        let (Some(device), user_id) = (&self.host_device, self.user_id) else { return Ok(()) };
-        self.run_device_job(move |device| device.create_node(user_id)).await?;
-        device.allow_writes_in_child().await
-    }
-
-    async fn announce_size(self: Arc<Self>) -> anyhow::Result<()> {
+    fn announce_size(&self) {
         if let Server::Vhost(server) = &self.server {
             server.announce_size();
         }
-        // Linux 6.12 waits uninterruptibly for the requests in flight, which nothing answers after a crash.
-        if let Some(monitor) = &self.monitor {
-            monitor.drain_requests().await;
-        }
-        let size = self.disk.size();
-        self.run_device_job(move |device| device.set_size(size)).await
     }
 
     async fn save_record(self: Arc<Self>, text: String) -> anyhow::Result<()> {

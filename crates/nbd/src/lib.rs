@@ -4,12 +4,10 @@
 
 mod buffers;
 mod client;
-mod kernel;
 pub mod protocol;
 mod server;
 mod socket;
 mod uri;
 
 pub use client::{Client, ConnectError};
-pub use kernel::KernelDevice;
 pub use server::{Server, Session};

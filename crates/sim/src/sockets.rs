@@ -211,21 +211,8 @@ impl GuestSocket for MemorySocket {
         }
     }
 
-    async fn suspend(self: Arc<Self>) -> anyhow::Result<()> {
-        self.close().await;
-        Ok(())
-    }
-
     async fn detach(&self) -> DetachedSocket {
         unreachable!("a simulated host passes no socket to another process")
-    }
-
-    async fn flush_page_cache(self: Arc<Self>) -> anyhow::Result<()> {
-        Ok(())
-    }
-
-    async fn announce_size(self: Arc<Self>) -> anyhow::Result<()> {
-        Ok(())
     }
 
     /// A record states that every write that the guest saw complete is durable.

@@ -110,7 +110,8 @@ impl Device {
         match attachment.protocol {
             Protocol::Nbd => Ok(Self::Nbd(wakedisk_nbd::Client::connect(&attachment.uri).await?)),
             Protocol::VhostUserBlk => connect_vhost(path).await,
-            Protocol::File | Protocol::BlockDevice => {
+            Protocol::BlockDevice => anyhow::bail!("protocol block-device has been removed: use file"),
+            Protocol::File => {
                 let flags = OFlags::DIRECT.bits().strict_as();
                 let file = tokio::fs::File::options().read(true).write(true).custom_flags(flags).open(path).await;
                 let file = file.with_context(|| format!("cannot open {}", path.display()))?.into_std().await;

@@ -142,39 +142,6 @@ impl Disk {
         self.run_until_closed(self.memory.wait_for_capacity()).await.map(Some)
     }
 
-    /// Writes `data` that the guest has already seen complete, in the host's page cache. No deadline applies, and a
-    /// failure ends the attachment, since the kernel drops the data.
-    pub async fn write_back_data(&self, offset: u64, data: Bytes) -> Result<(), BlockError> {
-        self.check_payload(offset, data.len())?;
-        self.write_back_range(offset..offset + data.len() as u64, Some(&data)).await
-    }
-
-    /// Like [`Self::write_back_data`], for zeros.
-    pub async fn write_back_zeroes(&self, offset: u64, length: u64) -> Result<(), BlockError> {
-        wakedisk_block::check_range(offset, length, wakedisk_block::BlockDevice::size(self))?;
-        self.write_back_range(offset..offset + length, None).await
-    }
-
-    /// For the host's page cache. A filesystem of the host drops completed writes if its journal's flush fails.
-    pub async fn flush_without_deadline(&self) -> Result<(), BlockError> {
-        Ok(self.flush_writes().await?)
-    }
-
-    /// For the host's page cache. A filesystem of the host reads its metadata during writeback.
-    pub async fn read_without_deadline(&self, offset: u64, length: usize) -> Result<Bytes, BlockError> {
-        self.check_payload(offset, length)?;
-        self.confirm_ownership().await?;
-        Ok(self.read_bytes(offset, length).await?)
-    }
-
-    async fn write_back_range(&self, bytes: Range<u64>, data: Option<&[u8]>) -> Result<(), BlockError> {
-        let result = self.write_range(bytes, data).await;
-        if result.is_err() {
-            self.abandon_attachment().await;
-        }
-        result
-    }
-
     /// Releases the disk as a takeover does, because it lacks a completed write. Every later request fails.
     pub async fn abandon_attachment(&self) {
         let disk = self.to_arc();

@@ -22,19 +22,9 @@ impl DiskManager {
     /// Like [`Self::sleep_disk`], but reserves the disk for its attachment. Fails if this host has lost the disk, so
     /// success means that the head has every completed write.
     pub async fn suspend_disk(&self, name: &DiskName) -> Result<DiskInfo> {
-        self.apply_suspension(name, protocol::head::suspend_disk).await
-    }
-
-    /// Like [`Self::suspend_disk`] for a guest that can still complete writes into the host's page cache. Until the
-    /// resumption, operations that need every completed write fail as they do after a takeover.
-    pub async fn suspend_disk_with_page_cache(&self, name: &DiskName) -> Result<DiskInfo> {
-        self.apply_suspension(name, protocol::head::suspend_with_page_cache).await
-    }
-
-    async fn apply_suspension(&self, name: &DiskName, transition: fn(&mut Head)) -> Result<DiskInfo> {
         let stored = self.run_exclusively(name, async move |manager, name| {
             if let Some(disk) = manager.get_open_disk(&name) {
-                let stored = disk.sleep(transition).await?;
+                let stored = disk.sleep(protocol::head::suspend_disk).await?;
                 if protocol::head::can_resume(&stored.head, disk.attachment_id()) {
                     return Ok(stored);
                 }

@@ -35,9 +35,7 @@ pub(crate) fn prepare_swap(old: &Head, new: &mut Head, nonce: u64) {
         new.content_nonce = new.wake_nonce;
     }
     new.was_never_live = (old.was_never_live || old.state == DiskState::Importing) && new.state != DiskState::Live;
-    // `suspend_with_page_cache` has chosen the reason itself.
-    let has_reason = new.suspended_by.is_some() && new.last_holder == describe_release(old, ReleaseReason::Takeover);
-    if let Some(reason) = find_release_reason(old, new).filter(|_| !has_reason) {
+    if let Some(reason) = find_release_reason(old, new) {
         new.last_holder = describe_release(old, reason);
     }
     let content_id = new.get_content_id();
@@ -242,13 +240,6 @@ pub(crate) fn find_sleep_outcome(proposed: &Head, current: &Head) -> SleepOutcom
 pub(crate) fn suspend_disk(head: &mut Head) {
     head.suspended_by = head.holder.clone();
     sleep_disk(head);
-}
-
-/// A suspension during which the guest still completes writes, into its host's page cache. Only a resumption saves them,
-/// so the attachment counts as interrupted.
-pub(crate) fn suspend_with_page_cache(head: &mut Head) {
-    head.last_holder = describe_release(head, ReleaseReason::Takeover);
-    suspend_disk(head);
 }
 
 /// A sleep, and a resume by `holder`, in one swap. With `wake_nonce`, the previous holder cannot re-attach the disk.

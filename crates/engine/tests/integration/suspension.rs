@@ -134,16 +134,3 @@ async fn disk_that_was_woken_elsewhere_before_its_adoption_acknowledges_no_flush
     adopted.write(0, vec![1; 4096].into()).await.and(adopted.flush().await).unwrap_err();
     image.assert_equal(&woken).await;
 }
-
-#[tokio::test(start_paused = true)]
-async fn suspension_with_a_page_cache_claims_no_content() {
-    let cluster = Cluster::default();
-    let (host, peer, name) = (cluster.start_host().await, cluster.start_host().await, parse_name("disk"));
-    let id = host.create_awake_disk("disk").await.attachment_id();
-    host.engine.suspend_disk_with_page_cache(&name).await.unwrap();
-    host.engine.wake_disk(&name, WakeMode::Resume(id)).await.unwrap();
-    host.engine.suspend_disk_with_page_cache(&name).await.unwrap();
-    let result = peer.engine.end_attachment(&name, Some(id), false).await;
-    assert!(matches!(result, Err(EngineError::UnflushedWrites { .. })), "{result:?}");
-    assert_eq!(peer.engine.end_attachment(&name, Some(id), true).await.unwrap().content_version, None);
-}

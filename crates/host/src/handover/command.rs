@@ -13,6 +13,7 @@ use wakedisk_export::{receive_message, send_message};
 use super::container::{check_upgraded_process, is_outside_container};
 use super::failure_report::take_failure_report;
 use super::messages::{Reply, Request, get_control_path};
+use crate::socket_directory::refuse_block_devices;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct UpgradeReport {
@@ -26,6 +27,7 @@ pub struct UpgradeReport {
 
 /// Makes the daemon of `socket_directory` start `binary` with its own arguments, and hand its guests over to it.
 pub async fn request_upgrade(socket_directory: &Path, binary: PathBuf) -> anyhow::Result<UpgradeReport> {
+    refuse_block_devices(socket_directory)?;
     let path = get_control_path(socket_directory);
     let mut stream = connect_to_daemon(&path).await?;
     send_message(&mut stream, &Request::GetVersion).await?;

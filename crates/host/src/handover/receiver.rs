@@ -10,6 +10,7 @@ use anyhow::{Context, bail};
 use tokio::net::UnixStream;
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
+use wakedisk_api::Protocol;
 use wakedisk_cache::Cache;
 use wakedisk_engine::{DiskName, ReceivingLog};
 use wakedisk_export::{receive_message, send_message, wait_for_free_descriptors};
@@ -22,6 +23,7 @@ use super::messages::{
 use crate::error::{HostError, HostResult};
 use crate::exports::{ExportSource, Exports};
 use crate::settings::Settings;
+use crate::socket_directory::refuse_block_devices;
 use crate::unix_sockets::UnixSockets;
 
 /// The guest waits no longer than this for the cache device. Its reads then go to the store.
@@ -67,6 +69,8 @@ impl Predecessor {
         start_server: &mut (dyn FnMut() + Send),
     ) -> anyhow::Result<impl Future<Output = ()> + use<>> {
         let (mut stream, log) = (ManuallyDrop::into_inner(self.stream), exports.engine.get_receiving_log().await);
+        // The predecessor has accepted wakes since the check at the start.
+        sockets.run_job(|directory| refuse_block_devices(directory.path())).await?;
         let ready = Ready {
             log_id: log.id().into(),
             version: env!("CARGO_PKG_VERSION").to_owned(),
@@ -155,6 +159,11 @@ async fn adopt_disk(
     let name: DiskName = head.name.parse().map_err(|error| HostError::invalid_argument(format!("{error}")))?;
     let adoption = exports.run_exclusively(&name, async move |exports, name| {
         let disk = exports.engine.adopt_disk(&name, log, head).await?;
+        // Its wake was still running at the last check. The page cache may have completed writes that the disk lacks.
+        if options.protocol == Protocol::BlockDevice {
+            disk.abandon_attachment().await;
+            return Err(HostError::invalid_argument("protocol block-device has been removed"));
+        }
         let owner = disk.id().into();
         let insertion = async {
             let permit = CACHE_INSERTION_PERMITS.acquire().await;

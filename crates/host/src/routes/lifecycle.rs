@@ -107,7 +107,6 @@ async fn create_expiring_snapshot(
 ) -> HostResult<Json<Snapshot>> {
     let name = parse_name(&request.name)?;
     principal.check_snapshot_name(&name)?;
-    daemon.run_with_timeout(daemon.exports.flush_page_cache(&disk)).await?;
     let lifetime = request.expires_in_seconds.map(|seconds| Duration::from_secs(seconds.get().into()));
     let result = daemon.run_with_timeout(daemon.engine.create_expiring_snapshot(&disk, &name, lifetime)).await;
     let send_request =
@@ -207,7 +206,6 @@ async fn fork_current_content(
 ) -> HostResult<Json<Creation>> {
     let name = parse_new_name(&request.name)?;
     principal.check_disk_name(&name)?;
-    daemon.run_with_timeout(daemon.exports.flush_page_cache(&disk)).await?;
     let mut remaining_snapshot = None;
     let fork = daemon.engine.fork_and_report_snapshot(&name, &disk, request.labels.clone(), &mut remaining_snapshot);
     let result = daemon.run_with_timeout(fork).await;

@@ -173,9 +173,6 @@ async fn begin_export(
 ) -> HostResult<Json<ImageExport>> {
     let (name, snapshot) = (parse_name(&request.name)?, request.snapshot.as_deref().map(parse_name).transpose()?);
     principal.check_disk_name(&name)?;
-    if snapshot.is_none() {
-        daemon.run_with_timeout(daemon.exports.flush_page_cache(&name)).await?;
-    }
     let result = daemon.run_with_timeout(daemon.engine.begin_export(&name, snapshot.as_ref())).await.map(|export| {
         let (snapshot_id, ranges) =
             (export.id.get_snapshot_id().to_string(), export.ranges.into_iter().map(Into::into));

@@ -7,7 +7,6 @@ mod transmission;
 
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
-use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -39,13 +38,6 @@ pub struct Session {
 impl SessionState for Session {
     fn is_transmitting(&self) -> bool {
         self.handshake.is_none()
-    }
-}
-
-impl Session {
-    /// Starts without a handshake, with simple replies. `stream` must be non-blocking.
-    pub fn from_stream(stream: UnixStream) -> Self {
-        Self { socket: Descriptor::new(stream), transmission: Transmission::default(), handshake: None }
     }
 }
 

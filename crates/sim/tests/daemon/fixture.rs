@@ -3,15 +3,13 @@
 use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use async_trait::async_trait;
 use axum::Router;
 use axum::body::{Body, Bytes, to_bytes};
-use futures::future::OptionFuture;
 use parking_lot::Mutex;
-use tokio_util::sync::CancellationToken;
 use tower::ServiceExt;
 use wakedisk_api::{Client, ClientOptions, Transport, TransportError};
 use wakedisk_block::BlockDevice;
@@ -27,15 +25,8 @@ const TOKEN_SCOPES: &[(&str, &str)] = &[("token", "host"), ("owner", "prefix=dis
 
 #[derive(Default)]
 pub struct MockSocket {
-    pub page_cache_flush_count: AtomicUsize,
-    /// Only the next flush of the page cache waits for this.
-    pub next_flush_gate: Mutex<Option<CancellationToken>>,
     /// A close waits while a test holds this.
     pub close_gate: tokio::sync::Mutex<()>,
-    /// The next close of the page cache fails after it has set `is_read_only`.
-    pub is_next_close_failing: AtomicBool,
-    pub is_read_only: AtomicBool,
-    pub is_suspended: AtomicBool,
     pub saved_record: Mutex<String>,
     /// The attachment whose record is listed, and can be claimed.
     pub resumable_attachment: Mutex<Option<AttachmentId>>,
@@ -63,35 +54,10 @@ impl GuestSocket for MockSocket {
         drop(self.close_gate.lock().await);
     }
 
-    async fn suspend(self: Arc<Self>) -> anyhow::Result<()> {
-        self.is_suspended.store(true, Relaxed);
-        Ok(())
-    }
+    async fn suspend(self: Arc<Self>) {}
 
     async fn detach(&self) -> DetachedSocket {
         DetachedSocket::Nbd(Default::default())
-    }
-
-    async fn flush_page_cache(self: Arc<Self>) -> anyhow::Result<()> {
-        self.page_cache_flush_count.fetch_add(1, Relaxed);
-        let gate = self.next_flush_gate.lock().take();
-        OptionFuture::from(gate.map(CancellationToken::cancelled_owned)).await;
-        Ok(())
-    }
-
-    async fn close_page_cache(self: Arc<Self>) -> anyhow::Result<()> {
-        self.is_read_only.store(true, Relaxed);
-        anyhow::ensure!(!self.is_next_close_failing.swap(false, Relaxed), "cannot start a process");
-        Ok(())
-    }
-
-    async fn reopen_page_cache(self: Arc<Self>) -> anyhow::Result<()> {
-        self.is_read_only.store(false, Relaxed);
-        Ok(())
-    }
-
-    async fn announce_size(self: Arc<Self>) -> anyhow::Result<()> {
-        Ok(())
     }
 
     async fn save_record(self: Arc<Self>, text: String) -> anyhow::Result<()> {
@@ -124,7 +90,7 @@ impl Sockets for MockSockets {
     }
 
     async fn read_record(&self, _: AttachmentId) -> anyhow::Result<String> {
-        Ok(r#"{"disk": "disk", "protocol": "nbd", "limits": {}}"#.to_owned())
+        Ok(r#"{"disk": "disk", "protocol": "nbd", "limits": {}, "store": "memory", "generation": 0}"#.to_owned())
     }
 
     async fn claim_record(&self, _: AttachmentId) -> anyhow::Result<()> {

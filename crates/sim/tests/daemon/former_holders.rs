@@ -5,9 +5,7 @@ use std::time::Duration;
 
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
-use wakedisk_api::{
-    ApiError, DiskState, DrainQuery, ErrorKind, ExportRequest, ForkRequest, Limits, Protocol, WakeRequest,
-};
+use wakedisk_api::{ApiError, DiskState, DrainQuery, ErrorKind, ExportRequest, ForkRequest, Limits, WakeRequest};
 use wakedisk_block::{BLOCK_SIZE, BlockDevice};
 use wakedisk_engine::Disk;
 use wakedisk_store::StoreError;
@@ -228,32 +226,6 @@ async fn conditional_wake_that_a_change_overtakes_leaves_the_guest_running() {
         assert_eq!(get_error_kind(result), Some(ErrorKind::ContentChanged));
         assert!(disk.flush().await.is_ok(), "is_resized={is_resized}");
     }
-}
-
-#[tokio::test(start_paused = true)]
-async fn conditional_wake_that_has_ended_the_guest_is_not_refused() {
-    let [holder, peer] = Cluster::default().start_hosts().await;
-    let version = holder.client.create_disk("disk", DISK_SIZE).await.unwrap().disk.content_version;
-    // A block device sleeps at once, because its page cache cannot be paused.
-    holder
-        .client
-        .wake_disk("disk", &WakeRequest { protocol: Protocol::BlockDevice, ..WakeRequest::default() })
-        .await
-        .unwrap();
-    let gate = CancellationToken::new();
-    let fault = Fault::Hold(gate.clone());
-    peer.connection.set_interceptor(move |request| {
-        (request.method == Method::Put && request.key.starts_with("heads/")).then(|| fault.clone())
-    });
-    let resize = async {
-        sleep(Duration::from_secs(2)).await;
-        holder.client.resize_disk("disk", 2 * DISK_SIZE).await.unwrap();
-        gate.cancel();
-    };
-    let request = WakeRequest { force: true, if_content_version: version, ..WakeRequest::default() };
-    let (result, ()) = tokio::join!(peer.client.wake_disk("disk", &request), resize);
-    assert_eq!(get_error_kind(result), Some(ErrorKind::Fenced));
-    assert_eq!(get_error_kind(peer.client.wake_disk("disk", &request).await), Some(ErrorKind::ContentChanged));
 }
 
 #[tokio::test(start_paused = true)]

@@ -17,7 +17,6 @@ mod stops;
 mod tenants;
 mod transfer_limits;
 
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::try_join_all;
@@ -55,15 +54,14 @@ async fn keeps_a_disk_suspended_once_a_drain_or_shutdown_has_begun() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn export_flushes_the_page_cache_only_within_the_scope_of_its_token() {
+async fn export_begins_only_within_the_scope_of_its_token() {
     let cluster = Cluster::default();
     let [host] = cluster.start_hosts().await;
     create_awake_disk(&host, "disk").await;
     let request = ExportRequest { name: "disk".to_owned(), snapshot: None };
-    for (token, expected) in [("tenant", (Some(ErrorKind::Forbidden), 0)), ("owner", (None, 1))] {
+    for (token, expected) in [("tenant", Some(ErrorKind::Forbidden)), ("owner", None)] {
         let error = cluster.create_client("host-0", token).begin_export(&request).await.err();
-        let flush_count = host.socket.page_cache_flush_count.load(Relaxed);
-        assert_eq!((error.map(|error| error.kind), flush_count), expected, "token={token}");
+        assert_eq!(error.map(|error| error.kind), expected, "token={token}");
     }
 }
 

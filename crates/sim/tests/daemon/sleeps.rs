@@ -1,7 +1,6 @@
 //! Sleeps and suspensions that race other requests, or the guest's requests that a limit delays.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
@@ -60,7 +59,7 @@ pub fn hold_head_swaps(host: &Host) -> CancellationToken {
 
 #[tokio::test(start_paused = true)]
 async fn refused_conditional_sleep_keeps_the_state_of_the_limiter() {
-    for protocol in [Protocol::Nbd, Protocol::BlockDevice] {
+    for protocol in [Protocol::Nbd, Protocol::File] {
         let [host] = start_fast_hosts(&Cluster::default()).await;
         let (device, query) = create_limited_disk(&host, protocol).await;
         device.write(0, DATA.into()).await.unwrap();
@@ -156,31 +155,6 @@ async fn conditional_sleep_on_a_former_holder_leaves_the_suspension_of_another_h
 }
 
 #[tokio::test(start_paused = true)]
-async fn suspension_waits_for_the_page_cache_flush_of_a_snapshot() {
-    const FLUSH_DURATION: Duration = Duration::from_secs(30);
-    let [host] = start_fast_hosts(&Cluster::default()).await;
-    create_limited_disk(&host, Protocol::BlockDevice).await;
-    let gate = CancellationToken::new();
-    *host.socket.next_flush_gate.lock() = Some(gate.clone());
-    let end_flush = async {
-        host.client.set_limits("disk", create_limits(5)).await.unwrap();
-        sleep(FLUSH_DURATION).await;
-        assert!(!host.socket.is_suspended.load(Relaxed), "the connection closed under the snapshot's flush");
-        gate.cancel();
-        host.daemon.engine.get_boot_time().as_secs()
-    };
-    let (_, result, flushed_at) = tokio::join!(
-        host.client.create_snapshot("disk", "snapshot"),
-        run_at_step(1, shut_down(&host.daemon.exports)),
-        run_at_step(2, end_flush),
-    );
-    result.unwrap();
-    let record: serde_json::Value = serde_json::from_str(&host.socket.saved_record.lock()).unwrap();
-    assert_eq!(record["suspended_at"], flushed_at);
-    assert_eq!(record["limits"]["iops"], 5);
-}
-
-#[tokio::test(start_paused = true)]
 async fn resumption_that_a_drain_refused_follows_its_undo() {
     let ([Host { daemon, client, socket, .. }], name) =
         (start_fast_hosts(&Cluster::default()).await, "disk".parse().unwrap());
@@ -246,18 +220,6 @@ async fn stop_fails_if_it_loses_a_disk_while_it_waits_for_another_operation() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn sleep_whose_second_page_cache_flush_fails_leaves_the_disk_awake() {
-    let [host] = start_fast_hosts(&Cluster::default()).await;
-    let (device, _) = create_limited_disk(&host, Protocol::BlockDevice).await;
-    device.write(0, DATA.into()).await.unwrap();
-    host.socket.is_next_close_failing.store(true, Relaxed);
-    assert_eq!(get_error_kind(host.client.sleep_disk("disk").await), Some(ErrorKind::Internal));
-    assert!(!host.socket.is_read_only.load(Relaxed));
-    assert!(device.read(0, BLOCK_SIZE).await.unwrap() == DATA);
-    assert_eq!(host.client.sleep_disk("disk").await.unwrap().state, DiskState::Asleep);
-}
-
-#[tokio::test(start_paused = true)]
 async fn status_shows_no_failure_during_a_sleep() {
     let [host] = start_fast_hosts(&Cluster::default()).await;
     create_limited_disk(&host, Protocol::Nbd).await;
@@ -271,9 +233,9 @@ async fn status_shows_no_failure_during_a_sleep() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn stalled_wake_of_another_disk_does_not_delay_the_suspension_of_a_block_device() {
+async fn stalled_wake_of_another_disk_does_not_delay_the_suspension_of_a_file() {
     let [host] = start_fast_hosts(&Cluster::default()).await;
-    create_limited_disk(&host, Protocol::BlockDevice).await;
+    create_limited_disk(&host, Protocol::File).await;
     host.client.create_disk("other", DISK_SIZE).await.unwrap();
     let gate = CancellationToken::new();
     let fault = Fault::Hold(gate.clone());

@@ -48,7 +48,7 @@ impl Action for ResizeArgs {
     }
 
     fn format_output(&self, disk: &Disk) -> String {
-        let hint = if disk.state == DiskState::Awake { "; a connected guest sees it after reconnecting" } else { "" };
+        let hint = if disk.state == DiskState::Awake { "; an NBD client sees it after reconnecting" } else { "" };
         format!("{} has a size of {}{hint}", disk.name, format_size(disk.size))
     }
 }

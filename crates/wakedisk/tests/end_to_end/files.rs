@@ -18,6 +18,7 @@ async fn refused_wake_names_its_cause_and_leaves_the_disk_asleep() {
     let epoch = client.create_disk("disk", DISK_SIZE).await.unwrap().disk.epoch;
     for (request, expected) in [
         (build_request(false), &*format!("cannot reach the mount service at {socket_path}")),
+        (WakeRequest { protocol: Protocol::BlockDevice, ..WakeRequest::default() }, "use `--protocol file`"),
         (WakeRequest { write_cache: true, ..WakeRequest::default() }, "only for protocol file"),
     ] {
         let error = client.wake_disk("disk", &request).await.unwrap_err();

@@ -100,16 +100,11 @@ async fn resumes_disks_that_need_most_of_the_descriptor_limit() {
 }
 
 #[tokio::test]
-async fn record_without_a_store_outlasts_a_start_with_another_store() {
+async fn record_outlasts_a_start_with_another_store() {
     let fixture = Fixture::start(StoreKind::DevStore, 1).await;
     let (host, (attachment, _client)) = (fixture.get_host(0), write_unflushed(&fixture, Protocol::Nbd).await);
     let mut command = HostCommand::read(&host.get_process());
     assert!(host.terminate().await.unwrap().success());
-    let (path, record) = read_resume_records(&attachment).pop().unwrap();
-    let mut record: serde_json::Map<String, serde_json::Value> = serde_json::from_slice(&record).unwrap();
-    record.retain(|key, _| key != "store" && key != "generation");
-    fs::write(path, serde_json::to_vec(&record).unwrap()).unwrap();
-
     *command.arguments.iter_mut().find(|argument| argument.starts_with("s3://")).unwrap() += "-other";
     drop(command.start_with_wrapper(&["env"]).await);
     host.restart().await.unwrap();

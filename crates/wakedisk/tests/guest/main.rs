@@ -13,7 +13,7 @@ use wakedisk_api::{Attachment, Protocol, WakeRequest};
 use wakedisk_block::BlockDevice;
 use wakedisk_dev_cluster::{Cluster, ClusterConfig, Host};
 
-use crate::machine::{Machine, REPOSITORY, Transport};
+use crate::machine::{Machine, Transport};
 
 const DISK_NAME: &str = "guest-disk";
 /// QEMU tries to reconnect at least twice in this time.
@@ -159,42 +159,18 @@ async fn vhost_guest_sees_a_resize_and_frees_what_it_discards() {
 
 #[tokio::test]
 #[ignore = "needs the guest that prepare.sh builds"]
-async fn host_block_device_follows_the_life_cycle_of_its_disk() {
-    Machine::run_host_scenario("SCENARIO=block-device", &["setpriv".as_ref()], &[]).await;
+async fn file_follows_the_life_cycle_of_its_disk() {
+    Machine::run_host_scenario("SCENARIO=file", &[], &[]).await;
 }
 
 #[tokio::test]
-#[ignore = "needs the guest that prepare.sh builds"]
-async fn page_cache_that_outwaited_a_restart_is_not_resumed() {
-    // These options skip idle time.
-    let qemu_args = ["-smp", "1", "-icount", "shift=0,sleep=off"];
-    Machine::run_host_scenario("SCENARIO=page-cache CASE=late-restart", &[], &qemu_args).await;
-}
-
-#[tokio::test]
-#[ignore = "needs the guest that prepare.sh builds"]
-async fn page_cache_keeps_its_writes_beyond_the_request_deadline() {
-    Machine::run_host_scenario("SCENARIO=page-cache CASE=deadline", &[], &[]).await;
-}
-
-#[tokio::test]
-#[ignore = "needs the guest that prepare.sh builds"]
-async fn page_cache_flush_survives_signals_and_ends_after_a_crash() {
-    Machine::run_host_scenario("SCENARIO=page-cache CASE=signals", &[], &[]).await;
-}
-
-#[tokio::test]
-#[ignore = "needs the guest that prepare.sh builds"]
-async fn page_cache_accepts_no_write_after_a_sleep() {
-    Machine::run_host_scenario("SCENARIO=page-cache CASE=sleep", &[], &[]).await;
-}
-
-#[tokio::test]
-#[ignore = "needs the guest that prepare.sh builds"]
-async fn page_cache_of_a_mounted_btrfs_is_in_a_snapshot() {
-    let modules = format!("{REPOSITORY}/target/guest/btrfs-modules");
-    let inputs = ["mkfs.btrfs", "--", &modules].map(AsRef::as_ref);
-    Machine::run_host_scenario("SCENARIO=page-cache CASE=btrfs", &inputs, &[]).await;
+#[ignore = "needs the guest that prepare.sh builds, and WAKEDISK_PREVIOUS_BINARY"]
+async fn block_device_of_the_previous_release_is_refused_and_keeps_its_writes() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("wakedisk-previous");
+    let binary = std::env::var_os("WAKEDISK_PREVIOUS_BINARY").expect("WAKEDISK_PREVIOUS_BINARY names release 0.4.0");
+    std::os::unix::fs::symlink(std::path::absolute(binary).unwrap(), &path).unwrap();
+    Machine::run_host_scenario("SCENARIO=previous-block-device", &[path.as_ref()], &[]).await;
 }
 
 #[tokio::test]
@@ -207,77 +183,4 @@ async fn stalled_guest_reports_its_kernel_log_and_queues() {
     guest.wait_for_line("Linux version").await;
     let state = guest.stop_and_describe();
     assert!(["SeaBIOS", "RIP=", "used_idx"].iter().all(|expected| state.contains(expected)), "{state}");
-}
-
-#[tokio::test]
-#[ignore = "needs the guest that prepare.sh builds"]
-async fn page_cache_of_a_suspended_device_is_not_discarded_unasked() {
-    Machine::run_host_scenario("SCENARIO=page-cache CASE=suspension", &[], &[]).await;
-}
-
-#[tokio::test]
-#[ignore = "needs the guest that prepare.sh builds"]
-async fn page_cache_that_a_failed_resumption_loses_is_reported() {
-    Machine::run_host_scenario("SCENARIO=page-cache CASE=failed-resumption", &[], &[]).await;
-}
-
-#[tokio::test]
-#[ignore = "needs the guest that prepare.sh builds"]
-async fn page_cache_of_a_mounted_partition_survives_a_sleep() {
-    Machine::run_host_scenario("SCENARIO=page-cache CASE=partition", &[], &[]).await;
-}
-
-#[tokio::test]
-#[ignore = "needs the guest that prepare.sh builds"]
-async fn lazy_initialization_of_an_ext4_does_not_fail_a_sleep() {
-    let modules = format!("{REPOSITORY}/target/guest/stacked-modules");
-    let inputs = ["dmsetup", "--", &modules].map(AsRef::as_ref);
-    Machine::run_host_scenario("SCENARIO=page-cache CASE=lazy-initialization", &inputs, &[]).await;
-}
-
-#[tokio::test]
-#[ignore = "needs the guest that prepare.sh builds"]
-async fn page_cache_of_a_mounted_ext4_survives_an_outage_beyond_the_request_deadline() {
-    Machine::run_host_scenario("SCENARIO=page-cache CASE=journal", &[], &[]).await;
-}
-
-#[tokio::test]
-#[ignore = "needs the guest that prepare.sh builds"]
-async fn page_cache_is_in_a_fork_that_arrives_during_the_resumption() {
-    Machine::run_host_scenario("SCENARIO=page-cache CASE=slow-resumption", &[], &[]).await;
-}
-
-#[tokio::test]
-#[ignore = "needs the guest that prepare.sh builds"]
-async fn page_cache_of_stacked_devices_is_in_a_fork_and_survives_a_sleep() {
-    let modules = format!("{REPOSITORY}/target/guest/stacked-modules");
-    let inputs = ["dmsetup", "--", &modules].map(AsRef::as_ref);
-    Machine::run_host_scenario("SCENARIO=page-cache CASE=stacked", &inputs, &[]).await;
-}
-
-#[tokio::test]
-#[ignore = "needs the guest that prepare.sh builds"]
-async fn page_cache_of_a_volume_across_disks_fails_a_sleep_only_after_a_write() {
-    let modules = format!("{REPOSITORY}/target/guest/stacked-modules");
-    let inputs = ["dmsetup", "--", &modules].map(AsRef::as_ref);
-    Machine::run_host_scenario("SCENARIO=page-cache CASE=spanning-volume", &inputs, &[]).await;
-}
-
-#[tokio::test]
-#[ignore = "needs the guest that prepare.sh builds"]
-async fn page_cache_that_is_written_during_a_sleep_fails_it() {
-    let writer = format!("{REPOSITORY}/target/guest/mapped-writer");
-    Machine::run_host_scenario("SCENARIO=page-cache CASE=late-writes", &[writer.as_ref()], &[]).await;
-}
-
-#[tokio::test]
-#[ignore = "needs the guest that prepare.sh builds"]
-async fn failed_read_ends_the_attachment_only_below_a_writable_filesystem() {
-    Machine::run_host_scenario("SCENARIO=page-cache CASE=failed-read", &[], &[]).await;
-}
-
-#[tokio::test]
-#[ignore = "needs the guest that prepare.sh builds"]
-async fn resize_reaches_the_kernel_only_after_a_stalled_read() {
-    Machine::run_host_scenario("SCENARIO=page-cache CASE=stalled-resize", &[], &[]).await;
 }

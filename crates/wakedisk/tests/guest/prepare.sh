@@ -9,8 +9,7 @@ packages=(qemu-system-x86 qemu-system-common qemu-system-data seabios socat
   busybox-static dpkg e2fsprogs git nbd-client sparse sqlite3 tar xfsprogs)
 programs=(bin/tar usr/bin/{dpkg,dpkg-deb,dpkg-split,git,sqlite3} sbin/{e2fsck,mke2fs,mkfs.xfs,nbd-client,xfs_repair})
 modules=(virtio_ring virtio virtio_pci_modern_dev virtio_pci_legacy_dev virtio_pci virtio_mmio virtio_blk
-  failover net_failover virtio_net nbd libcrc32c xfs)
-btrfs_modules=(xor raid6_pq zstd_compress blake2b_generic btrfs)
+  failover net_failover virtio_net nbd libcrc32c xfs fuse loop)
 
 mkdir -p "$output_directory"
 cd "$output_directory"
@@ -29,18 +28,6 @@ if [ "$(cat package-list 2>/dev/null)" != "${packages[*]}" ]; then
   echo "${packages[*]}" >package-list
 fi
 library_path=$output_directory/root/usr/lib/x86_64-linux-gnu:$output_directory/root/lib/x86_64-linux-gnu
-
-if [ ! -e udev/bin/udevadm ]; then
-  apt-get download -qq udev
-  dpkg --extract udev_*.deb udev
-  rm udev_*.deb
-fi
-mkdir -p btrfs-modules stacked-modules
-find root/lib/modules \( -name dm-mod.ko -o -name loop.ko \) -exec cp {} stacked-modules \;
-cc -o mapped-writer "$source_directory/mapped-writer.c"
-for index in "${!btrfs_modules[@]}"; do
-  find root/lib/modules -name "${btrfs_modules[index]}.ko" -exec cp {} "btrfs-modules/$index.ko" \;
-done
 
 rm -rf initramfs
 mkdir -p initramfs/{bin,dev,etc,lib,lib64,mnt,modules,proc,sys,tmp}

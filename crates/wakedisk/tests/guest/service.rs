@@ -1,20 +1,18 @@
-//! The files of `packaging/`, under systemd and udev.
+//! The files of `packaging/`, under systemd.
 
 use std::ffi::OsStr;
 
 use crate::machine::{Machine, REPOSITORY};
 
 async fn run_service_scenario(case: &str) {
-    let [udevadm, default_rules, packaging] =
-        ["target/guest/udev/bin/udevadm", "target/guest/udev/lib/udev/rules.d/50-udev-default.rules", "packaging"]
-            .map(|path| format!("{REPOSITORY}/{path}"));
-    let inputs = ["systemd", "systemctl", &udevadm, "--", &default_rules, &packaging].map(OsStr::new);
+    let packaging = format!("{REPOSITORY}/packaging");
+    let inputs = ["systemd", "systemctl", "--", &packaging].map(OsStr::new);
     Machine::run_host_scenario(&format!("SCENARIO=service CASE={case}"), &inputs, &[]).await;
 }
 
 #[tokio::test]
 #[ignore = "needs the guest that prepare.sh builds"]
-async fn restart_keeps_a_block_device_and_its_cached_writes() {
+async fn unprivileged_daemon_keeps_an_open_file_through_restarts() {
     run_service_scenario("restart").await;
 }
 
@@ -26,12 +24,6 @@ async fn restart_during_an_upgrade_is_graceful() {
 
 #[tokio::test]
 #[ignore = "needs the guest that prepare.sh builds"]
-async fn crash_during_a_flush_is_followed_by_a_restart() {
+async fn crash_fails_a_flush_and_removes_the_file() {
     run_service_scenario("crash").await;
-}
-
-#[tokio::test]
-#[ignore = "needs the guest that prepare.sh builds"]
-async fn udev_gives_the_group_disk_no_nbd_device() {
-    run_service_scenario("udev").await;
 }

@@ -42,7 +42,17 @@ start_host() {
   wait_until grep listening "/tmp/host-$number.out"
 }
 
-# Wakes the disk $1 as a block device, and prints its path. The other arguments are flags.
-wake_device() {
-  wakedisk wake --protocol block-device --json "$@" | sed -n 's/.*"device_path": "\(.*\)".*/\1/p' | grep .
+# Wakes the disk $1 as a file, and prints its path. The other arguments are flags.
+wake_file() {
+  wakedisk wake --protocol file --json "$@" | sed -n 's/.*"file_path": "\(.*\)".*/\1/p' | grep .
+}
+
+# Writes a new /tmp/expected to the start of the file $1.
+write_unflushed() {
+  dd if=/dev/urandom of=/tmp/expected bs=64k count=4 status=none
+  dd if=/tmp/expected of="$1" bs=64k conv=notrunc status=none
+}
+
+check_content() {
+  dd if="$1" bs=64k count=4 status=none | cmp - /tmp/expected
 }

@@ -1,5 +1,12 @@
 # shellcheck shell=dash
-# Runs the packaged unit under systemd, and the packaged rule under udev. $CASE selects the check.
+# Runs the packaged units under systemd. $CASE selects the check.
+# systemd cannot create the mount namespace of a unit on the initial root filesystem.
+if [ -z "${HAS_MOVED_ROOT:-}" ]; then
+  mount --rbind / /mnt
+  cd /mnt || exit
+  mount --move . /
+  HAS_MOVED_ROOT=1 exec chroot . sh -eu /service.sh
+fi
 # shellcheck source=crates/wakedisk/tests/guest/image/cluster.sh
 . /cluster.sh
 
@@ -7,42 +14,30 @@ run_systemctl() {
   nsenter -t "$systemd_pid" -p -m /bin/systemctl --no-ask-password "$@"
 }
 
-write_cached() {
-  dd if=/dev/urandom of=/tmp/expected bs=64k count=1 status=none
-  dd if=/tmp/expected of="$device" bs=64k status=none
-}
-
-check_content() {
+# Reads through the bind mount, which a new mount at the file's path would not reach.
+check_jailed_content() {
   wait_until wakedisk list
-  dd if="$device" bs=64k count=1 iflag=direct status=none | cmp - /tmp/expected
-}
-
-wait_for_flush_process() {
-  wait_until sh -c 'ps | grep [f]lush-device'
+  check_content /tmp/jailed
 }
 
 start_store
-mkdir -p /etc/systemd/system/wakedisk.service.d /etc/udev/rules.d /etc/wakedisk /usr/local/bin /run /var/cache /dev/wakedisk
+mkdir -p /etc/systemd/system /etc/wakedisk /usr/local/bin /run /var/cache /var/tmp
 mount -t tmpfs run /run
+# The files that are mounted in the namespace of systemd appear in this one too.
+mount --make-shared /run
 mount -t cgroup2 cgroup /sys/fs/cgroup
 ln -s /bin/wakedisk /usr/local/bin/wakedisk
 printf 'root:x:0:0::/:/bin/sh\nwakedisk:x:900:900::/:/bin/sh\n' >/etc/passwd
-printf 'root:x:0:\ndisk:x:6:\nwakedisk:x:900:\n' >/etc/group
-chown 900 /dev/wakedisk
+printf 'root:x:0:\nwakedisk:x:900:\n' >/etc/group
 cd /etc/systemd/system || exit
-cp /files/packaging/wakedisk.service .
-cp /files/packaging/block-device.conf wakedisk.service.d
-# The image has no other units and no modprobe, and its root cannot be remounted.
-cat >wakedisk.service.d/image.conf <<END
-[Unit]
-DefaultDependencies=no
-[Service]
-ExecStartPre=
-PrivateTmp=no
-ProtectHome=no
-ProtectSystem=no
-StandardOutput=append:/tmp/host-1.log
-END
+# The image has no other units and no journal.
+for unit in wakedisk.service wakedisk-mount.service wakedisk-mount.socket; do
+  cp "/files/packaging/$unit" .
+  mkdir "$unit.d"
+  printf '[Unit]\nDefaultDependencies=no\n' >"$unit.d/image.conf"
+done
+printf '[Service]\nStandardOutput=append:/tmp/host-1.log\n' >wakedisk.service.d/log.conf
+printf '[Service]\nStandardOutput=append:/tmp/mount.log\n' >wakedisk-mount.service.d/log.conf
 printf '[Unit]\nDefaultDependencies=no\n' >default.target
 env | grep -E '^(AWS_|WAKEDISK_TOKEN)' >/etc/wakedisk/host.env
 cat >/etc/wakedisk/host.toml <<END
@@ -52,8 +47,9 @@ name = "host-1"
 cache-dir = "/var/cache/wakedisk"
 cache-size = "64M"
 socket-dir = "/run/wakedisk"
+$(grep ^mount-socket /files/packaging/host.toml)
 END
-env -i container=other unshare -p -f --mount-proc /bin/systemd --system --log-target=null --show-status=no &
+env -i container=other unshare -p -f --mount-proc --propagation shared /bin/systemd --system --log-target=null --show-status=no &
 wait_until test -S /run/systemd/private
 # `pidof` would also list a child of systemd that has not executed its program yet.
 systemd_pid=$(ps -o pid,ppid | awk -v parent=$! '$2 == parent { print $1 }')
@@ -62,29 +58,34 @@ run_systemctl start wakedisk
 wait_until wakedisk list
 
 set -x
-echo 360000 >/proc/sys/vm/dirty_writeback_centisecs
 wakedisk create disk --size 1G
-device=$(wake_device disk)
-sleep 10000 <>"$device" &
-write_cached
+file=$(wake_file disk --write-cache --user 1000)
+touch /tmp/jailed
+mount --bind "$file" /tmp/jailed
+sleep 10000 <>/tmp/jailed &
+write_unflushed "$file"
+daemon_pid=$(ps -o pid,user | awk '$2 == "wakedisk" { print $1 }')
+grep 'CapEff:.0*$' "/proc/$daemon_pid/status"
 
 case $CASE in
 restart)
-  echo '# The signal reaches the flush process of a snapshot too'
-  kill -STOP "$store_pid"
-  wakedisk snapshot create disk@first &
-  wait_for_flush_process
-  run_systemctl --no-block restart wakedisk
-  wait_until grep 'shutting down' /tmp/host-1.log
-  kill -CONT "$store_pid"
+  echo '# A request waits while the daemon is stopped'
+  run_systemctl stop wakedisk
+  check_content /tmp/jailed &
+  reader_pid=$!
   run_systemctl start wakedisk
-  check_content
+  wait "$reader_pid"
 
-  echo '# A restart after an upgrade'
+  echo '# A restart after an upgrade, and after a restart of the mount service'
   wakedisk upgrade
-  write_cached
+  write_unflushed "$file"
+  run_systemctl restart wakedisk-mount.service
   run_systemctl restart wakedisk
-  check_content
+  check_jailed_content
+  wakedisk sleep disk 2>&1 | grep 'is busy'
+  wakedisk sleep disk --discard-unflushed
+  test ! -e "$file"
+  wait_until sh -c '! ps | grep [m]ount-service'
   ;;
 upgrade)
   # The predecessor waits for the body of this request once the successor is ready.
@@ -103,31 +104,20 @@ upgrade)
   sleep 20
   kill -CONT "$store_pid"
   run_systemctl start wakedisk
-  check_content
+  check_jailed_content
   expect_failure grep '^error' /tmp/host-1.log
   ;;
 crash)
-  main_pid=$(pidof wakedisk | tr ' ' '\n' | grep -v -x "$store_pid")
   kill -STOP "$store_pid"
-  wakedisk snapshot create disk@first &
-  wait_for_flush_process
-  sleep 2
-  kill -KILL "$main_pid"
+  dd if=/dev/null of="$file" conv=notrunc,fsync status=none &
+  flush_pid=$!
+  wait_until grep -q request_wait_answer "/proc/$flush_pid/wchan"
+  kill -KILL "$daemon_pid"
+  expect_failure wait "$flush_pid"
+  wait_until sh -c "! grep $file /proc/mounts"
   kill -CONT "$store_pid"
-  wait_until test ! -e "/proc/$main_pid"
   wait_until wakedisk list
-  test ! -e "$device"
-  ;;
-udev)
-  cp /files/50-udev-default.rules /files/packaging/60-wakedisk.rules /etc/udev/rules.d
-  ln -s /bin/udevadm /bin/systemd-udevd
-  /bin/systemd-udevd >/tmp/udev.log 2>&1 &
-  # The socket exists before the daemon receives the kernel's events.
-  wait_until udevadm control --ping
-  udevadm trigger --action=add --subsystem-match=block
-  udevadm settle --timeout=120
-  test "$(stat -c %g:%a /dev/vda)" = 6:660
-  test "$(stat -c %u:%g:%a /dev/nbd* | sort -u)" = 0:0:600
+  expect_failure check_content /tmp/jailed
   ;;
 esac
 trap - EXIT
