@@ -1,0 +1,90 @@
+# The file protocol
+
+## Problem
+
+Firecracker takes memory snapshots only with a drive that is a file or a block device, and opens it without `O_DIRECT`. On our
+[block device](block-device.md), its writes therefore completed in the host's page cache. With its default cache type it never
+flushes, so a guest's `fsync` made nothing durable (K11): after SIGKILL, a block device had kept 0 of 50 such writes.
+
+The same cache made the daemon responsible for everything above the device. A sleep had to find and flush each filesystem, loop
+device and volume, which took about 1,400 lines and still left ten known issues, because Linux can neither enumerate those nor
+report all their writeback errors. Each fix had left a narrower case.
+
+## Decision
+
+Serve each attachment as a FUSE mount whose root is a regular file with `FOPEN_DIRECT_IO`. No write completes before the daemon has
+it, and the daemon sees every open. So a write can be made durable before it completes, and a sleep can refuse while anything above
+the file could cache writes, instead of inspecting it.
+
+A prototype compared it with the NBD socket, in two noisy runs on Linux 7.3 with the `standard` store:
+
+| 4 KiB | NBD socket | File |
+|---|---|---|
+| Read, write p50 at depth 1, µs | 55–101, 68–100 | 66–94, 72–87 |
+| Read, write at depth 32, 1,000 IOPS | 67–114, 83–109 | 78–104, 74–142 |
+| `fsync` p50, ms | 55 | 50 |
+| Write-through IOPS at depth 1, 32 | | 17, 560 |
+
+### Which mode is the default
+
+| Option | Result |
+|---|---|
+| A write cache, with a warning | Is K11 |
+| Write-through until the first `fsync` | Firecracker's snapshot syncs every drive, whatever its cache type, and so does `mkfs`. The guest is then unsafe again |
+| Write-through unless `--write-cache` | Chosen. A wrong choice is slow, and loses nothing |
+
+Write-through is in the host's `MeteredDevice`, not in the FUSE server. The server would have called `write` and `flush`, which the
+limiter counts as two requests, so `--iops` would have meant half as much in this mode.
+
+### Who mounts, and who holds the connection during a restart
+
+A mount needs `CAP_SYS_ADMIN` in the VMM's mount namespace. A FUSE connection ends with its last descriptor. These options were compared
+by reading, and only the last was built:
+
+| Option | Why not |
+|---|---|
+| The daemon mounts | It parses the network's and the guests' input, and would lose its empty capability set and all of `ProtectSystem`, `ProtectHome`, `PrivateTmp` and `PrivateDevices`, whose namespace hides the mount |
+| `fusermount3` | It is set-user-ID, which `NoNewPrivileges` forbids, and mounts in the same namespace |
+| systemd's descriptor store | It solves only the restart, and only under systemd. It would also hold the connection after a crash, so that requests hang |
+| A mount service | Chosen: one mechanism with and without systemd |
+
+The service takes only a name from its client, and mounts in its own directory. With a path, a compromised daemon could mount over
+`/etc/passwd`. It holds a connection only from `Keep` to the next `Open`. So a crash fails every request through the kernel alone,
+and a restart of the service does not affect a served file. The client's connection to the service is the lease of the mount, and moves
+with it in an upgrade; its end removes the mount. To resume guests after a crash, the service would keep its descriptor at `Open`, and the
+next server would send `FUSE_NOTIFY_RESEND`.
+
+### A library or not
+
+`fuser` 0.23 always waits for `FUSE_INIT`, so it cannot continue another process's connection. The server decodes ten opcodes itself. Its
+whole state is the number of opens, since unread requests stay in the kernel.
+
+### What ends an open file
+
+`sleep` and `drain` refuse. `--discard-unflushed` and a forced wake end it as they end a socket, with every completed write. The forced
+wake's request to the holder sets that existing flag: 0.4.0 refuses an unknown parameter, and a refusal gets a healthy holder sealed.
+
+## Traps and wrong guesses
+
+- **`O_DSYNC` is the server's job.** With direct I/O the kernel sends no `FSYNC` for it, only the flag in each write. The prototype
+  ignored that, so such a write was not durable.
+- **A resize needs a byte.** Invalidating the attributes is not enough for `losetup --set-capacity` on Linux 6.1, which reads the inode's
+  size without revalidating it. `FUSE_NOTIFY_STORE` extends that size. We sent it without data, which passed on Linux 7.3 and failed in the
+  6.1 guest: the kernel extends the size only after a write of at least one byte.
+- **Ignoring `O_TRUNC`, as a block device does, is wrong for a regular file.** `cp` and `qemu-img` then take the file for zeros, and skip
+  their holes. A truncation fails instead.
+- **The first version passed the connection to the service before the disk was suspended.** A SIGKILL during a store outage would then have
+  left the guest waiting for ten minutes, for a resumption that could not come. It now does so just before the resume record is written.
+- **The mount point is a socket's inode.** On an empty regular file, a root VMM that does not see the mount would have written to that.
+- **`close` returns before the server sees `RELEASE`,** and the kernel tears an `io_uring` or a loop device down later still. A sleep
+  therefore waits 1 s before it reports `busy`.
+- **Interrupts are ignored.** The server cannot tell a fatal signal from another, and `EINTR` from `fsync` would reach the guest as an I/O
+  error. The price is that a killed VMM exits only once its stalled request has ended.
+- **"Never flushed" must start again with each program.** Otherwise the `fsync` of `mkfs` vouches for the VMM that follows. It must not start
+  again after an upgrade: an idle ext4 ends with checkpoint writes that no flush follows.
+
+## Block devices of 0.4.0
+
+Their completed writes may be only in the page cache, and the code that could flush it is gone. So a new process refuses to start while the
+socket directory marks one, and checks again just before it takes the disks. A device whose wake is still running then is ended as by a
+crash, and `upgrade` reports it. A later refusal would lose the guests that had already moved.
