@@ -15,9 +15,6 @@ use wakedisk_bench::load::{Load, LoadArgs, collect_samples};
 use wakedisk_bench::{AwakeDisk, Guest, parse_args};
 use wakedisk_dev_store::{Fault, FaultKind, RequestKind};
 
-pub use self::processes::{
-    check_refusal_in_container, check_refusal_of_replacement_in_container, check_release_of_guest_memory,
-};
 use crate::fixture::*;
 use crate::restart::{DATA, assert_refused, connect_client, write_unflushed};
 

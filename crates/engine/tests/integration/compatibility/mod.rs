@@ -1,5 +1,6 @@
 //! Opens the checked-in bucket of each format version. A failure here means that stored data no longer opens.
 
+mod finalize;
 mod generator;
 mod versions;
 

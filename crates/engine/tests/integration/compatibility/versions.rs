@@ -14,7 +14,7 @@ use crate::fixture::{Cluster, DISK_SIZE, Image, parse_name, sleep_seconds};
 const NEWER_VERSION: u8 = FINALIZED_VERSION + 1;
 
 /// Gives the section at `offset` of the object at `key` another version and a valid checksum.
-fn set_section_version(store: &MemoryStore, key: &str, offset: usize, context: &[u8], version: u8) {
+pub fn set_section_version(store: &MemoryStore, key: &str, offset: usize, context: &[u8], version: u8) {
     let mut object = store.get_object(key).unwrap().to_vec();
     let section = &mut object[offset..];
     section[0] = version;

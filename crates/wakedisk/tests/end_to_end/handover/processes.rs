@@ -38,7 +38,7 @@ async fn successor_keeps_no_memory_of_a_guest_whose_disk_sleeps() {
 }
 
 /// Upgrades the first host under a vhost-user guest, and sleeps its disk.
-pub async fn check_release_of_guest_memory(fixture: &Fixture) {
+async fn check_release_of_guest_memory(fixture: &Fixture) {
     let (attachment, client) = write_unflushed(fixture, Protocol::VhostUserBlk).await;
     let report: serde_json::Value = serde_json::from_str(&read_stdout(&mut build_upgrade_command(fixture))).unwrap();
     let data = client.read(0, DATA.len()).await;
@@ -63,7 +63,7 @@ async fn core_dumps_exclude_guest_memory() {
 }
 
 /// Restarts the first host in a container with each of `init_scripts`, and tries to upgrade it. Needs root.
-pub async fn check_refusal_in_container(fixture: &Fixture, init_scripts: &[&str]) {
+async fn check_refusal_in_container(fixture: &Fixture, init_scripts: &[&str]) {
     let host = fixture.get_host(0);
     let host_command = HostCommand::read(&host.get_process());
     host.terminate().await.unwrap();
@@ -74,19 +74,6 @@ pub async fn check_refusal_in_container(fixture: &Fixture, init_scripts: &[&str]
         host.client().get_host().await.unwrap();
         kill_container(&process).await;
     }
-}
-
-/// Starts the first host, replaces it from a container, and tries to upgrade that process. Needs root.
-pub async fn check_refusal_of_replacement_in_container(fixture: &Fixture) {
-    let host = fixture.get_host(0);
-    host.restart().await.unwrap();
-    let predecessor = host.get_process();
-    let wrapper = ["unshare", "--pid", "--kill-child", "--mount-proc", "sh", "-c", r#""$@" --replace; exit"#, "sh"];
-    let process = HostCommand::read(&predecessor).start_with_wrapper(&wrapper).await;
-    predecessor.wait_for_exit(TIMEOUT).await.unwrap();
-    assert_fails_with(&mut build_upgrade_command(fixture), "PID namespace");
-    host.client().get_host().await.unwrap();
-    kill_container(&process).await;
 }
 
 /// Kills the init that `unshare_process` has started.
