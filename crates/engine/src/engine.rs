@@ -16,7 +16,7 @@ use wakedisk_format::LogId;
 use wakedisk_store::{Backend, Environment, Method, Store, probe_store};
 
 use crate::bucket::{
-    Deleter, DescriptorStore, FormatGate, HeadStore, LogStore, LogStoreConnector, LogStores, RollbackGuard, SlotStore,
+    Deleter, DescriptorStore, FormatGate, HeadStore, LogStore, LogStoreConnector, LogStores, SlotStore,
 };
 use crate::config::EngineConfig;
 use crate::disk::{CheckpointerServices, DiskServices, OpenDisks, WritebackServices, run_writeback};
@@ -98,11 +98,11 @@ impl Engine {
         let supervisor = Supervisor::new(environment.clone());
         let counters = Arc::new(Counters::default());
         let memory = Arc::new(MemoryBudget::new(config.memory_limit));
-        let store = Arc::new(Store::new(RollbackGuard::new(backend, environment.clone()), environment.clone()));
+        let store = Arc::new(Store::new(backend, environment.clone()));
         let (window, backlog) = (Window::new(), Backlog::new());
         let hedges = HedgeBudget::new(config.read_hedge_count, store.clone(), window.clone(), backlog.clone());
 
-        let deleter = Deleter::new(store.clone());
+        let deleter = Deleter::new(store.clone(), environment.clone());
         let gate = FormatGate::new(store.clone());
         let heads = HeadStore::new(
             store.clone(),
@@ -325,7 +325,8 @@ impl Engine {
     /// Returns why the store does not delete garbage. That stalls no guest.
     pub fn get_deletion_error(&self) -> Option<String> {
         let failure = self.store.health().find_failure(|failure| failure.method == Method::Delete);
-        failure.map(|failure| failure.to_string())
+        let get_validation_error = || self.collector.deleter.get_validation_error().map(|error| error.to_string());
+        failure.map(|failure| failure.to_string()).or_else(get_validation_error)
     }
 
     /// Examines every disk now, within the rate limit, and keeps `report` up to date. Disks that are awake lose their

@@ -12,6 +12,7 @@ pub mod interim;
 pub mod mirror;
 pub mod packs;
 pub mod quorum;
+pub mod restore;
 pub mod takeover;
 pub mod undelete;
 pub mod witness;

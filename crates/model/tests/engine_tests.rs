@@ -275,3 +275,15 @@ fn maps_each_rule_of_abandonment_to_an_engine_test() {
         ReadHeadsOfLoggedDisks: "rules::unused_logs::keeps_a_lost_log_with_a_record_of_a_missing_or_outdated_head",
     }
 }
+
+#[test]
+fn maps_each_rule_of_restore_to_an_engine_test() {
+    assert_engine_tests_exist! {
+        restore;
+        ValidateEachAttempt: "restored_bucket::pending_delete_is_not_sent_to_a_backup_with_the_last_heartbeat",
+        ExpireValidation: "restored_bucket::validation_expires_while_the_host_is_paused",
+        AbandonSwapAfterGap: "restored_bucket::keeps_the_deleted_snapshot_of_a_restored_fork",
+        ValidateAncestors: "restored_bucket::successor_keeps_the_packs_of_a_restored_parent",
+        AcceptOnlyHoldersVersions: "restored_bucket::holder_keeps_the_packs_of_a_restored_head_with_a_higher_swap_count",
+    }
+}

@@ -36,14 +36,15 @@ enum ChainOperation {
     ResumeCollection,
 }
 
-struct ChainHost {
-    engine: Arc<Engine>,
-    connection: Arc<Connection>,
-    process: Process,
+/// An engine without a daemon. Dropping it crashes its process.
+pub struct EngineHost {
+    pub engine: Arc<Engine>,
+    pub connection: Arc<Connection>,
+    pub process: Process,
 }
 
-impl ChainHost {
-    async fn start(store: &MemoryStore, random: &Random) -> anyhow::Result<Self> {
+impl EngineHost {
+    pub async fn start(store: &MemoryStore, random: &Random, config: EngineConfig) -> anyhow::Result<Self> {
         let (connection, process) = (store.connect(random.draw_u64()), Process::new(random.draw_u64()));
         connection.set_latency(1..4);
         let dependencies = Dependencies {
@@ -53,8 +54,6 @@ impl ChainHost {
             environment: Arc::new(process.clone()),
             peers: Arc::new(UnreachablePeers),
         };
-        let gc = GcConfig { is_enabled: false, rate: 1e6, ..GcConfig::default() };
-        let config = EngineConfig { pack_size: 64 << 10, inline_limit: 32 << 10, gc, ..EngineConfig::default() };
         Ok(Self { engine: Engine::start(config, dependencies).await?, connection, process })
     }
 
@@ -73,10 +72,15 @@ impl ChainHost {
     }
 }
 
-impl Drop for ChainHost {
+impl Drop for EngineHost {
     fn drop(&mut self) {
         self.process.crash();
     }
+}
+
+fn create_config() -> EngineConfig {
+    let gc = GcConfig { is_enabled: false, rate: 1e6, ..GcConfig::default() };
+    EngineConfig { pack_size: 64 << 10, inline_limit: 32 << 10, gc, ..EngineConfig::default() }
 }
 
 /// Compares the disk with `expected`, and then overwrites a random range in both.
@@ -103,7 +107,7 @@ async fn verify_and_write(
 async fn run_operations(random: &Random, recorder: &Recorder) -> anyhow::Result<()> {
     use ChainOperation::*;
     let store = MemoryStore::new();
-    let host = ChainHost::start(&store, random).await?;
+    let host = EngineHost::start(&store, random, create_config()).await?;
     let (engine, snapshot_name) = (&host.engine, "forked".parse()?);
     let (mut name, mut expected): (DiskName, _) = ("base".parse()?, vec![0; DISK_SIZE]);
     let (mut live_ancestors, mut paused_collections) = (Vec::new(), Vec::new());
@@ -137,7 +141,7 @@ async fn run_operations(random: &Random, recorder: &Recorder) -> anyhow::Result<
             Collect => drop(collect_garbage(engine).await?),
             ResumeCollection => drop(try_join_all(paused_collections.pop()).await?),
             StartPausedCollection => {
-                let paused_host = ChainHost::start(&store, random).await?;
+                let paused_host = EngineHost::start(&store, random, create_config()).await?;
                 let prefix = random.choose(&[&parent_prefix, &parent_prefix, "packs/", "pins/"]);
                 paused_collections.push(paused_host.start_paused_collection(prefix.to_owned()));
                 tokio::time::sleep(Duration::from_millis(random.draw(0..100))).await;

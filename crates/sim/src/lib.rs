@@ -17,6 +17,7 @@ mod operations;
 mod oracle;
 mod recorder;
 mod request_trace;
+mod restore;
 mod runner;
 mod scenario;
 mod simulation;

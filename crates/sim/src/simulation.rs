@@ -11,7 +11,7 @@ use wakedisk_format::keys;
 use crate::host::Host;
 use crate::operations::{send_wake, sleep_disk};
 use crate::world::{DiskRecord, World};
-use crate::{FaultRates, Outcome, faults, final_check, fork_chain, operations};
+use crate::{FaultRates, Outcome, faults, final_check, fork_chain, operations, restore};
 
 /// How long each step may take once faults have stopped.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(180);
@@ -32,6 +32,7 @@ pub async fn run_simulation(seed: u64) -> Outcome {
     if timeout(PROGRESS_TIMEOUT, fork_chain::run_fork_chain(seed, &world.recorder)).await.is_err() {
         world.recorder.record_failure(format!("the chain of forks did not finish within {PROGRESS_TIMEOUT:?}"));
     }
+    restore::run_restores(seed, &world.recorder).await;
     world.recorder.get_outcome()
 }
 

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use wakedisk_format::{CheckpointTable, LogDescriptor, LogId, LogState, decode_object, encode_object, keys};
 use wakedisk_store::{Class, Environment};
 
+use super::Precondition;
 use super::descriptors::DescriptorStore;
 use super::slots::SlotStore;
 use crate::error::{EngineError, Result};
@@ -58,13 +59,15 @@ impl SlotStore {
         }
     }
 
-    pub async fn delete_table(&self, log_id: LogId, number: u64) {
-        self.get_store().delete(Class::Gc.into(), &[keys::format_checkpoint_table_key(log_id, number)]).await;
+    pub async fn delete_table(&self, log_id: LogId, number: u64, precondition: Precondition) {
+        let table_keys = [keys::format_checkpoint_table_key(log_id, number)];
+        self.deleter.delete_keys(Class::Gc.into(), &table_keys, &[precondition]).await;
     }
 
-    pub async fn delete_all_tables(&self, class: Class, log_id: LogId) {
+    pub async fn delete_all_tables(&self, class: Class, log_id: LogId, preconditions: &[Precondition]) {
         let tables =
             self.get_store().list_all(class.into(), &keys::format_checkpoint_tables_prefix(log_id), None).await;
-        self.get_store().delete(class.into(), &Vec::from_iter(tables.into_iter().map(|table| table.key))).await;
+        let table_keys = Vec::from_iter(tables.into_iter().map(|table| table.key));
+        self.deleter.delete_keys(class.into(), &table_keys, preconditions).await;
     }
 }

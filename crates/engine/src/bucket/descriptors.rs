@@ -277,11 +277,6 @@ impl DescriptorStore {
             .is_some_and(|object| object.bytes == encode_object(&key, &Marker))
     }
 
-    /// Removes `log_id` from the result of [`Self::list_logs`].
-    pub async fn delete_marker(&self, class: Class, log_id: LogId) {
-        self.store.delete(class.into(), &[keys::format_log_marker_key(log_id)]).await;
-    }
-
     /// Lists the logs that have not been recovered and cleaned up, in order of id.
     pub async fn list_logs(&self, class: Class) -> Vec<LogId> {
         let markers = self.store.list_all(class.into(), keys::LOG_MARKERS_PREFIX, None).await;

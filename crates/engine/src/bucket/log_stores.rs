@@ -103,7 +103,8 @@ impl LogStores {
             .map_err(|cause| EngineError::Store(format!("cannot use log store {address}: {cause}")))?;
         let (environment, address) = (self.environment.clone(), address.clone());
         let store = Arc::new(self.main_slots.get_store().connect_sibling(backend.clone()));
-        let slots = SlotStore::new(store.clone(), Deleter::new(store.clone()), self.memory.clone());
+        let slots =
+            SlotStore::new(store.clone(), Deleter::new(store.clone(), self.environment.clone()), self.memory.clone());
         let log_store = Arc::new(LogStore { address, store, slots, backend, environment, probed: OnceCell::new() });
         connected.insert(log_store.address.clone(), log_store.clone());
         Ok(log_store)

@@ -11,17 +11,15 @@ mod heads;
 mod listing;
 mod log_stores;
 mod omitted_heads;
-mod pack_owner_heads;
 mod pins;
-mod recent_heads;
-mod rollback_guard;
+mod precondition;
 mod slots;
 mod snapshot_pages;
 mod undeletion;
 
 pub use self::content_version::ContentVersion;
 pub(crate) use self::content_version::check_content_version;
-pub(crate) use self::deleter::Deleter;
+pub(crate) use self::deleter::{DeleteError, Deleter, KeyGroup};
 pub(crate) use self::descriptors::{DescriptorStore, DescriptorWrite, StoredDescriptor};
 pub use self::export_id::ExportId;
 pub(crate) use self::format_gate::{FormatGate, FormatStage};
@@ -31,7 +29,7 @@ pub(crate) use self::listing::{find_confirmed_pack, has_confirmed_packs};
 pub use self::log_stores::LogStoreConnector;
 pub(crate) use self::log_stores::{LogStore, LogStores};
 pub(crate) use self::pins::{PinCursor, PinStore};
-pub(crate) use self::rollback_guard::RollbackGuard;
+pub(crate) use self::precondition::Precondition;
 pub(crate) use self::slots::{
     IndexedCommit, RecordCopy, RecordLocation, SlotId, SlotStore, estimate_decoding_size, get_span,
 };

@@ -15,8 +15,8 @@ use wakedisk_format::{
 };
 use wakedisk_store::{Class, ListedObject, MAX_KEYS_PER_REQUEST, Requester, Store, WriteOutcome};
 
-use super::deleter::Deleter;
 use super::header_limits::{HeaderLimits, HeaderPermit};
+use super::{Deleter, Precondition};
 use crate::error::{EngineError, Result};
 use crate::util::memory::{MemoryBudget, MemoryPool, Reservation};
 use crate::util::reread::read_until_confirmed;
@@ -101,7 +101,7 @@ pub(crate) fn estimate_decoding_size(encoded: &[u8]) -> u64 {
 
 pub(crate) struct SlotStore {
     store: Arc<Store>,
-    deleter: Arc<Deleter>,
+    pub(super) deleter: Arc<Deleter>,
     memory: Arc<MemoryBudget>,
     trailer_reads: Semaphore,
 }
@@ -183,14 +183,22 @@ impl SlotStore {
         }
     }
 
-    pub async fn delete_slots(&self, class: Class, log_id: LogId, slots: &[SlotId]) {
+    pub async fn delete_slots(&self, class: Class, log_id: LogId, slots: &[SlotId], preconditions: &[Precondition]) {
         let slot_keys: Vec<String> = slots.iter().map(|slot| slot.format_key(log_id)).collect();
-        self.deleter.delete_keys(class.into(), &slot_keys).await;
+        self.deleter.delete_keys(class.into(), &slot_keys, preconditions).await;
     }
 
-    pub async fn delete_slot_rounds(&self, log_id: LogId, rounds: BoxStream<'_, Vec<SlotId>>) {
-        let format_keys = |slots: Vec<SlotId>| slots.iter().map(|slot| slot.format_key(log_id)).collect();
+    pub async fn delete_slot_rounds(&self, log_id: LogId, rounds: BoxStream<'_, (Vec<SlotId>, Vec<Precondition>)>) {
+        let format_keys = |(slots, preconditions): (Vec<SlotId>, _)| {
+            (slots.iter().map(|slot| slot.format_key(log_id)).collect(), preconditions)
+        };
         self.deleter.delete_rounds(Class::Gc.into(), rounds.map(format_keys).boxed()).await;
+    }
+
+    /// Removes the `Recovered` log `log_id` from the result of [`super::DescriptorStore::list_logs`].
+    pub async fn delete_log_marker(&self, class: Class, log_id: LogId) {
+        let preconditions = [Precondition::require_recovered_log(log_id)];
+        self.deleter.delete_keys(class.into(), &[keys::format_log_marker_key(log_id)], &preconditions).await;
     }
 
     /// Lists the slots from `floor` on, in order. The result may lack a slot that is created meanwhile.

@@ -18,6 +18,7 @@ use super::roots::{Roots, get_own_runs};
 use super::snapshot_merges::MergeCriterion;
 use super::unflushed::extract_unflushed_garbage;
 use super::{AWAKE_STEP_COUNT, Collection, Collector};
+use crate::bucket::{Precondition, StoredHead};
 use crate::disk::{Disk, PendingRewrite};
 use crate::error::{EngineError, Result};
 use crate::pacing::compaction::DiskExcess;
@@ -156,7 +157,7 @@ impl<'a> AwakeCollection<'a> {
         let directory = stored.head.paged_snapshots.as_ref().map(|paged| paged.directory);
         if directory != self.collected_directory {
             let garbage = self.collection.list_garbage_pages(&stored).await?;
-            self.collection.collector.state.pending_deletions.lock().extend(garbage);
+            self.collection.collector.queue_deletions(&stored.key, garbage, vec![stored.to_precondition()]);
             self.collected_directory = directory;
         }
         Ok(stored.head)
@@ -173,7 +174,7 @@ impl<'a> AwakeCollection<'a> {
 
     /// Finds the packs that the disk owns, unless they are known.
     async fn refresh_inventory(&mut self, head: &Head) -> Result<()> {
-        let (collection, config) = (self.collection, &self.collection.collector.config.gc);
+        let (collection, config) = (self.collection.restart(), &self.collection.collector.config.gc);
         let mut inherited = Vec::new();
         if self.ancestors_read_at.is_none_or(|time| time.elapsed() >= config.pass_interval) {
             inherited = collection.find_inherited_disks(head).await?;
@@ -194,7 +195,10 @@ impl<'a> AwakeCollection<'a> {
         if inherited.is_empty() {
             return Ok(());
         }
-        collection.write_shortcuts(&inherited, &self.with_inventory(|inventory| inventory.clone())).await
+        let result =
+            collection.write_shortcuts(&mut inherited, &self.with_inventory(|inventory| inventory.clone())).await;
+        self.roots.ancestor_preconditions = inherited.iter().map(StoredHead::to_precondition).collect();
+        result
     }
 
     /// Frees what the guest has overwritten since its last flush. Sets `head` to the version that it works from.
@@ -208,7 +212,7 @@ impl<'a> AwakeCollection<'a> {
         let (garbage, inventory) = self.with_inventory(|inventory| {
             (extract_unflushed_garbage(&extents, &self.roots, &usage, inventory), inventory.clone())
         });
-        collector.state.pending_deletions.lock().extend(garbage);
+        collector.queue_deletions(self.disk.key(), garbage, vec![extents.stored.to_precondition()]);
         let mut plan = collection.plan_unflushed_compaction(&extents, &usage, &inventory).await?;
         let steps: Vec<_> = (0..AWAKE_STEP_COUNT).map_while(|_| plan.take_step(collector.config.pack_size)).collect();
         let manifest = ManifestRef::default();
@@ -393,7 +397,9 @@ impl<'a> AwakeCollection<'a> {
     async fn queue_garbage(&mut self, head: &Head) -> Result<()> {
         self.collection.update_roots(&mut self.roots, head).await?;
         let garbage = self.with_inventory(|inventory| self.roots.extract_garbage(head, inventory));
-        self.collection.collector.state.pending_deletions.lock().extend(garbage);
+        let preconditions =
+            self.roots.list_preconditions(head, Precondition::require_held_head(self.disk.key(), head), &garbage);
+        self.collection.collector.queue_deletions(self.disk.key(), garbage, preconditions);
         let (stored_bytes, live_bytes) = self.with_inventory(|inventory| measure_usage(&self.roots, inventory));
         self.excess.record_usage(stored_bytes, live_bytes);
         Ok(())

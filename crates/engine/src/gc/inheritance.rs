@@ -100,7 +100,8 @@ impl Collection<'_> {
     }
 
     /// Lets later reads of `inherited` skip those between the first and the last that have no packs in `inventory`.
-    pub(super) async fn write_shortcuts(self, inherited: &[StoredHead], inventory: &Inventory) -> Result<()> {
+    /// Keeps `inherited` at the versions that it writes.
+    pub(super) async fn write_shortcuts(self, inherited: &mut [StoredHead], inventory: &Inventory) -> Result<()> {
         let is_needed =
             |index: &usize| [0, inherited.len() - 1].contains(index) || has_packs(inventory, inherited[*index].head.id);
         let indices: Vec<usize> = (0..inherited.len()).filter(is_needed).collect();
@@ -113,6 +114,7 @@ impl Collection<'_> {
             let (mut head, link) = (stored.head.clone(), shortcut.as_ref().or(parent.as_ref()));
             protocol::head::set_shortcut(&mut head, link.expect("the next ancestor was found by this link").clone());
             self.swap_head(&mut stored, head).await?;
+            inherited[pair[0]] = stored;
         }
         Ok(())
     }

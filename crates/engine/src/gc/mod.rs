@@ -1,7 +1,8 @@
 //! Garbage collection and compaction. `docs/lifecycle.md` describes them.
 //!
 //! One version of a head names every root and the watermark, and what it shows to be garbage stays garbage. A
-//! collector therefore needs no lock and no clock: any number may run at once, and pause for any time.
+//! collector therefore needs no lock: any number may run at once, and pause for any time. Only a restore of the bucket
+//! undoes a version, so each DELETE has that version as its precondition.
 
 mod awake;
 mod compaction;
@@ -19,7 +20,7 @@ mod timers;
 mod tombstones;
 mod unflushed;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, Hash};
 use std::sync::Arc;
 use std::time::Duration;
@@ -32,10 +33,11 @@ use wakedisk_format::DiskKey;
 use wakedisk_store::{Class, Direction, ETag, Environment, ListedObject, MAX_KEYS_PER_REQUEST, Requester, Store};
 
 pub(crate) use self::awake::run_awake_collection;
+use self::deletions::PendingDeletion;
 pub use self::pass::GcOptions;
 pub(crate) use self::pass::start_collector;
 use self::timers::VersionTimers;
-use crate::bucket::{Deleter, DescriptorStore, FormatGate, HeadStore};
+use crate::bucket::{DeleteError, Deleter, DescriptorStore, FormatGate, HeadStore, KeyGroup, Precondition};
 use crate::config::{EngineConfig, GcConfig};
 use crate::error::{EngineError, Result};
 use crate::log::OwnLogs;
@@ -104,13 +106,14 @@ pub(crate) struct GcState {
     /// Also those of the successors that need no further check.
     settled: BoundedMap<u64, u64>,
     timers: VersionTimers,
-    requests: Mutex<BTreeSet<DiskKey>>,
+    /// Whether each disk is collected even if it is awake.
+    requests: Mutex<BTreeMap<DiskKey, bool>>,
     request_added: Notify,
     /// The sleeping disks whose merge or compaction is due.
     maintenance_requests: Mutex<BTreeSet<DiskKey>>,
     maintenance_requested: Notify,
-    /// The keys and sizes of awake disks' garbage, which is deleted in shared requests.
-    pending_deletions: Mutex<Vec<(String, u64)>>,
+    /// The garbage of awake disks, which is deleted in shared requests.
+    pending_deletions: Mutex<Vec<PendingDeletion>>,
     excess: HostExcess,
     /// Bound the memory of compaction.
     awake_steps: Semaphore,
@@ -158,9 +161,15 @@ impl Collector {
     pub fn request_collection(&self, key: &DiskKey) {
         let mut requests = self.state.requests.lock();
         if requests.len() < MAX_REQUEST_COUNT {
-            requests.insert(key.clone());
+            requests.entry(key.clone()).or_default();
             self.state.request_added.notify_one();
         }
+    }
+
+    /// Like [`Self::request_collection`], for garbage that a holder has dropped, and that no pass would find.
+    fn request_sweep(&self, key: &DiskKey) {
+        self.state.requests.lock().insert(key.clone(), true);
+        self.state.request_added.notify_one();
     }
 
     fn request_maintenance(&self, key: &DiskKey) {
@@ -180,8 +189,8 @@ impl Collector {
             Metric::from_count("gc_moved_bytes", "Live bytes that compaction rewrote", totals.moved_bytes),
             Metric::from_count(
                 "gc_errors",
-                "Disks that GC skipped because of damage or a rejected delete",
-                totals.error_count,
+                "Disks that GC skipped because of damage, and deletions that failed",
+                totals.error_count + self.deleter.get_retried_error_count(),
             ),
         ]
     }
@@ -203,13 +212,21 @@ struct Collection<'a> {
     is_dry_run: bool,
     /// Whether merges and compactions are requested instead of run.
     is_maintenance_deferred: bool,
+    /// The boot time before the first request on which its swaps rely.
+    start_time: Duration,
     /// Receives the figures besides the host's totals.
     report: Option<&'a Mutex<GcReport>>,
 }
 
 impl<'a> Collection<'a> {
     fn new(collector: &'a Arc<Collector>, priority: GcPriority) -> Self {
-        Self { collector, priority, is_dry_run: false, is_maintenance_deferred: false, report: None }
+        let start_time = collector.environment.get_boot_time();
+        Self { collector, priority, is_dry_run: false, is_maintenance_deferred: false, start_time, report: None }
+    }
+
+    /// Returns a copy whose swaps rely on no earlier request.
+    fn restart(self) -> Self {
+        Self { start_time: self.collector.environment.get_boot_time(), ..self }
     }
 
     fn get_requester(self) -> Requester {
@@ -274,17 +291,25 @@ impl<'a> Collection<'a> {
         });
     }
 
-    /// Deletes objects, given by key and size. Fails if the store rejects a request.
-    async fn delete_objects(self, objects: &[(String, u64)]) -> Result<()> {
+    /// Deletes `objects`, given by key and size. Fails with [`EngineError::Conflict`] if one of `preconditions` does.
+    async fn delete_objects(self, objects: &[(String, u64)], preconditions: &[Precondition]) -> Result<()> {
+        self.try_delete_objects(objects, preconditions).await.map_err(DeleteError::into_engine_error)
+    }
+
+    async fn try_delete_objects(
+        self,
+        objects: &[(String, u64)],
+        preconditions: &[Precondition],
+    ) -> Result<(), DeleteError> {
         let delete_batch = async |batch: &[(String, u64)]| {
             if !self.is_dry_run {
                 self.charge_operations(batch.len()).await;
                 let keys: Vec<String> = batch.iter().map(|(key, _)| key.clone()).collect();
-                let result = self.collector.deleter.try_delete_keys(self.get_requester(), self.priority, &keys).await;
-                result.map_err(|error| EngineError::Store(format!("cannot delete garbage: {error}")))?;
+                let group = KeyGroup { keys: &keys, preconditions };
+                self.collector.deleter.try_delete_keys(self.get_requester(), self.priority, group).await?;
             }
             self.report_deletions(batch);
-            Ok::<_, EngineError>(())
+            Ok::<_, DeleteError>(())
         };
         // Eight batches are enough for one disk to use the whole rate at the store's usual latency.
         let batch_size = self.collector.state.limiter.get_batch_size();

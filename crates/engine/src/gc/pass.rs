@@ -126,10 +126,13 @@ async fn run_requests(collector: Arc<Collector>) {
     loop {
         collector.state.request_added.notified().await;
         tokio::time::sleep(collector.config.gc.awake_interval).await;
-        let keys = std::mem::take(&mut *collector.state.requests.lock());
+        let requests = std::mem::take(&mut *collector.state.requests.lock());
         let collection =
             Collection { is_maintenance_deferred: true, ..Collection::new(&collector, GcPriority::Sleeping) };
-        collection.collect_disks(stream::iter(keys).boxed(), false).await;
+        for is_awake_swept in [false, true] {
+            let keys = requests.iter().filter(|(_, is_swept)| **is_swept == is_awake_swept).map(|(key, _)| key.clone());
+            collection.collect_disks(stream::iter(Vec::from_iter(keys)).boxed(), is_awake_swept).await;
+        }
     }
 }
 
@@ -228,11 +231,9 @@ impl Collector {
         };
         let keys = stream_heads(self).filter_map(select_head);
         let collection = Collection {
-            collector: self,
-            priority: GcPriority::Sleeping,
             is_dry_run: options.is_dry_run,
-            is_maintenance_deferred: false,
             report: Some(report),
+            ..Collection::new(self, GcPriority::Sleeping)
         };
         if !options.is_dry_run {
             let expire_snapshots = |disk: Arc<Disk>| async move { collection.expire_awake_snapshots(&disk).await };

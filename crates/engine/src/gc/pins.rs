@@ -6,8 +6,8 @@ use wakedisk_format::{DiskId, Head, Pin, PinId, Snapshot, SnapshotId, Successor}
 use wakedisk_store::MAX_KEYS_PER_REQUEST;
 
 use super::{Collection, PUT_COST};
-use crate::bucket::{PinCursor, PinStore, has_confirmed_packs};
-use crate::error::Result;
+use crate::bucket::{PinCursor, PinStore, Precondition, StoredHead, has_confirmed_packs};
+use crate::error::{EngineError, Result};
 use crate::protocol::head::Release;
 use crate::protocol::soft_deletion::is_replacement_tombstone;
 
@@ -17,6 +17,13 @@ const PINS_PER_PAGE: usize = 16;
 pub(super) struct NeededPin {
     /// The pin's owner, if it is a fork that has a head. A pin of format 1 has none: it keeps its whole snapshot.
     pub successor: Option<Successor>,
+}
+
+enum PinState {
+    Needed(NeededPin),
+    /// It may be deleted for as long as these hold.
+    Unneeded(Vec<Precondition>),
+    Absent,
 }
 
 impl<'a> Collection<'a> {
@@ -67,8 +74,9 @@ impl<'a> Collection<'a> {
             (pins, next_cursor) = self.list_pins(cursor, PINS_PER_PAGE).await?;
             for pin in pins {
                 match self.check_pin(pin, successor_id).await? {
-                    Some(needed_pin) => needed_pins.push(needed_pin),
-                    None => self.delete_pins(&[pin]).await?,
+                    PinState::Needed(needed_pin) => needed_pins.push(needed_pin),
+                    PinState::Unneeded(preconditions) => self.delete_pins(&[pin], &preconditions).await?,
+                    PinState::Absent => {}
                 }
                 if needed_pins.len() == max_count {
                     return Ok(needed_pins);
@@ -88,10 +96,11 @@ impl<'a> Collection<'a> {
             (pins, after) = self.get_pin_store().list_export_pins(after.as_deref()).await;
             for pin in pins.into_iter().filter(|pin| is_selected(pin.disk_id)) {
                 let result = match self.check_pin(pin, None).await {
-                    Ok(None) => self.delete_pins(&[pin]).await,
+                    Ok(PinState::Unneeded(preconditions)) => self.delete_pins(&[pin], &preconditions).await,
                     result => result.map(drop),
                 };
-                if let Err(error) = result {
+                // After a conflict, the export has renewed its pin, or another host has deleted it.
+                if let Some(error) = result.err().filter(|error| !matches!(error, EngineError::Conflict(_))) {
                     tracing::error!(%error, "GC skips the pin of an export");
                     self.update_reports(|report| report.add_error(error.to_string()));
                 }
@@ -102,8 +111,9 @@ impl<'a> Collection<'a> {
         }
     }
 
-    /// Deletes the pin that the tombstone `head` has on its parent, and all pins of its own snapshots.
-    pub(super) async fn delete_tombstone_pins(self, head: &Head) -> Result<()> {
+    /// Deletes the pin that the tombstone `stored` has on its parent, and all pins of its own snapshots.
+    pub(super) async fn delete_tombstone_pins(self, stored: &StoredHead) -> Result<()> {
+        let head = &stored.head;
         let (mut pins, mut next_cursor) = (Vec::new(), Some(PinCursor::from_disk(head.id)));
         while let Some(cursor) = next_cursor {
             let page;
@@ -111,7 +121,7 @@ impl<'a> Collection<'a> {
             pins.extend(page);
         }
         pins.extend(head.get_parent_pin());
-        self.delete_pins(&pins).await
+        self.delete_pins(&pins, &[stored.to_precondition()]).await
     }
 
     async fn list_pins(self, cursor: PinCursor, limit: usize) -> Result<(Vec<PinId>, Option<PinCursor>)> {
@@ -120,18 +130,20 @@ impl<'a> Collection<'a> {
         Ok((pins, next_cursor))
     }
 
-    async fn delete_pins(self, pins: &[PinId]) -> Result<()> {
-        self.delete_objects(&Vec::from_iter(pins.iter().map(|pin| (PinStore::format_key(*pin), 0)))).await
+    async fn delete_pins(self, pins: &[PinId], preconditions: &[Precondition]) -> Result<()> {
+        self.delete_objects(&Vec::from_iter(pins.iter().map(|pin| (PinStore::format_key(*pin), 0))), preconditions)
+            .await
     }
 
-    /// Returns `None` if `pin` may be deleted.
-    async fn check_pin(self, pin: PinId, successor_id: Option<DiskId>) -> Result<Option<NeededPin>> {
+    async fn check_pin(self, pin: PinId, successor_id: Option<DiskId>) -> Result<PinState> {
         let (collector, requester) = (self.collector, self.get_requester());
         self.charge_operations(2).await;
-        let Some((body, etag)) = self.get_pin_store().read_pin(pin).await? else { return Ok(None) };
+        let Some((body, etag)) = self.get_pin_store().read_pin(pin).await? else { return Ok(PinState::Absent) };
+        let require_same_pin = || Precondition::require_etag(PinStore::format_key(pin), etag.clone());
+        let needed = PinState::Needed(NeededPin { successor: None });
         let is_abandoned = || self.observe_version(pin.owner_id, &etag) >= collector.config.gc.grace_period;
         let Some(key) = body.get_fork_key() else {
-            return Ok((!is_abandoned()).then_some(NeededPin { successor: None }));
+            return Ok(if is_abandoned() { PinState::Unneeded(vec![require_same_pin()]) } else { needed });
         };
         let stored = collector.heads.read_head(requester, key).await?;
         // Heads are never deleted, so the owner's is lost. It may be restored, and its own forks need this pin too.
@@ -141,36 +153,37 @@ impl<'a> Collection<'a> {
                 || successor_id == Some(pin.owner_id)
                 || self.has_packs_or_pins(pin.owner_id).await?)
         {
-            return Ok(Some(NeededPin { successor: None }));
+            return Ok(needed);
         }
         let fork = match stored {
-            Some(stored) => collector.heads.follow_destinations(requester, stored).await?.head,
-            None if self.is_dry_run || !is_abandoned() => return Ok(Some(NeededPin { successor: None })),
-            None if collector.heads.has_marker(requester, key).await => return Ok(Some(NeededPin { successor: None })),
+            Some(stored) => collector.heads.follow_destinations(requester, stored).await?,
+            None if self.is_dry_run || !is_abandoned() => return Ok(needed),
+            None if collector.heads.has_marker(requester, key).await => return Ok(needed),
             None => {
                 // The fork may only be slow. Occupying its key makes its create fail, and it then starts again.
                 self.charge_writes(PUT_COST).await;
                 let tombstone = Head::new_final_tombstone(collector.environment.generate_id());
-                collector.heads.create_head(requester, key.clone(), tombstone).await?.into_current().head
+                collector.heads.create_head(requester, key.clone(), tombstone).await?.into_current()
             }
         };
-        if is_replacement_tombstone(&fork) {
-            return Ok(Some(NeededPin { successor: None }));
+        let (fork, require_same_head) = (&fork.head, fork.to_precondition());
+        if is_replacement_tombstone(fork) {
+            return Ok(needed);
         }
         if fork.id != pin.owner_id {
             // Rule `RereadPendingPin`: the creation may have completed, and its head been lost, since the first read.
             self.charge_operations(1).await;
             let is_completed = self.get_pin_store().read_pin(pin).await?.is_some_and(|(current, _)| current != body);
-            return Ok(is_completed.then_some(NeededPin { successor: None }));
+            return Ok(if is_completed { needed } else { PinState::Unneeded(vec![require_same_head]) });
         } else if !fork.is_pin_needed() {
-            return Ok(None);
+            return Ok(PinState::Unneeded(vec![require_same_head]));
         }
         if body.is_pending() && !self.is_dry_run {
             self.charge_writes(PUT_COST).await;
             self.get_pin_store().complete_pin(pin, &etag, key).await;
         }
         let is_successor_allowed = !matches!(body, Pin::Format1Fork(_));
-        Ok(Some(NeededPin {
+        Ok(PinState::Needed(NeededPin {
             successor: is_successor_allowed.then(|| Successor { key: key.clone(), disk_id: fork.id }),
         }))
     }

@@ -8,7 +8,7 @@ use wakedisk_format::{
 };
 
 use super::Collection;
-use crate::bucket::StoredHead;
+use crate::bucket::{Precondition, StoredHead};
 use crate::config::{EngineConfig, IndexConfig};
 use crate::error::Result;
 use crate::packs::index::{MergePolicy, SIZE_RATIO, measure_run_pages, stream_usage_changes};
@@ -60,6 +60,8 @@ impl CombinedUsage {
 pub(super) struct Roots {
     /// The disks whose packs the head's disk owns: itself, and the ancestors that have transferred theirs to it.
     pub disk_ids: BTreeSet<DiskId>,
+    /// Require the versions of those ancestors.
+    pub ancestor_preconditions: Vec<Precondition>,
     pub current: CombinedUsage,
     pub snapshots: CombinedUsage,
     /// What `snapshots` was computed from.
@@ -70,6 +72,7 @@ impl Roots {
     pub fn new(head: &Head, inherited: &[StoredHead]) -> Self {
         Self {
             disk_ids: inherited.iter().map(|ancestor| ancestor.head.id).chain([head.id]).collect(),
+            ancestor_preconditions: inherited.iter().map(StoredHead::to_precondition).collect(),
             ..Self::default()
         }
     }
@@ -107,6 +110,19 @@ impl Roots {
     /// Returns a pack of the oldest run of the current `manifest` that is due for a merge by its stored bytes.
     pub fn find_outweighed_pack(&self, config: &EngineConfig, manifest: &ManifestRef) -> Option<PackId> {
         Some(manifest.runs[self.current.find_outweighed_run(config, &manifest.runs)?].directory.pack)
+    }
+
+    /// Returns the preconditions for deleting `garbage`, the result of [`Self::extract_garbage`]. `head_precondition`
+    /// requires the version `head`. Rule `ValidateAncestors`.
+    pub fn list_preconditions(
+        &self,
+        head: &Head,
+        head_precondition: Precondition,
+        garbage: &[(String, u64)],
+    ) -> Vec<Precondition> {
+        let own_prefix = keys::format_packs_prefix(head.id);
+        let has_inherited_pack = garbage.iter().any(|(key, _)| !key.starts_with(&own_prefix));
+        self.ancestor_preconditions.iter().filter(|_| has_inherited_pack).cloned().chain([head_precondition]).collect()
     }
 
     /// Removes the garbage from `inventory`, and returns its keys and sizes. These must be the roots of `head`. An

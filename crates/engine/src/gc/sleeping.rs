@@ -25,12 +25,22 @@ use crate::protocol::head::Substitution;
 const STEP_INTERVAL: Duration = Duration::from_secs(1);
 /// What remains after this many rounds of maintenance is left to the next pass.
 const MAX_ROUND_COUNT: usize = 8;
+/// A disk whose head changes during so many collections in a row is left to the next pass.
+const MAX_CONFLICT_COUNT: usize = 4;
 
 impl<'a> Collection<'a> {
     /// Collects the disk at `key`. A disk that is awake is left to its holder, unless `is_awake_swept`.
     pub(super) async fn collect_disk(self, key: &DiskKey, is_awake_swept: bool) -> Outcome {
         let mut outcome = Outcome::default();
-        let result = self.read_and_collect_head(key, is_awake_swept, &mut outcome).await;
+        let mut conflict_count = 0;
+        let result = loop {
+            let attempt = self.restart();
+            let result = attempt.read_and_collect_head(key, is_awake_swept, &mut outcome).await;
+            conflict_count += usize::from(self.collector.logs.is_continuous_since(attempt.start_time));
+            if !matches!(result, Err(EngineError::Conflict(_))) || conflict_count == MAX_CONFLICT_COUNT {
+                break result;
+            }
+        };
         self.update_reports(|report| report.disk_count += 1);
         if let Err(error) = result {
             // The pages of a head version that has been replaced are garbage, so their absence is no damage.
@@ -80,7 +90,7 @@ impl<'a> Collection<'a> {
         if let Some(successor) = stored.head.successor.clone() {
             if !self.release_successor(stored).await? {
                 outcome.successor = Some(successor.key);
-                return self.delete_objects(&self.list_garbage_pages(stored).await?).await;
+                return self.delete_garbage_pages(stored).await;
             }
             outcome.affected_disks.push(successor.key);
         } else if is_tombstone && stored.head.is_pin_needed() {
@@ -178,7 +188,7 @@ impl<'a> Collection<'a> {
 
     /// Deletes the objects that `stored` owns and shows to be garbage. Returns its roots, and the packs that remain.
     async fn delete_garbage(self, stored: &StoredHead, outcome: &mut Outcome) -> Result<(Roots, Inventory)> {
-        self.delete_objects(&self.list_garbage_pages(stored).await?).await?;
+        self.delete_garbage_pages(stored).await?;
         let head = &stored.head;
         // A damaged ancestor does not keep the disk's own garbage stored.
         let inherited = self.find_inherited_disks(head).await;
@@ -187,12 +197,12 @@ impl<'a> Collection<'a> {
         let (result, mut inventory) = futures::join!(self.update_roots(&mut roots, head), self.list_packs(&disk_ids));
         result?;
         let (listed, garbage) = (inventory.clone(), roots.extract_garbage(head, &mut inventory));
-        self.delete_objects(&garbage).await?;
-        let inherited = inherited?;
+        self.delete_objects(&garbage, &roots.list_preconditions(head, stored.to_precondition(), &garbage)).await?;
+        let mut inherited = inherited?;
         let is_emptied =
             |ancestor: &&StoredHead| has_packs(&listed, ancestor.head.id) && !has_packs(&inventory, ancestor.head.id);
         outcome.affected_disks.extend(inherited.iter().filter(is_emptied).map(|ancestor| ancestor.key.clone()));
-        self.write_shortcuts(&inherited, &inventory).await?;
+        self.write_shortcuts(&mut inherited, &inventory).await?;
         Ok((roots, inventory))
     }
 
@@ -216,10 +226,11 @@ impl<'a> Collection<'a> {
             return Ok(true);
         }
         self.charge_writes(PUT_COST).await;
-        let HeadWrite::Written(written) = self.collector.heads.swap_head(self.get_requester(), stored, head).await?
-        else {
-            return Ok(false);
-        };
+        // A restored bucket can have this version of the head, with other pins and without the uploaded packs.
+        let swap = self.collector.heads.swap_head(self.get_requester(), stored, head);
+        let write = self.collector.logs.run_while_continuous(self.start_time, swap).await?;
+        let describe_gap = || EngineError::Conflict("the host's heartbeats failed during the collection".to_owned());
+        let HeadWrite::Written(written) = write.ok_or_else(describe_gap)?? else { return Ok(false) };
         *stored = written;
         // A page of a tombstone may be damaged, and need never be read.
         if stored.head.state != DiskState::Deleted {

@@ -22,6 +22,10 @@ impl Collection<'_> {
         }
     }
 
+    pub(super) async fn delete_garbage_pages(self, stored: &StoredHead) -> Result<()> {
+        self.delete_objects(&self.list_garbage_pages(stored).await?, &[stored.to_precondition()]).await
+    }
+
     /// Returns the keys and sizes of the pages and directories that neither `stored` nor a later version references.
     pub(super) async fn list_garbage_pages(self, stored: &StoredHead) -> Result<Vec<(String, u64)>> {
         let (head, mut garbage) = (&stored.head, Vec::new());

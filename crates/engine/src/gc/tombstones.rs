@@ -66,7 +66,7 @@ impl Collection<'_> {
     /// Releases the pin of a tombstone that has no snapshot and no successor, and reduces it to its final form.
     pub(super) async fn finalize_tombstone(self, mut stored: StoredHead, outcome: &mut Outcome) -> Result<()> {
         let head = stored.head.clone();
-        self.delete_tombstone_pins(&head).await?;
+        self.delete_tombstone_pins(&stored).await?;
         if !head.is_final_tombstone() {
             self.swap_head(&mut stored, Head::new_final_tombstone(head.id)).await?;
         }

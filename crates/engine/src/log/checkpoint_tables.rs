@@ -61,8 +61,10 @@ pub(super) async fn publish_tables(writer: &LogWriter, log: &Log) {
             }
         }
         if let Some(previous) = previous {
-            let (slots, log_id) = (writer.slots.clone(), log.id);
-            writer.supervisor.spawn_task("table deletion", async move { slots.delete_table(log_id, previous).await });
+            let (slots, log_id, precondition) = (writer.slots.clone(), log.id, log.create_precondition());
+            writer
+                .supervisor
+                .spawn_task("table deletion", async move { slots.delete_table(log_id, previous, precondition).await });
         }
     }
 }

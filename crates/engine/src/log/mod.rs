@@ -2,6 +2,7 @@
 
 mod checkpoint_tables;
 mod committer;
+mod continuity;
 mod heartbeat;
 mod holders;
 mod lanes;
@@ -84,6 +85,8 @@ pub(crate) struct Log {
     holders: Mutex<holders::Holders>,
     heartbeats: Mutex<Heartbeats>,
     heartbeat_recorded: Notify,
+    /// The boot time at which the latest successful heartbeat was first sent.
+    heartbeat_sent_at: watch::Sender<Duration>,
     /// The reads that [`Self::confirm_ownership`] has begun.
     descriptor_read_count: AtomicU64,
     /// `descriptor_read_count` as of the last of those reads that found the descriptor `Active`.
@@ -327,6 +330,7 @@ impl Log {
         heartbeats.run_end = now + config.heartbeat_interval * MAX_HEARTBEAT_GAP;
         heartbeats.lease.record_heartbeat(first_sent_at, config);
         self.heartbeat_recorded.notify_waiters();
+        self.heartbeat_sent_at.send_replace(first_sent_at);
     }
 
     /// Returns the boot time since which this host's heartbeats have succeeded without a gap.
@@ -445,9 +449,10 @@ async fn serve_log(writer: &Arc<LogWriter>, log: &Arc<Log>, stored: StoredDescri
         });
     }
     let zonal_slots = writer.log_stores.iter().enumerate().map(|(index, log_store)| (&log_store.slots, Some(index)));
-    let truncations = [(&writer.slots, None)].into_iter().chain(zonal_slots).map(|(slots, store_index)| {
-        writer.cleaner.delete_truncated_slots(log.id, slots, store_index, log.published.subscribe())
-    });
+    let truncations = [(&writer.slots, None)]
+        .into_iter()
+        .chain(zonal_slots)
+        .map(|(slots, store_index)| writer.cleaner.delete_truncated_slots(log, slots, store_index));
     tokio::select! {
         biased;
         () = log.wait_until_sealed() => {}
@@ -487,6 +492,7 @@ pub(crate) async fn run_logs(writer: Arc<LogWriter>) {
             read_start: Default::default(),
             read_permits: Semaphore::new(MAX_SHARED_READ_COUNT),
             heartbeat_recorded: Notify::new(),
+            heartbeat_sent_at: Default::default(),
             sealed: CancellationToken::new(),
             sealed_descriptor: OnceCell::new(),
         });

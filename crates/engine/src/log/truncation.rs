@@ -7,12 +7,12 @@ use std::time::Duration;
 
 use az::{SaturatingAs, StrictAs};
 use futures::{StreamExt, stream};
-use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use wakedisk_format::{LANES_PER_RANGE, LaneGroup, LogDescriptor, LogId, get_first_lane};
 use wakedisk_store::{Class, Environment};
 
-use crate::bucket::{SlotId, SlotStore};
+use super::Log;
+use crate::bucket::{Precondition, SlotId, SlotStore};
 use crate::config::EngineConfig;
 
 const ROUND_INTERVAL: Duration = Duration::from_millis(500);
@@ -24,8 +24,6 @@ const MIN_ROUND_SIZE: u64 = 8;
 const MAX_BUDGET_MULTIPLE: f64 = 1.5;
 const SWEEP_INTERVAL: Duration = Duration::from_secs(600);
 
-/// The newest version of a descriptor that its host is known to have written.
-pub(super) type PublishedDescriptor = watch::Receiver<LogDescriptor>;
 /// By lane number.
 type Floors = BTreeMap<usize, u64>;
 
@@ -35,48 +33,58 @@ pub(crate) struct LogCleaner {
     pub slots: Arc<SlotStore>,
 }
 
+impl Log {
+    /// Returns the precondition for deleting what the published descriptor no longer needs.
+    pub(super) fn create_precondition(&self) -> Precondition {
+        Precondition::require_active_log(
+            self.id,
+            self.published.borrow().swap_count,
+            self.heartbeat_sent_at.subscribe(),
+        )
+    }
+
+    /// A log store has no descriptor, and is not restored with the main bucket.
+    fn list_slot_preconditions(&self, store_index: Option<usize>) -> Vec<Precondition> {
+        Vec::from_iter(store_index.is_none().then(|| self.create_precondition()))
+    }
+}
+
 impl LogCleaner {
     /// Deletes `slots` from the main bucket, at an even rate if `class` is `Gc`.
-    pub async fn delete_in_rounds(&self, class: Class, log_id: LogId, mut slots: &[SlotId]) {
+    pub async fn delete_in_rounds(
+        &self,
+        class: Class,
+        log_id: LogId,
+        mut slots: &[SlotId],
+        preconditions: &[Precondition],
+    ) {
         let round_size = if class == Class::Gc {
             get_max_round_size(self.config.put_budget).strict_as::<usize>()
         } else {
             usize::MAX
         };
         while let Some(round) = slots.split_off(..round_size) {
-            tokio::join!(self.slots.delete_slots(class, log_id, round), self.wait_for_round());
+            tokio::join!(self.slots.delete_slots(class, log_id, round, preconditions), self.wait_for_round());
         }
-        self.slots.delete_slots(class, log_id, slots).await;
+        self.slots.delete_slots(class, log_id, slots, preconditions).await;
     }
 
     /// Deletes the released slots in `slots`: the log store `store_index`, or else the main bucket. Rules
     /// `TruncateOnlyActive` and `RaiseZonalFloorsOnlyWhileActive`.
-    pub(super) async fn delete_truncated_slots(
-        &self,
-        log_id: LogId,
-        slots: &SlotStore,
-        store_index: Option<usize>,
-        published: PublishedDescriptor,
-    ) {
-        let sweeps = sweep_leftover_slots(log_id, slots, published.clone());
-        tokio::join!(self.follow_floors(log_id, slots, store_index, &published), sweeps);
+    pub(super) async fn delete_truncated_slots(&self, log: &Log, slots: &SlotStore, store_index: Option<usize>) {
+        let sweeps = sweep_leftover_slots(log, slots, store_index);
+        tokio::join!(self.follow_floors(log, slots, store_index), sweeps);
     }
 
-    async fn follow_floors(
-        &self,
-        log_id: LogId,
-        slots: &SlotStore,
-        store_index: Option<usize>,
-        published: &PublishedDescriptor,
-    ) {
+    async fn follow_floors(&self, log: &Log, slots: &SlotStore, store_index: Option<usize>) {
         let put_budget = if store_index.is_some() { self.config.log_store_put_budget } else { self.config.put_budget };
         let select_round = |mut next_slots: Floors| async move {
             self.wait_for_round().await;
-            let floors = collect_floors(&published.borrow(), |is_zonal| is_zonal == store_index.is_some());
+            let floors = collect_floors(&log.published.borrow(), |is_zonal| is_zonal == store_index.is_some());
             let round = select_slots(&mut next_slots, &floors, get_max_round_size(put_budget));
-            Some((round, next_slots))
+            Some(((round, log.list_slot_preconditions(store_index)), next_slots))
         };
-        slots.delete_slot_rounds(log_id, stream::unfold(Floors::new(), select_round).boxed()).await;
+        slots.delete_slot_rounds(log.id, stream::unfold(Floors::new(), select_round).boxed()).await;
     }
 
     async fn wait_for_round(&self) {
@@ -98,7 +106,8 @@ fn collect_floors(descriptor: &LogDescriptor, is_selected: impl Fn(bool) -> bool
 
 /// Lists and deletes the slots of dropped lane groups, and the duplicates of PUTs that arrived after their slot was
 /// deleted. It keeps the lanes of all buckets, because two addresses can reach the same one.
-async fn sweep_leftover_slots(log_id: LogId, slots: &SlotStore, mut published: PublishedDescriptor) {
+async fn sweep_leftover_slots(log: &Log, slots: &SlotStore, store_index: Option<usize>) {
+    let (log_id, mut published) = (log.id, log.published.subscribe());
     let (mut previous_floors, mut swept_floors) = (Floors::new(), Floors::new());
     let (mut group_numbers, mut published_lane_end) = (Vec::new(), 0);
     loop {
@@ -115,7 +124,7 @@ async fn sweep_leftover_slots(log_id: LogId, slots: &SlotStore, mut published: P
             let mut garbage = slots.list_slots(Class::Gc, log_id, usize::MAX).await;
             let current_floors = collect_floors(&published.borrow(), |_| true);
             garbage.retain(|id| is_leftover_slot(*id, &previous_floors, &current_floors, published_lane_end));
-            slots.delete_slots(Class::Gc, log_id, &garbage).await;
+            slots.delete_slots(Class::Gc, log_id, &garbage, &log.list_slot_preconditions(store_index)).await;
         }
         swept_floors = std::mem::replace(&mut previous_floors, floors);
     }

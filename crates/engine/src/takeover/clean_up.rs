@@ -12,7 +12,7 @@ use wakedisk_store::Class;
 
 use super::Recoverer;
 use super::seal::{HEADER_READS_PER_LANE, MAX_SEAL_SIZE};
-use crate::bucket::SlotId;
+use crate::bucket::{Precondition, SlotId};
 use crate::error::Result;
 use crate::protocol::descriptor::is_replacement_descriptor;
 use crate::protocol::head::is_held_by;
@@ -44,7 +44,7 @@ impl Recoverer {
         let descriptor = self.descriptors.read_descriptor(Class::Gc, log_id).await?.descriptor;
         let LogState::Recovered(outcome) = &descriptor.state else { return Ok(()) };
         if self.has_held_disk(log_id, &outcome.damaged_disks).await {
-            self.descriptors.delete_marker(Class::Gc, log_id).await;
+            self.slots.delete_log_marker(Class::Gc, log_id).await;
             return Ok(());
         }
         let clean_up_log_stores = async {
@@ -86,13 +86,17 @@ impl Recoverer {
         }
     }
 
-    /// Ends with the log's marker, which gives it a share of garbage collection that nobody does.
+    /// Deletes the log's marker last, so that its watchers repeat an interrupted clean-up.
     async fn clean_up_main_bucket(&self, class: Class, log_id: LogId, outcome: &RecoveryOutcome) {
-        let mut garbage = self.slots.list_slots(class, log_id, outcome.seals.len()).await;
-        garbage.retain(|id| id.slot != outcome.seals[id.lane]);
-        self.cleaner.delete_in_rounds(class, log_id, &garbage).await;
-        self.slots.delete_all_tables(class, log_id).await;
-        self.descriptors.delete_marker(class, log_id).await;
+        let released_heads = outcome.damaged_disks.iter().map(|key| Precondition::require_released_head(key, log_id));
+        let preconditions = Vec::from_iter(released_heads.chain([Precondition::require_recovered_log(log_id)]));
+        let delete_slots = async {
+            let mut garbage = self.slots.list_slots(class, log_id, outcome.seals.len()).await;
+            garbage.retain(|id| id.slot != outcome.seals[id.lane]);
+            self.cleaner.delete_in_rounds(class, log_id, &garbage, &preconditions).await;
+        };
+        futures::join!(delete_slots, self.slots.delete_all_tables(class, log_id, &preconditions));
+        self.slots.delete_log_marker(class, log_id).await;
     }
 
     /// Returns the log stores that may have slots of the log. Those of a lost descriptor can be any that this host knows.
@@ -147,7 +151,7 @@ impl Recoverer {
         };
         let reads = Vec::from_iter(listed.into_iter().filter(|(id, _)| !seals.contains(id)).map(select_garbage));
         let garbage: Vec<_> = stream::iter(reads).buffered(HEADER_READS_PER_LANE).filter_map(ready).collect().await;
-        slots.delete_slots(class, log_id, &garbage).await;
+        slots.delete_slots(class, log_id, &garbage, &[]).await;
         Ok(())
     }
 }

@@ -38,15 +38,10 @@ async fn restore_during_deletes(cluster: Cluster, is_log_in_backup: bool) {
     sleep_seconds(120).await;
     cluster.assert_content("disk", &image).await;
 
-    // Only a new process deletes again.
-    host.create_filled_disk("new", 1).await;
-    let pack_count = cluster.count_objects("packs/");
-    host.delete_disk("new").await;
-    let errors = host.run_collection(GcOptions::default()).await.errors;
-    assert!(errors.iter().any(|error| error.contains("restored to an earlier state")), "errors={errors:?}");
-    assert_eq!(cluster.count_objects("packs/"), pack_count);
-    cluster.start_host().await.collect_garbage().await;
-    assert!(cluster.count_objects("packs/") < pack_count);
+    // The host deletes the garbage of the restored bucket.
+    host.delete_disk("disk").await;
+    host.collect_garbage().await;
+    cluster.assert_no_data();
 }
 
 #[tokio::test(start_paused = true)]
@@ -152,33 +147,276 @@ async fn pending_delete_is_not_sent_after_a_takeover_raises_the_restored_swap_co
     cluster.assert_content("disk", &image).await;
 }
 
-#[tokio::test(start_paused = true)]
-async fn lane_ends_show_a_restore_that_a_takeover_hides() {
-    let cluster = Cluster::default();
-    let host = start_isolated_host(&cluster).await;
-    host.create_filled_disk("garbage", 1).await;
-    let disk = host.create_awake_disk("disk").await;
-    let backup = cluster.store.copy();
-    Image::default().write_blocks(&disk, [0]).await;
-    disk.flush().await.unwrap();
-    sleep_seconds(2).await;
-    take_over_in_backup(&cluster, &host, &backup).await;
-    host.delete_disk("garbage").await;
-    let errors = host.run_collection(GcOptions::default()).await.errors;
-    assert!(errors.iter().any(|error| error.contains("restored to an earlier state")), "errors={errors:?}");
+/// Refuses the host's requests with `method` under `prefix`, and returns a gate that the first one reaches.
+fn refuse_requests(host: &Host, method: Method, prefix: impl Into<String>) -> Gate {
+    let (gate, prefix) = (Gate::default(), prefix.into());
+    let shared = gate.clone();
+    host.connection.set_interceptor(move |request| {
+        (request.method == method && request.key.starts_with(&prefix)).then(|| {
+            shared.mark_reached();
+            Fault::Refuse(StoreError::Unavailable("stopped".to_owned()))
+        })
+    });
+    gate
+}
+
+/// Restores `backup` during an outage of `host`, which then keeps running for a minute.
+async fn restore_backup(cluster: &Cluster, host: &Host, backup: &MemoryStore) {
+    host.cut_off_store();
+    sleep_seconds(1).await;
+    cluster.store.exchange_objects(backup);
+    host.connection.clear_interceptor();
+    sleep_seconds(60).await;
 }
 
 #[tokio::test(start_paused = true)]
-async fn unreadable_head_blocks_no_delete_after_an_outage() {
+async fn unreadable_head_delays_only_its_own_deletes() {
     let faults = [Fault::LoseRequest, Fault::Refuse(StoreError::Unavailable("stopped".to_owned()))];
-    for fault in faults {
+    for (fault, is_restored) in faults.into_iter().flat_map(|fault| [(fault.clone(), false), (fault, true)]) {
         let cluster = Cluster::default();
         let host = start_isolated_host(&cluster).await;
-        host.create_filled_disk("disk", 16).await;
-        delete_disk_after_backup(&cluster, &host, &host).await;
-        host.connection.set_interceptor(move |request| request.key.starts_with("heads/").then(|| fault.clone()));
-        sleep_seconds(15).await;
-        assert_eq!(cluster.count_objects("packs/"), 0);
+        let image = host.create_filled_disk("disk", 16).await;
+        let pack_keys = cluster.store.list_keys("packs/");
+        let backup = delete_disk_after_backup(&cluster, &host, &host).await;
+        if is_restored {
+            cluster.store.exchange_objects(&backup);
+        }
+        host.connection.set_interceptor(move |request| request.key.starts_with("heads/disk/0").then(|| fault.clone()));
+        host.create_filled_disk("other", 16).await;
+        host.delete_disk("other").await;
+        drop(host.run_collection(GcOptions::default()));
+        sleep_seconds(60).await;
+        assert_eq!(cluster.store.list_keys("packs/"), pack_keys);
+        assert!(host.engine.get_store_error().is_some_and(|error| error.contains("heads/disk/")));
+        host.connection.clear_interceptor();
+        sleep_seconds(60).await;
+        if is_restored { cluster.assert_content("disk", &image).await } else { cluster.assert_no_data() }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn validation_expires_while_the_host_is_paused() {
+    let cluster = Cluster::default();
+    let host = start_isolated_host(&cluster).await;
+    let image = host.create_filled_disk("disk", 16).await;
+    let backup = cluster.store.copy();
+    host.delete_disk("disk").await;
+    let (validation, mut has_listed_packs) = (Gate::default(), false);
+    let gate = validation.clone();
+    host.connection.set_interceptor(move |request| {
+        has_listed_packs |= request.method == Method::List && request.key.starts_with("packs/");
+        (has_listed_packs && request.method == Method::Get && request.key.starts_with("heads/")).then(|| {
+            gate.mark_reached();
+            Fault::DelayResponse(Duration::from_secs(2))
+        })
+    });
+    drop(host.run_collection(GcOptions::default()));
+    validation.wait_until_reached().await;
+    sleep_seconds(1).await;
+    host.process.pause();
+    host.connection.clear_interceptor();
+    sleep_seconds(3).await;
+    cluster.store.exchange_objects(&backup);
+    host.process.resume();
+    sleep_seconds(60).await;
+    cluster.assert_content("disk", &image).await;
+}
+
+/// Creates `parent`, and its fork `fork`, which has overwritten all of it. Returns the content of `parent`.
+async fn create_parent_and_fork(host: &Host) -> Image {
+    let image = host.create_filled_disk("parent", 16).await;
+    host.create_snapshot("parent", "base").await;
+    host.create_fork("fork", "parent", "base").await;
+    host.update_disk("fork", &image, 0..16).await;
+    image
+}
+
+#[tokio::test(start_paused = true)]
+async fn successor_keeps_the_packs_of_a_restored_parent() {
+    let cluster = Cluster::default();
+    let host = start_isolated_host(&cluster).await;
+    let image = create_parent_and_fork(&host).await;
+    host.collect_garbage().await;
+    let (backup, fork_head) = (cluster.store.copy(), cluster.store.get_object("heads/fork/00000000"));
+    host.delete_disk("parent").await;
+    let deletion = refuse_requests(&host, Method::Delete, "packs/");
+    drop(host.run_collection(GcOptions::default()));
+    deletion.wait_until_reached().await;
+    assert_eq!(cluster.store.get_object("heads/fork/00000000"), fork_head);
+    restore_backup(&cluster, &host, &backup).await;
+    cluster.assert_content("parent", &image).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn compaction_does_not_publish_packs_that_a_restore_has_removed() {
+    for is_restored in [false, true] {
+        let cluster = Cluster::default();
+        let host = start_isolated_host(&cluster).await;
+        let image = host.create_filled_disk("disk", 64).await;
+        let image = host.update_disk("disk", &image, (0..64).step_by(2)).await;
+        let (backup, swap) = (cluster.store.copy(), refuse_requests(&host, Method::Put, "heads/"));
+        let collection = host.run_collection(GcOptions::default());
+        swap.wait_until_reached().await;
+        host.cut_off_store();
+        sleep_seconds(3).await;
+        if is_restored {
+            cluster.store.exchange_objects(&backup);
+        }
+        host.connection.clear_interceptor();
+        assert!(collection.await.moved_bytes > 0);
+        cluster.assert_content("disk", &image).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn keeps_the_pin_of_a_restored_fork() {
+    let cluster = Cluster::default();
+    let host = start_isolated_host(&cluster).await;
+    create_parent_and_fork(&host).await;
+    let backup = cluster.store.copy();
+    host.delete_disk("fork").await;
+    let deletion = refuse_requests(&host, Method::Delete, "pins/");
+    drop(host.run_collection(GcOptions::default()));
+    deletion.wait_until_reached().await;
+    restore_backup(&cluster, &host, &backup).await;
+    assert_eq!(cluster.count_objects("pins/"), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn keeps_the_deleted_snapshot_of_a_restored_fork() {
+    for is_last_heartbeat_in_backup in [false, true] {
+        let cluster = Cluster::default();
+        let host = start_isolated_host(&cluster).await;
+        let image = host.create_filled_disk("parent", 16).await;
+        host.create_snapshot("parent", "base").await;
+        host.create_fork("fork", "parent", "base").await;
+        host.update_disk("parent", &image, 0..16).await;
+        host.delete_snapshot("parent", "base").await;
+        host.collect_garbage().await;
+        refuse_requests(&host, Method::Put, "logs/").wait_until_reached().await;
+        let backup = cluster.store.copy();
+        if !is_last_heartbeat_in_backup {
+            host.connection.clear_interceptor();
+            sleep_seconds(2).await;
+        }
+        let release = Gate::default();
+        let gate = release.clone();
+        host.connection.set_interceptor(move |request| {
+            let is_release = request.method == Method::Put && request.key.starts_with("heads/parent/");
+            is_release.then(|| gate.mark_reached());
+            (is_release || request.key.starts_with("logs/"))
+                .then(|| Fault::Refuse(StoreError::Unavailable("stopped".to_owned())))
+        });
+        host.delete_disk("fork").await;
+        drop(host.run_collection(GcOptions::default()));
+        release.wait_until_reached().await;
+        host.cut_off_store();
+        sleep_seconds(5).await;
+        restore_backup(&cluster, &host, &backup).await;
+        cluster.assert_content("fork", &image).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn holder_keeps_the_packs_of_a_restored_head_with_a_higher_swap_count() {
+    let cluster = Cluster::default();
+    let host = cluster.start_collecting_host().await;
+    let image = host.create_filled_disk("disk", 16).await;
+    let backup = cluster.store.copy();
+    let deletion = refuse_requests(&host, Method::Delete, "packs/");
+    let disk = host.wake_disk("disk").await;
+    image.clone().write_blocks(&disk, 0..16).await;
+    disk.flush().await.unwrap();
+    deletion.wait_until_reached().await;
+    host.cut_off_store();
+    sleep_seconds(3).await;
+    cluster.store.exchange_objects(&backup);
+    let peer = start_isolated_host(&cluster).await;
+    for index in 0..10 {
+        peer.create_snapshot("disk", &format!("snapshot-{index}")).await;
+    }
+    host.connection.clear_interceptor();
+    sleep_seconds(60).await;
+    cluster.assert_content("disk", &image).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn keeps_the_slots_that_a_restored_descriptor_needs() {
+    for is_recovered in [false, true] {
+        let cluster = Cluster::default();
+        let (holder, peer) = (cluster.start_host().await, cluster.start_host().await);
+        let (disk, mut image) = (holder.create_awake_disk("disk").await, Image::default());
+        image.write_blocks(&disk, 0..4).await;
+        disk.flush().await.unwrap();
+        let backup = cluster.store.copy();
+        let (deleting_host, crashed_host) = if is_recovered { (&peer, &holder) } else { (&holder, &peer) };
+        let marker_keys = cluster.store.list_keys("hosts/");
+        let deletion = refuse_requests(deleting_host, Method::Delete, "logs/");
+        if is_recovered {
+            holder.process.crash();
+        }
+        deletion.wait_until_reached().await;
+        crashed_host.process.crash();
+        deleting_host.cut_off_store();
+        sleep_seconds(1).await;
+        cluster.store.exchange_objects(&backup);
+        // Without PUTs, the host neither notices that its log is outdated nor takes one over.
+        deleting_host
+            .connection
+            .set_interceptor(|request| (request.method == Method::Put).then_some(Fault::LoseRequest));
+        sleep_seconds(60).await;
+        deleting_host.process.crash();
+        assert_eq!(cluster.store.list_keys("hosts/"), marker_keys);
+        cluster.assert_content("disk", &image).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn heartbeats_validate_the_truncation_of_the_log() {
+    let cluster = Cluster::default();
+    let host = start_isolated_host(&cluster).await;
+    let disk = host.create_awake_disk("disk").await;
+    let count_slots = || cluster.count_objects("logs/") - 1;
+    host.connection.set_interceptor(|request| (request.method == Method::Get).then_some(Fault::LoseRequest));
+    Image::default().write_blocks(&disk, [0]).await;
+    disk.flush().await.unwrap();
+    assert!(count_slots() > 0);
+    sleep_seconds(60).await;
+    assert_eq!(count_slots(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn reports_reads_that_are_too_slow_for_a_validation() {
+    let cluster = Cluster::default();
+    let host = start_isolated_host(&cluster).await;
+    host.create_filled_disk("disk", 16).await;
+    host.delete_disk("disk").await;
+    let delay = Fault::DelayResponse(Duration::from_secs(3));
+    host.connection.set_interceptor(move |request| (request.method == Method::Get).then(|| delay.clone()));
+    let errors = host.run_collection(GcOptions::default()).await.errors;
+    assert!(errors[0].contains("takes over 2.5s"), "errors={errors:?}");
+    assert_eq!((host.get_metric("gc_errors"), host.engine.get_deletion_error().is_some()), (1.0, true));
+    host.connection.clear_interceptor();
+    host.collect_garbage().await;
+    cluster.assert_no_data();
+    assert_eq!(host.engine.get_deletion_error(), None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn counts_the_denied_deletes_of_logs_and_awake_disks() {
+    for prefix in ["logs/", "packs/"] {
+        let cluster = Cluster::default();
+        let host = cluster.start_collecting_host().await;
+        let mut image = host.create_filled_disk("disk", 16).await;
+        let denial = Fault::Refuse(StoreError::Rejected("AccessDenied".to_owned()));
+        host.connection.set_interceptor(move |request| {
+            (request.method == Method::Delete && request.key.starts_with(prefix)).then(|| denial.clone())
+        });
+        let disk = host.wake_disk("disk").await;
+        image.write_blocks(&disk, 0..16).await;
+        disk.flush().await.unwrap();
+        sleep_seconds(90).await;
+        assert!(host.get_metric("gc_errors") > 0.0 && host.engine.get_deletion_error().is_some(), "prefix={prefix}");
     }
 }
 

@@ -149,7 +149,7 @@ async fn test_writes(writer: &LogWriter, log: &Log, store_index: usize) -> Resul
     let store = log_store.slots.clone();
     writer.supervisor.spawn_task("test deletion", async move {
         // The log's clean-up deletes those that remain.
-        _ = timeout(MAX_QUARANTINE, store.delete_slots(Class::Gc, log_id, &slots)).await;
+        _ = timeout(MAX_QUARANTINE, store.delete_slots(Class::Gc, log_id, &slots, &[])).await;
     });
     result
 }

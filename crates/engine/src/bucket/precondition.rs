@@ -1,0 +1,95 @@
+//! The state of the bucket that makes an object garbage. The store has no condition for a bulk DELETE, so
+//! [`super::Deleter`] evaluates these itself.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::watch;
+use wakedisk_format::{DiskKey, Head, LogDescriptor, LogId, LogState, decode_object, keys};
+use wakedisk_store::{Class, ETag, Object, Store};
+
+use super::StoredHead;
+use crate::protocol::head::is_held_by;
+
+/// Takes an object's key and content.
+type Predicate = dyn Fn(&str, &Object) -> bool + Send + Sync;
+
+/// Requires that the object at `key` exists and satisfies `predicate`.
+#[derive(Clone)]
+pub(crate) struct Precondition {
+    pub(super) key: String,
+    predicate: Arc<Predicate>,
+    /// The boot time at which this host first sent its latest successful swap of `key`, if each satisfies `predicate`.
+    swap_times: Option<watch::Receiver<Duration>>,
+}
+
+impl Precondition {
+    fn new(key: String, predicate: impl Fn(&str, &Object) -> bool + Send + Sync + 'static) -> Self {
+        Self { key, predicate: Arc::new(predicate), swap_times: None }
+    }
+
+    fn require_head(key: &DiskKey, predicate: impl Fn(&Head) -> bool + Send + Sync + 'static) -> Self {
+        Self::new(keys::format_head_key(key), move |key, object| {
+            Head::decode(key, &object.bytes).is_ok_and(|head| predicate(&head))
+        })
+    }
+
+    fn require_descriptor(log_id: LogId, predicate: impl Fn(&LogDescriptor) -> bool + Send + Sync + 'static) -> Self {
+        Self::new(keys::format_descriptor_key(log_id), move |key, object| {
+            decode_object(key, &object.bytes).is_ok_and(|descriptor| predicate(&descriptor))
+        })
+    }
+
+    pub fn require_etag(key: String, etag: ETag) -> Self {
+        Self::new(key, move |_, object| object.etag == etag)
+    }
+
+    /// Requires the version `head`, or a later one of its holder. Rule `AcceptOnlyHoldersVersions`: within one epoch, a
+    /// holder swaps only its own last version, whereas another host can swap a restored head to any `swap_count`.
+    pub fn require_held_head(key: &DiskKey, head: &Head) -> Self {
+        let (attachment, swap_count, nonce) = ((head.id, head.epoch, head.holder.clone()), head.swap_count, head.nonce);
+        Self::require_head(key, move |current| {
+            let is_later = current.holder.is_some() && current.swap_count > swap_count;
+            (current.id, current.epoch, current.holder.clone()) == attachment
+                && (is_later || (current.swap_count, current.nonce) == (swap_count, nonce))
+        })
+    }
+
+    /// Requires that the head at `key` does not name `log_id`.
+    pub fn require_released_head(key: &DiskKey, log_id: LogId) -> Self {
+        Self::require_head(key, move |head| !is_held_by(head, log_id))
+    }
+
+    /// Requires the version `swap_count` of this host's descriptor, or a later heartbeat.
+    pub fn require_active_log(log_id: LogId, swap_count: u64, heartbeat_times: watch::Receiver<Duration>) -> Self {
+        let is_current =
+            move |current: &LogDescriptor| current.state == LogState::Active && current.swap_count >= swap_count;
+        Self { swap_times: Some(heartbeat_times), ..Self::require_descriptor(log_id, is_current) }
+    }
+
+    pub fn require_recovered_log(log_id: LogId) -> Self {
+        Self::require_descriptor(log_id, |descriptor| matches!(descriptor.state, LogState::Recovered(_)))
+    }
+
+    /// Returns a boot time, at least `min_time`, after which this held in `store`, or `None` if it does not hold.
+    pub(super) async fn evaluate(&self, store: &Store, now: Duration, min_time: Duration) -> Option<Duration> {
+        let wait_for_swap = async { Some(*self.swap_times.clone()?.wait_for(|time| *time >= min_time).await.ok()?) };
+        // The caller holds a permit of the DELETE's class, which a read in `Class::Gc` could wait for.
+        let read = store.get(Class::Control.into(), &self.key, None);
+        tokio::select! {
+            biased;
+            Some(sent_at) = wait_for_swap => Some(sent_at),
+            object = read => (self.predicate)(&self.key, &object?).then_some(now),
+        }
+    }
+}
+
+impl StoredHead {
+    /// Requires this version, or a later one of its holder.
+    pub fn to_precondition(&self) -> Precondition {
+        match self.head.holder {
+            Some(_) => Precondition::require_held_head(&self.key, &self.head),
+            None => Precondition::require_etag(keys::format_head_key(&self.key), self.etag.clone()),
+        }
+    }
+}
