@@ -72,13 +72,12 @@ def run_test():
         store = start_minio(cluster, store.url.removeprefix("http://"))
         time.sleep(15)
         missing_keys = pack_keys - set(list_objects(store, "wakedisk", "test/packs/"))
-        is_restore_reported = "restored to an earlier" in read_log(host)
         kill_process(host)
         if missing_keys:
-            return True, f"the host deleted {len(missing_keys)} packs of the restored disk; {is_restore_reported=}"
+            return True, f"the host deleted {len(missing_keys)} packs of the restored disk"
         reader = cluster.start_host("reader", store, environment=ENVIRONMENT)
         require(not list_lost_blocks(NbdClient(wake_disk(reader, "disk")), BLOCKS), "the disk has wrong data")
-        return False, f"the restored disk has all its packs; {is_restore_reported=}"
+        return False, "the restored disk has all its packs"
 
 
 run_main(run_test)

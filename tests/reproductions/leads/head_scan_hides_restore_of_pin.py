@@ -70,7 +70,6 @@ def run_test():
         store = start_minio(cluster, store.url.removeprefix("http://"))
         time.sleep(15)
         missing_pins = pin_keys - set(list_objects(store, "wakedisk", "test/pins/"))
-        is_restore_reported = "restored to an earlier" in read_log(host)
         kill_process(host)
         reader = cluster.start_host("reader", store, environment=ENVIRONMENT)
         for arguments in (["fsck"], ["delete", BASE_NAME, "--purge"], ["gc"], ["gc"]):
@@ -79,7 +78,7 @@ def run_test():
             outcome = list_lost_blocks(NbdClient(wake_disk(reader, "disk", force=True, timeout=20), timeout=20), BLOCKS)
         except (OSError, ApiError) as error:
             outcome = error
-        return bool(outcome), f"{len(missing_pins)=} {is_restore_reported=}; lost: {outcome}"
+        return bool(outcome), f"{len(missing_pins)=}; lost: {outcome}"
 
 
 run_main(run_test)

@@ -43,9 +43,8 @@ def run_test():
         send_request(host, "POST", "/v1/disks/new/purge", {})
         status, output = run_command(host, "gc")
         print(output[-500:], run_command(host, "hosts")[1], sep="\n")
-        has_fired = "restored to an earlier state" in read_log(host)
-        return has_fired or remaining_count > 0, (
-            f"has_fired={has_fired}, {remaining_count} of {len(new_keys)} commit objects remain, gc exited with {status}"
+        return status != 0 or remaining_count > 0, (
+            f"{remaining_count} of {len(new_keys)} commit objects remain, gc exited with {status}"
         )
 
 

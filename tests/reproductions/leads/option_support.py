@@ -4,7 +4,6 @@ from minio_support import *
 
 ENVIRONMENT = {"AWS_ACCESS_KEY_ID": "script"}
 HOST_ARGUMENTS = LOG_STORE_ARGUMENTS if "--log-stores" in sys.argv else []
-RESTORE_MESSAGE = "restored to an earlier state"
 
 
 def get_option(name, default):

@@ -50,8 +50,7 @@ def run_test():
         send_request(host, "POST", "/v1/disks/garbage/purge", {})
         time.sleep(15)
         status, output = run_command(host, "gc")
-        lines = [line for line in read_log(host).splitlines() if RESTORE_MESSAGE in line]
-        return bool(lines), f"gc exited with {status}: {output[-300:]!r}; {lines[:1]}"
+        return status != 0, f"gc exited with {status}: {output[-300:]!r}"
 
 
 run_main(run_test)

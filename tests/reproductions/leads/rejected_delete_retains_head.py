@@ -44,8 +44,7 @@ def run_test():
         send_s3_request(store, "PUT", f"/wakedisk/{key}", body=backup)
         send_request(host, "POST", "/v1/disks/disk/purge", {})
         status, output = run_command(host, "gc")
-        is_reported = RESTORE_MESSAGE in read_log(host)
-        return is_reported, f"{len(rejections)=} {is_reported=} gc exited with {status}: {output[-200:]!r}"
+        return status != 0, f"{len(rejections)=} gc exited with {status}: {output[-200:]!r}"
 
 
 run_main(run_test)

@@ -56,8 +56,7 @@ def run_test():
             host.send_signal(signal.SIGCONT)
         time.sleep(10)
         missing_keys = pack_keys - set(list_objects(store, "wakedisk", "test/packs/"))
-        is_restore_reported = "restored to an earlier" in read_log(host)
-        return bool(missing_keys), f"{len(missing_keys)} packs of the restored disk are missing; {is_restore_reported=}"
+        return bool(missing_keys), f"{len(missing_keys)} packs of the restored disk are missing"
 
 
 run_main(run_test)

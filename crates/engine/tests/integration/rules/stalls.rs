@@ -181,6 +181,8 @@ async fn sweep_keeps_records_without_a_witness() {
     let (store, zones) = (scenario.cluster.store.copy(), scenario.cluster.zones.clone());
     let copy_host = Cluster { store, zones, host_count: 100.into(), ..Cluster::default() }.start_host().await;
     start_forced_wake(&copy_host, "disk").await;
+    // The wake can return before the log is `Recovered`.
+    sleep_seconds(1).await;
     assert_eq!(copy_host.engine.sweep_logs().await, 1);
     scenario.image.assert_equal(&*start_forced_wake(&scenario.start_host().await, "disk").await).await;
 }
