@@ -9,3 +9,5 @@ the host reported a restore and sent no more DELETEs, so its log grew. No data w
 delete only what it has written since. [K311](k311-rollback-guard-blocks-deletes.md) has the same effect.
 
 **Test.** `leads/lost_log_marker_stops_deletes.py`.
+
+**Resolution.** [Validated deletion](../validated-deletion.md) replaced the guard.

@@ -50,3 +50,5 @@ reproduced the third: `leads/head_scan_hides_restore_of_pin.py` and `leads/head_
   be evicted by 32,768 reads and writes, or have expired before the DELETE's first attempt.
 
 **Tests.** `restored_bucket.rs`, `leads/head_scan_hides_restore.py`, `leads/restore_of_recent_snapshot_deletes_packs.py` and `leads/takeover_hides_restore_of_recent_snapshot.py`.
+
+**Resolution.** [Validated deletion](../validated-deletion.md) replaced the guard.

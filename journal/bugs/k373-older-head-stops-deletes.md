@@ -1,6 +1,6 @@
 # K373: one older version of a head stops a host's deletes
 
-**Open. Found by** an independent test of the fix of [K327](k327-restore-of-recent-snapshot.md), which introduced it. A MinIO with four drives crashed together with
+**Found by** an independent test of the fix of [K327](k327-restore-of-recent-snapshot.md), which introduced it. A MinIO with four drives crashed together with
 the writer of a head, and two drives kept the new version. GETs then returned either version ([K337](k337-partial-swap-alternates.md)). A surviving host reported a restored bucket in 3 of 3 runs, and sent no DELETE until
 its restart. The same happened when an operator replaced a lost head by an earlier copy 3 s after the host had written it, but not after 30 s. No data was lost.
 
@@ -19,4 +19,6 @@ one head went back. In both, the DELETE would remove packs that the head referen
 K327's second fix widened it: after a refused DELETE of packs, the head's version does not expire (`pack_owner_heads.rs`). An independent test showed that
 in 4 of 6 runs after 30 s, with `leads/rejected_delete_retains_head.py`. That fix stays, since it prevents a loss of data.
 
-**Tests.** `leads/partial_head_stops_deletes.py` and `leads/restored_head_stops_deletes.py` are expected failures.
+**Tests.** `leads/partial_head_stops_deletes.py` and `leads/restored_head_stops_deletes.py`.
+
+**Resolution.** [Validated deletion](../validated-deletion.md) replaced the guard.
