@@ -1,16 +1,19 @@
 //! A destructive request without a deadline either is refused, or affects only the version that it names.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use axum::body::{Body, to_bytes};
 use axum::http::{Request, StatusCode};
 use serde_json::Value;
+use tokio_util::sync::CancellationToken;
 use tower::ServiceExt;
 use wakedisk_api::{ApiError, DiskState, ErrorKind, UndeleteRequest, VERSION_HEADER, WakeRequest};
 use wakedisk_block::BlockDevice;
 use wakedisk_engine::Disk;
 use wakedisk_host::{AcceptedTokens, TokenTable, build_router};
+use wakedisk_test_support::{Fault, Method};
 
 use crate::fixture::{Cluster, Host};
 
@@ -121,6 +124,42 @@ async fn version_of_an_awake_disk_does_not_cover_its_later_flushes() {
         let slept_version = host.client.sleep_disk("disk").await.unwrap().version;
         assert_eq!(send_request(&host, request, Some(&version)).await, Err(ErrorKind::PreconditionFailed), "{request}");
         assert_eq!(send_request(&host, request, Some(&slept_version)).await, Ok(()), "{request}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn version_is_checked_again_after_a_swap_that_conflicts() {
+    for request in CONTENT_REQUESTS.into_iter().chain([FORCE]) {
+        let [host, peer] = Cluster::default().start_hosts().await;
+        let (version, sent, gate) = (create_disk(&peer).await, CancellationToken::new(), CancellationToken::new());
+        let (shared_sent, fault) = (sent.clone(), Fault::Hold(gate.clone()));
+        host.connection.set_interceptor(move |request| {
+            let is_swap = request.method == Method::Put && request.key.starts_with("heads/");
+            is_swap.then(|| shared_sent.cancel()).map(|()| fault.clone())
+        });
+        let flush_on_peer = async {
+            sent.cancelled().await;
+            flush_block(&*wake_disk(&peer, false).await).await;
+            let disk = peer.client.sleep_disk("disk").await.unwrap();
+            gate.cancel();
+            disk
+        };
+        let (result, expected_disk) = tokio::join!(send_request(&host, request, Some(&version)), flush_on_peer);
+        assert_eq!(result, Err(ErrorKind::PreconditionFailed), "{request}");
+        assert_eq!(peer.client.list_all_disks().await.unwrap(), [expected_disk], "{request}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn own_swap_with_a_lost_response_does_not_fail_the_precondition() {
+    for request in CONTENT_REQUESTS.into_iter().chain([FORCE]) {
+        let [host] = Cluster::default().start_hosts().await;
+        let (version, is_lost) = (create_disk(&host).await, AtomicBool::new(false));
+        host.connection.set_interceptor(move |request| {
+            let is_swap = request.method == Method::Put && request.key.starts_with("heads/");
+            (is_swap && !is_lost.swap(true, Relaxed)).then_some(Fault::LoseResponse)
+        });
+        assert_eq!(send_request(&host, request, Some(&version)).await, Ok(()), "{request}");
     }
 }
 
