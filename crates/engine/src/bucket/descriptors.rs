@@ -20,7 +20,6 @@ use crate::util::reread::read_until_confirmed;
 /// Guests wait for a read in [`Class::Commit`], so it gets a further request after each of these delays.
 const COMMIT_HEDGE_DELAYS: [Duration; 3] =
     [Duration::from_millis(250), Duration::from_millis(500), Duration::from_secs(1)];
-const CORDON_MARKER_DELETE_TIMEOUT: Duration = Duration::from_secs(5);
 const UNMATCHED_ETAG: &str = "00000000000000000000000000000000";
 
 /// One version of a descriptor.
@@ -54,10 +53,6 @@ impl StoredDescriptor {
 
 fn format_witness_marker_key(log_id: LogId) -> String {
     keys::format_log_prefix(log_id) + "witnessed"
-}
-
-fn encode_cordon_marker(key: &str) -> Bytes {
-    encode_object(key, &CordonState { is_set: true, nonce: 0 })
 }
 
 fn format_superseded_marker_key(log_id: LogId) -> String {
@@ -227,18 +222,14 @@ impl DescriptorStore {
         let (key, marker_key) = (keys::format_cordon_key(host_name), keys::format_cordon_marker_key(host_name));
         let read_object = async |key| self.store.get(Class::Control.into(), key, None).await;
         let (object, marker) = futures::join!(read_object(&key), read_object(&marker_key));
-        match object.and_then(|object| decode_object::<CordonState>(&key, &object.bytes).ok()) {
-            // A marker with other content is the cordon of an older release, after a downgrade.
-            Some(state) => {
-                state.is_set || marker.is_some_and(|marker| marker.bytes != encode_cordon_marker(&marker_key))
-            }
-            None => marker.is_some(),
-        }
+        // Releases before 0.4.0 stored only the marker.
+        let state = object.and_then(|object| decode_object::<CordonState>(&key, &object.bytes).ok());
+        state.map_or(marker.is_some(), |state| state.is_set)
     }
 
-    /// The state is only swapped, so no late request changes it. The marker is its copy for releases before 0.4.0.
+    /// The state is only swapped, so no late request changes it.
     pub async fn write_cordon(&self, host_name: &str, is_set: bool) {
-        let (key, marker_key) = (keys::format_cordon_key(host_name), keys::format_cordon_marker_key(host_name));
+        let key = keys::format_cordon_key(host_name);
         let requester = Class::Control.into();
         let body = encode_object(&key, &CordonState { is_set, nonce: self.environment.generate_random() });
         loop {
@@ -250,17 +241,6 @@ impl DescriptorStore {
                 break;
             }
         }
-        let marker = encode_cordon_marker(&marker_key);
-        if !is_set {
-            let deletion = self.store.delete(requester, std::slice::from_ref(&marker_key));
-            // [`Self::read_cordon`] ignores a remaining marker of this release, so only an older one is overwritten.
-            if timeout(CORDON_MARKER_DELETE_TIMEOUT, deletion).await.is_ok()
-                || self.store.get(requester, &marker_key, None).await.is_none_or(|object| object.bytes == marker)
-            {
-                return;
-            }
-        }
-        self.store.put_immutable(requester, &marker_key, marker).await;
     }
 
     /// Records that the original bucket has recovered `log_id`, so that any host may delete its records.

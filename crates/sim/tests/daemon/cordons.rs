@@ -7,7 +7,7 @@ use wakedisk_api::{DiskState, ErrorKind, HostState, WakeRequest};
 use wakedisk_engine::WakeMode;
 use wakedisk_format::{Marker, encode_object};
 use wakedisk_host::shut_down;
-use wakedisk_test_support::{Fault, Method};
+use wakedisk_test_support::Fault;
 
 use crate::fixture::{Cluster, Host};
 use crate::{DISK_SIZE, create_awake_disk};
@@ -42,15 +42,13 @@ async fn late_store_request_does_not_change_a_cordon() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn cordon_is_shared_with_older_releases_through_its_marker() {
+async fn marker_of_an_earlier_release_is_a_cordon_until_it_is_undone() {
     let cluster = Cluster::default();
-    let [host] = cluster.start_hosts().await;
-    for is_set in [true, false] {
-        set_cordon(&host, is_set).await;
-        assert_eq!(cluster.store.get_object(MARKER_KEY).is_some(), is_set);
-    }
     cluster.store.set_object(MARKER_KEY, Some(encode_object(MARKER_KEY, &Marker)));
-    assert!(start_successor(&cluster).await.daemon.exports.cordon.is_set());
+    let [host] = cluster.start_hosts().await;
+    assert!(host.daemon.exports.cordon.is_set());
+    set_cordon(&host, false).await;
+    assert!(!start_successor(&cluster).await.daemon.exports.cordon.is_set());
 }
 
 #[tokio::test(start_paused = true)]
@@ -116,25 +114,6 @@ async fn cordoned_host_refuses_a_disk_whose_loss_it_has_not_noticed() {
     host.process.resume();
     let error = host.client.wake_disk("disk", &WakeRequest::default()).await.unwrap_err();
     assert_eq!(error.kind, ErrorKind::HostUnavailable, "{error}");
-}
-
-#[tokio::test(start_paused = true)]
-async fn failing_deletes_block_neither_an_uncordon_nor_a_stop() {
-    for has_old_marker in [false, true] {
-        let cluster = Cluster::default();
-        let [host] = cluster.start_hosts().await;
-        set_cordon(&host, true).await;
-        if has_old_marker {
-            cluster.store.set_object(MARKER_KEY, Some(encode_object(MARKER_KEY, &Marker)));
-        }
-        host.connection.set_interceptor(|request| {
-            (request.method == Method::Delete && request.key == MARKER_KEY).then_some(Fault::LoseRequest)
-        });
-        set_cordon(&host, false).await;
-        timeout(Duration::from_secs(5), shut_down(&host.daemon.exports)).await.unwrap().unwrap();
-        host.process.crash();
-        assert!(!start_successor(&cluster).await.daemon.exports.cordon.is_set(), "has_old_marker={has_old_marker}");
-    }
 }
 
 #[tokio::test(start_paused = true)]
