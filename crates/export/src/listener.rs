@@ -31,8 +31,7 @@ pub struct DetachedServer<S> {
     /// Absent if the server has only `session`.
     pub listener: Option<Descriptor>,
     pub session: Option<S>,
-    /// The connections that are not transmitting yet. Release 0.3.0 neither sends nor continues them.
-    #[serde(default = "Vec::new")]
+    /// The connections that are not transmitting yet.
     pub handshakes: Vec<S>,
 }
 

@@ -24,7 +24,7 @@ pub const SUBREAPER_VARIABLE: &str = "_WAKEDISK_SUBREAPER_PID";
 /// `tini -s`, may exit with this process.
 pub fn is_awaited_by_init() -> bool {
     let has_systemd = std::env::var_os("NOTIFY_SOCKET").is_some() && sd_notify::booted().unwrap_or(false);
-    is_in_container("self") && !has_systemd && !find_reaper_pid().is_ok_and(is_supervisor)
+    is_in_container() && !has_systemd && !find_reaper_pid().is_ok_and(is_supervisor)
 }
 
 fn is_supervisor(pid: i32) -> bool {
@@ -93,46 +93,8 @@ fn find_exited_child() -> Option<Pid> {
     }
 }
 
-/// Refuses to upgrade the daemon `pid` of release 0.3.0, which always exits, if the init of a container may exit with it.
-/// An ancestor below that init that has also started this process is taken for a shell that outlives the daemon.
-pub fn check_upgraded_process(pid: i32) -> anyhow::Result<()> {
-    let is_init = |pid: i32| read_status_field(pid, "NSpid:").is_some_and(|inner_pid| inner_pid == "1");
-    let has_notify_socket =
-        |text: Vec<u8>| text.split(|&byte| byte == 0).any(|entry| entry.starts_with(b"NOTIFY_SOCKET="));
-    let has_systemd = |init_pid| {
-        read_status_field(init_pid, "Name:").is_some_and(|name| name == "systemd")
-            && std::fs::read(format!("/proc/{pid}/environ")).map_or(true, has_notify_socket)
-    };
-    let own_ancestors = list_ancestors(rustix::process::getpid().as_raw_pid());
-    let ancestor = list_ancestors(pid).into_iter().find(|pid| is_init(*pid) || own_ancestors.contains(pid));
-    let is_awaited_by_init =
-        ancestor.is_some_and(|pid| is_init(pid) && !has_systemd(pid)) && is_in_container(&pid.to_string());
-    refuse_main_process(is_init(pid) || is_awaited_by_init)
-}
-
-/// Returns the last word of the line of `/proc/PID/status` that starts with `field`.
-fn read_status_field(pid: i32, field: &str) -> Option<String> {
-    let status = std::fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
-    Some(status.lines().find_map(|line| line.strip_prefix(field))?.split_whitespace().last()?.to_owned())
-}
-
-/// Starts with the parent of `pid`.
-fn list_ancestors(pid: i32) -> Vec<i32> {
-    let read_parent = |pid: &i32| read_status_field(*pid, "PPid:")?.parse().ok().filter(|pid| *pid != 0);
-    std::iter::successors(read_parent(&pid), read_parent).collect()
-}
-
-/// Returns false if `process` has exited.
-pub fn is_outside_container(process: &str) -> bool {
-    read_namespace_inode(process) == Some(INITIAL_NAMESPACE_INODE)
-}
-
-fn is_in_container(process: &str) -> bool {
-    read_namespace_inode(process).is_some_and(|inode| inode != INITIAL_NAMESPACE_INODE)
-}
-
-fn read_namespace_inode(process: &str) -> Option<u64> {
-    std::fs::metadata(format!("/proc/{process}/ns/pid")).ok().map(|metadata| metadata.ino())
+fn is_in_container() -> bool {
+    std::fs::metadata("/proc/self/ns/pid").is_ok_and(|metadata| metadata.ino() != INITIAL_NAMESPACE_INODE)
 }
 
 pub fn refuse_main_process(is_main_process: bool) -> anyhow::Result<()> {

@@ -1,6 +1,6 @@
 //! The vhost-user descriptors that a successor inherits by accident.
 //!
-//! They arrive without `FD_CLOEXEC`. Release 0.3.0 never sets it, and later ones do so only after the receive call.
+//! They arrive without `FD_CLOEXEC`. The predecessor sets it only after the receive call.
 
 use std::fs;
 use std::os::fd::RawFd;

@@ -24,7 +24,7 @@ pub enum Request {
     Upgrade { binary: PathBuf },
     /// The reply is a `Reply<Resources>`.
     Replace { max_protocol_version: u32, store_name: String },
-    /// The reply is the daemon's version, as a `String`. Release 0.3.0 closes the connection instead.
+    /// The reply is the daemon's version, as a `String`. The `wakedisk upgrade` of release 0.4.0 requires it.
     GetVersion,
 }
 
@@ -40,8 +40,7 @@ pub struct Resources {
     pub api_address: String,
     /// The log id and nonce with which the cache was saved.
     pub cache_version: (u128, u64),
-    /// The credentials file may no longer have them. Release 0.3.0 sends none.
-    #[serde(default)]
+    /// The credentials file may no longer have them.
     pub accepted_keys: Vec<AccessKey>,
 }
 
@@ -49,11 +48,9 @@ pub struct Resources {
 pub struct Ready {
     pub log_id: u128,
     pub version: String,
-    /// Whether the successor answers `Done` with an [`AdoptionReport`]. Release 0.3.0 does not.
-    #[serde(default)]
+    /// Always true. Without it, a predecessor of release 0.4.0 awaits no [`AdoptionReport`].
     pub has_adoption_report: bool,
-    /// Whether the successor knows [`Transfer::AcceptConnections`]. Release 0.3.0 does not.
-    #[serde(default)]
+    /// Always true. Without it, a predecessor of release 0.4.0 sends no [`Transfer::AcceptConnections`].
     pub can_accept_early: bool,
 }
 

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 use std::io::{ErrorKind, Read};
-use std::mem::ManuallyDrop;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -33,8 +32,7 @@ static CACHE_INSERTION_PERMITS: Semaphore = Semaphore::const_new(64);
 
 /// The daemon that this process replaces.
 pub struct Predecessor {
-    /// After a failed start, only the exit closes it: release 0.3.0 then kills this process, which must first log the cause.
-    stream: ManuallyDrop<UnixStream>,
+    stream: UnixStream,
     pub resources: Resources,
 }
 
@@ -42,18 +40,17 @@ impl Predecessor {
     /// Returns `None` if no daemon listens in `settings.socket_dir`.
     pub async fn connect(settings: &Settings) -> anyhow::Result<Option<Self>> {
         let path = get_control_path(&settings.socket_dir);
-        let stream = match UnixStream::connect(&path).await {
+        let mut stream = match UnixStream::connect(&path).await {
             Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::ConnectionRefused) => {
                 return Ok(None);
             }
             result => result.with_context(|| format!("cannot connect to {}", path.display()))?,
         };
-        // A predecessor of 0.3.0 makes neither check. This is the process that created the socket, which may have exited.
+        // This is the process that created the socket, which may have exited.
         let pid = stream.peer_cred()?.pid().unwrap_or_default().unsigned_abs();
         refuse_main_process(pid == 1).and_then(|()| check_descriptor_limit(pid))?;
         let request =
             Request::Replace { max_protocol_version: PROTOCOL_VERSION, store_name: settings.describe_store() };
-        let mut stream = ManuallyDrop::new(stream);
         send_message(&mut stream, &request).await?;
         let reply: Reply<Resources> = receive_message(&mut stream).await.context("the running host did not answer")?;
         Ok(Some(Self { stream, resources: reply.map_err(anyhow::Error::msg)? }))
@@ -68,7 +65,7 @@ impl Predecessor {
         cache: Arc<Cache>,
         start_server: &mut (dyn FnMut() + Send),
     ) -> anyhow::Result<impl Future<Output = ()> + use<>> {
-        let (mut stream, log) = (ManuallyDrop::into_inner(self.stream), exports.engine.get_receiving_log().await);
+        let (mut stream, log) = (self.stream, exports.engine.get_receiving_log().await);
         // The predecessor has accepted wakes since the check at the start.
         sockets.run_job(|directory| refuse_block_devices(directory.path())).await?;
         let ready = Ready {
@@ -132,7 +129,7 @@ impl Predecessor {
                 }
             }
             exports.incoming_attachments.lock().clear();
-            // A predecessor that has died, or is of release 0.3.0, does not read it.
+            // A predecessor that has died does not read it.
             drop(send_message(&mut stream, &AdoptionReport { adopted_disks }).await);
             drop(stream);
             if has_lost_disks && let Err(error) = exports.engine.recover_receiving_log(&log).await {

@@ -43,7 +43,7 @@ use crate::unix_sockets::UnixSockets;
 /// Bounds the uploads that compete with those for which a paused guest waits.
 const MAX_CONCURRENT_MOVES: usize = 64;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
-/// A successor of release 0.3.0 that fails closes its connection before it logs the cause. It is killed only after this long.
+/// A successor that fails closes its connection before it logs the cause. It is killed only after this long.
 const FAILED_START_TIMEOUT: Duration = Duration::from_secs(5);
 /// The hand-over continues after this long even if the cache device has not responded.
 const CACHE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -255,10 +255,8 @@ impl ControlSocket {
 
     /// Lets `successor` answer probes while this process finishes its API requests. [`Self::hand_over`] detects its death.
     pub async fn pass_api_listener(&self, successor: &mut Successor) {
-        if successor.ready.can_accept_early {
-            let message = Transfer::AcceptConnections { is_draining: self.exports.engine.is_draining() };
-            drop(send_message(&mut successor.stream, &message).await);
-        }
+        let message = Transfer::AcceptConnections { is_draining: self.exports.engine.is_draining() };
+        drop(send_message(&mut successor.stream, &message).await);
     }
 
     /// Moves every disk to `successor`. The API must have stopped. Returns false if the successor died, and this
@@ -306,7 +304,7 @@ impl ControlSocket {
         &self,
         mut stream: UnixStream,
         target: HandoverTarget,
-        Ready { version, has_adoption_report, .. }: Ready,
+        Ready { version, .. }: Ready,
         is_draining: bool,
         monitor: impl Future<Output = Infallible>,
     ) -> anyhow::Result<UpgradeReport> {
@@ -334,10 +332,7 @@ impl ControlSocket {
         let finish_transfer = async {
             let stream = &mut *mover.stream.lock().await;
             send_message(stream, &Transfer::Done).await?;
-            match has_adoption_report {
-                true => receive_message(stream).await,
-                false => Ok(AdoptionReport { adopted_disks: moved_disks.clone() }),
-            }
+            receive_message(stream).await
         };
         let Ok(AdoptionReport { adopted_disks }) = finish_transfer.await else {
             lost_disks.extend(moved_disks);

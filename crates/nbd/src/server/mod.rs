@@ -31,7 +31,6 @@ pub struct Session {
     socket: Descriptor,
     transmission: Transmission,
     /// Replaces `transmission` before that phase.
-    #[serde(default)]
     handshake: Option<HandshakeState>,
 }
 

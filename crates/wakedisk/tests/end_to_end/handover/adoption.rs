@@ -201,7 +201,7 @@ async fn disk_that_a_conditional_wake_has_taken_is_not_reported_as_lost() {
     assert_eq!((output.status.code(), &report["lost_disks"]), (Some(0), &serde_json::json!([])));
 }
 
-/// The test is the successor, since only a block device can make a real one refuse a disk.
+/// The test is the successor, since a real one adopts every disk.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn disk_that_the_adoption_report_omits_is_reported_as_lost() {
     #[derive(serde::Deserialize)]
@@ -213,9 +213,11 @@ async fn disk_that_the_adoption_report_omits_is_reported_as_lost() {
         log_id: u128,
         version: &'static str,
         has_adoption_report: bool,
+        can_accept_early: bool,
     }
     #[derive(serde::Deserialize)]
     enum Transfer {
+        AcceptConnections(IgnoredAny),
         Begin(IgnoredAny),
         Disk(IgnoredAny),
         Done,
@@ -235,7 +237,12 @@ async fn disk_that_the_adoption_report_omits_is_reported_as_lost() {
         send_message(stream, &json!({"Replace": {"max_protocol_version": 1, "store_name": store_name}})).await.unwrap();
         let resources = receive_message::<Result<Resources, String>>(stream).await.unwrap().unwrap();
         // Any log of the store will do.
-        let ready = Ready { log_id: resources.cache_version.0, version: "test", has_adoption_report: true };
+        let ready = Ready {
+            log_id: resources.cache_version.0,
+            version: "test",
+            has_adoption_report: true,
+            can_accept_early: true,
+        };
         send_message(stream, &ready).await.unwrap();
         while !matches!(receive_message(stream).await.unwrap(), Transfer::Done) {}
         send_message(stream, &json!({"adopted_disks": ["disk-0"]})).await.unwrap();
