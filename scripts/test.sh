@@ -11,8 +11,8 @@ filter='all()'
 run_ignored=default
 while (($# > 0)); do
   case $1 in
-    # The only other ignored test writes into the source tree.
-    --guests) run_ignored=all filter='not test(compatibility::generator::)' ;;
+    # The other ignored tests write into the source tree, or need an external server.
+    --guests) run_ignored=all filter='not test(compatibility::generator::) and not test(=external_server)' ;;
     # Unlike a profile of its own, this shares the optimized dependencies in target/debug.
     --unoptimized) export CARGO_PROFILE_DEV_OPT_LEVEL=0 ;;
     *) break ;;
