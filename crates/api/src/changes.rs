@@ -67,7 +67,7 @@ impl ChangePage {
 #[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct RangesRequest {
-    /// At most 2048 ascending ranges with 32 MiB in all. Each starts at a multiple of 4096.
+    /// At most 1024 ascending ranges with 32 MiB in all. Each starts at a multiple of 4096.
     pub ranges: Vec<ByteRange>,
 }
 

@@ -1,5 +1,6 @@
 //! The wakedisk HTTP API: its JSON types, its errors and an asynchronous client.
 
+mod backup;
 mod changes;
 mod client;
 mod client_args;
@@ -19,6 +20,7 @@ mod transport;
 mod types;
 mod usage;
 
+pub use backup::*;
 pub use changes::*;
 pub use client::{
     CHECKS_PEERS_HEADER, Client, ClientOptions, FORWARDED_HEADER, IDLE_TIMEOUT, UNVERIFIED_HEADER,

@@ -26,7 +26,7 @@ pub struct Snapshot {
     pub content_version: Option<String>,
 }
 
-#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+#[derive(Debug, Clone, Default, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct SnapshotRequest {
     /// The name of the snapshot.
@@ -34,6 +34,9 @@ pub struct SnapshotRequest {
     /// Null means never.
     #[schema(value_type = Option<u32>, minimum = 1)]
     pub expires_in_seconds: Option<NonZeroU32>,
+    /// Snapshots the last flush of a holder that was taken over, instead of failing with `unflushed_writes`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub accept_last_flush: bool,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -69,12 +72,10 @@ impl Client {
     }
 
     pub async fn create_expiring_snapshot(&self, disk: &str, request: &SnapshotRequest) -> Result<Snapshot, ApiError> {
-        match request.expires_in_seconds {
-            Some(_) => {
-                self.send_request(self.build_disk_request(Method::POST, disk, "/snapshots")?.json(request)).await
-            }
-            None => self.create_snapshot(disk, &request.name).await,
+        if request.expires_in_seconds.is_none() && !request.accept_last_flush {
+            return self.create_snapshot(disk, &request.name).await;
         }
+        self.send_request(self.build_disk_request(Method::POST, disk, "/snapshots")?.json(request)).await
     }
 
     pub async fn list_snapshots(&self, disk: &str) -> Result<SnapshotList, ApiError> {

@@ -122,7 +122,7 @@ impl Client {
         self.follow_progress("/v1/fsck", request, on_progress).await
     }
 
-    async fn follow_progress<T: DeserializeOwned>(
+    pub(crate) async fn follow_progress<T: DeserializeOwned>(
         &self,
         path: &str,
         body: &impl Serialize,

@@ -63,6 +63,8 @@ pub struct Disk {
     pub generation: u64,
     /// Opaque text that identifies the content, for a wake's `if_content_version`. Null unless the disk is asleep.
     pub content_version: Option<String>,
+    /// Opaque text that changes whenever a snapshot is created or deleted. Null if the host runs release 0.4.0.
+    pub snapshots_version: Option<String>,
     /// In seconds since the Unix epoch.
     pub created_at: u64,
     #[serde(default)]

@@ -8,6 +8,8 @@ mod process;
 mod store;
 
 use std::fs;
+use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -109,6 +111,21 @@ impl Cluster {
         };
         cluster.add_hosts(cluster.config.host_count).await?;
         Ok(cluster)
+    }
+
+    /// Starts a cluster like `config` that backs this one up with its token. Its files are in this one's directory, and
+    /// its ports follow this one's.
+    pub async fn start_backup_target(&self, mut config: ClusterConfig) -> Result<Self> {
+        let token_path = self.directory.join("backup-token");
+        let mut token_file =
+            fs::File::options().write(true).create(true).truncate(true).mode(0o600).open(&token_path)?;
+        token_file.write_all(self.token().as_bytes())?;
+        let hosts = self.get_hosts();
+        config.host_args.push(format!("--backup-token-file={}", token_path.display()));
+        config.host_args.extend(hosts.iter().map(|host| format!("--backup-source={}", host.client().api_url())));
+        config.first_host_port = config.first_host_port.map(|_| self.config.get_host_port(hosts.len())).transpose()?;
+        let (host_name_prefix, directory) = ("backup".to_owned(), Some(self.directory.join("backup")));
+        Self::start(ClusterConfig { host_name_prefix, directory, ..config }).await
     }
 
     /// Starts `count` more hosts, with the next indexes.

@@ -306,6 +306,11 @@ impl Engine {
         self.logs.is_draining()
     }
 
+    /// For objects that the engine does not know, so that their requests share its limits and its health.
+    pub fn store(&self) -> &Arc<Store> {
+        &self.store
+    }
+
     /// Returns why requests wait for the store, if they do.
     pub fn get_store_error(&self) -> Option<String> {
         self.store.health().get_stall_cause()

@@ -58,7 +58,7 @@ impl EngineError {
     }
 
     /// `object` is the key, and may go on to name a part of the object.
-    pub(crate) fn from_format_error(object: &str, error: FormatError) -> Self {
+    pub fn from_format_error(object: &str, error: FormatError) -> Self {
         match error {
             FormatError::UnsupportedVersion { .. } => {
                 Self::UnsupportedFormat(format!("cannot read object {object}: {error}"))

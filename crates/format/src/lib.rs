@@ -3,6 +3,7 @@
 //! The public types are what the engine works with. `schema` maps each to its protobuf message, `invariants` checks it
 //! on writing and on reading, and `format1` reads what release 0.1.0 stored.
 
+mod backup;
 mod bucket_format;
 mod checkpoint_table;
 mod format1;
@@ -25,6 +26,7 @@ mod schema;
 mod section;
 mod snapshot_pages;
 
+pub use backup::{BACKUP_SCHEDULE_KEY, BackupKey, decode_backup_object, encode_backup_object};
 pub use bucket_format::{BucketFormat, FINALIZED_VERSION, Features};
 pub use checkpoint_table::{CheckpointTable, InterimCheckpoint};
 pub use format1::FORMAT_1_FINAL_TOMBSTONE_SIZE;

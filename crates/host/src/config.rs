@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use wakedisk_api::{Certificate, Limits, Transport};
+use wakedisk_backup::BackupConfig;
 use wakedisk_cache::Cache;
 use wakedisk_engine::{EngineConfig, LogStoreConnector};
 use wakedisk_store::{Backend, Environment};
@@ -22,6 +23,8 @@ pub struct DaemonConfig {
     pub is_cleartext_allowed: bool,
     pub max_awake_disks: usize,
     pub default_limits: Limits,
+    /// Makes this host back up another cluster.
+    pub backup: Option<BackupConfig>,
 }
 
 /// Everything through which the daemon reaches the outside, so that the simulator can replace it.

@@ -17,6 +17,9 @@ async fn check_settings(settings: &Settings) -> anyhow::Result<(Credentials, Opt
     settings.check_token_protection(address)?;
     S3Backend::new(&settings.store, &settings.get_store_options())?;
     settings.log_stores.get_addresses()?;
+    if let Some(backup) = settings.backup.to_config(settings.api.allow_cleartext_tokens)? {
+        backup.source.check_files()?;
+    }
     Ok(result)
 }
 

@@ -4,11 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
+use async_trait::async_trait;
 use az::SaturatingAs;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
 use wakedisk_api::{ApiError, Client, ErrorKind, Host, HostState, HostTime, Limits};
-use wakedisk_engine::{Dependencies, Engine, LogId};
+use wakedisk_backup::{Backup, Peers};
+use wakedisk_engine::{Dependencies, Engine, HostInfo, LogId};
 use wakedisk_store::Environment;
 
 use crate::config::{DaemonConfig, DaemonDependencies};
@@ -24,6 +26,8 @@ use crate::transfers::Transfers;
 pub const MAX_MAINTENANCE_JOB_COUNT: usize = 4;
 /// A query that has taken this long fails if the most recent store request failed.
 const QUERY_CHECK_INTERVAL: Duration = Duration::from_secs(10);
+/// The jobs of a backup share one listing of hosts of this age at most.
+const BACKUP_LISTING_AGE: Duration = Duration::from_secs(5);
 
 tokio::task_local! {
     /// How much of the API timeout the current request has spent before its handler.
@@ -46,6 +50,7 @@ pub struct Daemon {
     pub drain_undos: watch::Sender<()>,
     pub metrics: Arc<Metrics>,
     pub transfers: Arc<Transfers>,
+    pub backup: Option<Arc<Backup>>,
     pub maintenance_permits: Arc<Semaphore>,
     /// Why the token file or the TLS files are not in use.
     pub credential_error: Mutex<Option<String>>,
@@ -72,7 +77,9 @@ impl Daemon {
         let (config, metrics) = (Arc::new(config), Arc::new(Metrics::new()));
         let exports = Exports::new(config.clone(), engine.clone(), sockets, environment.clone(), metrics.clone());
         exports.cordon.load(&engine).await;
-        Ok(Arc::new(Self {
+        let create_backup = |backup| Backup::new(backup, &config.engine.host_name, engine.clone(), environment.clone());
+        let daemon = Arc::new(Self {
+            backup: config.backup.as_ref().map(create_backup).map(Arc::new),
             exports,
             engine,
             name: config.engine.host_name.clone(),
@@ -87,7 +94,12 @@ impl Daemon {
             transfers: Arc::default(),
             maintenance_permits: Arc::new(Semaphore::new(MAX_MAINTENANCE_JOB_COUNT)),
             credential_error: Mutex::default(),
-        }))
+        });
+        if let Some(backup) = daemon.backup.clone() {
+            let peers = daemon.clone();
+            daemon.environment.spawn(async move { backup.run_schedule(&*peers).await });
+        }
+        Ok(daemon)
     }
 
     pub fn get_host(&self) -> Host {
@@ -178,5 +190,16 @@ impl Daemon {
             result = self.run_with_timeout(query) => result,
             error = wait_for_store_error => Err(error),
         }
+    }
+}
+
+#[async_trait]
+impl Peers for Daemon {
+    async fn list_hosts(&self) -> Vec<HostInfo> {
+        self.hosts.list_registered(&self.engine, BACKUP_LISTING_AGE).await.unwrap_or_default()
+    }
+
+    fn get_client(&self, host: &HostInfo) -> Result<Client, ApiError> {
+        self.get_peer_client(&host.api_url, host.log_id)
     }
 }

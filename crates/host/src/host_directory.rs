@@ -8,7 +8,7 @@ use std::time::Duration;
 use tokio::sync::Mutex;
 use tokio::time::Instant;
 use wakedisk_api::{ApiError, Host};
-use wakedisk_engine::{HostInfo, LogId};
+use wakedisk_engine::{Engine, EngineError, HostInfo, LogId};
 
 /// For how long after its takeover a host is listed.
 pub const DEAD_HOST_RETENTION: Duration = Duration::from_secs(3600);
@@ -18,7 +18,7 @@ const PLACEMENT_TIME_CONSTANT: Duration = Duration::from_secs(10);
 #[derive(Default)]
 pub struct HostDirectory {
     /// The latest listing of hosts, and when it was started.
-    pub listing: Mutex<Option<(Instant, Vec<HostInfo>)>>,
+    listing: Mutex<Option<(Instant, Vec<HostInfo>)>>,
     pub placements: parking_lot::Mutex<RecentPlacements>,
     probes: parking_lot::Mutex<BTreeMap<LogId, Weak<ProbeQueue>>>,
 }
@@ -34,6 +34,22 @@ struct ProbeQueue {
 }
 
 impl HostDirectory {
+    /// Returns the hosts in the order of their names, from a listing that began at most `max_age` before this call.
+    pub async fn list_registered(&self, engine: &Engine, max_age: Duration) -> Result<Vec<HostInfo>, EngineError> {
+        let request_time = Instant::now();
+        let mut listing = self.listing.lock().await;
+        if let Some((_, hosts)) = listing.as_ref().filter(|(start, _)| *start + max_age >= request_time) {
+            return Ok(hosts.clone());
+        }
+        let start = Instant::now();
+        // A log's name and URL never change, so placement need not read the descriptor of every host again.
+        let known_hosts = listing.as_ref().filter(|_| !max_age.is_zero()).map_or(&[][..], |(_, hosts)| hosts);
+        let mut hosts = engine.list_hosts(known_hosts).await?;
+        hosts.sort_by(|left, right| (&left.name, &left.api_url).cmp(&(&right.name, &right.api_url)));
+        *listing = Some((start, hosts.clone()));
+        Ok(hosts)
+    }
+
     /// Returns the result of a probe of `log_id` that began after this call, which may be `send_probe`. Only one runs at
     /// a time, since each holds a descriptor.
     pub async fn share_probe(&self, log_id: LogId, send_probe: impl Future<Output = ProbeResult>) -> ProbeResult {

@@ -10,7 +10,6 @@ use futures::stream::{FuturesUnordered, StreamExt};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
-use tokio::time::Instant;
 use wakedisk_api::{ApiError, Attachment, ErrorKind, ErrorReason, Host, HostState, WakeRequest};
 use wakedisk_engine::{DiskName, HostInfo, LogId, TakeoverInfo};
 
@@ -64,21 +63,7 @@ fn find_warm_host<'a>(hosts: &'a [HostInfo], parent_id: u128, holder_url: Option
 impl Daemon {
     /// Returns the registered hosts by name. A restarted host appears once for each log that is still registered.
     async fn list_registered_hosts(&self, max_age: Duration) -> HostResult<Vec<HostInfo>> {
-        let request_time = Instant::now();
-        self.run_query(async {
-            let mut listing = self.hosts.listing.lock().await;
-            if let Some((_, hosts)) = listing.as_ref().filter(|(start, _)| *start + max_age >= request_time) {
-                return HostResult::Ok(hosts.clone());
-            }
-            let start = Instant::now();
-            // A log's name and URL never change, so placement need not read the descriptor of every host again.
-            let known_hosts = listing.as_ref().filter(|_| !max_age.is_zero()).map_or(&[][..], |(_, hosts)| hosts);
-            let mut hosts = self.engine.list_hosts(known_hosts).await?;
-            hosts.sort_by(|left, right| (&left.name, &left.api_url).cmp(&(&right.name, &right.api_url)));
-            *listing = Some((start, hosts.clone()));
-            Ok(hosts)
-        })
-        .await
+        self.run_query(self.hosts.list_registered(&self.engine, max_age)).await
     }
 
     async fn probe_host(&self, info: &HostInfo) -> Host {

@@ -307,6 +307,7 @@ async fn start_daemon(
         is_cleartext_allowed: settings.api.allow_cleartext_tokens,
         max_awake_disks: settings.limits.max_awake_disks,
         default_limits: settings.limits.get_default_limits(),
+        backup: settings.backup.to_config(settings.api.allow_cleartext_tokens)?,
     };
     let environment = Arc::new(SystemEnvironment::new());
     let dependencies =

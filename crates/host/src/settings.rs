@@ -3,6 +3,7 @@
 //! A component has a struct in a file of its own, which [`Settings`] flattens.
 
 mod api;
+mod backup;
 mod engine;
 mod gc;
 mod limits;
@@ -17,6 +18,7 @@ use wakedisk_api::{AUTO_HOST, is_cleartext_network_url, parse_api_url, parse_siz
 use wakedisk_store::S3Options;
 
 pub use self::api::ApiSettings;
+use self::backup::BackupSettings;
 use self::engine::EngineSettings;
 use self::limits::LimitSettings;
 use crate::log_stores::LogStoreSettings;
@@ -62,6 +64,8 @@ pub struct Settings {
     pub limits: LimitSettings,
     #[command(flatten)]
     pub log_stores: LogStoreSettings,
+    #[command(flatten)]
+    pub backup: BackupSettings,
     #[command(flatten)]
     pub engine: EngineSettings,
 }

@@ -96,6 +96,7 @@ impl Scenario {
 
 pub fn generate_daemon_config(random: &Random, scenario: &Scenario, host_name: &str) -> DaemonConfig {
     DaemonConfig {
+        backup: None,
         engine: generate_engine_config(random, scenario, host_name),
         store_name: "memory".to_owned(),
         api_timeout: Duration::from_secs(60),

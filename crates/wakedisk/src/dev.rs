@@ -25,6 +25,9 @@ pub struct DevArgs {
     /// Commit flushes to this many zonal buckets, 0 or 3. Their --zonal-profile is `zonal` by default
     #[arg(long, value_name = "COUNT", default_value_t = 0, value_parser = wakedisk_dev_cluster::parse_log_store_count)]
     log_stores: usize,
+    /// Also run a second cluster with its own store and as many hosts, which backs the first one up
+    #[arg(long)]
+    backup: bool,
     /// Extra argument for every host, such as --host-arg=--cache-size=1G; repeatable
     #[arg(long = "host-arg", value_name = "ARG", allow_hyphen_values = true)]
     host_args: Vec<String>,
@@ -60,19 +63,27 @@ pub async fn run(args: DevArgs) -> Result<()> {
         directory: args.dir,
         ..ClusterConfig::new(std::env::current_exe()?)
     };
-    let cluster = run_until_interrupted(Cluster::start(config)).await??;
-    let api_urls = cluster.get_hosts().iter().map(|host| host.client().api_url().to_owned()).collect();
+    let cluster = run_until_interrupted(Cluster::start(config.clone())).await??;
+    let target = match args.backup {
+        true => Some(run_until_interrupted(cluster.start_backup_target(config)).await??),
+        false => None,
+    };
+    let hosts = [&cluster].into_iter().chain(&target).flat_map(Cluster::get_hosts);
+    let api_urls = hosts.map(|host| host.client().api_url().to_owned()).collect();
     let dev_file = DevFile { api_urls, token: cluster.token().to_owned() };
     let path = DevFile::get_default_path()?;
     let serve = async {
         dev_file.save(&path).with_context(|| format!("cannot write {}", path.display()))?;
-        print_text(&describe_cluster(&cluster, &path))?;
+        print_text(&describe_clusters(&cluster, target.as_ref(), &path))?;
         std::future::pending::<Result<()>>().await
     };
     let result = serve_until_interrupted(serve).await;
     dev_file.remove(&path)?;
     result?;
     print_message("Stopping the hosts. Interrupt again to kill them.");
+    if let Some(target) = target {
+        run_until_interrupted(stop_cluster(target)).await??;
+    }
     run_until_interrupted(stop_cluster(cluster)).await?
 }
 
@@ -86,17 +97,27 @@ async fn stop_cluster(cluster: Cluster) -> Result<()> {
     cluster.shut_down().await
 }
 
-fn describe_cluster(cluster: &Cluster, dev_file_path: &Path) -> String {
+fn describe_processes(cluster: &Cluster) -> String {
     let store_pid = cluster.store_process().map(|process| process.pid()).unwrap_or_default();
     let mut text = format!("{:<10} {}  pid {store_pid}\n", "dev-store", cluster.store_access().endpoint);
     for host in cluster.get_hosts() {
         text += &format!("{:<10} {}  pid {}\n", host.name(), host.client().api_url(), host.get_process().pid());
     }
-    text + &format!(
+    text
+}
+
+fn describe_clusters(cluster: &Cluster, target: Option<&Cluster>, dev_file_path: &Path) -> String {
+    let mut text = describe_processes(cluster);
+    text.extend(target.map(|target| format!("\nBackup target:\n{}", describe_processes(target))));
+    text += &format!(
         "\nLogs, caches and sockets: {}\nAPI URLs and token:       {}\n\n\
          The cluster is ready. Ctrl-C stops it. In another terminal:\n  \
          wakedisk create my-disk --size 100G\n  wakedisk wake my-disk\n",
         cluster.directory().display(),
         dev_file_path.display()
-    )
+    );
+    text.extend(
+        target.map(|target| format!("  wakedisk backup run --api {}\n", target.get_host(0).client().api_url())),
+    );
+    text
 }

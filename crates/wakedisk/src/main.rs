@@ -61,6 +61,9 @@ enum Command {
     Import(ClientCommand<transfers::ImportArgs>),
     /// Write a disk or snapshot to a raw image
     Export(ClientCommand<transfers::ExportArgs>),
+    /// Back up another cluster into this one, and restore its disks here
+    #[command(subcommand)]
+    Backup(commands::backup::BackupCommand),
     /// Collect garbage and compact sleeping disks now
     Gc(ClientCommand<maintenance::GcArgs>),
     /// Show the bytes that a disk and each of its snapshots alone keep stored, and those that they share
@@ -120,6 +123,7 @@ async fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Snapshot(command) => command.run().await,
         Command::Import(command) => command.run().await,
         Command::Export(command) => command.run().await,
+        Command::Backup(command) => command.run().await,
         Command::Gc(command) => command.run().await,
         Command::Usage(command) => command.run().await,
         Command::Fsck(command) => command.run().await,

@@ -1,6 +1,7 @@
 //! The description of a disk, awake or asleep.
 
 use wakedisk_format::{AttachmentId, DiskId, DiskName, Head, Labels, LastHolder, SnapshotName};
+use xxhash_rust::xxh3::Xxh3;
 
 use crate::bucket::{ContentVersion, StoredHead};
 use crate::error::HolderInfo;
@@ -38,6 +39,8 @@ pub struct DiskDetails {
     /// The attachment whose completed writes are exactly the content of a sleeping disk, unless it has been ended since.
     pub slept_attachment_id: Option<AttachmentId>,
     pub parent: Option<ParentInfo>,
+    /// Changes whenever a named snapshot is created or deleted, and at some other times.
+    pub snapshots_version: u64,
     pub(crate) wake_nonce: u64,
 }
 
@@ -47,6 +50,18 @@ pub struct ParentInfo {
     pub name: DiskName,
     pub id: DiskId,
     pub snapshot_name: Option<SnapshotName>,
+}
+
+fn hash_snapshots(head: &Head) -> u64 {
+    let mut hasher = Xxh3::new();
+    for snapshot in head.snapshots.iter().filter(|snapshot| snapshot.name.is_some()) {
+        hasher.update(&u128::from(snapshot.id).to_le_bytes());
+    }
+    // Pages are immutable, so a change of their snapshots replaces the directory or lowers `named_count`.
+    if let Some(paged) = &head.paged_snapshots {
+        hasher.update([paged.directory.swap_count, paged.named_count].map(u64::to_le_bytes).as_flattened());
+    }
+    hasher.digest()
 }
 
 impl From<&Head> for DiskDetails {
@@ -64,6 +79,7 @@ impl From<&Head> for DiskDetails {
             interrupted_holder,
             slept_attachment_id,
             parent,
+            snapshots_version: hash_snapshots(head),
             wake_nonce: head.wake_nonce,
         }
     }

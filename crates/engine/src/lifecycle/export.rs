@@ -10,6 +10,7 @@ use wakedisk_store::Class;
 
 use self::reader::ExportReader;
 use super::DiskManager;
+use super::interruption::InterruptionPolicy::RequireWrites;
 use crate::bucket::{ExportId, PinStore, StoredHead};
 use crate::error::{EngineError, Result};
 use crate::packs::manifest::Manifest;
@@ -44,7 +45,9 @@ impl DiskManager {
                 // The snapshot is marked from the start, so it ends with its pin, however the export ends.
                 let pin = PinId { disk_id: source.head.id, snapshot_id: environment.generate_id(), owner_id };
                 self.get_pin_store().write_pin(pin, &body).await;
-                let Err(error) = self.add_snapshot(name, pin.snapshot_id, None, None).await else { break pin };
+                let Err(error) = self.add_snapshot(name, pin.snapshot_id, None, None, RequireWrites).await else {
+                    break pin;
+                };
                 self.get_pin_store().delete_pin(pin).await;
                 // A snapshot with another id repeats nothing.
                 if error != EngineError::from_unknown_outcome(name) {

@@ -76,8 +76,21 @@ impl DiskManager {
         name: &SnapshotName,
         lifetime: Option<Duration>,
     ) -> Result<SnapshotInfo> {
+        self.create_snapshot_with(disk_name, name, lifetime, false).await
+    }
+
+    /// With `accepts_last_flush`, does not fail if a takeover has lost the disk's unflushed writes.
+    pub async fn create_snapshot_with(
+        &self,
+        disk_name: &DiskName,
+        name: &SnapshotName,
+        lifetime: Option<Duration>,
+        accepts_last_flush: bool,
+    ) -> Result<SnapshotInfo> {
         let id = self.environment.generate_id();
-        let stored = self.add_snapshot(disk_name, id, Some(name.clone()), lifetime).await?;
+        let policy =
+            if accepts_last_flush { InterruptionPolicy::DiscardWrites } else { InterruptionPolicy::RequireWrites };
+        let stored = self.add_snapshot(disk_name, id, Some(name.clone()), lifetime, policy).await?;
         let stored = self.heads.load_snapshot_by_id(Class::Control.into(), stored, id).await?;
         let info = stored.head.find_snapshot(id).and_then(describe_snapshot);
         info.ok_or_else(|| EngineError::Conflict(format!("snapshot {disk_name}@{name} was deleted as it was created")))
@@ -89,6 +102,7 @@ impl DiskManager {
         id: SnapshotId,
         name: Option<SnapshotName>,
         lifetime: Option<Duration>,
+        policy: InterruptionPolicy,
     ) -> Result<StoredHead> {
         let (disk, created_at) = (disk_name.clone(), self.environment.get_unix_time().as_secs());
         // `created_at` is rounded down, and a snapshot must not expire early.
@@ -116,7 +130,7 @@ impl DiskManager {
             protocol::head::set_snapshot_expiry(head, id, expires_at);
             Ok(())
         };
-        let options = ReleaseOptions { is_repetition_unsafe: true, ..InterruptionPolicy::RequireWrites.into() };
+        let options = ReleaseOptions { is_repetition_unsafe: true, ..policy.into() };
         let edit = |query| self.edit_disk(disk_name, options, query, add.clone());
         // Only the pages show that a name is unused.
         if has_name { edit(query).await } else { retry_without_pages(query, edit).await }

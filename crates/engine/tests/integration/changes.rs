@@ -130,7 +130,7 @@ async fn refuses_ranges_that_are_unaligned_unordered_or_too_large() {
         vec![4096..8192, 0..4096],
         vec![0..4096, DISK_SIZE..DISK_SIZE + 1],
         vec![0..4096, 4096..MAX_TRANSFER_SIZE + 1],
-        (0..2049).map(|block| block * BLOCK_BYTES..block * BLOCK_BYTES + 1).collect(),
+        (0..1025).map(|block| block * BLOCK_BYTES..block * BLOCK_BYTES + 1).collect(),
     ] {
         assert!(matches!(reader.read_ranges(ranges).await, Err(EngineError::InvalidArgument(_))));
     }

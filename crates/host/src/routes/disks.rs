@@ -72,6 +72,7 @@ pub fn describe_disk(info: DiskInfo) -> Disk {
         epoch: info.epoch,
         generation: info.generation,
         content_version: info.content_version.map(|version| version.to_string()),
+        snapshots_version: Some(format!("{:016x}", info.details.snapshots_version)),
         created_at: info.created_at,
         labels: info.details.labels,
         parent: info.details.parent.map(describe_parent),
@@ -186,6 +187,10 @@ async fn wake_disk(
     NamePath(name): NamePath,
     JsonBody(request): JsonBody<WakeRequest>,
 ) -> HostResult<Json<Attachment>> {
+    if wakedisk_backup::is_replica_name(name.as_str()) {
+        let message = format!("disk {name} holds restore points, and only backups write it: use `backup restore`");
+        return Err(HostError::new(ErrorKind::Conflict, message));
+    }
     let attachment = match request.on.as_deref() {
         Some(AUTO_HOST) => daemon.wake_on_any_host(&name, &request).await,
         Some(host_name) if host_name != daemon.name => daemon.wake_on_named_host(host_name, &name, &request).await,

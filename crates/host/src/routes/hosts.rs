@@ -52,6 +52,7 @@ async fn get_metrics(State(daemon): State<Arc<Daemon>>) -> impl IntoResponse {
         ("stalled_disks", "Awake disks whose status has a stall reason", stalled_count as f64),
     ];
     let mut samples = daemon.engine.get_metrics();
+    samples.extend(daemon.backup.iter().flat_map(|backup| backup.get_metrics()));
     samples.extend(gauges.map(|(name, help, value)| Metric::from_gauge(name, help, value)));
     (
         [(CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")],

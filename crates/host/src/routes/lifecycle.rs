@@ -89,7 +89,7 @@ async fn create_snapshot(
     principal: Extension<Principal>,
 ) -> HostResult<Json<Snapshot>> {
     let (disk, snapshot) = parse_snapshot_path(path)?;
-    let request = SnapshotRequest { name: snapshot.to_string(), expires_in_seconds: None };
+    let request = SnapshotRequest { name: snapshot.to_string(), ..SnapshotRequest::default() };
     create_expiring_snapshot(State(daemon), NamePath(disk), origin, principal, JsonBody(request)).await
 }
 
@@ -108,7 +108,8 @@ async fn create_expiring_snapshot(
     let name = parse_name(&request.name)?;
     principal.check_snapshot_name(&name)?;
     let lifetime = request.expires_in_seconds.map(|seconds| Duration::from_secs(seconds.get().into()));
-    let result = daemon.run_with_timeout(daemon.engine.create_expiring_snapshot(&disk, &name, lifetime)).await;
+    let create = daemon.engine.create_snapshot_with(&disk, &name, lifetime, request.accept_last_flush);
+    let result = daemon.run_with_timeout(create).await;
     let send_request =
         async |client: wakedisk_api::Client| client.create_expiring_snapshot(disk.as_str(), &request).await;
     origin.forward_to_holder(&daemon, result.map(|info| describe_snapshot(&disk, info)), send_request).await.map(Json)

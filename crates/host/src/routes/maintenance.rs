@@ -30,7 +30,7 @@ pub fn build_routes() -> Routes {
 }
 
 /// Runs `job` for as long as the client stays connected, and sends it `get_report()` as it goes.
-fn stream_progress<T: Serialize + Send + 'static>(
+pub(super) fn stream_progress<T: Serialize + Send + 'static>(
     daemon: Arc<Daemon>,
     job: impl Future<Output = HostResult<()>> + Send + 'static,
     get_report: impl Fn() -> T + Send + Sync + 'static,
@@ -38,7 +38,7 @@ fn stream_progress<T: Serialize + Send + 'static>(
     let permit = daemon.maintenance_permits.clone().try_acquire_owned().map_err(|_| {
         HostError::new(
             ErrorKind::HostUnavailable,
-            format!("the host already runs {MAX_MAINTENANCE_JOB_COUNT} gc, fsck and finalize requests"),
+            format!("the host already runs {MAX_MAINTENANCE_JOB_COUNT} gc, fsck, finalize and backup requests"),
         )
     })?;
     let (sender, mut receiver) = mpsc::channel(1);

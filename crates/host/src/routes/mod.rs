@@ -5,6 +5,7 @@
 
 mod attempts;
 mod authorization;
+mod backup;
 mod binding;
 mod deadline;
 mod deletion;
@@ -47,6 +48,7 @@ static ROUTER: LazyLock<Router<Arc<Daemon>>> = LazyLock::new(|| {
         .merge(listing::build_routes())
         .merge(hosts::build_routes())
         .merge(drain::build_routes())
+        .merge(backup::build_routes())
         .merge(deletion::build_routes())
         .merge(lifecycle::build_routes())
         .merge(lost_log::build_routes())

@@ -56,6 +56,8 @@ pub fn get_route_policy(method: &Method, path: &str) -> (Destruction, Preconditi
         | ("POST", "/snapshots" | "/forks" | "/snapshots/{snapshot}/forks" | "/undelete")
         | ("POST", "/v1/gc" | "/v1/fsck" | "/v1/host/drain" | "/v1/host/repack")
         | ("DELETE", "/v1/host/drain" | "/v1/hosts/{host}/drain" | "/v1/hosts/{host}/cordon") => (Never, Unsupported),
+        // These add restore points or disks, and remove only what retention allows.
+        (_, path) if path.starts_with("/v1/backup") || path == "/v1/host/backup-jobs" => (Never, Unsupported),
         // These begin a transfer, or name one by an id that is never reused.
         (_, path) if path.starts_with("/v1/imports") || path.starts_with("/v1/exports") => (Never, Unsupported),
         _ => (Always, Unsupported),

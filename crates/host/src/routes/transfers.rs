@@ -237,10 +237,11 @@ async fn list_changes(
     responses((status = OK, content_type = "application/octet-stream"), (status = "default", body = ApiError)))]
 async fn read_ranges(
     State(daemon): State<Arc<Daemon>>,
-    ExportPath(id): ExportPath,
+    PathSegments(id): IdPath,
     Extension(principal): Extension<Principal>,
     JsonBody(RangesRequest { ranges }): JsonBody<RangesRequest>,
 ) -> HostResult<Bytes> {
+    let id = authorize_export(&daemon, &principal, &id).await?;
     let read = async {
         let permit = daemon.transfers.admit_data_request(&principal).await;
         let reader = daemon.engine.open_export(&id).await?;

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::path::Path;
+use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -10,8 +11,10 @@ use async_trait::async_trait;
 use axum::Router;
 use axum::body::{Body, Bytes, to_bytes};
 use parking_lot::Mutex;
+use tokio::time::Instant;
 use tower::ServiceExt;
 use wakedisk_api::{Client, ClientOptions, Transport, TransportError};
+use wakedisk_backup::BackupConfig;
 use wakedisk_block::BlockDevice;
 use wakedisk_cache::{Cache, MemoryStorage};
 use wakedisk_engine::{AttachmentId, Disk, EngineConfig};
@@ -19,9 +22,11 @@ use wakedisk_host::{
     AcceptedTokens, Daemon, DaemonConfig, DaemonDependencies, DetachedSocket, GuestSocket, SocketOptions, Sockets,
     TokenTable, build_router,
 };
+use wakedisk_store::{Environment, Pool};
 use wakedisk_test_support::{Connection, MemoryStore, Process, ZoneConnections, Zones};
 
-const TOKEN_SCOPES: &[(&str, &str)] = &[("token", "host"), ("owner", "prefix=disk"), ("tenant", "prefix=other")];
+const TOKEN_SCOPES: &[(&str, &str)] =
+    &[("token", "host"), ("copier", "backup"), ("owner", "prefix=disk"), ("tenant", "prefix=other")];
 
 #[derive(Default)]
 pub struct MockSocket {
@@ -133,9 +138,39 @@ impl Transport for Network {
     }
 }
 
+pub const START_TIME: Duration = Duration::from_secs(1_800_000_000);
+
+struct SynchronizedProcess(Process, Instant);
+
+impl Environment for SynchronizedProcess {
+    fn get_boot_time(&self) -> Duration {
+        self.0.get_boot_time()
+    }
+
+    fn get_unix_time(&self) -> Duration {
+        START_TIME + self.1.elapsed()
+    }
+
+    fn generate_random(&self) -> u64 {
+        self.0.generate_random()
+    }
+
+    fn spawn_task(&self, task: Pin<Box<dyn Future<Output = ()> + Send>>) {
+        self.0.spawn_task(task);
+    }
+
+    fn spawn_job(&self, pool: Pool, job: Box<dyn FnOnce() + Send>) {
+        self.0.spawn_job(pool, job);
+    }
+}
+
 #[derive(Default)]
 pub struct Cluster {
     pub store: MemoryStore,
+    /// Applies to the hosts that are started later.
+    pub backup: Option<BackupConfig>,
+    /// If set, all hosts have the same wall clock, which shows `START_TIME` at this instant.
+    pub clock_start: Option<Instant>,
     zones: Zones,
     network: Arc<Network>,
 }
@@ -150,6 +185,15 @@ pub struct Host {
 }
 
 impl Cluster {
+    /// Returns a cluster with another store on the same network.
+    pub fn create_neighbour(&self) -> Self {
+        Self { network: self.network.clone(), clock_start: self.clock_start, ..Self::default() }
+    }
+
+    pub fn get_client_options(&self) -> ClientOptions {
+        ClientOptions { transport: Some(self.network.clone()), ..ClientOptions::default() }
+    }
+
     pub async fn start_hosts<const N: usize>(&self) -> [Host; N] {
         let mut hosts = Vec::new();
         for _ in 0..N {
@@ -174,11 +218,15 @@ impl Cluster {
             is_cleartext_allowed: true,
             max_awake_disks: 100,
             default_limits: Default::default(),
+            backup: self.backup.clone(),
         };
         let dependencies = DaemonDependencies {
             backend: connection.clone(),
             cache: Arc::new(Cache::with_storage(Arc::new(MemoryStorage::new()), 0)),
-            environment: Arc::new(process.clone()),
+            environment: match self.clock_start {
+                Some(start) => Arc::new(SynchronizedProcess(process.clone(), start)),
+                None => Arc::new(process.clone()),
+            },
             sockets: Arc::new(MockSockets(socket.clone())),
             transport: Some(self.network.clone()),
             log_store_connector: Some(zone_connections.create_connector()),
@@ -201,7 +249,6 @@ impl Cluster {
     }
 
     pub fn create_client(&self, host_name: &str, token: &str) -> Client {
-        let options = ClientOptions { transport: Some(self.network.clone()), ..ClientOptions::default() };
-        Client::with_options(&format!("http://{host_name}"), token, &options).unwrap()
+        Client::with_options(&format!("http://{host_name}"), token, &self.get_client_options()).unwrap()
     }
 }

@@ -1,5 +1,6 @@
 //! Directed tests of the daemon on a paused clock, for behaviour that depends on timing or on a socket's calls.
 
+mod backup;
 mod cordons;
 mod deadlines;
 mod failure_detection;

@@ -96,7 +96,11 @@ impl Action for CreateSnapshotArgs {
     type Output = Snapshot;
 
     async fn execute(&self, client: &Client) -> anyhow::Result<Snapshot> {
-        let request = SnapshotRequest { name: self.path.snapshot.clone(), expires_in_seconds: self.expires_in };
+        let request = SnapshotRequest {
+            name: self.path.snapshot.clone(),
+            expires_in_seconds: self.expires_in,
+            ..Default::default()
+        };
         Ok(client.create_expiring_snapshot(&self.path.disk, &request).await?)
     }
 

@@ -16,12 +16,12 @@ use crate::output::format_fields;
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 
-fn check_damage(count: u64, description: &str) -> anyhow::Result<()> {
+pub(super) fn check_damage(count: u64, description: &str) -> anyhow::Result<()> {
     if count == 0 { Ok(()) } else { Err(ApiError::new(ErrorKind::Damaged, format!("{description}: {count}")).into()) }
 }
 
 /// Formats `lines`, which are the first of `count`.
-fn format_findings(lines: &[String], count: u64) -> String {
+pub(super) fn format_findings(lines: &[String], count: u64) -> String {
     let omitted_count = count - lines.len() as u64;
     let omission = (omitted_count > 0).then(|| format!("and {omitted_count} more"));
     lines.iter().chain(&omission).map(|line| format!("{line}\n")).collect()

@@ -1,5 +1,6 @@
 //! Commands that call the HTTP API. A new one implements [`Action`] and is registered in `main.rs`.
 
+pub mod backup;
 pub mod config;
 pub mod deletion;
 pub mod disks;

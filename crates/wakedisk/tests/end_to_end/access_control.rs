@@ -162,7 +162,11 @@ async fn backup_token_changes_only_the_snapshots_of_backups() {
     let _guest = fixture.create_guest("disk", 1).await;
     for name in ["daily", "backup-monday"] {
         assert_forbidden(copier.create_snapshot("disk", name).await);
-        let request = wakedisk_api::SnapshotRequest { name: name.to_owned(), expires_in_seconds: 60.try_into().ok() };
+        let request = wakedisk_api::SnapshotRequest {
+            name: name.to_owned(),
+            accept_last_flush: false,
+            expires_in_seconds: 60.try_into().ok(),
+        };
         assert_forbidden(copier.create_expiring_snapshot("disk", &request).await);
         admin.create_snapshot("disk", name).await.unwrap();
         assert_forbidden(copier.delete_snapshot("disk", name).await);

@@ -17,7 +17,7 @@ use crate::packs::reader::decode_live_blocks;
 
 const BLOCK_BYTES: u64 = BLOCK_SIZE as u64;
 /// Bounds the frames that one read holds, since a range of one block can need a whole frame.
-const MAX_RANGE_COUNT: usize = 2048;
+const MAX_RANGE_COUNT: usize = 1024;
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Change {

@@ -1,0 +1,201 @@
+//! One job: brings the backup of one disk up to date, or continues to.
+
+mod compare;
+mod prune;
+mod transfer;
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use tokio::time::Instant;
+use wakedisk_api::{ApiError, Client, Disk, ErrorKind, Snapshot, SnapshotRequest, is_backup_snapshot};
+use wakedisk_engine::{DiskName, EngineError, SnapshotName};
+use wakedisk_format::BackupKey;
+
+use crate::catalog::Stored;
+use crate::error::{BackupError, Result, allow_not_found};
+use crate::record::{Location, Record, compute_fingerprint, get_content_key, is_user_snapshot};
+use crate::worker::{ByteCounts, Worker};
+
+/// A client whose connection is lost during a change of a snapshot waits this long, until the request has expired.
+const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(30);
+
+pub(crate) struct Job<'a> {
+    worker: &'a Worker,
+    key: &'a BackupKey,
+    source: Client,
+    counts: &'a ByteCounts,
+    deadline: Instant,
+    record: Stored<Record>,
+    /// The value that `record.etag` names.
+    saved_record: Record,
+    /// The snapshots that the replicas had before this job's first swap of the record, and those that it has created.
+    replica_snapshots: BTreeSet<(DiskName, SnapshotName)>,
+}
+
+/// A disk of the source, and its snapshots at the same time or later, oldest first.
+struct SourceState {
+    disk: Disk,
+    snapshots: Vec<Snapshot>,
+}
+
+fn select_user_snapshots(snapshots: &[Snapshot]) -> Vec<&Snapshot> {
+    snapshots.iter().filter(|snapshot| is_user_snapshot(snapshot)).collect()
+}
+
+fn describe_change(subject: &str) -> BackupError {
+    ApiError::new(ErrorKind::Conflict, format!("{subject} was deleted during its backup")).into()
+}
+
+impl<'a> Job<'a> {
+    pub async fn open(
+        worker: &'a Worker,
+        key: &'a BackupKey,
+        counts: &'a ByteCounts,
+        duration: Duration,
+    ) -> Result<Self> {
+        let (source, record) = futures::try_join!(worker.source.select_host(), worker.catalog.read_record(key))?;
+        let (saved_record, replica_snapshots) = (record.value.clone(), BTreeSet::new());
+        let deadline = Instant::now() + duration;
+        let mut job = Self { worker, key, source, counts, deadline, record, saved_record, replica_snapshots };
+        for replica in job.saved_record.replicas.iter().map(|replica| &replica.name) {
+            match worker.engine.list_snapshots(replica).await {
+                Ok(snapshots) => {
+                    job.replica_snapshots.extend(snapshots.into_iter().map(|info| (replica.clone(), info.name)))
+                }
+                Err(EngineError::NotFound(_)) => {}
+                Err(EngineError::Damaged(_)) => _ = job.record.value.mark_damaged(replica),
+                Err(error) => return Err(error.into()),
+            }
+        }
+        Ok(job)
+    }
+
+    /// Returns whether the backup now has every write that completed before the pass `pass_id` began.
+    pub async fn back_up(&mut self, target_id: u32, pass_id: u64) -> Result<bool> {
+        let Some(mut state) = self.read_source().await? else { return self.expire_deleted_disk().await.map(|()| true) };
+        self.record.value.deleted_at = None;
+        let prefix = format!("backup-{target_id:08x}-");
+        if !self.is_current(&state) {
+            self.record.value.fingerprint = None;
+            self.delete_source_snapshots(&prefix, &mut state).await?;
+            let result = self.add_points(&format!("{prefix}{pass_id:016x}"), &mut state).await;
+            if !matches!(result, Ok(true)) {
+                // Another snapshot may lack the damage, but a pending one would be tried for ever.
+                if matches!(&result, Err(BackupError::Source(error)) if error.kind == ErrorKind::Damaged) {
+                    (self.record.value.pending_snapshot_id, self.record.value.partial) = (None, None);
+                }
+                let saved = self.save_and_prune().await;
+                return result.and_then(|is_complete| saved.map(|()| is_complete));
+            }
+        }
+        let record = &mut self.record.value;
+        (record.pending_snapshot_id, record.partial) = (None, None);
+        record.remove_expired(&self.worker.retention, self.worker.catalog.get_unix_seconds());
+        self.record.value.fingerprint = compute_fingerprint(&state.disk).filter(|_| self.is_current(&state));
+        self.save_and_prune().await?;
+        self.delete_source_snapshots(&prefix, &mut state).await.map(|()| true)
+    }
+
+    /// Returns `None` if the source answers that the disk does not exist, or that its name belongs to another one.
+    async fn read_source(&self) -> Result<Option<SourceState>> {
+        let name = self.key.name.as_str();
+        let disk = allow_not_found(self.source.get_disk_status(name).await)?.map(|status| status.disk);
+        let Some(disk) = disk.filter(|disk| disk.id == self.key.id.to_string()) else { return Ok(None) };
+        let snapshots = self.source.list_snapshots(name).await?.snapshots;
+        if snapshots.iter().any(|snapshot| snapshot.version.is_empty()) {
+            let message = format!("the host at {} runs a release that cannot be backed up", self.source.api_url());
+            return Err(ApiError::new(ErrorKind::UnknownRoute, message).into());
+        }
+        Ok(Some(SourceState { disk, snapshots }))
+    }
+
+    fn is_usable(&self, location: &Location) -> bool {
+        self.record.value.get_current_replica().is_some_and(|replica| replica.name == location.replica)
+            && self.replica_snapshots.contains(&(location.replica.clone(), location.snapshot.clone()))
+    }
+
+    /// Returns where the current replica has the content `key`.
+    fn find_content(&self, key: &str) -> Option<&Location> {
+        self.record.value.get_current_replica()?.contents.get(key).filter(|location| self.is_usable(location))
+    }
+
+    /// Returns whether the disk sleeps, and equals the newest point.
+    fn is_current(&self, SourceState { disk, snapshots }: &SourceState) -> bool {
+        let snapshots = select_user_snapshots(snapshots);
+        disk.content_version.as_ref().is_some_and(|version| {
+            let mut keys = snapshots.iter().map(|snapshot| get_content_key(snapshot)).chain([version]);
+            self.record.value.has_state(version, &disk.labels, &snapshots)
+                && keys.all(|key| self.find_content(key).is_some())
+        })
+    }
+
+    /// Finishes the pending point, and then adds one for the snapshot `name`. Returns false at the deadline.
+    async fn add_points(&mut self, name: &str, state: &mut SourceState) -> Result<bool> {
+        let pending_id = self.record.value.pending_snapshot_id.as_ref();
+        if let Some(index) = state.snapshots.iter().position(|snapshot| Some(&snapshot.version) == pending_id) {
+            let is_complete = self.add_point(state, index).await?;
+            if !is_complete || state.snapshots[index].name == name {
+                return Ok(is_complete);
+            }
+        }
+        self.record.value.partial = None;
+        let request = SnapshotRequest { name: name.to_owned(), expires_in_seconds: None, accept_last_flush: true };
+        match self
+            .source
+            .with_timeout(SNAPSHOT_TIMEOUT)
+            .create_expiring_snapshot(self.key.name.as_str(), &request)
+            .await
+        {
+            Err(error) if error.kind != ErrorKind::AlreadyExists => return Err(error.into()),
+            _ => {}
+        }
+        // The id shows that the name did not belong to another disk when the snapshot was created.
+        *state = self.read_source().await?.ok_or_else(|| describe_change("the disk"))?;
+        let index = state.snapshots.iter().position(|snapshot| snapshot.name == name);
+        self.add_point(state, index.ok_or_else(|| describe_change(name))?).await
+    }
+
+    /// Copies the snapshot at `index` and the user snapshots before it. Returns false at the deadline.
+    async fn add_point(&mut self, state: &SourceState, index: usize) -> Result<bool> {
+        let (snapshots, mut has_progressed) = (&state.snapshots[..=index], false);
+        // A replica cannot shrink. If a transfer therefore begins a new one, the smallest snapshot is its first.
+        let mut indices: Vec<_> =
+            (0..index).filter(|other| is_user_snapshot(&snapshots[*other])).chain([index]).collect();
+        indices.sort_by_key(|other| snapshots[*other].size);
+        while let Some(other) =
+            indices.iter().find(|other| self.find_content(get_content_key(&snapshots[**other])).is_none())
+        {
+            let is_due = has_progressed && Instant::now() >= self.deadline;
+            if is_due || !self.transfer_snapshot(state, *other).await? {
+                self.record.value.pending_snapshot_id = Some(snapshots[index].version.clone());
+                return Ok(false);
+            }
+            has_progressed = true;
+        }
+        let now = self.worker.catalog.get_unix_seconds();
+        self.record.value.add_point(&snapshots[index], &state.disk.labels, &select_user_snapshots(snapshots), now);
+        Ok(true)
+    }
+
+    /// Deletes this target's snapshots at the source, except the pending one and the newest one that a replica has.
+    async fn delete_source_snapshots(&self, prefix: &str, state: &mut SourceState) -> Result<()> {
+        let is_own = |snapshot: &Snapshot| snapshot.name.starts_with(prefix) && is_backup_snapshot(&snapshot.name);
+        let is_base = |snapshot: &&Snapshot| is_own(snapshot) && self.find_content(get_content_key(snapshot)).is_some();
+        let base_id = state.snapshots.iter().rfind(is_base).map(|snapshot| snapshot.version.clone());
+        let kept_ids = [base_id.as_ref(), self.record.value.pending_snapshot_id.as_ref()];
+        let is_obsolete = |snapshot: &mut Snapshot| is_own(snapshot) && !kept_ids.contains(&Some(&snapshot.version));
+        let obsolete: Vec<_> = state.snapshots.extract_if(.., is_obsolete).collect();
+        for snapshot in obsolete {
+            let source = self.source.with_timeout(SNAPSHOT_TIMEOUT);
+            allow_not_found(source.delete_snapshot(self.key.name.as_str(), &snapshot.name).await)?;
+        }
+        Ok(())
+    }
+
+    async fn save_record(&mut self) -> Result<()> {
+        self.worker.catalog.write_record(self.key, &mut self.record).await?;
+        self.saved_record = self.record.value.clone();
+        Ok(())
+    }
+}

@@ -1,0 +1,91 @@
+//! The target of an online, incremental backup. `docs/backup.md` describes its use, and `journal/backup.md` its design.
+//!
+//! A **pass** lists the source once, and sends a **job** for each disk that may have changed to a host of the target.
+//! The job copies the changed blocks of a new source snapshot into a **replica**, an ordinary disk, snapshots that, and
+//! commits the result to the disk's **record** by compare-and-swap. Any number of passes and jobs may run at once: a
+//! replica is only written from a verified content version, and only the record makes a snapshot a restore point.
+//!
+//! Like the engine, this crate takes time, randomness and tasks from an [`Environment`], and reaches other hosts only
+//! through an API client whose transport can be replaced.
+
+mod catalog;
+mod copy;
+mod dispatch;
+mod error;
+mod job;
+mod pass;
+mod record;
+mod restore;
+mod retention;
+mod schedule;
+mod source;
+mod verify;
+mod worker;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use wakedisk_api::{BackupReport, BackupVerifyReport};
+use wakedisk_engine::{DiskName, Engine, Metric};
+use wakedisk_store::Environment;
+
+pub use crate::catalog::Catalog;
+pub use crate::dispatch::Peers;
+pub use crate::error::BackupError;
+use crate::error::Result;
+pub use crate::record::is_replica_name;
+pub use crate::restore::Restorer;
+pub use crate::retention::{KeepRule, Retention};
+use crate::schedule::Scheduler;
+pub use crate::source::{SourceConfig, SourceToken};
+use crate::worker::Worker;
+pub use crate::worker::{JobRequest, JobResult};
+
+#[derive(Debug, Clone)]
+pub struct BackupConfig {
+    pub source: SourceConfig,
+    pub interval: Duration,
+    pub retention: Retention,
+}
+
+/// One host's part in the backup of a source.
+pub struct Backup {
+    worker: Arc<Worker>,
+    scheduler: Scheduler,
+}
+
+impl Backup {
+    pub fn new(config: &BackupConfig, host_name: &str, engine: Arc<Engine>, environment: Arc<dyn Environment>) -> Self {
+        let worker = Arc::new(Worker::new(config, host_name, engine, environment));
+        Self { scheduler: Scheduler::new(worker.clone(), config.interval), worker }
+    }
+
+    /// Runs a pass at each interval while this host is the coordinator. Never returns.
+    pub async fn run_schedule(&self, peers: &dyn Peers) {
+        self.scheduler.run_schedule(peers).await;
+    }
+
+    /// Returns once every disk is current or has failed, and keeps `report` up to date.
+    pub async fn run_pass(&self, peers: &dyn Peers, report: &Mutex<BackupReport>) -> Result<()> {
+        self.scheduler.run_pass(peers, None, report).await
+    }
+
+    /// Reads the restore points of `name` or of all disks, and compares those that the source still has with it.
+    pub async fn verify(
+        &self,
+        peers: &dyn Peers,
+        name: Option<&DiskName>,
+        report: &Mutex<BackupVerifyReport>,
+    ) -> Result<()> {
+        verify::verify_backups(&self.worker, peers, name, report).await
+    }
+
+    pub async fn run_job(&self, request: JobRequest) -> Result<JobResult> {
+        self.worker.run_job(request).await
+    }
+
+    pub fn get_metrics(&self) -> Vec<Metric> {
+        [self.scheduler.get_metrics(), self.worker.counters.get_metrics()].concat()
+    }
+}

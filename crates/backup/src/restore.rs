@@ -1,0 +1,109 @@
+//! Lists restore points, and forks them. Neither needs the source.
+
+use futures::{StreamExt, TryStreamExt};
+use wakedisk_api::{BackupNamePage, BackupRestoreRequest, DiskBackup, RestorePoint};
+use wakedisk_engine::{Creation, DiskName, Engine, EngineError};
+use wakedisk_format::BackupKey;
+
+use crate::catalog::Catalog;
+use crate::error::{BackupError, Result};
+use crate::record::{Location, Point, Record};
+use crate::retention::Retention;
+
+const RECORDS_PER_PAGE: usize = 490;
+
+pub(crate) fn describe_missing_backup(name: &DiskName) -> BackupError {
+    EngineError::NotFound(format!("disk {name} has no backup in this cluster")).into()
+}
+
+fn format_time(unix_seconds: u64) -> String {
+    const LAST_SECOND_OF_9999: u64 = 253_402_300_799;
+    let time = std::time::UNIX_EPOCH + std::time::Duration::from_secs(unix_seconds.min(LAST_SECOND_OF_9999));
+    humantime::format_rfc3339_seconds(time).to_string()
+}
+
+pub struct Restorer<'a> {
+    pub catalog: Catalog,
+    pub engine: &'a Engine,
+    /// `None` on a host that backs nothing up, and so removes nothing.
+    pub retention: Option<&'a Retention>,
+}
+
+impl Restorer<'_> {
+    pub async fn list_names(&self, after: Option<&DiskName>) -> BackupNamePage {
+        let records = self.catalog.stream_records(None, after).take(RECORDS_PER_PAGE);
+        let mut names: Vec<_> = records.map(|(key, _)| key.name.to_string()).collect().await;
+        let next_after = names.get(RECORDS_PER_PAGE - 1).cloned();
+        names.dedup();
+        BackupNamePage { names, next_after }
+    }
+
+    async fn read_records(&self, name: &DiskName) -> Result<Vec<(BackupKey, Record)>> {
+        let read_record = |(key, _): (BackupKey, _)| async move {
+            self.catalog.read_record(&key).await.map(|stored| (key, stored.value))
+        };
+        let records: Vec<_> =
+            self.catalog.stream_records(Some(name), None).map(read_record).buffered(16).boxed().try_collect().await?;
+        if records.is_empty() { Err(describe_missing_backup(name)) } else { Ok(records) }
+    }
+
+    fn describe_point(&self, record: &Record, point: &Point) -> RestorePoint {
+        RestorePoint {
+            time: point.time,
+            size: point.size,
+            labels: point.labels.clone(),
+            snapshots: record.iter_snapshots(point).map(|snapshot| snapshot.name.to_string()).collect(),
+            expires_at: self.retention.and_then(|retention| record.get_expiry(point, retention)),
+            damaged: record.find_replica(point).is_none_or(|replica| replica.is_damaged),
+        }
+    }
+
+    /// Returns the backups of the disks that have had `name`, oldest first.
+    pub async fn describe_backups(&self, name: &DiskName) -> Result<Vec<DiskBackup>> {
+        let mut records = self.read_records(name).await?;
+        records.sort_by_key(|(_, record)| record.deleted_at.unwrap_or(u64::MAX));
+        let describe_record = |(key, record): (BackupKey, Record)| DiskBackup {
+            name: key.name.to_string(),
+            id: key.id.to_string(),
+            deleted_at: record.deleted_at,
+            restore_points: record.points.iter().map(|point| self.describe_point(&record, point)).collect(),
+        };
+        Ok(records.into_iter().map(describe_record).collect())
+    }
+
+    /// Creates the disk `new_name` from a restore point of `name`, or returns it if it was created from that point.
+    pub async fn restore_disk(
+        &self,
+        name: &DiskName,
+        new_name: &DiskName,
+        request: &BackupRestoreRequest,
+    ) -> Result<(Creation, RestorePoint)> {
+        let (records, time) = (self.read_records(name).await?, request.at.unwrap_or(u64::MAX));
+        let is_deleted = |record: &Record| record.deleted_at.is_some_and(|deleted_at| deleted_at <= time);
+        let candidates = records
+            .iter()
+            .filter(|(key, _)| request.id.as_ref().is_none_or(|id| *id == key.id.to_string()))
+            .filter(|(_, record)| !(request.skip_deleted && is_deleted(record)))
+            .filter_map(|(_, record)| Some((record, record.points.iter().rfind(|point| point.time <= time)?)));
+        let newest =
+            candidates.max_by_key(|(record, point)| (!is_deleted(record), point.time, record.deleted_at.is_none()));
+        let (record, point) = newest.ok_or_else(|| {
+            let limit = request.at.map(|at| format!(" up to {}", format_time(at))).unwrap_or_default();
+            let id = request.id.as_ref().map(|id| format!(" with id {id:?}")).unwrap_or_default();
+            EngineError::NotFound(format!(
+                "disk {name}{id} has no restore point{limit}; `backup status {name}` lists them"
+            ))
+        })?;
+        let replica = record.find_replica(point);
+        let replica =
+            replica.ok_or_else(|| EngineError::Damaged(format!("no replica has the restore point of disk {name}")))?;
+        let Location { replica, snapshot, .. } = &replica.contents[&point.content_key];
+        match self.engine.create_labelled_fork(new_name, replica, snapshot, point.labels.clone()).await {
+            Err(EngineError::NotFound(cause)) => {
+                let message = format!("the restore point {} of disk {name} is gone: {cause}", format_time(point.time));
+                Err(EngineError::Damaged(message).into())
+            }
+            result => Ok((result?, self.describe_point(record, point))),
+        }
+    }
+}

@@ -1,0 +1,181 @@
+//! Runs the jobs that passes send to this host. Each job does a bounded amount of work, and saves its progress.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::{Mutex as AsyncMutex, OwnedMutexGuard, Semaphore};
+use tokio::time::{Instant, timeout, timeout_at};
+use wakedisk_engine::{DiskId, DiskName, Engine, EngineError, Metric};
+use wakedisk_format::BackupKey;
+use wakedisk_store::Environment;
+
+use crate::BackupConfig;
+use crate::catalog::Catalog;
+use crate::error::Result;
+use crate::job::Job;
+use crate::retention::Retention;
+use crate::source::Source;
+
+pub(crate) const MAX_JOB_COUNT: usize = 32;
+/// A job starts no download after this long. It is below the 40 s at which an export would need a renewal.
+const JOB_DURATION: Duration = Duration::from_secs(20);
+/// A request is answered after this long, even if its job still waits or runs.
+pub(crate) const RESPONSE_TIMEOUT: Duration = Duration::from_secs(45);
+/// The data that this host's jobs have requested and not yet written.
+const MAX_DOWNLOAD_BYTES: usize = 64 << 20;
+
+/// Where a comparison continues: at `offset` of the source snapshot `snapshot_id`.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(crate) struct VerifyCursor {
+    pub snapshot_id: Option<String>,
+    pub offset: u64,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Task {
+    /// Makes the backup at least as new as the source snapshot `backup-{target_id}-{pass_id}`, which it creates.
+    BackUp {
+        target_id: u32,
+        pass_id: u64,
+    },
+    Verify(VerifyCursor),
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct JobRequest {
+    pub(crate) name: DiskName,
+    pub(crate) id: DiskId,
+    pub(crate) task: Task,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Outcome {
+    Complete,
+    /// This task continues the work.
+    Incomplete(Task),
+    Failed {
+        reason: String,
+        is_permanent: bool,
+    },
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct JobResult {
+    pub(crate) outcome: Outcome,
+    /// The data that was copied or compared.
+    pub(crate) data_bytes: u64,
+    pub(crate) received_bytes: u64,
+    pub(crate) compared_count: u64,
+}
+
+impl From<Outcome> for JobResult {
+    fn from(outcome: Outcome) -> Self {
+        Self { outcome, data_bytes: 0, received_bytes: 0, compared_count: 0 }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct ByteCounts {
+    pub data_bytes: AtomicU64,
+    pub received_bytes: AtomicU64,
+}
+
+impl ByteCounts {
+    pub fn add(&self, data_bytes: u64, received_bytes: u64) {
+        self.data_bytes.fetch_add(data_bytes, Relaxed);
+        self.received_bytes.fetch_add(received_bytes, Relaxed);
+    }
+
+    pub fn get_metrics(&self) -> Vec<Metric> {
+        let (data_bytes, received_bytes) = (self.data_bytes.load(Relaxed), self.received_bytes.load(Relaxed));
+        vec![
+            Metric::from_count("backup_changed_bytes", "Data that this host copied from the source", data_bytes),
+            Metric::from_count("backup_received_bytes", "The same after compression", received_bytes),
+        ]
+    }
+}
+
+pub(crate) struct Worker {
+    pub host_name: String,
+    pub engine: Arc<Engine>,
+    pub environment: Arc<dyn Environment>,
+    pub catalog: Catalog,
+    pub source: Source,
+    pub retention: Retention,
+    pub download_bytes: Semaphore,
+    pub counters: ByteCounts,
+    job_permits: Arc<Semaphore>,
+    disk_locks: Mutex<BTreeMap<DiskId, Weak<AsyncMutex<()>>>>,
+}
+
+impl Worker {
+    pub fn new(config: &BackupConfig, host_name: &str, engine: Arc<Engine>, environment: Arc<dyn Environment>) -> Self {
+        Self {
+            host_name: host_name.to_owned(),
+            catalog: Catalog::new(&engine, environment.clone()),
+            source: Source::new(config.source.clone(), environment.clone()),
+            retention: config.retention.clone(),
+            engine,
+            environment,
+            download_bytes: Semaphore::new(MAX_DOWNLOAD_BYTES),
+            counters: ByteCounts::default(),
+            job_permits: Arc::new(Semaphore::new(MAX_JOB_COUNT)),
+            disk_locks: Mutex::default(),
+        }
+    }
+
+    async fn lock_disk(&self, id: DiskId) -> OwnedMutexGuard<()> {
+        let lock = {
+            let mut locks = self.disk_locks.lock();
+            locks.retain(|_, lock| lock.strong_count() > 0);
+            let lock = locks.get(&id).and_then(Weak::upgrade).unwrap_or_default();
+            locks.insert(id, Arc::downgrade(&lock));
+            lock
+        };
+        lock.lock_owned().await
+    }
+
+    /// Fails only if another host should run the job. Once started, a job runs to its end, and so sleeps its replica.
+    pub async fn run_job(self: &Arc<Self>, JobRequest { name, id, task }: JobRequest) -> Result<JobResult> {
+        let (response_deadline, repetition) = (Instant::now() + RESPONSE_TIMEOUT, Outcome::Incomplete(task.clone()));
+        let admit = async { (self.lock_disk(id).await, self.job_permits.clone().acquire_owned().await) };
+        let Ok(guards) = timeout(JOB_DURATION, admit).await else { return Ok(repetition.into()) };
+        if self.engine.is_draining() {
+            return Err(EngineError::Conflict(format!("host {} is draining", self.host_name)).into());
+        }
+        let worker = self.clone();
+        let job = self.environment.run_detached(async move {
+            let _guards = guards;
+            worker.run_task(BackupKey { name, id }, task).await
+        });
+        Ok(timeout_at(response_deadline, job).await.unwrap_or_else(|_| repetition.into()))
+    }
+
+    async fn run_task(&self, key: BackupKey, task: Task) -> JobResult {
+        let (counts, mut compared_count) = (ByteCounts::default(), 0);
+        let run = async {
+            let mut job = Job::open(self, &key, &counts, JOB_DURATION).await?;
+            let result = match task {
+                Task::BackUp { target_id, pass_id } => {
+                    job.back_up(target_id, pass_id).await.map(|is_complete| (!is_complete).then_some(task))
+                }
+                Task::Verify(cursor) => {
+                    job.compare(cursor, &mut compared_count).await.map(|next| next.map(Task::Verify))
+                }
+            };
+            result.map(|next_task| next_task.map_or(Outcome::Complete, Outcome::Incomplete))
+        };
+        let outcome = run.await.unwrap_or_else(|error| {
+            tracing::warn!(disk = %key.name, %error, "a backup job failed");
+            Outcome::Failed { reason: error.to_string(), is_permanent: error.is_permanent() }
+        });
+        let (data_bytes, received_bytes) = (counts.data_bytes.into_inner(), counts.received_bytes.into_inner());
+        JobResult { outcome, data_bytes, received_bytes, compared_count }
+    }
+}

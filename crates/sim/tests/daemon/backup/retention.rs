@@ -1,0 +1,92 @@
+//! When restore points and the backups of deleted disks are removed.
+
+use std::time::Duration;
+
+use tokio::time::sleep;
+use wakedisk_api::{BackupRestoreRequest, ErrorKind, UndeleteRequest};
+use wakedisk_block::BLOCK_BYTES;
+
+use super::{Options, Pair, collect_garbage, get_pack_bytes, read_disk};
+
+const MINUTE: Duration = Duration::from_secs(60);
+
+fn build_options() -> Options {
+    Options { interval: MINUTE, keep: "5m", keep_deleted: 10 * MINUTE, ..Options::default() }
+}
+
+#[tokio::test(start_paused = true)]
+async fn removes_a_point_only_once_it_has_been_superseded_for_its_age() {
+    let pair = Pair::start(build_options()).await;
+    let first = pair.create_disk("disk", 500).await;
+    sleep(20 * MINUTE).await;
+    let second = pair.update_disk("disk", 0..500).await;
+    sleep(4 * MINUTE).await;
+    pair.assert_points("disk", &[&first, &second]).await;
+    sleep(4 * MINUTE).await;
+    pair.assert_points("disk", &[&second]).await;
+    collect_garbage(pair.target()).await;
+    sleep(5 * MINUTE).await;
+    assert!(get_pack_bytes(&pair.target_cluster) < 600 * BLOCK_BYTES);
+    assert!(pair.target().client.get_backup_status().await.unwrap().lag_seconds <= 70);
+}
+
+#[tokio::test(start_paused = true)]
+async fn keeps_the_newest_point_of_a_purged_disk_until_keep_deleted() {
+    let pair = Pair::start(build_options()).await;
+    let target = &pair.target().client;
+    let expected = pair.create_disk("disk", 100).await;
+    pair.run_backup().await;
+    pair.source().client.purge_disk("disk", None).await.unwrap();
+    sleep(9 * MINUTE).await;
+    let request = BackupRestoreRequest { skip_deleted: true, ..Default::default() };
+    assert_eq!(target.restore_backup("disk", &request).await.unwrap_err().kind, ErrorKind::NotFound);
+    let at = Some(pair.list_points("disk").await[0].time);
+    target.restore_backup("disk", &BackupRestoreRequest { at, ..request }).await.unwrap();
+
+    sleep(4 * MINUTE).await;
+    assert_eq!(target.get_disk_backups("disk").await.unwrap_err().kind, ErrorKind::NotFound);
+    assert_eq!((pair.list_replicas().await, pair.target_cluster.store.list_keys("backups/disks/")), (vec![], vec![]));
+    collect_garbage(pair.target()).await;
+    assert!(read_disk(pair.target(), "disk").await == expected);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_outage_or_a_damaged_head_removes_nothing_and_shows_as_lag() {
+    for is_outage in [true, false] {
+        let pair = Pair::start(build_options()).await;
+        let expected = pair.create_disk("disk", 10).await;
+        sleep(3 * MINUTE).await;
+        match is_outage {
+            true => pair.source().process.crash(),
+            false => pair.source_cluster.store.set_object("heads/disk/00000000", Some("garbage".into())),
+        }
+        sleep(20 * MINUTE).await;
+        pair.assert_points("disk", &[&expected]).await;
+        assert_eq!(pair.target().client.get_disk_backups("disk").await.unwrap().backups[0].deleted_at, None);
+        let status = pair.target().client.get_backup_status().await.unwrap();
+        assert!((20 * 60..22 * 60).contains(&status.lag_seconds), "{status:?}");
+        let reason = status.error.unwrap_or_else(|| status.last_pass.unwrap().report.behind.remove(0).reason);
+        assert!(reason.contains(if is_outage { "cannot reach" } else { "damaged" }), "{reason}");
+        let metrics = pair.target().client.get_metrics().await.unwrap();
+        let lag = metrics.lines().find_map(|line| line.strip_prefix("wakedisk_backup_lag_seconds ")).unwrap();
+        assert!(lag.parse::<f64>().unwrap() >= 1200.0, "lag={lag}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_undelete_ends_the_expiry_and_a_reused_name_has_its_own_backup() {
+    let pair = Pair::start(build_options()).await;
+    let source = &pair.source().client;
+    let (undeleted, old) = (pair.create_disk("undeleted", 10).await, pair.create_disk("reused", 10).await);
+    pair.run_backup().await;
+    for name in ["undeleted", "reused"] {
+        source.delete_disk(name).await.unwrap();
+    }
+    let new = pair.create_disk("reused", 20).await;
+    sleep(5 * MINUTE).await;
+    pair.assert_points("reused", &[&old, &new]).await;
+    source.undelete_disk("undeleted", &UndeleteRequest::default()).await.unwrap();
+    sleep(15 * MINUTE).await;
+    pair.assert_points("undeleted", &[&undeleted]).await;
+    pair.assert_points("reused", &[&new]).await;
+}
