@@ -1,5 +1,7 @@
 # Host block devices
 
+Release 0.5.0 replaced them with [files](file-protocol.md).
+
 ## Problem
 
 Firecracker takes memory snapshots only with a drive that is a file or block device. Users ran `nbd-client` themselves:

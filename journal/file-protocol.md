@@ -64,6 +64,13 @@ whole state is the number of opens, since unread requests stay in the kernel.
 `sleep` and `drain` refuse. `--discard-unflushed` and a forced wake end it as they end a socket, with every completed write. The forced
 wake's request to the holder sets that existing flag: 0.4.0 refuses an unknown parameter, and a refusal gets a healthy holder sealed.
 
+## At scale
+
+One run with a development build on a shared machine, with the `standard` store and 600 open files on one host: a stop took 1.5 s, the
+next start 3.3 s and an upgrade 3.9 s, and every descriptor stayed usable. The daemon had 1,379 descriptors, two for each file. Within 2.5 s
+of a SIGKILL, no mount and no mount service was left. That run also showed each file as a full filesystem in `df`, so `statfs` now
+reports no blocks.
+
 ## Traps and wrong guesses
 
 - **`O_DSYNC` is the server's job.** With direct I/O the kernel sends no `FSYNC` for it, only the flag in each write. The prototype

@@ -66,7 +66,7 @@ impl DeviceFile {
             Operation::Init { .. } => Err(Errno::PROTO),
             Operation::GetAttributes => Ok(encode_attributes(self.device.size(), self.owner)),
             Operation::SetAttributes(changes) => self.check_attribute_changes(&changes),
-            Operation::GetFilesystemStatus => Ok(encode_filesystem_status(self.device.size())),
+            Operation::GetFilesystemStatus => Ok(encode_filesystem_status()),
             Operation::Open => self.add_open(),
             Operation::Release => {
                 self.opens.send_modify(|opens| opens.count = opens.count.saturating_sub(1));

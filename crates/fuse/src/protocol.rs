@@ -206,11 +206,11 @@ pub fn encode_attributes(size: u64, owner: Owner) -> Vec<u8> {
     output
 }
 
-/// Encodes `fuse_statfs_out`. A loop device takes its discard granularity from the block size.
-pub fn encode_filesystem_status(size: u64) -> Vec<u8> {
-    let mut output = Vec::new();
+/// Encodes `fuse_statfs_out`. A loop device takes its discard granularity from the block size. With any total of
+/// blocks, `df` and monitoring agents would report a full filesystem.
+pub fn encode_filesystem_status() -> Vec<u8> {
     // `blocks`, `bfree`, `bavail`, `files` and `ffree`.
-    [size.div_ceil(BLOCK_BYTES), 0, 0, 1, 0].into_iter().for_each(|field| output.put_u64_ne(field));
+    let mut output = vec![0; 40];
     // `bsize`, `namelen` and `frsize`.
     [BLOCK_BYTES.strict_as(), 255, BLOCK_BYTES.strict_as()].into_iter().for_each(|field| output.put_u32_ne(field));
     output.resize(80, 0);
