@@ -2,7 +2,7 @@
 # shellcheck shell=dash
 # Firecracker in its jailer, on a file. Run it as root, with wakedisk, firecracker, jailer, curl and jq on PATH.
 set -eu
-PROTOCOL=file
+PROTOCOL='file'
 VMM_USER_ID=1000
 WAKE_FLAGS="--write-cache --user $VMM_USER_ID"
 # shellcheck source=examples/microvms/scenarios.sh
