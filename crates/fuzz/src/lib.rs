@@ -6,6 +6,7 @@ mod keys;
 mod nbd;
 mod objects;
 mod strict_device;
+mod tokens;
 mod virtio;
 
 use std::collections::BTreeSet;
@@ -24,6 +25,7 @@ pub fn find_target(name: &str) -> Option<Target> {
         "keys" => keys::check_key,
         "nbd" => nbd::check_session,
         "objects" => objects::check_section,
+        "tokens" => tokens::check_file,
         "virtio" => virtio::check_queue,
         _ => return None,
     })

@@ -49,6 +49,11 @@ fn replays_uploads() {
 }
 
 #[test]
+fn replays_token_files() {
+    replay_corpus("tokens", ["json", "lines"]);
+}
+
+#[test]
 fn replays_keys() {
     replay_corpus("keys", ["head", "pack", "pin", "log marker", "slot"]);
 }
