@@ -35,7 +35,6 @@ const HOST_LAYERS: Layers = &[
         "log_stores",
         "metrics",
         "runtime",
-        "served_certificate",
         "signals",
         "sockets",
     ],
@@ -43,10 +42,10 @@ const HOST_LAYERS: Layers = &[
     &["config", "metered_device", "settings", "socket_directory"],
     &["file_export"],
     &["config_file", "tls", "tokens", "export", "peers", "unix_sockets"],
-    &["api_connections", "exports", "transfers"],
+    &["api_connections", "exports", "restrictions", "transfers"],
     &["api_server", "daemon", "handover", "restart"],
     &["credentials", "placement"],
-    &["routes"],
+    &["config_check", "routes"],
     &["process"],
 ];
 

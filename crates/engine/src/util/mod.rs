@@ -11,3 +11,4 @@ pub mod request_scope;
 pub mod reread;
 pub mod supervisor;
 pub mod token_bucket;
+mod version;

@@ -10,7 +10,7 @@ use std::time::Duration;
 use tokio_util::sync::CancellationToken;
 use wakedisk_store::Environment;
 
-use super::precondition::Precondition;
+use super::version::Precondition;
 use crate::error::{EngineError, Result};
 
 tokio::task_local! {
