@@ -33,6 +33,7 @@ pub fn check_section(input: &[u8]) -> AcceptedKinds {
     checker.check_object::<Pin>("pin");
     checker.check_object::<LogDescriptor>("descriptor");
     checker.check_object::<CommitHeader>("commit header");
+    checker.check_object::<BucketFormat>("bucket format");
     checker.check_object::<Marker>("marker");
     checker.check_object::<GroupMarker>("group marker");
     checker.check_object::<CheckpointTable>("checkpoint table");

@@ -61,10 +61,11 @@ fn replays_keys() {
 #[test]
 fn replays_stored_objects_of_every_version() {
     let newest_versions = [
-        ("head", Head::VERSION),
-        ("pin", Pin::VERSION),
-        ("descriptor", LogDescriptor::VERSION),
+        ("head", Head::MAX_VERSION),
+        ("pin", Pin::MAX_VERSION),
+        ("descriptor", LogDescriptor::MAX_VERSION),
         ("commit header", CommitHeader::MAX_VERSION),
+        ("bucket format", BucketFormat::VERSION),
         ("marker", Marker::VERSION),
         ("group marker", GroupMarker::VERSION),
         ("checkpoint table", CheckpointTable::VERSION),
@@ -76,7 +77,8 @@ fn replays_stored_objects_of_every_version() {
         ("usage", RunUsage::VERSION),
         ("history", AccessHistory::VERSION),
     ];
-    let kinds_after_format_1 = ["group marker", "checkpoint table", "snapshot page", "snapshot directory"];
+    let kinds_after_format_1 =
+        ["bucket format", "group marker", "checkpoint table", "snapshot page", "snapshot directory"];
     let versioned_kinds = newest_versions.into_iter().flat_map(|(kind, newest_version)| {
         let oldest_version = if kinds_after_format_1.contains(&kind) { 2 } else { 1 };
         (oldest_version..=newest_version).map(move |version| format!("{kind} {version}"))

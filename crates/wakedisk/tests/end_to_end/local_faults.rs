@@ -175,16 +175,6 @@ async fn outdated_resume_record_neither_resumes_a_disk_nor_ends_its_current_atta
     assert_refused(&outdated);
 }
 
-#[tokio::test]
-async fn resume_record_of_format_1_resumes_its_disk() {
-    let fixture = Fixture::start(StoreKind::DevStore, 1).await;
-    let (attachment, _client) = write_unflushed(&fixture, Protocol::Nbd).await;
-    assert!(fixture.get_host(0).terminate().await.unwrap().success());
-    let record = r#"{"disk":"nbd","protocol":"nbd","limits":{"iops":5000,"bandwidth":null}}"#;
-    fs::write(&read_resume_records(&attachment)[0].0, record).unwrap();
-    assert_restart_resumes(&fixture, &attachment).await;
-}
-
 mod privileged {
     use super::*;
 

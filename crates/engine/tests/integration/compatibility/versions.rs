@@ -4,7 +4,7 @@ use wakedisk_block::BlockDevice;
 use wakedisk_engine::{EngineError, GcOptions, WakeMode};
 use wakedisk_format::{
     CheckpointTable, CommitHeader, FINALIZED_VERSION, Head, LogDescriptor, LogId, LogState, Marker, RecoveryOutcome,
-    decode_object, encode_object, keys,
+    StoredObject, decode_object, encode_object, keys,
 };
 use wakedisk_test_support::{MemoryStore, Method, Zones};
 
@@ -149,7 +149,7 @@ async fn lists_disks_without_reading_the_final_tombstones_of_either_format() {
 
     let requests = host.record_requests();
     host.engine.list_disks(None, 100).await.unwrap();
-    for (key, version) in [("heads/reused/00000000", 1), (head_key, FINALIZED_VERSION)] {
+    for (key, version) in [("heads/reused/00000000", 1), (head_key, Head::VERSION)] {
         let object = cluster.store.get_object(key).unwrap();
         assert!(object[0] == version && Head::decode(key, &object).unwrap().is_final_tombstone(), "key={key}");
         assert!(!requests.lock().contains(&(Method::Get, key.to_owned())), "key={key}");
