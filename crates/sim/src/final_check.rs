@@ -19,6 +19,7 @@ async fn check_collection(world: &World, engine: &Engine, store: &MemoryStore) -
         engine.sleep_disk(&info.name).await?;
     }
     collect_to_fixed_point(engine, store).await?;
+    check_stored_bytes(engine, store).await?;
     undelete_disks(world, engine).await?;
     collect_to_fixed_point(engine, store).await?;
     let pack_count = check_disks(engine).await?.unreferenced_pack_count;
@@ -59,6 +60,21 @@ async fn check_collection(world: &World, engine: &Engine, store: &MemoryStore) -
     collect_to_fixed_point(engine, store).await?;
     let leftovers = ["packs/", "pins/", "snapshots/"].map(|prefix| store.list_keys(prefix)).concat();
     ensure!(leftovers.is_empty(), "garbage remains: {leftovers:?}");
+    Ok(())
+}
+
+/// Once GC has finished, each pack counts for exactly one live or retained disk.
+pub async fn check_stored_bytes(engine: &Engine, store: &MemoryStore) -> anyhow::Result<()> {
+    let mut stored_bytes = 0;
+    for disk in engine.list_disks(None, 1000).await?.disks {
+        stored_bytes += engine.get_disk_usage(&disk.name).await?.stored_bytes;
+    }
+    for disk in engine.list_deleted_disks(None).await?.disks {
+        stored_bytes += engine.get_deleted_disk_usage(&disk.name, Some(disk.id)).await?.stored_bytes;
+    }
+    let packs = store.list_keys("packs/").into_iter().filter_map(|key| store.get_object(&key));
+    let pack_bytes: u64 = packs.map(|pack| pack.len() as u64).sum();
+    ensure!(stored_bytes == pack_bytes, "the disks have stored_bytes={stored_bytes}, but pack_bytes={pack_bytes}");
     Ok(())
 }
 

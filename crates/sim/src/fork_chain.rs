@@ -16,6 +16,7 @@ use wakedisk_engine::{Dependencies, DiskName, Engine, EngineConfig, GcConfig, Wa
 use wakedisk_format::{Head, keys};
 
 use crate::audit::UnreachablePeers;
+use crate::final_check::check_stored_bytes;
 use crate::lifecycle::{check_disks, collect_garbage};
 use crate::recorder::Recorder;
 use crate::{Connection, Fault, MemoryStore, Process, Random};
@@ -153,6 +154,7 @@ async fn run_operations(random: &Random, recorder: &Recorder) -> anyhow::Result<
     let shortcut_count = store.list_keys(keys::HEADS_PREFIX).iter().filter_map(find_shortcut).count();
     recorder.add_count("chain.shortcut", shortcut_count.strict_as());
     check_disks(engine).await?;
+    check_stored_bytes(engine, &store).await?;
     verify_and_write(engine, &name, &mut expected, random).await
 }
 

@@ -1,14 +1,17 @@
 //! The space that a disk and its snapshots take, from their usage pages and a listing of their packs.
 
+mod attribution;
+
 use std::collections::BTreeMap;
 
 use futures::TryStreamExt;
-use wakedisk_format::{DiskName, PackId, PackUsage, Snapshot, SnapshotName};
+use wakedisk_format::{DiskId, DiskName, DiskState, PackId, PackUsage, Snapshot, SnapshotName};
 use wakedisk_store::{Class, Requester};
 
+use self::attribution::Attribution;
 use super::DiskManager;
-use crate::bucket::StoredHead;
-use crate::error::Result;
+use crate::bucket::{HeadStore, SnapshotQuery, StoredHead};
+use crate::error::{EngineError, Result};
 use crate::packs::index::{measure_sharing, stream_usage_changes};
 
 const CONCURRENT_LOAD_COUNT: usize = 256;
@@ -24,8 +27,10 @@ pub struct ContentUsage {
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct DiskUsage {
-    /// The size of the packs that the disk owns, including garbage. Each pack has one owner.
+    /// The size of the packs that count for the disk, including garbage. A pack counts for one live or retained disk.
     pub stored_bytes: u64,
+    /// The part of `stored_bytes` in purged ancestors that it does not own, since they have had other forks too.
+    pub purged_ancestor_bytes: u64,
     /// The disk with all its snapshots. `exclusive_bytes` is the size of the packs that purging it would delete.
     pub total: ContentUsage,
     /// The content as of the last checkpoint.
@@ -58,19 +63,52 @@ impl PackShares {
     }
 }
 
+/// Reads the newest retained disk that had `name` and matches `id`.
+async fn read_retained_head(heads: &HeadStore, name: &DiskName, id: Option<DiskId>) -> Result<StoredHead> {
+    let requester = Class::Control.into();
+    for key in heads.list_incarnations(requester, name).await?.iter().rev() {
+        let stored = match heads.resolve_head(requester, key).await {
+            // Without `id`, the damaged head may be that of the last disk.
+            Err(EngineError::Damaged(_)) if id.is_some() => continue,
+            result => result?,
+        };
+        if stored.key == *key && stored.head.state == DiskState::SoftDeleted && id.is_none_or(|id| id == stored.head.id)
+        {
+            return Ok(stored);
+        }
+    }
+    let qualifier = id.map(|id| format!(" with id {id}")).unwrap_or_default();
+    Err(EngineError::NotFound(format!("there is no deleted disk {name}{qualifier}")))
+}
+
 impl DiskManager {
     /// Reports the space of a disk and of each snapshot. It reads only usage pages, unless the disk was ever restored.
     pub async fn get_disk_usage(&self, name: &DiskName) -> Result<DiskUsage> {
-        let mut stored = self.heads.read_live_head(Class::Control.into(), name).await?;
+        self.measure_usage(|| self.heads.read_live_head(Class::Control.into(), name)).await
+    }
+
+    /// Like [`Self::get_disk_usage`] for the retained disk with `name` and `id`, or else the last one with `name`.
+    pub async fn get_deleted_disk_usage(&self, name: &DiskName, id: Option<DiskId>) -> Result<DiskUsage> {
+        self.measure_usage(|| read_retained_head(&self.heads, name, id)).await
+    }
+
+    async fn measure_usage<F: Future<Output = Result<StoredHead>>>(
+        &self,
+        read_head: impl Fn() -> F,
+    ) -> Result<DiskUsage> {
+        let mut stored = read_head().await?;
         loop {
-            stored = self.heads.load_live_snapshots(Class::Control.into(), stored).await?;
-            let error = match self.compute_usage(&stored).await {
-                Ok(usage) => return Ok(usage),
-                Err(error) => error,
+            let loaded = self.heads.load_snapshots(Class::Control.into(), stored.clone(), &SnapshotQuery::All).await?;
+            let error = match loaded.head.state == stored.head.state {
+                true => match self.compute_usage(&loaded).await {
+                    Ok(usage) => return Ok(usage),
+                    Err(error) => error,
+                },
+                false => EngineError::from_missing_disk(&stored.key.name),
             };
             // GC may have deleted the pages of a head version that has been replaced.
-            let current = self.heads.read_live_head(Class::Control.into(), name).await?;
-            if std::mem::replace(&mut stored, current).etag == stored.etag {
+            stored = read_head().await?;
+            if stored.etag == loaded.etag {
                 return Err(error);
             }
         }
@@ -78,14 +116,13 @@ impl DiskManager {
 
     async fn compute_usage(&self, stored: &StoredHead) -> Result<DiskUsage> {
         let requester = Requester { class: Class::Prefetch, owner: stored.head.id.into() };
-        let head = &stored.head;
-        let (inherited, pinned_ids) = futures::join!(
-            self.heads.find_inherited_disks(requester, head, None),
-            self.get_pin_store().list_pinned_snapshots(head.id)
-        );
-        let pinned_ids = pinned_ids?;
-        let disk_ids = inherited?.iter().map(|ancestor| ancestor.head.id).chain([head.id]).collect();
-        let inventory = self.packs.list_packs(requester, disk_ids).await;
+        let (head, pins) = (&stored.head, self.get_pin_store());
+        let attribution = Attribution { heads: &self.heads, pins, requester };
+        let ((owned_ids, ancestor_ids), pinned_ids) =
+            futures::try_join!(attribution.list_attributed_disks(head), pins.list_pinned_snapshots(head.id))?;
+        let (inventory, ancestor_inventory) =
+            futures::join!(self.packs.list_packs(requester, owned_ids), self.packs.list_packs(requester, ancestor_ids));
+        let purged_ancestor_bytes = ancestor_inventory.values().sum();
         let load_changes =
             |manifests| stream_usage_changes(&self.packs.pages, requester, manifests, CONCURRENT_LOAD_COUNT);
 
@@ -117,8 +154,8 @@ impl DiskManager {
             usages.push(ContentUsage { exclusive_bytes: 0, shared_bytes: manifest_bytes });
         }
 
-        let stored_bytes = inventory.values().sum();
-        let mut total = ContentUsage { exclusive_bytes: stored_bytes, shared_bytes: 0 };
+        let owned_bytes = inventory.values().sum();
+        let mut total = ContentUsage { exclusive_bytes: owned_bytes, shared_bytes: 0 };
         for (pack, mut shares) in packs {
             shares.set_live_bytes(usages.len(), 0);
             match inventory.get(&pack) {
@@ -141,7 +178,8 @@ impl DiskManager {
             }
         }
         Ok(DiskUsage {
-            stored_bytes,
+            stored_bytes: owned_bytes + purged_ancestor_bytes,
+            purged_ancestor_bytes,
             total,
             current: usages[names.len()],
             snapshots: names.into_iter().zip(usages).collect(),

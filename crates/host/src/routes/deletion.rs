@@ -29,7 +29,7 @@ pub fn build_routes() -> Routes {
         .routes(routes!(list_deleted_disks))
 }
 
-fn parse_disk_id(text: String) -> HostResult<DiskId> {
+pub(super) fn parse_disk_id(text: String) -> HostResult<DiskId> {
     text.parse()
         .map_err(|_| HostError::invalid_argument(format!("invalid id {text:?}: expected the id of a deleted disk")))
 }

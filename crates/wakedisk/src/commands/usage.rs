@@ -9,13 +9,22 @@ use crate::output::format_table;
 pub struct UsageArgs {
     /// Name of the disk
     name: String,
+    /// Report the last deleted disk of that name instead
+    #[arg(long)]
+    deleted: bool,
+    /// Report this deleted disk of that name instead. `list-deleted` prints the ids
+    #[arg(long, requires = "deleted")]
+    id: Option<String>,
 }
 
 impl Action for UsageArgs {
     type Output = DiskUsage;
 
     async fn execute(&self, client: &Client) -> anyhow::Result<DiskUsage> {
-        Ok(client.get_disk_usage(&self.name).await?)
+        match self.deleted {
+            true => Ok(client.get_deleted_disk_usage(&self.name, self.id.as_deref()).await?),
+            false => Ok(client.get_disk_usage(&self.name).await?),
+        }
     }
 
     fn format_output(&self, DiskUsage { name, total, current, snapshots, .. }: &DiskUsage) -> String {

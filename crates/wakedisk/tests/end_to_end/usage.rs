@@ -21,4 +21,10 @@ async fn reports_what_a_disk_and_its_snapshot_alone_keep_stored() {
     let table = run_client(&["usage", "disk"]);
     let labels: Vec<_> = table.lines().filter_map(|line| line.split_whitespace().next()).collect();
     assert_eq!(labels, ["NAME", "disk@old", "disk@new", "disk", "(total)"]);
+
+    run_client(&["sleep", "disk"]);
+    let live_usage = run_client(&["usage", "disk", "--json"]);
+    run_client(&["delete", "disk"]);
+    run_client(&["create", "disk", "--size", "1M"]);
+    assert_eq!(run_client(&["usage", "disk", "--deleted", "--json"]), live_usage);
 }

@@ -1,0 +1,73 @@
+//! Attributes the packs of a purged disk that several forks use to exactly one of its descendants.
+//!
+//! Each purged disk counts for the first of its forks, in the order of their pins, that is live or retained or has such
+//! a descendant. A purged disk gets no new pin, so the result changes only when a disk is purged.
+
+use wakedisk_format::{DiskId, DiskState, Head, PinId};
+use wakedisk_store::Requester;
+
+use crate::bucket::{HeadStore, PinCursor, PinStore};
+use crate::error::{EngineError, Result};
+
+/// The first pin usually decides.
+const PINS_PER_PAGE: usize = 4;
+
+pub(super) struct Attribution<'a> {
+    pub heads: &'a HeadStore,
+    pub pins: PinStore<'a>,
+    pub requester: Requester,
+}
+
+impl Attribution<'_> {
+    /// Returns the disks whose packs `head` owns, which are itself and the ancestors that have transferred theirs, and
+    /// the further purged ancestors that count for it.
+    pub async fn list_attributed_disks(&self, head: &Head) -> Result<(Vec<DiskId>, Vec<DiskId>)> {
+        let (owned_ids, mut oldest) = self.list_owned_disks(head.clone()).await?;
+        let mut shared_ids = Vec::new();
+        while let Some(link) = &oldest.parent
+            && let Some(parent) = self.heads.resolve_ancestor(self.requester, link, None).await?
+            && parent.head.state == DiskState::Deleted
+            && !self.has_descendant_before(parent.head.id, oldest.get_parent_pin()).await?
+        {
+            let disk_ids;
+            (disk_ids, oldest) = self.list_owned_disks(parent.head).await?;
+            shared_ids.extend(disk_ids);
+        }
+        Ok((owned_ids, shared_ids))
+    }
+
+    /// Also returns the head of the oldest of them.
+    async fn list_owned_disks(&self, head: Head) -> Result<(Vec<DiskId>, Head)> {
+        let mut inherited = self.heads.find_inherited_disks(self.requester, &head, None).await?;
+        let disk_ids = inherited.iter().map(|ancestor| ancestor.head.id).chain([head.id]).collect();
+        Ok((disk_ids, inherited.pop().map_or(head, |ancestor| ancestor.head)))
+    }
+
+    /// Returns whether a pin of the purged disk `disk_id` that sorts before `end` leads to a live or retained disk.
+    async fn has_descendant_before(&self, disk_id: DiskId, end: Option<PinId>) -> Result<bool> {
+        let mut cursors = vec![PinCursor::from_disk(disk_id)];
+        while let Some(cursor) = cursors.pop() {
+            let (pins, next_cursor) = self.pins.list_page(cursor, PINS_PER_PAGE).await?;
+            let end_index = pins.iter().position(|pin| Some(*pin) == end);
+            cursors.extend(next_cursor.filter(|_| end_index.is_none()));
+            for pin in &pins[..end_index.unwrap_or(pins.len())] {
+                match self.read_fork_state(*pin).await {
+                    Ok(Some(DiskState::Live | DiskState::SoftDeleted)) => return Ok(true),
+                    Ok(Some(DiskState::Deleted)) => cursors.push(PinCursor::from_disk(pin.owner_id)),
+                    // A damaged disk has no usage.
+                    Ok(_) | Err(EngineError::Damaged(_)) => {}
+                    Err(error) => return Err(error),
+                }
+            }
+        }
+        Ok(false)
+    }
+
+    /// Returns `None` unless the owner of `pin` is a fork that has a head.
+    async fn read_fork_state(&self, pin: PinId) -> Result<Option<DiskState>> {
+        let Some((body, _)) = self.pins.read_pin(pin).await? else { return Ok(None) };
+        let Some(key) = body.get_fork_key() else { return Ok(None) };
+        let fork = self.heads.resolve_head(self.requester, key).await?.head;
+        Ok((fork.id == pin.owner_id).then_some(fork.state))
+    }
+}
