@@ -253,7 +253,7 @@ impl<'a> AwakeCollection<'a> {
         }
         self.merge_snapshots(head, MergeCriterion::Blocks).await?;
         let inventory = self.with_inventory(|inventory| inventory.clone());
-        let victims = collection.select_victims(head, &self.roots, &inventory, &mut self.pinned_ids).await?;
+        let victims = collection.select_victims(head, &mut self.roots, &inventory, &mut self.pinned_ids).await?;
         if victims.is_empty() {
             self.excess.clear_excess();
             // These merges may find no garbage, and a compaction's own merges often replace them, so they come last.

@@ -11,7 +11,7 @@ use super::Collection;
 use crate::bucket::{Precondition, StoredHead};
 use crate::config::{EngineConfig, IndexConfig};
 use crate::error::Result;
-use crate::packs::index::{MergePolicy, SIZE_RATIO, measure_run_pages, stream_usage_changes};
+use crate::packs::index::{MergePolicy, SIZE_RATIO, measure_run_pages, measure_sharing, stream_usage_changes};
 use crate::packs::inventory::{Inventory, add_to_inventory};
 
 /// Bounds the usage pages and listings that are in memory at once.
@@ -64,6 +64,8 @@ pub(super) struct Roots {
     pub ancestor_preconditions: Vec<Precondition>,
     pub current: CombinedUsage,
     pub snapshots: CombinedUsage,
+    /// The live bytes of each pack beyond those of any one manifest, as of [`Collection::measure_branches`].
+    branch_bytes: PackUsage,
     /// What `snapshots` was computed from.
     snapshot_list: Vec<Snapshot>,
 }
@@ -79,7 +81,8 @@ impl Roots {
 
     /// Returns `None` if `pack` is not referenced.
     pub fn get_live_bytes(&self, pack: PackId) -> Option<u64> {
-        self.current.max_usage.get(&pack).max(self.snapshots.max_usage.get(&pack)).copied()
+        let max_bytes = self.current.max_usage.get(&pack).max(self.snapshots.max_usage.get(&pack))?;
+        Some(max_bytes + self.branch_bytes.get(&pack).unwrap_or(&0))
     }
 
     /// Returns the spread of `pack` if it is scattered, and the index of the oldest manifest that names it.
@@ -219,12 +222,25 @@ impl Collection<'_> {
         Ok(usage.histories.iter().map(|history| u64::from(history.length)).chain(run_bytes).sum())
     }
 
+    /// Makes the live bytes of `roots` exact where manifests use different blocks of one pack, as after a restore. This
+    /// reads every page of `head`.
+    pub(super) async fn measure_branches(self, roots: &mut Roots, head: &Head, inventory: &Inventory) -> Result<()> {
+        let manifests = head.snapshots.iter().flat_map(Snapshot::iter_manifests).chain([&head.manifest]);
+        let manifests = Vec::from_iter(manifests.cloned());
+        let sharing = measure_sharing(&self.collector.packs.pages, self.get_requester(), &manifests, inventory).await?;
+        roots.branch_bytes.clear();
+        let subtract_estimate =
+            |(pack, used_bytes): (PackId, u64)| Some((pack, used_bytes.checked_sub(roots.get_live_bytes(pack)?)?));
+        roots.branch_bytes = sharing.used_bytes.into_iter().filter_map(subtract_estimate).collect();
+        Ok(())
+    }
+
     /// Makes `roots` those of `head`. Fails unless every root is readable, so that an error never makes a live pack
     /// look like garbage.
     pub(super) async fn update_roots(self, roots: &mut Roots, head: &Head) -> Result<()> {
         let (mut usage, mut list) = (std::mem::take(&mut roots.snapshots), std::mem::take(&mut roots.snapshot_list));
         if !head.get_all_snapshots().starts_with(&list) {
-            (usage, list) = Default::default();
+            (usage, list, roots.branch_bytes) = Default::default();
         }
         let added = &head.snapshots[list.len()..];
         (roots.current, roots.snapshots) = futures::try_join!(

@@ -121,7 +121,7 @@ impl<'a> Collection<'a> {
                 }
             }
             let head = &stored.head;
-            let (roots, inventory) = self.delete_garbage(stored, outcome).await?;
+            let (mut roots, inventory) = self.delete_garbage(stored, outcome).await?;
             if !head.is_pin_needed() {
                 return self.finalize_tombstone(stored.clone(), outcome).await;
             } else if is_tombstone {
@@ -144,7 +144,7 @@ impl<'a> Collection<'a> {
             let is_merge_due = is_merge_due || !prefixes.is_empty();
             let victims = match is_merge_due {
                 true => Vec::new(),
-                false => self.select_victims(head, &roots, &inventory, &mut pinned_ids).await?,
+                false => self.select_victims(head, &mut roots, &inventory, &mut pinned_ids).await?,
             };
             if victims.is_empty() && !is_merge_due && !has_orphans {
                 // A later pass has to measure the retention of a soft-deleted disk.

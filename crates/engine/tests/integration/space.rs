@@ -273,3 +273,21 @@ async fn compacts_an_idle_disk_once_the_link_is_no_longer_full() {
     assert!(host.get_metric("gc_moved_bytes") > 0.0);
     cluster.assert_content("disk", &image).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn copies_no_pack_whose_halves_two_branches_of_a_restore_use() {
+    let cluster = Cluster::default();
+    let host = cluster.start_host().await;
+    let first = host.create_filled_disk("disk", 200).await;
+    host.create_snapshot("disk", "first").await;
+    host.update_disk("disk", &first, 0..100).await;
+    host.create_snapshot("disk", "second").await;
+    host.engine.restore_snapshot(&parse_name("disk"), &parse_name("first")).await.unwrap();
+    let image = host.update_disk("disk", &first, 100..200).await;
+    host.delete_snapshot("disk", "first").await;
+    assert_eq!(host.collect_garbage().await.moved_bytes, 0);
+
+    host.delete_snapshot("disk", "second").await;
+    assert!(host.collect_garbage().await.moved_bytes > 0);
+    cluster.assert_content("disk", &image).await;
+}

@@ -82,6 +82,21 @@ impl Collection<'_> {
     pub(in crate::gc) async fn select_victims(
         self,
         head: &Head,
+        roots: &mut Roots,
+        inventory: &Inventory,
+        pinned_ids: &mut BTreeSet<SnapshotId>,
+    ) -> Result<Vec<Victim>> {
+        let victims = self.select_estimated_victims(head, roots, inventory, pinned_ids).await?;
+        if head.restore_nonce == 0 || !is_any_in_snapshot(&victims, roots) {
+            return Ok(victims);
+        }
+        self.measure_branches(roots, head, inventory).await?;
+        self.select_estimated_victims(head, roots, inventory, pinned_ids).await
+    }
+
+    async fn select_estimated_victims(
+        self,
+        head: &Head,
         roots: &Roots,
         inventory: &Inventory,
         pinned_ids: &mut BTreeSet<SnapshotId>,
