@@ -39,8 +39,9 @@ only what is gone.
 | Records in log stores | None: they are not restored with the main bucket |
 
 An awake disk's head changes with each checkpoint, so equality would never let a busy disk's garbage go. A higher `swap_count`
-is no proof either, as the model shows: another host can swap a restored head past it. A later version passes only with the
-same holder and epoch. After any other change the disk is collected again.
+is no proof either, as the model shows: another host can swap a restored head past it. A later version passes with the
+same holder and epoch, or while the host's heartbeats have had no gap since its read. The first version lacked the second case, and collected the
+disk again instead. That never ends for a disk that is woken and slept faster than it is collected.
 
 The `restore` model allows any number of restores. The read happens after the request has its permit,
 because a throttled write of GC can wait seconds for that.

@@ -19,7 +19,7 @@ pub enum Rule {
     ExpireValidation,
     /// The validation also reads the ancestors that have transferred the object.
     ValidateAncestors,
-    /// A higher `swap_count` passes only with the holder and epoch of the collected version.
+    /// After a gap in the heartbeats, a higher `swap_count` passes only with the holder and epoch of the collected version.
     AcceptOnlyHoldersVersions,
     /// A collector sends no swap that relies on a read from before a gap in its heartbeats.
     AbandonSwapAfterGap,
@@ -67,7 +67,8 @@ pub struct State {
     is_head_validated: bool,
     is_ancestor_validated: bool,
     has_attempted_delete: bool,
-    is_restored: bool,
+    /// The heartbeats have had a gap since `collected_head` was read.
+    has_gap: bool,
 }
 
 /// A transition of [`RestoreModel`].
@@ -116,11 +117,11 @@ impl RestoreModel {
         self.removed_rule != Some(rule)
     }
 
-    fn is_same_or_later_version(&self, collected: Head, current: Head) -> bool {
+    fn is_same_or_later_version(&self, collected: Head, current: Head, has_gap: bool) -> bool {
         let has_same_holder = collected.holder.is_some() && current.holder == collected.holder;
         current == collected
             || current.swap_count > collected.swap_count
-                && (has_same_holder || !self.has_rule(Rule::AcceptOnlyHoldersVersions))
+                && (has_same_holder || !has_gap || !self.has_rule(Rule::AcceptOnlyHoldersVersions))
     }
 
     fn may_send_delete(&self, state: &State) -> bool {
@@ -167,7 +168,7 @@ impl Model for RestoreModel {
             Action::CreateBackup => state.backup = state.bucket,
             Action::Restore => {
                 std::mem::swap(&mut state.bucket, &mut state.backup);
-                state.is_restored = true;
+                state.has_gap = state.collected_head.is_some();
                 state.unpinned_head.take_if(|_| self.has_rule(Rule::AbandonSwapAfterGap));
                 if self.has_rule(Rule::ExpireValidation) {
                     (state.is_head_validated, state.is_ancestor_validated) = (false, false);
@@ -178,7 +179,7 @@ impl Model for RestoreModel {
             }
             Action::CollectAncestor if is_ancestor_purged => state.has_collected_ancestor = true,
             Action::ValidateHead if state.has_collected_ancestor => {
-                state.is_head_validated = self.is_same_or_later_version(state.collected_head?, head);
+                state.is_head_validated = self.is_same_or_later_version(state.collected_head?, head, state.has_gap);
             }
             Action::ValidateAncestor => state.is_ancestor_validated = is_ancestor_purged,
             Action::SendDelete { is_applied } if self.may_send_delete(&state) => {
@@ -198,7 +199,7 @@ impl Model for RestoreModel {
                     || bucket.head.is_object_released && bucket.is_ancestor_purged && !bucket.is_pinned
             }),
             Property::<Self>::sometimes("a later version validates a DELETE after a restore", |_, state| {
-                state.is_restored && state.is_head_validated && state.collected_head != Some(state.bucket.head)
+                state.has_gap && state.is_head_validated && state.collected_head != Some(state.bucket.head)
             }),
             Property::<Self>::sometimes("the object is deleted", |_, state| state.bucket.is_object_deleted),
         ]

@@ -44,14 +44,22 @@ impl Precondition {
         Self::new(key, move |_, object| object.etag == etag)
     }
 
-    /// Requires the version `head`, or a later one of its holder. Rule `AcceptOnlyHoldersVersions`: within one epoch, a
-    /// holder swaps only its own last version, whereas another host can swap a restored head to any `swap_count`.
-    pub fn require_held_head(key: &DiskKey, head: &Head) -> Self {
-        let (attachment, swap_count, nonce) = ((head.id, head.epoch, head.holder.clone()), head.swap_count, head.nonce);
+    /// Requires the version `head` or a later one. Rule `AcceptOnlyHoldersVersions`: another host can swap a restored
+    /// head to any `swap_count`, so a higher one passes only if `is_continuous` rules out a restore, or within one
+    /// attachment, whose holder swaps only its own last version.
+    pub fn require_head_version(
+        key: &DiskKey,
+        head: &Head,
+        is_continuous: impl Fn() -> bool + Send + Sync + 'static,
+    ) -> Self {
+        let get_version =
+            |head: &Head| if head.is_final_tombstone() { (u64::MAX, 0) } else { (head.swap_count, head.nonce) };
+        let get_attachment = |head: &Head| Some((head.epoch, head.holder.clone()?));
+        let (disk_id, version, attachment) = (head.id, get_version(head), get_attachment(head));
         Self::require_head(key, move |current| {
-            let is_later = current.holder.is_some() && current.swap_count > swap_count;
-            (current.id, current.epoch, current.holder.clone()) == attachment
-                && (is_later || (current.swap_count, current.nonce) == (swap_count, nonce))
+            let is_descendant = || attachment.is_some() && get_attachment(current) == attachment || is_continuous();
+            current.id == disk_id
+                && (get_version(current) == version || get_version(current).0 > version.0 && is_descendant())
         })
     }
 
@@ -87,9 +95,6 @@ impl Precondition {
 impl StoredHead {
     /// Requires this version, or a later one of its holder.
     pub fn to_precondition(&self) -> Precondition {
-        match self.head.holder {
-            Some(_) => Precondition::require_held_head(&self.key, &self.head),
-            None => Precondition::require_etag(keys::format_head_key(&self.key), self.etag.clone()),
-        }
+        Precondition::require_head_version(&self.key, &self.head, || false)
     }
 }

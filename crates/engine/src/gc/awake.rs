@@ -18,7 +18,6 @@ use super::roots::{Roots, get_own_runs};
 use super::snapshot_merges::MergeCriterion;
 use super::unflushed::extract_unflushed_garbage;
 use super::{AWAKE_STEP_COUNT, Collection, Collector};
-use crate::bucket::{Precondition, StoredHead};
 use crate::disk::{Disk, PendingRewrite};
 use crate::error::{EngineError, Result};
 use crate::pacing::compaction::DiskExcess;
@@ -157,7 +156,7 @@ impl<'a> AwakeCollection<'a> {
         let directory = stored.head.paged_snapshots.as_ref().map(|paged| paged.directory);
         if directory != self.collected_directory {
             let garbage = self.collection.list_garbage_pages(&stored).await?;
-            self.collection.collector.queue_deletions(&stored.key, garbage, vec![stored.to_precondition()]);
+            self.queue_deletions(&stored.head, garbage);
             self.collected_directory = directory;
         }
         Ok(stored.head)
@@ -197,7 +196,7 @@ impl<'a> AwakeCollection<'a> {
         }
         let result =
             collection.write_shortcuts(&mut inherited, &self.with_inventory(|inventory| inventory.clone())).await;
-        self.roots.ancestor_preconditions = inherited.iter().map(StoredHead::to_precondition).collect();
+        self.roots.ancestor_preconditions = collection.create_preconditions(&inherited);
         result
     }
 
@@ -212,7 +211,7 @@ impl<'a> AwakeCollection<'a> {
         let (garbage, inventory) = self.with_inventory(|inventory| {
             (extract_unflushed_garbage(&extents, &self.roots, &usage, inventory), inventory.clone())
         });
-        collector.queue_deletions(self.disk.key(), garbage, vec![extents.stored.to_precondition()]);
+        self.queue_deletions(head, garbage);
         let mut plan = collection.plan_unflushed_compaction(&extents, &usage, &inventory).await?;
         let steps: Vec<_> = (0..AWAKE_STEP_COUNT).map_while(|_| plan.take_step(collector.config.pack_size)).collect();
         let manifest = ManifestRef::default();
@@ -394,12 +393,16 @@ impl<'a> AwakeCollection<'a> {
         self.queue_garbage(head).await
     }
 
+    fn queue_deletions(&self, head: &Head, garbage: Vec<(String, u64)>) {
+        let head_precondition = self.collection.create_precondition(self.disk.key(), head);
+        let preconditions = self.roots.list_preconditions(head, head_precondition, &garbage);
+        self.collection.collector.queue_deletions(self.disk.key(), garbage, preconditions);
+    }
+
     async fn queue_garbage(&mut self, head: &Head) -> Result<()> {
         self.collection.update_roots(&mut self.roots, head).await?;
         let garbage = self.with_inventory(|inventory| self.roots.extract_garbage(head, inventory));
-        let preconditions =
-            self.roots.list_preconditions(head, Precondition::require_held_head(self.disk.key(), head), &garbage);
-        self.collection.collector.queue_deletions(self.disk.key(), garbage, preconditions);
+        self.queue_deletions(head, garbage);
         let (stored_bytes, live_bytes) = self.with_inventory(|inventory| measure_usage(&self.roots, inventory));
         self.excess.record_usage(stored_bytes, live_bytes);
         Ok(())

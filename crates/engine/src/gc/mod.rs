@@ -29,7 +29,7 @@ use az::SaturatingAs;
 use parking_lot::Mutex;
 use rustc_hash::FxBuildHasher;
 use tokio::sync::{Notify, Semaphore};
-use wakedisk_format::DiskKey;
+use wakedisk_format::{DiskKey, Head};
 use wakedisk_store::{Class, Direction, ETag, Environment, ListedObject, MAX_KEYS_PER_REQUEST, Requester, Store};
 
 pub(crate) use self::awake::run_awake_collection;
@@ -37,7 +37,7 @@ use self::deletions::PendingDeletion;
 pub use self::pass::GcOptions;
 pub(crate) use self::pass::start_collector;
 use self::timers::VersionTimers;
-use crate::bucket::{DeleteError, Deleter, DescriptorStore, FormatGate, HeadStore, KeyGroup, Precondition};
+use crate::bucket::{DeleteError, Deleter, DescriptorStore, FormatGate, HeadStore, KeyGroup, Precondition, StoredHead};
 use crate::config::{EngineConfig, GcConfig};
 use crate::error::{EngineError, Result};
 use crate::log::OwnLogs;
@@ -282,6 +282,17 @@ impl<'a> Collection<'a> {
             }
             after = page.objects.pop().map(|object| object.key).or(after);
         }
+    }
+
+    /// Requires the version `head`, which this collection has read, or a later one. A disk in use can change faster than
+    /// it is collected.
+    fn create_precondition(self, key: &DiskKey, head: &Head) -> Precondition {
+        let (logs, start_time) = (self.collector.logs.clone(), self.start_time);
+        Precondition::require_head_version(key, head, move || logs.is_continuous_since(start_time))
+    }
+
+    fn create_preconditions(self, heads: &[StoredHead]) -> Vec<Precondition> {
+        heads.iter().map(|stored| self.create_precondition(&stored.key, &stored.head)).collect()
     }
 
     fn report_deletions(self, objects: &[(String, u64)]) {

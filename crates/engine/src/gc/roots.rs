@@ -74,7 +74,6 @@ impl Roots {
     pub fn new(head: &Head, inherited: &[StoredHead]) -> Self {
         Self {
             disk_ids: inherited.iter().map(|ancestor| ancestor.head.id).chain([head.id]).collect(),
-            ancestor_preconditions: inherited.iter().map(StoredHead::to_precondition).collect(),
             ..Self::default()
         }
     }
@@ -115,7 +114,7 @@ impl Roots {
         Some(manifest.runs[self.current.find_outweighed_run(config, &manifest.runs)?].directory.pack)
     }
 
-    /// Returns the preconditions for deleting `garbage`, the result of [`Self::extract_garbage`]. `head_precondition`
+    /// Returns the preconditions for deleting `garbage`, given by key and size. `head_precondition`
     /// requires the version `head`. Rule `ValidateAncestors`.
     pub fn list_preconditions(
         &self,
@@ -123,8 +122,8 @@ impl Roots {
         head_precondition: Precondition,
         garbage: &[(String, u64)],
     ) -> Vec<Precondition> {
-        let own_prefix = keys::format_packs_prefix(head.id);
-        let has_inherited_pack = garbage.iter().any(|(key, _)| !key.starts_with(&own_prefix));
+        let has_inherited_pack =
+            garbage.iter().filter_map(|(key, _)| keys::parse_pack_key(key)).any(|pack| pack.disk_id != head.id);
         self.ancestor_preconditions.iter().filter(|_| has_inherited_pack).cloned().chain([head_precondition]).collect()
     }
 

@@ -193,11 +193,16 @@ impl<'a> Collection<'a> {
         // A damaged ancestor does not keep the disk's own garbage stored.
         let inherited = self.find_inherited_disks(head).await;
         let mut roots = Roots::new(head, inherited.as_deref().unwrap_or_default());
+        roots.ancestor_preconditions = self.create_preconditions(inherited.as_deref().unwrap_or_default());
         let disk_ids = roots.disk_ids.clone();
         let (result, mut inventory) = futures::join!(self.update_roots(&mut roots, head), self.list_packs(&disk_ids));
         result?;
         let (listed, garbage) = (inventory.clone(), roots.extract_garbage(head, &mut inventory));
-        self.delete_objects(&garbage, &roots.list_preconditions(head, stored.to_precondition(), &garbage)).await?;
+        self.delete_objects(
+            &garbage,
+            &roots.list_preconditions(head, self.create_precondition(&stored.key, head), &garbage),
+        )
+        .await?;
         let mut inherited = inherited?;
         let is_emptied =
             |ancestor: &&StoredHead| has_packs(&listed, ancestor.head.id) && !has_packs(&inventory, ancestor.head.id);

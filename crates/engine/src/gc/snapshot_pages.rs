@@ -23,7 +23,11 @@ impl Collection<'_> {
     }
 
     pub(super) async fn delete_garbage_pages(self, stored: &StoredHead) -> Result<()> {
-        self.delete_objects(&self.list_garbage_pages(stored).await?, &[stored.to_precondition()]).await
+        self.delete_objects(
+            &self.list_garbage_pages(stored).await?,
+            &[self.create_precondition(&stored.key, &stored.head)],
+        )
+        .await
     }
 
     /// Returns the keys and sizes of the pages and directories that neither `stored` nor a later version references.

@@ -372,6 +372,29 @@ async fn keeps_the_slots_that_a_restored_descriptor_needs() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn deletes_the_garbage_of_a_disk_that_changes_faster_than_it_is_collected() {
+    let cluster = Cluster::default();
+    let (host, peer) = (start_isolated_host(&cluster).await, start_isolated_host(&cluster).await);
+    let image = peer.create_filled_disk("disk", 16).await;
+    let old_keys = cluster.store.list_keys("packs/");
+    let image = peer.update_disk("disk", &image, 0..16).await;
+    host.connection.set_latency(200..201);
+    let change_head = async {
+        loop {
+            peer.wake_disk("disk").await;
+            peer.sleep_disk("disk").await;
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    tokio::select! {
+        _ = host.collect_garbage() => {}
+        () = change_head => {}
+    }
+    assert!(old_keys.iter().all(|key| cluster.store.get_object(key).is_none()));
+    cluster.assert_content("disk", &image).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn heartbeats_validate_the_truncation_of_the_log() {
     let cluster = Cluster::default();
     let host = start_isolated_host(&cluster).await;
