@@ -35,3 +35,8 @@ not stop a collector that has already read it.
 collected once a fork lives longer, or by a `wakedisk gc` while the newest fork sleeps.
 
 **Test.** `leads/fork_chain_keeps_garbage.py` is an expected failure.
+
+**With format 5.** The gate removes the objection of a rolling upgrade, but the safe order is still not built. It changes the order of every
+collection, and a holder's inventory, which is listed once and then kept. A second design needs no new rule: GC plans the copy on any ancestor, and a
+descendant's wake copies those fragments to its own packs, and publishes the unchanged ones with its sleep. That adds the copy and a whole merge to a sleep,
+and works only if the plan reaches the host of that wake. Neither was measured.

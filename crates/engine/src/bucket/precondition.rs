@@ -72,7 +72,8 @@ impl Precondition {
     pub fn require_active_log(log_id: LogId, swap_count: u64, heartbeat_times: watch::Receiver<Duration>) -> Self {
         let is_current =
             move |current: &LogDescriptor| current.state == LogState::Active && current.swap_count >= swap_count;
-        Self { swap_times: Some(heartbeat_times), ..Self::require_descriptor(log_id, is_current) }
+        let precondition = Self::require_descriptor(log_id, is_current);
+        Self { swap_times: Some(heartbeat_times), ..precondition }
     }
 
     pub fn require_recovered_log(log_id: LogId) -> Self {
