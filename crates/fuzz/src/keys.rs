@@ -1,5 +1,6 @@
 //! The parsers of the keys that a listing returns.
 
+use wakedisk_format::BackupKey;
 use wakedisk_format::keys::*;
 
 use crate::AcceptedKinds;
@@ -11,6 +12,12 @@ pub fn check_key(input: &[u8]) -> AcceptedKinds {
         ("head", parse_head_key(key).as_ref().map(format_head_key)),
         ("pack", parse_pack_key(key).map(format_pack_key)),
         ("pin", parse_pin_key(key).map(format_pin_key)),
+        (
+            "backup",
+            BackupKey::parse(key).map(|parsed| {
+                if key.ends_with(".exists") { parsed.format_marker_key() } else { parsed.format_record_key() }
+            }),
+        ),
         ("log marker", parse_log_marker_key(key).map(format_log_marker_key)),
     ];
     let mut kinds = AcceptedKinds::new();

@@ -1,5 +1,6 @@
 //! Fuzz targets for the parsers of guest, client and stored input. See `docs/internals/testing.md`.
 
+mod changes;
 mod fuse;
 mod import;
 mod keys;
@@ -20,6 +21,7 @@ pub type Target = fn(&[u8]) -> AcceptedKinds;
 
 pub fn find_target(name: &str) -> Option<Target> {
     Some(match name {
+        "changes" => changes::check_responses,
         "fuse" => fuse::check_request,
         "import" => import::check_upload,
         "keys" => keys::check_key,

@@ -54,6 +54,11 @@ fn replays_token_files() {
 }
 
 #[test]
+fn replays_changes() {
+    replay_corpus("changes", ["page", "zeroes", "data"]);
+}
+
+#[test]
 fn replays_keys() {
     replay_corpus("keys", ["head", "pack", "pin", "log marker", "slot"]);
 }
