@@ -10,7 +10,7 @@ use wakedisk_format::{BackupKey, FormatError, Marker, decode_backup_object, enco
 use wakedisk_store::{Class, ETag, Environment, MAX_KEYS_PER_REQUEST, Store, WriteOutcome};
 
 use crate::error::Result;
-use crate::record::Record;
+use crate::record::BackupRecord;
 
 const CLASS: Class = Class::Control;
 
@@ -88,11 +88,11 @@ impl Catalog {
         }
     }
 
-    pub(crate) async fn read_record(&self, key: &BackupKey) -> Result<Stored<Record>> {
+    pub(crate) async fn read_record(&self, key: &BackupKey) -> Result<Stored<BackupRecord>> {
         self.read_object(&key.format_record_key()).await
     }
 
-    pub(crate) async fn write_record(&self, key: &BackupKey, stored: &mut Stored<Record>) -> Result<()> {
+    pub(crate) async fn write_record(&self, key: &BackupKey, stored: &mut Stored<BackupRecord>) -> Result<()> {
         if stored.etag.is_none() {
             let marker_key = key.format_marker_key();
             self.store.create(CLASS.into(), &marker_key, vec![encode_object(&marker_key, &Marker)]).await;
@@ -107,7 +107,7 @@ impl Catalog {
 
     /// Makes the next job copy the disk into a new replica.
     pub(crate) async fn mark_damaged(&self, key: &BackupKey, replica: &DiskName) -> Result<()> {
-        let mark = |record: &mut Record| record.mark_damaged(replica);
+        let mark = |record: &mut BackupRecord| record.mark_damaged(replica);
         self.update_object(&key.format_record_key(), mark).await.map(drop)
     }
 

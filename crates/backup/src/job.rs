@@ -14,7 +14,7 @@ use wakedisk_format::BackupKey;
 
 use crate::catalog::Stored;
 use crate::error::{BackupError, Result, allow_not_found};
-use crate::record::{Location, Record, compute_fingerprint, get_content_key, is_user_snapshot};
+use crate::record::{BackupRecord, Location, compute_fingerprint, get_content_key, is_user_snapshot};
 use crate::worker::{ByteCounts, Worker};
 
 /// A client whose connection is lost during a change of a snapshot waits this long, until the request has expired.
@@ -26,9 +26,9 @@ pub(crate) struct Job<'a> {
     source: Client,
     counts: &'a ByteCounts,
     deadline: Instant,
-    record: Stored<Record>,
+    record: Stored<BackupRecord>,
     /// The value that `record.etag` names.
-    saved_record: Record,
+    saved_record: BackupRecord,
     /// The snapshots that the replicas had before this job's first swap of the record, and those that it has created.
     replica_snapshots: BTreeSet<(DiskName, SnapshotName)>,
 }

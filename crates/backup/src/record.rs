@@ -111,7 +111,7 @@ pub(crate) struct PartialContent {
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Record {
+pub(crate) struct BackupRecord {
     /// Oldest first. Each is named here before it is created, and until it is purged. Only the last one is written.
     pub replicas: Vec<Replica>,
     /// Oldest first.
@@ -127,7 +127,7 @@ pub(crate) struct Record {
     pub deleted_at: Option<u64>,
 }
 
-impl Record {
+impl BackupRecord {
     /// Returns the replica that jobs write.
     pub fn get_current_replica(&self) -> Option<&Replica> {
         self.replicas.last().filter(|replica| !replica.is_damaged)

@@ -7,7 +7,7 @@ use wakedisk_format::BackupKey;
 
 use crate::catalog::Catalog;
 use crate::error::{BackupError, Result};
-use crate::record::{Location, Point, Record};
+use crate::record::{BackupRecord, Location, Point};
 use crate::retention::Retention;
 
 const RECORDS_PER_PAGE: usize = 490;
@@ -38,7 +38,7 @@ impl Restorer<'_> {
         BackupNamePage { names, next_after }
     }
 
-    async fn read_records(&self, name: &DiskName) -> Result<Vec<(BackupKey, Record)>> {
+    async fn read_records(&self, name: &DiskName) -> Result<Vec<(BackupKey, BackupRecord)>> {
         let read_record = |(key, _): (BackupKey, _)| async move {
             self.catalog.read_record(&key).await.map(|stored| (key, stored.value))
         };
@@ -47,7 +47,7 @@ impl Restorer<'_> {
         if records.is_empty() { Err(describe_missing_backup(name)) } else { Ok(records) }
     }
 
-    fn describe_point(&self, record: &Record, point: &Point) -> RestorePoint {
+    fn describe_point(&self, record: &BackupRecord, point: &Point) -> RestorePoint {
         RestorePoint {
             time: point.time,
             size: point.size,
@@ -62,7 +62,7 @@ impl Restorer<'_> {
     pub async fn describe_backups(&self, name: &DiskName) -> Result<Vec<DiskBackup>> {
         let mut records = self.read_records(name).await?;
         records.sort_by_key(|(_, record)| record.deleted_at.unwrap_or(u64::MAX));
-        let describe_record = |(key, record): (BackupKey, Record)| DiskBackup {
+        let describe_record = |(key, record): (BackupKey, BackupRecord)| DiskBackup {
             name: key.name.to_string(),
             id: key.id.to_string(),
             deleted_at: record.deleted_at,
@@ -79,7 +79,7 @@ impl Restorer<'_> {
         request: &BackupRestoreRequest,
     ) -> Result<(Creation, RestorePoint)> {
         let (records, time) = (self.read_records(name).await?, request.at.unwrap_or(u64::MAX));
-        let is_deleted = |record: &Record| record.deleted_at.is_some_and(|deleted_at| deleted_at <= time);
+        let is_deleted = |record: &BackupRecord| record.deleted_at.is_some_and(|deleted_at| deleted_at <= time);
         let candidates = records
             .iter()
             .filter(|(key, _)| request.id.as_ref().is_none_or(|id| *id == key.id.to_string()))
@@ -88,6 +88,12 @@ impl Restorer<'_> {
         let newest =
             candidates.max_by_key(|(record, point)| (!is_deleted(record), point.time, record.deleted_at.is_none()));
         let (record, point) = newest.ok_or_else(|| {
+            // `not_found` would let a restore of all disks skip this one.
+            let is_unfinished =
+                |(_, record): &(_, BackupRecord)| record.points.is_empty() && record.deleted_at.is_none();
+            if request.at.is_none() && records.iter().any(is_unfinished) {
+                return EngineError::Conflict(format!("the first backup of disk {name} has not finished"));
+            }
             let limit = request.at.map(|at| format!(" up to {}", format_time(at))).unwrap_or_default();
             let id = request.id.as_ref().map(|id| format!(" with id {id:?}")).unwrap_or_default();
             EngineError::NotFound(format!(

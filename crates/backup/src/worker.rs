@@ -47,6 +47,7 @@ pub(crate) enum Task {
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct JobRequest {
     pub(crate) name: DiskName,
     pub(crate) id: DiskId,

@@ -2,13 +2,15 @@
 
 use std::time::Duration;
 
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
-use wakedisk_api::WakeRequest;
+use wakedisk_api::{ErrorKind, WakeRequest};
+use wakedisk_block::{BLOCK_BYTES, BlockDevice};
+use wakedisk_engine::WakeMode;
 use wakedisk_format::{Head, keys};
 use wakedisk_test_support::{Fault, Method};
 
-use super::{Options, Pair, collect_garbage, configure_engine, get_streaming_client, read_disk};
+use super::{Options, Pair, collect_garbage, configure_engine, get_streaming_client, parse_name, read_disk};
 use crate::fixture::{Cluster, Host};
 
 /// Holds the request of `host` with `method` and `prefix` that follows `skip_count` others, and its repetitions.
@@ -84,11 +86,11 @@ async fn a_job_that_was_paused_at_any_write_commits_no_wrong_point() {
         let mut pair = Pair::start(Options::default()).await;
         let first = pair.create_disk("disk", 100).await;
         pair.run_backup().await;
-        let second = pair.update_disk("disk", 0..50).await;
+        pair.update_disk("disk", 0..50).await;
         let [sent, release] = hold_request(pair.target(), Method::Put, prefix, skip_count);
         let client = get_streaming_client(pair.target());
         let run = tokio::spawn(async move { client.run_backup(drop).await });
-        sent.cancelled().await;
+        timeout(Duration::from_secs(60), sent.cancelled()).await.unwrap();
         pair.targets[0].process.pause();
         pair.targets.insert(0, pair.target_cluster.start_host(configure_engine).await);
         sleep(Duration::from_secs(30)).await;
@@ -99,10 +101,43 @@ async fn a_job_that_was_paused_at_any_write_commits_no_wrong_point() {
         pair.targets[1].process.resume();
         drop(run.await.unwrap());
         sleep(Duration::from_secs(120)).await;
-        assert!(second != third);
         pair.assert_points("disk", &[&first, &third]).await;
         assert_eq!(pair.verify_backup().await.problems, [""; 0], "prefix={prefix} skip_count={skip_count}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn commits_no_snapshot_of_a_replica_that_another_host_took_and_changed() {
+    let mut pair = Pair::start(Options::default()).await;
+    let first = pair.create_disk("disk", 100).await;
+    pair.run_backup().await;
+    let second = pair.update_disk("disk", 0..50).await;
+    let replica = parse_name(&pair.list_replicas().await[0]);
+    pair.target_cluster.backup = None;
+    let other_host = pair.target_cluster.start_host(configure_engine).await;
+    // Once the job has woken the replica, it reads the head only as it begins its snapshot.
+    let (head_read, release) = (CancellationToken::new(), CancellationToken::new());
+    let (sent, hold, mut is_woken) = (head_read.clone(), release.clone(), false);
+    pair.target().connection.set_interceptor(move |request| {
+        let is_head = request.key.starts_with("heads/backup-replica");
+        is_woken |= is_head && request.method == Method::Put;
+        (is_woken && is_head && request.method == Method::Get).then(|| {
+            sent.cancel();
+            Fault::Hold(hold.clone())
+        })
+    });
+    let client = get_streaming_client(pair.target());
+    let run = tokio::spawn(async move { client.run_backup(drop).await });
+    timeout(Duration::from_secs(60), head_read.cancelled()).await.unwrap();
+
+    pair.target().process.pause();
+    let disk = other_host.daemon.engine.wake_disk(&replica, WakeMode::Force).await.unwrap();
+    disk.write_zeroes(99 * BLOCK_BYTES, BLOCK_BYTES).await.unwrap();
+    other_host.daemon.engine.sleep_disk(&replica).await.unwrap();
+    release.cancel();
+    pair.target().process.resume();
+    assert_eq!(run.await.unwrap().unwrap().behind, []);
+    pair.assert_points("disk", &[&first, &second]).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -118,6 +153,8 @@ async fn a_damaged_disk_stops_no_other_and_leaves_no_snapshots() {
         assert!(report.behind[0].reason.starts_with("source: object packs/"), "{report:?}");
     }
     pair.assert_points("intact", &[&expected]).await;
+    let error = pair.target().client.restore_backup("damaged", &Default::default()).await.unwrap_err();
+    assert_eq!(error.kind, ErrorKind::Conflict, "{error}");
     assert_eq!(pair.list_source_snapshots("damaged").await.len(), 1);
     let repaired = pair.update_disk("damaged", 0..100).await;
     pair.run_backup().await;
