@@ -53,3 +53,6 @@ the same response to every request in both, from the log stores too, and the unu
 checkpointed records, or every pause would leak them, and a purge would erase nothing. So it deletes them in B.
 
 **Tests.** `fencing/host_on_current_copy_deletes_records.py` and `fencing/flush_on_copy_damages_original.py` are expected failures.
+
+**Closed in 0.5.0** by a [supported backup](../backup.md). Copies of a running cluster became unsupported, and the scripts of the remaining
+cases were removed with that.

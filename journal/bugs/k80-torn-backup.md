@@ -64,3 +64,6 @@ again, so it also has the sleep's pack. That is no evidence: in the second histo
 
 **Tests.** The `backup` model, the engine's tests in `rules/recovery/backups.rs` and `rules/interim.rs`, and in `leads/` the scripts
 `backup_by_keys_loses_earlier_flushes.py`, `backup_loses_interim_checkpoints.py` and `backup_after_upgrade_loses_earlier_flushes.py`.
+
+**Closed in 0.5.0** by a [supported backup](../backup.md). Copies of a running cluster became unsupported, and the scripts of the remaining
+cases were removed with that.
