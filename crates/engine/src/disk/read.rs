@@ -5,7 +5,6 @@ use std::sync::Arc;
 
 use az::StrictAs;
 use bytes::Bytes;
-use smallvec::SmallVec;
 use wakedisk_block::{BLOCK_BYTES, Extent};
 use wakedisk_format::{BLOCK_SIZE, CHUNK_SIZE};
 use wakedisk_store::Class;
@@ -13,7 +12,6 @@ use wakedisk_store::Class;
 use super::Disk;
 use super::state::Access;
 use crate::error::{EngineError, Result};
-use crate::packs::fetcher::get_frame_key;
 use crate::packs::layer::{
     ChunkAllocation, ChunkView, get_block_bit, get_block_mask, get_chunk_blocks, get_chunk_range,
 };
@@ -41,24 +39,19 @@ impl Disk {
             return None;
         }
         let blocks = get_block_range(&(offset..offset + buffer.len() as u64));
-        let cache = self.services.packs.fetcher.cache();
-        let create_view = |chunk| ChunkView::new(chunk, get_block_mask(chunk, &blocks));
-        let mut views: SmallVec<[_; 1]> = get_chunk_range(&blocks).map(create_view).collect();
-        for view in &mut views {
-            let state = self.lock_open_state().ok()?;
-            (state.access != Access::Paused && state.log.has_valid_leases()).then_some(())?;
-            state.layers.resolve_view(view);
-            state.manifest.try_resolve_view(&self.services.packs.pages, view)?;
-        }
-        // After a miss the caller reads everything again, and the cache would take the earlier frames for reread.
-        let mut later_fragments = views.iter().flat_map(|view| &view.fragments).skip(1);
-        later_fragments.all(|fragment| cache.contains(&get_frame_key(fragment.location))).then_some(())?;
         let mut remaining = buffer;
-        for view in &views {
-            let view_blocks = clamp_to_chunk(&blocks, view.chunk);
+        for chunk in get_chunk_range(&blocks) {
+            let mut view = ChunkView::new(chunk, get_block_mask(chunk, &blocks));
+            {
+                let state = self.lock_open_state().ok()?;
+                (state.access != Access::Paused && state.log.has_valid_leases()).then_some(())?;
+                state.layers.resolve_view(&mut view);
+                state.manifest.try_resolve_view(&self.services.packs.pages, &mut view)?;
+            }
+            let view_blocks = clamp_to_chunk(&blocks, chunk);
             let output =
                 remaining.split_off_mut(..(view_blocks.end - view_blocks.start).strict_as::<usize>() * BLOCK_SIZE)?;
-            try_read_view(cache, view, view_blocks.start, output).then_some(())?;
+            try_read_view(self.services.packs.fetcher.cache(), &view, view_blocks.start, output).then_some(())?;
         }
         self.record_read(&blocks);
         Some(())

@@ -430,24 +430,3 @@ async fn busy_host_queues_histories_but_not_wakes_and_bounds_the_wait_of_reads()
         }
     }
 }
-
-#[tokio::test(start_paused = true)]
-async fn read_that_is_partly_cached_reads_no_frame_before_it_waits() {
-    let cluster = Cluster::with_cache(CACHE_CAPACITY);
-    let image = start_host(&cluster, |_| {}).await.create_filled_disk("disk", 256).await;
-    let host = start_host(&cluster, |config| {
-        (config.history_size, config.read_around_size, config.readahead_size) = (0, 0, 0);
-    })
-    .await;
-    // Its own writes are cached, so only the last chunk misses.
-    host.update_disk("disk", &image, 0..240).await;
-    let (disk, mut buffer) = (host.wake_disk("disk").await, vec![0; 256 * BLOCK_SIZE]);
-    disk.read(0, 240 * BLOCK_SIZE).await.unwrap();
-    sleep_seconds(1).await;
-    let hit_count = host.get_metric("cache_hits");
-    assert!(!disk.try_read(0, &mut buffer));
-    // A second hit would end the probation of those frames, so a scan would evict other disks' data.
-    assert_eq!(host.get_metric("cache_hits"), hit_count);
-    assert!(disk.try_read(0, &mut buffer[..240 * BLOCK_SIZE]));
-    assert_eq!(host.get_metric("cache_hits"), hit_count + 15.0);
-}
