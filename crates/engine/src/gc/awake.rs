@@ -17,7 +17,7 @@ use super::pins::get_pending_releases;
 use super::roots::{Roots, get_own_runs};
 use super::snapshot_merges::MergeCriterion;
 use super::unflushed::extract_unflushed_garbage;
-use super::{AWAKE_STEP_COUNT, Collection, Collector};
+use super::{AWAKE_STEP_COUNT, Collector, GcContext};
 use crate::disk::{Disk, PendingRewrite};
 use crate::error::{EngineError, Result};
 use crate::pacing::compaction::DiskExcess;
@@ -36,8 +36,8 @@ const MAX_SUBSTITUTION_COUNT: usize = 4;
 /// A requested pass waits this long for an awake disk's checkpoint before it skips the disk's expired snapshots.
 const EXPIRY_TIMEOUT: Duration = Duration::from_secs(20);
 
-struct AwakeCollection<'a> {
-    collection: Collection<'a>,
+struct AwakeDiskCollector<'a> {
+    context: GcContext<'a>,
     disk: &'a Arc<Disk>,
     roots: Roots,
     inventory: Arc<Mutex<Inventory>>,
@@ -70,9 +70,9 @@ pub(crate) async fn run_awake_collection(collector: Arc<Collector>, disk: Arc<Di
     if !collector.config.gc.is_enabled {
         return;
     }
-    let collection = Collection::new(&collector, GcPriority::Awake);
-    let mut state = AwakeCollection {
-        collection,
+    let context = GcContext::new(&collector, GcPriority::Awake);
+    let mut state = AwakeDiskCollector {
+        context,
         disk: &disk,
         roots: Roots::default(),
         inventory: collector.packs.inventories.register_inventory(disk.id()),
@@ -97,10 +97,10 @@ pub(crate) async fn run_awake_collection(collector: Arc<Collector>, disk: Arc<Di
     collector.packs.inventories.unregister_inventory(disk.id(), &state.inventory);
 }
 
-impl<'a> AwakeCollection<'a> {
+impl<'a> AwakeDiskCollector<'a> {
     /// Ends only by failing, once the disk is closed.
     async fn collect_periodically(&mut self) -> Result<()> {
-        let collector = self.collection.collector;
+        let collector = self.context.collector;
         let config = &collector.config.gc;
         let (mut collected_etag, mut collected_at) = (self.disk.get_head().await?.etag, Instant::now());
         let mut collected_limit = None;
@@ -127,7 +127,7 @@ impl<'a> AwakeCollection<'a> {
                 // The pages of a head version that has been replaced are garbage, so their absence is no damage.
                 && self.is_head_current(&head).await
             {
-                self.collection.report_error(&stored.key, &error);
+                self.context.report_error(&stored.key, &error);
                 self.excess.clear_excess();
                 tokio::time::sleep(config.pass_interval).await;
             }
@@ -138,24 +138,23 @@ impl<'a> AwakeCollection<'a> {
     /// to be purged soon or never, so the checks come at doubling intervals until the passes replace them.
     async fn detect_inheritance(&mut self, head: &Head) -> bool {
         let (started_at, due_at) = self.parent_check;
-        let is_due =
-            due_at <= Instant::now() && due_at - started_at < self.collection.collector.config.gc.pass_interval;
+        let is_due = due_at <= Instant::now() && due_at - started_at < self.context.collector.config.gc.pass_interval;
         if !is_due || self.roots.disk_ids.len() > 1 {
             return false;
         }
         self.parent_check.1 = Instant::now() + started_at.elapsed();
         // `refresh_inventory` reports a damaged parent.
-        let is_successor = self.collection.is_parent_transferred(head).await.unwrap_or(false);
+        let is_successor = self.context.is_parent_transferred(head).await.unwrap_or(false);
         self.ancestors_read_at.take_if(|_| is_successor);
         is_successor
     }
 
     /// Returns the disk's head with all its snapshots, and queues the pages of snapshots that are garbage.
     async fn load_head(&mut self) -> Result<Head> {
-        let stored = self.collection.load_all_snapshots(self.disk.get_head().await?).await?;
+        let stored = self.context.load_all_snapshots(self.disk.get_head().await?).await?;
         let directory = stored.head.paged_snapshots.as_ref().map(|paged| paged.directory);
         if directory != self.collected_directory {
-            let garbage = self.collection.list_garbage_pages(&stored).await?;
+            let garbage = self.context.list_garbage_pages(&stored).await?;
             self.queue_deletions(&stored.head, garbage);
             self.collected_directory = directory;
         }
@@ -165,7 +164,7 @@ impl<'a> AwakeCollection<'a> {
     /// Returns whether `head` is still the version in the store.
     async fn is_head_current(&self, head: &Head) -> bool {
         let current =
-            self.collection.collector.heads.read_existing_head(self.collection.get_requester(), self.disk.key()).await;
+            self.context.collector.heads.read_existing_head(self.context.get_requester(), self.disk.key()).await;
         current
             .ok()
             .is_none_or(|current| (current.head.swap_count, current.head.nonce) == (head.swap_count, head.nonce))
@@ -173,10 +172,10 @@ impl<'a> AwakeCollection<'a> {
 
     /// Finds the packs that the disk owns, unless they are known.
     async fn refresh_inventory(&mut self, head: &Head) -> Result<()> {
-        let (collection, config) = (self.collection.restart(), &self.collection.collector.config.gc);
+        let (context, config) = (self.context.restart(), &self.context.collector.config.gc);
         let mut inherited = Vec::new();
         if self.ancestors_read_at.is_none_or(|time| time.elapsed() >= config.pass_interval) {
-            inherited = collection.find_inherited_disks(head).await?;
+            inherited = context.find_inherited_disks(head).await?;
             let roots = Roots::new(head, &inherited);
             if roots.disk_ids != self.roots.disk_ids {
                 (self.roots, self.listing, self.is_erasure_pending) = (roots, None, true);
@@ -187,32 +186,31 @@ impl<'a> AwakeCollection<'a> {
         // Recovery, which a new epoch follows, writes packs that this host has not recorded.
         if self.listing.is_none_or(|(time, epoch)| epoch != head.epoch || time.elapsed() >= config.audit_interval) {
             self.with_inventory(Inventory::clear);
-            let listed = collection.list_packs(&self.roots.disk_ids).await;
+            let listed = context.list_packs(&self.roots.disk_ids).await;
             self.with_inventory(|inventory| inventory.extend(listed));
             self.listing = Some((Instant::now(), head.epoch));
         }
         if inherited.is_empty() {
             return Ok(());
         }
-        let result =
-            collection.write_shortcuts(&mut inherited, &self.with_inventory(|inventory| inventory.clone())).await;
-        self.roots.ancestor_preconditions = collection.create_preconditions(&inherited);
+        let result = context.write_shortcuts(&mut inherited, &self.with_inventory(|inventory| inventory.clone())).await;
+        self.roots.ancestor_preconditions = context.create_preconditions(&inherited);
         result
     }
 
     /// Frees what the guest has overwritten since its last flush. Sets `head` to the version that it works from.
     async fn collect_unflushed_writes(&mut self, head: &mut Head) -> Result<()> {
-        let (collection, collector) = (self.collection, self.collection.collector);
+        let (context, collector) = (self.context, self.context.collector);
         self.refresh_inventory(head).await?;
         let Some(extents) = self.disk.get_unflushed_extents().await? else { return Ok(()) };
         head.clone_from(&extents.stored.head);
-        self.queue_garbage(&collection.load_all_snapshots(extents.stored.clone()).await?.head).await?;
-        let usage = collection.load_unflushed_usage(&extents).await?;
+        self.queue_garbage(&context.load_all_snapshots(extents.stored.clone()).await?.head).await?;
+        let usage = context.load_unflushed_usage(&extents).await?;
         let (garbage, inventory) = self.with_inventory(|inventory| {
             (extract_unflushed_garbage(&extents, &self.roots, &usage, inventory), inventory.clone())
         });
         self.queue_deletions(head, garbage);
-        let mut plan = collection.plan_unflushed_compaction(&extents, &usage, &inventory).await?;
+        let mut plan = context.plan_unflushed_compaction(&extents, &usage, &inventory).await?;
         let steps: Vec<_> = (0..AWAKE_STEP_COUNT).map_while(|_| plan.take_step(collector.config.pack_size)).collect();
         let manifest = ManifestRef::default();
         let uploads: Vec<_> = steps.iter().map(|victims| self.upload_step(&manifest, victims)).collect();
@@ -224,9 +222,9 @@ impl<'a> AwakeCollection<'a> {
 
     /// Keeps `head` at the newest version that it works from.
     async fn collect_head(&mut self, head: &mut Head) -> Result<()> {
-        let (collection, collector) = (self.collection, self.collection.collector);
+        let (context, collector) = (self.context, self.context.collector);
         *head = self.load_head().await?;
-        if let Some(now) = collection.find_due_expiry(head) {
+        if let Some(now) = context.find_due_expiry(head) {
             self.disk.edit_roots(move |head| protocol::head::mark_expired_snapshots(head, now)).await?;
             *head = self.load_head().await?;
         }
@@ -252,7 +250,7 @@ impl<'a> AwakeCollection<'a> {
         }
         self.merge_snapshots(head, MergeCriterion::Blocks).await?;
         let inventory = self.with_inventory(|inventory| inventory.clone());
-        let victims = collection.select_victims(head, &mut self.roots, &inventory, &mut self.pinned_ids).await?;
+        let victims = context.select_victims(head, &mut self.roots, &inventory, &mut self.pinned_ids).await?;
         if victims.is_empty() {
             self.excess.clear_excess();
             // These merges may find no garbage, and a compaction's own merges often replace them, so they come last.
@@ -267,7 +265,7 @@ impl<'a> AwakeCollection<'a> {
         }
         let freed_bytes: u64 = victims.iter().map(|victim| victim.size - victim.live_bytes).sum();
         let mut plan =
-            collection.plan_compaction(get_own_runs(&self.roots.disk_ids, &head.manifest), &[], victims).await?;
+            context.plan_compaction(get_own_runs(&self.roots.disk_ids, &head.manifest), &[], victims).await?;
         // The copies take space until they are published, so they are made just before a checkpoint that is due anyway.
         // Freeing several packs is worth a checkpoint of its own.
         if freed_bytes <= 2 * collector.config.pack_size {
@@ -291,7 +289,7 @@ impl<'a> AwakeCollection<'a> {
     /// While the store throttles, compaction runs less often and moves more each time, which takes fewer requests.
     /// So it does on an overloaded link, where that takes fewer bytes, and while other disks need compaction more.
     fn is_compaction_postponed(&self) -> bool {
-        let store = &self.collection.collector.store;
+        let store = &self.context.collector.store;
         let throttle_excess = store.get_throttle_factor(Direction::Write) - 1.0;
         let uploads = store.uploads();
         let yields =
@@ -303,13 +301,13 @@ impl<'a> AwakeCollection<'a> {
     async fn upload_step(&self, manifest: &ManifestRef, victims: &[Victim]) -> Result<PendingRewrite> {
         // The disk's writes do not pace the erasure of a purged ancestor's data.
         if victims.iter().any(|victim| victim.pack.disk_id != self.disk.id()) {
-            self.collection.charge_step(victims).await;
+            self.context.charge_step(victims).await;
         }
-        let _permit = self.collection.collector.state.awake_steps.acquire().await;
-        let rewrite = self.collection.prepare_rewrite(manifest, victims).await?;
+        let _permit = self.context.collector.state.awake_steps.acquire().await;
+        let rewrite = self.context.prepare_rewrite(manifest, victims).await?;
         let moved_bytes: u64 = rewrite.fragments.iter().map(|(_, fragment)| fragment.get_live_bytes()).sum();
         let pending_rewrite = self.disk.upload_rewrite(Class::Gc, rewrite).await?;
-        self.collection.update_reports(|report| report.moved_bytes += moved_bytes);
+        self.context.update_reports(|report| report.moved_bytes += moved_bytes);
         Ok(pending_rewrite)
     }
 
@@ -319,11 +317,11 @@ impl<'a> AwakeCollection<'a> {
 
     async fn drop_released_snapshots(&mut self, head: &mut Head) -> Result<()> {
         let pending = get_pending_releases(&head.snapshots);
-        let interval = self.collection.collector.config.gc.pass_interval;
+        let interval = self.context.collector.config.gc.pass_interval;
         if self.pin_check.as_ref().is_some_and(|(time, pinned)| *pinned == pending && time.elapsed() < interval) {
             return Ok(());
         }
-        let releases = self.collection.find_released_snapshots(head).await?;
+        let releases = self.context.find_released_snapshots(head).await?;
         self.pin_check =
             Some((Instant::now(), pending.into_iter().filter(|(id, _)| !releases.contains_key(id)).collect()));
         if !releases.is_empty() {
@@ -335,7 +333,7 @@ impl<'a> AwakeCollection<'a> {
 
     fn get_writer(&self) -> PackWriter<'a> {
         PackWriter {
-            packs: &self.collection.collector.packs,
+            packs: &self.context.collector.packs,
             requester: self.disk.get_requester(Class::Gc),
             is_cached: true,
         }
@@ -343,21 +341,21 @@ impl<'a> AwakeCollection<'a> {
 
     /// Does not wait for other disks, because this task also collects the disk's garbage.
     fn try_begin_relocation(&mut self) -> Option<SemaphorePermit<'a>> {
-        let permit = self.collection.collector.state.awake_relocations.try_acquire().ok();
+        let permit = self.context.collector.state.awake_relocations.try_acquire().ok();
         self.is_relocation_pending |= permit.is_none();
         permit
     }
 
     async fn merge_snapshots(&mut self, head: &mut Head, criterion: MergeCriterion) -> Result<()> {
-        let (collection, disk) = (self.collection, self.disk);
-        let prefixes = collection.find_snapshot_merges(head, &self.roots, criterion, &mut self.pinned_ids).await?;
+        let (context, disk) = (self.context, self.disk);
+        let prefixes = context.find_snapshot_merges(head, &self.roots, criterion, &mut self.pinned_ids).await?;
         if prefixes.is_empty() {
             return Ok(());
         }
         let Some(_permit) = self.try_begin_relocation() else { return Ok(()) };
         let (_reservation, allocate_pack) = (disk.reserve_pack()?, || disk.allocate_pack());
         let sink = PackSink::new(PackWriter { is_cached: false, ..self.get_writer() }, &allocate_pack);
-        let substitution = collection.merge_prefixes(sink, prefixes, self.pinned_ids.clone()).await?;
+        let substitution = context.merge_prefixes(sink, prefixes, self.pinned_ids.clone()).await?;
         self.publish_substitution(head, substitution).await?;
         self.queue_garbage(head).await
     }
@@ -370,19 +368,19 @@ impl<'a> AwakeCollection<'a> {
 
     /// Empties `victims`, which snapshots may reference.
     async fn relocate_victims(&mut self, head: &mut Head, victims: Vec<Victim>) -> Result<()> {
-        let (collection, disk) = (self.collection, self.disk);
+        let (context, disk) = (self.context, self.disk);
         let Some(_permit) = self.try_begin_relocation() else { return Ok(()) };
         // Rule `ProtectMovedPacks`: any round may be the first to reference a new pack.
         let reservation = disk.reserve_pack()?;
         let (writer, allocate_pack) = (self.get_writer(), || disk.allocate_pack());
         let sink = PackSink::new(writer, &allocate_pack);
-        let relocation = collection.relocate_blocks(&sink, head, &self.roots, victims, self.pinned_ids.clone()).await?;
-        collection.update_reports(|report| report.moved_bytes += relocation.get_moved_bytes());
+        let relocation = context.relocate_blocks(&sink, head, &self.roots, victims, self.pinned_ids.clone()).await?;
+        context.update_reports(|report| report.moved_bytes += relocation.get_moved_bytes());
         // A run that is merged during one round passes its references on to a run that the next round substitutes.
         for _ in 0..MAX_SUBSTITUTION_COUNT {
             *head = self.load_head().await?;
             let mut sink = PackSink::new(writer, &allocate_pack);
-            let substitution = collection.prepare_substitution(&mut sink, head, &self.roots, &relocation).await?;
+            let substitution = context.prepare_substitution(&mut sink, head, &self.roots, &relocation).await?;
             sink.finish().await;
             if substitution.is_empty() {
                 break;
@@ -394,13 +392,13 @@ impl<'a> AwakeCollection<'a> {
     }
 
     fn queue_deletions(&self, head: &Head, garbage: Vec<(String, u64)>) {
-        let head_precondition = self.collection.create_precondition(self.disk.key(), head);
+        let head_precondition = self.context.create_precondition(self.disk.key(), head);
         let preconditions = self.roots.list_preconditions(head, head_precondition, &garbage);
-        self.collection.collector.queue_deletions(self.disk.key(), garbage, preconditions);
+        self.context.collector.queue_deletions(self.disk.key(), garbage, preconditions);
     }
 
     async fn queue_garbage(&mut self, head: &Head) -> Result<()> {
-        self.collection.update_roots(&mut self.roots, head).await?;
+        self.context.update_roots(&mut self.roots, head).await?;
         let garbage = self.with_inventory(|inventory| self.roots.extract_garbage(head, inventory));
         self.queue_deletions(head, garbage);
         let (stored_bytes, live_bytes) = self.with_inventory(|inventory| measure_usage(&self.roots, inventory));
@@ -409,7 +407,7 @@ impl<'a> AwakeCollection<'a> {
     }
 }
 
-impl Collection<'_> {
+impl GcContext<'_> {
     /// Deletes the expired snapshots of a disk that is awake on this host, whose own collection may be turned off.
     pub(super) async fn expire_awake_snapshots(self, disk: &Disk) {
         // A stall leaves the pass incomplete, but it is no damage, so it stays out of the host's totals.

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use az::StrictAs;
 use wakedisk_format::{AccessHistory, Fragment, Location, ManifestRef, PackId, RunRef};
 
-use super::Collection;
+use super::GcContext;
 use super::roots::Roots;
 use crate::config::EngineConfig;
 use crate::error::{EngineError, Result};
@@ -83,11 +83,11 @@ pub(super) fn is_relocation_needed(victims: &[Victim], roots: &Roots) -> bool {
 
 /// Divides `fragments` into steps of whole packs. The fragments of one pack must be consecutive.
 pub(super) fn split_by_pack(fragments: &[(u32, Fragment)], byte_count: u64) -> Vec<Vec<Victim>> {
-    let mut plan = Plan::from_fragments(fragments);
+    let mut plan = CompactionPlan::from_fragments(fragments);
     std::iter::from_fn(|| plan.take_step(byte_count)).collect()
 }
 
-/// Divides `fragments` into steps of consecutive chunks, with the limits of [`Plan::take_step`] on their bytes.
+/// Divides `fragments` into steps of consecutive chunks, with the limits of [`CompactionPlan::take_step`] on their bytes.
 pub(super) fn split_by_chunk(fragments: &mut [(u32, Fragment)], byte_count: u64) -> Vec<Vec<Victim>> {
     fragments.sort_by_key(|(chunk, _)| *chunk);
     let get_weight = |(_, fragment): &(u32, Fragment)| {
@@ -96,7 +96,7 @@ pub(super) fn split_by_chunk(fragments: &mut [(u32, Fragment)], byte_count: u64)
     let group_by_pack = |step: &[(u32, Fragment)]| {
         let mut step = step.to_vec();
         step.sort_by_key(|(_, fragment)| fragment.location);
-        Plan::from_fragments(&step).0.into()
+        CompactionPlan::from_fragments(&step).0.into()
     };
     split_batches(fragments, MAX_SOURCE_FACTOR * byte_count, get_weight).into_iter().map(group_by_pack).collect()
 }
@@ -108,9 +108,9 @@ pub(super) fn sort_sparsest_first(victims: &mut [Victim]) {
 
 /// The victims that remain to be emptied.
 #[derive(Default)]
-pub(super) struct Plan(VecDeque<Victim>);
+pub(super) struct CompactionPlan(VecDeque<Victim>);
 
-impl Plan {
+impl CompactionPlan {
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
@@ -152,7 +152,7 @@ impl Plan {
     }
 }
 
-impl Collection<'_> {
+impl GcContext<'_> {
     /// Waits until the rate limit allows moving the live bytes of `victims`, and returns their number.
     pub(super) async fn charge_step(self, victims: &[Victim]) -> u64 {
         let live_bytes: u64 = victims.iter().map(|victim| victim.live_bytes).sum();
@@ -179,7 +179,7 @@ impl Collection<'_> {
         runs: &[RunRef],
         fragments: &[(u32, Fragment)],
         mut victims: Vec<Victim>,
-    ) -> Result<Plan> {
+    ) -> Result<CompactionPlan> {
         let indices: BTreeMap<PackId, usize> = victims.iter().map(|victim| victim.pack).zip(0..).collect();
         let max_size = (self.collector.config.memory_limit / PLAN_SIZE_DIVISOR).strict_as::<usize>();
         let mut add_fragments = |fragments: &[(u32, Fragment)]| {
@@ -200,7 +200,7 @@ impl Collection<'_> {
         while let Some(batch) = scan.read_batch().await? {
             add_fragments(&batch.fragments);
         }
-        Ok(Plan(victims.into()))
+        Ok(CompactionPlan(victims.into()))
     }
 
     /// Returns the frames and the history page that `manifest` has in `victims`.

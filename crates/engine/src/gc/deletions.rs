@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use tokio::time::MissedTickBehavior;
 use wakedisk_format::DiskKey;
 
-use super::{Collection, Collector};
+use super::{Collector, GcContext};
 use crate::bucket::{DeleteError, KeyGroup, Precondition};
 use crate::pacing::gc_rate::GcPriority;
 
@@ -61,11 +61,11 @@ impl Collector {
 }
 
 pub(super) async fn run_deletions(collector: Arc<Collector>) {
-    let (collection, failed) = (Collection::new(&collector, GcPriority::Awake), FailedDeletions::default());
-    futures::join!(collection.delete_shared_batches(&failed), collection.repeat_deletes(&failed));
+    let (context, failed) = (GcContext::new(&collector, GcPriority::Awake), FailedDeletions::default());
+    futures::join!(context.delete_shared_batches(&failed), context.repeat_deletes(&failed));
 }
 
-impl Collection<'_> {
+impl GcContext<'_> {
     /// Deletes the garbage of all disks in shared requests. A slow request holds up no later one.
     async fn delete_shared_batches(self, failed: &FailedDeletions) {
         let take_round = move |previous_count| async move {

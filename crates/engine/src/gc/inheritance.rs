@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use futures::future::try_join_all;
 use wakedisk_format::{DiskId, Head, ManifestRef, PackId, RunRef};
 
-use super::Collection;
+use super::GcContext;
 use super::roots::{Roots, STORED_EXTENT_SIZE, get_own_runs};
 use crate::bucket::{StoredHead, has_confirmed_packs};
 use crate::error::Result;
@@ -68,7 +68,7 @@ pub(super) fn find_erasure_pack(head: &Head, roots: &Roots) -> Option<PackId> {
     is_due.then(|| get_own_runs(&roots.disk_ids, &head.manifest)[0].directory.pack)
 }
 
-impl Collection<'_> {
+impl GcContext<'_> {
     /// Returns the ancestors that have transferred their packs to `head`, nearest first.
     pub(super) async fn find_inherited_disks(self, head: &Head) -> Result<Vec<StoredHead>> {
         let inherited =

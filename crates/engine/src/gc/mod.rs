@@ -61,7 +61,7 @@ const AWAKE_STEP_COUNT: usize = 6;
 
 /// What collecting a disk leaves for later.
 #[derive(Debug, Default)]
-struct Outcome {
+struct DiskOutcome {
     /// The newest version of the head that the collection worked from.
     version: Option<ETag>,
     /// Whether there is nothing more to do for as long as `version` stays.
@@ -157,7 +157,7 @@ pub(crate) struct Collector {
 }
 
 impl Collector {
-    /// Asks for the disk to be collected soon, whichever host's share it is in.
+    /// Asks for the disk to be collected soon, whichever host it is assigned to.
     pub fn request_collection(&self, key: &DiskKey) {
         let mut requests = self.state.requests.lock();
         if requests.len() < MAX_REQUEST_COUNT {
@@ -206,7 +206,7 @@ fn compute_hash(value: impl Hash) -> u64 {
 
 /// One collection's rate-limited access to the store.
 #[derive(Clone, Copy)]
-struct Collection<'a> {
+struct GcContext<'a> {
     collector: &'a Arc<Collector>,
     priority: GcPriority,
     is_dry_run: bool,
@@ -218,7 +218,7 @@ struct Collection<'a> {
     report: Option<&'a Mutex<GcReport>>,
 }
 
-impl<'a> Collection<'a> {
+impl<'a> GcContext<'a> {
     fn new(collector: &'a Arc<Collector>, priority: GcPriority) -> Self {
         let start_time = collector.environment.get_boot_time();
         Self { collector, priority, is_dry_run: false, is_maintenance_deferred: false, start_time, report: None }

@@ -14,7 +14,7 @@ use wakedisk_store::Class;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::deletions::run_deletions;
-use super::{Collection, Collector, GcReport, compute_hash};
+use super::{Collector, GcContext, GcReport, compute_hash};
 use crate::bucket::{ListedHead, StoredDescriptor};
 use crate::disk::Disk;
 use crate::error::EngineError;
@@ -70,7 +70,7 @@ pub(crate) fn start_collector(collector: &Arc<Collector>, supervisor: &Arc<Super
     }
 }
 
-/// Collects this host's share of the disks, by rendezvous hashing, and skips those that have not changed.
+/// Collects the disks that are assigned to this host, by rendezvous hashing, and skips those that have not changed.
 async fn run_passes(collector: Arc<Collector>) {
     let (collector, config) = (&collector, &collector.config.gc);
     let audit_probability = config.pass_interval.div_duration_f64(config.audit_interval);
@@ -95,13 +95,12 @@ async fn run_passes(collector: Arc<Collector>) {
             std::future::ready((is_own && (!is_settled() || is_audited())).then_some(key))
         };
         let keys = stream_heads(collector).filter_map(select_head);
-        let collection =
-            Collection { is_maintenance_deferred: true, ..Collection::new(collector, GcPriority::Sleeping) };
-        collection.run_pass(keys.boxed(), false, |_| true).await;
+        let context = GcContext { is_maintenance_deferred: true, ..GcContext::new(collector, GcPriority::Sleeping) };
+        context.run_pass(keys.boxed(), false, |_| true).await;
     }
 }
 
-/// Returns the other logs that have a share of the passes. One that cannot be recovered has none, although it stays listed.
+/// Returns the other logs to which disks are assigned. One that cannot be recovered gets none, although it stays listed.
 async fn list_other_collectors(collector: &Collector, own_log_id: LogId) -> Vec<LogId> {
     let select_log = |log_id: LogId| async move {
         collector.state.limiter.take_tokens(GcPriority::Sleeping, 1).await;
@@ -127,18 +126,17 @@ async fn run_requests(collector: Arc<Collector>) {
         collector.state.request_added.notified().await;
         tokio::time::sleep(collector.config.gc.awake_interval).await;
         let requests = std::mem::take(&mut *collector.state.requests.lock());
-        let collection =
-            Collection { is_maintenance_deferred: true, ..Collection::new(&collector, GcPriority::Sleeping) };
+        let context = GcContext { is_maintenance_deferred: true, ..GcContext::new(&collector, GcPriority::Sleeping) };
         for is_awake_swept in [false, true] {
             let keys = requests.iter().filter(|(_, is_swept)| **is_swept == is_awake_swept).map(|(key, _)| key.clone());
-            collection.collect_disks(stream::iter(Vec::from_iter(keys)).boxed(), is_awake_swept).await;
+            context.collect_disks(stream::iter(Vec::from_iter(keys)).boxed(), is_awake_swept).await;
         }
     }
 }
 
 /// Runs the merges and compactions of sleeping disks, which can take minutes, so that no pass or request waits for them.
 async fn run_maintenance(collector: Arc<Collector>) {
-    let (collection, state) = (Collection::new(&collector, GcPriority::Sleeping), &collector.state);
+    let (context, state) = (GcContext::new(&collector, GcPriority::Sleeping), &collector.state);
     let (mut running_keys, mut collections) = (BTreeSet::new(), FuturesUnordered::new());
     loop {
         let free_count = CONCURRENT_DISK_COUNT - running_keys.len();
@@ -150,7 +148,7 @@ async fn run_maintenance(collector: Arc<Collector>) {
             .collect();
         for key in keys {
             running_keys.insert(key.clone());
-            collections.push(collection.collect_disks(stream::iter([key.clone()]).boxed(), false).map(|()| key));
+            collections.push(context.collect_disks(stream::iter([key.clone()]).boxed(), false).map(|()| key));
         }
         tokio::select! {
             biased;
@@ -160,7 +158,7 @@ async fn run_maintenance(collector: Arc<Collector>) {
     }
 }
 
-impl<'a> Collection<'a> {
+impl<'a> GcContext<'a> {
     /// Collects the disks at `keys` and the export pins of the disks that satisfy `is_selected`, and then removes the timers
     /// that this has not observed.
     async fn run_pass(
@@ -230,17 +228,17 @@ impl Collector {
             std::future::ready((hash_disk_name(&key.name) % options.shard_count == options.shard_index).then_some(key))
         };
         let keys = stream_heads(self).filter_map(select_head);
-        let collection = Collection {
+        let context = GcContext {
             is_dry_run: options.is_dry_run,
             report: Some(report),
-            ..Collection::new(self, GcPriority::Sleeping)
+            ..GcContext::new(self, GcPriority::Sleeping)
         };
         if !options.is_dry_run {
-            let expire_snapshots = |disk: Arc<Disk>| async move { collection.expire_awake_snapshots(&disk).await };
+            let expire_snapshots = |disk: Arc<Disk>| async move { context.expire_awake_snapshots(&disk).await };
             stream::iter(awake_disks).for_each_concurrent(CONCURRENT_DISK_COUNT, expire_snapshots).await;
         }
         let is_selected = |disk_id| hash_disk_id(disk_id) % options.shard_count == options.shard_index;
-        collection.run_pass(keys.boxed(), true, is_selected).await;
+        context.run_pass(keys.boxed(), true, is_selected).await;
     }
 }
 

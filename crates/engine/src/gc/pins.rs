@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use wakedisk_format::{DiskId, Head, Pin, PinId, Snapshot, SnapshotId, Successor};
 use wakedisk_store::MAX_KEYS_PER_REQUEST;
 
-use super::{Collection, PUT_COST};
+use super::{GcContext, PUT_COST};
 use crate::bucket::{PinCursor, PinStore, Precondition, StoredHead, has_confirmed_packs};
 use crate::error::{EngineError, Result};
 use crate::protocol::head::Release;
@@ -26,7 +26,7 @@ enum PinState {
     Absent,
 }
 
-impl<'a> Collection<'a> {
+impl<'a> GcContext<'a> {
     fn get_pin_store(self) -> PinStore<'a> {
         PinStore { store: &self.collector.store, requester: self.get_requester() }
     }

@@ -10,7 +10,7 @@ use wakedisk_format::{BlockMask, Fragment, Head, ManifestRef, Masks, PackId, Run
 
 use super::compaction::{Victim, get_max_fragment_count, split_by_chunk, split_by_pack};
 use super::roots::{Roots, get_own_runs};
-use super::{AWAKE_STEP_COUNT, Collection};
+use super::{AWAKE_STEP_COUNT, GcContext};
 use crate::error::Result;
 use crate::pacing::gc_rate::GcPriority;
 use crate::packs::index::{PackSink, RunScan, find_oldest_reference, rewrite_run};
@@ -65,7 +65,7 @@ impl Relocation {
     }
 }
 
-impl Collection<'_> {
+impl GcContext<'_> {
     /// Returns the distinct runs of `head` that name a victim, each with the index of its oldest manifest.
     async fn find_affected_runs(
         self,

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use wakedisk_format::{DiskState, Head};
 
-use super::{Collection, Outcome, PUT_COST};
+use super::{DiskOutcome, GcContext, PUT_COST};
 use crate::bucket::{StoredHead, UndeleteOutcome};
 use crate::error::Result;
 use crate::protocol;
@@ -15,7 +15,7 @@ use crate::protocol;
 /// The most measured time that a collector's restart loses. Each deduction costs a PUT.
 const DEDUCTION_INTERVAL: Duration = Duration::from_secs(3600);
 
-impl Collection<'_> {
+impl GcContext<'_> {
     /// Returns the current Unix second if a snapshot of `head` has expired. A soft-deleted disk keeps all of its own.
     pub(super) fn find_due_expiry(self, head: &Head) -> Option<u64> {
         let now = self.collector.environment.get_unix_time().as_secs();
@@ -25,7 +25,7 @@ impl Collection<'_> {
 
     /// Advances a head that is `SoftDeleted` or `Moved`. Returns whether its packs are to be collected: those of a
     /// tombstone, and of a retained disk that has inherited the packs of a purged one.
-    pub(super) async fn expire_disk(self, stored: &mut StoredHead, outcome: &mut Outcome) -> Result<bool> {
+    pub(super) async fn expire_disk(self, stored: &mut StoredHead, outcome: &mut DiskOutcome) -> Result<bool> {
         let elapsed = self.observe_version(&stored.key, &stored.etag);
         // Rules `PurgeOnlyWithoutDestination` and `RetainMovedDisk`.
         if let Some(destination) = &stored.head.destination {

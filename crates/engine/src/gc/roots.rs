@@ -7,7 +7,7 @@ use wakedisk_format::{
     BLOCK_SIZE, DiskId, Head, Location, ManifestRef, PackId, PackUsage, RunRef, Snapshot, Spread, keys,
 };
 
-use super::Collection;
+use super::GcContext;
 use crate::bucket::{Precondition, StoredHead};
 use crate::config::{EngineConfig, IndexConfig};
 use crate::error::Result;
@@ -64,7 +64,7 @@ pub(super) struct Roots {
     pub ancestor_preconditions: Vec<Precondition>,
     pub current: CombinedUsage,
     pub snapshots: CombinedUsage,
-    /// The live bytes of each pack beyond those of any one manifest, as of [`Collection::measure_branches`].
+    /// The live bytes of each pack beyond those of any one manifest, as of [`GcContext::measure_branches`].
     branch_bytes: PackUsage,
     /// What `snapshots` was computed from.
     snapshot_list: Vec<Snapshot>,
@@ -151,7 +151,7 @@ pub(super) fn get_own_runs<'a>(disk_ids: &BTreeSet<DiskId>, manifest: &'a Manife
     &manifest.runs[manifest.runs.iter().take_while(|run| !disk_ids.contains(&run.directory.pack.disk_id)).count()..]
 }
 
-impl Collection<'_> {
+impl GcContext<'_> {
     pub(super) async fn list_packs(self, disk_ids: &BTreeSet<DiskId>) -> Inventory {
         let list_disk = async |disk_id: DiskId| {
             let (prefix, mut inventory) = (keys::format_packs_prefix(disk_id), Inventory::new());

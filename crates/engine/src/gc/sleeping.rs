@@ -10,7 +10,7 @@ use super::compaction::{Victim, is_relocation_needed};
 use super::inheritance::{find_erasure_pack, find_unmerged_pack, has_packs};
 use super::roots::{Roots, get_own_runs};
 use super::snapshot_merges::{MergeCriterion, Prefixes};
-use super::{Collection, Outcome, PUT_COST};
+use super::{DiskOutcome, GcContext, PUT_COST};
 use crate::bucket::{HeadWrite, StoredHead};
 use crate::error::{EngineError, Result};
 use crate::packs::index::{PackSink, update_manifest};
@@ -28,10 +28,10 @@ const MAX_ROUND_COUNT: usize = 8;
 /// A disk whose head changes during so many collections in a row is left to the next pass.
 const MAX_CONFLICT_COUNT: usize = 4;
 
-impl<'a> Collection<'a> {
+impl<'a> GcContext<'a> {
     /// Collects the disk at `key`. A disk that is awake is left to its holder, unless `is_awake_swept`.
-    pub(super) async fn collect_disk(self, key: &DiskKey, is_awake_swept: bool) -> Outcome {
-        let mut outcome = Outcome::default();
+    pub(super) async fn collect_disk(self, key: &DiskKey, is_awake_swept: bool) -> DiskOutcome {
+        let mut outcome = DiskOutcome::default();
         let mut conflict_count = 0;
         let result = loop {
             let attempt = self.restart();
@@ -53,7 +53,7 @@ impl<'a> Collection<'a> {
         outcome
     }
 
-    async fn read_and_collect_head(self, key: &DiskKey, is_awake_swept: bool, outcome: &mut Outcome) -> Result<()> {
+    async fn read_and_collect_head(self, key: &DiskKey, is_awake_swept: bool, outcome: &mut DiskOutcome) -> Result<()> {
         self.charge_operations(1).await;
         let mut stored = self.collector.heads.read_existing_head(self.get_requester(), key).await?;
         let result = self.collect_head(&mut stored, is_awake_swept, outcome).await;
@@ -62,7 +62,12 @@ impl<'a> Collection<'a> {
     }
 
     /// Keeps `stored` at the newest version that it works from.
-    async fn collect_head(self, stored: &mut StoredHead, is_awake_swept: bool, outcome: &mut Outcome) -> Result<()> {
+    async fn collect_head(
+        self,
+        stored: &mut StoredHead,
+        is_awake_swept: bool,
+        outcome: &mut DiskOutcome,
+    ) -> Result<()> {
         let config = &self.collector.config.gc;
         if stored.head.state == DiskState::Importing {
             if self.is_dry_run || self.observe_version(&stored.key, &stored.etag) < config.grace_period {
@@ -187,7 +192,7 @@ impl<'a> Collection<'a> {
     }
 
     /// Deletes the objects that `stored` owns and shows to be garbage. Returns its roots, and the packs that remain.
-    async fn delete_garbage(self, stored: &StoredHead, outcome: &mut Outcome) -> Result<(Roots, Inventory)> {
+    async fn delete_garbage(self, stored: &StoredHead, outcome: &mut DiskOutcome) -> Result<(Roots, Inventory)> {
         self.delete_garbage_pages(stored).await?;
         let head = &stored.head;
         // A damaged ancestor does not keep the disk's own garbage stored.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use wakedisk_format::{Head, RunRef, Snapshot, SnapshotId};
 
-use super::Collection;
+use super::GcContext;
 use super::inheritance::{find_erasure_merges, get_inherited_runs};
 use super::roots::{Roots, get_own_runs};
 use crate::error::Result;
@@ -22,7 +22,7 @@ pub(super) enum MergeCriterion {
     BlocksOrBytes,
 }
 
-impl Collection<'_> {
+impl GcContext<'_> {
     /// Returns the shortest prefix in which a merge is due, of each snapshot without a pin. The runs of purged
     /// ancestors are always due, because they may hide data from one another. Adds to `pinned_ids`.
     pub(super) async fn find_snapshot_merges(

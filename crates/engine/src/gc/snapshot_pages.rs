@@ -3,11 +3,11 @@
 use wakedisk_format::{DiskState, keys};
 use wakedisk_store::ListedObject;
 
-use super::Collection;
+use super::GcContext;
 use crate::bucket::{SnapshotLoad, SnapshotQuery, StoredHead};
 use crate::error::{EngineError, Result};
 
-impl Collection<'_> {
+impl GcContext<'_> {
     pub(super) async fn load_all_snapshots(self, stored: StoredHead) -> Result<StoredHead> {
         self.load_snapshots(stored, &SnapshotQuery::All).await
     }

@@ -5,12 +5,12 @@ use std::collections::BTreeSet;
 use wakedisk_format::Head;
 
 use super::pins::NeededPin;
-use super::{Collection, Outcome, PUT_COST};
+use super::{DiskOutcome, GcContext, PUT_COST};
 use crate::bucket::{PinCursor, SnapshotQuery, StoredHead, has_confirmed_packs};
 use crate::error::Result;
 use crate::protocol;
 
-impl Collection<'_> {
+impl GcContext<'_> {
     /// Transfers the packs of the tombstone `stored` to the owner of its only pin, or else drops its snapshots that have
     /// no pin. This reads only the pages that remain needed. Returns false if another swap preempted it.
     pub(super) async fn release_tombstone_snapshots(self, stored: &mut StoredHead) -> Result<bool> {
@@ -64,7 +64,7 @@ impl Collection<'_> {
     }
 
     /// Releases the pin of a tombstone that has no snapshot and no successor, and reduces it to its final form.
-    pub(super) async fn finalize_tombstone(self, mut stored: StoredHead, outcome: &mut Outcome) -> Result<()> {
+    pub(super) async fn finalize_tombstone(self, mut stored: StoredHead, outcome: &mut DiskOutcome) -> Result<()> {
         let head = stored.head.clone();
         self.delete_tombstone_pins(&stored).await?;
         if !head.is_final_tombstone() {

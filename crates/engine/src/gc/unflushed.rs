@@ -3,8 +3,8 @@
 use az::StrictAs;
 use wakedisk_format::{PackId, PackPosition, PackUsage, keys};
 
-use super::Collection;
-use super::compaction::{Plan, Victim, sort_sparsest_first};
+use super::GcContext;
+use super::compaction::{CompactionPlan, Victim, sort_sparsest_first};
 use super::roots::Roots;
 use crate::error::Result;
 use crate::packs::index::load_run_usage;
@@ -16,7 +16,7 @@ use crate::packs::rewrite::UnflushedExtents;
 const TRIGGER_RATIO: u64 = 2;
 const SLACK_PACK_COUNT: u64 = 2;
 
-impl Collection<'_> {
+impl GcContext<'_> {
     /// Returns the live bytes of `extents` in each pack. Rule `RetainUnflushedPacks`.
     pub(super) async fn load_unflushed_usage(self, extents: &UnflushedExtents) -> Result<PackUsage> {
         let mut usage = PackUsage::new();
@@ -38,7 +38,7 @@ impl Collection<'_> {
         extents: &UnflushedExtents,
         usage: &PackUsage,
         inventory: &Inventory,
-    ) -> Result<Plan> {
+    ) -> Result<CompactionPlan> {
         let describe_pack =
             |(&pack, &live_bytes): (&PackId, &u64)| Some(Victim::new(pack, *inventory.get(&pack)?, live_bytes));
         let mut victims: Vec<Victim> = usage.iter().filter_map(describe_pack).collect();
@@ -46,7 +46,7 @@ impl Collection<'_> {
             |victim: &Victim| victim.size.strict_as::<i64>() - (TRIGGER_RATIO * victim.live_bytes).strict_as::<i64>();
         let slack = SLACK_PACK_COUNT * self.collector.config.pack_size;
         if victims.iter().map(get_excess).sum::<i64>() <= slack.strict_as() {
-            return Ok(Plan::default());
+            return Ok(CompactionPlan::default());
         }
         victims.retain(|victim| get_excess(victim) > 0);
         sort_sparsest_first(&mut victims);

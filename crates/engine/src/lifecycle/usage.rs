@@ -41,17 +41,17 @@ pub struct DiskUsage {
 
 /// The live bytes of one pack in a sequence of manifests.
 #[derive(Default)]
-struct PackShares {
+struct PackLiveBytes {
     /// The manifests from `first_index` on have had `live_bytes`.
     first_index: usize,
     live_bytes: u64,
-    /// The two largest shares of the manifests before `first_index`, and the index of the largest.
+    /// The two largest `live_bytes` of the manifests before `first_index`, and the index of the largest.
     largest_bytes: u64,
     second_bytes: u64,
     largest_index: usize,
 }
 
-impl PackShares {
+impl PackLiveBytes {
     fn set_live_bytes(&mut self, index: usize, live_bytes: u64) {
         for index in (self.first_index..index).take(2) {
             self.second_bytes = self.second_bytes.max(self.live_bytes.min(self.largest_bytes));
@@ -143,23 +143,23 @@ impl DiskManager {
             true => Some(measure_sharing(&self.packs.pages, requester, &manifests, &inventory).await?),
             false => None,
         };
-        let (mut changes, mut packs) = (load_changes(manifests), BTreeMap::<PackId, PackShares>::new());
+        let (mut changes, mut packs) = (load_changes(manifests), BTreeMap::<PackId, PackLiveBytes>::new());
         let (mut usages, mut manifest_bytes) = (Vec::new(), 0);
         while let Some(change) = changes.try_next().await? {
             for (pack, live_bytes) in change.live_bytes {
-                let shares = packs.entry(pack).or_default();
-                manifest_bytes = manifest_bytes + live_bytes - shares.live_bytes;
-                shares.set_live_bytes(usages.len(), live_bytes);
+                let pack_bytes = packs.entry(pack).or_default();
+                manifest_bytes = manifest_bytes + live_bytes - pack_bytes.live_bytes;
+                pack_bytes.set_live_bytes(usages.len(), live_bytes);
             }
             usages.push(ContentUsage { exclusive_bytes: 0, shared_bytes: manifest_bytes });
         }
 
         let owned_bytes = inventory.values().sum();
         let mut total = ContentUsage { exclusive_bytes: owned_bytes, shared_bytes: 0 };
-        for (pack, mut shares) in packs {
-            shares.set_live_bytes(usages.len(), 0);
+        for (pack, mut pack_bytes) in packs {
+            pack_bytes.set_live_bytes(usages.len(), 0);
             match inventory.get(&pack) {
-                None => total.shared_bytes += shares.largest_bytes,
+                None => total.shared_bytes += pack_bytes.largest_bytes,
                 Some(size) if pinned_packs.contains_key(&pack) => {
                     total.exclusive_bytes -= size;
                     total.shared_bytes += size;
@@ -167,8 +167,8 @@ impl DiskManager {
                 Some(_) => {
                     let exclusive_bytes = match &mut sharing {
                         Some(sharing) => sharing.exclusive_bytes.remove(&pack).unwrap_or_default(),
-                        // Without a restore, a smaller share of a pack is a subset of a larger one.
-                        None => [(shares.largest_index, shares.largest_bytes - shares.second_bytes)].into(),
+                        // Without a restore, a manifest with fewer live bytes in a pack has a subset of another's.
+                        None => [(pack_bytes.largest_index, pack_bytes.largest_bytes - pack_bytes.second_bytes)].into(),
                     };
                     for (index, bytes) in exclusive_bytes {
                         usages[index].exclusive_bytes += bytes;

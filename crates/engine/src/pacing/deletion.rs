@@ -2,7 +2,7 @@
 //!
 //! Every deleted key counts against the store's write limit. While the store throttles, deletions follow the rate at
 //! which this host creates objects: any slower and garbage grows without bound, any faster and flushes lose requests
-//! that they need. A backlog gets a small share, and the *spare rate*, which grows while the store does not throttle.
+//! that they need. A backlog gets a small fraction, and the *backlog rate*, which grows while the store does not throttle.
 
 use std::time::Duration;
 
@@ -21,18 +21,18 @@ use crate::util::token_bucket::TokenBucket;
 const KEYS_PER_CREATED_OBJECT: f64 = 1.02;
 /// The garbage of sleeping disks gets this many more, which is about a tenth of the host's writes.
 const RESERVED_KEYS_PER_CREATED_OBJECT: f64 = 0.2;
-const MIN_SPARE_RATE: f64 = 2.0;
-const MAX_SPARE_RATE: f64 = 100_000.0;
-/// The spare rate drops to this as soon as the store throttles.
-const MAX_THROTTLED_SPARE_RATE: f64 = 200.0;
-const SPARE_RATE_DOUBLING_SECONDS: f64 = 2.0;
-const SPARE_RATE_HALVING_SECONDS: f64 = 0.5;
+const MIN_BACKLOG_RATE: f64 = 2.0;
+const MAX_BACKLOG_RATE: f64 = 100_000.0;
+/// The backlog rate drops to this as soon as the store throttles.
+const MAX_THROTTLED_BACKLOG_RATE: f64 = 200.0;
+const BACKLOG_RATE_DOUBLING_SECONDS: f64 = 2.0;
+const BACKLOG_RATE_HALVING_SECONDS: f64 = 0.5;
 /// One request deletes the keys of this interval. The store refuses all writes until it has absorbed them.
 const BATCH_INTERVAL: Duration = Duration::from_millis(50);
 
 struct DeletionRate {
     creations: RateMeter,
-    spare_rate: f64,
+    backlog_rate: f64,
     updated_at: Instant,
     /// Counts requests, whose size follows the rate.
     batches: TokenBucket,
@@ -45,15 +45,15 @@ impl DeletionRate {
     fn update_batch_size(&mut self, store: &Store) -> usize {
         let now = Instant::now();
         let seconds = (now - std::mem::replace(&mut self.updated_at, now)).as_secs_f64();
-        let spare_rate = if store.get_throttle_factor(Direction::Write) > MIN_THROTTLE_FACTOR {
-            self.spare_rate.min(MAX_THROTTLED_SPARE_RATE) / (seconds / SPARE_RATE_HALVING_SECONDS).exp2()
+        let backlog_rate = if store.get_throttle_factor(Direction::Write) > MIN_THROTTLE_FACTOR {
+            self.backlog_rate.min(MAX_THROTTLED_BACKLOG_RATE) / (seconds / BACKLOG_RATE_HALVING_SECONDS).exp2()
         } else {
-            self.spare_rate * (seconds / SPARE_RATE_DOUBLING_SECONDS).exp2()
+            self.backlog_rate * (seconds / BACKLOG_RATE_DOUBLING_SECONDS).exp2()
         };
-        self.spare_rate = spare_rate.clamp(MIN_SPARE_RATE, MAX_SPARE_RATE);
+        self.backlog_rate = backlog_rate.clamp(MIN_BACKLOG_RATE, MAX_BACKLOG_RATE);
         let creation_rate = self.creations.update_rate(store.get_created_object_count());
-        self.reserved_keys.set_rate((RESERVED_KEYS_PER_CREATED_OBJECT * creation_rate).max(MIN_SPARE_RATE));
-        let rate = KEYS_PER_CREATED_OBJECT * creation_rate + self.spare_rate;
+        self.reserved_keys.set_rate((RESERVED_KEYS_PER_CREATED_OBJECT * creation_rate).max(MIN_BACKLOG_RATE));
+        let rate = KEYS_PER_CREATED_OBJECT * creation_rate + self.backlog_rate;
         let batch_size = (rate * BATCH_INTERVAL.as_secs_f64()).saturating_as::<usize>().clamp(1, MAX_KEYS_PER_REQUEST);
         self.batches.set_rate(rate / batch_size as f64);
         batch_size
@@ -69,10 +69,10 @@ impl DeletionPacer {
     pub fn new() -> Self {
         let rate = DeletionRate {
             creations: RateMeter::new(Duration::from_secs(2), 0),
-            spare_rate: MAX_SPARE_RATE,
+            backlog_rate: MAX_BACKLOG_RATE,
             updated_at: Instant::now(),
             batches: TokenBucket::new(1.0, 2.0),
-            reserved_keys: TokenBucket::new(MIN_SPARE_RATE, 2.0),
+            reserved_keys: TokenBucket::new(MIN_BACKLOG_RATE, 2.0),
         };
         Self { rate: Mutex::new(rate), queues: Default::default() }
     }

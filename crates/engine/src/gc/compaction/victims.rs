@@ -8,7 +8,7 @@ use super::defragmentation::choose_scattered_victims;
 use super::{MAX_VICTIM_COUNT, Victim, is_any_in_snapshot, sort_sparsest_first};
 use crate::error::Result;
 use crate::gc::roots::{CombinedUsage, Roots};
-use crate::gc::{Collection, Collector};
+use crate::gc::{Collector, GcContext};
 use crate::packs::inventory::Inventory;
 
 /// Compaction starts when stored bytes exceed this multiple of live bytes, and aims for `TARGET_RATIO`.
@@ -76,7 +76,7 @@ fn choose_inherited_victims(head: &Head, mut candidates: Vec<Victim>) -> Vec<Vic
     candidates
 }
 
-impl Collection<'_> {
+impl GcContext<'_> {
     /// Returns the packs to empty, best first. `pinned_ids` are the snapshots that had a pin when they were last
     /// checked. They are checked again if a snapshot would be compacted.
     pub(in crate::gc) async fn select_victims(
