@@ -11,6 +11,7 @@ const CHAINS: ForkModel = ForkModel {
     overwrite_count: 2,
     compaction_count: 0,
     has_transfers: false,
+    has_current_content_forks: false,
     has_head_loss: false,
     collector_count: 1,
     removed_rule: None,
@@ -23,6 +24,18 @@ const RACING_TRANSFERS: ForkModel = ForkModel { snapshot_count: 0, collector_cou
 const COMPACTIONS: ForkModel = ForkModel { overwrite_count: 0, compaction_count: 2, ..TRANSFERS };
 const LOST_HEADS: ForkModel =
     ForkModel { has_head_loss: true, has_name_collision: true, snapshot_count: 0, overwrite_count: 1, ..CHAINS };
+const LOST_HEADS_IN_CHAINS: ForkModel = ForkModel { has_head_loss: true, ..TRANSFERS };
+const CURRENT_CONTENT: ForkModel = ForkModel { has_current_content_forks: true, snapshot_count: 0, ..TRANSFERS };
+
+#[test]
+fn verifies_forks_of_the_current_content() {
+    assert_properties(CURRENT_CONTENT);
+}
+
+#[test]
+fn verifies_the_loss_of_a_head_in_a_chain() {
+    assert_properties(LOST_HEADS_IN_CHAINS);
+}
 
 #[test]
 fn verifies_the_loss_of_a_head() {
@@ -73,15 +86,12 @@ define_rule_tests! {
     requires_release_only_deleted_owner: ReleaseOnlyDeletedOwner, CHAINS, VISIBLE_PACKS_EXIST;
     requires_release_only_unpinned_owner: ReleaseOnlyUnpinnedOwner, CHAINS, VISIBLE_PACKS_EXIST;
     requires_read_owner_before_pins: ReadOwnerBeforePins, CHAINS, VISIBLE_PACKS_EXIST;
-    requires_fence_absent_owner: FenceAbsentOwner, CHAINS, VISIBLE_PACKS_EXIST;
-    requires_release_abandoned_pins: ReleaseAbandonedPins, CHAINS, SPACE_IS_FREED;
-    requires_compare_owner_id: CompareOwnerId, RETRIES, SPACE_IS_FREED;
-    requires_complete_pin_before_acknowledgement: CompletePinBeforeAcknowledgement, LOST_HEADS, LOST_FORK_IS_RESTORABLE;
-    requires_confirm_head_after_completion: ConfirmHeadAfterCompletion, LOST_HEADS, LOST_FORK_IS_RESTORABLE;
-    requires_complete_pin_before_use: CompletePinBeforeUse, LOST_HEADS, LOST_FORK_IS_RESTORABLE;
-    requires_create_pin_only_if_absent: CreatePinOnlyIfAbsent, LOST_HEADS, LOST_FORK_IS_RESTORABLE;
-    requires_release_only_pending_pins: ReleaseOnlyPendingPins, LOST_HEADS, LOST_FORK_IS_RESTORABLE;
-    requires_reread_pending_pin: RereadPendingPin, LOST_HEADS, LOST_FORK_IS_RESTORABLE;
+    requires_reserve_before_pin: ReserveBeforePin, CHAINS, SPACE_IS_FREED;
+    requires_commit_only_reservation: CommitOnlyReservation, CHAINS, VISIBLE_PACKS_EXIST;
+    requires_pin_before_marked_snapshot: PinBeforeMarkedSnapshot, CURRENT_CONTENT, VISIBLE_PACKS_EXIST;
+    requires_cancel_before_release: CancelBeforeRelease, CHAINS, VISIBLE_PACKS_EXIST;
+    requires_cancel_abandoned_reservations: CancelAbandonedReservations, CHAINS, SPACE_IS_FREED;
+    requires_keep_pin_of_lost_head: KeepPinOfLostHead, LOST_HEADS, LOST_FORK_IS_RESTORABLE;
     requires_fork_confirmed_manifest: ForkConfirmedManifest, COMPACTIONS, VISIBLE_PACKS_EXIST;
     requires_retain_previous_manifests: RetainPreviousManifests, COMPACTIONS, VISIBLE_PACKS_EXIST;
     requires_compact_only_without_previous_manifest:

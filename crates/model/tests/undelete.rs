@@ -6,15 +6,30 @@ use wakedisk_model::undelete::{DATA_EXISTS, DISK_HAS_ONE_HEAD, RETENTION_IS_KEPT
 
 const NAMES: UndeleteModel = UndeleteModel {
     max_delete_count: 3,
-    max_claim_count: 3,
+    max_attempt_count: 3,
+    has_claims: false,
+    has_head_loss: false,
     max_create_count: 1,
     has_fork: false,
     has_expiry: false,
     removed_rule: None,
 };
-const FORK: UndeleteModel = UndeleteModel { max_delete_count: 2, has_fork: true, ..NAMES };
+const FORK: UndeleteModel =
+    UndeleteModel { max_delete_count: 2, max_attempt_count: 2, has_claims: true, has_fork: true, ..NAMES };
 const EXPIRY: UndeleteModel =
-    UndeleteModel { max_delete_count: 2, max_claim_count: 2, max_create_count: 0, has_expiry: true, ..NAMES };
+    UndeleteModel { max_delete_count: 2, max_attempt_count: 2, max_create_count: 0, has_expiry: true, ..NAMES };
+const CLAIMS: UndeleteModel = UndeleteModel { has_claims: true, ..NAMES };
+const LOST_HEADS: UndeleteModel = UndeleteModel { max_delete_count: 2, has_head_loss: true, ..NAMES };
+
+#[test]
+fn verifies_claims_beside_reservations() {
+    assert_properties(CLAIMS);
+}
+
+#[test]
+fn verifies_the_loss_of_a_head() {
+    assert_properties(LOST_HEADS);
+}
 
 #[test]
 fn verifies_racing_undeletes_purges_and_creates() {
@@ -33,11 +48,19 @@ fn verifies_expiry() {
 
 define_rule_tests! {
     UndeleteModel;
-    requires_claim_source_first: ClaimSourceFirst, NAMES, DATA_EXISTS;
-    requires_read_source_before_destination: ReadSourceBeforeDestination, NAMES, DISK_HAS_ONE_HEAD;
-    requires_compare_destination_id: CompareDestinationId, NAMES, DISK_HAS_ONE_HEAD;
-    requires_fence_absent_destination: FenceAbsentDestination, NAMES, DATA_EXISTS;
-    requires_purge_only_without_destination: PurgeOnlyWithoutDestination, NAMES, DATA_EXISTS;
+    requires_reserve_before_link: ReserveBeforeLink, LOST_HEADS, DISK_HAS_ONE_HEAD;
+    requires_link_before_commit: LinkBeforeCommit, NAMES, DISK_HAS_ONE_HEAD;
+    requires_link_only_copied_version: LinkOnlyCopiedVersion, NAMES, DISK_HAS_ONE_HEAD;
+    requires_fence_source_before_cancel: FenceSourceBeforeCancel, NAMES, DISK_HAS_ONE_HEAD;
+    requires_commit_linked_reservation: CommitLinkedReservation, NAMES, DISK_HAS_ONE_HEAD;
+    requires_cancel_with_new_id: CancelWithNewId, NAMES, DATA_EXISTS;
+    requires_keep_reservation_of_lost_source: KeepReservationOfLostSource, LOST_HEADS, DISK_HAS_ONE_HEAD;
+    requires_ignore_unlinked_reservation: IgnoreUnlinkedReservation, CLAIMS, DISK_HAS_ONE_HEAD;
+    requires_claim_source_first: ClaimSourceFirst, CLAIMS, DATA_EXISTS;
+    requires_read_source_before_destination: ReadSourceBeforeDestination, CLAIMS, DISK_HAS_ONE_HEAD;
+    requires_compare_destination_id: CompareDestinationId, CLAIMS, DISK_HAS_ONE_HEAD;
+    requires_fence_absent_destination: FenceAbsentDestination, CLAIMS, DATA_EXISTS;
+    requires_purge_only_without_destination: PurgeOnlyWithoutDestination, CLAIMS, DATA_EXISTS;
     requires_retain_soft_deleted_disk: RetainSoftDeletedDisk, NAMES, DATA_EXISTS;
     requires_retain_moved_disk: RetainMovedDisk, NAMES, DATA_EXISTS;
     requires_confirm_only_live_head: ConfirmOnlyLiveHead, FORK, DATA_EXISTS;

@@ -36,21 +36,15 @@ impl ForkModel {
     ) -> Option<Collector> {
         Some(match (step, collector) {
             (CollectorStep::StartPass { key }, _) => {
-                let head = state.heads[usize::from(key)]?;
-                let disk = head.disk?;
+                let head = state.heads[usize::from(key)].filter(|head| !head.is_reservation)?;
                 if self.has_rule(Rule::ReadHeadBeforePins) {
                     // A pass that could change nothing, even without pins, is omitted.
                     let mut unpinned_state = *state;
                     self.delete_garbage(&mut unpinned_state, key, head, 0);
                     (unpinned_state != *state || self.can_transfer(head)).then_some(Collector::HasHead { key, head })?
                 } else {
-                    Collector::HasPinsBeforeHead { key, pinned_snapshots: state.list_pinned_snapshots(disk) }
+                    Collector::HasPinsBeforeHead { key, pinned_snapshots: state.list_pinned_snapshots(head.disk) }
                 }
-            }
-            (CollectorStep::StartRelease { owner }, _)
-                if !self.has_rule(Rule::RereadPendingPin) && !state.pins[usize::from(owner)]?.is_completed =>
-            {
-                Collector::HasPendingPin { owner }
             }
             (CollectorStep::StartRelease { owner }, _) if self.has_rule(Rule::ReadOwnerBeforePins) => {
                 self.read_owner(state, owner)?
@@ -59,8 +53,8 @@ impl ForkModel {
                 (state.list_pinned_snapshots(owner) == 0).then_some(Collector::HasPinsBeforeOwner { owner })?
             }
             (_, Collector::HasHead { key, head }) => {
-                self.delete_garbage(state, key, head, state.list_pinned_snapshots(head.disk?))?;
-                let mut pins = state.get_present_pins().filter(|(_, pin)| Some(pin.parent_disk) == head.disk);
+                self.delete_garbage(state, key, head, state.list_pinned_snapshots(head.disk))?;
+                let mut pins = state.get_present_pins().filter(|(_, pin)| pin.parent_disk == head.disk);
                 match (pins.next(), pins.next().filter(|_| self.has_rule(Rule::TransferOnlyToSoleFork))) {
                     (Some((owner, _)), None) if self.can_transfer(head) => Collector::Transferring { key, head, owner },
                     _ => Collector::Idle,
@@ -88,15 +82,6 @@ impl ForkModel {
                 Some(Collector::HasOwnerTombstone { .. }) => Collector::Releasing { owner },
                 next_collector => next_collector.unwrap_or_default(),
             },
-            (_, Collector::HasPendingPin { owner }) => match self.read_owner(state, owner) {
-                Some(Collector::HasNoOwnerHead { .. }) => Collector::Releasing { owner },
-                next_collector => next_collector.unwrap_or_default(),
-            },
-            (_, Collector::HasNoOwnerHead { owner }) => {
-                let is_kept =
-                    state.pins[usize::from(owner)]?.is_completed && self.has_rule(Rule::ReleaseOnlyPendingPins);
-                if is_kept { Collector::Idle } else { Collector::Releasing { owner } }
-            }
             (_, Collector::Releasing { owner }) => {
                 state.delete_pin(owner);
                 Collector::Idle
@@ -108,21 +93,18 @@ impl ForkModel {
     /// Reads the head key that the pin of `owner` names. Returns `None` if the pin must stay.
     fn read_owner(&self, state: &mut State, owner: u8) -> Option<Collector> {
         let key = usize::from(state.pins[usize::from(owner)]?.owner_key);
-        let without_owner_head =
-            if self.has_head_loss { Collector::HasNoOwnerHead { owner } } else { Collector::Releasing { owner } };
-        match state.heads[key] {
-            None => {
-                if self.has_rule(Rule::FenceAbsentOwner) {
-                    state.heads[key] = Some(Head { is_tombstone: true, ..Head::default() });
-                }
-                self.has_rule(Rule::ReleaseAbandonedPins).then_some(without_owner_head)
+        let Some(head) = state.heads[key].as_mut().filter(|head| head.disk == owner) else {
+            return (!self.has_rule(Rule::KeepPinOfLostHead)).then_some(Collector::Releasing { owner });
+        };
+        if head.is_reservation {
+            self.has_rule(Rule::CancelAbandonedReservations).then_some(())?;
+            if self.has_rule(Rule::CancelBeforeRelease) {
+                head.cancel_reservation();
             }
-            Some(head) if head.disk != Some(owner) && self.has_rule(Rule::CompareOwnerId) => {
-                self.has_rule(Rule::ReleaseAbandonedPins).then_some(without_owner_head)
-            }
-            Some(head) => (head.is_tombstone || !self.has_rule(Rule::ReleaseOnlyDeletedOwner))
-                .then_some(Collector::HasOwnerTombstone { owner }),
+            return Some(Collector::HasOwnerTombstone { owner });
         }
+        (head.is_tombstone || !self.has_rule(Rule::ReleaseOnlyDeletedOwner))
+            .then_some(Collector::HasOwnerTombstone { owner })
     }
 
     /// Deletes the packs that `head` does not retain, and drops its marked snapshots that have no pin. An immediate
@@ -174,7 +156,8 @@ impl ForkModel {
     /// Returns the collectable packs of `head`, and of the ancestors that have transferred theirs to it.
     fn find_owned_packs(&self, state: &State, head: Head) -> PackSet {
         let parent = head.parent_key.and_then(|key| state.heads[usize::from(key)]).filter(|parent| {
-            parent.successor.is_some() && (parent.successor == head.disk || !self.has_rule(Rule::CompareSuccessorId))
+            parent.successor.is_some()
+                && (parent.successor == Some(head.disk) || !self.has_rule(Rule::CompareSuccessorId))
         });
         head.collectable_packs | parent.map_or(0, |parent| self.find_owned_packs(state, parent))
     }

@@ -17,7 +17,7 @@ pub use self::state::State;
 use self::state::{Collector, FORK_COUNT, ForkStatus, Snapshot};
 
 pub const VISIBLE_PACKS_EXIST: &str = "every pack of a live disk or of its snapshot exists";
-pub const LOST_FORK_IS_RESTORABLE: &str = "an acknowledged fork whose head is lost keeps its pin and its packs";
+pub const LOST_FORK_IS_RESTORABLE: &str = "a fork whose head is lost keeps its packs";
 pub const SPACE_IS_FREED: &str = "once faults stop, only live disks and the snapshots that they descend from use space";
 
 /// The bounds of one scenario. Initially there is one disk, with one snapshot.
@@ -33,7 +33,8 @@ pub struct ForkModel {
     pub compaction_count: u8,
     /// Whether tombstones transfer their packs to a successor.
     pub has_transfers: bool,
-    /// Whether the head object of one live fork may be lost.
+    pub has_current_content_forks: bool,
+    /// Whether the head object of one fork or reservation may be lost.
     pub has_head_loss: bool,
     /// At most 2.
     pub collector_count: usize,
@@ -70,11 +71,15 @@ pub enum Action {
         collector: usize,
         step: CollectorStep,
     },
-    /// Something other than wakedisk deletes the head of a live fork.
-    LoseHead {
-        key: u8,
+    /// A collector or another request for the name turns a reservation into a tombstone.
+    CancelReservation {
+        key: usize,
     },
-    /// A duplicate of an old PUT recreates a released pin, which is then pending.
+    /// Something other than wakedisk deletes the head of a fork.
+    LoseHead {
+        key: usize,
+    },
+    /// A duplicate of an old PUT recreates a released pin.
     DuplicatePin {
         owner: usize,
     },
@@ -88,12 +93,6 @@ impl ForkModel {
     /// Returns `None` if `command` is refused or exceeds a bound.
     fn apply_command(&self, state: &mut State, key: u8, command: Command) -> Option<()> {
         let head = state.heads[usize::from(key)].as_mut()?;
-        if self.has_head_loss && head.parent_key.is_some() && command != Command::DeleteDisk {
-            // `ForkStep::CompletePin` stands for the completion by any request.
-            let disk = head.disk?;
-            (state.pins[usize::from(disk)]?.is_completed || !self.has_rule(Rule::CompletePinBeforeUse)).then_some(())?;
-            state.acknowledged_disks |= 1 << disk;
-        }
         match command {
             Command::Overwrite => {
                 let is_first_write = head.collectable_packs.count_ones() == 1;
@@ -168,13 +167,10 @@ impl Model for ForkModel {
             ];
             let restores = (0..head.snapshots.len()).map(|snapshot| Command::Restore { snapshot });
             actions.extend(commands.into_iter().chain(restores).map(|command| Action::Command { key, command }));
-            let can_be_lost = self.has_head_loss && head.parent_key.is_some() && state.lost_head.is_none();
-            // A head also fences the slow forks of its key, and no rule replaces a lost fence.
-            let is_fence = state.forks.iter().any(|fork| {
-                fork.pin.owner_key == key
-                    && matches!(fork.status, ForkStatus::Resolved | ForkStatus::Pinned | ForkStatus::Confirmed)
-            });
-            actions.extend((can_be_lost && !is_fence).then_some(Action::LoseHead { key }));
+        }
+        for (key, head) in state.heads.iter().enumerate().skip(1).filter_map(|(key, head)| Some((key, (*head)?))) {
+            actions.extend(head.is_reservation.then_some(Action::CancelReservation { key }));
+            actions.extend((self.has_head_loss && state.lost_head.is_none()).then_some(Action::LoseHead { key }));
         }
         for fork in 0..FORK_COUNT {
             self.list_fork_steps(state, fork, |step| actions.push(Action::Fork { fork, step }));
@@ -183,8 +179,7 @@ impl Model for ForkModel {
             self.list_collector_steps(state, collector, |step| actions.push(Action::Collector { collector, step }));
         }
         for (owner, pin) in state.pins.iter().enumerate() {
-            let is_applied = pin.is_some_and(|pin| !pin.is_present || !self.has_rule(Rule::CreatePinOnlyIfAbsent));
-            actions.extend(is_applied.then_some(Action::DuplicatePin { owner }));
+            actions.extend(pin.is_some_and(|pin| !pin.is_present).then_some(Action::DuplicatePin { owner }));
         }
     }
 
@@ -198,11 +193,9 @@ impl Model for ForkModel {
                     self.apply_collector_step(&mut state, previous_state.collectors[collector], step)?;
                 state.collectors[..self.collector_count].sort_unstable();
             }
-            Action::LoseHead { key } => state.lost_head = state.heads[usize::from(key)].take(),
-            Action::DuplicatePin { owner } => {
-                let pin = state.pins[owner].as_mut()?;
-                (pin.is_present, pin.is_completed) = (true, false);
-            }
+            Action::CancelReservation { key } => state.heads[key].as_mut()?.cancel_reservation(),
+            Action::LoseHead { key } => state.lost_head = state.heads[key].take(),
+            Action::DuplicatePin { owner } => state.pins[owner].as_mut()?.is_present = true,
         }
         Some(state)
     }
@@ -222,7 +215,7 @@ impl Model for ForkModel {
                 // The last live disk inherits the packs of all its ancestors.
                 let are_ancestors_retained = !model.has_transfers || state.get_live_heads().count() > 1;
                 let expected_packs = state.get_live_heads().fold(0, |packs, (_, head)| {
-                    let disk = head.disk.filter(|_| are_ancestors_retained);
+                    let disk = are_ancestors_retained.then_some(head.disk);
                     packs
                         | head.get_visible_packs()
                         | disk.map_or(0, |disk| state.ancestor_packs[usize::from(disk)] | state.compacted_packs)
@@ -230,10 +223,10 @@ impl Model for ForkModel {
                 state.stored_packs & !expected_packs == 0
                     && (expected_packs != 0 || state.get_present_pins().count() == 0)
             }),
-            Property::<Self>::sometimes("a collector fences a confirmed fork", |_, state| {
+            Property::<Self>::sometimes("the reservation of a confirmed fork is cancelled", |_, state| {
                 let fork = &state.forks[0];
                 fork.status == ForkStatus::Confirmed
-                    && state.heads[usize::from(fork.pin.owner_key)].is_some_and(|head| head.disk.is_none())
+                    && state.heads[usize::from(fork.pin.owner_key)].is_some_and(|head| head.is_tombstone)
             }),
         ];
         if !self.has_name_collision && self.snapshot_count > 0 {
@@ -244,10 +237,9 @@ impl Model for ForkModel {
         }
         if self.has_head_loss {
             properties.push(Property::<Self>::always(LOST_FORK_IS_RESTORABLE, |_, state| {
-                let Some((head, disk)) = state.lost_head.and_then(|head| Some((head, head.disk?))) else { return true };
-                state.acknowledged_disks & 1 << disk == 0
-                    || head.get_visible_packs() & !state.stored_packs == 0
-                        && state.get_present_pins().any(|(owner, _)| owner == disk)
+                state
+                    .lost_head
+                    .is_none_or(|head| !head.is_live() || head.get_visible_packs() & !state.stored_packs == 0)
             }));
         }
         if self.has_transfers {

@@ -3,6 +3,12 @@
 /// A protocol rule that [`super::ForkModel::removed_rule`] can disable.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Rule {
+    /// A fork creates its head as a reservation before it creates its pin.
+    ReserveBeforePin,
+    /// A fork becomes live by a swap of its reservation, which fails once that is cancelled.
+    CommitOnlyReservation,
+    /// A fork of the current content creates its pin before it adds the snapshot, which is marked from the start.
+    PinBeforeMarkedSnapshot,
     /// A fork reads the parent's head again after it created its pin.
     ConfirmAfterPin,
     /// The confirmation looks up the snapshot's id, not its reusable name.
@@ -11,7 +17,7 @@ pub enum Rule {
     ConfirmParentIsLive,
     /// A fork that moves to the next incarnation starts again with a new disk id, pin and confirmation.
     PinEachAttempt,
-    /// A fork does not delete its pin while the creation of its head is undecided.
+    /// A fork does not delete its pin while its commit is undecided.
     KeepPinWhileUndecided,
     /// A restore refuses a snapshot that is marked as deleted.
     RestoreOnlyUnmarked,
@@ -27,24 +33,12 @@ pub enum Rule {
     ReleaseOnlyUnpinnedOwner,
     /// The collector reads the owner's tombstone before it lists the owner's pins.
     ReadOwnerBeforePins,
-    /// The collector creates a tombstone at an absent owner's key before it releases the pin.
-    FenceAbsentOwner,
-    /// The collector releases the pin of a fork that crashed before it created its head.
-    ReleaseAbandonedPins,
-    /// The collector releases a pending pin whose owner's key holds another disk id.
-    CompareOwnerId,
-    /// A fork completes its pending pin after the creation of its head, and before it is acknowledged.
-    CompletePinBeforeAcknowledgement,
-    /// A fork reads its own head after it has completed its pin, and fails if that head is lost.
-    ConfirmHeadAfterCompletion,
-    /// Any request completes a fork's pin before it swaps that fork's head.
-    CompletePinBeforeUse,
-    /// The PUT of a pending pin is create-only.
-    CreatePinOnlyIfAbsent,
-    /// The collector releases a pin whose owner has no head only if that pin is pending.
-    ReleaseOnlyPendingPins,
-    /// The collector finds a pin pending after it has read the owner's key.
-    RereadPendingPin,
+    /// The collector cancels a reservation before it releases that owner's pin.
+    CancelBeforeRelease,
+    /// The collector cancels the reservation of a fork that has crashed.
+    CancelAbandonedReservations,
+    /// The collector keeps a pin whose owner's key has no head, or that of another disk.
+    KeepPinOfLostHead,
     /// A fork uses the manifest that its confirmation read.
     ForkConfirmedManifest,
     /// The manifest that a snapshot had before its compaction is a root while the snapshot has a pin.

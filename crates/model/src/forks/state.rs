@@ -29,8 +29,9 @@ pub(super) enum Snapshot {
 
 #[derive(Clone, Copy, Debug, Default, Eq, Hash, Ord, PartialEq, PartialOrd)]
 pub(super) struct Head {
-    /// `None` in the tombstone that fences an absent owner.
-    pub disk: Option<u8>,
+    pub disk: u8,
+    /// The head holds the key for a fork that has not committed, and has neither content nor a parent.
+    pub is_reservation: bool,
     pub is_tombstone: bool,
     pub packs: PackSet,
     pub snapshots: [Snapshot; SNAPSHOT_COUNT],
@@ -47,9 +48,17 @@ impl Head {
     /// Returns `None` if the disk has written all its packs.
     pub(super) fn allocate_pack(&mut self) -> Option<PackSet> {
         let index = Some(self.collectable_packs.count_ones()).filter(|index| *index < PACKS_PER_DISK)?;
-        let pack = build_pack(self.disk?, index);
+        let pack = build_pack(self.disk, index);
         self.collectable_packs |= pack;
         Some(pack)
+    }
+
+    pub(super) fn cancel_reservation(&mut self) {
+        (self.is_reservation, self.is_tombstone) = (false, true);
+    }
+
+    pub(super) fn is_live(&self) -> bool {
+        !self.is_tombstone && !self.is_reservation
     }
 
     pub(super) fn is_final_tombstone(&self) -> bool {
@@ -78,20 +87,18 @@ pub(super) struct Pin {
     pub owner_key: u8,
     /// False after a release, when a duplicate PUT may still recreate the pin.
     pub is_present: bool,
-    /// The pin is not pending: it shows that the owner's head has been created.
-    pub is_completed: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
 pub(super) enum ForkStatus {
     #[default]
     Idle,
-    Resolved,
+    Reserved,
     Pinned,
+    /// Only without rule `PinBeforeMarkedSnapshot`.
+    ConfirmedWithoutPin,
     Confirmed,
     Failed,
-    HeadCreated,
-    PinCompleted,
     Done,
 }
 
@@ -102,6 +109,7 @@ pub(super) struct Fork {
     pub parent_key: u8,
     pub pin: Pin,
     pub packs: PackSet,
+    pub is_of_current_content: bool,
 }
 
 /// A collector between two requests. The variants that hold a listing exist only when an ordering rule is removed.
@@ -121,14 +129,6 @@ pub(super) enum Collector {
         owner: u8,
     },
     HasPinsBeforeOwner {
-        owner: u8,
-    },
-    /// The owner's key has no head of the owner.
-    HasNoOwnerHead {
-        owner: u8,
-    },
-    /// It has read a pending pin, and will not read it again.
-    HasPendingPin {
         owner: u8,
     },
     Releasing {
@@ -158,13 +158,11 @@ pub struct State {
     pub(super) compaction_count: u8,
     /// History: the head object that was lost, which an operator may restore at any later time.
     pub(super) lost_head: Option<Head>,
-    /// History: the bit mask of the forks' disk ids whose creation or use was acknowledged.
-    pub(super) acknowledged_disks: u8,
 }
 
 impl State {
     pub(super) fn get_live_heads(&self) -> impl Iterator<Item = (u8, &Head)> {
-        (0..).zip(&self.heads).filter_map(|(key, head)| Some((key, head.as_ref().filter(|head| !head.is_tombstone)?)))
+        (0..).zip(&self.heads).filter_map(|(key, head)| Some((key, head.as_ref().filter(|head| head.is_live())?)))
     }
 
     pub(super) fn get_present_pins(&self) -> impl Iterator<Item = (u8, &Pin)> {
@@ -180,19 +178,13 @@ impl State {
 
     pub(super) fn delete_pin(&mut self, owner: u8) {
         if let Some(pin) = &mut self.pins[usize::from(owner)] {
-            (pin.is_present, pin.is_completed) = (false, false);
+            pin.is_present = false;
         }
     }
 
     pub(super) fn create_disk(&mut self, key: u8, disk: u8, parent_key: Option<u8>, inherited_packs: PackSet) {
         let pack = build_pack(disk, 0);
-        let head = Head {
-            disk: Some(disk),
-            packs: inherited_packs | pack,
-            collectable_packs: pack,
-            parent_key,
-            ..Head::default()
-        };
+        let head = Head { disk, packs: inherited_packs | pack, collectable_packs: pack, parent_key, ..Head::default() };
         self.heads[usize::from(key)] = Some(head);
         self.stored_packs |= pack;
     }

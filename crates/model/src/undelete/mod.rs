@@ -1,12 +1,17 @@
 //! Soft deletion. An undelete moves a disk's head, with its disk id, to the next incarnation of a name.
 //!
-//! A process may crash at any step. A retry is a process that starts again and finds the destination in the head.
+//! An undelete reserves the destination, links the source to it, and commits. Before a bucket is finalized, it instead
+//! claims the destination in the source, and creates a live head there.
+//!
+//! A process may crash at any step. A retry is a process that starts again and finds the reservation or the claim.
 
+mod reservation;
 mod rule;
 mod state;
 
 use stateright::{Model, Property};
 
+use self::reservation::Decision;
 pub use self::rule::Rule;
 pub use self::state::State;
 use self::state::{Fork, Head, HeadState, NAME_COUNT, Process, RETENTION};
@@ -20,8 +25,11 @@ pub const RETENTION_IS_KEPT: &str = "GC purges no disk before its retention has 
 #[derive(Clone, Copy, Debug)]
 pub struct UndeleteModel {
     pub max_delete_count: u8,
-    /// Bounds the swaps that set a destination.
-    pub max_claim_count: u8,
+    /// Bounds the reservations and claims.
+    pub max_attempt_count: u8,
+    pub has_claims: bool,
+    /// Whether one head object may be lost.
+    pub has_head_loss: bool,
     /// Bounds the other disks that are created under either name.
     pub max_create_count: u8,
     pub has_fork: bool,
@@ -31,8 +39,21 @@ pub struct UndeleteModel {
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Step {
-    ReadSource { source: usize },
-    ChooseDestination { name: usize },
+    ReadSource {
+        source: usize,
+    },
+    ChooseDestination {
+        name: usize,
+    },
+    Reserve,
+    ReadReservation {
+        key: usize,
+    },
+    ReadLink,
+    Link,
+    FenceSource,
+    /// Commits or cancels a reservation.
+    Decide,
     Claim,
     CreateDestination,
     FenceDestination,
@@ -54,6 +75,9 @@ pub enum Action {
         name: usize,
     },
     DeleteOther,
+    LoseHead {
+        key: usize,
+    },
     Collect,
     AdvanceFork,
     /// Deletes the snapshot of the live disk, and drops it because it has no pin.
@@ -89,10 +113,34 @@ impl UndeleteModel {
             (HasSource { source, head, .. }, Step::ChooseDestination { name }) if head.destination.is_none() => {
                 HasDestination { source, head, destination: state.find_free_key(name)? }
             }
-            (HasDestination { source, mut head, destination }, Step::Claim)
-                if state.claim_count < self.max_claim_count =>
+            (HasDestination { source, head, destination }, Step::Reserve)
+                if state.attempt_count < self.max_attempt_count
+                    && state.heads[destination].state == HeadState::Absent =>
             {
-                state.claim_count += 1;
+                state.attempt_count += 1;
+                state.heads[destination] =
+                    Head { state: HeadState::Reserved, source: Some(source), remaining_retention: 0, ..head };
+                Idle
+            }
+            (Idle, Step::ReadReservation { key }) if state.heads[key].state == HeadState::Reserved => {
+                HasReservation { key, reservation: state.heads[key], decision: Decision::SourceUnread }
+            }
+            (HasReservation { key, reservation, decision }, _) => {
+                self.decide_reservation(state, (key, reservation, decision), step)?
+            }
+            _ => self.apply_source_step(state, process, step)?,
+        })
+    }
+
+    /// Applies a step of a claim, a purge or a deduction.
+    fn apply_source_step(&self, state: &mut State, process: Process, step: Step) -> Option<Process> {
+        use Process::*;
+        let can_claim = self.has_claims || !self.has_rule(Rule::ReserveBeforeLink);
+        Some(match (process, step) {
+            (HasDestination { source, mut head, destination }, Step::Claim)
+                if can_claim && state.attempt_count < self.max_attempt_count =>
+            {
+                state.attempt_count += 1;
                 head.destination = Some(destination);
                 if self.has_rule(Rule::ClaimSourceFirst) {
                     head = state.swap_head(source, head)?;
@@ -107,7 +155,10 @@ impl UndeleteModel {
                 } else if created.state == HeadState::Absent && self.has_rule(Rule::FenceAbsentDestination) {
                     created.state = HeadState::OtherTombstone;
                 }
-                let is_moved = state.has_disk_id(destination) || !self.has_rule(Rule::CompareDestinationId);
+                let is_moved = match state.heads[destination].state {
+                    HeadState::Reserved => !self.has_rule(Rule::IgnoreUnlinkedReservation),
+                    _ => state.has_disk_id(destination) || !self.has_rule(Rule::CompareDestinationId),
+                };
                 HasOutcome { source, head, is_moved }
             }
             (HasOutcome { source, head, is_moved: true }, Step::RecordOutcome) => {
@@ -163,7 +214,8 @@ impl Model for UndeleteModel {
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         use Step::*;
         let mut steps = vec![Claim, CreateDestination, FenceDestination, RecordOutcome, Purge, DeductRetention, Crash];
-        steps.extend((0..state.heads.len()).map(|source| ReadSource { source }));
+        steps.extend([Reserve, ReadLink, Link, FenceSource, Decide]);
+        steps.extend((0..state.heads.len()).flat_map(|key| [ReadSource { source: key }, ReadReservation { key }]));
         steps.extend((0..NAME_COUNT).map(|name| ChooseDestination { name }));
         for index in 0..state.processes.len() {
             actions.extend(steps.iter().map(|&step| Action::Process { index, step }));
@@ -172,6 +224,9 @@ impl Model for UndeleteModel {
         actions.extend([Action::SoftDelete, Action::DeleteOther, Action::Collect]);
         if self.has_fork {
             actions.extend([Action::AdvanceFork, Action::DropSnapshot]);
+        }
+        if self.has_head_loss && state.lost_head.is_none() && !state.has_outdated_undelete() {
+            actions.extend((0..state.heads.len()).map(|key| Action::LoseHead { key }));
         }
         if self.has_expiry {
             actions.push(Action::Tick);
@@ -199,6 +254,9 @@ impl Model for UndeleteModel {
                 state.create_count += 1;
             }
             Action::DeleteOther => state.heads[find_key(HeadState::OtherLive)?].state = HeadState::OtherTombstone,
+            Action::LoseHead { key } if state.has_disk_id(key) => {
+                state.lost_head = Some((key, std::mem::take(&mut state.heads[key])));
+            }
             Action::Collect => state.is_collected |= state.heads.iter().any(|head| self.is_collectable(head)),
             Action::AdvanceFork if state.fork == Fork::Started => state.fork = Fork::Pinned,
             Action::AdvanceFork
@@ -227,12 +285,14 @@ impl Model for UndeleteModel {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::<Self>::always(DISK_HAS_ONE_HEAD, |_, state| {
+                let Some(state) = state.restore_lost_head() else { return true };
                 state.resolve_key().map(|key| state.heads[key].state).is_some_and(|resolved| {
                     resolved != HeadState::Moved
                         && state.count_heads(HeadState::Live) == usize::from(resolved == HeadState::Live)
                 })
             }),
             Property::<Self>::always(DATA_EXISTS, |_, state| {
+                let Some(state) = state.restore_lost_head() else { return true };
                 let is_purged = state.resolve_key().is_some_and(|key| state.heads[key].state == HeadState::Purged);
                 (is_purged || !state.is_collected) && (state.fork != Fork::Confirmed || !state.is_snapshot_dropped)
             }),

@@ -3,7 +3,23 @@
 /// A protocol rule that [`super::UndeleteModel::removed_rule`] can disable.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Rule {
-    /// An undelete swaps its destination into the soft-deleted head before it creates a head there.
+    /// An undelete reserves its destination before the soft-deleted head names it. Without this rule, it makes a claim.
+    ReserveBeforeLink,
+    /// A reservation becomes live only once its source is a redirect to it.
+    LinkBeforeCommit,
+    /// Only the version of the source that a reservation has copied is linked to it.
+    LinkOnlyCopiedVersion,
+    /// That version is replaced before the reservation is cancelled.
+    FenceSourceBeforeCancel,
+    /// A reservation that its source leads to is committed, and never cancelled.
+    CommitLinkedReservation,
+    /// The tombstone of a cancelled reservation has a new disk id.
+    CancelWithNewId,
+    /// A reservation whose source is lost is neither committed nor cancelled.
+    KeepReservationOfLostSource,
+    /// A claim whose destination holds a reservation has failed, although that has the disk's id.
+    IgnoreUnlinkedReservation,
+    /// A claim swaps its destination into the soft-deleted head before a head is created there.
     ClaimSourceFirst,
     /// An undelete reads the soft-deleted head before it chooses its destination.
     ReadSourceBeforeDestination,

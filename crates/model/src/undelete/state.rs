@@ -1,5 +1,7 @@
 //! The heads of two names, and the processes that change them.
 
+use super::reservation::Decision;
+
 pub const NAME_COUNT: usize = 2;
 pub const INCARNATION_COUNT: usize = 3;
 /// In ticks of real time.
@@ -15,6 +17,8 @@ pub enum HeadState {
     Absent,
     OtherLive,
     OtherTombstone,
+    /// A copy of the soft-deleted head at `source`. It is the disk's head only once that leads to it.
+    Reserved,
     Live,
     SoftDeleted,
     Moved,
@@ -26,6 +30,7 @@ pub struct Head {
     pub state: HeadState,
     pub swap_count: u8,
     pub destination: Option<Key>,
+    pub source: Option<Key>,
     pub remaining_retention: u8,
     pub has_snapshot: bool,
 }
@@ -48,6 +53,11 @@ pub enum Process {
         source: Key,
         head: Head,
         destination: Key,
+    },
+    HasReservation {
+        key: Key,
+        reservation: Head,
+        decision: Decision,
     },
     /// It has seen the head at `head.destination`.
     HasOutcome {
@@ -78,8 +88,10 @@ pub struct State {
     pub ticks_since_delete: u8,
     pub has_expired_early: bool,
     pub delete_count: u8,
-    pub claim_count: u8,
+    pub attempt_count: u8,
     pub create_count: u8,
+    /// The head object that was lost, which an operator may restore.
+    pub lost_head: Option<(Key, Head)>,
 }
 
 impl State {
@@ -88,25 +100,51 @@ impl State {
     }
 
     pub fn has_disk_id(&self, key: Key) -> bool {
-        self.heads[key].state >= HeadState::Live
+        self.heads[key].state >= HeadState::Reserved
     }
 
     /// Returns the key of the next incarnation of `name`, if the name is free.
     pub fn find_free_key(&self, name: usize) -> Option<Key> {
-        let mut keys = name * INCARNATION_COUNT..(name + 1) * INCARNATION_COUNT;
-        let is_taken = keys.clone().any(|key| matches!(self.heads[key].state, HeadState::Live | HeadState::OtherLive));
-        keys.find(|key| !is_taken && self.heads[*key].state == HeadState::Absent)
+        let keys = name * INCARNATION_COUNT..(name + 1) * INCARNATION_COUNT;
+        let Some(newest) = keys.clone().rfind(|key| self.heads[*key].state != HeadState::Absent) else {
+            return Some(keys.start);
+        };
+        let is_taken = matches!(self.heads[newest].state, HeadState::Live | HeadState::OtherLive | HeadState::Reserved);
+        (!is_taken && keys.contains(&(newest + 1))).then_some(newest + 1)
     }
 
     /// Follows the destinations from key 0, which pins name. Returns `None` if they form a cycle.
     pub fn resolve_key(&self) -> Option<Key> {
-        let follow = |key: &Key| self.heads[*key].destination.filter(|destination| self.has_disk_id(*destination));
+        let follow = |key: &Key| {
+            let Head { state, destination, .. } = self.heads[*key];
+            let is_linked = |next: &Key| state == HeadState::Moved || self.heads[*next].state != HeadState::Reserved;
+            destination.filter(|next| self.has_disk_id(*next) && is_linked(next))
+        };
         std::iter::successors(Some(0), follow).take(self.heads.len()).find(|key| follow(key).is_none())
+    }
+
+    /// Returns whether a process may still reserve a key for a version of the source that has been replaced. Only the
+    /// head at that key fences it, and no rule replaces a lost fence.
+    pub fn has_outdated_undelete(&self) -> bool {
+        self.processes.iter().any(|process| match *process {
+            Process::HasSource { source, head, .. } | Process::HasDestination { source, head, .. } => {
+                self.heads[source] != head
+            }
+            _ => false,
+        })
+    }
+
+    /// Returns the state after the restoration of the lost head, or `None` if a later head of the disk has its key.
+    pub fn restore_lost_head(mut self) -> Option<Self> {
+        let Some((key, head)) = self.lost_head else { return Some(self) };
+        (!self.has_disk_id(key)).then_some(())?;
+        self.heads[key] = head;
+        Some(self)
     }
 
     /// Replaces the version `head.swap_count` at `key` by `head`, and returns the new version.
     pub fn swap_head(&mut self, key: Key, head: Head) -> Option<Head> {
-        (self.heads[key].swap_count == head.swap_count).then(|| {
+        (self.has_disk_id(key) && self.heads[key].swap_count == head.swap_count).then(|| {
             self.heads[key] = Head { swap_count: head.swap_count + 1, ..head };
             self.heads[key]
         })
