@@ -61,6 +61,10 @@ pub struct FsckRequest {
     pub name: Option<String>,
     /// Reads all data and verifies its checksums.
     pub verify_data: bool,
+    /// Before the check, deletes these pins, which an earlier check has reported as belonging to no head. GC then deletes
+    /// the data of their forks. Fails with `conflict` if a disk may need one.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub release_pins: Vec<String>,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -78,7 +78,7 @@ pub(crate) async fn use_fork(setup: &Setup, name: &str, host_index: usize) -> Re
 
 /// Runs fsck on every disk, and fails if it finds a problem.
 pub(crate) async fn check_disks(client: &Client, verify_data: bool) -> Result<FsckReport> {
-    let report = client.check_disks(&FsckRequest { name: None, verify_data }, drop).await?;
+    let report = client.check_disks(&FsckRequest { verify_data, ..FsckRequest::default() }, drop).await?;
     ensure!(report.problem_count == 0, "fsck found {} problems: {:?}", report.problem_count, report.problems);
     Ok(report)
 }

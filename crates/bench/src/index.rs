@@ -194,7 +194,11 @@ impl Experiment<'_> {
     async fn measure_fsck(&self, report: &mut Report) -> Result<()> {
         let name = self.setup.create_disks(1, self.block_count * BLOCK_BYTES).await?.pop();
         let start = self.setup.take_sample().await?;
-        let result = self.setup.get_client(0)?.check_disks(&FsckRequest { name, verify_data: true }, drop).await?;
+        let result = self
+            .setup
+            .get_client(0)?
+            .check_disks(&FsckRequest { name, verify_data: true, ..FsckRequest::default() }, drop)
+            .await?;
         let end = self.setup.take_sample().await?;
         ensure!(result.problem_count == 0, "fsck found problems: {:?}", result.problems);
         report.add_maximum("fsck_seconds", (end.time - start.time).as_secs_f64());

@@ -23,7 +23,7 @@ use crate::disk::{CheckpointerServices, DiskServices, OpenDisks, WritebackServic
 use crate::error::{EngineError, Result};
 use crate::fsck::{Fsck, FsckOptions, FsckReport};
 use crate::gc::{Collector, GcOptions, GcReport, GcState, start_collector};
-use crate::lifecycle::{DiskManager, FinalizeReport, Finalizer};
+use crate::lifecycle::{DiskManager, FinalizeReport, Finalizer, HeadCreator};
 use crate::log::{LogCleaner, LogWriter, OwnLogs, run_logs};
 use crate::metrics::Counters;
 use crate::pacing::backlog::Backlog;
@@ -219,6 +219,8 @@ impl Engine {
             state: GcState::new(&config.gc),
         });
         let fsck = Fsck {
+            deleter: collector.deleter.clone(),
+            gate: gate.clone(),
             environment: environment.clone(),
             memory: memory.clone(),
             store: store.clone(),
@@ -238,6 +240,7 @@ impl Engine {
         }
 
         let manager = Arc::new_cyclic(|this| DiskManager {
+            creator: HeadCreator::new(environment.clone(), heads.clone(), collector.clone()),
             config,
             environment: environment.clone(),
             supervisor: supervisor.clone(),
@@ -348,6 +351,12 @@ impl Engine {
     /// Moves the bucket to format 5, and keeps `report` up to date. Fails while a host of 0.4.0 runs.
     pub async fn finalize_bucket(&self, report: &Mutex<FinalizeReport>) -> Result<()> {
         Finalizer { manager: &self.manager, report }.finalize_bucket().await
+    }
+
+    /// Deletes the pins at `pin_keys`, which [`Self::check_disks`] has reported as belonging to no head. Reads every head,
+    /// and refuses them all if one may be needed.
+    pub async fn release_pins(&self, pin_keys: &[String]) -> Result<()> {
+        self.fsck.release_pins(pin_keys).await
     }
 
     /// Addresses the host that registered `log_id` at `api_url`.

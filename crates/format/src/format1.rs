@@ -287,7 +287,7 @@ pub(crate) fn parse_head(payload: &[u8]) -> Result<crate::Head> {
         state: match head.state {
             DiskState::Live => crate::DiskState::Live,
             DiskState::Deleted => crate::DiskState::Deleted,
-            DiskState::Importing => crate::DiskState::Importing,
+            DiskState::Importing => crate::DiskState::Creating,
         },
         created_at: head.created_at,
         epoch: head.epoch,

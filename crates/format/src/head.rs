@@ -14,8 +14,8 @@ pub enum DiskState {
     Live,
     /// A tombstone. The name is free for its next incarnation.
     Deleted,
-    /// An import is uploading packs. The disk does not exist yet.
-    Importing,
+    /// An import or a [`Reservation`] holds the key. The name has no disk yet.
+    Creating,
     /// The name is free, and the head keeps all its roots until it is undeleted or becomes a tombstone.
     SoftDeleted,
     /// The last version of a head that was undeleted. The disk's head is now at `destination`.
@@ -27,6 +27,15 @@ impl DiskState {
     pub fn is_name_free(self) -> bool {
         matches!(self, Self::Deleted | Self::SoftDeleted | Self::Moved)
     }
+}
+
+/// The request for which a head in state [`DiskState::Creating`] holds its key, unless that is an import.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Reservation {
+    /// The head is empty. It gets the fork's size, content and parent as it becomes live.
+    Fork,
+    /// The head is a copy of the soft-deleted one at `source`, with its disk id and `swap_count`.
+    Undelete { source: DiskKey },
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -78,11 +87,11 @@ pub struct Parent {
 /// The body of a claim on a snapshot.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Pin {
-    /// Where the fork's head has been created.
+    /// The key at which the fork's head was created before this pin.
     Fork(DiskKey),
-    /// Where the fork's head will be. It becomes [`Self::Fork`] before the creation is acknowledged.
+    /// Release 0.4.0 had not yet recorded that it created the fork's head at this key.
     PendingFork(DiskKey),
-    /// Where the fork's head is, or will be. Releases before 0.4.0 do not record which.
+    /// Formats 2 and 3 do not record whether the fork's head was created at this key.
     UnmarkedFork(DiskKey),
     /// The same in format 1. Its owner never becomes a [`Successor`].
     Format1Fork(DiskKey),
@@ -213,10 +222,9 @@ pub struct Head {
     /// The name that the snapshot in `parent` had; only displayed.
     pub parent_snapshot_name: Option<SnapshotName>,
     pub inherited_content: Option<InheritedContent>,
-    /// No version of this head was a disk: it is an import, a cancelled one, or a tombstone that was created as such.
+    /// No version of this head was a disk: it is being created, or was cancelled, or is a tombstone that was created as such.
     pub was_never_live: bool,
-    /// A wake has found the fork's pin not pending, or has completed it. Releases before 0.4.0 drop this field.
-    pub is_pin_completed: bool,
+    pub reservation: Option<Reservation>,
 }
 
 impl Head {
@@ -253,7 +261,7 @@ impl Head {
             parent_snapshot_name: None,
             inherited_content: None,
             was_never_live: false,
-            is_pin_completed: false,
+            reservation: None,
         }
     }
 
@@ -278,6 +286,14 @@ impl Head {
 
     pub fn get_content_id(&self) -> ContentId {
         self.get_own_content_id().resolve(self.inherited_content)
+    }
+
+    /// Returns the key of the soft-deleted head that this reservation has copied.
+    pub fn get_undelete_source(&self) -> Option<&DiskKey> {
+        match &self.reservation {
+            Some(Reservation::Undelete { source }) => Some(source),
+            Some(Reservation::Fork) | None => None,
+        }
     }
 
     pub fn get_parent_pin(&self) -> Option<PinId> {

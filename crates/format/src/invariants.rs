@@ -79,6 +79,7 @@ impl Invariants for Head {
             ensure!(self.manifest == ManifestRef::default(), "a tombstone has a manifest");
             ensure!(self.count_named_snapshots() == 0, "a tombstone has a named snapshot");
         }
+        ensure!(self.reservation.is_none() || *state == DiskState::Creating, "a head in state {state:?} is reserved");
         ensure!(holder.is_none() || *state == DiskState::Live, "a head in state {state:?} has a holder");
         ensure!(holder.is_none() || !self.is_resumable, "a head has both holder and is_resumable set");
         ensure!(

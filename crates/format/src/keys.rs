@@ -48,20 +48,6 @@ pub fn parse_incarnation_marker_key(key: &str) -> Option<DiskKey> {
     parse_head_key(&format!("{directory}/{incarnation}"))
 }
 
-pub fn format_undelete_markers_prefix(destination: &DiskKey) -> String {
-    format!("undeletes/{}/{:08x}/", destination.name, destination.incarnation)
-}
-
-/// The marker says that the head at `source` may have an undelete to `destination`.
-pub fn format_undelete_marker_key(destination: &DiskKey, source: &DiskKey) -> String {
-    format!("{}{}/{:08x}", format_undelete_markers_prefix(destination), source.name, source.incarnation)
-}
-
-/// Returns the source of a marker of `destination`.
-pub fn parse_undelete_marker_key(destination: &DiskKey, key: &str) -> Option<DiskKey> {
-    parse_head_key(&format!("{HEADS_PREFIX}{}", key.strip_prefix(&format_undelete_markers_prefix(destination))?))
-}
-
 pub fn format_packs_prefix(disk_id: DiskId) -> String {
     format!("packs/{disk_id}/")
 }

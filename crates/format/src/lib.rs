@@ -31,8 +31,8 @@ pub use bucket_format::{BucketFormat, FINALIZED_VERSION, Features};
 pub use checkpoint_table::{CheckpointTable, InterimCheckpoint};
 pub use format1::FORMAT_1_FINAL_TOMBSTONE_SIZE;
 pub use head::{
-    ContentId, DiskState, Head, Holder, InheritedContent, Labels, LastHolder, Parent, Pin, ReleaseReason, Snapshot,
-    Successor,
+    ContentId, DiskState, Head, Holder, InheritedContent, Labels, LastHolder, Parent, Pin, ReleaseReason, Reservation,
+    Snapshot, Successor,
 };
 pub use head_generations::{DiskEpoch, HeadGenerations};
 pub use history::{AccessHistory, HistoryEntry};

@@ -102,7 +102,7 @@ fn heads_and_pins_round_trip_and_refuse_newer_versions() {
         parent_snapshot_name: "base".parse().ok(),
         inherited_content: Some(wakedisk_format::InheritedContent { generation: 9, id: content_id }),
         was_never_live: true,
-        is_pin_completed: true,
+        reservation: None,
         ..Head::new(1.into(), MAX_DISK_SIZE)
     };
     let id = wakedisk_format::SnapshotObjectId { swap_count: 1, nonce: u64::MAX };
@@ -115,7 +115,9 @@ fn heads_and_pins_round_trip_and_refuse_newer_versions() {
     assert_object_round_trip(page);
     assert_object_round_trip(Head { holder: holder.clone(), ..head.clone() });
     assert_object_round_trip(Head { suspended_by: holder, is_resumable: true, ..head });
-    assert_object_round_trip(Head { state: DiskState::Importing, ..Head::new(0.into(), 512) });
+    for reservation in [None, Some(Reservation::Fork), Some(Reservation::Undelete { source: create_disk_key() })] {
+        assert_object_round_trip(Head { state: DiskState::Creating, reservation, ..Head::new(0.into(), 512) });
+    }
     assert_object_round_trip(Head::new_final_tombstone(1.into()));
     assert_object_round_trip(Pin::Fork(create_disk_key()));
     assert_object_round_trip(Pin::PendingFork(create_disk_key()));

@@ -172,8 +172,8 @@ fn maps_each_rule_of_forks_to_an_engine_test() {
         ConfirmAfterPin: "forks::fails_a_fork_that_is_overtaken_by_collection",
         ConfirmSnapshotId: "rules::pins::fails_a_fork_whose_snapshot_name_was_reused",
         ConfirmParentIsLive: "forks::fails_a_fork_that_is_overtaken_by_collection",
-        PinEachAttempt: "forks::fails_a_fork_that_is_overtaken_by_collection",
-        KeepPinWhileUndecided: "rules::pins::fork_keeps_its_pin_while_the_creation_of_its_head_is_undecided",
+        PinEachAttempt: "rules::pins::does_not_commit_a_fork_whose_pin_the_collector_has_released",
+        KeepPinWhileUndecided: "rules::pins::fork_keeps_its_pin_while_its_commit_is_undecided",
         RestoreOnlyUnmarked: "rules::pins::refuses_to_restore_a_deleted_snapshot",
         ReadHeadBeforePins: "rules::pins::keeps_a_snapshot_that_is_forked_and_deleted_at_any_point_of_a_collection",
         RetainPinnedSnapshots: "rules::pins::keeps_a_snapshot_that_is_forked_and_deleted_at_any_point_of_a_collection",
@@ -182,15 +182,12 @@ fn maps_each_rule_of_forks_to_an_engine_test() {
         ReleaseOnlyUnpinnedOwner: "forks::keeps_a_chain_of_forks_readable_in_every_order_of_deletion",
         ReadOwnerBeforePins:
             "rules::pins::keeps_the_pin_of_a_fork_that_is_forked_and_deleted_at_any_point_of_a_collection",
-        FenceAbsentOwner: "forks::fails_a_fork_that_is_overtaken_by_collection",
-        ReleaseAbandonedPins: "rules::pins::releases_the_pin_of_a_crashed_fork",
-        CompareOwnerId: "rules::pins::releases_the_pin_of_a_crashed_fork",
-        CompletePinBeforeAcknowledgement: "rules::pins::keeps_the_pin_of_an_unwritten_fork_whose_head_is_lost",
-        ConfirmHeadAfterCompletion: "rules::pins::fails_a_fork_whose_head_is_lost_before_its_pin_is_completed",
-        CompletePinBeforeUse: "rules::pins::completes_a_pending_pin_before_each_acknowledged_use",
-        CreatePinOnlyIfAbsent: "rules::pins::late_duplicate_of_a_pending_pin_does_not_replace_the_completed_one",
-        ReleaseOnlyPendingPins: "rules::pins::keeps_the_pin_of_an_unwritten_fork_whose_head_is_lost",
-        RereadPendingPin: "rules::pins::keeps_a_pin_that_is_completed_after_the_collector_has_read_it",
+        ReserveBeforePin: "rules::pins::releases_the_pin_of_a_crashed_fork",
+        CommitOnlyReservation: "rules::pins::does_not_commit_a_fork_whose_pin_the_collector_has_released",
+        PinBeforeMarkedSnapshot: "rules::pins::fork_of_the_current_content_adds_no_snapshot_before_its_pin",
+        CancelBeforeRelease: "rules::pins::does_not_commit_a_fork_whose_pin_the_collector_has_released",
+        CancelAbandonedReservations: "rules::pins::releases_the_pin_of_a_crashed_fork",
+        KeepPinOfLostHead: "rules::lost_forks::keeps_the_pin_of_an_unwritten_fork_whose_head_is_lost",
         ForkConfirmedManifest: "rules::successors::fork_uses_the_manifest_of_a_compaction_that_precedes_its_pin",
         RetainPreviousManifests:
             "rules::successors::keeps_the_previous_manifest_of_a_snapshot_that_is_forked_during_its_compaction",
@@ -219,6 +216,15 @@ fn maps_each_rule_of_inheritance_to_an_engine_test() {
 fn maps_each_rule_of_undelete_to_an_engine_test() {
     assert_engine_tests_exist! {
         undelete;
+        ReserveBeforeLink:
+            "rules::undeletes::retained_disk_can_be_undeleted_whatever_happens_to_the_destination_of_a_crashed_undelete",
+        LinkBeforeCommit: "rules::undeletes::disk_is_retained_until_the_link_and_live_from_then_on",
+        LinkOnlyCopiedVersion: "rules::undeletes::repetition_does_not_link_a_reservation_that_is_being_cancelled",
+        FenceSourceBeforeCancel: "rules::undeletes::stalled_link_does_not_lead_to_a_cancelled_reservation",
+        CommitLinkedReservation: "rules::undeletes::disk_is_retained_until_the_link_and_live_from_then_on",
+        CancelWithNewId: "rules::undeletes::stalled_link_does_not_lead_to_a_cancelled_reservation",
+        KeepReservationOfLostSource: "rules::undeletes::keeps_a_reservation_while_its_source_is_lost",
+        IgnoreUnlinkedReservation: "rules::undeletes::claim_fails_on_a_reservation_of_the_same_disk",
         ClaimSourceFirst: "undelete::only_one_of_two_racing_undeletes_succeeds",
         ReadSourceBeforeDestination: "undelete::undeletes_a_disk_that_has_had_the_destination_name_meanwhile",
         CompareDestinationId: "undelete::retains_a_disk_whose_destination_is_taken_by_a_create",

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
-use wakedisk_format::{CommitHeader, DiskState, Head, LogDescriptor, LogState, decode_object, keys};
+use wakedisk_format::{CommitHeader, DiskState, Head, LogDescriptor, LogState, Reservation, decode_object, keys};
 
 use crate::Random;
 use crate::oracle::Operation;
@@ -93,7 +93,6 @@ fn check_change(world: &World, key: &str, old: Option<&Bytes>, new: Option<&Byte
         },
         (KeyKind::Slot, _, None) => record("store.slot_deleted"),
         (KeyKind::Pin, _, None) => record("store.pin_deleted"),
-        (KeyKind::Head, None, Some(new)) if Head::decode(key, new)?.is_final_tombstone() => record("head.fork_fenced"),
         (_, _, Some(_)) => record("store.other_created"),
         (_, _, None) => record("store.other_deleted"),
     }
@@ -106,6 +105,8 @@ fn count_previous_manifests(head: &Head) -> usize {
 
 fn check_head_swap(world: &World, key: &str, old: &Head, new: &Head) -> anyhow::Result<()> {
     let name = match (&old.holder, &new.holder) {
+        _ if old.reservation == Some(Reservation::Fork) && new.state != DiskState::Live => "head.fork_fenced",
+        _ if old.get_undelete_source().is_some() && new.state != DiskState::Live => "head.undelete_cancelled",
         _ if new.is_final_tombstone() => "head.finalized",
         _ if new.successor.is_some() => "head.packs_transferred",
         _ if new.state == DiskState::Moved => "head.moved",
@@ -147,8 +148,16 @@ fn check_head_swap(world: &World, key: &str, old: &Head, new: &Head) -> anyhow::
         "the suspended disk {old:?} was deleted, resized or restored: {new:?}"
     );
     anyhow::ensure!(new.state != DiskState::Live || !old.state.is_name_free(), "{old:?} became live");
+    if old.get_undelete_source().is_some() && new.state != DiskState::Live {
+        anyhow::ensure!(new.is_final_tombstone() && new.id != old.id, "{old:?} was cancelled by {new:?}");
+        return Ok(());
+    }
     if new.state == DiskState::Moved {
-        anyhow::ensure!(old.destination == new.destination && old.id == new.id, "{old:?} was moved");
+        let is_destination_kept = old.destination.is_none() || old.destination == new.destination;
+        anyhow::ensure!(
+            old.state == DiskState::SoftDeleted && is_destination_kept && old.id == new.id,
+            "{old:?} was moved"
+        );
         return Ok(());
     }
     if new.is_final_tombstone() {

@@ -19,7 +19,7 @@ use wakedisk_store::{
 };
 
 use super::format_gate::{FormatGate, FormatStage};
-use super::listing::{list_confirmed_page, list_merged_objects, list_merged_page, merge_pages};
+use super::listing::{list_confirmed_page, list_merged_page, merge_pages};
 use super::omitted_heads::add_omitted_heads;
 use super::snapshot_pages::{SnapshotPageStore, SnapshotQuery};
 use crate::error::{EngineError, Result};
@@ -29,6 +29,7 @@ use crate::protocol;
 use crate::protocol::snapshot_pages::{IdentifiedPage, extract_pages, inline_pages, restore_unchanged_pages};
 use crate::util::bounded_map::{BoundedMap, create_bounded_map};
 use crate::util::request_scope::{check_request_scope, run_until_request_end};
+use crate::util::reread::read_until_confirmed;
 
 /// A proxy may have sent a refused PUT twice. That matters only if other hosts had the time to see and undo its effect.
 const MAX_PROMPT_REFUSAL_DURATION: Duration = Duration::from_secs(1);
@@ -143,7 +144,7 @@ pub(crate) struct HeadStore {
     store: Arc<Store>,
     gate: Arc<FormatGate>,
     hedges: Arc<HedgeBudget>,
-    environment: Arc<dyn Environment>,
+    pub(super) environment: Arc<dyn Environment>,
     snapshot_pages: SnapshotPageStore,
     snapshots_per_page: usize,
     /// Heads that are known to have an incarnation marker.
@@ -319,10 +320,10 @@ impl HeadStore {
     async fn read_newest_incarnation(&self, requester: Requester, name: &DiskName) -> Result<Option<StoredHead>> {
         let first_key = DiskKey { name: name.clone(), incarnation: 0 };
         match self.read_head(requester, &first_key).await {
-            Ok(Some(first)) if !first.head.state.is_name_free() => {
+            Ok(Some(first)) if first.head.state == DiskState::Live => {
                 check_request_scope(&*self.environment).map(|()| Some(first))
             }
-            // An absent or damaged incarnation 0 may be a tombstone, so only a listing shows that no later one exists.
+            // Incarnation 0 may be a lost tombstone, or a reservation in its place, so only a listing shows the newest one.
             Ok(None) => self.find_newest_head(requester, self.list_head_keys(requester, name).await.pop_last()).await,
             Ok(_) | Err(EngineError::Damaged(_)) => {
                 let last_key = self.list_head_keys(requester, name).await.pop_last();
@@ -359,8 +360,16 @@ impl HeadStore {
         {
             (key, newest) = (next_key, result);
         }
-        let newest = newest?;
+        let newest = self.commit_if_linked(requester, newest?).await?;
         check_request_scope(&*self.environment).map(|()| Some(newest))
+    }
+
+    /// Returns whether one listing shows no trace of an incarnation of `name` after the first. A later head has a marker
+    /// while it is being swapped, so the listing cannot omit both.
+    pub async fn is_first_incarnation_newest(&self, requester: Requester, name: &DiskName) -> bool {
+        let first_key = keys::format_head_key(&DiskKey { name: name.clone(), incarnation: 0 });
+        let page = self.store.list_page(requester, &keys::format_incarnations_prefix(name), None, 2).await;
+        !page.is_truncated && page.objects.iter().all(|object| object.key == first_key)
     }
 
     async fn has_head(&self, requester: Requester, key: &DiskKey) -> bool {
@@ -483,13 +492,6 @@ impl HeadStore {
         Ok(())
     }
 
-    /// Returns whether any version of the head at `key` has a marker, which shows that the head has existed.
-    pub async fn has_marker(&self, requester: Requester, key: &DiskKey) -> bool {
-        let mut prefix = keys::format_final_marker_key(key, "");
-        prefix.truncate(prefix.rfind('-').expect("a '-' precedes the hash of the ETag") + 1);
-        !list_merged_page(&self.store, requester, &prefix, None, 1).await.objects.is_empty()
-    }
-
     /// Makes listings skip the version `etag` of the head at `key`.
     pub async fn write_marker(&self, requester: Requester, key: &DiskKey, etag: &ETag) {
         let marker_key = keys::format_final_marker_key(key, &etag.0);
@@ -499,26 +501,13 @@ impl HeadStore {
     }
 
     /// Lets [`add_omitted_heads`] find the existing head at `key` while it is being swapped.
-    async fn write_incarnation_marker(&self, requester: Requester, key: &DiskKey) {
+    pub async fn write_incarnation_marker(&self, requester: Requester, key: &DiskKey) {
         if key.incarnation > 0 && self.marked_keys.lock().get(key).is_none() {
             let marker_key = keys::format_incarnation_marker_key(key);
             // The condition keeps the marker itself from being overwritten.
             self.store.create(requester, &marker_key, vec![encode_object(&marker_key, &Marker)]).await;
             self.marked_keys.lock().insert(key.clone(), ());
         }
-    }
-
-    /// Lets whoever creates a head at `destination` find the undelete that `source` is about to begin.
-    pub async fn write_undelete_marker(&self, requester: Requester, destination: &DiskKey, source: &DiskKey) {
-        let marker_key = keys::format_undelete_marker_key(destination, source);
-        self.store.put_immutable(requester, &marker_key, encode_object(&marker_key, &Marker)).await;
-    }
-
-    /// Returns the keys of the heads that may have an undelete to `destination`, by their markers.
-    pub async fn list_undelete_sources(&self, requester: Requester, destination: &DiskKey) -> Vec<DiskKey> {
-        let markers =
-            list_merged_objects(&self.store, requester, &keys::format_undelete_markers_prefix(destination)).await;
-        markers.iter().filter_map(|marker| keys::parse_undelete_marker_key(destination, &marker.key)).collect()
     }
 
     /// Lists every head, and awaits `wait_between_pages` before each LIST but the first.
@@ -581,6 +570,28 @@ impl HeadStore {
             conflicting.may_follow_own_swap = conflicting.head.swap_count > swap_count && (send_count > 1 || is_slow);
         }
         Ok(write)
+    }
+
+    /// Returns the ETag of the head at `key` if it is damaged in the store, and not only in a response. That includes
+    /// the reservation of an undelete whose source is lost.
+    pub async fn find_damaged_version(&self, requester: Requester, key: &DiskKey) -> Option<ETag> {
+        let read_version = || async {
+            let object = self.store.get(requester, &keys::format_head_key(key), None).await?;
+            let version = (object.etag.clone(), object.bytes.clone());
+            let result = async { self.read_link(requester, &StoredHead::decode(key, object)?).await }.await;
+            matches!(result, Err(EngineError::Damaged(_))).then_some(version)
+        };
+        read_until_confirmed(read_version, Option::is_none).await.map(|(etag, _)| etag)
+    }
+
+    /// Replaces the damaged version `etag` of the head at `key` by a final tombstone. Returns false if it has changed.
+    pub async fn replace_damaged_head(&self, requester: Requester, key: &DiskKey, etag: &ETag) -> bool {
+        let object_key = keys::format_head_key(key);
+        let tombstone = protocol::soft_deletion::create_replacement_tombstone(self.environment.generate_random());
+        let outcome = self.store.swap(requester, &object_key, etag, self.encode_head(&object_key, &tombstone)).await;
+        let WriteOutcome::Written(etag) = outcome else { return false };
+        self.write_marker(requester, key, &etag).await;
+        true
     }
 
     /// Moves the snapshots for which `head`, the version after `current`, has no room to pages.

@@ -4,8 +4,8 @@
 use std::collections::BTreeMap;
 
 use futures::future::join_all;
-use wakedisk_format::{DiskId, PackId, PackPosition, keys};
-use wakedisk_store::{ListPage, ListedObject, MAX_KEYS_PER_REQUEST, Requester, Store};
+use wakedisk_format::{DiskId, keys};
+use wakedisk_store::{ListPage, ListedObject, Requester, Store};
 
 use crate::error::{EngineError, Result};
 use crate::util::reread::read_until_confirmed;
@@ -24,19 +24,6 @@ pub(super) async fn list_merged_page(
         let page = merge_pages(store, requester, [list_page().await, list_page().await], limit).await;
         if !page.objects.is_empty() || !page.is_truncated {
             return page;
-        }
-    }
-}
-
-/// Like [`Store::list_all`], with [`list_merged_page`].
-pub(super) async fn list_merged_objects(store: &Store, requester: Requester, prefix: &str) -> Vec<ListedObject> {
-    let mut objects: Vec<ListedObject> = Vec::new();
-    loop {
-        let after = objects.last().map(|object| object.key.as_str());
-        let page = list_merged_page(store, requester, prefix, after, MAX_KEYS_PER_REQUEST).await;
-        objects.extend(page.objects);
-        if !page.is_truncated {
-            return objects;
         }
     }
 }
@@ -94,23 +81,12 @@ pub(crate) async fn list_confirmed_page(
 
 /// Returns false only if `disk_id` has no pack.
 pub(crate) async fn has_confirmed_packs(store: &Store, requester: Requester, disk_id: DiskId) -> Result<bool> {
-    Ok(find_confirmed_pack(store, requester, disk_id, None).await?.is_some())
-}
-
-/// Returns the position of the first pack of `disk_id` above `after`.
-pub(crate) async fn find_confirmed_pack(
-    store: &Store,
-    requester: Requester,
-    disk_id: DiskId,
-    after: Option<PackPosition>,
-) -> Result<Option<PackPosition>> {
-    let prefix = keys::format_packs_prefix(disk_id);
-    let mut after = after.map(|position| keys::format_pack_key(PackId { disk_id, position }));
+    let (prefix, mut after) = (keys::format_packs_prefix(disk_id), None);
     loop {
         let mut page = list_confirmed_page(store, requester, &prefix, after.as_deref(), 1, |_, _| true).await?;
-        let pack = page.objects.iter().find_map(|object| keys::parse_pack_key(&object.key));
-        if pack.is_some() || !page.is_truncated {
-            return Ok(pack.map(|pack| pack.position));
+        let has_pack = page.objects.iter().any(|object| keys::parse_pack_key(&object.key).is_some());
+        if has_pack || !page.is_truncated {
+            return Ok(has_pack);
         }
         after = page.objects.pop().map(|object| object.key).or(after);
     }

@@ -13,6 +13,7 @@ mod log_stores;
 mod omitted_heads;
 mod pins;
 mod precondition;
+mod reservations;
 mod slots;
 mod snapshot_pages;
 mod undeletion;
@@ -25,7 +26,7 @@ pub use self::export_id::ExportId;
 pub(crate) use self::format_gate::{FormatGate, FormatStage};
 pub(crate) use self::header_limits::{HeaderLimits, HeaderPermit, get_max_slot_read_count};
 pub(crate) use self::heads::{HeadCursor, HeadStore, HeadWrite, ListedHead, SnapshotLoad, StoredHead};
-pub(crate) use self::listing::{find_confirmed_pack, has_confirmed_packs};
+pub(crate) use self::listing::has_confirmed_packs;
 pub use self::log_stores::LogStoreConnector;
 pub(crate) use self::log_stores::{LogStore, LogStores};
 pub(crate) use self::pins::{PinCursor, PinStore};
@@ -34,4 +35,4 @@ pub(crate) use self::slots::{
     IndexedCommit, RecordCopy, RecordLocation, SlotId, SlotStore, estimate_decoding_size, get_span,
 };
 pub(crate) use self::snapshot_pages::SnapshotQuery;
-pub(crate) use self::undeletion::UndeleteOutcome;
+pub(crate) use self::undeletion::ClaimOutcome;

@@ -2,12 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use wakedisk_format::{DiskId, DiskKey, Head, Pin, PinId, SnapshotId, decode_object, encode_object, keys};
-use wakedisk_store::{ETag, ListedObject, MAX_KEYS_PER_REQUEST, Requester, Store, WriteOutcome};
+use wakedisk_format::{DiskId, Head, Pin, PinId, SnapshotId, decode_object, encode_object, keys};
+use wakedisk_store::{ETag, ListedObject, MAX_KEYS_PER_REQUEST, Requester, Store};
 
 use super::listing::list_confirmed_page;
 use crate::error::{EngineError, Result};
-use crate::util::reread::read_until_confirmed;
 
 /// The upper half of the `owner_id` of an export's pin, which identifies such a pin by its key.
 const EXPORT_OWNER_PREFIX: u64 = u64::MAX;
@@ -54,33 +53,20 @@ impl PinStore<'_> {
         self.store.put_immutable(self.requester, &key, encode_object(&key, body)).await;
     }
 
-    /// Creates `pin`, and returns its ETag. Rule `CreatePinOnlyIfAbsent`: a late duplicate of this PUT must not make a
-    /// completed pin pending again.
-    pub async fn create_pin(self, pin: PinId, body: &Pin) -> Result<ETag> {
+    /// Unlike [`Self::write_pin`], a late duplicate of this PUT overwrites nothing, so no listing omits the pin.
+    pub async fn create_pin(self, pin: PinId, body: &Pin) {
         let key = keys::format_pin_key(pin);
-        match self.store.create(self.requester, &key, vec![encode_object(&key, body)]).await {
-            WriteOutcome::Written(etag) => Ok(etag),
-            // No other request creates a pin with this `owner_id`, so the object is a corrupted copy of `body`.
-            WriteOutcome::Conflict(object) => Ok(object.etag),
-            WriteOutcome::Missing => Err(EngineError::from_missing_object(&key)),
-        }
+        self.store.create(self.requester, &key, vec![encode_object(&key, body)]).await;
     }
 
-    /// Records in the pending version `etag` of `pin` that its owner's head has been created at `fork_key`. Any other
-    /// version is not pending, or belongs to the purge of a damaged head, and stays.
-    pub async fn complete_pin(self, pin: PinId, etag: &ETag, fork_key: &DiskKey) {
-        let key = keys::format_pin_key(pin);
-        self.store.swap(self.requester, &key, etag, encode_object(&key, &Pin::Fork(fork_key.clone()))).await;
-    }
-
-    /// Completes the pin of `head` if the creation of that fork was interrupted after the PUT of its head.
-    pub async fn complete_parent_pin(self, head: &Head) {
-        let Some(pin) = head.get_parent_pin() else { return };
-        // GC keeps a pin that it cannot decode.
-        if let Ok(Some((Pin::PendingFork(fork_key), etag))) =
-            read_until_confirmed(|| self.read_pin(pin), Result::is_ok).await
+    /// Records that the fork `head` exists, if release 0.4.0 has left its pin pending. `fsck` can then tell the loss of
+    /// that head from an unfinished fork.
+    pub async fn complete_pending_pin(self, head: &Head) {
+        if let Some(pin) = head.get_parent_pin()
+            && let Ok(Some((Pin::PendingFork(fork_key), etag))) = self.read_pin(pin).await
         {
-            self.complete_pin(pin, &etag, &fork_key).await;
+            let key = keys::format_pin_key(pin);
+            self.store.swap(self.requester, &key, &etag, encode_object(&key, &Pin::Fork(fork_key))).await;
         }
     }
 

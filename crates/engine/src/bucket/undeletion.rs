@@ -1,4 +1,4 @@
-//! Following and deciding undeletes, which move a disk's head to another key.
+//! Following undeletes, which move a disk's head to another key, and deciding their claims.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -18,7 +18,7 @@ const CONCURRENT_HEAD_READS: usize = 256;
 /// For this long, GC does not repeat a search that found no head. That only postpones the collection of inherited packs.
 const MISSING_ANCESTOR_TTL: Duration = Duration::from_secs(3600);
 
-pub(crate) enum UndeleteOutcome {
+pub(crate) enum ClaimOutcome {
     /// The head of the undeleted disk.
     Moved(Box<StoredHead>),
     Cancelled,
@@ -31,7 +31,7 @@ impl HeadStore {
     pub async fn follow_destinations(&self, requester: Requester, mut stored: StoredHead) -> Result<StoredHead> {
         while let Some(destination) = &stored.head.destination
             && let Some(next) = self.read_head(requester, destination).await?
-            && next.head.id == stored.head.id
+            && soft_deletion::has_moved_to(&stored.head, &next.head)
         {
             stored = next;
         }
@@ -95,7 +95,7 @@ impl HeadStore {
         self.missing_ancestors.lock().clear();
     }
 
-    /// Reads every head in the bucket to find the intact ones of `disk_id` that are no redirect and lead to no other. No
+    /// Reads every head in the bucket to find the intact ones of `disk_id` that are no redirect or reservation, and lead to no other. No
     /// redirect leads past a replacement tombstone.
     pub async fn search_heads(
         &self,
@@ -125,7 +125,9 @@ impl HeadStore {
         let mut heads = BTreeMap::new();
         while let Some(result) = results.next().await {
             match result {
-                Ok((key, head)) if head.id == disk_id && head.state != DiskState::Moved => {
+                Ok((key, head))
+                    if head.id == disk_id && !matches!(head.state, DiskState::Moved | DiskState::Creating) =>
+                {
                     heads.insert(key, head);
                 }
                 Ok(_) | Err(EngineError::Damaged(_)) => {}
@@ -137,32 +139,28 @@ impl HeadStore {
 
     /// Creates `proposed` at the destination of `source` unless a head exists there, and records a known outcome in
     /// `source`.
-    pub async fn decide_undelete(
+    pub async fn decide_claim(
         &self,
         requester: Requester,
         source: &StoredHead,
         proposed: Head,
-    ) -> Result<UndeleteOutcome> {
-        let destination = source.head.destination.clone().expect("only a head with a destination is being undeleted");
+    ) -> Result<ClaimOutcome> {
+        let destination = source.head.destination.clone().expect("a claim has a destination");
         let occupant = self.create_head(requester, destination, proposed).await?.into_current();
         if soft_deletion::is_replacement_tombstone(&occupant.head) {
-            return Ok(UndeleteOutcome::Unknown);
+            return Ok(ClaimOutcome::Unknown);
         }
         let mut head = source.head.clone();
-        soft_deletion::end_undelete(&mut head, &occupant.head);
+        soft_deletion::end_claim(&mut head, &occupant.head);
         // A conflicting swap has recorded the same outcome.
-        let current = self.swap_head(requester, source, head).await?.into_current();
-        // A fork's pin names its first key. If that head is lost, the marker keeps a pin that is still pending.
-        if current.head.state == DiskState::Moved && source.head.parent.is_some() {
-            self.write_marker(requester, &current.key, &current.etag).await;
-        }
-        Ok(match occupant.head.id == source.head.id {
-            true => UndeleteOutcome::Moved(occupant.into()),
-            false => UndeleteOutcome::Cancelled,
+        self.swap_head(requester, source, head).await?;
+        Ok(match soft_deletion::has_moved_to(&source.head, &occupant.head) {
+            true => ClaimOutcome::Moved(occupant.into()),
+            false => ClaimOutcome::Cancelled,
         })
     }
 
-    /// Gives up the disk `source`, whose undelete has an unknown outcome. Its packs and its pin stay stored, because
+    /// Gives up the disk `source`, whose claim has an unknown outcome. Its packs and its pin stay stored, because
     /// another head may own them. Returns the newest known version of `source`.
     pub async fn reduce_to_redirect(&self, requester: Requester, source: &StoredHead) -> Result<StoredHead> {
         let mut head = source.head.clone();

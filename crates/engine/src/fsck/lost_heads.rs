@@ -1,16 +1,16 @@
-//! Finds disks that have no head. A head is created before its disk has a pack or a redirect, becomes a successor or
-//! completes its pin, and is never deleted.
+//! Finds disks that have no head. A head is created before its disk has a pack, a pin or a redirect, and is never
+//! deleted.
 
 use std::collections::BTreeSet;
 use std::future::ready;
 
 use futures::{StreamExt, stream};
-use wakedisk_format::{DiskId, DiskState, LogState, PackId, PackPosition, Pin, PinId, Successor, keys};
+use wakedisk_format::{DiskId, DiskState, PackId, PackPosition, Pin, PinId, Successor, keys};
 use wakedisk_store::MAX_KEYS_PER_REQUEST;
 
 use super::{CONCURRENT_DISK_COUNT, Fsck, REQUESTER};
 use crate::bucket::{HeadStore, ListedHead, PinStore, StoredHead, has_confirmed_packs};
-use crate::error::EngineError;
+use crate::error::{EngineError, Result};
 use crate::protocol::soft_deletion::is_replacement_tombstone;
 
 impl Fsck {
@@ -48,26 +48,14 @@ impl Fsck {
         stream::iter(successors).map(check_chain).buffered(CONCURRENT_DISK_COUNT).filter_map(ready).collect().await
     }
 
-    /// Returns whether a host of a release before 0.4.0 is registered. The pin of a fork that it is still creating is
-    /// equal to that of a lost head.
-    async fn has_host_without_pin_completion(&self) -> bool {
-        let is_old_host = |log_id| async move {
-            let Ok(Some(stored)) = self.descriptors.read_listed_descriptor(log_id).await else { return false };
-            stored.descriptor.state == LogState::Active
-                && matches!(stored.descriptor.host_version.as_str(), "0.1.0" | "0.2.0" | "0.3.0")
-        };
-        let log_ids = self.descriptors.list_logs(REQUESTER.class).await;
-        stream::iter(log_ids).map(is_old_host).buffer_unordered(CONCURRENT_DISK_COUNT).any(ready).await
-    }
-
     /// Returns the pins that GC keeps although they lead to no head of their owner, each with its body.
     /// Skips the owners in `checked_ids`.
     async fn list_dangling_pins(&self, checked_ids: &BTreeSet<DiskId>) -> Vec<(PinId, Pin)> {
         let objects = self.store.list_all(REQUESTER, "pins/", None).await;
         let mut pins = Vec::from_iter(objects.iter().filter_map(|object| keys::parse_pin_key(&object.key)));
         pins.retain(|pin| !checked_ids.contains(&pin.owner_id));
-        // The hosts are listed first, so the pin of a fork that failed before its host stopped is gone when it is read.
-        let has_old_host = !pins.is_empty() && self.has_host_without_pin_completion().await;
+        // A host of release 0.4.0 may be about to create the head of a pending pin.
+        let are_pending_pins_reported = self.gate.is_finalized().await.unwrap_or(true);
         let select_pin = |pin: PinId| async move {
             let (body, _) = PinStore { store: &self.store, requester: REQUESTER }.read_pin(pin).await.ok()??;
             let key = body.get_fork_key()?;
@@ -76,7 +64,7 @@ impl Fsck {
                     self.heads.follow_destinations(REQUESTER, stored).await.ok()?.head.state == DiskState::Moved
                 }
                 Some(stored) if is_replacement_tombstone(&stored.head) => true,
-                _ => body.is_completed() || !body.is_pending() && !has_old_host,
+                _ => are_pending_pins_reported || !body.is_pending(),
             };
             is_dangling.then_some((pin, body))
         };
@@ -95,9 +83,34 @@ impl Fsck {
         let listings = stream::iter(1..bounds.len()).map(|index| self.list_disk_ids(bounds[index - 1], bounds[index]));
         let mut unknown_ids: BTreeSet<DiskId> = listings.buffer_unordered(CONCURRENT_DISK_COUNT).concat().await;
         unknown_ids.extend(pins.iter().map(|(pin, _)| pin.owner_id));
+        // An unreadable head may own the packs, and is a problem itself.
+        let Ok(unknown_ids) = self.retain_ids_without_head(unknown_ids).await else { return Vec::new() };
+        let lost_pins = pins.into_iter().filter(|(pin, _)| unknown_ids.contains(&pin.owner_id));
+        let describe_pin = |(pin, body): (PinId, Pin)| {
+            let (pin_key, head_key) = (PinStore::format_key(pin), HeadStore::format_key(body.get_fork_key()?));
+            let cause = match body {
+                Pin::Fork(_) => "is lost",
+                _ => "is lost, or was never created because a release before 0.5.0 did not finish that fork",
+            };
+            Some(format!(
+                "the pin {pin_key} belongs to no head; it names {head_key}, which {cause}. Restore that head, or give \
+                 it up with `wakedisk fsck --release-pin {pin_key}`"
+            ))
+        };
+        let mut problems = Vec::from_iter(lost_pins.filter_map(describe_pin));
+        for disk_id in unknown_ids {
+            if has_confirmed_packs(&self.store, REQUESTER, disk_id).await.unwrap_or(true) {
+                problems.push(format!("the packs in {} belong to no head", keys::format_packs_prefix(disk_id)));
+            }
+        }
+        problems
+    }
+
+    /// Returns those of `disk_ids` that no head has, except redirects. Fails if a head is unreadable.
+    pub(super) async fn retain_ids_without_head(&self, mut disk_ids: BTreeSet<DiskId>) -> Result<BTreeSet<DiskId>> {
         // Such a disk is usually newer than the check. It can also be a final tombstone with a late upload.
         for are_tombstones_read in [false, true] {
-            if unknown_ids.is_empty() {
+            if disk_ids.is_empty() {
                 break;
             }
             let heads = self.heads.stream_heads(REQUESTER.class, || ready(()));
@@ -114,29 +127,10 @@ impl Fsck {
             };
             let mut results = heads.map(read_head).buffer_unordered(CONCURRENT_DISK_COUNT).boxed();
             while let Some(result) = results.next().await {
-                // An unreadable head may own the packs, and is a problem itself.
-                let Ok(stored) = result else { return Vec::new() };
-                stored.map(|stored| unknown_ids.remove(&stored.head.id));
+                result?.map(|stored| disk_ids.remove(&stored.head.id));
             }
         }
-        let lost_pins = pins.into_iter().filter(|(pin, _)| unknown_ids.contains(&pin.owner_id));
-        let describe_pin = |(pin, body): (PinId, Pin)| {
-            let (pin_key, head_key) = (PinStore::format_key(pin), HeadStore::format_key(body.get_fork_key()?));
-            let cause = match body {
-                Pin::UnmarkedFork(_) | Pin::Format1Fork(_) => {
-                    "; either that head is lost, or a release before 0.4.0 did not finish the creation of that fork"
-                }
-                _ => "",
-            };
-            Some(format!("the pin {pin_key} belongs to no head; it names {head_key}{cause}"))
-        };
-        let mut problems = Vec::from_iter(lost_pins.filter_map(describe_pin));
-        for disk_id in unknown_ids {
-            if has_confirmed_packs(&self.store, REQUESTER, disk_id).await.unwrap_or(true) {
-                problems.push(format!("the packs in {} belong to no head", keys::format_packs_prefix(disk_id)));
-            }
-        }
-        problems
+        Ok(disk_ids)
     }
 
     /// Returns the disks that have packs, between the exclusive bounds `start` and `end`.

@@ -1,10 +1,11 @@
-//! Checks that everything a head references exists, and accounts for the stored bytes. It changes nothing.
+//! Checks that everything a head references exists, and accounts for the stored bytes. A check changes nothing.
 
 mod ancestors;
 mod frames;
 mod incarnations;
 mod logs;
 mod lost_heads;
+mod pin_release;
 mod runs;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -22,7 +23,7 @@ use wakedisk_store::{Class, Environment, Requester, Store};
 
 use self::incarnations::Incarnation;
 use self::runs::{RunCell, RunCheck};
-use crate::bucket::{DescriptorStore, HeadStore, LogStores, SnapshotQuery};
+use crate::bucket::{Deleter, DescriptorStore, FormatGate, HeadStore, LogStores, SnapshotQuery};
 use crate::error::{EngineError, Result};
 use crate::packs::PackStore;
 use crate::packs::index::{measure_sharing, stream_usage_changes};
@@ -163,8 +164,8 @@ impl Checker<'_> {
         }
         let mut previous_problems = Vec::new();
         loop {
-            // The head at the destination may have replaced what this one references.
-            if stored.head.destination.is_some() {
+            // The other head of an undelete may have replaced what this one references.
+            if stored.head.destination.is_some() || self.heads.read_link(REQUESTER, &stored).await?.is_some() {
                 return Ok(FsckReport::default());
             }
             stored = self.heads.load_snapshots(REQUESTER, stored, &SnapshotQuery::All).await?;
@@ -342,6 +343,8 @@ pub(crate) struct Fsck {
     pub environment: Arc<dyn Environment>,
     pub memory: Arc<MemoryBudget>,
     pub store: Arc<Store>,
+    pub deleter: Arc<Deleter>,
+    pub gate: Arc<FormatGate>,
     pub heads: Arc<HeadStore>,
     pub descriptors: Arc<DescriptorStore>,
     pub log_stores: Arc<LogStores>,

@@ -5,17 +5,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use wakedisk_format::{DiskId, Head, Pin, PinId, Snapshot, SnapshotId, Successor};
 use wakedisk_store::MAX_KEYS_PER_REQUEST;
 
-use super::{GcContext, PUT_COST};
-use crate::bucket::{PinCursor, PinStore, Precondition, StoredHead, has_confirmed_packs};
+use super::GcContext;
+use crate::bucket::{PinCursor, PinStore, Precondition, StoredHead};
 use crate::error::{EngineError, Result};
 use crate::protocol::head::Release;
-use crate::protocol::soft_deletion::is_replacement_tombstone;
 
 /// The first pins are usually needed, and then the others are of no interest.
 const PINS_PER_PAGE: usize = 16;
 
 pub(super) struct NeededPin {
-    /// The pin's owner, if it is a fork that has a head. A pin of format 1 has none: it keeps its whole snapshot.
+    /// The pin's owner, if it is a fork that has been committed. A pin of format 1 has none: it keeps its whole snapshot.
     pub successor: Option<Successor>,
 }
 
@@ -53,7 +52,7 @@ impl<'a> GcContext<'a> {
         self.charge_operations(2 + pinned_ids.len()).await;
         pinned_ids.retain(|id| ids.is_none_or(|ids| ids.contains(id)));
         for id in pinned_ids.clone() {
-            if self.find_needed_pins(PinCursor::from_snapshot(disk_id, id), 1, None).await?.is_empty() {
+            if self.find_needed_pins(PinCursor::from_snapshot(disk_id, id), 1).await?.is_empty() {
                 pinned_ids.remove(&id);
             }
         }
@@ -61,19 +60,13 @@ impl<'a> GcContext<'a> {
     }
 
     /// Returns the first `max_count` needed pins after `cursor`, and deletes the other pins before them.
-    /// `successor_id` is that of the pinned disk.
-    pub(super) async fn find_needed_pins(
-        self,
-        cursor: PinCursor,
-        max_count: usize,
-        successor_id: Option<DiskId>,
-    ) -> Result<Vec<NeededPin>> {
+    pub(super) async fn find_needed_pins(self, cursor: PinCursor, max_count: usize) -> Result<Vec<NeededPin>> {
         let (mut needed_pins, mut next_cursor) = (Vec::new(), Some(cursor));
         while let Some(cursor) = next_cursor {
             let pins;
             (pins, next_cursor) = self.list_pins(cursor, PINS_PER_PAGE).await?;
             for pin in pins {
-                match self.check_pin(pin, successor_id).await? {
+                match self.check_pin(pin).await? {
                     PinState::Needed(needed_pin) => needed_pins.push(needed_pin),
                     PinState::Unneeded(preconditions) => self.delete_pins(&[pin], &preconditions).await?,
                     PinState::Absent => {}
@@ -95,7 +88,7 @@ impl<'a> GcContext<'a> {
             let pins;
             (pins, after) = self.get_pin_store().list_export_pins(after.as_deref()).await;
             for pin in pins.into_iter().filter(|pin| is_selected(pin.disk_id)) {
-                let result = match self.check_pin(pin, None).await {
+                let result = match self.check_pin(pin).await {
                     Ok(PinState::Unneeded(preconditions)) => self.delete_pins(&[pin], &preconditions).await,
                     result => result.map(drop),
                 };
@@ -135,64 +128,31 @@ impl<'a> GcContext<'a> {
             .await
     }
 
-    async fn check_pin(self, pin: PinId, successor_id: Option<DiskId>) -> Result<PinState> {
+    async fn check_pin(self, pin: PinId) -> Result<PinState> {
         let (collector, requester) = (self.collector, self.get_requester());
         self.charge_operations(2).await;
         let Some((body, etag)) = self.get_pin_store().read_pin(pin).await? else { return Ok(PinState::Absent) };
-        let require_same_pin = || Precondition::require_etag(PinStore::format_key(pin), etag.clone());
         let needed = PinState::Needed(NeededPin { successor: None });
-        let is_abandoned = || self.observe_version(pin.owner_id, &etag) >= collector.config.gc.grace_period;
         let Some(key) = body.get_fork_key() else {
-            return Ok(if is_abandoned() { PinState::Unneeded(vec![require_same_pin()]) } else { needed });
-        };
-        let stored = collector.heads.read_head(requester, key).await?;
-        // Heads are never deleted, so the owner's is lost. It may be restored, and its own forks need this pin too.
-        // Rule `ReleaseOnlyPendingPins`.
-        if stored.as_ref().is_none_or(|stored| stored.head.id != pin.owner_id)
-            && (!body.is_pending()
-                || successor_id == Some(pin.owner_id)
-                || self.has_packs_or_pins(pin.owner_id).await?)
-        {
-            return Ok(needed);
-        }
-        let fork = match stored {
-            Some(stored) => collector.heads.follow_destinations(requester, stored).await?,
-            None if self.is_dry_run || !is_abandoned() => return Ok(needed),
-            None if collector.heads.has_marker(requester, key).await => return Ok(needed),
-            None => {
-                // The fork may only be slow. Occupying its key makes its create fail, and it then starts again.
-                self.charge_writes(PUT_COST).await;
-                let tombstone = Head::new_final_tombstone(collector.environment.generate_id());
-                collector.heads.create_head(requester, key.clone(), tombstone).await?.into_current()
+            if self.observe_version(pin.owner_id, &etag) < collector.config.gc.grace_period {
+                return Ok(needed);
             }
+            return Ok(PinState::Unneeded(vec![Precondition::require_etag(PinStore::format_key(pin), etag)]));
         };
-        let (fork, require_same_head) = (&fork.head, fork.to_precondition());
-        if is_replacement_tombstone(fork) {
-            return Ok(needed);
+        let mut stored = collector.heads.read_head(requester, key).await?;
+        // Rules `CancelAbandonedReservations` and `CancelBeforeRelease`.
+        if let Some(stored) = stored.as_mut().filter(|stored| stored.head.id == pin.owner_id) {
+            self.end_abandoned_creation(stored).await?;
         }
-        if fork.id != pin.owner_id {
-            // Rule `RereadPendingPin`: the creation may have completed, and its head been lost, since the first read.
-            self.charge_operations(1).await;
-            let is_completed = self.get_pin_store().read_pin(pin).await?.is_some_and(|(current, _)| current != body);
-            return Ok(if is_completed { needed } else { PinState::Unneeded(vec![require_same_head]) });
-        } else if !fork.is_pin_needed() {
-            return Ok(PinState::Unneeded(vec![require_same_head]));
+        // Rule `KeepPinOfLostHead`: a head precedes its pin, and is never deleted.
+        let Some(stored) = stored.filter(|stored| stored.head.id == pin.owner_id) else { return Ok(needed) };
+        let fork = collector.heads.follow_destinations(requester, stored).await?;
+        if !fork.head.is_pin_needed() {
+            return Ok(PinState::Unneeded(vec![fork.to_precondition()]));
         }
-        if body.is_pending() && !self.is_dry_run {
-            self.charge_writes(PUT_COST).await;
-            self.get_pin_store().complete_pin(pin, &etag, key).await;
-        }
-        let is_successor_allowed = !matches!(body, Pin::Format1Fork(_));
-        Ok(PinState::Needed(NeededPin {
-            successor: is_successor_allowed.then(|| Successor { key: key.clone(), disk_id: fork.id }),
-        }))
-    }
-
-    /// Both are created only after the disk's head.
-    async fn has_packs_or_pins(self, disk_id: DiskId) -> Result<bool> {
-        self.charge_operations(2).await;
-        Ok(has_confirmed_packs(&self.collector.store, self.get_requester(), disk_id).await?
-            || !self.list_pins(PinCursor::from_disk(disk_id), 1).await?.0.is_empty())
+        let is_successor_allowed = !fork.head.was_never_live && !matches!(body, Pin::Format1Fork(_));
+        let successor = is_successor_allowed.then(|| Successor { key: key.clone(), disk_id: pin.owner_id });
+        Ok(PinState::Needed(NeededPin { successor }))
     }
 }
 

@@ -1,4 +1,4 @@
-//! Purging soft-deleted disks once their retention has passed, and finding expired snapshots.
+//! What ends with time: the retention of soft-deleted disks, snapshots with an expiry, and abandoned creations.
 //!
 //! No wall clock decides a purge. A collector measures how long one version of the head stays current, and deducts that time
 //! by swapping that version, so no interval counts twice.
@@ -8,7 +8,7 @@ use std::time::Duration;
 use wakedisk_format::{DiskState, Head};
 
 use super::{DiskOutcome, GcContext, PUT_COST};
-use crate::bucket::{StoredHead, UndeleteOutcome};
+use crate::bucket::{ClaimOutcome, StoredHead};
 use crate::error::Result;
 use crate::protocol;
 
@@ -21,6 +21,21 @@ impl GcContext<'_> {
         let now = self.collector.environment.get_unix_time().as_secs();
         let is_due = protocol::head::find_next_expiry(head).is_some_and(|expires_at| expires_at <= now);
         (is_due && head.state == DiskState::Live).then_some(now)
+    }
+
+    /// Cancels `stored` if it has been `Creating` and unchanged for the grace period. Commits a linked reservation at once.
+    pub(super) async fn end_abandoned_creation(self, stored: &mut StoredHead) -> Result<()> {
+        let (collector, requester) = (self.collector, self.get_requester());
+        if stored.head.state != DiskState::Creating || self.is_dry_run {
+            return Ok(());
+        }
+        *stored = if self.observe_version(&stored.key, &stored.etag) >= collector.config.gc.grace_period {
+            self.charge_writes(PUT_COST).await;
+            Box::pin(collector.heads.end_creation(requester, stored)).await?
+        } else {
+            collector.heads.commit_if_linked(requester, stored.clone()).await?
+        };
+        Ok(())
     }
 
     /// Advances a head that is `SoftDeleted` or `Moved`. Returns whether its packs are to be collected: those of a
@@ -50,8 +65,8 @@ impl GcContext<'_> {
         Ok(!self.find_inherited_disks(&stored.head).await?.is_empty())
     }
 
-    /// Cancels an undelete that has made no progress for `elapsed`, or lets listings skip the head of a finished one.
-    /// A disk whose undelete has an unknown outcome is retained like any other.
+    /// Cancels a claim that has made no progress for `elapsed`, or lets listings skip a redirect.
+    /// A disk whose claim has an unknown outcome is retained like any other.
     async fn complete_move(self, stored: &StoredHead, elapsed: Duration) -> Result<()> {
         let (collector, requester) = (self.collector, self.get_requester());
         if self.is_dry_run {
@@ -63,7 +78,7 @@ impl GcContext<'_> {
         } else if elapsed >= collector.config.gc.grace_period {
             self.charge_writes(2 * PUT_COST).await;
             let tombstone = Head::new_final_tombstone(collector.environment.generate_id());
-            if let UndeleteOutcome::Unknown = collector.heads.decide_undelete(requester, stored, tombstone).await?
+            if let ClaimOutcome::Unknown = collector.heads.decide_claim(requester, stored, tombstone).await?
                 && elapsed >= Duration::from_millis(stored.head.retention_millis)
             {
                 collector.heads.reduce_to_redirect(requester, stored).await?;

@@ -69,15 +69,9 @@ impl<'a> GcContext<'a> {
         outcome: &mut DiskOutcome,
     ) -> Result<()> {
         let config = &self.collector.config.gc;
-        if stored.head.state == DiskState::Importing {
-            if self.is_dry_run || self.observe_version(&stored.key, &stored.etag) < config.grace_period {
-                return Ok(());
-            }
-            let mut head = stored.head.clone();
-            protocol::head::delete_disk(&mut head);
-            if !self.swap_head(stored, head).await? {
-                return Ok(());
-            }
+        self.end_abandoned_creation(stored).await?;
+        if stored.head.state == DiskState::Creating {
+            return Ok(());
         }
         if matches!(stored.head.state, DiskState::SoftDeleted | DiskState::Moved)
             && !self.expire_disk(stored, outcome).await?

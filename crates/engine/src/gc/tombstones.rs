@@ -15,7 +15,7 @@ impl GcContext<'_> {
     /// no pin. This reads only the pages that remain needed. Returns false if another swap preempted it.
     pub(super) async fn release_tombstone_snapshots(self, stored: &mut StoredHead) -> Result<bool> {
         let (disk_id, mut head) = (stored.head.id, stored.head.clone());
-        match self.find_needed_pins(PinCursor::from_disk(disk_id), 2, None).await?.as_slice() {
+        match self.find_needed_pins(PinCursor::from_disk(disk_id), 2).await?.as_slice() {
             [] => protocol::head::retain_pinned_snapshots(&mut head, &BTreeSet::new()),
             [NeededPin { successor: Some(successor) }] => protocol::head::transfer_packs(&mut head, successor.clone()),
             _ => {
@@ -36,8 +36,7 @@ impl GcContext<'_> {
     /// Removes the successor of `stored` if it can name no pack of that disk or its ancestors. Returns whether it did.
     pub(super) async fn release_successor(self, stored: &mut StoredHead) -> Result<bool> {
         let mut head = stored.head.clone();
-        let successor_id = head.successor.as_ref().map(|successor| successor.disk_id);
-        if !self.find_needed_pins(PinCursor::from_disk(head.id), 1, successor_id).await?.is_empty() {
+        if !self.find_needed_pins(PinCursor::from_disk(head.id), 1).await?.is_empty() {
             self.charge_operations(3).await;
             if has_confirmed_packs(&self.collector.store, self.get_requester(), head.id).await? {
                 return Ok(false);

@@ -164,7 +164,11 @@ impl DiskManager {
             while disks.len() < limit
                 && let Some(batch) = batches.next()
             {
-                let read_disk = async |listed: &ListedHead| match self.read_listed_head(requester, listed).await? {
+                let read_disk = async |listed: &ListedHead| match self
+                    .heads
+                    .commit_if_linked(requester, self.read_listed_head(requester, listed).await?)
+                    .await?
+                {
                     stored if stored.head.state == DiskState::Live => self.describe_head(stored, &reads).await,
                     _ => Ok(None),
                 };

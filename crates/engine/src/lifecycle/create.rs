@@ -1,24 +1,26 @@
-//! Creating disks.
+//! Taking a name for a new head: an empty disk, an import, or the reservation of a fork or an undelete.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
-use tokio::time::timeout;
+use futures::future::BoxFuture;
 use wakedisk_block::SECTOR_SIZE;
 use wakedisk_format::{DiskKey, DiskName, DiskState, Head, Labels, MAX_DISK_SIZE};
-use wakedisk_store::Class;
+use wakedisk_store::{Class, Environment};
 
 use super::{DiskManager, check_labels};
-use crate::bucket::StoredHead;
+use crate::bucket::{HeadStore, StoredHead};
 use crate::disk::DiskInfo;
 use crate::error::{EngineError, Result};
+use crate::gc::Collector;
 use crate::protocol;
 use crate::protocol::head::Attachment;
+use crate::util::name_locks::NameLocks;
+use crate::util::request_scope::run_until_request_end;
 
-/// An undelete of a release before 0.4.0 has no marker. A new head looks for those in this many incarnations before it.
-const SEARCHED_INCARNATION_COUNT: u32 = 8;
-/// A creation skips the source of an undelete that it cannot list or read within this time. GC then ends its undelete.
-const OLDER_HEAD_TIMEOUT: Duration = Duration::from_secs(5);
+/// About the time that the request which has cancelled a reservation needs to commit its own.
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(500);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
 
 pub(super) fn check_disk_size(size: u64) -> Result<()> {
     let problem = match size {
@@ -44,9 +46,92 @@ pub struct Creation {
     pub already_existed: bool,
 }
 
-pub(super) enum NameState {
-    Free { incarnation: u32 },
-    Taken(Box<StoredHead>),
+/// Creates the first version of heads. An unfinished creation does not keep its name, so that an interrupted one can be
+/// repeated.
+pub(crate) struct HeadCreator {
+    environment: Arc<dyn Environment>,
+    heads: Arc<HeadStore>,
+    collector: Arc<Collector>,
+    /// Keeps this host's forks and undeletes to one name from cancelling one another. Taken before a disk's name lock.
+    pub(super) reservation_locks: NameLocks,
+}
+
+impl HeadCreator {
+    pub fn new(environment: Arc<dyn Environment>, heads: Arc<HeadStore>, collector: Arc<Collector>) -> Self {
+        Self { environment, heads, collector, reservation_locks: NameLocks::default() }
+    }
+
+    pub(super) fn build_empty_head(&self, size: u64) -> Head {
+        let environment = &self.environment;
+        let (nonce, created_at) = (environment.generate_random(), environment.get_unix_time().as_secs());
+        protocol::head::create_disk(nonce, environment.generate_id(), environment.generate_id(), size, created_at)
+    }
+
+    /// Creates `head` as the next incarnation of `name` if the name is free. Returns a version of `head`, or else the
+    /// live head that has the name.
+    pub(super) async fn claim_name(&self, name: &DiskName, head: Head) -> Result<StoredHead> {
+        let requester = Class::Control.into();
+        loop {
+            let incarnation = match self.heads.list_newest_head(requester, name).await? {
+                None => 0,
+                Some(newest) => match self.cancel_creation(newest).await? {
+                    newest if newest.head.state.is_name_free() => newest.key.incarnation + 1,
+                    newest => return Ok(newest),
+                },
+            };
+            let key = DiskKey { name: name.clone(), incarnation };
+            let stored = self.heads.create_head(requester, key, head.clone()).await?.into_current();
+            if stored.head.state == DiskState::Live || stored.head.id == head.id {
+                return Ok(stored);
+            }
+        }
+    }
+
+    /// Creates `reservation` as the first incarnation of `name`, in one round trip. Returns `None` if the name has been
+    /// used, and the disk id of `reservation` must then not be used again.
+    pub(super) async fn reserve_unused_name(&self, name: &DiskName, reservation: Head) -> Result<Option<StoredHead>> {
+        let (requester, disk_id) = (Class::Control.into(), reservation.id);
+        let (write, is_newest) = futures::join!(
+            self.heads.create_head(requester, DiskKey { name: name.clone(), incarnation: 0 }, reservation),
+            self.heads.is_first_incarnation_newest(requester, name)
+        );
+        let stored = match write {
+            // A later incarnation does not depend on the first.
+            Err(EngineError::Damaged(_)) => return Ok(None),
+            write => Some(write?.into_current()).filter(|stored| stored.head.id == disk_id),
+        };
+        match stored {
+            // The reservation may have taken the key of a lost tombstone.
+            Some(stored) if !is_newest => self.cancel_creation(stored).await.map(|_| None),
+            stored => Ok(stored),
+        }
+    }
+
+    /// Makes a tombstone of `stored` if it is `Creating`, unless its commit comes first. Returns the head's newest known
+    /// version.
+    pub(super) async fn cancel_creation(&self, mut stored: StoredHead) -> Result<StoredHead> {
+        while stored.head.state == DiskState::Creating {
+            stored = self.heads.end_creation(Class::Control.into(), &stored).await?;
+            self.collector.request_collection(&stored.key);
+        }
+        Ok(stored)
+    }
+
+    /// Repeats `attempt` until it has a result. The growing delays let one of several requests for a name commit before
+    /// another cancels its reservation.
+    pub(super) async fn repeat_attempt<'a, T>(
+        &self,
+        attempt: impl Fn() -> BoxFuture<'a, Result<Option<T>>>,
+    ) -> Result<T> {
+        let mut delay = MIN_RETRY_DELAY;
+        loop {
+            if let Some(output) = attempt().await? {
+                return Ok(output);
+            }
+            run_until_request_end(tokio::time::sleep(self.environment.add_jitter(delay))).await?;
+            delay = MAX_RETRY_DELAY.min(2 * delay);
+        }
+    }
 }
 
 impl DiskManager {
@@ -59,103 +144,19 @@ impl DiskManager {
     pub async fn create_labelled_disk(&self, name: &DiskName, size: u64, labels: Labels) -> Result<Creation> {
         check_disk_size(size)?;
         check_labels(&labels)?;
-        let mut head = self.build_empty_head(size);
+        let mut head = self.creator.build_empty_head(size);
         protocol::head::set_labels(&mut head, labels);
-        let stored = self.claim_name(name, head.clone()).await?;
+        let stored = self.creator.claim_name(name, head.clone()).await?;
         if stored.head.id == head.id {
             return Ok(Creation { disk: DiskInfo::from(&restore_first_version(stored, head)), already_existed: false });
-        } else if stored.head.size != size || stored.head.state != DiskState::Live {
+        } else if stored.head.size != size {
             let message = format!("disk {name} already exists with a size of {} bytes", stored.head.size);
             return Err(EngineError::AlreadyExists(message));
         }
-        self.complete_fork(&stored).await?;
         Ok(Creation { disk: self.describe_disk(&stored).await?, already_existed: true })
-    }
-
-    pub(super) fn build_empty_head(&self, size: u64) -> Head {
-        let environment = &self.environment;
-        let (nonce, created_at) = (environment.generate_random(), environment.get_unix_time().as_secs());
-        protocol::head::create_disk(nonce, environment.generate_id(), environment.generate_id(), size, created_at)
     }
 
     pub(super) fn generate_attachment(&self) -> Attachment {
         Attachment { id: self.environment.generate_id(), wake_nonce: self.environment.generate_random() }
-    }
-
-    /// Creates `head` as the next incarnation of `name` if the name is free. Returns the head that has the name.
-    /// An unfinished import does not keep its name, so that an interrupted one can be repeated.
-    pub(super) async fn claim_name(&self, name: &DiskName, head: Head) -> Result<StoredHead> {
-        let requester = Class::Control.into();
-        loop {
-            let newest = self.heads.list_newest_head(requester, name).await?;
-            let incarnation = match self.free_name(newest.clone()).await? {
-                NameState::Free { incarnation } => incarnation,
-                NameState::Taken(stored) => return Ok(*stored),
-            };
-            let key = DiskKey { name: name.clone(), incarnation };
-            let stored = self.create_next_head(newest, key, head.clone()).await?;
-            if stored.head.state == DiskState::Live || stored.head.id == head.id {
-                return Ok(stored);
-            }
-        }
-    }
-
-    /// Creates `head` at `key`, the incarnation after `previous`, and returns the head there. Ends the
-    /// undeletes to `key`, whose outcome would be unknown if the head at `key` were damaged later.
-    pub(super) async fn create_next_head(
-        &self,
-        previous: Option<StoredHead>,
-        key: DiskKey,
-        head: Head,
-    ) -> Result<StoredHead> {
-        let requester = Class::Control.into();
-        let older_keys = (2..=SEARCHED_INCARNATION_COUNT)
-            .filter_map(|distance| key.incarnation.checked_sub(distance))
-            .map(|incarnation| DiskKey { name: key.name.clone(), incarnation });
-        let older_keys: Vec<_> = older_keys.collect();
-        let read_heads = |keys: Vec<DiskKey>| async move {
-            join_all(keys.iter().map(|key| timeout(OLDER_HEAD_TIMEOUT, self.heads.read_head(requester, key)))).await
-        };
-        let read_marked_heads = async {
-            let listing = timeout(OLDER_HEAD_TIMEOUT, self.heads.list_undelete_sources(requester, &key));
-            let mut source_keys = listing.await.unwrap_or_default();
-            source_keys.retain(|source_key| !older_keys.contains(source_key));
-            read_heads(source_keys).await
-        };
-        let (write, older_heads, marked_heads) = futures::join!(
-            self.heads.create_head(requester, key.clone(), head),
-            read_heads(older_keys.clone()),
-            read_marked_heads
-        );
-        let stored = write?.into_current();
-        if protocol::soft_deletion::is_replacement_tombstone(&stored.head) {
-            return Ok(stored);
-        }
-        // A damaged head of a possible source does not affect the creation.
-        for source in older_heads.into_iter().chain(marked_heads).flatten().flatten().flatten().chain(previous) {
-            if source.head.state != DiskState::SoftDeleted || source.head.destination.as_ref() != Some(&stored.key) {
-                continue;
-            }
-            let mut head = source.head.clone();
-            protocol::soft_deletion::end_undelete(&mut head, &stored.head);
-            // The creation has taken effect, and GC repeats this swap.
-            if let Err(error) = self.heads.swap_head(requester, &source, head).await {
-                tracing::warn!(%error, disk = %source.key.name, "cannot record the outcome of an undelete");
-            }
-        }
-        Ok(stored)
-    }
-
-    /// Cancels the import, if `newest`, the newest head of a name, is an unfinished one.
-    pub(super) async fn free_name(&self, newest: Option<StoredHead>) -> Result<NameState> {
-        let requester = Class::Control.into();
-        let Some(newest) = newest else {
-            return Ok(NameState::Free { incarnation: 0 });
-        };
-        let newest = self.cancel_import(requester, newest).await?;
-        Ok(match newest.head.state {
-            state if state.is_name_free() => NameState::Free { incarnation: newest.key.incarnation + 1 },
-            _ => NameState::Taken(Box::new(newest)),
-        })
     }
 }

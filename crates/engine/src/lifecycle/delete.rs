@@ -1,26 +1,15 @@
 //! Deleting disks and cancelling imports, both of which leave a tombstone.
 
 use wakedisk_format::{DiskName, DiskState, Head};
-use wakedisk_store::{Class, Requester};
+use wakedisk_store::Class;
 
 use super::DiskManager;
-use crate::bucket::{SnapshotQuery, StoredHead};
+use crate::bucket::SnapshotQuery;
 use crate::error::{EngineError, Result};
 use crate::protocol;
 use crate::util::precondition::check_disk_version;
 
 impl DiskManager {
-    /// Makes a tombstone of `stored` if it is an unfinished import. Returns the head's newest known version.
-    pub(super) async fn cancel_import(&self, requester: Requester, mut stored: StoredHead) -> Result<StoredHead> {
-        while stored.head.state == DiskState::Importing {
-            let mut head = stored.head.clone();
-            protocol::head::delete_disk(&mut head);
-            stored = self.heads.swap_head(requester, &stored, head).await?.into_current();
-            self.collector.request_collection(&stored.key);
-        }
-        Ok(stored)
-    }
-
     /// Irreversibly deletes a sleeping disk and its snapshots, or cancels an import. Forks keep the data that they need.
     pub async fn delete_disk(&self, name: &DiskName) -> Result<()> {
         match self.delete_live_disk(name).await {
@@ -42,10 +31,11 @@ impl DiskManager {
     pub(super) async fn delete_import(&self, name: &DiskName) -> Result<()> {
         let requester = Class::Control.into();
         let stored = self.heads.read_newest_head(requester, name).await?;
-        let import = stored.filter(|stored| stored.head.state == DiskState::Importing);
+        let import =
+            stored.filter(|stored| stored.head.state == DiskState::Creating && stored.head.reservation.is_none());
         let import = import.ok_or_else(|| EngineError::from_missing_disk(name))?;
         check_disk_version(&import.key, &import.head)?;
-        if self.cancel_import(requester, import).await?.head.state == DiskState::Live {
+        if self.creator.cancel_creation(import).await?.head.state == DiskState::Live {
             return Err(EngineError::Conflict(format!("the import of {name} just finished; delete it again")));
         }
         Ok(())

@@ -7,7 +7,6 @@ use wakedisk_store::Class;
 
 use super::DiskManager;
 use super::create::check_disk_size;
-use super::fork::may_have_pending_pin;
 use super::interruption::InterruptionPolicy::{DiscardWrites, RequireWrites};
 use super::release::ReleaseOptions;
 use super::suspension::check_not_suspended;
@@ -187,16 +186,8 @@ impl DiskManager {
             let current = match self.heads.try_load_snapshots(requester, stored, query).await? {
                 SnapshotLoad::Superseded(current) => current,
                 SnapshotLoad::Loaded(loaded) => {
-                    let Some(mut head) = apply_edit(&loaded)? else {
-                        if may_have_pending_pin(&loaded.head) {
-                            self.complete_fork(&loaded).await?;
-                        }
-                        return Ok(loaded);
-                    };
+                    let Some(mut head) = apply_edit(&loaded)? else { return Ok(loaded) };
                     check_disk_version(&loaded.key, &loaded.head)?;
-                    if head.state != DiskState::Deleted {
-                        self.complete_pin_before_swap(&loaded.head).await?;
-                    }
                     protocol::head::clear_recovered_holder(&mut head);
                     let is_deletion = head.state != DiskState::Live;
                     let is_sleep = is_end_of_attachment(&loaded.head, &head);

@@ -11,6 +11,7 @@ use wakedisk_store::Class;
 use self::reader::ExportReader;
 use super::DiskManager;
 use super::interruption::InterruptionPolicy::RequireWrites;
+use super::snapshots::get_snapshot;
 use crate::bucket::{ExportId, PinStore, StoredHead};
 use crate::error::{EngineError, Result};
 use crate::packs::manifest::Manifest;
@@ -40,7 +41,16 @@ impl DiskManager {
         let (owner_id, body) =
             (PinStore::build_export_owner_id(environment.generate_random()), Pin::Export { nonce: 0 });
         let pin = match snapshot_name {
-            Some(snapshot_name) => self.pin_snapshot(&source, snapshot_name, owner_id, &body).await?.0,
+            Some(snapshot_name) => {
+                let snapshot_id = get_snapshot(name, &source.head, snapshot_name)?.id;
+                let pin = PinId { disk_id: source.head.id, snapshot_id, owner_id };
+                self.get_pin_store().create_pin(pin, &body).await;
+                if let Err(error) = self.confirm_snapshot(&source.key, snapshot_name, pin).await {
+                    self.get_pin_store().delete_pin(pin).await;
+                    return Err(error);
+                }
+                pin
+            }
             None => loop {
                 // The snapshot is marked from the start, so it ends with its pin, however the export ends.
                 let pin = PinId { disk_id: source.head.id, snapshot_id: environment.generate_id(), owner_id };

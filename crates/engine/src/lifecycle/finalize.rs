@@ -63,26 +63,26 @@ impl Finalizer<'_> {
                 tracing::warn!(disk = %key.name, %error, "the finalization skips a damaged disk");
                 self.report.lock().damaged_disk_count += 1;
             }
-            result => result?,
+            result => self.manager.get_pin_store().complete_pending_pin(&result?).await,
         }
         self.report.lock().examined_disk_count += 1;
         Ok(())
     }
 
     /// Gives the head at `key` version 5, so that a host of 0.4.0 that starts later cannot use the disk.
-    async fn upgrade_head(&self, key: &DiskKey) -> Result<()> {
+    async fn upgrade_head(&self, key: &DiskKey) -> Result<Head> {
         let (heads, requester) = (&self.manager.heads, Class::Control.into());
         let mut stored = heads.read_existing_head(requester, key).await?;
         while !stored.is_format_5 && !stored.head.is_final_tombstone() && !self.has_writer(&stored.head).await? {
             stored = heads.rewrite_head(requester, &stored).await?.into_current();
         }
-        Ok(())
+        Ok(stored.head)
     }
 
     /// Returns whether a host relies on the ETag of `head`. Its next swap has version 5, and until then 0.4.0 cannot take
     /// the disk from it, because its descriptor has that version.
     async fn has_writer(&self, head: &Head) -> Result<bool> {
-        let Some(holder) = &head.holder else { return Ok(head.state == DiskState::Importing) };
+        let Some(holder) = &head.holder else { return Ok(head.state == DiskState::Creating) };
         Ok(!self.manager.descriptors.read_descriptor(Class::Control, holder.log_id).await?.is_recovered())
     }
 

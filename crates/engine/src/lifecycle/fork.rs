@@ -1,44 +1,39 @@
 //! Forks: disks that start from another disk's snapshot and share its packs.
 //!
-//! A fork creates its pin and then confirms that the snapshot is not marked. GC sees the mark and then lists the
-//! pins. One of the two therefore sees the other, and a fork never writes its parent's head.
-//!
-//! The pin is pending until the fork's head exists, and is completed before its creation or any use is acknowledged.
-//! GC can therefore distinguish an interrupted creation from a fork whose head is lost.
+//! A fork takes four round trips. It reserves its name while it reads the parent, creates its pin, confirms that the
+//! snapshot is not marked, and commits its head. GC sees the mark and then lists the pins, so one of the two sees the
+//! other. The head precedes the pin, so GC never has to conclude anything from an absent head.
 
-use std::time::Duration;
+use std::sync::Arc;
 
-use wakedisk_format::{DiskId, DiskKey, DiskName, DiskState, Head, Labels, Parent, Pin, PinId, Snapshot, SnapshotName};
-use wakedisk_store::{Class, ETag};
+use futures::FutureExt;
+use wakedisk_block::SECTOR_SIZE;
+use wakedisk_format::{DiskKey, DiskName, DiskState, Head, Labels, Parent, Pin, PinId, Snapshot, SnapshotName};
+use wakedisk_store::Class;
 
-use super::create::{Creation, NameState, restore_first_version};
-use super::snapshots::{get_snapshot, refuse_missing_snapshot};
+use super::create::{Creation, restore_first_version};
+use super::interruption::InterruptionPolicy::RequireWrites;
+use super::snapshots::{MAX_SNAPSHOT_COUNT, get_snapshot, refuse_missing_snapshot, refuse_snapshot_over_limit};
 use super::{DiskManager, check_labels};
-use crate::bucket::{HeadStore, PinStore, StoredHead};
+use crate::bucket::{PinStore, StoredHead};
+use crate::disk::Disk;
 use crate::error::{EngineError, Result};
 use crate::protocol;
 use crate::util::request_scope::{check_request_scope, run_until_request_end};
 
-/// GC deletes the snapshot of an interrupted [`DiskManager::fork_current_content`] after this long. It exceeds the
-/// difference between clocks that the store accepts.
-const TEMPORARY_SNAPSHOT_LIFETIME: Duration = Duration::from_secs(3600);
-
-#[derive(Clone)]
-struct ForkSpecification {
-    parent_name: DiskName,
-    snapshot_name: SnapshotName,
-    is_snapshot_temporary: bool,
-    labels: Labels,
+#[derive(Debug, Clone)]
+pub struct ForkSpecification {
+    pub name: DiskName,
+    pub parent_name: DiskName,
+    /// `None` forks every completed write of a parent that sleeps or is awake on this host.
+    pub snapshot_name: Option<SnapshotName>,
+    /// An existing disk keeps its labels.
+    pub labels: Labels,
 }
 
-/// A fork of a release before 0.3.0 has no `parent_snapshot_name` either, but only a restore gives it `inherited_content`.
+/// A fork of format 1 or 2 has no `parent_snapshot_name` either, but only a restore gives it `inherited_content`.
 fn is_fork_of_current_content(head: &Head) -> bool {
     head.parent_snapshot_name.is_none() && head.inherited_content.is_some_and(|content| content.generation == 0)
-}
-
-/// `epoch` is no evidence: GC's maintenance and the wakes of releases before 0.4.0 raise it, and complete no pin.
-pub(super) fn may_have_pending_pin(head: &Head) -> bool {
-    head.parent.is_some() && !head.is_pin_completed
 }
 
 impl DiskManager {
@@ -60,78 +55,232 @@ impl DiskManager {
         snapshot_name: &SnapshotName,
         labels: Labels,
     ) -> Result<Creation> {
-        check_labels(&labels)?;
-        let fork = ForkSpecification {
-            parent_name: parent_name.clone(),
-            snapshot_name: snapshot_name.clone(),
-            is_snapshot_temporary: false,
-            labels,
-        };
-        match self.run_fork(name, fork).await {
-            Err(error) => self.find_earlier_fork(name, parent_name, Some(snapshot_name), error).await,
-            result => result,
-        }
+        let (name, parent_name, snapshot_name) = (name.clone(), parent_name.clone(), Some(snapshot_name.clone()));
+        self.fork_disk(ForkSpecification { name, parent_name, snapshot_name, labels }).await
     }
 
-    /// Creates the disk `name` with every completed write of a disk that sleeps or is awake on this host. Returns `name`
-    /// unchanged if it already is such a fork of that disk.
+    /// Creates the disk `name` from the current content of a disk, or returns it if it is already such a fork.
     pub async fn fork_current_content(
         &self,
         name: &DiskName,
         parent_name: &DiskName,
         labels: Labels,
     ) -> Result<Creation> {
-        self.fork_and_report_snapshot(name, parent_name, labels, &mut None).await
+        let (name, parent_name) = (name.clone(), parent_name.clone());
+        self.fork_disk(ForkSpecification { name, parent_name, snapshot_name: None, labels }).await
     }
 
-    /// Like [`Self::fork_current_content`]. Sets `remaining_snapshot` to the temporary snapshot if another host has
-    /// woken the parent meanwhile, so that only that host can delete it.
-    pub async fn fork_and_report_snapshot(
-        &self,
-        name: &DiskName,
-        parent_name: &DiskName,
-        labels: Labels,
-        remaining_snapshot: &mut Option<SnapshotName>,
-    ) -> Result<Creation> {
-        check_labels(&labels)?;
-        let snapshot_name = loop {
-            let snapshot_name = format!("fork-{:016x}", self.environment.generate_random());
-            let snapshot_name: SnapshotName = snapshot_name.parse().expect("letters, digits and '-' are a valid name");
-            match self.create_expiring_snapshot(parent_name, &snapshot_name, Some(TEMPORARY_SNAPSHOT_LIFETIME)).await {
-                Ok(_) => break snapshot_name,
-                // That snapshot is absent, and another one repeats nothing.
-                Err(error) if error == EngineError::from_unknown_outcome(parent_name) => {}
-                Err(error) => return self.find_earlier_fork(name, parent_name, None, error).await,
+    /// Creates a fork, or returns the disk unchanged if the same request has created it.
+    pub async fn fork_disk(&self, specification: ForkSpecification) -> Result<Creation> {
+        Ok(ForkCreation { manager: self.to_arc(), specification, is_woken: false }.run().await?.0)
+    }
+
+    /// Like [`Self::fork_disk`], but the swap that commits a new fork also opens it on this host. Returns no open disk if
+    /// the fork existed, or if another request has changed it before the store's response.
+    pub async fn fork_and_wake_disk(&self, specification: ForkSpecification) -> Result<(Creation, Option<Arc<Disk>>)> {
+        ForkCreation { manager: self.to_arc(), specification, is_woken: true }.run().await
+    }
+
+    /// Rule `ConfirmAfterPin`: returns the snapshot of `pin` if the disk at `key` still has it. The pin does not protect a
+    /// manifest that was read before it was created: rule `ForkConfirmedManifest`.
+    pub(super) async fn confirm_snapshot(&self, key: &DiskKey, name: &SnapshotName, pin: PinId) -> Result<Snapshot> {
+        let current = self.heads.read_existing_head(Class::Control.into(), key).await?;
+        let current = self.heads.load_snapshot_by_id(Class::Control.into(), current, pin.snapshot_id).await?;
+        // Rule `ConfirmOnlyLiveHead`: a soft-deleted head keeps snapshots that the undeleted disk may have dropped.
+        let is_usable = |snapshot: &&Snapshot| snapshot.name.is_some() && current.head.state == DiskState::Live;
+        let snapshot = current.head.find_snapshot(pin.snapshot_id).filter(is_usable);
+        snapshot.cloned().ok_or_else(|| refuse_missing_snapshot(&key.name, name))
+    }
+
+    pub(super) fn get_pin_store(&self) -> PinStore<'_> {
+        PinStore { store: &self.store, requester: Class::Control.into() }
+    }
+}
+
+/// One request for a fork.
+struct ForkCreation {
+    manager: Arc<DiskManager>,
+    specification: ForkSpecification,
+    is_woken: bool,
+}
+
+struct Fork {
+    /// Only describes the disk.
+    stored: StoredHead,
+    already_existed: bool,
+    disk: Option<Arc<Disk>>,
+}
+
+impl ForkCreation {
+    async fn run(self) -> Result<(Creation, Option<Arc<Disk>>)> {
+        check_labels(&self.specification.labels)?;
+        let manager = self.manager.clone();
+        let lock = manager.creator.reservation_locks.lock_name(&self.specification.name);
+        let guard = run_until_request_end(lock).await?;
+        let create = async move {
+            match self.manager.creator.repeat_attempt(|| self.try_create_fork().boxed()).await {
+                Err(error) => self.find_earlier_fork(error).await,
+                result => result,
             }
         };
-        let fork =
-            ForkSpecification { parent_name: parent_name.clone(), snapshot_name, is_snapshot_temporary: true, labels };
-        let result = self.run_fork(name, fork.clone()).await;
-        match self.delete_snapshot(parent_name, &fork.snapshot_name).await {
-            Ok(()) => {}
-            Err(EngineError::HeldElsewhere { .. }) => *remaining_snapshot = Some(fork.snapshot_name),
-            Err(error) => {
-                tracing::warn!(disk = %parent_name, snapshot = %fork.snapshot_name, %error, "the snapshot is left to expire");
-            }
-        }
-        result
+        let Fork { stored, already_existed, disk } = manager.run_with_lock(guard, create.boxed()).await?;
+        Ok((Creation { disk: manager.describe_disk(&stored).await?, already_existed }, disk))
     }
 
-    /// Returns `name` if the same request has created it, and `error` says that its source cannot be forked any more.
+    /// Returns `None` if another request has cancelled the reservation, or has replaced the parent.
+    async fn try_create_fork(&self) -> Result<Option<Fork>> {
+        let (creator, name) = (&self.manager.creator, &self.specification.name);
+        let (parent, reservation) = self.read_parent_and_reserve_name().boxed().await?;
+        let stored = match reservation {
+            Some(stored) => stored,
+            None => {
+                let reservation = self.build_reservation();
+                let (disk_id, stored) = (reservation.id, creator.claim_name(name, reservation).await?);
+                if stored.head.id != disk_id {
+                    return self.accept_existing_disk(stored, &parent).map(Some);
+                }
+                stored
+            }
+        };
+        if stored.head.state != DiskState::Creating {
+            return Ok(None);
+        }
+        let pin = PinId { disk_id: parent.disk_id, snapshot_id: parent.snapshot_id, owner_id: stored.head.id };
+        match run_until_request_end(self.pin_snapshot(&stored, parent, pin).boxed()).await.flatten() {
+            Ok(Some(head)) => self.commit_fork(&stored, head, pin).boxed().await,
+            result => {
+                let (cancellation, ()) = futures::join!(creator.cancel_creation(stored), self.delete_pin(pin));
+                cancellation.and(result).map(|_| None)
+            }
+        }
+    }
+
+    /// Rule `KeepPinWhileUndecided`: the owner of `pin` is known never to be committed.
+    async fn delete_pin(&self, pin: PinId) {
+        // GC releases the pin too, so a request that has ended need not wait.
+        drop(run_until_request_end(self.manager.get_pin_store().delete_pin(pin)).await);
+    }
+
+    fn build_reservation(&self) -> Head {
+        protocol::head::reserve_fork(self.manager.creator.build_empty_head(SECTOR_SIZE))
+    }
+
+    /// Returns the snapshot to pin, and the reservation if the name has never been used.
+    async fn read_parent_and_reserve_name(&self) -> Result<(Parent, Option<StoredHead>)> {
+        let ForkSpecification { name, parent_name, snapshot_name, .. } = &self.specification;
+        check_request_scope(&*self.manager.environment)?;
+        let reserve_name = self.manager.creator.reserve_unused_name(name, self.build_reservation());
+        let Some(snapshot_name) = snapshot_name else {
+            // A request that must be forwarded to the parent's holder leaves the name unused.
+            return Ok((self.resolve_current_parent().await?, reserve_name.await?));
+        };
+        let read_parent = async {
+            let StoredHead { key, head, .. } =
+                self.manager.read_snapshot_source(parent_name, Some(snapshot_name)).await?;
+            Ok(Parent { key, disk_id: head.id, snapshot_id: get_snapshot(parent_name, &head, snapshot_name)?.id })
+        };
+        match futures::join!(read_parent, reserve_name) {
+            (Err(error), Ok(Some(reservation))) => {
+                self.manager.creator.cancel_creation(reservation).await.and(Err(error))
+            }
+            (parent, reservation) => Ok((parent?, reservation?)),
+        }
+    }
+
+    /// Returns the parent with the id of a snapshot that it does not have yet.
+    async fn resolve_current_parent(&self) -> Result<Parent> {
+        let (manager, parent_name) = (&self.manager, &self.specification.parent_name);
+        let identify_disk = |disk: Arc<Disk>| (disk.key().clone(), disk.id());
+        let read_parent = async move |manager: Arc<DiskManager>, name| match manager.get_open_disk(&name) {
+            Some(disk) => Ok(identify_disk(disk)),
+            None => {
+                manager.ensure_released(&name, RequireWrites.into()).await.map(|stored| (stored.key, stored.head.id))
+            }
+        };
+        let (key, disk_id) = match manager.get_open_disk(parent_name) {
+            Some(disk) => identify_disk(disk),
+            None => manager.try_run_exclusively(parent_name, read_parent).await?,
+        };
+        Ok(Parent { key, disk_id, snapshot_id: manager.environment.generate_id() })
+    }
+
+    /// Creates `pin`, and returns the live version of `reservation`, or `None` if the attempt must be repeated.
+    async fn pin_snapshot(&self, reservation: &StoredHead, mut parent: Parent, pin: PinId) -> Result<Option<Head>> {
+        let (manager, body) = (&self.manager, Pin::Fork(reservation.key.clone()));
+        check_request_scope(&*manager.environment)?;
+        futures::join!(
+            manager.get_pin_store().create_pin(pin, &body),
+            manager.heads.write_incarnation_marker(Class::Control.into(), &reservation.key)
+        );
+        let snapshot = match &self.specification.snapshot_name {
+            Some(snapshot_name) => Some(manager.confirm_snapshot(&parent.key, snapshot_name, pin).await?),
+            None => self.add_marked_snapshot(&mut parent).await?,
+        };
+        check_request_scope(&*manager.environment)?;
+        Ok(snapshot.map(|snapshot| {
+            let mut head = reservation.head.clone();
+            protocol::head::commit_fork(&mut head, parent, &snapshot);
+            protocol::head::set_labels(&mut head, self.specification.labels.clone());
+            head
+        }))
+    }
+
+    /// Rule `PinBeforeMarkedSnapshot`: gives `parent` the pinned snapshot. It is marked from the start, so it ends with its
+    /// pin, however the request ends. Returns `None` if the name belongs to another disk, or the outcome is unknown.
+    async fn add_marked_snapshot(&self, parent: &mut Parent) -> Result<Option<Snapshot>> {
+        let (manager, name) = (&self.manager, &self.specification.parent_name);
+        let stored = match manager.add_snapshot(name, parent.snapshot_id, None, None, RequireWrites).await {
+            // A snapshot with another id repeats nothing.
+            Err(error) if error == EngineError::from_unknown_outcome(name) => return Ok(None),
+            result => manager.heads.load_snapshot_by_id(Class::Control.into(), result?, parent.snapshot_id).await?,
+        };
+        if stored.head.count_snapshots() > MAX_SNAPSHOT_COUNT {
+            manager.collector.request_collection(&stored.key);
+            return Err(refuse_snapshot_over_limit(name));
+        }
+        parent.key = stored.key;
+        Ok(stored.head.find_snapshot(parent.snapshot_id).filter(|_| stored.head.id == parent.disk_id).cloned())
+    }
+
+    /// Swaps `reservation` to `head`. Returns `None` if the reservation has been cancelled or replaced.
+    async fn commit_fork(&self, reservation: &StoredHead, head: Head, pin: PinId) -> Result<Option<Fork>> {
+        let manager = &self.manager;
+        let (stored, disk) = match self.is_woken {
+            true => manager.commit_and_open_disk(reservation, head.clone()).await?,
+            false => {
+                (manager.heads.swap_head(Class::Control.into(), reservation, head.clone()).await?.into_current(), None)
+            }
+        };
+        // Another id has replaced a lost or damaged head, which may have been the committed one. The pin then stays.
+        if stored.head.id != head.id {
+            return Ok(None);
+        } else if stored.head.was_never_live {
+            self.delete_pin(pin).await;
+            return Ok(None);
+        }
+        Ok(Some(Fork { stored: restore_first_version(stored, head), already_existed: false, disk }))
+    }
+
+    /// Fails unless the live head `stored` is a fork of `parent` that the same request has created.
+    fn accept_existing_disk(&self, stored: StoredHead, parent: &Parent) -> Result<Fork> {
+        let is_same_fork = stored.head.parent.as_ref().is_some_and(|other| match self.specification.snapshot_name {
+            Some(_) => other.snapshot_id == parent.snapshot_id,
+            None => other.disk_id == parent.disk_id && is_fork_of_current_content(&stored.head),
+        });
+        match is_same_fork {
+            true => Ok(Fork { stored, already_existed: true, disk: None }),
+            false => Err(EngineError::AlreadyExists(format!("disk {} already exists", stored.key.name))),
+        }
+    }
+
+    /// Returns the fork if the same request has created it, and `error` says that its source cannot be forked any more.
     /// Otherwise fails with `error`.
-    async fn find_earlier_fork(
-        &self,
-        name: &DiskName,
-        parent_name: &DiskName,
-        snapshot_name: Option<&SnapshotName>,
-        error: EngineError,
-    ) -> Result<Creation> {
-        let requester = Class::Control.into();
+    async fn find_earlier_fork(&self, error: EngineError) -> Result<Fork> {
+        let ForkSpecification { name, parent_name, snapshot_name, .. } = &self.specification;
+        let (heads, requester) = (&self.manager.heads, Class::Control.into());
         let parent_id = match error {
             EngineError::NotFound(_) => None,
-            EngineError::UnflushedWrites { .. } => {
-                Some(self.heads.read_live_head(requester, parent_name).await?.head.id)
-            }
+            EngineError::UnflushedWrites { .. } => Some(heads.read_live_head(requester, parent_name).await?.head.id),
             _ => return Err(error),
         };
         let is_same_fork = |StoredHead { head, .. }: &StoredHead| {
@@ -140,167 +289,11 @@ impl DiskManager {
             head.state == DiskState::Live
                 && head.parent.as_ref().is_some_and(is_same_parent)
                 && match snapshot_name {
-                    Some(_) => head.parent_snapshot_name.as_ref() == snapshot_name,
+                    Some(_) => head.parent_snapshot_name == *snapshot_name,
                     None => is_fork_of_current_content(head),
                 }
         };
-        let existing = self.heads.read_newest_head(requester, name).await?.filter(is_same_fork).ok_or(error)?;
-        self.complete_fork(&existing).await?;
-        Ok(Creation { disk: self.describe_disk(&existing).await?, already_existed: true })
-    }
-
-    async fn run_fork(&self, name: &DiskName, fork: ForkSpecification) -> Result<Creation> {
-        let result = self.run_exclusively(name, async move |manager, name| {
-            loop {
-                if let Some(result) = manager.try_create_fork(&name, &fork).await? {
-                    return Ok::<_, EngineError>(result);
-                }
-            }
-        });
-        let (stored, already_existed) = result.await?;
-        Ok(Creation { disk: self.describe_disk(&stored).await?, already_existed })
-    }
-
-    /// Returns the fork's head and whether it already existed, or `None` if another head took the chosen incarnation
-    /// of `name` first.
-    async fn try_create_fork(&self, name: &DiskName, fork: &ForkSpecification) -> Result<Option<(StoredHead, bool)>> {
-        let ForkSpecification { parent_name, snapshot_name, is_snapshot_temporary, labels } = fork;
-        let requester = Class::Control.into();
-        let (first_key, mut disk_id) = (DiskKey { name: name.clone(), incarnation: 0 }, self.environment.generate_id());
-        // Only a listing shows that `name` is unused, but it is slow. A name that seems unused is pinned meanwhile.
-        let pin_early = async {
-            let (source, first_head) = futures::join!(
-                self.read_snapshot_source(parent_name, Some(snapshot_name)),
-                self.heads.read_head(requester, &first_key)
-            );
-            let (source, body) = (source?, Pin::PendingFork(first_key.clone()));
-            let pinned = match first_head {
-                Ok(None) => Some(self.pin_snapshot(&source, snapshot_name, disk_id, &body).await?),
-                _ => None,
-            };
-            Ok::<_, EngineError>((source, pinned))
-        };
-        let (result, existing) = futures::join!(pin_early, self.heads.list_newest_head(requester, name));
-        let (source, mut pinned) = result?;
-        // Rule `PinEachAttempt`.
-        if let Some((pin, ..)) = pinned.take_if(|_| !matches!(existing, Ok(None))) {
-            self.get_pin_store().delete_pin(pin).await;
-            disk_id = self.environment.generate_id();
-        }
-        let snapshot = get_snapshot(parent_name, &source.head, snapshot_name)?;
-        let parent = Parent { key: source.key.clone(), disk_id: source.head.id, snapshot_id: snapshot.id };
-        let parent_snapshot_name = (!is_snapshot_temporary).then(|| snapshot_name.clone());
-        let is_same_fork = |head: &Head| match &head.parent {
-            // Each attempt has its own temporary snapshot.
-            Some(other) if *is_snapshot_temporary => {
-                other.disk_id == parent.disk_id && is_fork_of_current_content(head)
-            }
-            Some(other) => other.snapshot_id == parent.snapshot_id,
-            None => false,
-        };
-        let existing = existing?;
-        let incarnation = match self.free_name(existing.clone()).await? {
-            NameState::Free { incarnation } => incarnation,
-            NameState::Taken(existing) if is_same_fork(&existing.head) => {
-                self.complete_fork(&existing).await?;
-                return Ok(Some((*existing, true)));
-            }
-            NameState::Taken(_) => return Err(EngineError::AlreadyExists(format!("disk {name} already exists"))),
-        };
-
-        let key = DiskKey { name: name.clone(), incarnation };
-        let empty = self.build_empty_head(snapshot.size);
-        let empty = protocol::head::describe_fork(empty, disk_id, labels.clone(), parent_snapshot_name);
-        let (pin, pin_etag, confirmed) = match pinned {
-            Some(pinned) => pinned,
-            None => self.pin_snapshot(&source, snapshot_name, disk_id, &Pin::PendingFork(key.clone())).await?,
-        };
-        let head = protocol::head::create_fork(empty, parent, &confirmed);
-        let stored = self.create_next_head(existing, key, head.clone()).await?;
-        if stored.head.id == pin.owner_id {
-            // Rule `CompletePinBeforeAcknowledgement`.
-            self.get_pin_store().complete_pin(pin, &pin_etag, &stored.key).await;
-            self.confirm_fork_head(&stored).await?;
-            return Ok(Some((restore_first_version(stored, head), false)));
-        }
-        // A replacement tombstone may have replaced the head that an earlier PUT of this attempt created.
-        if !protocol::soft_deletion::is_replacement_tombstone(&stored.head) {
-            self.get_pin_store().delete_pin(pin).await;
-        }
-        Ok(None)
-    }
-
-    /// Rule `CompletePinBeforeUse`: completes the pin of `head` if that is a fork whose creation may not have been
-    /// acknowledged. The caller's swap of `head` then confirms that it is not lost.
-    pub(super) async fn complete_pin_before_swap(&self, head: &Head) -> Result<()> {
-        if !may_have_pending_pin(head) {
-            return Ok(());
-        }
-        run_until_request_end(self.get_pin_store().complete_parent_pin(head)).await?;
-        check_request_scope(&*self.environment)
-    }
-
-    /// Completes the pin of `head`, which a release before 0.4.0 may have woken, without delaying its guest.
-    pub(super) fn start_pin_completion(&self, head: &Head) {
-        if may_have_pending_pin(head) {
-            let (store, head) = (self.store.clone(), head.clone());
-            self.supervisor.spawn_task("pin completion", async move {
-                PinStore { store: &store, requester: Class::Gc.into() }.complete_parent_pin(&head).await;
-            });
-        }
-    }
-
-    /// Completes the pin of `stored`, if that is a fork, for a request that succeeds without a swap of that head.
-    pub(super) async fn complete_fork(&self, stored: &StoredHead) -> Result<()> {
-        if stored.head.parent.is_none() {
-            return Ok(());
-        }
-        if may_have_pending_pin(&stored.head) {
-            run_until_request_end(self.get_pin_store().complete_parent_pin(&stored.head)).await?;
-        }
-        run_until_request_end(self.confirm_fork_head(stored)).await?
-    }
-
-    /// Rule `ConfirmHeadAfterCompletion`: fails if the head `fork` has been lost, since GC may then have released its
-    /// pin while that was pending.
-    async fn confirm_fork_head(&self, fork: &StoredHead) -> Result<()> {
-        let is_fork = |head: &Head| head.id == fork.head.id || protocol::soft_deletion::is_replacement_tombstone(head);
-        match self.heads.read_head(Class::Control.into(), &fork.key).await {
-            Ok(stored) if stored.as_ref().is_none_or(|stored| !is_fork(&stored.head)) => {
-                Err(EngineError::from_missing_object(&HeadStore::format_key(&fork.key)))
-            }
-            // GC releases no pin that names an unreadable head.
-            _ => Ok(()),
-        }
-    }
-
-    /// Pins a snapshot of `source`, and confirms that it still exists. Returns the pin, its ETag, and the snapshot as it
-    /// was then: the pin does not protect a manifest that was read before it was created. Rule `ForkConfirmedManifest`.
-    pub(super) async fn pin_snapshot(
-        &self,
-        source: &StoredHead,
-        name: &SnapshotName,
-        owner_id: DiskId,
-        body: &Pin,
-    ) -> Result<(PinId, ETag, Snapshot)> {
-        let Snapshot { id: snapshot_id, size, generation, .. } = *get_snapshot(&source.key.name, &source.head, name)?;
-        let pin = PinId { disk_id: source.head.id, snapshot_id, owner_id };
-        let etag = self.get_pin_store().create_pin(pin, body).await?;
-        let current = self.heads.read_existing_head(Class::Control.into(), &source.key).await?;
-        let current = self.heads.load_snapshot_by_id(Class::Control.into(), current, snapshot_id).await?;
-        // Rule `ConfirmOnlyLiveHead`: a soft-deleted head keeps snapshots that the undeleted disk may have dropped.
-        if current.head.state == DiskState::Live
-            && let Some(snapshot) = current.head.find_snapshot(snapshot_id).filter(|snapshot| snapshot.name.is_some())
-            // A host of release 0.3.0 can create a deleted snapshot again, with its id and the disk's later content.
-            && (snapshot.size, snapshot.generation) == (size, generation)
-        {
-            return Ok((pin, etag, snapshot.clone()));
-        }
-        self.get_pin_store().delete_pin(pin).await;
-        Err(refuse_missing_snapshot(&source.key.name, name))
-    }
-
-    pub(super) fn get_pin_store(&self) -> PinStore<'_> {
-        PinStore { store: &self.store, requester: Class::Control.into() }
+        let stored = heads.read_newest_head(requester, name).await?.filter(is_same_fork).ok_or(error)?;
+        Ok(Fork { stored, already_existed: true, disk: None })
     }
 }

@@ -136,7 +136,6 @@ impl DiskManager {
                     }
                 };
             }
-            manager.start_pin_completion(&stored.head);
             let manifest = Manifest::new(stored.head.manifest.clone());
             let prefetch =
                 WakePrefetch::start(&manager.prefetcher, stored.head.id, manifest.clone(), Admission::Immediate);

@@ -1,4 +1,4 @@
-//! Imports: a disk is built from packs under a head that says `Importing`, and appears in one swap at the end.
+//! Imports: a disk is built from packs under a head that says `Creating`, and appears in one swap at the end.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -52,9 +52,9 @@ impl DiskManager {
     /// Starts importing a disk of `size` bytes. An unfinished import of the same name is cancelled.
     pub async fn begin_import(&self, name: &DiskName, size: u64) -> Result<Import> {
         check_disk_size(size)?;
-        let head = protocol::head::begin_import(self.build_empty_head(size));
+        let head = protocol::head::begin_import(self.creator.build_empty_head(size));
         let id = head.id;
-        let stored = self.claim_name(name, head).await?;
+        let stored = self.creator.claim_name(name, head).await?;
         if stored.head.id != id {
             return Err(EngineError::AlreadyExists(format!("disk {name} already exists")));
         }
@@ -102,7 +102,7 @@ impl Import {
             self.swap_head(&mut state, |_| {}).await?;
         }
         self.collect_if_cancelled(&state.stored);
-        check_state(&state.stored, DiskState::Importing)?;
+        check_state(&state.stored, DiskState::Creating)?;
         if state.is_finishing && !fragments.is_empty() {
             return Err(EngineError::Conflict(format!("the import of {} takes no data after `finish`", self.name)));
         }
@@ -135,7 +135,7 @@ impl Import {
     /// Discards the import, unless it has finished.
     pub async fn cancel(&self) -> Result<()> {
         let mut state = self.state.lock().await;
-        state.stored = self.manager.cancel_import(Class::Control.into(), state.stored.clone()).await?;
+        state.stored = self.manager.creator.cancel_creation(state.stored.clone()).await?;
         self.collect_if_cancelled(&state.stored);
         Ok(())
     }
@@ -203,7 +203,7 @@ impl Import {
 
     /// Applies `edit` to the head, unless the import has ended.
     async fn swap_head(&self, state: &mut ImportState, edit: impl Fn(&mut Head)) -> Result<()> {
-        while state.stored.head.state == DiskState::Importing {
+        while state.stored.head.state == DiskState::Creating {
             let mut head = state.stored.head.clone();
             edit(&mut head);
             match self.manager.heads.swap_head(Class::Control.into(), &state.stored, head).await? {
@@ -224,7 +224,7 @@ fn check_state(stored: &StoredHead, expected: DiskState) -> Result<()> {
         DiskState::Deleted | DiskState::SoftDeleted | DiskState::Moved => {
             "was cancelled: it stalled, or another request deleted or created that name"
         }
-        DiskState::Live | DiskState::Importing => "has already finished",
+        DiskState::Live | DiskState::Creating => "has already finished",
     };
     Err(EngineError::Conflict(format!("the import of {} {problem}", stored.key.name)))
 }

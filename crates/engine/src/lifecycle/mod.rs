@@ -18,7 +18,6 @@ mod release;
 mod snapshots;
 mod suspension;
 mod undelete;
-mod unknown_undeletes;
 mod usage;
 mod wake;
 
@@ -31,9 +30,11 @@ use wakedisk_store::{Class, Environment, Store};
 use self::catalog::HeadCache;
 pub use self::catalog::{DiskFilter, DiskPage};
 pub use self::create::Creation;
+pub(crate) use self::create::HeadCreator;
 pub use self::export::ImageExport;
 pub use self::finalize::FinalizeReport;
 pub(crate) use self::finalize::Finalizer;
+pub use self::fork::ForkSpecification;
 pub use self::handover::{HandoverTarget, MovedHead, ReceivingLog};
 pub use self::hosts::{HostInfo, TakeoverInfo};
 pub use self::import::Import;
@@ -77,6 +78,7 @@ pub struct DiskManager {
     pub(crate) disk_services: Arc<DiskServices>,
     pub(crate) checkpointer_services: Arc<CheckpointerServices>,
     pub(crate) collector: Arc<Collector>,
+    pub(crate) creator: HeadCreator,
     pub(crate) this: Weak<Self>,
     pub(crate) head_cache: HeadCache,
     pub(crate) name_locks: NameLocks,
@@ -129,7 +131,8 @@ impl DiskManager {
         T: Send + 'static,
         F: Future<Output = T> + Send + 'static,
     {
-        self.run_with_lock(self.name_locks.lock_name(name).await, name, operation).await
+        let guard = self.name_locks.lock_name(name).await;
+        self.run_with_lock(guard, operation(self.to_arc(), name.clone())).await
     }
 
     /// Like [`Self::run_exclusively`], but does not start `operation` if the request ends while it waits for the lock.
@@ -143,20 +146,15 @@ impl DiskManager {
         T: Send + 'static,
         F: Future<Output = Result<T>> + Send + 'static,
     {
-        self.run_with_lock(run_until_request_end(self.name_locks.lock_name(name)).await?, name, operation).await
+        let guard = run_until_request_end(self.name_locks.lock_name(name)).await?;
+        self.run_with_lock(guard, operation(self.to_arc(), name.clone())).await
     }
 
-    async fn run_with_lock<T, F>(
+    async fn run_with_lock<T: Send + 'static>(
         &self,
         guard: OwnedMutexGuard<()>,
-        name: &DiskName,
-        operation: impl FnOnce(Arc<Self>, DiskName) -> F,
-    ) -> T
-    where
-        T: Send + 'static,
-        F: Future<Output = T> + Send + 'static,
-    {
-        let operation = operation(self.to_arc(), name.clone());
+        operation: impl Future<Output = T> + Send + 'static,
+    ) -> T {
         self.environment.run_detached(RequestScope::propagate_to(async move { (operation.await, guard).0 })).await
     }
 }

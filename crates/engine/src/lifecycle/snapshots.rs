@@ -18,7 +18,7 @@ use crate::util::request_scope::RequestScope;
 
 /// These bound the memory of listing, GC and fsck, which read all snapshots of a disk. Neither refuses an export.
 const MAX_NAMED_SNAPSHOT_COUNT: u64 = 10_000;
-const MAX_SNAPSHOT_COUNT: u64 = 2 * MAX_NAMED_SNAPSHOT_COUNT;
+pub(super) const MAX_SNAPSHOT_COUNT: u64 = 2 * MAX_NAMED_SNAPSHOT_COUNT;
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct SnapshotInfo {
@@ -42,6 +42,13 @@ fn describe_snapshot(snapshot: &Snapshot) -> Option<SnapshotInfo> {
 
 pub(super) fn refuse_missing_snapshot(disk_name: &DiskName, name: &SnapshotName) -> EngineError {
     EngineError::NotFound(format!("snapshot {disk_name}@{name} does not exist"))
+}
+
+pub(super) fn refuse_snapshot_over_limit(disk_name: &DiskName) -> EngineError {
+    EngineError::Conflict(format!(
+        "disk {disk_name} has reached the limit of {MAX_SNAPSHOT_COUNT} snapshots, \
+         which includes deleted ones that forks still use"
+    ))
 }
 
 pub(super) fn get_snapshot<'a>(disk_name: &DiskName, head: &'a Head, name: &SnapshotName) -> Result<&'a Snapshot> {
@@ -121,10 +128,7 @@ impl DiskManager {
                 )));
             }
             if name.is_some() && head.count_snapshots() >= MAX_SNAPSHOT_COUNT {
-                return Err(EngineError::Conflict(format!(
-                    "disk {disk} has reached the limit of {MAX_SNAPSHOT_COUNT} snapshots, \
-                     which includes deleted ones that forks still use"
-                )));
+                return Err(refuse_snapshot_over_limit(&disk));
             }
             protocol::head::add_snapshot(head, id, name.clone(), created_at);
             protocol::head::set_snapshot_expiry(head, id, expires_at);

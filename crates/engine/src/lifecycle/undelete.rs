@@ -1,20 +1,22 @@
 //! Soft deletion, and listing, undeleting and purging the disks that it retains.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::join_all;
 use wakedisk_format::{DiskId, DiskKey, DiskName, DiskState, Head};
 use wakedisk_store::Class;
 
 use super::DiskManager;
 use super::catalog::skip_damaged;
-use super::create::{Creation, NameState};
-use super::fork::may_have_pending_pin;
+use super::create::Creation;
 use super::interruption::InterruptionPolicy::DiscardWrites;
-use crate::bucket::{HeadCursor, SnapshotQuery, StoredHead, UndeleteOutcome};
+use crate::bucket::{ClaimOutcome, HeadCursor, SnapshotQuery, StoredHead};
 use crate::error::{EngineError, Result};
-use crate::protocol::{self, soft_deletion};
+use crate::protocol;
+use crate::protocol::soft_deletion::{self, LinkState};
 use crate::util::precondition::{DiskVersion, check_disk_version};
 use crate::util::request_scope::{check_request_scope, run_until_request_end};
 
@@ -46,11 +48,6 @@ fn refuse_missing_deleted_disk(name: &DiskName, id: Option<DiskId>) -> EngineErr
     EngineError::NotFound(format!(
         "no deleted disk {name}{qualifier} is retained; it may have been purged or undeleted"
     ))
-}
-
-/// Returns the incarnation that follows `newest`, the newest head of a name, unless that is live.
-fn get_next_incarnation(newest: Option<&StoredHead>) -> Option<u32> {
-    newest.map_or(Some(0), |stored| (stored.head.state != DiskState::Live).then_some(stored.key.incarnation + 1))
 }
 
 impl DiskManager {
@@ -125,7 +122,7 @@ impl DiskManager {
             // Rules `PurgeOnlyWithoutDestination` and `FenceAbsentDestination`.
             if stored.head.destination.is_some() {
                 let tombstone = Head::new_final_tombstone(self.environment.generate_id());
-                if let UndeleteOutcome::Unknown = self.heads.decide_undelete(requester, &stored, tombstone).await?
+                if let ClaimOutcome::Unknown = self.heads.decide_claim(requester, &stored, tombstone).await?
                     && self.heads.reduce_to_redirect(requester, &stored).await?.head.destination
                         == stored.head.destination
                 {
@@ -152,101 +149,11 @@ impl DiskManager {
     /// Makes the soft-deleted disk `name` live as `new_name`: the one with `id`, or else the last one. Returns the
     /// disk `new_name` if it is the result of the same request.
     pub async fn undelete_disk(&self, name: &DiskName, id: Option<DiskId>, new_name: &DiskName) -> Result<Creation> {
-        let name = name.clone();
-        let result = self.run_exclusively(new_name, async move |manager, new_name| {
-            loop {
-                let newest = manager.heads.list_newest_head(Class::Control.into(), &new_name).await?;
-                let found = manager.find_deleted_disk(&name, id, Some(&new_name)).await?;
-                let already_existed = found.head.state == DiskState::Live;
-                if let Some(moved) = manager.move_head(found, &new_name, newest).await? {
-                    return Ok::<_, EngineError>((moved, already_existed));
-                }
-            }
-        });
-        let (stored, already_existed) = result.await?;
+        let undelete = Undelete { manager: self.to_arc(), name: name.clone(), id, new_name: new_name.clone() };
+        let guard = run_until_request_end(self.creator.reservation_locks.lock_name(new_name)).await?;
+        let run = async move { undelete.manager.creator.repeat_attempt(|| undelete.try_undelete_disk().boxed()).await };
+        let (stored, already_existed) = self.run_with_lock(guard, run).await?;
         Ok(Creation { disk: self.describe_disk(&stored).await?, already_existed })
-    }
-
-    /// Returns the live head of the disk `source` under `new_name`, or `None` if the search for `source` is outdated.
-    /// `previous` is the newest head of `new_name` before that search. The result only describes the disk: it may differ
-    /// from the stored version, and must not be swapped.
-    async fn move_head(
-        &self,
-        mut source: StoredHead,
-        new_name: &DiskName,
-        previous: Option<StoredHead>,
-    ) -> Result<Option<StoredHead>> {
-        let (requester, key) = (Class::Control.into(), source.key.clone());
-        let retained = source.head.clone();
-        // Rule `CompletePinBeforeUse`. The pin names the fork's first key, so a move reads it even if the fork has been awake.
-        if retained.state != DiskState::Live || may_have_pending_pin(&retained) {
-            run_until_request_end(self.get_pin_store().complete_parent_pin(&retained)).await?;
-        }
-        check_request_scope(&*self.environment)?;
-        while source.head.state == DiskState::SoftDeleted && source.head.id == retained.id {
-            if source.head.destination.is_some() {
-                // The destination may be that of another request, whose host has crashed.
-                let proposed = soft_deletion::create_undeleted_head(&source.head);
-                match self.heads.decide_undelete(requester, &source, proposed).await? {
-                    UndeleteOutcome::Moved(undeleted) => {
-                        source = *undeleted;
-                        break;
-                    }
-                    UndeleteOutcome::Cancelled => {}
-                    UndeleteOutcome::Unknown => self.end_unknown_undelete(&source).await?,
-                }
-                source = self.heads.read_existing_head(requester, &key).await?;
-                continue;
-            }
-            // Rule `ReadSourceBeforeDestination` forbids taking the incarnation from `previous`.
-            match self.free_name(self.heads.list_newest_head(requester, new_name).await?).await? {
-                // A disk may have had the name, and have been deleted, during the search.
-                NameState::Free { incarnation } if Some(incarnation) != get_next_incarnation(previous.as_ref()) => {
-                    return Ok(None);
-                }
-                NameState::Free { incarnation } => {
-                    let (mut head, destination) =
-                        (source.head.clone(), DiskKey { name: new_name.clone(), incarnation });
-                    self.heads.write_undelete_marker(requester, &destination, &key).await;
-                    check_request_scope(&*self.environment)?;
-                    soft_deletion::begin_undelete(&mut head, destination);
-                    source = self.heads.swap_head(requester, &source, head).await?.into_current();
-                }
-                NameState::Taken(existing) if existing.head.id == source.head.id => return Ok(Some(*existing)),
-                NameState::Taken(_) => {
-                    return Err(EngineError::AlreadyExists(format!(
-                        "disk {new_name} already exists; undelete {} under another name",
-                        key.name
-                    )));
-                }
-            }
-        }
-        // Another disk may have taken the key of a lost head.
-        if source.head.id != retained.id {
-            return Err(refuse_missing_deleted_disk(&key.name, Some(retained.id)));
-        }
-        let mut current = source;
-        loop {
-            // Each head after `key` has been live during this request, which therefore succeeds whatever followed.
-            if current.key != key && current.key.name == *new_name {
-                if !matches!(current.head.state, DiskState::Live | DiskState::SoftDeleted) {
-                    current.head = soft_deletion::describe_undeleted_head(retained);
-                }
-                return Ok(Some(current));
-            }
-            let Some(destination) = &current.head.destination else { break };
-            let occupant = self.heads.read_head(requester, destination).await?;
-            let Some(next) = occupant.filter(|occupant| occupant.head.id == current.head.id) else { break };
-            current = next;
-        }
-        match current.head.state {
-            DiskState::Live if current.key.name == *new_name => Ok(Some(current)),
-            DiskState::Live | DiskState::SoftDeleted => Err(EngineError::NotFound(format!(
-                "another request has undeleted disk {} as {}",
-                key.name, current.key.name
-            ))),
-            _ => Err(refuse_missing_deleted_disk(&key.name, Some(current.head.id))),
-        }
     }
 
     /// Returns the newest incarnation of `name` that matches `id` and is soft-deleted, or its live head if it has been
@@ -259,7 +166,10 @@ impl DiskManager {
     ) -> Result<StoredHead> {
         let (requester, mut damage) = (Class::Control.into(), None);
         for keys in self.heads.list_incarnations(requester, name).await?.rchunks(INCARNATIONS_PER_BATCH) {
-            let heads = join_all(keys.iter().map(|key| self.heads.resolve_head(requester, key))).await;
+            let resolve_head = |key| async move {
+                self.heads.commit_if_linked(requester, self.heads.resolve_head(requester, key).await?).await
+            };
+            let heads = join_all(keys.iter().map(resolve_head)).await;
             check_request_scope(&*self.environment)?;
             for (key, result) in keys.iter().zip(heads).rev() {
                 let stored = match result {
@@ -320,4 +230,153 @@ impl DiskManager {
         }
         Ok(DeletedDiskPage { disks, damaged_names, next_after: next_cursor.and(page.pop()).map(|listed| listed.key) })
     }
+}
+
+/// One request for an undelete.
+struct Undelete {
+    manager: Arc<DiskManager>,
+    name: DiskName,
+    id: Option<DiskId>,
+    new_name: DiskName,
+}
+
+/// What an attempt to move one version of a soft-deleted head has shown.
+enum Move {
+    /// A version of the disk's head at another key.
+    Finished(Box<StoredHead>),
+    /// The source may have changed.
+    Preempted,
+    /// Another request competes for the new name, or the search for the source is outdated.
+    Outdated,
+}
+
+/// Returns whether a name whose newest head was `previous`, and is now `newest`, has had no disk in between.
+fn has_stayed_free(previous: Option<&StoredHead>, newest: Option<&StoredHead>) -> bool {
+    let summarize = |stored: &StoredHead| (stored.key.incarnation, stored.head.was_never_live);
+    previous.is_none_or(|stored| stored.head.state != DiskState::Live)
+        && previous.map(summarize) == newest.map(summarize)
+}
+
+impl Undelete {
+    /// Returns the disk's head under `new_name` and whether it already existed, or `None` if the attempt must be repeated.
+    /// The head only describes the disk: it may differ from the stored version, and must not be swapped.
+    async fn try_undelete_disk(&self) -> Result<Option<(StoredHead, bool)>> {
+        let (manager, requester) = (&self.manager, Class::Control.into());
+        let previous = manager.heads.list_newest_head(requester, &self.new_name).await?;
+        let found = manager.find_deleted_disk(&self.name, self.id, Some(&self.new_name)).await?;
+        let (mut current, mut is_outdated) = (found.clone(), false);
+        // Another disk may have taken the key of a lost head.
+        while current.head.state == DiskState::SoftDeleted && current.head.id == found.head.id {
+            if is_outdated {
+                return Ok(None);
+            }
+            let outcome = match current.head.destination {
+                Some(_) => self.decide_claim(&current).await?,
+                None => self.move_head(&current, previous.as_ref()).await?,
+            };
+            if let Move::Finished(moved) = outcome {
+                current = *moved;
+                break;
+            }
+            is_outdated = matches!(outcome, Move::Outdated);
+            current = manager.heads.read_existing_head(requester, &found.key).await?;
+        }
+        Ok(Some((self.find_result(&found, current).await?, found.head.state == DiskState::Live)))
+    }
+
+    /// Moves `source` to the next incarnation of `new_name`, whose newest head was `previous` before the search for `source`.
+    async fn move_head(&self, source: &StoredHead, previous: Option<&StoredHead>) -> Result<Move> {
+        let (manager, heads, requester) = (&self.manager, &self.manager.heads, Class::Control.into());
+        // Rule `ReadSourceBeforeDestination` forbids taking the incarnation from `previous`.
+        let newest = match heads.list_newest_head(requester, &self.new_name).await? {
+            Some(newest) if !is_reservation_of(&newest, source) => Some(manager.creator.cancel_creation(newest).await?),
+            newest => newest,
+        };
+        let incarnation = match &newest {
+            Some(live) if live.head.state == DiskState::Live => return self.accept_existing_disk(live, source),
+            _ if !has_stayed_free(previous, newest.as_ref()) => return Ok(Move::Outdated),
+            Some(reservation) if is_reservation_of(reservation, source) => return self.link(source, reservation).await,
+            newest => newest.as_ref().map_or(0, |stored| stored.key.incarnation + 1),
+        };
+        let (destination, mut head) = (DiskKey { name: self.new_name.clone(), incarnation }, source.head.clone());
+        let is_finalized = manager.gate.is_finalized().await?;
+        check_request_scope(&*manager.environment)?;
+        if !is_finalized {
+            soft_deletion::claim_destination(&mut head, destination);
+            return heads.swap_head(requester, source, head).await.map(|_| Move::Preempted);
+        }
+        let reservation = soft_deletion::reserve_undelete(source.key.clone(), head);
+        match heads.create_head(requester, destination, reservation).await?.into_current() {
+            occupant if is_reservation_of(&occupant, source) => self.link(source, &occupant).await,
+            _ => Ok(Move::Outdated),
+        }
+    }
+
+    fn accept_existing_disk(&self, live: &StoredHead, source: &StoredHead) -> Result<Move> {
+        match live.head.id == source.head.id {
+            true => Ok(Move::Finished(live.clone().into())),
+            false => Err(EngineError::AlreadyExists(format!(
+                "disk {} already exists; undelete {} under another name",
+                self.new_name, self.name
+            ))),
+        }
+    }
+
+    async fn link(&self, source: &StoredHead, reservation: &StoredHead) -> Result<Move> {
+        let current = self.manager.heads.complete_undelete(Class::Control.into(), source, reservation).await?;
+        self.manager.collector.request_collection(&source.key);
+        Ok(if current.head.id == source.head.id { Move::Finished(current.into()) } else { Move::Outdated })
+    }
+
+    /// The claim of `source` may be that of another request, whose host has crashed.
+    async fn decide_claim(&self, source: &StoredHead) -> Result<Move> {
+        let proposed = soft_deletion::create_undeleted_head(source.head.clone());
+        match self.manager.heads.decide_claim(Class::Control.into(), source, proposed).await? {
+            ClaimOutcome::Moved(undeleted) => Ok(Move::Finished(undeleted)),
+            ClaimOutcome::Cancelled => Ok(Move::Preempted),
+            ClaimOutcome::Unknown => Err(EngineError::Conflict(format!(
+                "cannot undelete disk {}: an interrupted undelete may have moved it to a head that was damaged and \
+                 purged, so its data may have been deleted",
+                self.name
+            ))),
+        }
+    }
+
+    /// Follows the moves of the disk `found` from its later version `current` to its first head under `new_name`.
+    async fn find_result(&self, found: &StoredHead, mut current: StoredHead) -> Result<StoredHead> {
+        let (heads, requester) = (&self.manager.heads, Class::Control.into());
+        if current.head.id != found.head.id {
+            return Err(refuse_missing_deleted_disk(&self.name, Some(found.head.id)));
+        }
+        loop {
+            // Each head after `found` has been live during this request, which therefore succeeds whatever followed.
+            if current.key != found.key && current.key.name == self.new_name {
+                if !matches!(current.head.state, DiskState::Live | DiskState::SoftDeleted) {
+                    current.head = soft_deletion::create_undeleted_head(found.head.clone());
+                }
+                return Ok(current);
+            }
+            let Some(destination) = &current.head.destination else { break };
+            let occupant = heads.read_head(requester, destination).await?;
+            let Some(next) = occupant.filter(|next| soft_deletion::has_moved_to(&current.head, &next.head)) else {
+                break;
+            };
+            current = heads.commit_if_linked(requester, next).await?;
+        }
+        match current.head.state {
+            DiskState::Live if current.key.name == self.new_name => Ok(current),
+            DiskState::Live | DiskState::SoftDeleted => Err(EngineError::NotFound(format!(
+                "another request has undeleted disk {} as {}",
+                self.name, current.key.name
+            ))),
+            _ => Err(refuse_missing_deleted_disk(&self.name, Some(current.head.id))),
+        }
+    }
+}
+
+/// Returns whether `stored` is a reservation that has copied the version `source`.
+fn is_reservation_of(stored: &StoredHead, source: &StoredHead) -> bool {
+    stored.head.get_undelete_source() == Some(&source.key)
+        && stored.head.id == source.head.id
+        && soft_deletion::get_link_state(&stored.key, &stored.head, &source.head) == LinkState::Open
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use wakedisk_format::{AttachmentId, DiskName};
+use wakedisk_format::{AttachmentId, DiskName, Head};
 use wakedisk_store::Class;
 
 use super::DiskManager;
@@ -146,6 +146,39 @@ impl DiskManager {
         disk
     }
 
+    /// Swaps `reservation` to the live `head`, with this host as its holder. Returns the head's next version, and the open
+    /// disk unless another swap has preceded or followed that one.
+    pub(super) async fn commit_and_open_disk(
+        &self,
+        reservation: &StoredHead,
+        mut head: Head,
+    ) -> Result<(StoredHead, Option<Arc<Disk>>)> {
+        let (name, reservation) = (&reservation.key.name, reservation.clone());
+        self.try_run_exclusively(name, async move |manager, name| {
+            // This host may not have noticed that it lost the previous disk of that name.
+            let is_name_open = manager.confirm_open_disk(&name, None).await?.is_some();
+            let manifest = Manifest::new(head.manifest.clone());
+            let prefetch = WakePrefetch::start(&manager.prefetcher, head.id, manifest.clone(), Admission::Queued);
+            let log = manager.logs.wait_for_active().await;
+            if is_name_open {
+                let write = manager.heads.swap_head(Class::Control.into(), &reservation, head).await?;
+                return Ok((write.into_current(), None));
+            }
+            let holder = log.allocate_holder();
+            protocol::head::wake_disk(&mut head, holder.clone(), manager.generate_attachment());
+            Ok(match manager.heads.swap_head(Class::Control.into(), &reservation, head).await? {
+                HeadWrite::Written(stored) => {
+                    (stored.clone(), Some(manager.start_disk(stored, manifest, log, prefetch)))
+                }
+                HeadWrite::Conflict(current) => {
+                    log.record_swap_conflict(&holder, &current.head);
+                    (current, None)
+                }
+            })
+        })
+        .await
+    }
+
     async fn open_disk(
         &self,
         name: &DiskName,
@@ -194,27 +227,16 @@ impl DiskManager {
             }
             let manifest = Manifest::new(stored.head.manifest.clone());
             let prefetch = WakePrefetch::start(&self.prefetcher, stored.head.id, manifest.clone(), Admission::Queued);
-            // The guest of a resumption is waiting, and that of a contested attachment has already lost the disk.
-            let is_pin_deferred = matches!(mode, WakeMode::Resume(_)) || progress.contested_attachment.is_some();
-            if !is_pin_deferred {
-                self.complete_pin_before_swap(&stored.head).await?;
-            }
 
             let log = self.logs.wait_for_active().await;
             let (mut head, holder) = (stored.head.clone(), log.allocate_holder());
             if progress.is_release_confirmed(&head) {
                 protocol::head::confirm_release(&mut head);
             }
-            if !is_pin_deferred {
-                protocol::head::record_pin_completion(&mut head);
-            }
             protocol::head::wake_disk(&mut head, holder.clone(), attachment);
             let (epoch, wake_nonce) = (head.epoch, head.wake_nonce);
             match self.heads.swap_head(Class::Control.into(), &stored, head).await? {
-                HeadWrite::Written(stored) => {
-                    self.start_pin_completion(&stored.head);
-                    return Ok(self.start_disk(stored, manifest, log, prefetch));
-                }
+                HeadWrite::Written(stored) => return Ok(self.start_disk(stored, manifest, log, prefetch)),
                 HeadWrite::Conflict(StoredHead { head, .. }) => {
                     log.record_swap_conflict(&holder, &head);
                     may_have_landed |= head.epoch > epoch || head.wake_nonce == wake_nonce;

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use wakedisk_format::{
     AttachmentId, DiskId, DiskState, Head, Holder, InheritedContent, Labels, LastHolder, Location, LogId, ManifestRef,
-    PackPosition, Parent, ReleaseReason, RunRef, Snapshot, SnapshotId, SnapshotName, Successor,
+    PackPosition, Parent, ReleaseReason, Reservation, RunRef, Snapshot, SnapshotId, SnapshotName, Successor,
 };
 
 use super::head_check::check_transition;
@@ -34,7 +34,7 @@ pub(crate) fn prepare_swap(old: &Head, new: &mut Head, nonce: u64) {
     if new.generation != old.generation {
         new.content_nonce = new.wake_nonce;
     }
-    new.was_never_live = (old.was_never_live || old.state == DiskState::Importing) && new.state != DiskState::Live;
+    new.was_never_live = (old.was_never_live || old.state == DiskState::Creating) && new.state != DiskState::Live;
     if let Some(reason) = find_release_reason(old, new) {
         new.last_holder = describe_release(old, reason);
     }
@@ -103,30 +103,28 @@ pub(crate) fn create_disk(nonce: u64, id: DiskId, attachment_id: AttachmentId, s
     Head { nonce, created_at, attachment_id, ..Head::new(id, size) }
 }
 
-/// The caller pins `snapshot` before it stores the head. Rule `PinEachAttempt`: `empty` has a new disk id.
-pub(crate) fn create_fork(empty: Head, parent: Parent, snapshot: &Snapshot) -> Head {
-    assert_eq!((parent.snapshot_id, empty.size), (snapshot.id, snapshot.size), "the fork is of another snapshot");
-    let inherited_content = snapshot.content_id.map(|id| InheritedContent { generation: empty.generation, id });
-    Head { manifest: snapshot.manifest.clone(), parent: Some(parent), inherited_content, ..empty }
+/// Rule `ReserveBeforePin`: returns the head that holds a fork's key until [`commit_fork`]. Rule `PinEachAttempt`: `empty`
+/// has a new disk id.
+pub(crate) fn reserve_fork(empty: Head) -> Head {
+    Head { state: DiskState::Creating, reservation: Some(Reservation::Fork), ..empty }
 }
 
-/// Returns `empty` with the `id` that owns the fork's pin, and with the fields that only describe the fork.
-pub(crate) fn describe_fork(
-    empty: Head,
-    id: DiskId,
-    labels: Labels,
-    parent_snapshot_name: Option<SnapshotName>,
-) -> Head {
-    Head { id, labels, parent_snapshot_name, ..empty }
+/// Rule `CommitOnlyReservation`. The caller has pinned `snapshot`, and then confirmed it.
+pub(crate) fn commit_fork(head: &mut Head, parent: Parent, snapshot: &Snapshot) {
+    assert_eq!(head.reservation.take(), Some(Reservation::Fork), "disk {} is not reserved for a fork", head.id);
+    assert_eq!(parent.snapshot_id, snapshot.id, "the fork is of another snapshot");
+    (head.state, head.size, head.manifest) = (DiskState::Live, snapshot.size, snapshot.manifest.clone());
+    (head.parent, head.parent_snapshot_name) = (Some(parent), snapshot.name.clone());
+    head.inherited_content = snapshot.content_id.map(|id| InheritedContent { generation: head.generation, id });
 }
 
 pub(crate) fn begin_import(empty: Head) -> Head {
-    Head { state: DiskState::Importing, ..empty }
+    Head { state: DiskState::Creating, ..empty }
 }
 
 /// Rule `UploadBeforeSwap`: the caller has uploaded the packs of `manifest`.
 pub(crate) fn finish_import(head: &mut Head, manifest: ManifestRef) {
-    assert_eq!(head.state, DiskState::Importing, "the import of disk {} has ended", head.id);
+    assert_eq!(head.state, DiskState::Creating, "the import of disk {} has ended", head.id);
     (head.state, head.manifest) = (DiskState::Live, manifest);
     close_epoch(head);
 }
@@ -142,11 +140,6 @@ pub(crate) fn can_resume(head: &Head, attachment_id: AttachmentId) -> bool {
 pub(crate) fn wake_disk(head: &mut Head, holder: Holder, attachment: Attachment) {
     replace_attachment(head, attachment);
     begin_epoch(head, holder);
-}
-
-/// Is combined with a wake. Rule `CompletePinBeforeUse`: the caller has completed the pin of a fork.
-pub(crate) fn record_pin_completion(head: &mut Head) {
-    head.is_pin_completed = head.parent.is_some();
 }
 
 /// Is combined with the wake that takes a head from a provisional release, which lost no completed write.
@@ -325,13 +318,14 @@ pub(crate) fn publish_maintenance(head: &mut Head, manifest: ManifestRef, wake_n
     close_epoch(head);
 }
 
-/// Also cancels an import. Rule `RetainTombstoneSnapshots`: the snapshots are only marked. Those in pages,
+/// Also cancels an import or a fork. Rule `RetainTombstoneSnapshots`: the snapshots are only marked. Those in pages,
 /// which may be damaged, are marked when they are loaded.
 pub(crate) fn delete_disk(head: &mut Head) {
     (head.state, head.manifest, head.watermark) = (DiskState::Deleted, ManifestRef::default(), PackPosition::MAX);
     replace_attachment(head, Attachment { id: 0.into(), wake_nonce: 0 });
     head.snapshots.iter_mut().for_each(|snapshot| snapshot.name = None);
     head.labels.clear();
+    head.reservation = None;
     head.paged_snapshots.iter_mut().for_each(|paged| paged.named_count = 0);
 }
 

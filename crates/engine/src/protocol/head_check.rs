@@ -2,20 +2,26 @@
 
 use std::collections::BTreeMap;
 
-use wakedisk_format::{DiskState, Head, PackPosition, Snapshot};
+use wakedisk_format::{DiskState, Head, PackPosition, Reservation, Snapshot};
 
 use super::{Violation, check_rule};
 
 pub(crate) fn check_transition(old: &Head, new: &Head) -> Result<(), Violation> {
-    check_rule(new.id == old.id, "id is constant")?;
     check_rule(new.swap_count == old.swap_count + 1, "UseUniqueSwapBodies")?;
+    if old.get_undelete_source().is_some() && new.state != DiskState::Live {
+        return check_rule(new.is_final_tombstone() && new.id != old.id, "CancelWithNewId");
+    }
+    check_rule(new.id == old.id, "id is constant")?;
     check_rule(!old.is_final_tombstone(), "a final tombstone is never replaced")?;
     if new.is_final_tombstone() {
         return check_rule(!old.is_pin_needed(), "RetainTombstoneSnapshots");
     }
     if new.state == DiskState::Moved {
-        let is_claimed = old.state == DiskState::SoftDeleted && old.destination.is_some();
-        return check_rule(is_claimed && new.destination == old.destination, "ClaimSourceFirst");
+        let is_destination_kept = old.destination.is_none() || new.destination == old.destination;
+        return check_rule(
+            old.state == DiskState::SoftDeleted && is_destination_kept,
+            "only a soft-deleted head moves",
+        );
     }
     if old.destination.is_some() {
         check_rule(new.state == old.state && new.destination.is_none(), "PurgeOnlyWithoutDestination")?;
@@ -24,13 +30,14 @@ pub(crate) fn check_transition(old: &Head, new: &Head) -> Result<(), Violation> 
         new.state == old.state
             || matches!(
                 (old.state, new.state),
-                (DiskState::Importing, DiskState::Live)
+                (DiskState::Creating, DiskState::Live)
                     | (DiskState::Live, DiskState::SoftDeleted)
                     | (_, DiskState::Deleted)
             ),
-        "state only advances from Importing to Live, SoftDeleted and Deleted",
+        "state only advances from Creating to Live, SoftDeleted and Deleted",
     )?;
-    check_rule((new.created_at, &new.parent) == (old.created_at, &old.parent), "created_at and parent are constant")?;
+    check_rule(new.created_at == old.created_at, "created_at is constant")?;
+    check_rule(new.parent == old.parent || old.reservation == Some(Reservation::Fork), "only a commit sets parent")?;
     check_rule(new.successor.is_none() || old.state == DiskState::Deleted, "TransferOnlyFromTombstone")?;
     check_fencing(old, new)?;
     check_content(old, new)?;
@@ -284,7 +291,7 @@ mod tests {
             (
                 delete_disk,
                 |head| head.state = DiskState::Live,
-                "state only advances from Importing to Live, SoftDeleted and Deleted",
+                "state only advances from Creating to Live, SoftDeleted and Deleted",
             ),
             (delete_disk, |head| head.size = 0, "RetainTombstoneSnapshots"),
         ];

@@ -1,12 +1,15 @@
 //! The transitions of a disk that is deleted but retained.
 //!
-//! An undelete sets `destination`, and then creates a live head there. Whichever head first exists at the destination
-//! decides the undelete permanently.
+//! An undelete reserves its destination with a copy of the soft-deleted head, links that head to the copy by making it a
+//! redirect, and commits the copy. The link decides the undelete, so exactly one head is the disk's at any time.
+//!
+//! Release 0.4.0 would cancel such a reservation and delete the disk's packs. Until the bucket is finalized, an undelete
+//! therefore makes a *claim*: it sets `destination`, and whichever head first exists there decides it.
 
 use std::time::Duration;
 
 use az::SaturatingAs;
-use wakedisk_format::{DiskId, DiskKey, DiskState, Head};
+use wakedisk_format::{DiskId, DiskKey, DiskState, Head, Reservation};
 
 use super::head::{Attachment, replace_attachment};
 
@@ -38,21 +41,52 @@ pub(crate) fn deduct_retention(head: &mut Head, elapsed: Duration) {
     head.retention_millis = head.retention_millis.saturating_sub(elapsed.as_millis().saturating_as());
 }
 
+/// Returns `source` as a live head.
+pub(crate) fn create_undeleted_head(source: Head) -> Head {
+    Head { state: DiskState::Live, deleted_at: 0, retention_millis: 0, destination: None, holder: None, ..source }
+}
+
+/// Rule `ReserveBeforeLink`: returns the first version at the destination of `source`, the head at `source_key`.
+pub(crate) fn reserve_undelete(source_key: DiskKey, source: Head) -> Head {
+    assert_eq!((source.state, &source.destination), (DiskState::SoftDeleted, &None), "disk {}", source.id);
+    let reservation = Some(Reservation::Undelete { source: source_key });
+    Head { state: DiskState::Creating, reservation, ..create_undeleted_head(source) }
+}
+
+/// What the source of a reservation shows about it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum LinkState {
+    /// The source is still the version that the reservation has copied. Rule `LinkOnlyCopiedVersion`.
+    Open,
+    Linked,
+    Unlinkable,
+}
+
+/// `source` has the disk id of `reservation`, the head at `key`.
+pub(crate) fn get_link_state(key: &DiskKey, reservation: &Head, source: &Head) -> LinkState {
+    match source.state {
+        DiskState::Moved if source.destination.as_ref() == Some(key) => LinkState::Linked,
+        DiskState::SoftDeleted if source.swap_count == reservation.swap_count => LinkState::Open,
+        _ => LinkState::Unlinkable,
+    }
+}
+
+/// Rule `LinkBeforeCommit`: the source of the reservation `head` is a redirect to it.
+pub(crate) fn commit_undelete(head: &mut Head) {
+    assert!(head.get_undelete_source().is_some(), "disk {} is not reserved for an undelete", head.id);
+    (head.state, head.reservation) = (DiskState::Live, None);
+}
+
+/// Returns whether the disk of `source` has moved to `occupant`, the head at its destination. Rules
+/// `CompareDestinationId` and `IgnoreUnlinkedReservation`.
+pub(crate) fn has_moved_to(source: &Head, occupant: &Head) -> bool {
+    occupant.id == source.id && (occupant.state != DiskState::Creating || source.state == DiskState::Moved)
+}
+
 /// Rule `ReadSourceBeforeDestination`: the caller read `head`, and then found `destination` absent.
-pub(crate) fn begin_undelete(head: &mut Head, destination: DiskKey) {
+pub(crate) fn claim_destination(head: &mut Head, destination: DiskKey) {
     assert_eq!((head.state, &head.destination), (DiskState::SoftDeleted, &None), "disk {}", head.id);
     head.destination = Some(destination);
-}
-
-/// Returns the first version of the head at `source.destination`. Rule `ClaimSourceFirst`: `source` is stored.
-pub(crate) fn create_undeleted_head(source: &Head) -> Head {
-    assert!(source.state == DiskState::SoftDeleted && source.destination.is_some(), "disk {}", source.id);
-    Head { state: DiskState::Live, deleted_at: 0, retention_millis: 0, destination: None, ..source.clone() }
-}
-
-/// Returns a live head that describes the result of an undelete of `source`. It is for responses, and is never stored.
-pub(crate) fn describe_undeleted_head(source: Head) -> Head {
-    Head { state: DiskState::Live, deleted_at: 0, retention_millis: 0, destination: None, holder: None, ..source }
 }
 
 /// Returns a head that only leads to `destination`, and only while the head there has the id `disk_id`.
@@ -60,14 +94,14 @@ pub(crate) fn create_redirect(disk_id: DiskId, destination: DiskKey) -> Head {
     Head { state: DiskState::Moved, destination: Some(destination), ..Head::new(disk_id, 0) }
 }
 
-/// Rules `CompareDestinationId` and `FenceAbsentDestination`: `occupant` is stored at `head.destination`. A replacement
+/// Rule `FenceAbsentDestination`: `occupant` is stored at `head.destination`. A replacement
 /// tombstone decides nothing, because the head that it replaced may have had any id.
-pub(crate) fn end_undelete(head: &mut Head, occupant: &Head) {
+pub(crate) fn end_claim(head: &mut Head, occupant: &Head) {
     assert!(!is_replacement_tombstone(occupant), "disk {}", head.id);
-    if occupant.id == head.id { reduce_to_redirect(head) } else { head.destination = None }
+    if has_moved_to(head, occupant) { reduce_to_redirect(head) } else { head.destination = None }
 }
 
-/// Ends the undelete of `head` without making any pack garbage.
+/// Ends the claim of `head` without making any pack garbage.
 pub(crate) fn reduce_to_redirect(head: &mut Head) {
-    *head = create_redirect(head.id, head.destination.take().expect("an unfinished undelete has a destination"));
+    *head = create_redirect(head.id, head.destination.take().expect("a claim has a destination"));
 }

@@ -6,6 +6,7 @@ use wakedisk_engine::EngineError;
 use wakedisk_test_support::{Fault, Method};
 
 use crate::fixture::{Cluster, Gate, Host, Image, parse_name, sleep_seconds};
+use crate::rules::script::create_unfinalized_cluster;
 
 const SOURCE_RETENTION: Duration = Duration::from_secs(600);
 
@@ -174,7 +175,8 @@ async fn create_fork_of_purged_disk(host: &Host, name: &str) -> Image {
 
 #[tokio::test(start_paused = true)]
 async fn purge_of_a_damaged_destination_does_not_reactivate_the_source_of_an_undelete() {
-    let (cluster, [source, middle, last]) = (Cluster::default(), ["source", "middle", "last"].map(parse_name));
+    let (cluster, [source, middle, last]) =
+        (create_unfinalized_cluster(), ["source", "middle", "last"].map(parse_name));
     let (host, undeleter) = (cluster.start_host().await, cluster.start_host().await);
     let image = host.create_filled_disk("source", 4).await;
     host.engine.soft_delete_disk(&source).await.unwrap();
@@ -194,15 +196,10 @@ async fn purge_of_a_damaged_destination_does_not_reactivate_the_source_of_an_und
     host.engine.undelete_disk(&middle, None, &last).await.unwrap();
     flip_bit(&cluster, "heads/middle/00000000");
 
-    let result = host.engine.purge_damaged_heads(&middle).await;
     let source_result = host.engine.purge_disk(&source, None).await;
-    host.run_collection(Default::default()).await;
-    image.assert_equal(&*host.wake_disk("last").await).await;
-    assert!(matches!(result, Err(EngineError::Conflict(_))), "result={result:?}");
     assert!(matches!(source_result, Err(EngineError::Damaged(_))), "source_result={source_result:?}");
-
-    host.engine.purge_damaged_heads(&source).await.unwrap();
     host.engine.purge_damaged_heads(&middle).await.unwrap();
+    host.engine.purge_disk(&source, None).await.unwrap();
     let page = host.engine.list_deleted_disks(None).await.unwrap();
     assert!(page.disks.is_empty() && page.damaged_names.is_empty(), "page={page:?}");
     host.collect_garbage().await;
@@ -211,7 +208,7 @@ async fn purge_of_a_damaged_destination_does_not_reactivate_the_source_of_an_und
 
 #[tokio::test(start_paused = true)]
 async fn purge_of_a_damaged_source_keeps_the_data_of_a_stalled_undelete() {
-    let (cluster, [old, new]) = (Cluster::default(), ["old", "new"].map(parse_name));
+    let (cluster, [old, new]) = (create_unfinalized_cluster(), ["old", "new"].map(parse_name));
     let (host, undeleter) = (cluster.start_host().await, cluster.start_host().await);
     let image = create_fork_of_purged_disk(&host, "old").await;
     host.engine.soft_delete_disk(&old).await.unwrap();
@@ -351,36 +348,18 @@ async fn damaged_head_without_a_parent_is_not_purged_before_its_damaged_forks() 
 }
 
 #[tokio::test(start_paused = true)]
-async fn collector_keeps_a_pin_that_it_read_before_the_purge_of_a_damaged_head() {
+async fn collector_keeps_a_pin_that_names_a_replacement_tombstone() {
     let (cluster, [old, new]) = (Cluster::default(), ["old", "new"].map(parse_name));
     let host = cluster.start_host().await;
     let image = create_fork_of_purged_disk(&host, "old").await;
     host.engine.soft_delete_disk(&old).await.unwrap();
     host.engine.undelete_disk(&old, None, &new).await.unwrap();
-    let pin_key = cluster.store.list_keys("pins/").remove(0);
-    let outdated_pin = cluster.store.get_object(&pin_key);
     flip_bit(&cluster, "heads/old/00000000");
     flip_bit(&cluster, "heads/new/00000000");
     host.engine.purge_damaged_heads(&old).await.unwrap();
     flip_bit(&cluster, "heads/new/00000000");
-    // A delayed collector combines `outdated_pin` with the replacement tombstone.
-    cluster.store.set_object(&pin_key, outdated_pin);
     host.collect_garbage().await;
     cluster.assert_content("new", &image).await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn fsck_names_a_pin_that_leads_only_to_a_replacement_tombstone() {
-    let cluster = Cluster::default();
-    let host = cluster.start_host().await;
-    create_fork_of_purged_disk(&host, "fork").await;
-    let pin_key = cluster.store.list_keys("pins/").remove(0);
-    let outdated_pin = cluster.store.get_object(&pin_key);
-    flip_bit(&cluster, "heads/fork/00000000");
-    host.engine.purge_damaged_heads(&parse_name("fork")).await.unwrap();
-    cluster.store.set_object(&pin_key, outdated_pin);
-    let problems = host.check_disks().await.problems;
-    assert!(problems.len() == 1 && problems[0].contains(&pin_key), "problems={problems:?}");
 }
 
 #[tokio::test(start_paused = true)]
@@ -411,25 +390,6 @@ async fn tombstone_keeps_its_pin_if_its_parent_key_has_a_replacement_tombstone()
         host.collect_garbage().await;
     }
     cluster.assert_no_data();
-}
-
-#[tokio::test(start_paused = true)]
-async fn damaged_redirect_of_a_retained_pin_can_be_purged() {
-    let cluster = Cluster::default();
-    let host = cluster.start_host().await;
-    create_fork_of_purged_disk(&host, "fork").await;
-    let expected_pin_keys = cluster.store.list_keys("pins/");
-    flip_bit(&cluster, "heads/fork/00000000");
-    host.engine.purge_damaged_heads(&parse_name("fork")).await.unwrap();
-    for _ in 0..2 {
-        let key = cluster.store.list_keys("heads/purged-").pop().unwrap();
-        let name = parse_name(key.split('/').nth(1).unwrap());
-        flip_bit(&cluster, &key);
-        host.engine.purge_damaged_heads(&name).await.unwrap();
-    }
-    host.collect_garbage().await;
-    assert_eq!(cluster.store.list_keys("pins/"), expected_pin_keys);
-    assert!(host.engine.list_disks(None, 100).await.unwrap().damaged_names.is_empty());
 }
 
 #[tokio::test(start_paused = true)]
@@ -499,19 +459,15 @@ async fn purge_of_a_damaged_head_keeps_a_retained_disk_of_another_name() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn purge_of_a_damaged_head_keeps_a_retained_disk_whose_undelete_has_no_marker() {
-    let (cluster, [source, middle]) = (Cluster::default(), ["source", "middle"].map(parse_name));
+async fn purge_of_a_damaged_head_keeps_a_retained_disk_that_has_claimed_it() {
+    let (cluster, [source, middle]) = (create_unfinalized_cluster(), ["source", "middle"].map(parse_name));
     let host = cluster.start_host().await;
     let image = create_fork_of_purged_disk(&host, "source").await;
     let image = host.update_disk("source", &image, [0]).await;
     crash_undelete(&cluster, false).await;
-    // Release 0.3.0 writes none.
-    cluster.store.set_object(&cluster.store.list_keys("undeletes/")[0], None);
     host.engine.create_disk(&middle, 1 << 20).await.unwrap();
     let intact_head = cluster.store.get_object("heads/middle/00000000");
     flip_bit(&cluster, "heads/middle/00000000");
-    let result = host.engine.purge_damaged_heads(&source).await;
-    assert!(matches!(result, Err(EngineError::Conflict(_))), "result={result:?}");
     host.engine.purge_damaged_heads(&middle).await.unwrap();
     for _ in 0..2 {
         host.collect_garbage().await;
@@ -549,7 +505,7 @@ async fn purge_of_a_damaged_head_keeps_an_older_disk_whose_undelete_it_preempted
 #[tokio::test(start_paused = true)]
 async fn undelete_that_took_effect_is_not_cancelled_although_its_destination_left_no_pack() {
     for is_restored in [false, true] {
-        let (cluster, [source, middle]) = (Cluster::default(), ["source", "middle"].map(parse_name));
+        let (cluster, [source, middle]) = (create_unfinalized_cluster(), ["source", "middle"].map(parse_name));
         let (host, snapshot) = (cluster.start_host().await, "old".parse().unwrap());
         let image = host.create_filled_disk("source", 4).await;
         host.engine.create_snapshot(&source, &snapshot).await.unwrap();
@@ -569,23 +525,10 @@ async fn undelete_that_took_effect_is_not_cancelled_although_its_destination_lef
 }
 
 #[tokio::test(start_paused = true)]
-async fn source_of_an_undelete_is_not_retained_once_its_destination_has_been_written() {
-    let (cluster, [source, middle]) = (Cluster::default(), ["source", "middle"].map(parse_name));
-    let host = cluster.start_host().await;
-    let image = host.create_filled_disk("source", 4).await;
-    crash_undelete(&cluster, true).await;
-    host.update_disk("middle", &image, [0]).await;
-    flip_bit(&cluster, "heads/middle/00000000");
-    host.engine.purge_damaged_heads(&source).await.unwrap();
-    host.engine.purge_damaged_heads(&middle).await.unwrap();
-    let result = host.engine.undelete_disk(&source, None, &source).await;
-    assert!(matches!(result, Err(EngineError::NotFound(_))), "result={result:?}");
-}
-
-#[tokio::test(start_paused = true)]
 async fn undelete_with_an_unknown_outcome_never_gives_packs_a_second_owner() {
-    for ending in ["undelete", "purge", "expiry"] {
-        let (cluster, [source, middle, last]) = (Cluster::default(), ["source", "middle", "last"].map(parse_name));
+    for ending in ["purge", "expiry"] {
+        let (cluster, [source, middle, last]) =
+            (create_unfinalized_cluster(), ["source", "middle", "last"].map(parse_name));
         let host = cluster.start_host().await;
         let image = create_fork_of_purged_disk(&host, "source").await;
         let image = host.update_disk("source", &image, [0]).await;
@@ -600,10 +543,6 @@ async fn undelete_with_an_unknown_outcome_never_gives_packs_a_second_owner() {
         flip_bit(&cluster, "heads/last/00000000");
         host.collect_garbage().await;
         match ending {
-            "undelete" => {
-                let result = host.engine.undelete_disk(&source, None, &source).await;
-                assert!(matches!(result, Err(EngineError::NotFound(_))), "result={result:?}");
-            }
             "purge" => host.engine.purge_disk(&source, None).await.unwrap(),
             _ => sleep_seconds(SOURCE_RETENTION.as_secs()).await,
         }
@@ -700,16 +639,17 @@ async fn fork_keeps_its_pin_if_its_new_head_is_purged_before_the_response() {
     let (host, slow) = (cluster.start_host().await, cluster.start_host().await);
     let image = host.create_filled_disk("base", 4).await;
     host.create_snapshot("base", "v1").await;
-    let (gate, mut is_created) = (Gate::default(), false);
+    let (gate, mut put_count) = (Gate::default(), 0);
     let shared = gate.clone();
+    // The second PUT is the commit.
     slow.connection.set_interceptor(move |request| {
         if !request.key.starts_with("heads/fork/") {
             return None;
-        } else if is_created {
+        } else if put_count == 2 {
             return Some(shared.hold_request());
         }
-        is_created = request.method == Method::Put;
-        is_created.then_some(Fault::LoseResponse)
+        put_count += usize::from(request.method == Method::Put);
+        (put_count == 2).then_some(Fault::LoseResponse)
     });
     let purge_redirect = async {
         gate.wait_until_reached().await;

@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use wakedisk_block::BlockDevice;
 use wakedisk_engine::{DiskFilter, DiskInfo, EngineError, GcConfig, Labels, ReleaseReason, WakeMode};
-use wakedisk_store::Method;
 
 use crate::fixture::{Cluster, DISK_SIZE, Host, Image, parse_name, sleep_seconds};
 
@@ -119,22 +118,6 @@ async fn fork_of_the_current_content_has_unflushed_writes_and_leaves_no_snapshot
     host.sleep_disk("disk").await;
     host.collect_garbage().await;
     cluster.assert_content("fork", &image).await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn snapshot_of_an_interrupted_fork_expires() {
-    let cluster = Cluster::default();
-    let (host, other) = (cluster.start_host().await, cluster.start_host().await);
-    host.create_filled_disk("disk", 1).await;
-    let (gate, name, fork) = (host.hold_requests(Method::Put, "pins/"), parse_name("disk"), parse_name("fork"));
-    tokio::select! {
-        _ = host.engine.fork_current_content(&fork, &name, Labels::new()) => unreachable!("the pin is never written"),
-        () = gate.wait_until_reached() => host.process.crash(),
-    }
-    assert_eq!(list_snapshot_names(&other, "disk").await.len(), 1);
-    sleep_seconds(3602).await;
-    other.collect_garbage().await;
-    assert_eq!(list_snapshot_names(&other, "disk").await, [""; 0]);
 }
 
 #[tokio::test(start_paused = true)]

@@ -7,7 +7,8 @@ use tokio::time::Instant;
 use wakedisk_engine::EngineError;
 use wakedisk_test_support::Method;
 
-use crate::fixture::{Cluster, parse_name};
+use crate::fixture::{Cluster, Gate, parse_name};
+use crate::rules::script::{HEAD_PUT, hold_after, set_script};
 
 #[tokio::test(start_paused = true)]
 async fn keeps_a_chain_of_forks_readable_in_every_order_of_deletion() {
@@ -44,7 +45,7 @@ async fn creates_a_thousand_forks_without_writing_the_parent() {
     join_all(names.iter().map(|name| host.create_fork(name, "parent", "base"))).await;
 
     // The clock is simulated, so this counts round trips of at most 200 ms.
-    assert!(start_time.elapsed() <= Duration::from_millis(1400), "elapsed={:?}", start_time.elapsed());
+    assert!(start_time.elapsed() <= Duration::from_millis(1000), "elapsed={:?}", start_time.elapsed());
     assert!(!requests.lock().iter().any(|(method, key)| *method == Method::Put && key.starts_with("heads/parent/")));
     cluster.assert_content("fork-999", &image).await;
 
@@ -54,7 +55,7 @@ async fn creates_a_thousand_forks_without_writing_the_parent() {
     assert_eq!(cluster.count_objects("pins/"), 1000);
 }
 
-/// The fork stalls before its pin or before its head, while its snapshot is deleted and collected.
+/// The fork stalls before its reservation or its pin, while its snapshot is deleted and collected.
 #[tokio::test(start_paused = true)]
 async fn fails_a_fork_that_is_overtaken_by_collection() {
     for prefix in ["pins/", "heads/fork/"] {
@@ -84,7 +85,8 @@ async fn retains_a_slow_fork_for_the_grace_period() {
     let forking_host = cluster.start_host().await;
     let image = host.create_filled_disk("parent", 50).await;
     host.create_snapshot("parent", "base").await;
-    let gate = forking_host.hold_requests(Method::Put, "heads/fork/");
+    let gate = Gate::default();
+    set_script(&forking_host, [hold_after(HEAD_PUT, 1, &gate)]);
     tokio::join!(forking_host.create_fork("fork", "parent", "base"), async {
         gate.wait_until_reached().await;
         host.delete_disk("parent").await;
@@ -96,24 +98,27 @@ async fn retains_a_slow_fork_for_the_grace_period() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn pins_during_the_listing_of_its_name_and_again_if_that_finds_a_head() {
+async fn reservation_at_the_key_of_a_lost_tombstone_hides_no_disk() {
     let cluster = Cluster::default();
-    let host = cluster.start_host().await;
-    let image = host.create_filled_disk("parent", 4).await;
+    let (host, forking_host) = (cluster.start_host().await, cluster.start_host().await);
+    host.create_filled_disk("parent", 4).await;
     host.create_snapshot("parent", "base").await;
     for _ in 0..2 {
         host.create_filled_disk("fork", 0).await;
         host.delete_disk("fork").await;
     }
-    cluster.store.set_object("heads/fork/00000000", None);
-    let listing = host.hold_requests(wakedisk_test_support::Method::List, "heads/fork/");
-    tokio::join!(host.create_fork("fork", "parent", "base"), async {
+    let image = host.create_filled_disk("fork", 2).await;
+    for key in ["heads/fork/00000000", "heads/fork/00000001"] {
+        cluster.store.set_object(key, None);
+    }
+    let listing = forking_host.hold_requests(Method::List, "heads/fork/");
+    let [name, parent, snapshot] = ["fork", "parent", "base"].map(parse_name);
+    let (result, ()) = tokio::join!(forking_host.engine.create_fork(&name, &parent, &snapshot), async {
         crate::fixture::sleep_seconds(1).await;
-        assert_eq!(cluster.count_objects("pins/"), 1);
+        assert!(cluster.store.get_object("heads/fork/00000000").is_some());
+        image.assert_equal(&*host.wake_disk("fork").await).await;
         listing.open();
     });
-    assert_eq!(cluster.count_objects("pins/"), 1);
-    host.delete_disk("parent").await;
-    host.collect_garbage().await;
-    image.assert_equal(&*host.wake_disk("fork").await).await;
+    assert!(matches!(result, Err(EngineError::AlreadyExists(_))), "result={result:?}");
+    assert_eq!(cluster.count_objects("pins/"), 0);
 }

@@ -184,24 +184,6 @@ async fn fork_and_export_of_the_current_content_succeed_after_a_late_refusal() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn fork_refuses_a_snapshot_whose_id_has_another_size() {
-    let cluster = Cluster::default();
-    let (slow, peer) = start_with_sleeping_disk(&cluster).await;
-    peer.create_snapshot("disk", "base").await;
-    // A host of release 0.3.0 can create a deleted snapshot again.
-    let replace_snapshot = async {
-        let key = "heads/disk/00000000";
-        let mut head = wakedisk_format::Head::decode(key, &cluster.store.get_object(key).unwrap()).unwrap();
-        (head.size, head.snapshots[0].size) = (2 * DISK_SIZE, 2 * DISK_SIZE);
-        cluster.store.set_object(key, Some(head.encode(key)));
-    };
-    let [fork, parent, snapshot] = ["fork", "disk", "base"].map(parse_name);
-    let gate = slow.hold_requests(Method::Put, "pins/");
-    let result = run_overtaken(gate, slow.engine.create_fork(&fork, &parent, &snapshot), replace_snapshot).await;
-    assert!(matches!(result, Err(EngineError::NotFound(_))), "result={result:?}");
-}
-
-#[tokio::test(start_paused = true)]
 async fn overtaken_undelete_returns_the_last_disk_of_its_name() {
     for (disk_count, skip_count) in [(2, 0), (2, 1), (1, 0), (1, 1)] {
         let (cluster, name) = (Cluster::default(), parse_name("disk"));

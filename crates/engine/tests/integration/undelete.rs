@@ -6,8 +6,14 @@ use wakedisk_format::Head;
 use wakedisk_store::Method;
 
 use crate::fixture::{Cluster, DISK_SIZE, Gate, Host, Image, parse_name, sleep_seconds};
+use crate::rules::script::create_unfinalized_cluster;
 
 const HOUR_SECONDS: u64 = 3600;
+
+/// Returns a cluster whose undeletes reserve their destination, and one whose undeletes claim it.
+fn create_clusters() -> [Cluster; 2] {
+    [Cluster::default(), create_unfinalized_cluster()]
+}
 
 async fn soft_delete_disk(host: &Host, name: &str) {
     host.engine.soft_delete_disk(&parse_name(name)).await.unwrap();
@@ -47,38 +53,42 @@ async fn interrupt_undelete(
 
 #[tokio::test(start_paused = true)]
 async fn keeps_snapshots_ancestors_and_forks_across_an_undelete() {
-    let cluster = Cluster::default();
-    let host = cluster.start_configured_host(|config| config.index.page_snapshot_count = 1).await;
-    let base = host.create_filled_disk("base", 20).await;
-    host.create_snapshot("base", "snapshot").await;
-    host.create_fork("disk", "base", "snapshot").await;
-    let first = host.update_disk("disk", &base, 0..10).await;
-    host.create_snapshot("disk", "first").await;
-    host.create_fork("child", "disk", "first").await;
-    let second = host.update_disk("disk", &first, 0..15).await;
-    soft_delete_disk(&host, "disk").await;
-    host.delete_disk("base").await;
-    host.collect_garbage().await;
-    assert_eq!(host.check_disks().await.disk_count, 1);
-    assert!(matches!(host.engine.wake_disk(&parse_name("disk"), WakeMode::Force).await, Err(EngineError::NotFound(_))));
-
-    assert!(!undelete_disk(&host, "disk", "new").await.unwrap().already_existed);
-    assert!(undelete_disk(&host, "disk", "new").await.unwrap().already_existed);
-    assert!(matches!(undelete_disk(&host, "disk", "disk").await, Err(EngineError::NotFound(_))));
-    host.collect_garbage().await;
-    host.create_fork("child", "new", "first").await;
-    host.create_fork("late-child", "new", "first").await;
-    assert_eq!(host.check_disks().await.disk_count, 3);
-    for (name, expected) in [("new", &second), ("late-child", &first), ("child", &first)] {
-        cluster.assert_content(name, expected).await;
-        soft_delete_disk(&host, name).await;
-        host.engine.purge_disk(&parse_name(name), None).await.unwrap();
+    for cluster in create_clusters() {
+        let host = cluster.start_configured_host(|config| config.index.page_snapshot_count = 1).await;
+        let base = host.create_filled_disk("base", 20).await;
+        host.create_snapshot("base", "snapshot").await;
+        host.create_fork("disk", "base", "snapshot").await;
+        let first = host.update_disk("disk", &base, 0..10).await;
+        host.create_snapshot("disk", "first").await;
+        host.create_fork("child", "disk", "first").await;
+        let second = host.update_disk("disk", &first, 0..15).await;
+        soft_delete_disk(&host, "disk").await;
+        host.delete_disk("base").await;
         host.collect_garbage().await;
-        host.check_disks().await;
+        assert_eq!(host.check_disks().await.disk_count, 1);
+        assert!(matches!(
+            host.engine.wake_disk(&parse_name("disk"), WakeMode::Force).await,
+            Err(EngineError::NotFound(_))
+        ));
+
+        assert!(!undelete_disk(&host, "disk", "new").await.unwrap().already_existed);
+        assert!(undelete_disk(&host, "disk", "new").await.unwrap().already_existed);
+        assert!(matches!(undelete_disk(&host, "disk", "disk").await, Err(EngineError::NotFound(_))));
+        host.collect_garbage().await;
+        host.create_fork("child", "new", "first").await;
+        host.create_fork("late-child", "new", "first").await;
+        assert_eq!(host.check_disks().await.disk_count, 3);
+        for (name, expected) in [("new", &second), ("late-child", &first), ("child", &first)] {
+            cluster.assert_content(name, expected).await;
+            soft_delete_disk(&host, name).await;
+            host.engine.purge_disk(&parse_name(name), None).await.unwrap();
+            host.collect_garbage().await;
+            host.check_disks().await;
+        }
+        host.collect_garbage().await;
+        cluster.assert_no_data();
+        assert_eq!(cluster.count_objects("snapshots/"), 0);
     }
-    host.collect_garbage().await;
-    cluster.assert_no_data();
-    assert_eq!(cluster.count_objects("snapshots/"), 0);
 }
 
 #[tokio::test(start_paused = true)]
@@ -108,93 +118,102 @@ async fn distinguishes_the_deleted_disks_of_a_reused_name() {
 
 #[tokio::test(start_paused = true)]
 async fn only_one_of_two_racing_undeletes_succeeds() {
-    let cluster = Cluster::default();
-    let (host, other, image) = create_deleted_disk(&cluster).await;
-    let undelete = async { drop(undelete_disk(&other, "disk", "winner").await.unwrap()) };
-    assert!(matches!(interrupt_undelete(&host, Method::Put, "heads/", undelete).await, Err(EngineError::NotFound(_))));
-    assert_eq!(host.engine.list_disks(None, 10).await.unwrap().disks.len(), 1);
-    cluster.assert_content("winner", &image).await;
+    for cluster in create_clusters() {
+        let (host, other, image) = create_deleted_disk(&cluster).await;
+        let undelete = async { drop(undelete_disk(&other, "disk", "winner").await.unwrap()) };
+        assert!(matches!(
+            interrupt_undelete(&host, Method::Put, "heads/", undelete).await,
+            Err(EngineError::NotFound(_))
+        ));
+        assert_eq!(host.engine.list_disks(None, 10).await.unwrap().disks.len(), 1);
+        cluster.assert_content("winner", &image).await;
+    }
 }
 
 #[tokio::test(start_paused = true)]
 async fn undeletes_a_disk_that_has_had_the_destination_name_meanwhile() {
-    let cluster = Cluster::default();
-    let (host, other, image) = create_deleted_disk(&cluster).await;
-    let move_twice = async {
-        for (name, new_name) in [("disk", "new"), ("new", "disk")] {
-            undelete_disk(&other, name, new_name).await.unwrap();
-            soft_delete_disk(&other, new_name).await;
-        }
-    };
-    interrupt_undelete(&host, Method::List, "heads/disk/", move_twice).await.unwrap();
-    cluster.assert_content("new", &image).await;
+    for cluster in create_clusters() {
+        let (host, other, image) = create_deleted_disk(&cluster).await;
+        let move_twice = async {
+            for (name, new_name) in [("disk", "new"), ("new", "disk")] {
+                undelete_disk(&other, name, new_name).await.unwrap();
+                soft_delete_disk(&other, new_name).await;
+            }
+        };
+        interrupt_undelete(&host, Method::List, "heads/disk/", move_twice).await.unwrap();
+        cluster.assert_content("new", &image).await;
+    }
 }
 
 #[tokio::test(start_paused = true)]
 async fn retains_a_disk_whose_destination_is_taken_by_a_create() {
-    let cluster = Cluster::default();
-    let (host, other, image) = create_deleted_disk(&cluster).await;
-    let create = async { drop(other.engine.create_disk(&parse_name("new"), DISK_SIZE).await.unwrap()) };
-    let result = interrupt_undelete(&host, Method::Put, "heads/new/", create).await;
-    assert!(matches!(result, Err(EngineError::AlreadyExists(_))));
-    undelete_disk(&host, "disk", "disk").await.unwrap();
-    cluster.assert_content("disk", &image).await;
+    for cluster in create_clusters() {
+        let (host, other, image) = create_deleted_disk(&cluster).await;
+        let create = async { drop(other.engine.create_disk(&parse_name("new"), DISK_SIZE).await.unwrap()) };
+        let result = interrupt_undelete(&host, Method::Put, "heads/new/", create).await;
+        assert!(matches!(result, Err(EngineError::AlreadyExists(_))));
+        undelete_disk(&host, "disk", "disk").await.unwrap();
+        cluster.assert_content("disk", &image).await;
+    }
 }
 
 #[tokio::test(start_paused = true)]
 async fn purge_and_expiry_fence_a_stalled_undelete() {
     for is_expiry in [false, true] {
-        let cluster = Cluster::default();
-        let configure = |config: &mut wakedisk_engine::EngineConfig| {
-            (config.gc.delete_retention, config.gc.grace_period) =
-                (std::time::Duration::from_secs(1), Default::default());
-        };
-        let (host, other) = (cluster.start_host().await, cluster.start_configured_host(configure).await);
-        other.create_filled_disk("disk", 10).await;
-        soft_delete_disk(&other, "disk").await;
-        let purge = async {
-            if !is_expiry {
-                other.engine.purge_disk(&parse_name("disk"), None).await.unwrap();
-            }
-            for _ in 0..3 {
-                other.collect_garbage().await;
-                sleep_seconds(1).await;
-            }
-            cluster.assert_no_data();
-        };
-        assert!(matches!(
-            interrupt_undelete(&host, Method::Put, "heads/new/", purge).await,
-            Err(EngineError::NotFound(_))
-        ));
-        assert_eq!(host.engine.list_disks(None, 10).await.unwrap().disks, []);
+        for cluster in create_clusters() {
+            let configure = |config: &mut wakedisk_engine::EngineConfig| {
+                (config.gc.delete_retention, config.gc.grace_period) =
+                    (std::time::Duration::from_secs(1), Default::default());
+            };
+            let (host, other) = (cluster.start_host().await, cluster.start_configured_host(configure).await);
+            other.create_filled_disk("disk", 10).await;
+            soft_delete_disk(&other, "disk").await;
+            let purge = async {
+                if !is_expiry {
+                    other.engine.purge_disk(&parse_name("disk"), None).await.unwrap();
+                }
+                for _ in 0..3 {
+                    other.collect_garbage().await;
+                    sleep_seconds(1).await;
+                }
+                cluster.assert_no_data();
+            };
+            assert!(matches!(
+                interrupt_undelete(&host, Method::Put, "heads/new/", purge).await,
+                Err(EngineError::NotFound(_))
+            ));
+            assert_eq!(host.engine.list_disks(None, 10).await.unwrap().disks, []);
+        }
     }
 }
 
 #[tokio::test(start_paused = true)]
 async fn retry_completes_an_undelete_that_stalled_before_its_destination() {
-    let cluster = Cluster::default();
-    let (host, other, image) = create_deleted_disk(&cluster).await;
-    let retry = async { drop(undelete_disk(&other, "disk", "new").await.unwrap()) };
-    interrupt_undelete(&host, Method::Put, "heads/new/", retry).await.unwrap();
-    cluster.assert_content("new", &image).await;
+    for cluster in create_clusters() {
+        let (host, other, image) = create_deleted_disk(&cluster).await;
+        let retry = async { drop(undelete_disk(&other, "disk", "new").await.unwrap()) };
+        interrupt_undelete(&host, Method::Put, "heads/new/", retry).await.unwrap();
+        cluster.assert_content("new", &image).await;
+    }
 }
 
 #[tokio::test(start_paused = true)]
 async fn stalled_undelete_succeeds_if_its_disk_has_been_undeleted_and_deleted_again() {
-    let cluster = Cluster::default();
-    let (host, other, _) = create_deleted_disk(&cluster).await;
-    let complete_and_delete = async {
-        undelete_disk(&other, "disk", "new").await.unwrap();
-        soft_delete_disk(&other, "new").await;
-    };
-    let creation = interrupt_undelete(&host, Method::Put, "heads/new/", complete_and_delete).await.unwrap();
-    assert_eq!(creation.disk.name, parse_name("new"));
-    assert_eq!(count_deleted_disks(&host).await, 1, "the undelete was applied twice");
+    for cluster in create_clusters() {
+        let (host, other, _) = create_deleted_disk(&cluster).await;
+        let complete_and_delete = async {
+            undelete_disk(&other, "disk", "new").await.unwrap();
+            soft_delete_disk(&other, "new").await;
+        };
+        let creation = interrupt_undelete(&host, Method::Put, "heads/new/", complete_and_delete).await.unwrap();
+        assert_eq!(creation.disk.name, parse_name("new"));
+        assert_eq!(count_deleted_disks(&host).await, 1, "the undelete was applied twice");
+    }
 }
 
 #[tokio::test(start_paused = true)]
 async fn previous_head_of_an_undeleted_disk_neither_confirms_a_fork_nor_is_purged() {
-    let cluster = Cluster::default();
+    let cluster = create_unfinalized_cluster();
     let (host, undeleter, forker) =
         (cluster.start_host().await, cluster.start_host().await, cluster.start_host().await);
     let [name, snapshot_name, fork_name] = ["disk", "snapshot", "fork"].map(parse_name);
@@ -333,19 +352,20 @@ async fn reads_of_snapshot_pages_that_an_undelete_preempts_report_no_empty_disk(
 
 #[tokio::test(start_paused = true)]
 async fn collection_does_not_report_the_absent_destination_of_an_undelete_as_damage() {
-    let cluster = Cluster::default();
-    let host = cluster.start_host().await;
-    let gc = GcConfig { is_enabled: false, ..GcConfig::default() };
-    let collector = cluster.start_configured_host(|config| config.gc = gc).await;
-    let image = host.create_filled_disk("disk", 10).await;
-    host.create_snapshot("disk", "snapshot").await;
-    host.create_fork("fork", "disk", "snapshot").await;
-    // Finalizing the fork makes the collection visit its parent again, and follow the parent's destination.
-    host.delete_disk("fork").await;
-    soft_delete_disk(&host, "disk").await;
-    let collect = async { drop(collector.collect_garbage().await) };
-    interrupt_undelete(&host, Method::Put, "heads/new/", collect).await.unwrap();
-    cluster.assert_content("new", &image).await;
+    for cluster in create_clusters() {
+        let host = cluster.start_host().await;
+        let gc = GcConfig { is_enabled: false, ..GcConfig::default() };
+        let collector = cluster.start_configured_host(|config| config.gc = gc).await;
+        let image = host.create_filled_disk("disk", 10).await;
+        host.create_snapshot("disk", "snapshot").await;
+        host.create_fork("fork", "disk", "snapshot").await;
+        // Finalizing the fork makes the collection visit its parent again, and follow the parent's destination.
+        host.delete_disk("fork").await;
+        soft_delete_disk(&host, "disk").await;
+        let collect = async { drop(collector.collect_garbage().await) };
+        interrupt_undelete(&host, Method::Put, "heads/new/", collect).await.unwrap();
+        cluster.assert_content("new", &image).await;
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -371,21 +391,22 @@ async fn purge_skips_the_imports_that_followed_a_deleted_disk() {
 #[tokio::test(start_paused = true)]
 async fn stalled_undelete_succeeds_if_its_result_has_been_moved_or_purged() {
     for is_purged in [false, true] {
-        let cluster = Cluster::default();
-        let (host, other, _) = create_deleted_disk(&cluster).await;
-        let mut expected = None;
-        let complete_and_remove = async {
-            expected = Some(undelete_disk(&other, "disk", "new").await.unwrap());
-            soft_delete_disk(&other, "new").await;
-            if is_purged {
-                other.engine.purge_disk(&parse_name("new"), None).await.unwrap();
-            } else {
-                undelete_disk(&other, "new", "third").await.unwrap();
-            }
-        };
-        let result = interrupt_undelete(&host, Method::Put, "heads/new/", complete_and_remove).await;
-        assert_eq!(result, Ok(expected.unwrap()), "is_purged={is_purged}");
-        assert_eq!(host.engine.list_disks(None, 10).await.unwrap().disks.len(), usize::from(!is_purged));
+        for cluster in create_clusters() {
+            let (host, other, _) = create_deleted_disk(&cluster).await;
+            let mut expected = None;
+            let complete_and_remove = async {
+                expected = Some(undelete_disk(&other, "disk", "new").await.unwrap());
+                soft_delete_disk(&other, "new").await;
+                if is_purged {
+                    other.engine.purge_disk(&parse_name("new"), None).await.unwrap();
+                } else {
+                    undelete_disk(&other, "new", "third").await.unwrap();
+                }
+            };
+            let result = interrupt_undelete(&host, Method::Put, "heads/new/", complete_and_remove).await;
+            assert_eq!(result, Ok(expected.unwrap()), "is_purged={is_purged}");
+            assert_eq!(host.engine.list_disks(None, 10).await.unwrap().disks.len(), usize::from(!is_purged));
+        }
     }
 }
 
@@ -414,7 +435,7 @@ async fn purge_by_id_keeps_another_disk_that_has_taken_the_key_of_a_lost_head() 
 async fn request_by_id_does_not_accept_another_disk_at_the_key_of_a_lost_head() {
     const HEAD_KEY: &str = "heads/disk/00000000";
     for is_purge in [false, true] {
-        let cluster = Cluster::default();
+        let cluster = create_unfinalized_cluster();
         let (host, other, _) = create_deleted_disk(&cluster).await;
         let disk_id = Head::decode(HEAD_KEY, &cluster.store.get_object(HEAD_KEY).unwrap()).unwrap().id;
         let (swap, name) = (host.hold_requests(Method::Put, HEAD_KEY), parse_name("disk"));

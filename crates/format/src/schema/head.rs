@@ -2,9 +2,9 @@
 
 use super::{DiskKeyMessage, LocationMessage, PackPositionMessage, Wire, convert_field, require_field};
 use crate::{
-    ContentId, DiskState, FormatError, Head, Holder, InheritedContent, Labels, LastHolder, ManifestRef, PagedSnapshots,
-    Parent, Pin, ReleaseReason, RunLayout, RunRef, Snapshot, SnapshotDirectory, SnapshotObjectId, SnapshotPage,
-    SnapshotPageEntry, Successor,
+    ContentId, DiskKey, DiskState, FormatError, Head, Holder, InheritedContent, Labels, LastHolder, ManifestRef,
+    PagedSnapshots, Parent, Pin, ReleaseReason, Reservation, RunLayout, RunRef, Snapshot, SnapshotDirectory,
+    SnapshotObjectId, SnapshotPage, SnapshotPageEntry, Successor,
 };
 
 define_message!(Head => HeadMessage {
@@ -28,6 +28,7 @@ define_message!(Head => HeadMessage {
     #[prost(uint64, tag = "41")] deleted_at: u64,
     #[prost(uint64, tag = "42")] retention_millis: u64,
     #[prost(message, optional, tag = "43")] destination: Option<DiskKeyMessage>,
+    #[prost(message, optional, tag = "44")] reservation: Option<ReservationMessage>,
     #[prost(message, optional, tag = "16")] parent: Option<ParentMessage>,
     #[prost(fixed64, tag = "17")] restore_nonce: u64,
     #[prost(message, optional, tag = "18")] suspended_by: Option<HolderMessage>,
@@ -37,9 +38,29 @@ define_message!(Head => HeadMessage {
     #[prost(string, optional, tag = "52")] parent_snapshot_name: Option<String>,
     #[prost(message, optional, tag = "53")] inherited_content: Option<InheritedContentMessage>,
     #[prost(bool, tag = "54")] was_never_live: bool,
-    #[prost(bool, tag = "55")] is_pin_completed: bool,
+    // Release 0.4.0 writes tag 55.
     #[prost(message, optional, tag = "25")] shortcut: Option<ParentMessage>,
 });
+
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct ReservationMessage {
+    #[prost(message, optional, tag = "1")]
+    undelete_source: Option<DiskKeyMessage>,
+}
+
+impl Wire<ReservationMessage> for Reservation {
+    fn to_wire(&self) -> ReservationMessage {
+        match self {
+            Self::Fork => ReservationMessage { undelete_source: None },
+            Self::Undelete { source } => ReservationMessage { undelete_source: Some(source.to_wire()) },
+        }
+    }
+
+    fn from_wire(message: ReservationMessage) -> Result<Self, FormatError> {
+        let source: Option<DiskKey> = convert_field("undelete_source", message.undelete_source)?;
+        Ok(source.map_or(Self::Fork, |source| Self::Undelete { source }))
+    }
+}
 
 define_message!(Holder => HolderMessage {
     #[prost(bytes = "vec", tag = "1")] log_id: Vec<u8>,
@@ -185,7 +206,7 @@ impl Wire<u32> for DiskState {
         match self {
             Self::Live => 1,
             Self::Deleted => 2,
-            Self::Importing => 3,
+            Self::Creating => 3,
             Self::SoftDeleted => 4,
             Self::Moved => 5,
         }
@@ -195,7 +216,7 @@ impl Wire<u32> for DiskState {
         match wire {
             1 => Ok(Self::Live),
             2 => Ok(Self::Deleted),
-            3 => Ok(Self::Importing),
+            3 => Ok(Self::Creating),
             4 => Ok(Self::SoftDeleted),
             5 => Ok(Self::Moved),
             _ => Err(FormatError::from_cause(format!("unknown value {wire}"))),

@@ -8,18 +8,14 @@ use axum::http::StatusCode;
 use axum::{Extension, Json};
 use utoipa_axum::routes;
 use wakedisk_api::{ApiError, Creation, Disk, ForkRequest, ResizeRequest, Snapshot, SnapshotList, SnapshotRequest};
-use wakedisk_engine::{DiskName, SnapshotInfo};
+use wakedisk_engine::{DiskName, ForkSpecification, SnapshotInfo};
 
 use super::Routes;
 use super::disks::{describe_creation, describe_disk};
 use super::extract::{JsonBody, NamePath, Origin, PathSegments, parse_name, parse_new_name};
 use crate::daemon::Daemon;
-use crate::error::{HostError, HostResult};
+use crate::error::HostResult;
 use crate::tokens::Principal;
-
-/// How long the response to a fork waits for another host to delete the temporary snapshot.
-const SNAPSHOT_CLEANUP_TIMEOUT: Duration = Duration::from_secs(5);
-const SNAPSHOT_CLEANUP_RETRY_DELAY: Duration = Duration::from_millis(50);
 
 type SnapshotPath = PathSegments<(String, String)>;
 
@@ -129,38 +125,10 @@ async fn delete_snapshot(
 ) -> HostResult<StatusCode> {
     let (disk, snapshot) = parse_snapshot_path(path)?;
     principal.check_snapshot_name(&snapshot)?;
-    delete_snapshot_on_holder(&daemon, origin, &disk, &snapshot).await.map(|()| StatusCode::NO_CONTENT)
-}
-
-async fn delete_snapshot_on_holder(
-    daemon: &Daemon,
-    origin: Origin,
-    disk: &DiskName,
-    snapshot: &DiskName,
-) -> HostResult<()> {
-    let result = daemon.run_with_timeout(daemon.engine.delete_snapshot(disk, snapshot)).await;
+    let result = daemon.run_with_timeout(daemon.engine.delete_snapshot(&disk, &snapshot)).await;
     let send_request =
         async |client: wakedisk_api::Client| client.delete_snapshot(disk.as_str(), snapshot.as_str()).await;
-    origin.forward_to_holder(daemon, result, send_request).await
-}
-
-/// Deletes the snapshot of a fork whose parent `disk` has moved to another host. Ends before the request's deadline.
-async fn delete_temporary_snapshot(daemon: &Daemon, disk: &DiskName, snapshot: &DiskName) {
-    let delete = async {
-        // This request begins on this host, even if the fork was forwarded.
-        let origin = Origin { is_forwarded: false };
-        loop {
-            match delete_snapshot_on_holder(daemon, origin, disk, snapshot).await {
-                Err(HostError::HolderChanged(_)) => tokio::time::sleep(SNAPSHOT_CLEANUP_RETRY_DELAY).await,
-                result => return result.map_err(|error| error.into_api_error().message),
-            }
-        }
-    };
-    let remaining_time = daemon.engine.get_remaining_request_time().unwrap_or(Duration::MAX);
-    let result = tokio::time::timeout(SNAPSHOT_CLEANUP_TIMEOUT.min(remaining_time / 2), delete).await;
-    if let Err(error) = result.unwrap_or_else(|error| Err(error.to_string())) {
-        tracing::warn!(%disk, %snapshot, error, "the snapshot is left to expire");
-    }
+    origin.forward_to_holder(&daemon, result, send_request).await.map(|()| StatusCode::NO_CONTENT)
 }
 
 /// Give a sleeping disk the content and size of a snapshot
@@ -188,7 +156,8 @@ async fn create_fork(
 ) -> HostResult<Json<Creation>> {
     let ((disk, snapshot), name) = (parse_snapshot_path(path)?, parse_new_name(&request.name)?);
     principal.check_disk_name(&name)?;
-    let creation = daemon.engine.create_labelled_fork(&name, &disk, &snapshot, request.labels);
+    let fork = ForkSpecification { name, parent_name: disk, snapshot_name: Some(snapshot), labels: request.labels };
+    let creation = daemon.engine.fork_disk(fork);
     Ok(Json(describe_creation(daemon.run_with_timeout(creation).await?)))
 }
 
@@ -207,12 +176,9 @@ async fn fork_current_content(
 ) -> HostResult<Json<Creation>> {
     let name = parse_new_name(&request.name)?;
     principal.check_disk_name(&name)?;
-    let mut remaining_snapshot = None;
-    let fork = daemon.engine.fork_and_report_snapshot(&name, &disk, request.labels.clone(), &mut remaining_snapshot);
-    let result = daemon.run_with_timeout(fork).await;
-    if let Some(snapshot) = remaining_snapshot {
-        delete_temporary_snapshot(&daemon, &disk, &snapshot).await;
-    }
+    let fork =
+        ForkSpecification { name, parent_name: disk.clone(), snapshot_name: None, labels: request.labels.clone() };
+    let result = daemon.run_with_timeout(daemon.engine.fork_disk(fork)).await;
     let send_request = async |client: wakedisk_api::Client| client.fork_disk(disk.as_str(), None, &request).await;
     origin.forward_to_holder(&daemon, result.map(describe_creation), send_request).await.map(Json)
 }

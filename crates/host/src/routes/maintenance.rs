@@ -130,7 +130,10 @@ async fn check_disks(
     let options = FsckOptions { name, is_data_verified: request.verify_data };
     let (engine, report) = (daemon.engine.clone(), Arc::new(Mutex::default()));
     let job_report = report.clone();
-    let job = async move { Ok(engine.check_disks(&options, &job_report).await?) };
+    let job = async move {
+        engine.release_pins(&request.release_pins).await?;
+        Ok(engine.check_disks(&options, &job_report).await?)
+    };
     stream_progress(daemon, job, move || {
         let report: engine::FsckReport = report.lock().clone();
         FsckReport {

@@ -50,11 +50,12 @@ pub fn get_route_policy(method: &Method, path: &str) -> (Destruction, Preconditi
         ("POST", "/sleep") => (WithFlag("discard_unflushed"), Attachment),
         ("POST", "/accept-checkpoint") => (WithFlag("discard_flushes"), Unsupported),
         ("POST", "/v1/hosts/{host}/drain") => (WithFlag("discard_unflushed"), Unsupported),
+        ("POST", "/v1/fsck") => (WithFlag("release_pins"), Unsupported),
         // These add data, change only metadata, or delete only garbage.
         ("PUT", "" | "/size" | "/limits" | "/snapshots/{snapshot}" | "/v1/hosts/{host}/cordon")
         | ("PATCH", "/labels")
         | ("POST", "/snapshots" | "/forks" | "/snapshots/{snapshot}/forks" | "/undelete")
-        | ("POST", "/v1/gc" | "/v1/fsck" | "/v1/host/drain" | "/v1/host/repack")
+        | ("POST", "/v1/gc" | "/v1/host/drain" | "/v1/host/repack")
         | ("DELETE", "/v1/host/drain" | "/v1/hosts/{host}/drain" | "/v1/hosts/{host}/cordon") => (Never, Unsupported),
         // These add restore points or disks, and remove only what retention allows.
         (_, path) if path.starts_with("/v1/backup") || path == "/v1/host/backup-jobs" => (Never, Unsupported),

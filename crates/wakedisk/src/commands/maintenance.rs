@@ -121,14 +121,24 @@ pub struct FsckArgs {
     /// Also read all data and verify its checksums
     #[arg(long)]
     verify_data: bool,
+    /// First delete this pin, which fsck has reported as belonging to no head, so that GC deletes the data of its fork.
+    /// May be repeated
+    #[arg(long = "release-pin", value_name = "KEY", conflicts_with = "name")]
+    release_pins: Vec<String>,
 }
 
 impl Action for FsckArgs {
     type Output = FsckReport;
 
     async fn execute(&self, client: &Client) -> anyhow::Result<FsckReport> {
-        let (spinner, request) =
-            (ProgressBar::new_spinner(), FsckRequest { name: self.name.clone(), verify_data: self.verify_data });
+        let (spinner, request) = (
+            ProgressBar::new_spinner(),
+            FsckRequest {
+                name: self.name.clone(),
+                verify_data: self.verify_data,
+                release_pins: self.release_pins.clone(),
+            },
+        );
         let show_progress = |FsckReport { disk_count, stored_bytes, problem_count, .. }| {
             spinner.set_message(format!(
                 "checked {disk_count} disks ({}); problems: {problem_count}",

@@ -90,7 +90,7 @@ async fn finalizes_every_stored_version() {
         assert_eq!(finalize_bucket(&host).await.unwrap().damaged_disk_count, 0, "version={version}");
         for key in cluster.store.list_keys("heads/").iter().filter(|key| keys::parse_head_key(key).is_some()) {
             let head = Head::decode(key, &cluster.store.get_object(key).unwrap()).unwrap();
-            let is_exempt = head.is_final_tombstone() || head.state == DiskState::Importing;
+            let is_exempt = head.is_final_tombstone() || head.state == DiskState::Creating;
             assert!(is_exempt || get_version(&cluster, key) == FINALIZED_VERSION, "version={version} key={key}");
         }
         host.engine.shut_down().await.unwrap();

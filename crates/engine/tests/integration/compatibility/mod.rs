@@ -159,7 +159,7 @@ fn list_features(store: &MemoryStore, key: &str) -> Vec<&'static str> {
             vec![
                 ("held head", head.holder.is_some()),
                 ("resumable head", head.is_resumable),
-                ("importing head", head.state == DiskState::Importing),
+                ("importing head", head.state == DiskState::Creating),
                 ("later incarnation", keys::parse_head_key(key).unwrap().incarnation > 0),
                 ("tombstone with a snapshot", head.state == DiskState::Deleted && !head.snapshots.is_empty()),
                 ("final tombstone", head.is_final_tombstone()),

@@ -62,6 +62,30 @@ pub fn hold_first_key(matcher: Matcher, gate: &Gate) -> Step {
     })
 }
 
+/// Runs `operation`, and crashes `host` after `put_count` PUTs of heads and pins. Returns false if `operation` ended first.
+pub async fn crash_after_puts(host: &Host, put_count: usize, operation: impl Future) -> bool {
+    let gate = Gate::default();
+    let is_counted: Matcher = |request| {
+        request.method == Method::Put
+            && (keys::parse_head_key(request.key).is_some() || request.key.starts_with("pins/"))
+    };
+    set_script(host, [hold_after(is_counted, put_count, &gate)]);
+    let is_interrupted = tokio::select! {
+        biased;
+        _ = operation => false,
+        () = gate.wait_until_reached() => true,
+    };
+    host.process.crash();
+    is_interrupted
+}
+
+/// Returns a cluster whose bucket an earlier release has used.
+pub fn create_unfinalized_cluster() -> Cluster {
+    let cluster = Cluster::default();
+    cluster.store.set_object("logs/ignored", Some("ignored".into()));
+    cluster
+}
+
 /// Starts a host with a fast store, which takes over, collects and checkpoints only on request.
 pub async fn start_passive_host(cluster: &Cluster, configure: impl FnOnce(&mut EngineConfig)) -> Host {
     let configure = |config: &mut EngineConfig| {
