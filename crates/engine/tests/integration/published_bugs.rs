@@ -111,7 +111,8 @@ async fn applies_each_operation_once_when_its_response_is_lost_and_the_head_move
     let mut image = host.create_filled_disk("disk", 20).await;
     let (name, snapshot) = (parse_name("disk"), parse_name("snapshot"));
     for operation in ["snapshot", "fork", "restore"] {
-        let sent = host.inject_fault(Method::Put, "heads/", 0, Fault::LoseResponse);
+        // A fork's first PUT only reserves its name.
+        let sent = host.inject_fault(Method::Put, "heads/", i64::from(operation == "fork"), Fault::LoseResponse);
         let run_operation = async {
             match operation {
                 "snapshot" => host.create_snapshot("disk", "snapshot").await,

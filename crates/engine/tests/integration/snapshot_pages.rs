@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use wakedisk_engine::{EngineError, GcOptions};
+use wakedisk_format::{Head, SnapshotDirectory, decode_object, keys};
 use wakedisk_store::Method;
 
 use crate::fixture::{Cluster, Host, Image, parse_name, sleep_seconds};
@@ -51,8 +52,11 @@ async fn forks_restores_deletes_and_collects_paged_snapshots() {
         list_snapshot_names(&other).await,
         Vec::from_iter(kept_indexes.clone().map(|index| format!("s{index}")))
     );
-    // Six full pages and one directory.
-    assert_eq!(cluster.count_objects("snapshots/"), 7);
+    // Six full pages and one directory, which has a base or not, depending on the order of the last swaps.
+    let head = Head::decode("heads/disk/00000000", &cluster.store.get_object("heads/disk/00000000").unwrap()).unwrap();
+    let key = keys::format_snapshot_object_key(head.id, head.paged_snapshots.unwrap().directory);
+    let directory: SnapshotDirectory = decode_object(&key, &cluster.store.get_object(&key).unwrap()).unwrap();
+    assert_eq!(cluster.count_objects("snapshots/"), 7 + usize::from(directory.base.is_some()));
     assert_eq!(other.check_disks().await.snapshot_count, 27);
     for index in kept_indexes {
         other.engine.restore_snapshot(&name, &parse_name(&format!("s{index}"))).await.unwrap();

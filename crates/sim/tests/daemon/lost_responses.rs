@@ -10,7 +10,7 @@ use crate::DISK_SIZE;
 use crate::fixture::{Cluster, Host};
 use crate::sleeps::{DATA, create_limited_disk, get_error_kind, run_at_step, start_fast_hosts};
 
-/// Runs `request`, and loses the response to the first PUT of `host` below `key_prefix`. Holds the later requests for
+/// Runs `request`, and loses the response to the first PUT of `host` below `key_prefix`, or to the commit of `fork`. Holds the later requests for
 /// those keys until `rival` has run.
 async fn run_with_lost_response<T>(
     host: &Host,
@@ -20,13 +20,16 @@ async fn run_with_lost_response<T>(
 ) -> T {
     let (sent, gate) = (CancellationToken::new(), CancellationToken::new());
     let (shared_sent, fault) = (sent.clone(), Fault::Hold(gate.clone()));
+    let mut has_reservation = key_prefix == "heads/fork/";
     host.connection.set_interceptor(move |request| {
         if !request.key.starts_with(key_prefix) {
             return None;
         } else if shared_sent.is_cancelled() {
             return Some(fault.clone());
         }
-        (request.method == Method::Put).then(|| shared_sent.cancel()).map(|()| Fault::LoseResponse)
+        (request.method == Method::Put && !std::mem::take(&mut has_reservation))
+            .then(|| shared_sent.cancel())
+            .map(|()| Fault::LoseResponse)
     });
     let run_rival = async {
         sent.cancelled().await;
@@ -140,7 +143,7 @@ async fn fork_describes_no_redirect() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn fork_deletes_its_snapshot_on_the_new_holder_of_its_parent() {
+async fn fork_leaves_no_snapshot_if_another_host_wakes_its_parent() {
     let [host, peer] = start_fast_hosts(&Cluster::default()).await;
     host.client.create_disk("disk", DISK_SIZE).await.unwrap();
     let fork = ForkRequest { name: "fork".to_owned(), labels: Default::default() };

@@ -45,33 +45,30 @@ async fn assert_stop_expires_request(host: &Host, operation: &str) {
 }
 
 #[tokio::test(start_paused = true)]
-async fn stop_expires_a_request_that_waits_for_a_pin_or_a_head() {
-    for prefix in ["pins/", "heads/fork/"] {
-        for operation in ["wake", "resize", "resize to the same size", "sleep"] {
-            let [host, peer] = start_fast_hosts(&Cluster::default()).await;
-            create_parent(&host).await;
-            host.client.create_fork("fork", "parent", "base").await.unwrap();
-            create_limited_disk(&host, Protocol::Nbd).await.0.write(0, DATA.into()).await.unwrap();
-            drop_requests(&host, prefix);
-            assert_stop_expires_request(&host, operation).await;
+async fn stop_expires_a_request_that_waits_for_a_head() {
+    for operation in ["wake", "resize", "resize to the same size", "sleep"] {
+        let [host, peer] = start_fast_hosts(&Cluster::default()).await;
+        create_parent(&host).await;
+        host.client.create_fork("fork", "parent", "base").await.unwrap();
+        create_limited_disk(&host, Protocol::Nbd).await.0.write(0, DATA.into()).await.unwrap();
+        drop_requests(&host, "heads/fork/");
+        assert_stop_expires_request(&host, operation).await;
 
-            let fork = peer.client.get_disk_status("fork").await.unwrap().disk;
-            assert_eq!((fork.state, fork.size), (DiskState::Asleep, DISK_SIZE), "prefix={prefix}");
-            let disk = peer.daemon.engine.wake_disk(&"disk".parse().unwrap(), WakeMode::Force).await.unwrap();
-            assert!(disk.read(0, BLOCK_SIZE).await.unwrap() == DATA, "prefix={prefix} operation={operation}");
-        }
+        let fork = peer.client.get_disk_status("fork").await.unwrap().disk;
+        assert_eq!((fork.state, fork.size), (DiskState::Asleep, DISK_SIZE), "operation={operation}");
+        let disk = peer.daemon.engine.wake_disk(&"disk".parse().unwrap(), WakeMode::Force).await.unwrap();
+        assert!(disk.read(0, BLOCK_SIZE).await.unwrap() == DATA, "operation={operation}");
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn stop_expires_a_request_that_waits_for_a_stalled_creation() {
-    for operation in ["wake", "resize", "sleep"] {
-        let [host] = start_fast_hosts(&Cluster::default()).await;
-        create_parent(&host).await;
-        drop_requests(&host, "pins/");
-        assert_eq!(host.client.create_fork("fork", "parent", "base").await.unwrap_err().kind, ErrorKind::Timeout);
-        assert_stop_expires_request(&host, operation).await;
-    }
+async fn stalled_creation_delays_neither_a_request_for_its_name_nor_a_stop() {
+    let [host] = start_fast_hosts(&Cluster::default()).await;
+    create_parent(&host).await;
+    drop_requests(&host, "pins/");
+    assert_eq!(host.client.create_fork("fork", "parent", "base").await.unwrap_err().kind, ErrorKind::Timeout);
+    assert_eq!(host.client.wake_disk("fork", &WakeRequest::default()).await.unwrap_err().kind, ErrorKind::NotFound);
+    timeout(STOP_TIMEOUT, shut_down(&host.daemon.exports)).await.expect("the stop waits for the fork").unwrap();
 }
 
 #[tokio::test(start_paused = true)]

@@ -101,6 +101,8 @@ async fn forks_share_their_base_in_the_target() {
     // A fork of the current content starts from the snapshot that is closest in time.
     tokio::time::sleep(Duration::from_secs(60)).await;
     pair.update_disk("template", 0..10).await;
+    // A fork of the current content starts from the snapshot that is closest in time.
+    tokio::time::sleep(std::time::Duration::from_secs(60)).await;
     // The forks are listed before their parents.
     source.create_fork("of-snapshot", "template", "v1").await.unwrap();
     for (name, parent) in [("of-content", "template"), ("grandchild", "of-snapshot")] {
