@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::client::encode_name;
-use crate::{ApiError, Client, Creation, Disk, Labels};
+use crate::{ApiError, Client, Creation, Disk, Labels, WakeRequest};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Snapshot {
@@ -60,6 +60,16 @@ pub struct ForkRequest {
     #[serde(default, skip_serializing_if = "Labels::is_empty")]
     #[schema(value_type = std::collections::BTreeMap<String, String>)]
     pub labels: Labels,
+    /// Also wakes the disk, like a request with this body, which must not have `force`. If only the wake fails, the disk
+    /// exists, and the request can be repeated.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub wake: Option<WakeRequest>,
+}
+
+impl ForkRequest {
+    pub fn new(name: &str) -> Self {
+        Self { name: name.to_owned(), labels: Labels::new(), wake: None }
+    }
 }
 
 impl Client {
@@ -92,7 +102,7 @@ impl Client {
 
     /// Creates the disk `name` from `disk@snapshot`. Succeeds too if it is already a fork of that snapshot.
     pub async fn create_fork(&self, name: &str, disk: &str, snapshot: &str) -> Result<Creation, ApiError> {
-        self.fork_disk(disk, Some(snapshot), &ForkRequest { name: name.to_owned(), labels: Labels::new() }).await
+        self.fork_disk(disk, Some(snapshot), &ForkRequest::new(name)).await
     }
 
     /// Forks `disk@snapshot`, or else the current content of `disk`.

@@ -84,6 +84,9 @@ pub struct Creation {
     /// The request changed nothing, and the disk keeps its data.
     #[serde(default)]
     pub already_existed: bool,
+    /// Present if the request has `wake`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub attachment: Option<Attachment>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

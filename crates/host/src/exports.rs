@@ -10,7 +10,8 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use wakedisk_api::{Attachment, ErrorKind, Limits, Protocol, WakeRequest};
 use wakedisk_engine::{
-    AttachmentId, ContentVersion, Disk, DiskInfo, DiskName, Engine, EngineError, LogId, RequestScope, WakeMode,
+    AttachmentId, ContentVersion, Creation, Disk, DiskInfo, DiskName, Engine, EngineError, ForkSpecification, LogId,
+    RequestScope, WakeMode,
 };
 use wakedisk_store::Environment;
 
@@ -210,9 +211,8 @@ impl Exports {
             let start = Instant::now();
             let is_repeated = this.get_export(&name).is_some();
             let mut _admission = this.admit_wake(&name, is_repeated)?;
-            let options = this.resolve_options(protocol, write_cache, user).await.map_err(|error| {
-                HostError::invalid_argument(format!("host {}: {error:#}", this.config.engine.host_name))
-            })?;
+            let options =
+                this.resolve_options(protocol, write_cache, user).await.map_err(|error| this.refuse_options(&error))?;
             if this.get_export(&name).is_none() {
                 this.check_sockets().await?;
             }
@@ -244,6 +244,35 @@ impl Exports {
             Ok(export.describe_attachment(&this.config.engine))
         })
         .await
+    }
+
+    /// Creates a fork, and serves it as `request` says if its creation has opened it. Creates nothing if this host would
+    /// refuse the wake.
+    pub async fn fork_and_wake_disk(
+        self: &Arc<Self>,
+        fork: ForkSpecification,
+        request: &WakeRequest,
+    ) -> HostResult<(Creation, Option<Attachment>)> {
+        let WakeRequest { protocol, write_cache, user, limits, .. } = request.clone();
+        self.run_exclusively(&fork.name.clone(), async move |this, name| {
+            let options =
+                this.resolve_options(protocol, write_cache, user).await.map_err(|error| this.refuse_options(&error))?;
+            if this.get_export(&name).is_some() {
+                return Ok((this.engine.fork_disk(fork).await?, None));
+            }
+            let _admission = this.admit_wake(&name, false)?;
+            this.check_sockets().await?;
+            let (creation, disk) = this.engine.fork_and_wake_disk(fork).await?;
+            let Some(disk) = disk else { return Ok((creation, None)) };
+            let limits = merge_limits(limits, this.config.default_limits);
+            let export = this.open_export(disk, options, limits, ExportSource::Wake).await?;
+            Ok((creation, Some(export.describe_attachment(&this.config.engine))))
+        })
+        .await
+    }
+
+    fn refuse_options(&self, error: &anyhow::Error) -> HostError {
+        HostError::invalid_argument(format!("host {}: {error:#}", self.config.engine.host_name))
     }
 
     async fn resolve_options(

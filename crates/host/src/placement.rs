@@ -163,6 +163,19 @@ impl Daemon {
         Some(candidates.remove(index))
     }
 
+    /// Wakes the disk on the host that `request.on` selects.
+    pub async fn wake_on_selected_host(
+        self: &Arc<Self>,
+        name: &DiskName,
+        request: &WakeRequest,
+    ) -> HostResult<Attachment> {
+        match request.on.as_deref() {
+            Some(wakedisk_api::AUTO_HOST) => self.wake_on_any_host(name, request).await,
+            Some(host_name) if host_name != self.name => self.wake_on_named_host(host_name, name, request).await,
+            _ => self.wake_on_this_host(name, request).await,
+        }
+    }
+
     pub async fn wake_on_this_host(&self, name: &DiskName, request: &WakeRequest) -> HostResult<Attachment> {
         let request = WakeRequest { limits: cap_limits(request.limits, self.get_limit_ceiling()), ..request.clone() };
         self.run_with_timeout(self.exports.wake_disk(name, &request)).await

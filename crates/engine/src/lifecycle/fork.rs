@@ -124,7 +124,11 @@ impl ForkCreation {
             }
         };
         let Fork { stored, already_existed, disk } = manager.run_with_lock(guard, create.boxed()).await?;
-        Ok((Creation { disk: manager.describe_disk(&stored).await?, already_existed }, disk))
+        let info = match &disk {
+            Some(disk) => disk.get_info(),
+            None => manager.describe_disk(&stored).await?,
+        };
+        Ok((Creation { disk: info, already_existed }, disk))
     }
 
     /// Returns `None` if another request has cancelled the reservation, or has replaced the parent.

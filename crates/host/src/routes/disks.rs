@@ -8,8 +8,8 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use utoipa_axum::routes;
 use wakedisk_api::{
-    AUTO_HOST, ApiError, Attachment, CreateRequest, Creation, Disk, DiskState, DiskStatus, ErrorKind, LabelUpdate,
-    LastHolder, Limits, Parent, ReleaseReason, SleepQuery, WakeRequest,
+    ApiError, Attachment, CreateRequest, Creation, Disk, DiskState, DiskStatus, ErrorKind, LabelUpdate, LastHolder,
+    Limits, Parent, ReleaseReason, SleepQuery, WakeRequest,
 };
 use wakedisk_engine::{self as engine, AttachmentId, Claim, DiskInfo, DiskName, ParentInfo, TakeoverState};
 
@@ -81,7 +81,7 @@ pub fn describe_disk(info: DiskInfo) -> Disk {
 }
 
 pub fn describe_creation(creation: wakedisk_engine::Creation) -> Creation {
-    Creation { disk: describe_disk(creation.disk), already_existed: creation.already_existed }
+    Creation { disk: describe_disk(creation.disk), already_existed: creation.already_existed, attachment: None }
 }
 
 fn describe_takeover(claim: Option<&Claim>) -> String {
@@ -191,12 +191,7 @@ async fn wake_disk(
         let message = format!("disk {name} holds restore points, and only backups write it: use `backup restore`");
         return Err(HostError::new(ErrorKind::Conflict, message));
     }
-    let attachment = match request.on.as_deref() {
-        Some(AUTO_HOST) => daemon.wake_on_any_host(&name, &request).await,
-        Some(host_name) if host_name != daemon.name => daemon.wake_on_named_host(host_name, &name, &request).await,
-        _ => daemon.wake_on_this_host(&name, &request).await,
-    };
-    attachment.map(Json)
+    daemon.wake_on_selected_host(&name, &request).await.map(Json)
 }
 
 /// Close a disk's export, make its completed writes durable and release it

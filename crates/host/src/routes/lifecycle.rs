@@ -1,4 +1,4 @@
-//! `/v1/disks`: resize, snapshots and forks.
+//! `/v1/disks`: resize and snapshots.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,12 +7,12 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::{Extension, Json};
 use utoipa_axum::routes;
-use wakedisk_api::{ApiError, Creation, Disk, ForkRequest, ResizeRequest, Snapshot, SnapshotList, SnapshotRequest};
-use wakedisk_engine::{DiskName, ForkSpecification, SnapshotInfo};
+use wakedisk_api::{ApiError, Disk, ResizeRequest, Snapshot, SnapshotList, SnapshotRequest};
+use wakedisk_engine::{DiskName, SnapshotInfo};
 
 use super::Routes;
-use super::disks::{describe_creation, describe_disk};
-use super::extract::{JsonBody, NamePath, Origin, PathSegments, parse_name, parse_new_name};
+use super::disks::describe_disk;
+use super::extract::{JsonBody, NamePath, Origin, PathSegments, parse_name};
 use crate::daemon::Daemon;
 use crate::error::HostResult;
 use crate::tokens::Principal;
@@ -25,8 +25,6 @@ pub fn build_routes() -> Routes {
         .routes(routes!(list_snapshots, create_expiring_snapshot))
         .routes(routes!(create_snapshot, delete_snapshot))
         .routes(routes!(restore_snapshot))
-        .routes(routes!(create_fork))
-        .routes(routes!(fork_current_content))
 }
 
 fn parse_snapshot_path(PathSegments((disk, snapshot)): SnapshotPath) -> HostResult<(DiskName, DiskName)> {
@@ -140,45 +138,4 @@ async fn restore_snapshot(State(daemon): State<Arc<Daemon>>, path: SnapshotPath)
     let info = daemon.run_with_timeout(daemon.engine.restore_snapshot(&disk, &snapshot)).await?;
     tracing::info!(%disk, %snapshot, "disk was restored");
     Ok(Json(describe_disk(info)))
-}
-
-/// Create a disk from a snapshot
-///
-/// Succeeds too if the disk is already a fork of that snapshot.
-#[utoipa::path(post, path = "/v1/disks/{name}/snapshots/{snapshot}/forks", tag = "snapshots",
-    params(("name" = String, Path), ("snapshot" = String, Path)),
-    request_body = ForkRequest, responses((status = OK, body = Creation), (status = "default", body = ApiError)))]
-async fn create_fork(
-    State(daemon): State<Arc<Daemon>>,
-    path: SnapshotPath,
-    Extension(principal): Extension<Principal>,
-    JsonBody(request): JsonBody<ForkRequest>,
-) -> HostResult<Json<Creation>> {
-    let ((disk, snapshot), name) = (parse_snapshot_path(path)?, parse_new_name(&request.name)?);
-    principal.check_disk_name(&name)?;
-    let fork = ForkSpecification { name, parent_name: disk, snapshot_name: Some(snapshot), labels: request.labels };
-    let creation = daemon.engine.fork_disk(fork);
-    Ok(Json(describe_creation(daemon.run_with_timeout(creation).await?)))
-}
-
-/// Create a disk from the current content of an awake or sleeping disk
-///
-/// The fork has every write that completed before the request. If the name already is such a fork of that disk, the
-/// request succeeds and leaves it unchanged.
-#[utoipa::path(post, path = "/v1/disks/{name}/forks", tag = "snapshots", params(("name" = String, Path)),
-    request_body = ForkRequest, responses((status = OK, body = Creation), (status = "default", body = ApiError)))]
-async fn fork_current_content(
-    State(daemon): State<Arc<Daemon>>,
-    NamePath(disk): NamePath,
-    origin: Origin,
-    Extension(principal): Extension<Principal>,
-    JsonBody(request): JsonBody<ForkRequest>,
-) -> HostResult<Json<Creation>> {
-    let name = parse_new_name(&request.name)?;
-    principal.check_disk_name(&name)?;
-    let fork =
-        ForkSpecification { name, parent_name: disk.clone(), snapshot_name: None, labels: request.labels.clone() };
-    let result = daemon.run_with_timeout(daemon.engine.fork_disk(fork)).await;
-    let send_request = async |client: wakedisk_api::Client| client.fork_disk(disk.as_str(), None, &request).await;
-    origin.forward_to_holder(&daemon, result.map(describe_creation), send_request).await.map(Json)
 }

@@ -12,6 +12,7 @@ mod deletion;
 mod disks;
 mod drain;
 mod extract;
+mod forks;
 mod hosts;
 mod input;
 mod lifecycle;
@@ -51,6 +52,7 @@ static ROUTER: LazyLock<Router<Arc<Daemon>>> = LazyLock::new(|| {
         .merge(backup::build_routes())
         .merge(deletion::build_routes())
         .merge(lifecycle::build_routes())
+        .merge(forks::build_routes())
         .merge(lost_log::build_routes())
         .merge(maintenance::build_routes())
         .merge(repack::build_routes())

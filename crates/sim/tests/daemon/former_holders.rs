@@ -93,7 +93,7 @@ async fn requests_that_need_the_writes_of_a_paused_holder_fail_until_it_returns(
     let (disk, client) = (create_written_disk(&holder).await, &peer.client);
     holder.process.pause();
     wait_for_takeover(&peer).await;
-    let fork = ForkRequest { name: "fork".to_owned(), labels: Default::default() };
+    let fork = ForkRequest::new("fork");
     let export = ExportRequest { name: "disk".to_owned(), snapshot: None };
     for is_holder_cleared in [false, true] {
         if is_holder_cleared {

@@ -146,7 +146,7 @@ async fn fork_describes_no_redirect() {
 async fn fork_leaves_no_snapshot_if_another_host_wakes_its_parent() {
     let [host, peer] = start_fast_hosts(&Cluster::default()).await;
     host.client.create_disk("disk", DISK_SIZE).await.unwrap();
-    let fork = ForkRequest { name: "fork".to_owned(), labels: Default::default() };
+    let fork = ForkRequest::new("fork");
     let request = host.client.fork_disk("disk", None, &fork);
     run_with_lost_response(&host, "heads/fork/", request, wake_disk(&peer)).await.unwrap();
     assert_eq!(peer.daemon.engine.list_snapshots(&"disk".parse().unwrap()).await.unwrap(), []);

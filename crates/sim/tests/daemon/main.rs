@@ -6,6 +6,7 @@ mod deadlines;
 mod failure_detection;
 mod fixture;
 mod forced_wakes;
+mod forks;
 mod former_holders;
 mod host_states;
 mod lost_responses;

@@ -13,7 +13,7 @@ async fn new_disk_cannot_have_a_suffix_that_a_store_reserves() {
 
 async fn check_refusal(name: &str) {
     let [host] = Cluster::default().start_hosts().await;
-    let (client, fork) = (&host.client, ForkRequest { name: name.to_owned(), labels: Default::default() });
+    let (client, fork) = (&host.client, ForkRequest::new(name));
     client.create_disk("disk", DISK_SIZE).await.unwrap();
     client.create_snapshot("disk", "base").await.unwrap();
     for error in [

@@ -64,7 +64,7 @@ impl Action for UndeleteArgs {
         Ok(client.undelete_disk(&self.name, &request).await?)
     }
 
-    fn format_output(&self, Creation { disk, already_existed }: &Creation) -> String {
+    fn format_output(&self, Creation { disk, already_existed, .. }: &Creation) -> String {
         match already_existed {
             true => format!("{} is already undeleted", disk.name),
             false => format!("undeleted {} ({})", disk.name, format_size(disk.size)),

@@ -12,6 +12,7 @@ use super::Action;
 use crate::output::{format_fields, format_table, format_timestamp};
 
 #[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("wake_options").multiple(true).requires("wake").args(["on", "if_content_version", "protocol", "write_cache", "user", "iops", "bandwidth"]))]
 pub struct CreateArgs {
     /// 1 to 128 letters, digits, '.', '_' and '-', starting with a letter or digit
     name: String,
@@ -24,6 +25,11 @@ pub struct CreateArgs {
     /// Give the disk this label. May be repeated
     #[arg(long = "label", value_name = "KEY=VALUE", value_parser = parse_label)]
     labels: Vec<(String, String)>,
+    /// Also wake the fork, in the same request
+    #[arg(long, requires = "from", conflicts_with = "size")]
+    wake: bool,
+    #[command(flatten)]
+    wake_flags: WakeFlags,
 }
 
 impl Action for CreateArgs {
@@ -36,15 +42,19 @@ impl Action for CreateArgs {
             return Ok(client.create_labelled_disk(&self.name, size, labels).await?);
         };
         let (disk, snapshot) = source.split_once('@').map_or((&**source, None), |(disk, name)| (disk, Some(name)));
-        Ok(client.fork_disk(disk, snapshot, &ForkRequest { name: self.name.clone(), labels }).await?)
+        let wake = self.wake.then(|| self.wake_flags.to_request());
+        Ok(client.fork_disk(disk, snapshot, &ForkRequest { name: self.name.clone(), labels, wake }).await?)
     }
 
-    fn format_output(&self, Creation { disk, already_existed }: &Creation) -> String {
+    fn format_output(&self, Creation { disk, already_existed, attachment }: &Creation) -> String {
         let description = format!("{} ({})", disk.name, format_size(disk.size));
-        if *already_existed {
-            format!("{description} already exists and is unchanged")
-        } else {
-            format!("created {description}")
+        let outcome = match already_existed {
+            true => format!("{description} already exists and is unchanged"),
+            false => format!("created {description}"),
+        };
+        match attachment {
+            Some(attachment) => format!("{outcome}\n{}", format_attachment(attachment)),
+            None => outcome,
         }
     }
 }
@@ -72,12 +82,7 @@ pub fn format_limits(limits: &Limits) -> String {
 }
 
 #[derive(clap::Args)]
-pub struct WakeArgs {
-    /// Name of the disk
-    name: String,
-    /// Take the disk from the host that holds it, even if that host does not answer
-    #[arg(long)]
-    force: bool,
+struct WakeFlags {
     /// Name of a host, or `auto` for a healthy, lightly loaded one [default: the host at --api]
     #[arg(long, value_name = "HOST|auto")]
     on: Option<String>,
@@ -97,35 +102,53 @@ pub struct WakeArgs {
     limits: LimitFlags,
 }
 
-impl Action for WakeArgs {
-    type Output = Attachment;
-
-    async fn execute(&self, client: &Client) -> anyhow::Result<Attachment> {
+impl WakeFlags {
+    fn to_request(&self) -> WakeRequest {
         let limits = self.limits.to_limits();
-        let request = WakeRequest {
-            force: self.force,
+        WakeRequest {
+            force: false,
             on: self.on.clone(),
             protocol: self.protocol,
             write_cache: self.write_cache,
             user: self.user.clone(),
             limits,
             if_content_version: self.if_content_version.clone(),
-        };
+        }
+    }
+}
+
+fn format_attachment(attachment: &Attachment) -> String {
+    format_fields([
+        ("disk", attachment.disk.clone()),
+        ("host", attachment.host.clone()),
+        ("epoch", attachment.epoch.to_string()),
+        ("generation", attachment.generation.to_string()),
+        (if attachment.file_path.is_some() { "file" } else { "socket" }, attachment.socket_path.display().to_string()),
+        ("uri", attachment.uri.clone()),
+    ])
+}
+
+#[derive(clap::Args)]
+pub struct WakeArgs {
+    /// Name of the disk
+    name: String,
+    /// Take the disk from the host that holds it, even if that host does not answer
+    #[arg(long)]
+    force: bool,
+    #[command(flatten)]
+    flags: WakeFlags,
+}
+
+impl Action for WakeArgs {
+    type Output = Attachment;
+
+    async fn execute(&self, client: &Client) -> anyhow::Result<Attachment> {
+        let request = WakeRequest { force: self.force, ..self.flags.to_request() };
         Ok(client.wake_disk(&self.name, &request).await?)
     }
 
     fn format_output(&self, attachment: &Attachment) -> String {
-        format_fields([
-            ("disk", attachment.disk.clone()),
-            ("host", attachment.host.clone()),
-            ("epoch", attachment.epoch.to_string()),
-            ("generation", attachment.generation.to_string()),
-            (
-                if attachment.file_path.is_some() { "file" } else { "socket" },
-                attachment.socket_path.display().to_string(),
-            ),
-            ("uri", attachment.uri.clone()),
-        ])
+        format_attachment(attachment)
     }
 }
 

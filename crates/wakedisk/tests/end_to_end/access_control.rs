@@ -122,7 +122,7 @@ async fn prefix_token_affects_and_sees_only_its_disks() {
     wait_until("the log line", async || fixture.get_host(0).get_process().read_log_tail().lines().any(is_attributed))
         .await;
 
-    let fork = ForkRequest { name: "outside".into(), labels: Default::default() };
+    let fork = ForkRequest::new("outside");
     assert_forbidden(tenant.fork_disk("agent-1", None, &fork).await);
     assert_forbidden(tenant.fork_disk("agent-1", Some("v1"), &fork).await);
     assert_forbidden(tenant.fork_disk("base", None, &ForkRequest { name: "agent-3".into(), ..fork }).await);

@@ -106,7 +106,7 @@ async fn forks_share_their_base_in_the_target() {
     // The forks are listed before their parents.
     source.create_fork("of-snapshot", "template", "v1").await.unwrap();
     for (name, parent) in [("of-content", "template"), ("grandchild", "of-snapshot")] {
-        source.fork_disk(parent, None, &ForkRequest { name: name.to_owned(), labels: Labels::new() }).await.unwrap();
+        source.fork_disk(parent, None, &ForkRequest::new(name)).await.unwrap();
     }
     let mut contents = Vec::new();
     for name in ["of-snapshot", "of-content", "grandchild"] {
