@@ -23,7 +23,7 @@ use crate::disk::{CheckpointerServices, DiskServices, OpenDisks, WritebackServic
 use crate::error::{EngineError, Result};
 use crate::fsck::{Fsck, FsckOptions, FsckReport};
 use crate::gc::{Collector, GcOptions, GcReport, GcState, start_collector};
-use crate::lifecycle::{DiskManager, FinalizeReport, Finalizer, HeadCreator};
+use crate::lifecycle::{Catalog, DiskManager, FinalizeReport, Finalizer, HeadCreator};
 use crate::log::{LogCleaner, LogWriter, OwnLogs, run_logs};
 use crate::metrics::Counters;
 use crate::pacing::backlog::Backlog;
@@ -240,6 +240,7 @@ impl Engine {
         }
 
         let manager = Arc::new_cyclic(|this| DiskManager {
+            catalog: Catalog::new(heads.clone(), descriptors.clone()),
             creator: HeadCreator::new(environment.clone(), heads.clone(), collector.clone()),
             config,
             environment: environment.clone(),
@@ -257,7 +258,6 @@ impl Engine {
             checkpointer_services,
             collector: collector.clone(),
             this: this.clone(),
-            head_cache: Default::default(),
             name_locks: Default::default(),
         });
         Ok(Self {

@@ -28,7 +28,7 @@ pub use error::{EngineError, HolderInfo};
 pub use fsck::{FsckOptions, FsckReport};
 pub use gc::{GcOptions, GcReport};
 pub use lifecycle::{
-    ContentUsage, Creation, DeletedDiskInfo, DeletedDiskPage, DiskFilter, DiskManager, DiskPage, DiskUsage,
+    Catalog, ContentUsage, Creation, DeletedDiskInfo, DeletedDiskPage, DiskFilter, DiskManager, DiskPage, DiskUsage,
     FinalizeReport, FlushLoss, ForkSpecification, HandoverTarget, HostInfo, ImageExport, Import, MAX_TRANSFER_SIZE,
     MovedHead, ReceivingLog, SnapshotInfo, TakeoverInfo, TakeoverState, WakeMode, check_labels,
 };

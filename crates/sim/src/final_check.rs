@@ -14,7 +14,7 @@ use crate::{MemoryStore, audit};
 /// Runs on `store`, a copy of the bucket.
 async fn check_collection(world: &World, engine: &Engine, store: &MemoryStore) -> anyhow::Result<()> {
     // A wake that its operator stopped waiting for can finish at any time.
-    for info in engine.list_disks(None, 1000).await?.disks.iter().filter(|info| info.holder.is_some()) {
+    for info in engine.catalog.list_disks(None, 1000).await?.disks.iter().filter(|info| info.holder.is_some()) {
         engine.wake_disk(&info.name, WakeMode::Force).await?;
         engine.sleep_disk(&info.name).await?;
     }
@@ -34,7 +34,7 @@ async fn check_collection(world: &World, engine: &Engine, store: &MemoryStore) -
         ensure!(image.as_ref() == Some(&snapshot.image), "snapshot {} changed", snapshot.name);
     }
 
-    let mut disks = engine.list_disks(None, 1000).await?.disks;
+    let mut disks = engine.catalog.list_disks(None, 1000).await?.disks;
     for disk in &disks {
         let may_have_lost_writes = |host_name: &str| {
             let record = world.find_disk(&disk.name);
@@ -66,10 +66,10 @@ async fn check_collection(world: &World, engine: &Engine, store: &MemoryStore) -
 /// Once GC has finished, each pack counts for exactly one live or retained disk.
 pub async fn check_stored_bytes(engine: &Engine, store: &MemoryStore) -> anyhow::Result<()> {
     let mut stored_bytes = 0;
-    for disk in engine.list_disks(None, 1000).await?.disks {
+    for disk in engine.catalog.list_disks(None, 1000).await?.disks {
         stored_bytes += engine.get_disk_usage(&disk.name).await?.stored_bytes;
     }
-    for disk in engine.list_deleted_disks(None).await?.disks {
+    for disk in engine.catalog.list_deleted_disks(None).await?.disks {
         stored_bytes += engine.get_deleted_disk_usage(&disk.name, Some(disk.id)).await?.stored_bytes;
     }
     let packs = store.list_keys("packs/").into_iter().filter_map(|key| store.get_object(&key));
@@ -80,7 +80,7 @@ pub async fn check_stored_bytes(engine: &Engine, store: &MemoryStore) -> anyhow:
 
 /// Undeletes every retained disk under a new name, and checks that it has its last flush.
 async fn undelete_disks(world: &World, engine: &Engine) -> anyhow::Result<()> {
-    for deleted in engine.list_deleted_disks(None).await?.disks {
+    for deleted in engine.catalog.list_deleted_disks(None).await?.disks {
         let record = world.find_disk(&deleted.name).context("an unknown disk is deleted")?;
         let name = format!("undeleted-{}", deleted.id).parse()?;
         record.oracle.lock().begin_attempt(Operation::Undelete);

@@ -9,14 +9,14 @@ use parking_lot::Mutex;
 use rustc_hash::FxBuildHasher;
 use tokio::sync::OnceCell;
 use tokio::time::Instant;
-use wakedisk_format::{DiskKey, DiskName, DiskState, LogId, ReleaseReason};
+use wakedisk_format::{DiskId, DiskKey, DiskName, DiskState, Head, LogId, ReleaseReason};
 use wakedisk_store::{Class, ETag, MAX_KEYS_PER_REQUEST, Requester};
 
-use super::DiskManager;
-use crate::bucket::{HeadCursor, ListedHead, StoredDescriptor, StoredHead};
+use crate::bucket::{DescriptorStore, HeadCursor, HeadStore, ListedHead, StoredDescriptor, StoredHead};
 use crate::disk::DiskInfo;
 use crate::error::{EngineError, Result};
 use crate::protocol;
+use crate::util::precondition::DiskVersion;
 
 const HEAD_CACHE_CAPACITY: usize = 100_000;
 /// A page of disks starts no LIST beyond these, so that its latency does not grow with the heads that it skips.
@@ -32,6 +32,26 @@ pub struct DiskPage {
     pub damaged_names: BTreeSet<DiskName>,
     /// Pass it as `after` for the next page; `None` on the last page.
     pub next_after: Option<DiskName>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct DeletedDiskInfo {
+    pub name: DiskName,
+    pub id: DiskId,
+    pub version: DiskVersion,
+    pub size: u64,
+    pub snapshot_count: u64,
+    /// Unix seconds.
+    pub deleted_at: u64,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct DeletedDiskPage {
+    pub disks: Vec<DeletedDiskInfo>,
+    /// The names with a head that cannot be read.
+    pub damaged_names: BTreeSet<DiskName>,
+    /// Pass it as `after` for the next page; `None` on the last page.
+    pub next_after: Option<DiskKey>,
 }
 
 /// Selects the disks of a listing. The default selects all.
@@ -51,25 +71,18 @@ fn create_key_cache<V: Clone>() -> KeyCache<V> {
     KeyCache::with(1024, HEAD_CACHE_CAPACITY as u64, quick_cache::UnitWeighter, FxBuildHasher, Default::default())
 }
 
-pub(crate) struct HeadCache {
+/// Describes and lists disks, from their heads and their holders' descriptors.
+pub struct Catalog {
+    heads: Arc<HeadStore>,
+    descriptors: Arc<DescriptorStore>,
     /// Heads from earlier listings. A listing shows ETags, so only changed heads are read again.
-    heads: KeyCache<StoredHead>,
+    listed_heads: KeyCache<StoredHead>,
     /// The versions that were still current after the log that they name was `Recovered`.
     recovered_versions: KeyCache<ETag>,
 }
 
-impl Default for HeadCache {
-    fn default() -> Self {
-        Self { heads: create_key_cache(), recovered_versions: create_key_cache() }
-    }
-}
-
 /// Returns the value of `result`, or adds `name` to `damaged_names` if its object is damaged.
-pub(super) fn skip_damaged<T>(
-    result: Result<T>,
-    name: &DiskName,
-    damaged_names: &mut BTreeSet<DiskName>,
-) -> Result<Option<T>> {
+fn skip_damaged<T>(result: Result<T>, name: &DiskName, damaged_names: &mut BTreeSet<DiskName>) -> Result<Option<T>> {
     match result {
         Err(EngineError::Damaged(_)) => {
             damaged_names.insert(name.clone());
@@ -79,13 +92,9 @@ pub(super) fn skip_damaged<T>(
     }
 }
 
-impl DiskManager {
-    /// Needs no store request for a disk that is awake here.
-    pub async fn get_disk_info(&self, name: &DiskName) -> Result<DiskInfo> {
-        if let Some(disk) = self.get_open_disk(name) {
-            return Ok(disk.get_info());
-        }
-        self.describe_disk(&self.heads.read_live_head(Class::Control.into(), name).await?).await
+impl Catalog {
+    pub(crate) fn new(heads: Arc<HeadStore>, descriptors: Arc<DescriptorStore>) -> Self {
+        Self { heads, descriptors, listed_heads: create_key_cache(), recovered_versions: create_key_cache() }
     }
 
     /// May describe a newer version than `stored`.
@@ -108,7 +117,7 @@ impl DiskManager {
                 Err(error) => return Err(error.clone()),
             };
             // Recovery leaves the heads of idle disks as they are. Any other head has changed before its descriptor.
-            if self.head_cache.recovered_versions.get(&stored.key).as_ref() != Some(&stored.etag) {
+            if self.recovered_versions.get(&stored.key).as_ref() != Some(&stored.etag) {
                 let current = self.heads.read_existing_head(Class::Control.into(), &stored.key).await?;
                 if current.head.state != DiskState::Live {
                     return Ok(None);
@@ -116,7 +125,7 @@ impl DiskManager {
                     stored = current;
                     continue;
                 }
-                self.head_cache.recovered_versions.insert(current.key, current.etag);
+                self.recovered_versions.insert(current.key, current.etag);
             }
             (info.holder, info.attachment_id) = (None, None);
             let is_damaged = log.descriptor.is_damaged(&stored.key) || log.descriptor.is_head_outdated(&stored.head);
@@ -128,16 +137,16 @@ impl DiskManager {
     }
 
     /// Returns the version of a head that a listing showed, or a newer one.
-    pub(super) async fn read_listed_head(
+    async fn read_listed_head(
         &self,
         requester: Requester,
         ListedHead { key, etag, .. }: &ListedHead,
     ) -> Result<StoredHead> {
-        if let Some(stored) = self.head_cache.heads.get(key).filter(|stored| stored.etag == *etag) {
+        if let Some(stored) = self.listed_heads.get(key).filter(|stored| stored.etag == *etag) {
             return Ok(stored);
         }
         let stored = self.heads.read_existing_head(requester, key).await?;
-        self.head_cache.heads.insert(key.clone(), stored.clone());
+        self.listed_heads.insert(key.clone(), stored.clone());
         Ok(stored)
     }
 
@@ -199,5 +208,42 @@ impl DiskManager {
             cursor = next_cursor;
         };
         Ok(DiskPage { disks, damaged_names, next_after })
+    }
+
+    /// Lists the soft-deleted disks among the heads of one LIST. A page can be empty without being the last.
+    pub async fn list_deleted_disks(&self, after: Option<&DiskKey>) -> Result<DeletedDiskPage> {
+        self.find_deleted_disks("", after).await
+    }
+
+    /// Like [`Self::list_deleted_disks`] for the names that start with `name_prefix`.
+    pub async fn find_deleted_disks(&self, name_prefix: &str, after: Option<&DiskKey>) -> Result<DeletedDiskPage> {
+        let requester = Class::Control.into();
+        let cursor = after.map(HeadCursor::from_last_key).unwrap_or_default().with_name_prefix(name_prefix);
+        let (mut page, mut next_cursor) = (Vec::new(), Some(cursor));
+        while let Some(cursor) = next_cursor.take_if(|_| page.is_empty()) {
+            (page, next_cursor) = self.heads.list_page(requester, cursor).await;
+        }
+        let candidates: Vec<_> = page.iter().filter(|listed| !listed.is_final_tombstone).collect();
+        let (mut disks, mut damaged_names) = (Vec::new(), BTreeSet::new());
+        let results = join_all(candidates.iter().map(|listed| self.read_listed_head(requester, listed))).await;
+        for (listed, result) in candidates.iter().zip(results) {
+            let Some(stored) = skip_damaged(result, &listed.key.name, &mut damaged_names)? else { continue };
+            let (key, Head { id, size, deleted_at, state, .. }) = (stored.key.clone(), &stored.head);
+            let snapshot_count = stored.head.count_named_snapshots();
+            let info = DeletedDiskInfo {
+                name: key.name.clone(),
+                id: *id,
+                version: DiskVersion::new(&key, &stored.head),
+                size: *size,
+                snapshot_count,
+                deleted_at: *deleted_at,
+            };
+            if *state == DiskState::SoftDeleted {
+                let result = self.heads.follow_destinations(requester, stored).await;
+                let current = skip_damaged(result, &key.name, &mut damaged_names)?;
+                disks.extend(current.filter(|current| current.key == key).map(|_| info));
+            }
+        }
+        Ok(DeletedDiskPage { disks, damaged_names, next_after: next_cursor.and(page.pop()).map(|listed| listed.key) })
     }
 }

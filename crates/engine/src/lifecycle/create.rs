@@ -153,7 +153,7 @@ impl DiskManager {
             let message = format!("disk {name} already exists with a size of {} bytes", stored.head.size);
             return Err(EngineError::AlreadyExists(message));
         }
-        Ok(Creation { disk: self.describe_disk(&stored).await?, already_existed: true })
+        Ok(Creation { disk: self.catalog.describe_disk(&stored).await?, already_existed: true })
     }
 
     pub(super) fn generate_attachment(&self) -> Attachment {

@@ -93,7 +93,7 @@ impl DiskManager {
         let stored = self.try_run_exclusively(name, async move |manager, name| {
             manager.edit_released_head(&name, options, &SnapshotQuery::NONE, end).await
         });
-        let mut info = self.describe_disk(&stored.await?).await?;
+        let mut info = self.catalog.describe_disk(&stored.await?).await?;
         info.content_version.take_if(|version| attachment_id.is_some() && slept_version.get() != Some(version));
         Ok(info)
     }

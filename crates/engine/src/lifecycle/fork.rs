@@ -126,7 +126,7 @@ impl ForkCreation {
         let Fork { stored, already_existed, disk } = manager.run_with_lock(guard, create.boxed()).await?;
         let info = match &disk {
             Some(disk) => disk.get_info(),
-            None => manager.describe_disk(&stored).await?,
+            None => manager.catalog.describe_disk(&stored).await?,
         };
         Ok((Creation { disk: info, already_existed }, disk))
     }

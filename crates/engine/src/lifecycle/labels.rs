@@ -57,6 +57,6 @@ impl DiskManager {
                 Some(disk) => disk.edit_details(update).await,
                 None => manager.edit_released_head(&name, options, &SnapshotQuery::NONE, update).await,
             });
-        self.describe_disk(&stored.await?).await
+        self.catalog.describe_disk(&stored.await?).await
     }
 }

@@ -47,7 +47,7 @@ impl DiskManager {
                     .then_some(TakeoverState::Damaged),
             })
         };
-        futures::try_join!(self.describe_disk(&stored), read_takeover)
+        futures::try_join!(self.catalog.describe_disk(&stored), read_takeover)
     }
 
     /// Returns whether `stored` is older than `descriptor`, which was read after it, and is still the current head.
@@ -76,11 +76,11 @@ impl DiskManager {
         loop {
             let stored = self.heads.read_live_head(requester, name).await?;
             let Some(log_id) = stored.head.holder.as_ref().map(|holder| holder.log_id) else {
-                return Ok((self.describe_disk(&stored).await?, None));
+                return Ok((self.catalog.describe_disk(&stored).await?, None));
             };
             let options = ReleaseOptions { damage_policy: DamagePolicy::FailOnStall, ..ReleaseOptions::default() };
             let cause = match self.ensure_released(name, options).await {
-                Ok(released) => return Ok((self.describe_disk(&released).await?, None)),
+                Ok(released) => return Ok((self.catalog.describe_disk(&released).await?, None)),
                 Err(EngineError::Damaged(cause)) => cause,
                 Err(error) => return Err(error),
             };

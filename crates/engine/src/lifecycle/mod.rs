@@ -27,8 +27,7 @@ use tokio::sync::OwnedMutexGuard;
 use wakedisk_format::DiskName;
 use wakedisk_store::{Class, Environment, Store};
 
-use self::catalog::HeadCache;
-pub use self::catalog::{DiskFilter, DiskPage};
+pub use self::catalog::{Catalog, DeletedDiskInfo, DeletedDiskPage, DiskFilter, DiskPage};
 pub use self::create::Creation;
 pub(crate) use self::create::HeadCreator;
 pub use self::export::ImageExport;
@@ -41,12 +40,11 @@ pub use self::import::Import;
 pub use self::labels::check_labels;
 pub use self::lost_log::{FlushLoss, TakeoverState};
 pub use self::snapshots::SnapshotInfo;
-pub use self::undelete::{DeletedDiskInfo, DeletedDiskPage};
 pub use self::usage::{ContentUsage, DiskUsage};
 pub use self::wake::WakeMode;
 use crate::bucket::{DescriptorStore, FormatGate, HeadStore};
 use crate::config::EngineConfig;
-use crate::disk::{CheckpointerServices, Disk, DiskServices, OpenDisks};
+use crate::disk::{CheckpointerServices, Disk, DiskInfo, DiskServices, OpenDisks};
 use crate::error::Result;
 use crate::gc::Collector;
 use crate::log::OwnLogs;
@@ -80,7 +78,7 @@ pub struct DiskManager {
     pub(crate) collector: Arc<Collector>,
     pub(crate) creator: HeadCreator,
     pub(crate) this: Weak<Self>,
-    pub(crate) head_cache: HeadCache,
+    pub catalog: Catalog,
     pub(crate) name_locks: NameLocks,
 }
 
@@ -91,6 +89,14 @@ impl DiskManager {
 
     pub fn get_open_disk(&self, name: &DiskName) -> Option<Arc<Disk>> {
         self.disks.get(name)
+    }
+
+    /// Needs no store request for a disk that is awake here.
+    pub async fn get_disk_info(&self, name: &DiskName) -> Result<DiskInfo> {
+        if let Some(disk) = self.get_open_disk(name) {
+            return Ok(disk.get_info());
+        }
+        self.catalog.describe_disk(&self.heads.read_live_head(Class::Control.into(), name).await?).await
     }
 
     /// Like [`Self::get_open_disk`], but `None` too if the disk was taken over without this host having noticed. Until

@@ -1,6 +1,5 @@
-//! Soft deletion, and listing, undeleting and purging the disks that it retains.
+//! Soft deletion, and undeleting and purging the disks that it retains.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,38 +9,17 @@ use wakedisk_format::{DiskId, DiskKey, DiskName, DiskState, Head};
 use wakedisk_store::Class;
 
 use super::DiskManager;
-use super::catalog::skip_damaged;
 use super::create::Creation;
 use super::interruption::InterruptionPolicy::DiscardWrites;
-use crate::bucket::{ClaimOutcome, HeadCursor, SnapshotQuery, StoredHead};
+use crate::bucket::{ClaimOutcome, SnapshotQuery, StoredHead};
 use crate::error::{EngineError, Result};
 use crate::protocol;
 use crate::protocol::soft_deletion::{self, LinkState};
-use crate::util::precondition::{DiskVersion, check_disk_version};
+use crate::util::precondition::check_disk_version;
 use crate::util::request_scope::{check_request_scope, run_until_request_end};
 
 /// The incarnations of a name that are read at once, newest first.
 const INCARNATIONS_PER_BATCH: usize = 16;
-
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub struct DeletedDiskInfo {
-    pub name: DiskName,
-    pub id: DiskId,
-    pub version: DiskVersion,
-    pub size: u64,
-    pub snapshot_count: u64,
-    /// Unix seconds.
-    pub deleted_at: u64,
-}
-
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub struct DeletedDiskPage {
-    pub disks: Vec<DeletedDiskInfo>,
-    /// The names with a head that cannot be read.
-    pub damaged_names: BTreeSet<DiskName>,
-    /// Pass it as `after` for the next page; `None` on the last page.
-    pub next_after: Option<DiskKey>,
-}
 
 fn refuse_missing_deleted_disk(name: &DiskName, id: Option<DiskId>) -> EngineError {
     let qualifier = id.map(|id| format!(" with the id {id}")).unwrap_or_default();
@@ -153,7 +131,7 @@ impl DiskManager {
         let guard = run_until_request_end(self.creator.reservation_locks.lock_name(new_name)).await?;
         let run = async move { undelete.manager.creator.repeat_attempt(|| undelete.try_undelete_disk().boxed()).await };
         let (stored, already_existed) = self.run_with_lock(guard, run).await?;
-        Ok(Creation { disk: self.describe_disk(&stored).await?, already_existed })
+        Ok(Creation { disk: self.catalog.describe_disk(&stored).await?, already_existed })
     }
 
     /// Returns the newest incarnation of `name` that matches `id` and is soft-deleted, or its live head if it has been
@@ -192,43 +170,6 @@ impl DiskManager {
             }
         }
         Err(damage.unwrap_or_else(|| refuse_missing_deleted_disk(name, id)))
-    }
-
-    /// Lists the soft-deleted disks among the heads of one LIST. A page can be empty without being the last.
-    pub async fn list_deleted_disks(&self, after: Option<&DiskKey>) -> Result<DeletedDiskPage> {
-        self.find_deleted_disks("", after).await
-    }
-
-    /// Like [`Self::list_deleted_disks`] for the names that start with `name_prefix`.
-    pub async fn find_deleted_disks(&self, name_prefix: &str, after: Option<&DiskKey>) -> Result<DeletedDiskPage> {
-        let requester = Class::Control.into();
-        let cursor = after.map(HeadCursor::from_last_key).unwrap_or_default().with_name_prefix(name_prefix);
-        let (mut page, mut next_cursor) = (Vec::new(), Some(cursor));
-        while let Some(cursor) = next_cursor.take_if(|_| page.is_empty()) {
-            (page, next_cursor) = self.heads.list_page(requester, cursor).await;
-        }
-        let candidates: Vec<_> = page.iter().filter(|listed| !listed.is_final_tombstone).collect();
-        let (mut disks, mut damaged_names) = (Vec::new(), BTreeSet::new());
-        let results = join_all(candidates.iter().map(|listed| self.read_listed_head(requester, listed))).await;
-        for (listed, result) in candidates.iter().zip(results) {
-            let Some(stored) = skip_damaged(result, &listed.key.name, &mut damaged_names)? else { continue };
-            let (key, Head { id, size, deleted_at, state, .. }) = (stored.key.clone(), &stored.head);
-            let snapshot_count = stored.head.count_named_snapshots();
-            let info = DeletedDiskInfo {
-                name: key.name.clone(),
-                id: *id,
-                version: DiskVersion::new(&key, &stored.head),
-                size: *size,
-                snapshot_count,
-                deleted_at: *deleted_at,
-            };
-            if *state == DiskState::SoftDeleted {
-                let result = self.heads.follow_destinations(requester, stored).await;
-                let current = skip_damaged(result, &key.name, &mut damaged_names)?;
-                disks.extend(current.filter(|current| current.key == key).map(|_| info));
-            }
-        }
-        Ok(DeletedDiskPage { disks, damaged_names, next_after: next_cursor.and(page.pop()).map(|listed| listed.key) })
     }
 }
 

@@ -89,7 +89,7 @@ impl DiskManager {
             Some(disk) => disk.sleep(protocol::head::sleep_disk).await,
             None => manager.ensure_released(&name, InterruptionPolicy::RequireWrites.into()).await,
         });
-        self.describe_disk(&stored.await?).await
+        self.catalog.describe_disk(&stored.await?).await
     }
 
     /// Fails unless `disk` has `expected_version` before and after `finish_requests`. Otherwise refuses its writes,
@@ -112,7 +112,7 @@ impl DiskManager {
                 true => manager.ensure_released(disk.name(), InterruptionPolicy::RequireWrites.into()).await,
             }
         });
-        self.describe_disk(&stored.await?).await
+        self.catalog.describe_disk(&stored.await?).await
     }
 
     /// Like [`Self::sleep_disk_conditionally`], but the guest only pauses, and continues unless a forced wake takes

@@ -60,7 +60,7 @@ async fn ignores_and_keeps_a_cluster_that_is_nested_under_any_prefix() {
 
     let host = cluster.start_host().await;
     image.assert_equal(&host.engine.wake_disk(&parse_name("logs"), WakeMode::Force).await.unwrap()).await;
-    assert_eq!(host.engine.list_disks(None, 1000).await.unwrap().disks.len(), 2);
+    assert_eq!(host.engine.catalog.list_disks(None, 1000).await.unwrap().disks.len(), 2);
     assert_eq!(host.check_disks().await.problems, [""; 0]);
     host.sleep_disk("logs").await;
     for name in ["logs", "fork"] {
@@ -89,7 +89,7 @@ async fn bounds_the_requests_of_a_page_behind_many_tombstones() {
         let (mut names, mut after) = (Vec::new(), None);
         loop {
             let requests = host.record_requests();
-            let page = host.engine.list_disks(after.as_ref(), limit).await.unwrap();
+            let page = host.engine.catalog.list_disks(after.as_ref(), limit).await.unwrap();
             let is_listing = |(method, key): &&(Method, String)| *method == Method::List && key.starts_with("heads/");
             assert!((1..=4).contains(&requests.lock().iter().filter(is_listing).count()), "limit={limit}");
             assert!(page.disks.len() <= limit);

@@ -164,7 +164,7 @@ async fn cost_of_a_disk_does_not_grow_with_its_purged_ancestors() {
         };
         host.engine.get_disk_usage(&parse_name(&name)).await.unwrap();
         assert!(count_head_reads() <= max_read_count, "write_count={write_count}");
-        host.engine.list_disks(None, 100).await.unwrap();
+        host.engine.catalog.list_disks(None, 100).await.unwrap();
         assert!(count_head_reads() <= max_read_count, "write_count={write_count}");
         cluster.assert_content(&name, &image).await;
 

@@ -202,11 +202,11 @@ async fn corrupted_listing_of_heads_hides_no_disk_from_list_or_fsck() {
         for name in ["first", "second"] {
             host.create_filled_disk(name, 1).await;
         }
-        let page = start_reader().await.engine.list_disks(None, 10).await.unwrap();
+        let page = start_reader().await.engine.catalog.list_disks(None, 10).await.unwrap();
         assert_eq!((page.disks.len(), page.damaged_names.len()), (2, 0), "index={index} corruption={corruption:?}");
         assert_eq!(start_reader().await.check_disks().await.problems, [""; 0], "corruption={corruption:?}");
         host.engine.soft_delete_disk(&parse_name("second")).await.unwrap();
-        let page = start_reader().await.engine.list_deleted_disks(None).await.unwrap();
+        let page = start_reader().await.engine.catalog.list_deleted_disks(None).await.unwrap();
         assert_eq!((page.disks.len(), page.damaged_names.len()), (1, 0), "index={index} corruption={corruption:?}");
     }
 }

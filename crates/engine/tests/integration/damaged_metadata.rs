@@ -18,7 +18,7 @@ fn flip_bit(cluster: &Cluster, key: &str) {
 }
 
 async fn list_names(host: &Host) -> Vec<String> {
-    host.engine.list_disks(None, 100).await.unwrap().disks.iter().map(|info| info.name.to_string()).collect()
+    host.engine.catalog.list_disks(None, 100).await.unwrap().disks.iter().map(|info| info.name.to_string()).collect()
 }
 
 #[tokio::test(start_paused = true)]
@@ -31,8 +31,8 @@ async fn listings_skip_a_damaged_head() {
     host.engine.soft_delete_disk(&parse_name("deleted")).await.unwrap();
     flip_bit(&cluster, "heads/damaged/00000000");
     assert_eq!(list_names(&host).await, ["intact"]);
-    assert_eq!(host.engine.list_disks(None, 100).await.unwrap().damaged_names, [parse_name("damaged")].into());
-    let page = host.engine.list_deleted_disks(None).await.unwrap();
+    assert_eq!(host.engine.catalog.list_disks(None, 100).await.unwrap().damaged_names, [parse_name("damaged")].into());
+    let page = host.engine.catalog.list_deleted_disks(None).await.unwrap();
     assert_eq!((page.disks.len(), page.damaged_names), (1, [parse_name("damaged")].into()));
 }
 
@@ -81,7 +81,7 @@ async fn purge_of_damaged_heads_frees_the_name_and_keeps_intact_disks() {
     let image = host.create_filled_disk("disk", 2).await;
     flip_bit(&cluster, "heads/disk/00000000");
     host.engine.purge_damaged_heads(&name).await.unwrap();
-    assert!(host.engine.list_disks(None, 100).await.unwrap().damaged_names.is_empty());
+    assert!(host.engine.catalog.list_disks(None, 100).await.unwrap().damaged_names.is_empty());
     host.collect_garbage().await;
     let problems = host.check_disks().await.problems;
     assert!(problems.len() == 1 && problems[0].contains("belong to no head"), "problems={problems:?}");
@@ -160,7 +160,7 @@ async fn listing_shows_the_holder_of_a_disk_whose_descriptor_is_lost() {
     holder.process.crash();
     let key = cluster.store.list_keys("logs/").into_iter().find(|key| key.ends_with("/descriptor")).unwrap();
     cluster.store.set_object(&key, None);
-    let page = cluster.start_host().await.engine.list_disks(None, 100).await.unwrap();
+    let page = cluster.start_host().await.engine.catalog.list_disks(None, 100).await.unwrap();
     assert_eq!(page.disks[0].holder.as_ref().unwrap().host_name, "host-0");
 }
 
@@ -200,7 +200,7 @@ async fn purge_of_a_damaged_destination_does_not_reactivate_the_source_of_an_und
     assert!(matches!(source_result, Err(EngineError::Damaged(_))), "source_result={source_result:?}");
     host.engine.purge_damaged_heads(&middle).await.unwrap();
     host.engine.purge_disk(&source, None).await.unwrap();
-    let page = host.engine.list_deleted_disks(None).await.unwrap();
+    let page = host.engine.catalog.list_deleted_disks(None).await.unwrap();
     assert!(page.disks.is_empty() && page.damaged_names.is_empty(), "page={page:?}");
     host.collect_garbage().await;
     cluster.assert_content("last", &image).await;
@@ -453,7 +453,7 @@ async fn purge_of_a_damaged_head_keeps_a_retained_disk_of_another_name() {
     for _ in 0..2 {
         host.collect_garbage().await;
     }
-    assert_eq!(host.engine.list_deleted_disks(None).await.unwrap().disks.len(), 1);
+    assert_eq!(host.engine.catalog.list_deleted_disks(None).await.unwrap().disks.len(), 1);
     host.engine.undelete_disk(&source, None, &source).await.unwrap();
     cluster.assert_content("source", &image).await;
 }
@@ -472,7 +472,7 @@ async fn purge_of_a_damaged_head_keeps_a_retained_disk_that_has_claimed_it() {
     for _ in 0..2 {
         host.collect_garbage().await;
     }
-    assert_eq!(host.engine.list_deleted_disks(None).await.unwrap().disks.len(), 1);
+    assert_eq!(host.engine.catalog.list_deleted_disks(None).await.unwrap().disks.len(), 1);
     let result = host.engine.undelete_disk(&source, None, &source).await;
     assert!(matches!(result, Err(EngineError::Conflict(_))), "result={result:?}");
     cluster.store.set_object("heads/middle/00000000", intact_head);
@@ -486,7 +486,7 @@ async fn purge_of_a_damaged_head_keeps_an_older_disk_whose_undelete_it_preempted
     let (host, undeleter) = (cluster.start_host().await, cluster.start_host().await);
     let image = host.create_filled_disk("disk", 4).await;
     host.engine.soft_delete_disk(&name).await.unwrap();
-    let id = Some(host.engine.list_deleted_disks(None).await.unwrap().disks[0].id);
+    let id = Some(host.engine.catalog.list_deleted_disks(None).await.unwrap().disks[0].id);
     host.engine.create_disk(&name, 1 << 20).await.unwrap();
     host.engine.soft_delete_disk(&name).await.unwrap();
     let gate = undeleter.hold_requests(Method::Put, "heads/disk/00000002");
@@ -549,7 +549,7 @@ async fn undelete_with_an_unknown_outcome_never_gives_packs_a_second_owner() {
         for _ in 0..2 {
             host.collect_garbage().await;
         }
-        assert_eq!(host.engine.list_deleted_disks(None).await.unwrap().disks, [], "ending={ending}");
+        assert_eq!(host.engine.catalog.list_deleted_disks(None).await.unwrap().disks, [], "ending={ending}");
         cluster.assert_content("last", &image).await;
     }
 }

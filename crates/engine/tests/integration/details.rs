@@ -90,7 +90,7 @@ async fn filtered_pages_list_every_match_once() {
         let (mut listed, mut after) = (Vec::new(), None);
         loop {
             let filter = DiskFilter { name_prefix, predicate: Some(&predicate) };
-            let page = host.engine.find_disks(filter, after.as_ref(), limit).await.unwrap();
+            let page = host.engine.catalog.find_disks(filter, after.as_ref(), limit).await.unwrap();
             listed.extend(page.disks.into_iter().map(|info| info.name));
             after = page.next_after;
             if after.is_none() {

@@ -73,7 +73,7 @@ async fn fails_a_fork_that_is_overtaken_by_collection() {
             gate.open();
         });
         assert!(matches!(result, Err(EngineError::NotFound(_))), "prefix={prefix} result={result:?}");
-        assert!(host.engine.list_disks(None, 10).await.unwrap().disks.is_empty());
+        assert!(host.engine.catalog.list_disks(None, 10).await.unwrap().disks.is_empty());
         cluster.assert_no_data();
     }
 }

@@ -67,7 +67,7 @@ async fn start_omitting_host(cluster: &Cluster, is_omitted: fn(&str) -> bool, pa
 async fn list_live_names(host: &Host) -> Vec<String> {
     let (mut names, mut after) = (Vec::new(), None);
     loop {
-        let page = host.engine.list_disks(after.as_ref(), 2).await.unwrap();
+        let page = host.engine.catalog.list_disks(after.as_ref(), 2).await.unwrap();
         names.extend(page.disks.iter().map(|disk| disk.name.to_string()));
         after = page.next_after;
         if after.is_none() {
@@ -79,7 +79,7 @@ async fn list_live_names(host: &Host) -> Vec<String> {
 async fn count_deleted_disks(host: &Host) -> usize {
     let (mut disk_count, mut after) = (0, None);
     loop {
-        let page = host.engine.list_deleted_disks(after.as_ref()).await.unwrap();
+        let page = host.engine.catalog.list_deleted_disks(after.as_ref()).await.unwrap();
         disk_count += page.disks.len();
         after = page.next_after;
         if after.is_none() {

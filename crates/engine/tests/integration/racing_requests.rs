@@ -273,7 +273,8 @@ async fn listing_during_a_graceful_stop_reports_no_takeover() {
     let (cluster, name) = (Cluster::default(), parse_name("disk"));
     let (slow, holder) = start_with_sleeping_disk(&cluster).await;
     holder.wake_disk("disk").await;
-    let describe = async { futures::try_join!(slow.engine.get_disk_info(&name), slow.engine.list_disks(None, 10)) };
+    let describe =
+        async { futures::try_join!(slow.engine.get_disk_info(&name), slow.engine.catalog.list_disks(None, 10)) };
     let stop = async {
         sleep_seconds(1).await;
         holder.engine.suspend_disk(&name).await.unwrap();
@@ -317,7 +318,7 @@ async fn disk_with_a_damaged_record_has_no_content_version() {
     let result = host.engine.wake_disk(&name, WakeMode::Force).await;
     assert!(matches!(result, Err(EngineError::Damaged(_))));
     assert_eq!(host.engine.get_disk_info(&name).await.unwrap().content_version, None);
-    assert_eq!(host.engine.list_disks(None, 10).await.unwrap().disks[0].content_version, None);
+    assert_eq!(host.engine.catalog.list_disks(None, 10).await.unwrap().disks[0].content_version, None);
 }
 
 #[tokio::test(start_paused = true)]

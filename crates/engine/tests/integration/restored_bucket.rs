@@ -120,7 +120,7 @@ async fn scan_of_other_heads_does_not_hide_a_restore() {
             peer.create_filled_disk(&format!("other{index}"), 0).await;
         }
         let backup = delete_disk_after_backup_and_run(&cluster, &host, &peer, async {
-            host.engine.list_disks(None, 1000).await.unwrap();
+            host.engine.catalog.list_disks(None, 1000).await.unwrap();
         })
         .await;
         peer.process.crash();

@@ -87,7 +87,7 @@ async fn frees_the_name_of_a_deleted_disk_and_of_a_deleted_snapshot() {
         }
         cluster.assert_content("disk", &image).await;
         host.delete_disk("disk").await;
-        assert!(host.engine.list_disks(None, 10).await.unwrap().disks.is_empty());
+        assert!(host.engine.catalog.list_disks(None, 10).await.unwrap().disks.is_empty());
         if round != 1 {
             host.collect_garbage().await;
             cluster.assert_no_data();

@@ -24,7 +24,7 @@ async fn undelete_disk(host: &Host, name: &str, new_name: &str) -> Result<Creati
 }
 
 async fn count_deleted_disks(host: &Host) -> usize {
-    host.engine.list_deleted_disks(None).await.unwrap().disks.len()
+    host.engine.catalog.list_deleted_disks(None).await.unwrap().disks.len()
 }
 
 /// Returns two hosts, and the content of the soft-deleted disk `disk`.
@@ -101,7 +101,7 @@ async fn distinguishes_the_deleted_disks_of_a_reused_name() {
         soft_delete_disk(&host, "disk").await;
     }
     let live = host.create_filled_disk("disk", 10).await;
-    let deleted = host.engine.list_deleted_disks(None).await.unwrap().disks;
+    let deleted = host.engine.catalog.list_deleted_disks(None).await.unwrap().disks;
     assert!(matches!(undelete_disk(&host, "disk", "disk").await, Err(EngineError::AlreadyExists(_))));
     host.engine.purge_disk(&name, Some(deleted[1].id)).await.unwrap();
     cluster.assert_content("disk", &live).await;
@@ -125,7 +125,7 @@ async fn only_one_of_two_racing_undeletes_succeeds() {
             interrupt_undelete(&host, Method::Put, "heads/", undelete).await,
             Err(EngineError::NotFound(_))
         ));
-        assert_eq!(host.engine.list_disks(None, 10).await.unwrap().disks.len(), 1);
+        assert_eq!(host.engine.catalog.list_disks(None, 10).await.unwrap().disks.len(), 1);
         cluster.assert_content("winner", &image).await;
     }
 }
@@ -182,7 +182,7 @@ async fn purge_and_expiry_fence_a_stalled_undelete() {
                 interrupt_undelete(&host, Method::Put, "heads/new/", purge).await,
                 Err(EngineError::NotFound(_))
             ));
-            assert_eq!(host.engine.list_disks(None, 10).await.unwrap().disks, []);
+            assert_eq!(host.engine.catalog.list_disks(None, 10).await.unwrap().disks, []);
         }
     }
 }
@@ -405,7 +405,7 @@ async fn stalled_undelete_succeeds_if_its_result_has_been_moved_or_purged() {
             };
             let result = interrupt_undelete(&host, Method::Put, "heads/new/", complete_and_remove).await;
             assert_eq!(result, Ok(expected.unwrap()), "is_purged={is_purged}");
-            assert_eq!(host.engine.list_disks(None, 10).await.unwrap().disks.len(), usize::from(!is_purged));
+            assert_eq!(host.engine.catalog.list_disks(None, 10).await.unwrap().disks.len(), usize::from(!is_purged));
         }
     }
 }

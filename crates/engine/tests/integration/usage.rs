@@ -54,10 +54,10 @@ async fn attributes_bytes_to_snapshots_forks_and_successors() {
 /// Returns the sum of `stored_bytes` over all live and retained disks.
 async fn sum_stored_bytes(host: &Host) -> u64 {
     let mut sum = 0;
-    for disk in host.engine.list_disks(None, 1000).await.unwrap().disks {
+    for disk in host.engine.catalog.list_disks(None, 1000).await.unwrap().disks {
         sum += host.engine.get_disk_usage(&disk.name).await.unwrap().stored_bytes;
     }
-    for disk in host.engine.list_deleted_disks(None).await.unwrap().disks {
+    for disk in host.engine.catalog.list_deleted_disks(None).await.unwrap().disks {
         sum += host.engine.get_deleted_disk_usage(&disk.name, Some(disk.id)).await.unwrap().stored_bytes;
     }
     sum

@@ -144,7 +144,8 @@ async fn list_deleted_disks(
     QueryParameters(query): QueryParameters<DeletedDiskQuery>,
 ) -> HostResult<Json<DeletedDiskPage>> {
     let after = query.after.filter(|after| !after.is_empty()).map(parse_cursor).transpose()?;
-    let page = daemon.run_query(daemon.engine.find_deleted_disks(principal.get_name_prefix(), after.as_ref())).await?;
+    let page =
+        daemon.run_query(daemon.engine.catalog.find_deleted_disks(principal.get_name_prefix(), after.as_ref())).await?;
     let describe_disk = |DeletedDiskInfo { name, id, version, size, snapshot_count, deleted_at }| DeletedDisk {
         name: name.to_string(),
         id: id.to_string(),

@@ -84,13 +84,13 @@ async fn assert_digest(host: &Host, line: &str) {
 async fn assert_digests(cluster: &Cluster, digests: &str) {
     let host = cluster.start_host().await;
     assert_eq!(host.check_disks().await.problems, [""; 0]);
-    for disk in host.engine.list_deleted_disks(None).await.unwrap().disks {
+    for disk in host.engine.catalog.list_deleted_disks(None).await.unwrap().disks {
         host.engine.undelete_disk(&disk.name, None, &disk.name).await.unwrap();
     }
     for line in digests.lines() {
         assert_digest(&host, line).await;
     }
-    let disks = host.engine.list_disks(None, 100).await.unwrap().disks;
+    let disks = host.engine.catalog.list_disks(None, 100).await.unwrap().disks;
     assert_eq!(disks.len(), digests.lines().filter(|line| !line.contains('@')).count());
     assert_eq!(host.check_disks().await.problems, [""; 0]);
     host.engine.shut_down().await.unwrap();

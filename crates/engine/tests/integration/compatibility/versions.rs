@@ -148,7 +148,7 @@ async fn lists_disks_without_reading_the_final_tombstones_of_either_format() {
     host.collect_garbage().await;
 
     let requests = host.record_requests();
-    host.engine.list_disks(None, 100).await.unwrap();
+    host.engine.catalog.list_disks(None, 100).await.unwrap();
     for (key, version) in [("heads/reused/00000000", 1), (head_key, Head::VERSION)] {
         let object = cluster.store.get_object(key).unwrap();
         assert!(object[0] == version && Head::decode(key, &object).unwrap().is_final_tombstone(), "key={key}");
@@ -158,7 +158,7 @@ async fn lists_disks_without_reading_the_final_tombstones_of_either_format() {
     // The marker of a tombstone that was lost does not hide the next head at its key.
     cluster.store.set_object(head_key, None);
     host.engine.create_disk(&name, DISK_SIZE).await.unwrap();
-    assert!(host.engine.list_disks(None, 100).await.unwrap().disks.iter().any(|disk| disk.name == name));
+    assert!(host.engine.catalog.list_disks(None, 100).await.unwrap().disks.iter().any(|disk| disk.name == name));
 }
 
 #[tokio::test(start_paused = true)]

@@ -33,7 +33,7 @@ async fn crash_undelete(cluster: &Cluster, put_count: usize) {
 }
 
 async fn is_retained(host: &Host) -> bool {
-    !host.engine.list_deleted_disks(None).await.unwrap().disks.is_empty()
+    !host.engine.catalog.list_deleted_disks(None).await.unwrap().disks.is_empty()
 }
 
 #[tokio::test(start_paused = true)]
@@ -46,7 +46,7 @@ async fn disk_is_retained_until_the_link_and_live_from_then_on() {
             assert_eq!(is_retained(&host).await, !is_moved, "{context}");
             assert_eq!(host.check_disks().await.problems, [""; 0], "{context}");
             let is_found = match request {
-                "list" => !host.engine.list_disks(None, 10).await.unwrap().disks.is_empty(),
+                "list" => !host.engine.catalog.list_disks(None, 10).await.unwrap().disks.is_empty(),
                 "status" => host.engine.get_disk_info(&name).await.is_ok(),
                 "create" => host.engine.create_disk(&name, DISK_SIZE).await.unwrap().already_existed,
                 "gc" => {
@@ -150,7 +150,7 @@ async fn keeps_a_reservation_while_its_source_is_lost() {
         cluster.store.set_object(SOURCE_KEY, None);
         assert_eq!(host.run_collection(Default::default()).await.error_count, 1);
         assert!(matches!(host.engine.create_disk(&name, DISK_SIZE).await, Err(EngineError::Damaged(_))));
-        assert_eq!(host.engine.list_disks(None, 10).await.unwrap().damaged_names, [name.clone()].into());
+        assert_eq!(host.engine.catalog.list_disks(None, 10).await.unwrap().damaged_names, [name.clone()].into());
         assert!(host.check_disks().await.problems[0].contains(SOURCE_KEY));
         if is_restored {
             cluster.store.set_object(SOURCE_KEY, source);
