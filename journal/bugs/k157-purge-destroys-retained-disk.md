@@ -36,3 +36,5 @@ would then delete the packs of a live one. A refusal would block the name and st
 `purge_of_a_damaged_head_keeps_an_older_disk_whose_undelete_it_preempted`,
 `source_of_an_undelete_is_not_retained_once_its_destination_has_been_written` and
 `undelete_with_an_unknown_outcome_never_gives_packs_a_second_owner`.
+
+**Closed in 0.5.0** by [reservations](../reservations.md), which replace the fixes above.

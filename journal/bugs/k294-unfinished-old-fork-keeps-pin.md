@@ -16,3 +16,5 @@ deletes that pin and runs `gc`.
 existing fork until GC has read its pin, which it does only for a deleted or compacted snapshot or a purged parent.
 
 **Tests.** `fencing/old_fork_keeps_purged_data.py` shows the leak, and `keeps_and_reports_the_unmarked_pin_of_a_lost_head` the second history.
+
+**Closed in 0.5.0** by [reservations](../reservations.md), which replace the fixes above.

@@ -35,3 +35,5 @@ would narrow it, and has not been tried.
 
 **Tests.** `fencing/pending_pin_of_undeleted_fork_is_released.py`, `fencing/pending_pin_after_old_wake.py`,
 `completes_a_pending_pin_before_each_acknowledged_use` and the three tests after it in `rules/pins.rs`.
+
+**Closed in 0.5.0** by [reservations](../reservations.md), which replace the fixes above.

@@ -20,3 +20,5 @@ in place of its last GET of the head. That is a further PUT for each fork, races
 
 **Tests.** `fencing/stalled_wake_blocks_stop.py`, also with `--head`, and `crates/sim/tests/daemon/stops.rs`. `fencing/silent_pins_block_fork_requests.py` shows the open part,
 and `fencing/staggered_forced_wakes.py` shows it for forced wakes that follow the seal of their holder's log.
+
+**Closed in 0.5.0** by [reservations](../reservations.md), which replace the fixes above.

@@ -170,8 +170,10 @@ impl Daemon {
         request: &WakeRequest,
     ) -> HostResult<Attachment> {
         match request.on.as_deref() {
-            Some(wakedisk_api::AUTO_HOST) => self.wake_on_any_host(name, request).await,
-            Some(host_name) if host_name != self.name => self.wake_on_named_host(host_name, name, request).await,
+            Some(wakedisk_api::AUTO_HOST) => Box::pin(self.wake_on_any_host(name, request)).await,
+            Some(host_name) if host_name != self.name => {
+                Box::pin(self.wake_on_named_host(host_name, name, request)).await
+            }
             _ => self.wake_on_this_host(name, request).await,
         }
     }

@@ -1,4 +1,4 @@
-//! Garbage collection and compaction. `docs/lifecycle.md` describes them.
+//! Garbage collection and compaction. `docs/internals/garbage-collection.md` describes them.
 //!
 //! One version of a head names every root and the watermark, and what it shows to be garbage stays garbage. A
 //! collector therefore needs no lock: any number may run at once, and pause for any time. Only a restore of the bucket
