@@ -31,7 +31,7 @@ def run_test():
         host = cluster.start_host("new", store, *GC_ARGUMENTS)
         send_request(host, *fork_request)
         pin_keys = [problem.split()[2] for problem in list_problems(host) if problem.startswith("the pin ")]
-        send_request(host, "POST", "/v1/fsck", {"release_pins": pin_keys})
+        run_job(host, "/v1/fsck", {"release_pins": pin_keys})
         problems = list_problems(host)
         purge_all_disks(host)
         collect_garbage(host, 8)
