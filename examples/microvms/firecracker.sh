@@ -4,7 +4,13 @@
 set -eu
 PROTOCOL='file'
 VMM_USER_ID=1000
-WAKE_FLAGS="--write-cache --user $VMM_USER_ID"
+# `wake --write-cache` requires Writeback. With WRITE_CACHE=false, Firecracker has its default cache type, which offers
+# the guest no flush, and the file makes each write durable.
+if "${WRITE_CACHE:-true}"; then
+  WAKE_FLAGS="--write-cache --user $VMM_USER_ID" CACHE_OPTION='"cache_type": "Writeback",'
+else
+  WAKE_FLAGS="--user $VMM_USER_ID" CACHE_OPTION=''
+fi
 # shellcheck source=examples/microvms/scenarios.sh
 . "$(dirname "$0")/scenarios.sh"
 jail=$directory/jails/firecracker/agent/root
@@ -39,9 +45,9 @@ boot_guest() {
   call_api PUT /machine-config '{"vcpu_count": 1, "mem_size_mib": 384}'
   call_api PUT /boot-source "{\"kernel_image_path\": \"/kernel\", \"initrd_path\": \"/initrd\",
     \"boot_args\": \"$KERNEL_ARGUMENTS $1\"}"
-  # `wake --write-cache` requires Writeback. `discard` needs Firecracker 1.17.
+  # `discard` needs Firecracker 1.17.
   call_api PUT /drives/data '{"drive_id": "data", "path_on_host": "/drive", "is_root_device": false,
-    "cache_type": "Writeback", "discard": true}'
+    '"$CACHE_OPTION"' "discard": true}'
   call_api PUT /actions '{"action_type": "InstanceStart"}'
 }
 

@@ -46,6 +46,8 @@ pub enum ErrorKind {
     PeerRefused,
     /// The object store refused a request.
     Store,
+    /// The object store lists an object that its reads do not find. Heal the bucket, and retry.
+    StoreInconsistent,
     /// The request did not finish in time and may still take effect. Retrying is safe.
     Timeout,
     /// Any other failure, including a kind that this client does not know.
@@ -71,7 +73,7 @@ impl ErrorKind {
             Self::PreconditionRequired => 428,
             Self::Damaged | Self::Internal => 500,
             Self::UnsupportedFormat => 501,
-            Self::HostUnreachable | Self::PeerRefused | Self::Store => 502,
+            Self::HostUnreachable | Self::PeerRefused | Self::Store | Self::StoreInconsistent => 502,
             Self::HostUnavailable => 503,
             Self::Timeout => 504,
         }

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use wakedisk_cache::Cache;
 use wakedisk_format::LogId;
-use wakedisk_store::{Backend, Environment, Method, Store, probe_store};
+use wakedisk_store::{Backend, Capabilities, Environment, Method, Store, probe_store};
 
 use crate::bucket::{
     Deleter, DescriptorStore, FormatGate, HeadStore, LogStore, LogStoreConnector, LogStores, SlotStore,
@@ -79,11 +79,12 @@ impl Deref for Engine {
 
 impl Engine {
     /// Checks that the store honours conditional writes, and registers this host in it.
-    pub async fn start(config: EngineConfig, dependencies: Dependencies) -> Result<Arc<Self>> {
-        probe_store(&*dependencies.backend, &*dependencies.environment)
+    pub async fn start(mut config: EngineConfig, dependencies: Dependencies) -> Result<Arc<Self>> {
+        let capabilities = probe_store(&*dependencies.backend, &*dependencies.environment)
             .await
             .map_err(|error| EngineError::Store(error.to_string()))?;
-        let engine = Self::start_components(Arc::new(config), dependencies).await?;
+        config.adapt_to_store(capabilities);
+        let engine = Self::start_components(Arc::new(config), dependencies, capabilities).await?;
         engine.wait_for_log().await;
         // A finalization that began before this host's log was listed does not wait for it.
         if !engine.gate.is_finalized().await? {
@@ -93,12 +94,16 @@ impl Engine {
     }
 
     /// Constructs the components, from the lowest layer up, and spawns their services.
-    async fn start_components(config: Arc<EngineConfig>, dependencies: Dependencies) -> Result<Self> {
+    async fn start_components(
+        config: Arc<EngineConfig>,
+        dependencies: Dependencies,
+        capabilities: Capabilities,
+    ) -> Result<Self> {
         let Dependencies { backend, log_store_connector, cache, environment, peers } = dependencies;
         let supervisor = Supervisor::new(environment.clone());
         let counters = Arc::new(Counters::default());
         let memory = Arc::new(MemoryBudget::new(config.memory_limit));
-        let store = Arc::new(Store::new(backend, environment.clone()));
+        let store = Arc::new(Store::new(backend, environment.clone()).with_capabilities(capabilities));
         let (window, backlog) = (Window::new(), Backlog::new());
         let hedges = HedgeBudget::new(config.read_hedge_count, store.clone(), window.clone(), backlog.clone());
 

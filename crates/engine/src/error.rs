@@ -5,6 +5,10 @@ use std::fmt::Display;
 use wakedisk_block::BlockError;
 use wakedisk_format::{DiskName, FormatError, Holder, LogId};
 
+/// A takeover passes its error to other hosts as text, in the log's descriptor, so only the text can mark this cause.
+const INCONSISTENCY_CAUSE: &str = "the object store lists it, but reads do not find it. Heal the bucket (MinIO: `mc admin \
+                                   heal --recursive ALIAS/BUCKET`), and repeat the request";
+
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum EngineError {
     #[error("{0}")]
@@ -90,6 +94,15 @@ impl EngineError {
         Self::Damaged(format!(
             "log {log_id} was abandoned while no head of disk {name} named it, so the disk may lack flushes"
         ))
+    }
+
+    pub(crate) fn describe_inconsistency(key: &str) -> String {
+        format!("object {key} is unreadable: {INCONSISTENCY_CAUSE}")
+    }
+
+    /// Whether the store contradicts itself about an object, which may therefore be intact.
+    pub fn is_store_inconsistent(&self) -> bool {
+        matches!(self, Self::Damaged(message) | Self::Store(message) if message.contains(INCONSISTENCY_CAUSE))
     }
 
     pub(crate) fn from_missing_object(key: &str) -> Self {

@@ -73,6 +73,7 @@ impl From<EngineError> for HostError {
             EngineError::Fenced(_) => ErrorKind::Fenced,
             EngineError::UnflushedWrites { .. } => ErrorKind::UnflushedWrites,
             EngineError::PeerRefused(_) => ErrorKind::PeerRefused,
+            _ if error.is_store_inconsistent() => ErrorKind::StoreInconsistent,
             EngineError::Damaged(_) => ErrorKind::Damaged,
             EngineError::UnsupportedFormat(_) => ErrorKind::UnsupportedFormat,
             EngineError::Expired => ErrorKind::Timeout,

@@ -19,7 +19,7 @@ use wakedisk_store::{
 };
 
 use super::format_gate::{FormatGate, FormatStage};
-use super::listing::{list_confirmed_page, list_merged_page, merge_pages};
+use super::listing::{explain_missing_object, list_confirmed_page, list_merged_page, merge_pages};
 use super::omitted_heads::add_omitted_heads;
 use super::snapshot_pages::{SnapshotPageStore, SnapshotQuery};
 use crate::error::{EngineError, Result};
@@ -307,8 +307,10 @@ impl HeadStore {
 
     /// Reads a head that is known to have been created. Heads are never deleted.
     pub async fn read_existing_head(&self, requester: Requester, key: &DiskKey) -> Result<StoredHead> {
-        let stored = self.read_head(requester, key).await?;
-        stored.ok_or_else(|| EngineError::from_missing_object(&keys::format_head_key(key)))
+        match self.read_head(requester, key).await? {
+            Some(stored) => Ok(stored),
+            None => Err(explain_missing_object(&self.store, requester, &keys::format_head_key(key), 0).await),
+        }
     }
 
     /// Reads the newest incarnation of `name`, which may be deleted. All older ones are.

@@ -75,8 +75,17 @@ pub(crate) async fn list_confirmed_page(
         CheckedPage { page, wrong_key }
     };
     let CheckedPage { page, wrong_key } = read_until_confirmed(list_and_check, |page| page.wrong_key.is_none()).await;
-    wrong_key
-        .map_or(Ok(page), |key| Err(EngineError::Store(format!("listings and GETs disagree on whether {key} exists"))))
+    wrong_key.map_or(Ok(page), |key| Err(EngineError::Store(EngineError::describe_inconsistency(&key))))
+}
+
+/// Returns the error for `key`, which is known to have been written, and in which a GET has found nothing from `offset` on.
+pub(super) async fn explain_missing_object(store: &Store, requester: Requester, key: &str, offset: u64) -> EngineError {
+    let page = store.list_page(requester, key, None, 1).await;
+    if page.objects.iter().any(|object| object.key == key && object.size > offset) {
+        EngineError::Damaged(EngineError::describe_inconsistency(key))
+    } else {
+        EngineError::from_missing_object(key)
+    }
 }
 
 /// Returns false only if `disk_id` has no pack.

@@ -16,6 +16,7 @@ use wakedisk_format::{
 use wakedisk_store::{Class, ListedObject, MAX_KEYS_PER_REQUEST, Requester, Store, WriteOutcome};
 
 use super::header_limits::{HeaderLimits, HeaderPermit};
+use super::listing::explain_missing_object;
 use super::{Deleter, Precondition};
 use crate::error::{EngineError, Result};
 use crate::util::memory::{MemoryBudget, MemoryPool, Reservation};
@@ -339,7 +340,10 @@ impl SlotStore {
             let header = read_until_confirmed(read_header, |header| {
                 header.as_ref().is_none_or(|(result, _)| result.as_ref().err().is_none_or(is_longer))
             });
-            match header.await.ok_or_else(|| EngineError::from_missing_object(key))? {
+            let Some(header) = header.await else {
+                return Err(explain_missing_object(&self.store, class.into(), key, 0).await);
+            };
+            match header {
                 (Err(FormatError::Truncated { expected, .. }), _) if expected as u64 > read_size => {
                     read_size = expected as u64
                 }
@@ -379,8 +383,9 @@ impl SlotStore {
     ) -> Result<Vec<Bytes>> {
         let Some(first) = locations.first() else { return Ok(Vec::new()) };
         let (key, span) = (first.slot.format_key(log_id), get_span(locations.iter().copied()));
-        let object = self.store.get(requester, &key, Some(span.clone())).await;
-        let bytes = object.ok_or_else(|| EngineError::from_missing_object(&key))?.bytes;
+        let Some(bytes) = self.store.get(requester, &key, Some(span.clone())).await.map(|object| object.bytes) else {
+            return Err(explain_missing_object(&self.store, requester, &key, span.start).await);
+        };
         let slice_record = |location: &RecordLocation| {
             let range = location.get_range();
             let slice = bytes

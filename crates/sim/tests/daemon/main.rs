@@ -16,6 +16,7 @@ mod regressions;
 mod simulation;
 mod sleeps;
 mod stops;
+mod store_inconsistency;
 mod tenants;
 mod transfer_limits;
 

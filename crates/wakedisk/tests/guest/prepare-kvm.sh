@@ -2,7 +2,7 @@
 # Adds to the output of prepare.sh a machine that can run VMMs, in target/guest/kvm. Cloud Hypervisor needs Linux 6.8.
 set -euo pipefail
 
-modules=(virtio_blk nbd irqbypass kvm kvm-amd)
+modules=(virtio_blk irqbypass kvm kvm-amd)
 output_directory=$(realpath -m "$(dirname "$(realpath "$0")")/../../../../target/guest/kvm")
 mkdir -p "$output_directory"
 cd "$output_directory"

@@ -7,6 +7,7 @@ use std::ffi::OsString;
 
 use crate::machine::{Machine, REPOSITORY};
 
+/// `scenario` may be followed by assignments of environment variables.
 async fn run_example(vmm: &str, variables: &[&str], scenario: &str) {
     let Some(mut inputs) = variables.iter().map(std::env::var_os).collect::<Option<Vec<_>>>() else {
         panic!("set {} to the paths of the executables", variables.join(" and "));
@@ -42,5 +43,13 @@ macro_rules! define_tests {
     };
 }
 
-define_tests!(firecracker, "firecracker", ["WAKEDISK_FIRECRACKER", "WAKEDISK_JAILER"]);
+const FIRECRACKER_VARIABLES: [&str; 2] = ["WAKEDISK_FIRECRACKER", "WAKEDISK_JAILER"];
+
+#[tokio::test]
+#[ignore = "needs the guest that prepare.sh builds"]
+async fn firecracker_with_its_default_cache_type_keeps_its_commits_after_host_loss() {
+    run_example("firecracker", &FIRECRACKER_VARIABLES, "crash WRITE_CACHE=false").await;
+}
+
+define_tests!(firecracker, "firecracker", super::FIRECRACKER_VARIABLES);
 define_tests!(cloud_hypervisor, "cloud-hypervisor", ["WAKEDISK_CLOUD_HYPERVISOR", "WAKEDISK_CH_REMOTE"]);

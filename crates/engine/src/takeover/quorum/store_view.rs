@@ -80,7 +80,10 @@ impl StoreView {
                 }
                 Ok(None) => SlotContent::Seal,
                 Err(error @ EngineError::UnsupportedFormat(_)) => return Err(error),
-                Err(error) if error == EngineError::from_missing_object(&slot.format_key(log_id)) => {
+                Err(error)
+                    if error == EngineError::from_missing_object(&slot.format_key(log_id))
+                        || error.is_store_inconsistent() =>
+                {
                     SlotContent::Missing
                 }
                 Err(error) => SlotContent::Damaged(error.to_string()),
