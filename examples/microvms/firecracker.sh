@@ -7,9 +7,9 @@ VMM_USER_ID=1000
 # `wake --write-cache` requires Writeback. With WRITE_CACHE=false, Firecracker has its default cache type, which offers
 # the guest no flush, and the file makes each write durable.
 if "${WRITE_CACHE:-true}"; then
-  WAKE_FLAGS="--write-cache --user $VMM_USER_ID" CACHE_OPTION='"cache_type": "Writeback",'
+  WAKE_FLAGS="--write-cache --user $VMM_USER_ID" CACHE_OPTION='"cache_type": "Writeback",' DEVICE_CACHE=back
 else
-  WAKE_FLAGS="--user $VMM_USER_ID" CACHE_OPTION=''
+  WAKE_FLAGS="--user $VMM_USER_ID" CACHE_OPTION='' DEVICE_CACHE=through
 fi
 # shellcheck source=examples/microvms/scenarios.sh
 . "$(dirname "$0")/scenarios.sh"
@@ -44,7 +44,7 @@ boot_guest() {
   start_vmm
   call_api PUT /machine-config '{"vcpu_count": 1, "mem_size_mib": 384}'
   call_api PUT /boot-source "{\"kernel_image_path\": \"/kernel\", \"initrd_path\": \"/initrd\",
-    \"boot_args\": \"$KERNEL_ARGUMENTS $1\"}"
+    \"boot_args\": \"$KERNEL_ARGUMENTS DEVICE_CACHE=$DEVICE_CACHE $1\"}"
   # `discard` needs Firecracker 1.17.
   call_api PUT /drives/data '{"drive_id": "data", "path_on_host": "/drive", "is_root_device": false,
     '"$CACHE_OPTION"' "discard": true}'

@@ -2,7 +2,7 @@
 # Mounts a new $FILESYSTEM of $DEVICE_PATH on /mnt, with an empty git repository.
 
 # Linux sends no flushes to a write-through device.
-test "$(cat "/sys/block/$DEVICE/queue/write_cache")" = 'write back'
+test "$(cat "/sys/block/$DEVICE/queue/write_cache")" = "write ${DEVICE_CACHE:-back}"
 case $FILESYSTEM in
 ext4) /bin/mke2fs -q -F -t ext4 "$DEVICE_PATH" ;;
 xfs) /bin/mkfs.xfs -q -f "$DEVICE_PATH" ;;
