@@ -22,6 +22,8 @@ const HEALTHY_HOLDER_TIMEOUT: Duration = Duration::from_secs(30);
 const FORMER_HOLDER_PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 /// The delay between reads of a head whose former holder is re-attaching it. Each follows a probe.
 const REATTACHMENT_POLL_DELAY: Duration = Duration::from_millis(200);
+/// A holder that refuses this host's requests counts as dead once it has missed this many heartbeats.
+const MISSED_HEARTBEAT_COUNT: u32 = 3;
 
 /// What a forced wake asks of the holder.
 #[derive(Clone, Copy)]
@@ -117,9 +119,10 @@ impl Recoverer {
         Ok(if is_unchanged { SleepOutcome::Failed } else { outcome })
     }
 
-    /// Returns whether another `Active` version follows `observed` within the silence timeout.
+    /// Returns whether another `Active` version follows `observed` within [`MISSED_HEARTBEAT_COUNT`] intervals.
     async fn wait_for_heartbeat(&self, observed: &mut StoredDescriptor) -> Result<bool> {
-        let (etag, deadline) = (observed.etag.clone(), Instant::now() + self.config.get_silence_timeout());
+        let etag = observed.etag.clone();
+        let deadline = Instant::now() + self.config.heartbeat_interval * MISSED_HEARTBEAT_COUNT;
         loop {
             // Only a read that begins after the deadline shows that no heartbeat has preceded it.
             let is_last_read = Instant::now() >= deadline;

@@ -105,10 +105,14 @@ async fn hosts_exchange_requests_after_a_seal_and_after_a_crash() {
     };
     forward_in_both_directions().await;
 
-    // The holder refuses the sleep request of a host with another token, which therefore seals its log.
+    // A host with another token seals the holder's log only while that sends no heartbeats.
     let _guest = fixture.create_guest("disk", 0).await;
     let (_other, client) = start_other_host(fixture.cluster.store_access().clone(), &"other".repeat(8)).await;
-    client.wake_disk("disk", &WakeRequest { force: true, ..Default::default() }).await.unwrap();
+    let request = WakeRequest { force: true, ..Default::default() };
+    assert_eq!(client.wake_disk("disk", &request).await.unwrap_err().kind, ErrorKind::PeerRefused);
+    sealed.pause().unwrap();
+    client.wake_disk("disk", &request).await.unwrap();
+    sealed.resume().unwrap();
     wait_until("the seal", async || read_metric(sealed.client(), "sealed_logs_total").await > 0.0).await;
     // A wake waits for the new log.
     let _guest = fixture.create_guest("on-new-log", 0).await;
@@ -124,10 +128,10 @@ async fn hosts_exchange_requests_after_a_seal_and_after_a_crash() {
 }
 
 #[tokio::test]
-async fn request_of_an_older_release_is_refused() {
+async fn request_without_log_ids_is_refused() {
     let (_cluster, client) = start_host_with_disk(ClusterConfig::new(BINARY)).await;
     let error = client.with_peer_binding("1".to_owned()).delete_disk("disk").await.unwrap_err();
-    assert!(error.kind == ErrorKind::PeerRefused && error.message.contains("upgrade the sender"), "{error:?}");
+    assert!(error.kind == ErrorKind::PeerRefused && error.message.contains("logs of both hosts"), "{error:?}");
     client.delete_disk("disk").await.unwrap();
 }
 
