@@ -78,8 +78,6 @@ pub struct LogDescriptor {
     pub log_stores: Vec<LogStoreAddress>,
     /// The lanes in `log_stores` that recovery must read, in order of number.
     pub lane_groups: Vec<LaneGroup>,
-    /// The endpoint at which the log's host reaches the main bucket. A copy of the bucket may differ in nothing else.
-    pub store_endpoint: String,
     pub claim: Option<Claim>,
     /// The log became `Recovered` without a replay, so it has released no disk. Releases before 0.4.0 ignore it.
     pub is_abandoned: bool,

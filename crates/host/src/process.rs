@@ -274,7 +274,6 @@ async fn start_daemon(
     if let Some(resources) = inherited.filter(|_| store_options.has_credentials_file()) {
         backend.add_accepted_keys(&resources.accepted_keys);
     }
-    let store_endpoint = normalize_url(store_options.get_endpoint().unwrap_or_default()).to_owned();
     let log_store_connector = Some(create_connector(backend.clone(), &settings.store, store_options));
     let log_stores = settings.log_stores.get_addresses()?;
     let directory = match inherited {
@@ -300,7 +299,7 @@ async fn start_daemon(
     };
 
     let config = DaemonConfig {
-        engine: EngineConfig { log_stores, store_endpoint, ..settings.engine.to_config(name, api_url) },
+        engine: EngineConfig { log_stores, ..settings.engine.to_config(name, api_url) },
         store_name: settings.describe_store(),
         api_timeout: settings.api.api_timeout,
         tls_ca: authorities.clone(),

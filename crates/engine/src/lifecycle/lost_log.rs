@@ -14,7 +14,7 @@ use crate::util::request_scope::wait_for_request_end;
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum TakeoverState {
-    /// A recoverer of an older release publishes no claim.
+    /// A descriptor that has replaced a lost one has no claim.
     Running(Option<Claim>),
     /// The takeover has ended without releasing the disk.
     Damaged,

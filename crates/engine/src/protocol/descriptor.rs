@@ -40,11 +40,10 @@ pub(crate) fn prepare_swap(old: &LogDescriptor, new: &mut LogDescriptor, nonce: 
 /// Rule `WaitForLeaseExpiry`: recoverers learn `lease_duration` from the descriptor, so it is rounded up.
 pub(crate) fn open_log(config: &EngineConfig, nonce: u64, status: HostStatus) -> LogDescriptor {
     let round_up = |duration: Duration| duration.as_nanos().div_ceil(1_000_000).try_into().unwrap_or(u64::MAX);
-    let lease_offset = if config.log_stores.is_empty() { 0 } else { super::lease::LEASE_OFFSET_MILLISECONDS };
     LogDescriptor {
         nonce,
         floors: vec![0; config.lane_count],
-        lease_milliseconds: round_up(config.lease_duration).saturating_add(lease_offset),
+        lease_milliseconds: round_up(config.lease_duration),
         commit_lease_milliseconds: Some(round_up(config.get_commit_lease_duration())),
         host_name: config.host_name.clone(),
         api_url: config.api_url.clone(),
@@ -55,7 +54,6 @@ pub(crate) fn open_log(config: &EngineConfig, nonce: u64, status: HostStatus) ->
         host_format_version: FORMAT_VERSION,
         features: status.features,
         log_stores: config.log_stores.clone(),
-        store_endpoint: config.store_endpoint.clone(),
         ..LogDescriptor::default()
     }
 }

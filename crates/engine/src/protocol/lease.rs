@@ -13,9 +13,8 @@ use crate::config::EngineConfig;
 
 /// A recoverer waits this much longer than a lease, to allow for clocks that run at different rates.
 const LEASE_MARGIN: f64 = 1.1;
-/// Is added to the `lease_milliseconds` of a log with log stores. Release 0.3.0 cannot read such a log's commits, and would
-/// abandon it as lost on request. It takes this for 35 years of lease, which it waits out first.
-pub(super) const LEASE_OFFSET_MILLISECONDS: u64 = 1 << 40;
+/// Release 0.4.0 adds this to the `lease_milliseconds` of a log with log stores.
+const LEASE_OFFSET_MILLISECONDS: u64 = 1 << 40;
 
 /// The leases of one log, as its host sees them.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -66,18 +65,14 @@ impl Lease {
 /// `Active` version of `descriptor`, or any later version. Rules `WaitForLeaseExpiry` and `AbandonBeforeOwnRecovery`:
 /// only the log's own host can know that the lease `is_revoked`.
 pub(crate) fn compute_lease_expiry(descriptor: &LogDescriptor, observed_at: Duration, is_revoked: bool) -> Duration {
-    let milliseconds = descriptor.lease_milliseconds - get_lease_offset(descriptor);
+    let milliseconds = descriptor.lease_milliseconds;
+    let milliseconds = milliseconds.checked_sub(LEASE_OFFSET_MILLISECONDS).unwrap_or(milliseconds);
     let lease_duration = Duration::from_millis(if is_revoked { 0 } else { milliseconds });
     observed_at + lease_duration.saturating_mul_f64(LEASE_MARGIN)
 }
 
-/// Returns the part of `lease_milliseconds` for which only a recoverer of release 0.3.0 waits.
-pub(crate) fn get_lease_offset(descriptor: &LogDescriptor) -> u64 {
-    if descriptor.lease_milliseconds >= LEASE_OFFSET_MILLISECONDS { LEASE_OFFSET_MILLISECONDS } else { 0 }
-}
-
 /// Shortens `lease_end`, the result of [`compute_lease_expiry`], once the log is known to accept no commit that is first
-/// sent after `last_commit_at`. Rule `WaitForLeaseOfLastCommit`. A host of an older release has no commit lease.
+/// sent after `last_commit_at`. Rule `WaitForLeaseOfLastCommit`. A descriptor of format 1 or 2 has no commit lease.
 pub(crate) fn shorten_lease_wait(
     descriptor: &LogDescriptor,
     lease_end: Duration,
@@ -109,6 +104,8 @@ mod tests {
         let mut descriptor = LogDescriptor { lease_milliseconds: 2000, ..LogDescriptor::default() };
         let lease_end = compute_lease_expiry(&descriptor, at(10_000), false);
         assert_eq!([lease_end, shorten_lease_wait(&descriptor, lease_end, at(10_300))], [at(12_200); 2]);
+        let with_offset = LogDescriptor { lease_milliseconds: LEASE_OFFSET_MILLISECONDS + 2000, ..descriptor.clone() };
+        assert_eq!(compute_lease_expiry(&with_offset, at(10_000), false), lease_end);
         descriptor.commit_lease_milliseconds = Some(500);
         assert_eq!(shorten_lease_wait(&descriptor, lease_end, at(10_300)), at(10_850));
         assert_eq!(shorten_lease_wait(&descriptor, lease_end, at(12_000)), lease_end);

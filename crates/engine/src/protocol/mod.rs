@@ -11,7 +11,7 @@ mod lease;
 pub(crate) mod snapshot_pages;
 pub(crate) mod soft_deletion;
 
-pub(crate) use self::lease::{Lease, compute_lease_expiry, get_lease_offset, shorten_lease_wait};
+pub(crate) use self::lease::{Lease, compute_lease_expiry, shorten_lease_wait};
 
 /// The rule or invariant that a transition breaks.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]

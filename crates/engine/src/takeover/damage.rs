@@ -7,15 +7,11 @@ use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
 use futures::{StreamExt, stream};
-use parking_lot::Mutex;
 use wakedisk_format::{DiskKey, LogDescriptor, LogId, LogState, RecoveryOutcome};
 use wakedisk_store::Class;
 
-use super::index::LogIndex;
 use super::progress::{Phase, Takeover};
-use super::quorum::ZonalRecovery;
 use super::replay::{release_disks, wait_for_boot_time};
-use super::selection::DiskSelection;
 use super::{Goal, Recoverer, TakeoverRequest};
 use crate::bucket::SlotId;
 use crate::error::{EngineError, Result};
@@ -31,12 +27,6 @@ pub(super) async fn abandon_disks(
     lease_end: Duration,
 ) -> Result<RecoveryOutcome> {
     let log_id = takeover.log_id;
-    if descriptor.lease_milliseconds == 0 && descriptor.host_format_version < 3 {
-        // Without a lease, only seals stop the zonal commits of release 0.2.0.
-        let selection = DiskSelection::new(recoverer, BTreeSet::new(), BTreeSet::new());
-        let index = Mutex::new(LogIndex::new(&recoverer.memory, Arc::new(selection.into())).0);
-        ZonalRecovery::new(recoverer, takeover, descriptor).seal_groups(&index).await?;
-    }
     // Rule `CheckMainEnds`: a seal in the place of a lost commit would hide the loss from a repair.
     let lanes = descriptor.iter_main_lanes().map(|(lane, known_slots)| (lane, known_slots.end));
     let seals = join_all(lanes.map(|(lane, floor)| recoverer.seal_unreadable_lane(log_id, lane, floor))).await;

@@ -22,22 +22,19 @@ use tokio::time::sleep;
 use wakedisk_format::{AttachmentId, Claim, LogDescriptor, LogState, RecoveryOutcome};
 use wakedisk_store::Class;
 
-use super::progress::{LEASE_WAIT_STATUS, Takeover};
+use super::progress::Takeover;
 use super::seal::LaneListings;
 use super::{Goal, Recoverer, TakeoverRequest, damage, replay};
 use crate::bucket::{DescriptorWrite, StoredDescriptor};
 use crate::error::{EngineError, Result};
 use crate::protocol::descriptor::{claim_recovery, evict_other_attachments, finish_recovery, mark_abandoned};
-use crate::protocol::{compute_lease_expiry, get_lease_offset};
+use crate::protocol::compute_lease_expiry;
 
 /// A claim that has not been renewed for this many heartbeat intervals is taken over.
 const CLAIM_INTERVAL_COUNT: u32 = 4;
 /// Every host that follows a takeover polls the same key, without hedging. The delay grows with the time waited.
 const MIN_POLL_DELAY: Duration = Duration::from_millis(50);
 const POLL_DELAY_DIVISOR: u32 = 32;
-/// A host of release 0.2.0 keeps only the disks that it moves to its next log before a recoverer swaps their heads, which
-/// it then cannot read. This is the wait for its default lease.
-const MIN_FORMAT_2_WAIT: Duration = Duration::from_millis(2750);
 
 enum State {
     /// Swaps the descriptor to `Sealing` with this host's claim.
@@ -123,12 +120,8 @@ impl Machine<'_> {
         }
         let claim_duration = self.recoverer.config.heartbeat_interval * CLAIM_INTERVAL_COUNT;
         let now = self.recoverer.environment.get_boot_time();
-        // A recoverer of release 0.3.0 renews its claim while it waits for the offset.
-        let is_lease_wait_over =
-            get_lease_offset(&stored.descriptor) > 0 && now >= self.get_lease_end(&stored) + claim_duration;
-        let is_stalled = |claim: &Claim| claim.is_stalled || is_lease_wait_over && claim.status == LEASE_WAIT_STATUS;
         let is_claim_over =
-            now >= stored.observed_at + claim_duration || stored.descriptor.claim.as_ref().is_some_and(is_stalled);
+            now >= stored.observed_at + claim_duration || stored.descriptor.claim.as_ref().is_some_and(|claim| claim.is_stalled);
         // The log's own host has no lease to wait out, so it does not defer to a claim.
         if is_claim_over || self.is_own || self.goal == Goal::Abandon {
             State::Claiming(stored)
@@ -139,12 +132,7 @@ impl Machine<'_> {
 
     fn get_lease_end(&self, stored: &StoredDescriptor) -> Duration {
         let lease_start = self.lease_start.unwrap_or(stored.observed_at);
-        let lease_end = compute_lease_expiry(&stored.descriptor, lease_start, self.is_own);
-        if stored.descriptor.host_format_version == 2 {
-            lease_end.max(lease_start + MIN_FORMAT_2_WAIT)
-        } else {
-            lease_end
-        }
+        compute_lease_expiry(&stored.descriptor, lease_start, self.is_own)
     }
 
     fn describe_claim(&self) -> Claim {

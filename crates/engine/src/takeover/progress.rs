@@ -14,8 +14,6 @@ use super::Goal;
 use crate::bucket::StoredHead;
 use crate::error::Result;
 
-/// The status of a claim in [`Phase::WaitingForLease`], also in release 0.3.0.
-pub(super) const LEASE_WAIT_STATUS: &str = "waiting for the lease to expire";
 /// A takeover that has neither reached a further phase nor released a disk for this long lets other hosts race it.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -110,7 +108,7 @@ impl Takeover {
         let phase = match *self.phase.lock() {
             Phase::Sealing => "sealing and reading the log",
             Phase::Copying => "copying the log's records",
-            Phase::WaitingForLease => LEASE_WAIT_STATUS,
+            Phase::WaitingForLease => "waiting for the lease to expire",
             Phase::ListingDisks => "listing the disks that the damaged log holds",
         };
         let is_stalled = self.is_stalled();

@@ -8,7 +8,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::{Instant, MissedTickBehavior, interval, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
-use wakedisk_format::{FORMAT_VERSION, LogId, LogState};
+use wakedisk_format::{LogId, LogState};
 use wakedisk_store::{Class, ETag};
 
 use super::sweep::run_sweeps;
@@ -38,8 +38,6 @@ struct WatchedLog {
     store_reached_at: Mutex<Duration>,
     write_probe: Mutex<Option<WriteProbe>>,
     unused_log_check: UnusedLogCheck,
-    /// The boot time at which [`try_skip_timeout`] last returned true.
-    timeout_skipped_at: Mutex<Option<Duration>>,
 }
 
 /// Waits until the store accepts writes of a descriptor whose version `etag` is overdue. Dropping it ends the wait.
@@ -115,7 +113,7 @@ async fn watch_log(recoverer: Arc<Recoverer>, log_id: LogId, log: Arc<WatchedLog
             Some(previous) => recoverer.descriptors.refresh_descriptor(Class::Heartbeat, previous).await,
             None => recoverer.descriptors.read_descriptor(Class::Heartbeat, log_id).await,
         };
-        log.is_passive.store(!result.as_ref().is_ok_and(can_watch_this_release), Relaxed);
+        log.is_passive.store(!result.as_ref().is_ok_and(|stored| stored.descriptor.state == LogState::Active), Relaxed);
         match result {
             Ok(stored) => check_log(&recoverer, &log, observed.insert(stored), started_at),
             Err(error) => {
@@ -124,14 +122,6 @@ async fn watch_log(recoverer: Arc<Recoverer>, log_id: LogId, log: Arc<WatchedLog
             }
         }
     }
-}
-
-fn can_watch_this_release(stored: &StoredDescriptor) -> bool {
-    let descriptor = &stored.descriptor;
-    // Release 0.3.0 cannot read the commits of mirrored lane groups.
-    descriptor.state == LogState::Active
-        && descriptor.host_format_version >= FORMAT_VERSION
-        && descriptor.host_version != "0.3.0"
 }
 
 /// Recovers or cleans up the log if its descriptor was unchanged while this host could reach the store. The read of
@@ -167,9 +157,7 @@ fn check_log(recoverer: &Arc<Recoverer>, log: &Arc<WatchedLog>, stored: &StoredD
         LogState::Recovered(_) => config.failure_timeout * CLEAN_UP_TIMEOUT_COUNT,
     };
     let Some(healthy_since) = recoverer.logs.get_newest().and_then(|log| log.get_healthy_since()) else { return };
-    if started_at < stored.observed_at.max(healthy_since) + timeout
-        && !try_skip_timeout(log, stored, started_at, timeout)
-    {
+    if started_at < stored.observed_at.max(healthy_since) + timeout {
     } else if stored.is_recovered() {
         recoverer.start_clean_up(log_id);
     } else {
@@ -181,20 +169,6 @@ fn check_log(recoverer: &Arc<Recoverer>, log: &Arc<WatchedLog>, stored: &StoredD
         let request = TakeoverRequest { observed, ..TakeoverRequest::new(log_id, Goal::Recover) };
         log.unused_log_check.record_takeover(recoverer, recoverer.register_takeover(request, false));
     }
-}
-
-/// Returns true, at most once per `interval`, if the last recoverer has failed as release 0.3.0 does on a commit of format 4.
-/// Each of its attempts changes the descriptor, so a timeout might never expire.
-fn try_skip_timeout(log: &WatchedLog, stored: &StoredDescriptor, now: Duration, interval: Duration) -> bool {
-    const REFUSAL: &str = "it has format version 4, and this release reads up to version 3";
-    let is_refused = stored.descriptor.claim.as_ref().is_some_and(|claim| claim.status.contains(REFUSAL));
-    // This release fails with the same message on other objects of a later release.
-    let mut skipped_at = log.timeout_skipped_at.lock();
-    let is_skipped = is_refused && skipped_at.is_none_or(|time| now >= time + interval);
-    if is_skipped {
-        *skipped_at = Some(now);
-    }
-    is_skipped
 }
 
 fn start_probe(recoverer: &Arc<Recoverer>, log: &Arc<WatchedLog>, stored: &StoredDescriptor, is_overdue: bool) {

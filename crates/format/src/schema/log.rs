@@ -22,7 +22,6 @@ define_message!(LogDescriptor => DescriptorMessage {
     #[prost(bool, tag = "15")] is_gc_disabled: bool,
     #[prost(message, repeated, tag = "20")] log_stores: Vec<LogStoreMessage>,
     #[prost(message, repeated, tag = "21")] lane_groups: Vec<LaneGroupMessage>,
-    #[prost(string, tag = "22")] store_endpoint: String,
     #[prost(uint64, optional, tag = "40")] checkpoint_table: Option<u64>,
     #[prost(message, optional, tag = "30")] claim: Option<ClaimMessage>,
     #[prost(uint64, optional, tag = "31")] commit_lease_milliseconds: Option<u64>,

@@ -7,7 +7,7 @@ use az::StrictAs;
 use futures::future::{join_all, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use wakedisk_format::{GroupLane, GroupMarker, LaneGroup, LogId, Marker, encode_object, keys};
+use wakedisk_format::{GroupLane, LaneGroup, LogId};
 use wakedisk_store::Class;
 
 use crate::bucket::{LogStore, SlotId};
@@ -55,9 +55,6 @@ impl StoreView {
         record_progress: impl Fn(),
     ) -> Result<Self> {
         let marker = log_store.read_marker(Class::Control, log_id, group.number).await;
-        if marker == Ok(None) {
-            upgrade_marker(&log_store, log_id, group.number).await;
-        }
         let member = match marker.map(|member| member.unwrap_or(store_index)) {
             Ok(member) if group.iter_members().any(|other| other == member) => Ok(member),
             Ok(other) => Err(format!("it is log store {other}, which is not in the lane group")),
@@ -203,17 +200,6 @@ impl StoreView {
             Some(SlotContent::Damaged(cause)) => cause.clone(),
             _ => format!("it has lost {}", gap.format_key(log_id)),
         })
-    }
-}
-
-/// Rewrites a marker of release 0.2.0, which may delete seals. Without a lease, that release counts a write if the marker
-/// is unchanged afterwards, so this fences it. A swap cannot restore the marker of a bucket that was emptied.
-async fn upgrade_marker(log_store: &LogStore, log_id: LogId, group_number: u32) {
-    let (key, requester) = (keys::format_group_marker_key(log_id, group_number), Class::Control.into());
-    let object = log_store.store.get(requester, &key, None).await;
-    if let Some(object) = object.filter(|object| object.bytes == encode_object(&key, &Marker)) {
-        let marker = encode_object(&key, &GroupMarker { store_index: None });
-        log_store.store.swap(requester, &key, &object.etag, marker).await;
     }
 }
 

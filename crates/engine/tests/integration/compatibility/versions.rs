@@ -110,29 +110,6 @@ async fn recovers_a_format_1_log_up_to_the_first_of_two_seals() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn recovers_a_host_whose_neighbours_all_run_an_older_release() {
-    let cluster = Cluster::default();
-    let crashed_host = cluster.start_host().await;
-    let crashed_log_id = list_logs(&cluster)[0];
-    let older_descriptor = LogDescriptor { host_format_version: 1, ..read_descriptor(&cluster, crashed_log_id) };
-    let older_log_ids = Vec::from_iter((1..=10).map(|offset| LogId::from(u128::from(crashed_log_id) - offset)));
-    let _survivor = cluster.start_host().await;
-    for swap_count in 0..120 {
-        for log_id in &older_log_ids {
-            let (key, marker_key) = (keys::format_descriptor_key(*log_id), keys::format_log_marker_key(*log_id));
-            let heartbeat = LogDescriptor { swap_count, ..older_descriptor.clone() };
-            cluster.store.set_object(&key, Some(encode_object(&key, &heartbeat)));
-            cluster.store.set_object(&marker_key, Some(encode_object(&marker_key, &Marker)));
-        }
-        if swap_count == 60 {
-            crashed_host.process.crash();
-        }
-        sleep_seconds(1).await;
-    }
-    assert!(matches!(read_descriptor(&cluster, crashed_log_id).state, LogState::Recovered(_)));
-}
-
-#[tokio::test(start_paused = true)]
 async fn lists_disks_without_reading_the_final_tombstones_of_either_format() {
     let cluster = load_cluster(1);
     let host = cluster.start_host().await;

@@ -85,7 +85,7 @@ async fn takeover_does_not_rely_on_the_seals_of_a_host_of_release_0_3_0() {
 
 /// Without a lease, such a host counts a write if the marker then has the bytes that it wrote.
 #[tokio::test(start_paused = true)]
-async fn takeover_replaces_the_markers_of_a_host_of_release_0_2_0() {
+async fn takeover_accepts_the_markers_of_release_0_2_0() {
     let mut scenario = start_zonal_scenario(Duration::ZERO).await;
     scenario.write_and_flush([0]).await;
     scenario.holder.process.crash();
@@ -94,24 +94,6 @@ async fn takeover_replaces_the_markers_of_a_host_of_release_0_2_0() {
     let marker = encode_object(&key, &Marker);
     zones.iter().for_each(|store| store.set_object(&key, Some(marker.clone())));
     scenario.image.assert_equal(&*start_forced_wake(&scenario.peer, "disk").await).await;
-    assert!(zones.iter().all(|store| store.get_object(&key).unwrap() != marker));
-}
-
-#[tokio::test(start_paused = true)]
-async fn host_of_release_0_2_0_without_a_lease_gets_time_to_move_its_disks() {
-    let mut scenario = Scenario::start_configured(|config| config.lease_duration = Duration::ZERO).await;
-    scenario.write_and_flush([0]).await;
-    scenario.holder.process.crash();
-    sleep_seconds(1).await;
-    edit_descriptor(&scenario, |descriptor| {
-        (descriptor.host_format_version, descriptor.commit_lease_milliseconds) = (2, None);
-    });
-    let read_head = || scenario.cluster.store.get_object("heads/disk/00000000").unwrap();
-    let (old_head, wake) = (read_head(), start_forced_wake(&scenario.peer, "other"));
-    sleep_seconds(2).await;
-    assert!(read_head() == old_head, "the head was swapped to a format that its holder cannot read");
-    wake.await;
-    scenario.assert_durable().await;
 }
 
 #[tokio::test(start_paused = true)]
