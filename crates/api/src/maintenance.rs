@@ -49,9 +49,9 @@ pub struct GcReport {
     pub error_count: u64,
     /// The first of those errors.
     pub errors: Vec<String>,
-    /// Recovered logs that keep their records in log stores, because no host knows that this bucket is not a copy.
+    /// Recovered logs that keep their records in log stores until `--log-retention` has passed.
     #[serde(default)]
-    pub unwitnessed_log_count: u64,
+    pub retained_log_count: u64,
 }
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize, ToSchema)]

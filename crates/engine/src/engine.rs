@@ -375,6 +375,15 @@ impl Engine {
         self.recoverer.verify_binding(binding).await
     }
 
+    /// Keeps this process from taking over its predecessor, whose log is `log_id`, until the result is dropped.
+    pub fn register_predecessor(&self, log_id: LogId) -> impl Send + use<> {
+        self.recoverer.register_predecessor(log_id)
+    }
+
+    pub fn has_live_predecessor(&self) -> bool {
+        self.recoverer.get_live_predecessor().is_some()
+    }
+
     /// Answers the `request` of [`Peers::request_repack`].
     pub async fn repack_share(&self, request: &[u8]) -> Result<Bytes> {
         self.recoverer.repack_share(request).await

@@ -33,7 +33,7 @@ pub use lifecycle::{
     MovedHead, ReceivingLog, SnapshotInfo, TakeoverInfo, TakeoverState, WakeMode, check_labels,
 };
 pub use metrics::{Metric, MetricKind};
-pub use takeover::{BindingError, HostProbe, Peer, PeerBinding, Peers, SleepOutcome, TAKEOVER_PROBE_TIMEOUT};
+pub use takeover::{BindingError, Peer, PeerBinding, Peers, SleepOutcome, TAKEOVER_PROBE_TIMEOUT};
 pub use util::precondition::{DiskVersion, Precondition};
 pub use util::request_scope::RequestScope;
 pub use wakedisk_format::{

@@ -12,6 +12,8 @@ pub const LOGS_PREFIX: &str = "logs/";
 pub const LOG_MARKERS_PREFIX: &str = "hosts/";
 /// Holds one marker for each log that another host has sealed, in the order of time.
 pub const TAKEOVER_MARKERS_PREFIX: &str = "takeovers/";
+/// Holds markers of the recovered logs whose records are still in the log stores.
+pub const RETENTION_MARKERS_PREFIX: &str = "cluster/retained-logs/";
 /// Follows the name in the result of [`format_final_marker_key`].
 pub const FINAL_MARKER_INFIX: &str = "/-final-";
 const INCARNATION_MARKER_INFIX: &str = "/-exists-";
@@ -110,6 +112,17 @@ pub fn format_log_marker_key(log_id: LogId) -> String {
 
 pub fn parse_log_marker_key(key: &str) -> Option<LogId> {
     key.strip_prefix(LOG_MARKERS_PREFIX)?.parse().ok().filter(|log_id| format_log_marker_key(*log_id) == key)
+}
+
+/// The marker shows that the log's records have been retained for `elapsed_seconds`.
+pub fn format_retention_marker_key(log_id: LogId, elapsed_seconds: u64) -> String {
+    format!("{RETENTION_MARKERS_PREFIX}{log_id}-{elapsed_seconds:016x}")
+}
+
+pub fn parse_retention_marker_key(key: &str) -> Option<(LogId, u64)> {
+    let (log_id, elapsed_seconds) = key.strip_prefix(RETENTION_MARKERS_PREFIX)?.rsplit_once('-')?;
+    let (log_id, elapsed_seconds) = (log_id.parse().ok()?, u64::from_str_radix(elapsed_seconds, 16).ok()?);
+    (format_retention_marker_key(log_id, elapsed_seconds) == key).then_some((log_id, elapsed_seconds))
 }
 
 pub fn format_takeover_marker_key(unix_seconds: u64, log_id: LogId) -> String {

@@ -51,7 +51,7 @@ impl LogStoreSettings {
     }
 }
 
-pub fn normalize_url(url: &str) -> &str {
+fn normalize_url(url: &str) -> &str {
     trim_setting(url).trim_end_matches('/')
 }
 

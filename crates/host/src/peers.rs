@@ -15,7 +15,7 @@ use wakedisk_api::{
     is_cleartext_network_url, parse_api_url,
 };
 use wakedisk_engine::{
-    AttachmentId, ContentVersion, DiskName, EngineError, HostProbe, Peer, Peers, SleepOutcome, TAKEOVER_PROBE_TIMEOUT,
+    AttachmentId, ContentVersion, DiskName, EngineError, Peer, Peers, SleepOutcome, TAKEOVER_PROBE_TIMEOUT,
 };
 
 use crate::config::DaemonConfig;
@@ -111,7 +111,7 @@ impl PeerClients {
     ) -> Result<T, ApiError> {
         let start = Instant::now();
         let result = send_probe(self.get_client(peer)?).await;
-        if result.is_err()
+        if result.as_ref().is_err_and(|error| error.reason.is_none() && error.kind != ErrorKind::NotFound)
             && start.elapsed() < timeout.min(SCHEME_CHECK_TIMEOUT)
             && let Some(api_url) = self.find_url_after_tls_change(&peer.api_url).await
         {
@@ -210,24 +210,10 @@ impl Peers for PeerClients {
         }
     }
 
-    async fn probe_host(&self, peer: &Peer) -> HostProbe {
-        match async { self.get_client(peer)?.with_timeout(PROBE_TIMEOUT).get_host().await }.await {
-            Ok(_) => HostProbe::Accepted,
-            Err(error) if error.reason == Some(ErrorReason::HandoverRunning) => HostProbe::HandingOver,
-            Err(_) => HostProbe::Failed,
-        }
-    }
-
-    async fn probe_store(&self, peer: &Peer) -> bool {
-        let send_probe =
-            async |client: Result<Client, ApiError>| client?.with_timeout(PROBE_TIMEOUT).probe_store().await;
-        match send_probe(self.get_client(peer)).await {
-            // The successor has the same machine and store as `peer`, and refuses only its binding.
-            Err(error) if error.reason == Some(ErrorReason::HandoverRunning) => {
-                send_probe(self.get_unbound_client(&peer.api_url)).await.is_ok()
-            }
-            result => result.is_ok(),
-        }
+    async fn probe_host(&self, peer: &Peer) -> bool {
+        let send_probe = |client: Client| async move { client.with_timeout(PROBE_TIMEOUT).get_host_unverified().await };
+        let result = self.probe_either_scheme(peer, PROBE_TIMEOUT, send_probe).await;
+        result.err().is_none_or(|error| error.reason == Some(ErrorReason::HandoverRunning))
     }
 
     async fn probe_attachment(&self, peer: &Peer, attachment_id: AttachmentId, answer_timeout: Duration) -> bool {

@@ -28,7 +28,7 @@ use crate::handover::{
     ControlSocket, Predecessor, Resources, SharedResources, close_leaked_descriptors, leave_successor_group,
     supervise_successors, write_failure_report,
 };
-use crate::log_stores::{create_connector, normalize_url};
+use crate::log_stores::create_connector;
 use crate::routes::RequestGate;
 use crate::settings::Settings;
 use crate::signals::{ABORT_MESSAGE, TerminationSignals, get_forwarded_signal};

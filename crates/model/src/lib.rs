@@ -15,4 +15,3 @@ pub mod quorum;
 pub mod restore;
 pub mod takeover;
 pub mod undelete;
-pub mod witness;

@@ -264,15 +264,6 @@ fn maps_each_rule_of_backup_to_an_engine_test() {
 }
 
 #[test]
-fn maps_each_rule_of_witness_to_an_engine_test() {
-    assert_engine_tests_exist! {
-        witness;
-        HeartbeatAfterRecovery: "rules::zonal::running_host_keeps_the_records_after_its_bucket_was_replaced_by_a_backup",
-        ObserveHeartbeatAfterBinding: "rules::zonal::host_that_is_moved_to_an_outdated_copy_makes_no_witness_there",
-    }
-}
-
-#[test]
 fn maps_each_rule_of_abandonment_to_an_engine_test() {
     assert_engine_tests_exist! {
         abandonment;

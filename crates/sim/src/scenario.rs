@@ -154,6 +154,7 @@ fn generate_engine_config(random: &Random, scenario: &Scenario, host_name: &str)
         ..EngineConfig::default()
     };
     config.gc.reattach_timeout = config.gc.grace_period;
+    config.gc.log_retention = config.gc.grace_period / 30;
     if scenario.erasable_zone.is_some() && random.draw_bool(0.85) {
         config.log_stores = Zones::list_addresses();
         config.log_store_put_budget = random.choose(&[20, 60, 400]);

@@ -9,7 +9,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::time::timeout;
-use wakedisk_format::{Claim, CordonState, LogDescriptor, LogId, LogState, Marker, decode_object, encode_object, keys};
+use wakedisk_format::{CordonState, LogDescriptor, LogId, LogState, Marker, decode_object, encode_object, keys};
 use wakedisk_store::{Class, ETag, Environment, Object, Store, WriteOutcome};
 
 use crate::error::{EngineError, Result};
@@ -20,7 +20,6 @@ use crate::util::reread::read_until_confirmed;
 /// Guests wait for a read in [`Class::Commit`], so it gets a further request after each of these delays.
 const COMMIT_HEDGE_DELAYS: [Duration; 3] =
     [Duration::from_millis(250), Duration::from_millis(500), Duration::from_secs(1)];
-const UNMATCHED_ETAG: &str = "00000000000000000000000000000000";
 
 /// One version of a descriptor.
 #[derive(Debug, Clone)]
@@ -49,10 +48,6 @@ impl StoredDescriptor {
     pub fn is_recovered(&self) -> bool {
         matches!(self.descriptor.state, LogState::Recovered(_))
     }
-}
-
-fn format_witness_marker_key(log_id: LogId) -> String {
-    keys::format_log_prefix(log_id) + "witnessed"
 }
 
 fn format_superseded_marker_key(log_id: LogId) -> String {
@@ -182,13 +177,6 @@ impl DescriptorStore {
         }
     }
 
-    /// Returns once the store evaluates swaps of the descriptor. It sends a claim under an ETag that no version has.
-    pub async fn wait_until_writable(&self, current: StoredDescriptor) {
-        let claim = protocol::descriptor::claim_recovery(&current.descriptor, None, Claim::default());
-        let unmatched = StoredDescriptor { etag: ETag(UNMATCHED_ETAG.to_owned()), ..current };
-        drop(self.swap_descriptor(Class::Control, &unmatched, claim).await);
-    }
-
     /// Adds another process's `log_id` to [`Self::list_takeovers`]. That is only displayed, so no takeover waits for it.
     fn record_takeover(&self, log_id: LogId) {
         if !self.created_log_ids.lock().contains(&log_id) {
@@ -241,20 +229,6 @@ impl DescriptorStore {
                 break;
             }
         }
-    }
-
-    /// Records that the original bucket has recovered `log_id`, so that any host may delete its records.
-    pub async fn create_witness_marker(&self, class: Class, log_id: LogId) {
-        let key = format_witness_marker_key(log_id);
-        self.store.put_immutable(class.into(), &key, encode_object(&key, &Marker)).await;
-    }
-
-    pub async fn has_witness_marker(&self, class: Class, log_id: LogId) -> bool {
-        let key = format_witness_marker_key(log_id);
-        self.store
-            .get(class.into(), &key, None)
-            .await
-            .is_some_and(|object| object.bytes == encode_object(&key, &Marker))
     }
 
     /// Lists the logs that have not been recovered and cleaned up, in order of id.

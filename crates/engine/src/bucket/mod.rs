@@ -14,6 +14,7 @@ mod omitted_heads;
 mod pins;
 mod precondition;
 mod reservations;
+mod retention_markers;
 mod slots;
 mod snapshot_pages;
 mod undeletion;

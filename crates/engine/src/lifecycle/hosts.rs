@@ -36,8 +36,8 @@ impl HostInfo {
 }
 
 impl DiskManager {
-    /// Deletes what recovered logs have left behind. Returns how many keep their records in log stores for lack of a
-    /// witness.
+    /// Deletes what recovered logs have left behind. Returns how many keep their records in log stores until their
+    /// retention has passed.
     pub async fn sweep_logs(&self) -> u64 {
         self.recoverer.sweep_logs().await.len() as u64
     }

@@ -4,6 +4,7 @@
 use std::collections::BTreeMap;
 use std::future::ready;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::join_all;
 use futures::{StreamExt, stream};
@@ -17,8 +18,13 @@ use crate::error::Result;
 use crate::protocol::descriptor::is_replacement_descriptor;
 use crate::protocol::head::is_held_by;
 
-/// A log, with the index of one of its log stores, or `None` for the main bucket.
-pub(super) type CleanUpKey = (LogId, Option<usize>);
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum CleanUp {
+    MainBucket,
+    LogStores,
+}
+
+pub(super) type CleanUpKey = (LogId, CleanUp);
 
 impl Recoverer {
     /// Cleans up `log_id` in the background, if it is `Recovered`.
@@ -40,29 +46,51 @@ impl Recoverer {
         }
     }
 
-    async fn clean_up_log(&self, log_id: LogId) -> Result<()> {
+    async fn clean_up_log(self: &Arc<Self>, log_id: LogId) -> Result<()> {
         let descriptor = self.descriptors.read_descriptor(Class::Gc, log_id).await?.descriptor;
         let LogState::Recovered(outcome) = &descriptor.state else { return Ok(()) };
         if self.has_held_disk(log_id, &outcome.damaged_disks).await {
             self.slots.delete_log_marker(Class::Gc, log_id).await;
             return Ok(());
         }
-        let clean_up_log_stores = async {
-            if self.list_log_stores(&descriptor).is_empty()
-                || self.logs.get_newest().is_some_and(|log| log.id == log_id)
-            {
-            } else if self.confirm_same_bucket(log_id).await {
-                self.clean_up_log_stores(Class::Gc, log_id, &descriptor).await;
-            } else {
-                tracing::info!(
-                    log = %log_id,
-                    "leaving the log's records in its log stores: this host never exchanged a request with the log's \
-                     host and then saw its heartbeat, so it may serve a copy of the main bucket"
-                );
-            }
-        };
-        let clean_up_main_bucket = self.run_once((log_id, None), self.clean_up_main_bucket(Class::Gc, log_id, outcome));
-        futures::join!(clean_up_main_bucket, clean_up_log_stores);
+        // A sweep finds the slots of lane groups that the log had dropped.
+        if !descriptor.lane_groups.is_empty() || is_replacement_descriptor(&descriptor) {
+            self.begin_retention(log_id).await;
+        }
+        self.run_once((log_id, CleanUp::MainBucket), self.clean_up_main_bucket(Class::Gc, log_id, outcome)).await;
+        Ok(())
+    }
+
+    /// `log_id` is `Recovered`, and holds no disk. A repetition has no effect.
+    pub(super) async fn begin_retention(self: &Arc<Self>, log_id: LogId) {
+        match self.config.gc.log_retention.is_zero() {
+            true => self.start_zonal_clean_up(log_id),
+            false => self.slots.create_retention_marker(log_id, Duration::ZERO).await,
+        }
+    }
+
+    /// Deletes the records of `log_id`, whose retention has passed, from the log stores in the background.
+    pub(super) fn start_zonal_clean_up(self: &Arc<Self>, log_id: LogId) {
+        let recoverer = self.clone();
+        self.supervisor.spawn_task("log clean-up", async move {
+            let clean_up = async {
+                if let Err(error) = recoverer.end_retention(log_id).await {
+                    tracing::warn!(log = %log_id, %error, "cannot clean up the log stores");
+                }
+            };
+            recoverer.run_once((log_id, CleanUp::LogStores), clean_up).await;
+        });
+    }
+
+    async fn end_retention(&self, log_id: LogId) -> Result<()> {
+        // A bucket that was restored key by key can have the markers of a log that it still needs.
+        let descriptor = self.descriptors.read_descriptor(Class::Gc, log_id).await?.descriptor;
+        if let LogState::Recovered(outcome) = &descriptor.state
+            && !self.has_held_disk(log_id, &outcome.damaged_disks).await
+        {
+            self.clean_up_log_stores(Class::Gc, log_id, &descriptor).await;
+        }
+        self.slots.delete_retention_markers(log_id).await;
         Ok(())
     }
 
@@ -115,8 +143,7 @@ impl Recoverer {
                 tracing::warn!(log = %log_id, %error, "leaving the log's records in a log store");
             }
         };
-        let indices = 0..addresses.len();
-        join_all(indices.map(|index| self.run_once((log_id, Some(index)), clean_up(index)))).await;
+        join_all((0..addresses.len()).map(clean_up)).await;
     }
 
     /// Rule `KeepZonalSeals`. The recovery may have left this store out, so each lane is first made to end in a seal.

@@ -27,8 +27,8 @@ use super::seal::LaneListings;
 use super::{Goal, Recoverer, TakeoverRequest, damage, replay};
 use crate::bucket::{DescriptorWrite, StoredDescriptor};
 use crate::error::{EngineError, Result};
-use crate::protocol::descriptor::{claim_recovery, evict_other_attachments, finish_recovery, mark_abandoned};
 use crate::protocol::compute_lease_expiry;
+use crate::protocol::descriptor::{claim_recovery, evict_other_attachments, finish_recovery, mark_abandoned};
 
 /// A claim that has not been renewed for this many heartbeat intervals is taken over.
 const CLAIM_INTERVAL_COUNT: u32 = 4;
@@ -120,8 +120,8 @@ impl Machine<'_> {
         }
         let claim_duration = self.recoverer.config.heartbeat_interval * CLAIM_INTERVAL_COUNT;
         let now = self.recoverer.environment.get_boot_time();
-        let is_claim_over =
-            now >= stored.observed_at + claim_duration || stored.descriptor.claim.as_ref().is_some_and(|claim| claim.is_stalled);
+        let is_claim_over = now >= stored.observed_at + claim_duration
+            || stored.descriptor.claim.as_ref().is_some_and(|claim| claim.is_stalled);
         // The log's own host has no lease to wait out, so it does not defer to a claim.
         if is_claim_over || self.is_own || self.goal == Goal::Abandon {
             State::Claiming(stored)

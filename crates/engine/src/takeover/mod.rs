@@ -20,14 +20,13 @@ mod records;
 mod release;
 mod repack;
 mod replay;
+mod retention;
 mod seal;
 mod selection;
 mod stalled_reads;
 mod sweep;
-mod unused_log;
 mod uploads;
 mod watcher;
-mod witness;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -39,7 +38,7 @@ use wakedisk_format::{AttachmentId, LogId};
 use wakedisk_store::Environment;
 
 pub(crate) use self::holder::SleepRequest;
-pub use self::peers::{BindingError, HostProbe, Peer, PeerBinding, Peers, SleepOutcome, TAKEOVER_PROBE_TIMEOUT};
+pub use self::peers::{BindingError, Peer, PeerBinding, Peers, SleepOutcome, TAKEOVER_PROBE_TIMEOUT};
 use self::progress::Takeover;
 pub(crate) use self::release::{DamagePolicy, Release};
 pub(crate) use self::watcher::run_watcher;
@@ -84,7 +83,7 @@ impl TakeoverRequest {
 pub(crate) struct Recoveries {
     running: Mutex<BTreeMap<(LogId, Goal), Arc<Takeover>>>,
     running_clean_ups: Mutex<BTreeSet<clean_up::CleanUpKey>>,
-    witnessed_logs: witness::WitnessedLogs,
+    known_hosts: watcher::KnownHosts,
     pub pending_evictions: evictions::PendingEvictions,
     /// The memory of the indexes of all takeovers.
     index_bytes: Arc<AtomicU64>,
@@ -99,7 +98,7 @@ impl Default for Recoveries {
         Self {
             running: Mutex::default(),
             running_clean_ups: Mutex::default(),
-            witnessed_logs: Default::default(),
+            known_hosts: Default::default(),
             pending_evictions: Default::default(),
             index_bytes: Arc::default(),
             peer_shares: Semaphore::new(delegate::MAX_SHARES_PER_PEER),

@@ -38,13 +38,8 @@ pub trait Peers: Send + Sync + 'static {
         Ok(SleepOutcome::Failed)
     }
 
-    /// Returns how `peer` answers a request within a short timeout.
-    async fn probe_host(&self, _peer: &Peer) -> HostProbe {
-        HostProbe::Failed
-    }
-
-    /// Returns true if `peer` promptly reports the result of [`crate::DiskManager::probe_store`].
-    async fn probe_store(&self, _peer: &Peer) -> bool {
+    /// Returns true if `peer`, or its successor on its behalf, answers within a short timeout. That needs no store.
+    async fn probe_host(&self, _peer: &Peer) -> bool {
         false
     }
 
@@ -76,16 +71,6 @@ pub enum SleepOutcome {
     HandingOver,
     /// The holder has not answered within [`TAKEOVER_PROBE_TIMEOUT`], or its connection has failed.
     Unreachable,
-    Failed,
-}
-
-/// The result of [`Peers::probe_host`].
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum HostProbe {
-    /// The host has verified the binding, so both hosts serve the same store.
-    Accepted,
-    /// The host's next process, which is receiving its disks, reports that it is alive. The binding is not verified.
-    HandingOver,
     Failed,
 }
 

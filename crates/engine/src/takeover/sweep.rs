@@ -22,19 +22,16 @@ const CONCURRENT_LOG_COUNT: usize = 16;
 pub(super) async fn run_sweeps(recoverer: Arc<Recoverer>) {
     loop {
         sleep(recoverer.config.gc.audit_interval).await;
-        let log_ids = recoverer.sweep_logs().await;
-        if !log_ids.is_empty() {
-            tracing::warn!(?log_ids, "logs without a witness keep their records in the log stores");
-        }
+        recoverer.sweep_logs().await;
     }
 }
 
 impl Recoverer {
     /// Cleans up each `Recovered` log that has more than its seals in the main bucket or a log store known to this host.
-    /// Returns those that keep records for lack of a witness.
+    /// Returns those that keep records in the log stores until their retention has passed.
     pub async fn sweep_logs(self: &Arc<Self>) -> Vec<LogId> {
         let (main_logs, zonal_logs) = self.list_logs_with_commits().await;
-        let (mut cleaned_logs, mut unwitnessed_logs) = (BTreeSet::new(), Vec::new());
+        let (mut cleaned_logs, mut retained_logs) = (BTreeSet::new(), Vec::new());
         let log_ids = Vec::from_iter(main_logs.union(&zonal_logs).copied());
         let read_descriptor = |log_id| self.descriptors.read_descriptor(Class::Gc, log_id);
         let descriptors: Vec<_> =
@@ -42,13 +39,15 @@ impl Recoverer {
         // A log store also has the logs of other copies of the main bucket.
         for StoredDescriptor { log_id, descriptor, .. } in descriptors.into_iter().flatten() {
             let LogState::Recovered(outcome) = descriptor.state else { continue };
-            // With a witness marker, a later copy of the bucket could delete the records that this disk still needs.
             if self.has_held_disk(log_id, &outcome.damaged_disks).await {
                 continue;
             }
             self.start_clean_up(log_id);
-            if zonal_logs.contains(&log_id) && !self.confirm_same_bucket(log_id).await {
-                unwitnessed_logs.push(log_id);
+            if zonal_logs.contains(&log_id) {
+                self.begin_retention(log_id).await;
+            }
+            if zonal_logs.contains(&log_id) && !self.config.gc.log_retention.is_zero() {
+                retained_logs.push(log_id);
             } else {
                 cleaned_logs.insert(log_id);
             }
@@ -61,7 +60,7 @@ impl Recoverer {
             }
         };
         _ = timeout(STEP_TIMEOUT, wait_for_clean_ups).await;
-        unwitnessed_logs
+        retained_logs
     }
 
     /// Returns those of the main bucket, and those of the log stores.

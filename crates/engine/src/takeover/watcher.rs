@@ -1,69 +1,96 @@
 //! Detects dead hosts. Each host watches the logs whose ids follow its own, and probes their hosts.
+//!
+//! A host that answers is never taken over here, whatever its heartbeats do. See `journal/failure-detection.md`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 use tokio::time::{Instant, MissedTickBehavior, interval, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
 use wakedisk_format::{LogId, LogState};
-use wakedisk_store::{Class, ETag};
+use wakedisk_store::Class;
 
+use super::peers::{BindingError, Peer, PeerBinding};
+use super::retention::run_retention;
 use super::sweep::run_sweeps;
-use super::unused_log::UnusedLogCheck;
 use super::{Goal, Recoverer, TakeoverRequest};
 use crate::bucket::StoredDescriptor;
 
-/// Passive logs are watched on top of these.
+/// Passive logs, and this process's former ones, are watched on top of these.
 const WATCHED_LOG_COUNT: usize = 3;
 const CHECKS_PER_SILENCE_TIMEOUT: u32 = 4;
 /// The list of logs is read again after this many checks, or as soon as an unknown host sends a request.
 const CHECKS_PER_LISTING: u32 = 8;
-/// A host that still reaches the store is probably throttled, and is taken over only after this many failure timeouts.
-const THROTTLED_TIMEOUT_COUNT: u32 = 6;
 /// A recoverer has this many failure timeouts to clean up a log before the log's watchers do.
 const CLEAN_UP_TIMEOUT_COUNT: u32 = 3;
 
+/// What this host knows about others without a probe.
+#[derive(Default)]
+pub(super) struct KnownHosts {
+    /// A host whose store requests fail must still answer the requests that have these.
+    verified_bindings: Mutex<BTreeSet<(LogId, LogId)>>,
+    has_new_sender: Notify,
+    /// See [`Recoverer::register_predecessor`].
+    predecessor_log_id: Mutex<Weak<LogId>>,
+}
+
 #[derive(Default)]
 struct WatchedLog {
-    /// The log is not `Active`, or its host cannot read this release's format, so that host watches nobody for us.
+    /// The log is not `Active`, so its host watches nobody.
     is_passive: AtomicBool,
     /// Since the last listing, its heartbeat was overdue and its host answered no probe.
     is_suspected: AtomicBool,
-    /// The probes sent since the last answer. `None` until the first: a host that never answered may be behind a firewall.
-    unanswered_probe_count: Mutex<Option<u32>>,
-    /// The boot time at which the host last showed that it reaches the store, although its heartbeat was overdue.
-    store_reached_at: Mutex<Duration>,
-    write_probe: Mutex<Option<WriteProbe>>,
-    unused_log_check: UnusedLogCheck,
+    last_answer: Mutex<Option<Answer>>,
 }
 
-/// Waits until the store accepts writes of a descriptor whose version `etag` is overdue. Dropping it ends the wait.
-struct WriteProbe {
-    etag: ETag,
-    /// The boot time at which the wait ended.
-    writable_at: Arc<OnceLock<Duration>>,
-    _guard: DropGuard,
+#[derive(Clone, Copy)]
+struct Answer {
+    /// The log that this host had then. The first probe from another takes longer, because its receiver verifies it.
+    own_log_id: LogId,
+    later_probe_count: u32,
 }
 
-impl WriteProbe {
-    fn start(recoverer: &Arc<Recoverer>, stored: &StoredDescriptor) -> Self {
-        let (writable_at, cancellation) = (Arc::new(OnceLock::new()), CancellationToken::new());
-        let (prober, current, result) = (recoverer.clone(), stored.clone(), writable_at.clone());
-        let probe = cancellation.clone().run_until_cancelled_owned(async move {
-            prober.descriptors.wait_until_writable(current).await;
-            _ = result.set(prober.environment.get_boot_time());
-        });
-        recoverer.supervisor.spawn_task("write probe", async { _ = probe.await });
-        Self { etag: stored.etag.clone(), writable_at, _guard: cancellation.drop_guard() }
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Liveness {
+    Answering,
+    /// The host has stopped answering.
+    Silent,
+    /// The host has never answered this host's newest log. It may be behind a firewall.
+    Unknown,
+}
+
+impl Recoverer {
+    /// Checks a request from another host.
+    pub async fn verify_binding(&self, binding: PeerBinding) -> Result<(), BindingError> {
+        let (hosts, key) = (&self.recoveries.known_hosts, (binding.sender_log_id, binding.receiver_log_id));
+        if !hosts.verified_bindings.lock().contains(&key) {
+            binding.verify(&self.logs, &self.descriptors).await?;
+            hosts.verified_bindings.lock().insert(key);
+            hosts.has_new_sender.notify_one();
+        }
+        Ok(())
+    }
+
+    /// The host of `log_id`, which no probe reaches from its own successor, counts as alive until the result is dropped.
+    pub fn register_predecessor(&self, log_id: LogId) -> Arc<LogId> {
+        let registration = Arc::new(log_id);
+        *self.recoveries.known_hosts.predecessor_log_id.lock() = Arc::downgrade(&registration);
+        registration
+    }
+
+    pub fn get_live_predecessor(&self) -> Option<LogId> {
+        self.recoveries.known_hosts.predecessor_log_id.lock().upgrade().as_deref().copied()
     }
 }
 
 pub(crate) async fn run_watcher(recoverer: Arc<Recoverer>) {
     if recoverer.config.gc.is_enabled {
         recoverer.supervisor.spawn_service("log sweeps", run_sweeps(recoverer.clone()));
+        recoverer.supervisor.spawn_service("log retention", run_retention(recoverer.clone()));
     }
     let listing_interval = recoverer.config.get_silence_timeout() / CHECKS_PER_SILENCE_TIMEOUT * CHECKS_PER_LISTING;
     let mut watched: BTreeMap<LogId, (Arc<WatchedLog>, DropGuard)> = BTreeMap::new();
@@ -73,6 +100,8 @@ pub(crate) async fn run_watcher(recoverer: Arc<Recoverer>) {
         let mut log_ids = recoverer.descriptors.list_logs(Class::Heartbeat).await;
         log_ids.retain(|log_id| *log_id != own_id);
         log_ids.sort_by_key(|log_id| u128::from(*log_id).wrapping_sub(own_id.into()));
+        // This process answers the probes for a log that it has abandoned, so no other host takes that over.
+        let former_ids = Vec::from_iter(log_ids.extract_if(.., |log_id| recoverer.logs.contains(*log_id)));
         // The watchers of any other log may have failed together with a suspected host.
         if watched.values().any(|(log, _)| log.is_suspected.swap(false, Relaxed)) {
             watch_all_until = Instant::now() + recoverer.config.failure_timeout;
@@ -81,15 +110,15 @@ pub(crate) async fn run_watcher(recoverer: Arc<Recoverer>) {
             let passive_count = watched.values().filter(|(log, _)| log.is_passive.load(Relaxed)).count();
             log_ids.truncate(WATCHED_LOG_COUNT + passive_count);
         }
+        log_ids.extend(former_ids);
         for log_id in watched.keys().filter(|log_id| !log_ids.contains(log_id)) {
-            // Its recoverer may be no witness of the log, or run an older release that keeps the slots if it cannot read
-            // the head of a disk that has moved on.
+            // Its recoverer may have kept the slots for a head that it could not read.
             recoverer.start_clean_up(*log_id);
         }
         let continue_watch =
             |log_id| (log_id, watched.remove(&log_id).unwrap_or_else(|| start_watch(&recoverer, log_id)));
         watched = log_ids.into_iter().map(continue_watch).collect();
-        _ = timeout(listing_interval, recoverer.recoveries.witnessed_logs.has_new_sender.notified()).await;
+        _ = timeout(listing_interval, recoverer.recoveries.known_hosts.has_new_sender.notified()).await;
     }
 }
 
@@ -128,30 +157,15 @@ async fn watch_log(recoverer: Arc<Recoverer>, log_id: LogId, log: Arc<WatchedLog
 /// `stored` began at `started_at`.
 fn check_log(recoverer: &Arc<Recoverer>, log: &Arc<WatchedLog>, stored: &StoredDescriptor, started_at: Duration) {
     let (config, log_id) = (&recoverer.config, stored.log_id);
-    let is_silent =
-        *log.unanswered_probe_count.lock() >= Some(CHECKS_PER_SILENCE_TIMEOUT) && recoverer.is_bound_to(log_id);
-    log.write_probe.lock().take_if(|probe| probe.etag != stored.etag);
     let timeout = match stored.descriptor.state {
         LogState::Active => {
-            let is_overdue = started_at >= stored.observed_at + config.get_silence_timeout();
-            if is_overdue && log.unanswered_probe_count.lock().is_none_or(|count| count >= CHECKS_PER_SILENCE_TIMEOUT) {
-                log.is_suspected.store(true, Relaxed);
-            }
-            start_probe(recoverer, log, stored, is_overdue);
-            let reachable_time = log.store_reached_at.lock().saturating_sub(stored.observed_at);
-            let max_timeout = config.failure_timeout * THROTTLED_TIMEOUT_COUNT;
-            if is_silent {
-                config.get_silence_timeout()
-            } else if reachable_time + config.failure_timeout < max_timeout {
-                reachable_time + config.failure_timeout
-            } else {
-                // If the store refuses every host's writes of the descriptor, a claim would race with the first heartbeat
-                // after the outage. So the last failure timeout starts only once this host could write it.
-                let mut probe = log.write_probe.lock();
-                let probe = probe.get_or_insert_with(|| WriteProbe::start(recoverer, stored));
-                let Some(writable_at) = probe.writable_at.get() else { return };
-                max_timeout.max(writable_at.saturating_sub(stored.observed_at) + config.failure_timeout)
-            }
+            let timeout = match start_probe(recoverer, log, stored) {
+                Liveness::Answering => return,
+                Liveness::Silent => config.get_silence_timeout(),
+                Liveness::Unknown => config.failure_timeout,
+            };
+            log.is_suspected.fetch_or(started_at >= stored.observed_at + config.get_silence_timeout(), Relaxed);
+            timeout
         }
         LogState::Sealing => config.failure_timeout,
         LogState::Recovered(_) => config.failure_timeout * CLEAN_UP_TIMEOUT_COUNT,
@@ -163,23 +177,37 @@ fn check_log(recoverer: &Arc<Recoverer>, log: &Arc<WatchedLog>, stored: &StoredD
     } else {
         let (host, state) = (&stored.descriptor.host_name, &stored.descriptor.state);
         if *state == LogState::Active {
-            tracing::warn!(log = %log_id, host, ?timeout, is_silent, "a host's heartbeat is unchanged, so it is taken over");
+            tracing::warn!(log = %log_id, host, ?timeout, "taking over a host without heartbeats that answers no probe");
         }
         let observed = Some(stored.clone());
-        let request = TakeoverRequest { observed, ..TakeoverRequest::new(log_id, Goal::Recover) };
-        log.unused_log_check.record_takeover(recoverer, recoverer.register_takeover(request, false));
+        recoverer.register_takeover(TakeoverRequest { observed, ..TakeoverRequest::new(log_id, Goal::Recover) }, false);
     }
 }
 
-fn start_probe(recoverer: &Arc<Recoverer>, log: &Arc<WatchedLog>, stored: &StoredDescriptor, is_overdue: bool) {
-    log.unanswered_probe_count.lock().iter_mut().for_each(|count| *count = count.saturating_add(1));
-    let (prober, log, log_id, api_url) =
-        (recoverer.clone(), log.clone(), stored.log_id, stored.descriptor.api_url.clone());
+/// Probes the host of `stored` in the background, and returns what the earlier probes have shown.
+fn start_probe(recoverer: &Arc<Recoverer>, log: &Arc<WatchedLog>, stored: &StoredDescriptor) -> Liveness {
+    let peer = Peer::bind(&recoverer.logs, &stored.descriptor.api_url, stored.log_id);
+    let Some(peer) = peer.filter(|_| !recoverer.logs.contains(stored.log_id)) else { return Liveness::Unknown };
+    let answer = Answer { own_log_id: peer.binding.sender_log_id, later_probe_count: 0 };
+    // The predecessor may have opened another log since the hand-over began.
+    let is_predecessor = |id| id == stored.log_id || stored.descriptor.host_name == recoverer.config.host_name;
+    if recoverer.get_live_predecessor().is_some_and(is_predecessor) {
+        *log.last_answer.lock() = Some(answer);
+        return Liveness::Answering;
+    }
+    let liveness = match log.last_answer.lock().as_mut().filter(|last| last.own_log_id == answer.own_log_id) {
+        None => Liveness::Unknown,
+        Some(last) if last.later_probe_count >= CHECKS_PER_SILENCE_TIMEOUT => Liveness::Silent,
+        Some(last) => {
+            last.later_probe_count += 1;
+            Liveness::Answering
+        }
+    };
+    let (peers, log) = (recoverer.peers.clone(), log.clone());
     recoverer.supervisor.spawn_task("peer probe", async move {
-        let Some(peer) = prober.probe_host(log_id, &api_url).await else { return };
-        *log.unanswered_probe_count.lock() = Some(0);
-        if is_overdue && prober.peers.probe_store(&peer).await {
-            *log.store_reached_at.lock() = prober.environment.get_boot_time();
+        if peers.probe_host(&peer).await {
+            *log.last_answer.lock() = Some(answer);
         }
     });
+    liveness
 }

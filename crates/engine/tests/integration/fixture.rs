@@ -16,7 +16,7 @@ use wakedisk_block::{BLOCK_SIZE, BlockDevice};
 use wakedisk_cache::{Cache, MemoryStorage};
 use wakedisk_engine::{
     AttachmentId, ContentVersion, Dependencies, Disk, DiskName, Engine, EngineConfig, EngineError, FsckOptions,
-    FsckReport, GcConfig, GcOptions, GcReport, HostProbe, Peer, Peers, SleepOutcome, WakeMode,
+    FsckReport, GcConfig, GcOptions, GcReport, Peer, Peers, SleepOutcome, WakeMode,
 };
 use wakedisk_store::{Backend, StoreError};
 use wakedisk_test_support::{Connection, Fault, MemoryStore, Method, Process, ProcessOptions, ZoneConnections, Zones};
@@ -55,19 +55,11 @@ impl Peers for HostRegistry {
         Ok(SleepOutcome::Failed)
     }
 
-    async fn probe_host(&self, peer: &Peer) -> HostProbe {
-        let Some((engine, process)) = self.hosts.lock().get(&peer.api_url).cloned() else { return HostProbe::Failed };
-        let (Some(engine), binding) = (engine.upgrade(), peer.binding) else { return HostProbe::Failed };
-        let result = process.run(async move { engine.verify_binding(binding).await });
-        let is_accepted = tokio::time::timeout(Duration::from_secs(1), result).await == Ok(Some(Ok(())));
-        if is_accepted { HostProbe::Accepted } else { HostProbe::Failed }
-    }
-
-    async fn probe_store(&self, peer: &Peer) -> bool {
+    async fn probe_host(&self, peer: &Peer) -> bool {
         let Some((engine, process)) = self.hosts.lock().get(&peer.api_url).cloned() else { return false };
-        let Some(engine) = engine.upgrade() else { return false };
-        let result = process.run(async move { engine.probe_store().await });
-        matches!(tokio::time::timeout(Duration::from_secs(1), result).await, Ok(Some(Ok(()))))
+        let (Some(engine), binding) = (engine.upgrade(), peer.binding) else { return false };
+        let result = process.run(async move { engine.verify_binding(binding).await });
+        tokio::time::timeout(Duration::from_secs(1), result).await == Ok(Some(Ok(())))
     }
 
     async fn request_repack(&self, peer: &Peer, request: Bytes) -> Option<Bytes> {
@@ -121,6 +113,7 @@ impl Cluster {
             pass_interval: Duration::from_secs(30),
             grace_period: Duration::ZERO,
             reattach_timeout: Duration::ZERO,
+            log_retention: Duration::ZERO,
             min_compaction_bytes: 0,
             ..GcConfig::default()
         };

@@ -65,6 +65,7 @@ impl Predecessor {
         cache: Arc<Cache>,
         start_server: &mut (dyn FnMut() + Send),
     ) -> anyhow::Result<impl Future<Output = ()> + use<>> {
+        let registration = exports.engine.register_predecessor(self.resources.cache_version.0.into());
         let (mut stream, log) = (self.stream, exports.engine.get_receiving_log().await);
         // The predecessor has accepted wakes since the check at the start.
         sockets.run_job(|directory| refuse_block_devices(directory.path())).await?;
@@ -118,6 +119,7 @@ impl Predecessor {
                     }
                 }
             }
+            drop(registration);
             let mut adopted_disks = BTreeSet::new();
             for (name, result) in adoptions.join_all().await {
                 match result {

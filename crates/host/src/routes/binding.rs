@@ -32,7 +32,7 @@ impl BindingVerifier {
         verify.await.map_err(|error| match error {
             // The sender reads the head, or lists the hosts, again.
             BindingError::WrongReceiver(id) if Some(id) == *self.daemon.exports.predecessor_log_id.lock() => {
-                if self.daemon.exports.incoming_attachments.lock().is_empty() {
+                if !self.daemon.engine.has_live_predecessor() {
                     ApiError::from_upgraded_process(&self.daemon.name).into()
                 } else {
                     ApiError::from_running_handover(&self.daemon.name).into()
@@ -48,7 +48,8 @@ impl BindingVerifier {
 
     /// The verification continues when the probe times out, and its result serves later requests.
     ///
-    /// An answer makes the sender a witness, so only a probe that `allows_unverified` gets one however slow the store is.
+    /// An answer makes a sender of release 0.4.0 delete a recovered log's records, so only
+    /// a probe that `allows_unverified` gets one however slow the store is.
     async fn verify_probe_header(self: &Arc<Self>, header: &str, allows_unverified: bool) -> HostResult<()> {
         let (verifier, header) = (self.clone(), header.to_owned());
         let verification = self

@@ -91,8 +91,8 @@ async fn collect_garbage(
         )));
     }
     let (engine, report) = (daemon.engine.clone(), Arc::new(Mutex::default()));
-    let unwitnessed_count = Arc::new(Mutex::new(0));
-    let (job_report, job_count) = (report.clone(), unwitnessed_count.clone());
+    let retained_count = Arc::new(Mutex::new(0));
+    let (job_report, job_count) = (report.clone(), retained_count.clone());
     let job = async move {
         engine.collect_garbage(GcOptions { is_dry_run: dry_run, shard_index, shard_count }, &job_report).await;
         if !dry_run && shard_index == 0 {
@@ -104,7 +104,7 @@ async fn collect_garbage(
     stream_progress(daemon, job, move || {
         let engine::GcReport { disk_count, deleted_object_count, deleted_bytes, moved_bytes, error_count, errors } =
             report.lock().clone();
-        let unwitnessed_log_count = *unwitnessed_count.lock();
+        let retained_log_count = *retained_count.lock();
         GcReport {
             disk_count,
             deleted_object_count,
@@ -112,7 +112,7 @@ async fn collect_garbage(
             moved_bytes,
             error_count,
             errors,
-            unwitnessed_log_count,
+            retained_log_count,
         }
     })
 }

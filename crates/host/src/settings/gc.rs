@@ -31,6 +31,10 @@ pub struct GcSettings {
     #[arg(long, env = "WAKEDISK_DELETE_RETENTION", value_name = "DURATION", value_parser = parse_retention)]
     #[arg(default_value = humantime::format_duration(GcConfig::default().delete_retention).to_string())]
     delete_retention: Duration,
+    /// Time for which a taken-over host's records stay in the log stores, in case this bucket is a copy of one that needs them
+    #[arg(long, env = "WAKEDISK_LOG_RETENTION", value_name = "DURATION", value_parser = parse_retention)]
+    #[arg(default_value = humantime::format_duration(GcConfig::default().log_retention).to_string())]
+    log_retention: Duration,
 }
 
 impl GcSettings {
@@ -42,6 +46,7 @@ impl GcSettings {
             grace_period: self.gc_grace_period,
             reattach_timeout: self.gc_reattach_timeout,
             delete_retention: self.delete_retention,
+            log_retention: self.log_retention,
             ..GcConfig::default()
         }
     }

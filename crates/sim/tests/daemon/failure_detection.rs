@@ -1,64 +1,61 @@
-//! When peers take over a host whose API its successor serves.
+//! When peers take over a host whose heartbeats have stopped.
 
 use std::time::Duration;
 
 use tokio::time::sleep;
+use wakedisk_format::keys;
 use wakedisk_test_support::{Fault, Method};
 
 use crate::create_awake_disk;
 use crate::fixture::{Cluster, Host};
 use crate::sleeps::start_fast_hosts;
 
-/// Returns a predecessor whose disk has not moved yet, its successor, and a peer that has probed the predecessor.
-async fn begin_handover() -> [Host; 3] {
-    let cluster = Cluster::default();
-    let [predecessor, peer] = start_fast_hosts(&cluster).await;
+/// Returns a predecessor whose disk has not moved yet, its successor, and a peer that has probed the predecessor. The
+/// hand-over's socket is open until the last result is dropped.
+async fn begin_handover(cluster: &Cluster) -> ([Host; 3], impl Sized + use<>) {
+    let [predecessor, peer] = start_fast_hosts(cluster).await;
     create_awake_disk(&predecessor, "disk").await;
     sleep(Duration::from_secs(10)).await;
-    // Only the peer may take the predecessor over.
-    let successor = cluster.start_host(|config, _| config.failure_timeout = Duration::from_secs(3600)).await;
-    let (engine, exports) = (&predecessor.daemon.engine, &successor.daemon.exports);
-    *exports.predecessor_log_id.lock() = Some(engine.get_receiving_log().await.id());
-    let disk = engine.get_open_disk(&"disk".parse().unwrap()).unwrap();
-    exports.incoming_attachments.lock().insert(disk.attachment_id());
+    let successor = cluster.start_host(|config, _| config.api_url = predecessor.daemon.api_url.clone()).await;
+    let log_id = predecessor.daemon.engine.get_receiving_log().await.id();
+    *successor.daemon.exports.predecessor_log_id.lock() = Some(log_id);
+    let registration = successor.daemon.engine.register_predecessor(log_id);
+    // The peer probes the successor's log at the same URL.
     cluster.pass_listener(&predecessor.daemon.name, &successor);
-    [predecessor, successor, peer]
+    ([predecessor, successor, peer], registration)
 }
 
-async fn assert_takeover_between(peer: &Host, min_seconds: u64, max_seconds: u64) {
-    for (seconds, expected_count) in [(min_seconds, 0.0), (max_seconds - min_seconds, 1.0)] {
-        sleep(Duration::from_secs(seconds)).await;
-        let metrics = peer.daemon.engine.get_metrics();
-        assert_eq!(metrics.iter().find(|metric| metric.name == "recoveries").unwrap().value, expected_count);
+async fn count_takeovers(cluster: &Cluster, delay_seconds: u64) -> usize {
+    sleep(Duration::from_secs(delay_seconds)).await;
+    cluster.store.list_keys(keys::TAKEOVER_MARKERS_PREFIX).len()
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_store_fault_seals_a_predecessor() {
+    for is_read_lost in [false, true] {
+        let cluster = Cluster::default();
+        let ([predecessor, _successor, _peer], _registration) = begin_handover(&cluster).await;
+        predecessor.connection.set_interceptor(move |request| {
+            (is_read_lost || request.method == Method::Put).then_some(Fault::LoseRequest)
+        });
+        assert_eq!(count_takeovers(&cluster, 200).await, 0, "is_read_lost={is_read_lost}");
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn predecessor_without_its_store_gets_the_whole_failure_timeout() {
-    let [predecessor, successor, peer] = begin_handover().await;
-    predecessor.connection.set_interceptor(|_| Some(Fault::LoseRequest));
-    // The successor's heartbeats continue, so that the peer recovers only one log.
-    successor.connection.set_interceptor(|request| (request.method == Method::Get).then_some(Fault::LoseRequest));
-    assert_takeover_between(&peer, 8, 16).await;
+async fn predecessor_is_taken_over_early_once_its_socket_is_closed() {
+    let cluster = Cluster::default();
+    let ([predecessor, _successor, _peer], registration) = begin_handover(&cluster).await;
+    predecessor.process.crash();
+    drop(registration);
+    assert_eq!(count_takeovers(&cluster, 5).await, 1);
 }
 
 #[tokio::test(start_paused = true)]
-async fn predecessor_whose_writes_fail_gets_six_failure_timeouts() {
-    let [predecessor, _successor, peer] = begin_handover().await;
-    predecessor.connection.set_interceptor(|request| (request.method == Method::Put).then_some(Fault::LoseRequest));
-    assert_takeover_between(&peer, 58, 66).await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn predecessor_that_dies_during_or_after_the_transfer_is_taken_over_early() {
-    for has_transfer_ended in [false, true] {
-        let [predecessor, successor, peer] = begin_handover().await;
-        predecessor.process.crash();
-        if has_transfer_ended {
-            successor.daemon.exports.incoming_attachments.lock().clear();
-        } else {
-            *successor.daemon.exports.predecessor_log_id.lock() = None;
-        }
-        assert_takeover_between(&peer, 0, 5).await;
-    }
+async fn host_without_its_store_answers_a_watcher_that_starts_during_the_outage() {
+    let cluster = Cluster::default();
+    let [host] = start_fast_hosts(&cluster).await;
+    host.connection.set_interceptor(|_| Some(Fault::LoseRequest));
+    let _watchers: [Host; 1] = start_fast_hosts(&cluster).await;
+    assert_eq!(count_takeovers(&cluster, 200).await, 0);
 }

@@ -45,9 +45,15 @@ async fn wait_for_takeover(peer: &Host) {
     }
 }
 
+async fn pause_until_takeover(holder: &Host, peer: &Host) {
+    holder.process.pause();
+    wait_for_takeover(peer).await;
+    holder.process.resume();
+}
+
 async fn disconnect_until_takeover(holder: &Host, peer: &Host) {
     holder.connection.set_interceptor(|_| Some(Fault::Refuse(StoreError::Unavailable("outage".to_owned()))));
-    wait_for_takeover(peer).await;
+    pause_until_takeover(holder, peer).await;
 }
 
 /// Runs `request`, and `action` once every task waits.
@@ -132,7 +138,7 @@ async fn holder_that_cannot_write_to_the_store_does_not_block_a_wake() {
     let [holder, peer] = Cluster::default().start_hosts().await;
     create_written_disk(&holder).await;
     holder.connection.set_interceptor(|request| (request.method == Method::Put).then_some(Fault::LoseRequest));
-    wait_for_takeover(&peer).await;
+    pause_until_takeover(&holder, &peer).await;
     assert_eq!(peer.client.wake_disk("disk", &WakeRequest::default()).await.unwrap().host, peer.daemon.name);
 }
 

@@ -44,7 +44,7 @@ fn sum_reports(reports: &[GcReport]) -> GcReport {
         deleted_bytes: sum_field(|report| report.deleted_bytes),
         moved_bytes: sum_field(|report| report.moved_bytes),
         error_count: sum_field(|report| report.error_count),
-        unwitnessed_log_count: sum_field(|report| report.unwitnessed_log_count),
+        retained_log_count: sum_field(|report| report.retained_log_count),
         errors: reports.iter().flat_map(|report| report.errors.clone()).collect(),
     }
 }
@@ -102,11 +102,11 @@ impl Action for GcArgs {
     }
 
     fn format_output(&self, report: &GcReport) -> String {
-        let unwitnessed = match report.unwitnessed_log_count {
+        let retained = match report.retained_log_count {
             0 => String::new(),
-            count => format!("; {count} logs without a witness keep their records in the log stores"),
+            count => format!("; {count} recovered logs keep their records in the log stores for --log-retention"),
         };
-        format_findings(&report.errors, report.error_count) + &self.format_totals(report) + &unwitnessed
+        format_findings(&report.errors, report.error_count) + &self.format_totals(report) + &retained
     }
 
     fn check_output(&self, report: &GcReport) -> anyhow::Result<()> {

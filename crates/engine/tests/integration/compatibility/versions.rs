@@ -3,7 +3,7 @@
 use wakedisk_block::BlockDevice;
 use wakedisk_engine::{EngineError, GcOptions, WakeMode};
 use wakedisk_format::{
-    CheckpointTable, CommitHeader, FINALIZED_VERSION, Head, LogDescriptor, LogId, LogState, Marker, RecoveryOutcome,
+    CheckpointTable, CommitHeader, FINALIZED_VERSION, Head, LogDescriptor, LogId, LogState, RecoveryOutcome,
     StoredObject, decode_object, encode_object, keys,
 };
 use wakedisk_test_support::{MemoryStore, Method, Zones};

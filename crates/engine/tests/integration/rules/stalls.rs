@@ -175,11 +175,12 @@ async fn gc_on_any_host_deletes_commits_that_arrive_after_the_clean_up() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn sweep_keeps_records_without_a_witness() {
+async fn sweep_in_a_copy_retains_the_records() {
     let (scenario, _) = crash_zonal_holder().await;
     scenario.peer.process.crash();
     let (store, zones) = (scenario.cluster.store.copy(), scenario.cluster.zones.clone());
-    let copy_host = Cluster { store, zones, host_count: 100.into(), ..Cluster::default() }.start_host().await;
+    let copy_host = Cluster { store, zones, host_count: 100.into(), ..Cluster::default() };
+    let copy_host = copy_host.start_configured_host(|config| config.gc = Default::default()).await;
     start_forced_wake(&copy_host, "disk").await;
     // The wake can return before the log is `Recovered`.
     sleep_seconds(1).await;
@@ -188,7 +189,7 @@ async fn sweep_keeps_records_without_a_witness() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn sweep_neither_marks_nor_cleans_up_a_log_that_is_active_or_holds_a_damaged_disk() {
+async fn sweep_does_not_clean_up_a_log_that_is_active_or_holds_a_damaged_disk() {
     let (scenario, _) = crash_zonal_holder().await;
     let (host, zone) = (&scenario.peer, &scenario.cluster.zones.0[2]);
     let commits = list_commits(zone);
@@ -203,7 +204,6 @@ async fn sweep_neither_marks_nor_cleans_up_a_log_that_is_active_or_holds_a_damag
         assert_eq!(host.engine.sweep_logs().await, 0);
         sleep_seconds(1).await;
         assert_eq!(list_commits(zone), commits, "is_damaged={is_damaged}");
-        assert!(!scenario.cluster.store.list_keys("logs/").iter().any(|key| key.ends_with("/witnessed")));
     }
 }
 

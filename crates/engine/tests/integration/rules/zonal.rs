@@ -20,6 +20,7 @@ use crate::fixture::{Cluster, Gate, Host, generate_block, parse_name, sleep_seco
 
 const LEASE: Duration = Duration::from_millis(2500);
 const NO_LEASE: Duration = Duration::ZERO;
+const LOG_RETENTION_SECONDS: u64 = 300;
 const ALL_ZONES: [usize; 3] = [0, 1, 2];
 const MARKER_PUT: Matcher = |request| LOG_PUT(request) && request.key.contains("group-");
 const RECORD_PUT: Matcher = |request| LOG_PUT(request) && !MARKER_PUT(request);
@@ -28,6 +29,14 @@ const RECORD_PUT: Matcher = |request| LOG_PUT(request) && !MARKER_PUT(request);
 async fn start_scenario(lease_duration: Duration) -> Scenario {
     Scenario::start_configured(|config| {
         (config.log_stores, config.lease_duration) = (Zones::list_addresses(), lease_duration);
+    })
+    .await
+}
+
+/// Starts a host that collects by itself, and retains records for `LOG_RETENTION_SECONDS`.
+async fn start_retaining_host(cluster: &Cluster) -> Host {
+    start_passive_host(cluster, |config| {
+        (config.gc.is_enabled, config.gc.log_retention) = (true, Duration::from_secs(LOG_RETENTION_SECONDS));
     })
     .await
 }
@@ -340,8 +349,6 @@ async fn deletes_slots_only_below_the_floors_of_an_active_descriptor() {
 #[tokio::test(start_paused = true)]
 async fn seal_stops_a_flush_after_the_zones_were_cleaned_up() {
     let mut scenario = start_scenario(NO_LEASE).await;
-    // The peer cleans up only as a witness, for which it must see a heartbeat.
-    sleep_seconds(2).await;
     flush_to_all_zones(&mut scenario).await;
     scenario.holder.cut_off_store();
     start_forced_wake(&scenario.peer, "disk").await;
@@ -451,7 +458,7 @@ async fn takeover_in_a_copy_of_the_main_bucket_keeps_the_records_of_the_original
         // The copy's host has the same settings as the original's, and reaches them.
         let registry = scenario.cluster.registry.clone();
         let copy = Cluster { store, zones, registry, host_count: 100.into(), ..Cluster::default() };
-        let copy_host = copy.start_host().await;
+        let copy_host = start_retaining_host(&copy).await;
         sleep_seconds(1).await;
         scenario.holder.process.crash();
         start_forced_wake(&copy_host, "disk").await;
@@ -467,76 +474,22 @@ async fn takeover_in_a_copy_of_the_main_bucket_keeps_the_records_of_the_original
 #[tokio::test(start_paused = true)]
 async fn running_host_keeps_the_records_after_its_bucket_was_replaced_by_a_backup() {
     let mut scenario = start_scenario(NO_LEASE).await;
+    scenario.peer.process.crash();
+    let host = start_retaining_host(&scenario.cluster).await;
     let backup = scenario.cluster.store.copy();
     sleep_seconds(5).await;
     flush_to_all_zones(&mut scenario).await;
     scenario.holder.process.crash();
     // The peer's heartbeat in flight keeps it from noticing the replacement before the takeover has finished.
     let (heartbeat, store) = (Gate::default(), &scenario.cluster.store);
-    set_script(&scenario.peer, [hold_first_key(DESCRIPTOR_PUT, &heartbeat)]);
+    set_script(&host, [hold_first_key(DESCRIPTOR_PUT, &heartbeat)]);
     heartbeat.wait_until_reached().await;
     store.list_keys("").iter().for_each(|key| store.set_object(key, backup.get_object(key)));
-    start_forced_wake(&scenario.peer, "disk").await;
-    sleep_seconds(5).await;
-    heartbeat.open();
-    sleep_seconds(120).await;
-    assert_eq!(ALL_ZONES.map(|zone| list_commits(&scenario, zone).len()), [30; 3]);
-}
-
-#[tokio::test(start_paused = true)]
-async fn host_keeps_the_records_of_a_log_that_only_a_copy_has_recovered() {
-    let mut scenario = start_scenario(LEASE).await;
-    flush_to_all_zones(&mut scenario).await;
-    scenario.peer.process.crash();
-    // From the outage on, the store stands for a copy that has the holder's last heartbeat.
-    let outage = Gate::default();
-    let shared = outage.clone();
-    scenario.holder.connection.set_interceptor(move |_| Some(shared.hold_request()));
-    sleep_seconds(2).await;
-    let (store, zones) = (scenario.cluster.store.clone(), scenario.cluster.zones.clone());
-    let copy = Cluster { store, zones, host_count: 100.into(), ..Cluster::default() };
-    let recoverer = copy.start_host().await;
-    start_forced_wake(&recoverer, "disk").await;
-    sleep_seconds(10).await;
-    recoverer.process.crash();
-    outage.open();
-    sleep_seconds(120).await;
-    assert_eq!(ALL_ZONES.map(|zone| list_commits(&scenario, zone).len()), [30; 3]);
-}
-
-#[tokio::test(start_paused = true)]
-async fn host_that_is_moved_to_an_outdated_copy_makes_no_witness_there() {
-    let mut scenario = start_scenario(LEASE).await;
-    let backup = scenario.cluster.store.copy();
-    sleep_seconds(2).await;
-    flush_to_all_zones(&mut scenario).await;
-    scenario.peer.process.crash();
-    // The holder answers probes for its log, and its next heartbeat reaches the copy only after the takeover.
-    let (heartbeat, store) = (Gate::default(), &scenario.cluster.store);
-    set_script(&scenario.holder, [hold_first_key(DESCRIPTOR_PUT, &heartbeat)]);
-    heartbeat.wait_until_reached().await;
-    store.list_keys("").iter().for_each(|key| store.set_object(key, backup.get_object(key)));
-    let recoverer = scenario.start_host().await;
-    sleep_seconds(2).await;
-    start_forced_wake(&recoverer, "disk").await;
-    sleep_seconds(5).await;
-    heartbeat.open();
-    sleep_seconds(120).await;
-    assert_eq!(ALL_ZONES.map(|zone| list_commits(&scenario, zone).len()), [30; 3]);
-}
-
-#[tokio::test(start_paused = true)]
-async fn watcher_deletes_the_records_that_a_new_host_has_recovered() {
-    let mut scenario = start_scenario(LEASE).await;
-    let _watcher = scenario.cluster.start_host().await;
-    sleep_seconds(1).await;
-    flush_to_all_zones(&mut scenario).await;
-    scenario.holder.process.crash();
-    scenario.peer.process.crash();
-    let host = scenario.start_host().await;
     start_forced_wake(&host, "disk").await;
-    sleep_seconds(30).await;
-    assert_eq!(ALL_ZONES.map(|zone| list_commits(&scenario, zone).len()), [0; 3]);
+    sleep_seconds(5).await;
+    heartbeat.open();
+    sleep_seconds(120).await;
+    assert_eq!(ALL_ZONES.map(|zone| list_commits(&scenario, zone).len()), [30; 3]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -579,4 +532,23 @@ async fn recovers_dependent_records_from_all_buckets_despite_a_corrupt_zone() {
         let disk = start_forced_wake(&scenario.peer, "disk").await;
         assert!(disk.read(0, expected.len()).await.unwrap() == expected, "corrupt_zone={corrupt_zone}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn records_are_deleted_after_their_retention_although_every_host_restarts() {
+    let mut scenario = start_scenario(LEASE).await;
+    flush_to_all_zones(&mut scenario).await;
+    [&scenario.holder, &scenario.peer].into_iter().for_each(|host| host.process.crash());
+    for round in 0..4 {
+        // Two hosts measure the same time, which must count once.
+        let hosts = [start_retaining_host(&scenario.cluster).await, start_retaining_host(&scenario.cluster).await];
+        if round == 0 {
+            start_forced_wake(&hosts[0], "disk").await;
+        }
+        sleep_seconds(LOG_RETENTION_SECONDS * 32 / 100).await;
+        let expected_count = if round < 3 { 30 } else { 0 };
+        assert_eq!(ALL_ZONES.map(|zone| list_commits(&scenario, zone).len()), [expected_count; 3], "round={round}");
+        hosts.iter().for_each(|host| host.process.crash());
+    }
+    assert_eq!(scenario.cluster.count_objects(keys::RETENTION_MARKERS_PREFIX), 0);
 }
