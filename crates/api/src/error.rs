@@ -34,6 +34,8 @@ pub enum ErrorKind {
     /// The disk's holder was taken over, so the store may lack writes that it completed. A wake, or a sleep with
     /// `discard_unflushed`, continues from the last flush.
     UnflushedWrites,
+    /// The disk's last flushes are in log stores that do not answer. Retry once they do.
+    LogUnavailable,
     /// A stored object is missing or fails its checksum.
     Damaged,
     /// A newer release wrote an object that the request needs. Retry on an upgraded host.
@@ -74,7 +76,7 @@ impl ErrorKind {
             Self::Damaged | Self::Internal => 500,
             Self::UnsupportedFormat => 501,
             Self::HostUnreachable | Self::PeerRefused | Self::Store | Self::StoreInconsistent => 502,
-            Self::HostUnavailable => 503,
+            Self::HostUnavailable | Self::LogUnavailable => 503,
             Self::Timeout => 504,
         }
     }

@@ -55,7 +55,12 @@ impl Client {
         self.send_request(self.build_host_request(Method::DELETE, host_name, "cordon")?).await
     }
 
-    fn build_host_request(&self, method: Method, host_name: &str, action: &str) -> Result<RequestBuilder, ApiError> {
+    pub(crate) fn build_host_request(
+        &self,
+        method: Method,
+        host_name: &str,
+        action: &str,
+    ) -> Result<RequestBuilder, ApiError> {
         Ok(self.build_request(method, &format!("/v1/hosts/{}/{action}", encode_name(host_name)?)))
     }
 }

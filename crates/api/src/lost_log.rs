@@ -22,6 +22,15 @@ pub struct FlushLoss {
     pub known_flush_count: u64,
     /// Whether this request has discarded them.
     pub is_discarded: bool,
+    /// After a discard, the other disks in the token's scope that the abandoned log still holds.
+    #[serde(default)]
+    pub other_disks: Vec<String>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct AbandonmentReport {
+    /// Each wakes with all its flushes if its log returns, and otherwise needs `accept-checkpoint`.
+    pub held_disks: Vec<String>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -34,6 +43,10 @@ pub struct CheckpointReport {
 }
 
 impl Client {
+    pub async fn abandon_log(&self, host_name: &str) -> Result<AbandonmentReport, ApiError> {
+        self.send_request(self.build_host_request(Method::POST, host_name, "abandon-log")?).await
+    }
+
     pub async fn accept_checkpoint(
         &self,
         name: &str,

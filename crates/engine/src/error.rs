@@ -42,6 +42,9 @@ pub enum EngineError {
     /// A running host has refused this one's request, because they differ in their token, store or use of TLS.
     #[error("{0}")]
     PeerRefused(String),
+    /// Too few log stores answer for a takeover. Nothing is known to be lost, so the operation may succeed later.
+    #[error("{0}")]
+    LogUnavailable(String),
     /// An object is missing or fails verification.
     #[error("{0}")]
     Damaged(String),
@@ -57,6 +60,11 @@ pub enum EngineError {
 }
 
 impl EngineError {
+    /// Returns whether a takeover that fails like this justifies abandoning its log on request.
+    pub(crate) fn is_log_unreadable(&self) -> bool {
+        matches!(self, Self::Damaged(_) | Self::LogUnavailable(_))
+    }
+
     pub(crate) fn from_damaged_object(key: &str, cause: impl Display) -> Self {
         Self::Damaged(format!("object {key} is damaged: {cause}"))
     }

@@ -44,6 +44,12 @@ pub struct LaneGroup {
 }
 
 impl LaneGroup {
+    /// Returns the slot below which every member must have the commits of a lane, given one store's last commit and
+    /// first seal in it. A lane never skips a slot, but its last commit may have missed members of a mirrored group.
+    pub fn compute_proven_end(&self, last_commit: Option<u64>, first_seal: Option<u64>) -> u64 {
+        last_commit.map(|slot| slot + 1).max(first_seal).unwrap_or(0).saturating_sub(self.is_mirrored.into())
+    }
+
     pub fn iter_members(&self) -> impl Iterator<Item = usize> {
         self.members.iter().map(|member| usize::from(*member))
     }

@@ -74,6 +74,7 @@ impl From<EngineError> for HostError {
             EngineError::UnflushedWrites { .. } => ErrorKind::UnflushedWrites,
             EngineError::PeerRefused(_) => ErrorKind::PeerRefused,
             _ if error.is_store_inconsistent() => ErrorKind::StoreInconsistent,
+            EngineError::LogUnavailable(_) => ErrorKind::LogUnavailable,
             EngineError::Damaged(_) => ErrorKind::Damaged,
             EngineError::UnsupportedFormat(_) => ErrorKind::UnsupportedFormat,
             EngineError::Expired => ErrorKind::Timeout,

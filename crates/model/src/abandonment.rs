@@ -1,28 +1,22 @@
 //! The abandonment of a sealed log that two log stores have lost, while the head of its disk may be missing.
 //!
-//! The disk has one flush, whose record was in all three log stores. Lost objects may be restored at any time.
+//! The disk has one flush, whose record was in all three log stores. Lost objects may be restored at any time. Only a
+//! request abandons the log.
 
 use stateright::{Model, Property};
 
 pub const LOSS_IS_REPORTED: &str = "no disk wakes without its flush";
-pub const RECORD_IS_KEPT: &str = "without a request, no record that a disk needs is deleted";
 
 /// A protocol rule that [`AbandonmentModel::removed_rule`] can disable.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Rule {
     /// An abandoned log releases no head that names it, even if `damaged_disks` lacks that disk.
     HoldUnlistedDisks,
-    /// A watcher abandons a log only if one log store has all its slots.
-    AbandonOnlyWithCompleteCopy,
-    /// A watcher abandons a log only if each disk that a record names has a head that no longer needs the log.
-    ReadHeadsOfLoggedDisks,
 }
 
 /// The bounds of one scenario.
 #[derive(Clone, Copy, Debug)]
 pub struct AbandonmentModel {
-    /// A request for another disk may abandon the log. Otherwise a host of release 0.3.0 may wake the disk.
-    pub has_requests: bool,
     pub removed_rule: Option<Rule>,
 }
 
@@ -32,9 +26,6 @@ pub struct State {
     is_held: bool,
     is_head_missing: bool,
     is_store_lost: [bool; 3],
-    /// The result of the watcher's read of the log: whether it found the disk's record.
-    has_found_record: Option<bool>,
-    is_abandonment_started: bool,
     is_abandonment_requested: bool,
     /// Of the `Recovered` descriptor: whether `damaged_disks` has the disk.
     is_listed: Option<bool>,
@@ -47,12 +38,10 @@ pub struct State {
 pub enum Action {
     DeleteOrRestoreHead,
     LoseOrRestoreStore { index: usize },
-    ReadLog,
-    ReadHeads,
     RequestAbandonment,
     FinishAbandonment,
     DeleteRecord,
-    Wake { is_old_release: bool },
+    Wake,
 }
 
 impl AbandonmentModel {
@@ -71,10 +60,8 @@ impl Model for AbandonmentModel {
 
     fn actions(&self, _: &State, actions: &mut Vec<Action>) {
         use Action::*;
-        actions.extend([DeleteOrRestoreHead, ReadLog, ReadHeads, FinishAbandonment, DeleteRecord]);
+        actions.extend([DeleteOrRestoreHead, RequestAbandonment, FinishAbandonment, DeleteRecord, Wake]);
         actions.extend((0..3).map(|index| LoseOrRestoreStore { index }));
-        actions.push(Wake { is_old_release: false });
-        actions.push(if self.has_requests { RequestAbandonment } else { Wake { is_old_release: true } });
     }
 
     fn next_state(&self, previous_state: &State, action: Action) -> Option<State> {
@@ -85,25 +72,17 @@ impl Model for AbandonmentModel {
         match action {
             Action::DeleteOrRestoreHead => state.is_head_missing ^= true,
             Action::LoseOrRestoreStore { index } => state.is_store_lost[index] ^= true,
-            Action::ReadLog if complete_count > 0 || !self.has_rule(Rule::AbandonOnlyWithCompleteCopy) => {
-                state.has_found_record = Some(complete_count > 0);
-            }
-            Action::ReadHeads => {
-                let is_head_required = state.has_found_record? && self.has_rule(Rule::ReadHeadsOfLoggedDisks);
-                state.is_abandonment_started |= !(is_found_held || is_head_required && state.is_head_missing);
-            }
-            Action::RequestAbandonment => (state.is_abandonment_started, state.is_abandonment_requested) = (true, true),
-            Action::FinishAbandonment if state.is_abandonment_started => {
+            Action::RequestAbandonment => state.is_abandonment_requested = true,
+            Action::FinishAbandonment if state.is_abandonment_requested => {
                 state.is_listed.get_or_insert(is_found_held);
             }
             Action::DeleteRecord => {
                 state.is_record_deleted |= !(state.is_listed? && (state.is_held || state.is_head_missing));
             }
-            Action::Wake { is_old_release } if is_found_held => {
-                let is_damaged = self.has_rule(Rule::HoldUnlistedDisks) && !is_old_release;
-                if state.is_listed == Some(false) && !is_damaged {
+            Action::Wake if is_found_held => {
+                if state.is_listed == Some(false) && !self.has_rule(Rule::HoldUnlistedDisks) {
                     state.has_woken_without_flush = true;
-                } else if complete_count >= 2 && !is_old_release {
+                } else if complete_count >= 2 {
                     state.is_held = false;
                 }
             }
@@ -115,12 +94,7 @@ impl Model for AbandonmentModel {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::<Self>::always(LOSS_IS_REPORTED, |_, state| !state.has_woken_without_flush),
-            Property::<Self>::always(RECORD_IS_KEPT, |_, state| {
-                !(state.is_record_deleted && state.is_held) || state.is_abandonment_requested
-            }),
-            Property::<Self>::sometimes("the record is deleted without a request", |_, state| {
-                state.is_record_deleted && !state.is_abandonment_requested
-            }),
+            Property::<Self>::sometimes("the record is deleted", |_, state| state.is_record_deleted),
         ]
     }
 }

@@ -267,9 +267,7 @@ fn maps_each_rule_of_backup_to_an_engine_test() {
 fn maps_each_rule_of_abandonment_to_an_engine_test() {
     assert_engine_tests_exist! {
         abandonment;
-        HoldUnlistedDisks: "rules::unused_logs::head_that_was_missing_during_a_discard_is_damaged",
-        AbandonOnlyWithCompleteCopy: "rules::unused_logs::keeps_a_lost_log_without_a_complete_copy",
-        ReadHeadsOfLoggedDisks: "rules::unused_logs::keeps_a_lost_log_with_a_record_of_a_missing_or_outdated_head",
+        HoldUnlistedDisks: "rules::lost_logs::head_that_was_missing_during_a_discard_is_damaged",
     }
 }
 

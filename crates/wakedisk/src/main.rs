@@ -74,6 +74,8 @@ enum Command {
     Finalize(ClientCommand<commands::finalize::FinalizeArgs>),
     /// Show what a disk whose log is lost would lose, or make it continue from its last checkpoint
     AcceptCheckpoint(ClientCommand<commands::lost_log::AcceptCheckpointArgs>),
+    /// End the takeover of a host whose log is lost, and list the disks that it holds
+    AbandonLog(ClientCommand<commands::lost_log::AbandonLogArgs>),
     /// List the hosts and their health
     Hosts(ClientCommand<hosts::HostsArgs>),
     /// Make a host refuse wakes. Its guests continue
@@ -129,6 +131,7 @@ async fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Fsck(command) => command.run().await,
         Command::Finalize(command) => command.run().await,
         Command::AcceptCheckpoint(command) => command.run().await,
+        Command::AbandonLog(command) => command.run().await,
         Command::Hosts(command) => command.run().await,
         Command::Cordon(command) => command.run().await,
         Command::Uncordon(command) => command.run().await,

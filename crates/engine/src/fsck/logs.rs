@@ -103,7 +103,7 @@ impl LogChecker<'_> {
             .read_current_table(&self.fsck.descriptors, REQUESTER.class, self.log_id)
             .await?;
         let main_lanes = descriptor.iter_main_lanes().collect();
-        let mut main_errors = self.check_lanes(&self.fsck.log_stores.main_slots, main_lanes, depth).await;
+        let mut main_errors = self.check_lanes(&self.fsck.log_stores.main_slots, main_lanes, None, depth).await;
         let log_stores = &self.fsck.log_stores.connect_all(&descriptor.log_stores)?;
         let lane_groups = descriptor.list_lane_groups();
         let check_group = async |group: &LaneGroup| {
@@ -171,7 +171,7 @@ impl LogChecker<'_> {
         // A zonal commit can consist of copies, on which the quorum of their flushes relies.
         let depth = if depth == Depth::Originals { Depth::Copies } else { depth };
         let lanes = group.iter_lanes().filter(|lane| lane.is_stored_in(index)).map(|lane| (lane.number, lane.slots));
-        let mut check = std::pin::pin!(self.check_lanes(&log_store.slots, lanes.collect(), depth));
+        let mut check = std::pin::pin!(self.check_lanes(&log_store.slots, lanes.collect(), Some(group), depth));
         loop {
             let result = timeout(MARKER_TIMEOUT / 3, &mut check).await;
             check_marker().await?;
@@ -181,9 +181,18 @@ impl LogChecker<'_> {
         }
     }
 
-    /// `lanes` has the number of each, and the slots from its floor on that the descriptor knows of.
-    async fn check_lanes(&self, slots: &SlotStore, lanes: Vec<(usize, Range<u64>)>, depth: Depth) -> DamagedSlots {
-        join_all(lanes.into_iter().map(|(lane, known)| self.check_lane(slots, lane, known, depth))).await.concat()
+    /// `lanes` has the number of each, and the slots from its floor on that the descriptor knows of. They are in
+    /// `group`, or else in the main bucket.
+    async fn check_lanes(
+        &self,
+        slots: &SlotStore,
+        lanes: Vec<(usize, Range<u64>)>,
+        group: Option<&LaneGroup>,
+        depth: Depth,
+    ) -> DamagedSlots {
+        join_all(lanes.into_iter().map(|(lane, known)| self.check_lane(slots, lane, known, group, depth)))
+            .await
+            .concat()
     }
 
     /// Returns `None` once the log has released all of the disks.
@@ -197,7 +206,14 @@ impl LogChecker<'_> {
     }
 
     /// Returns the damaged slots from the floor on. A lane never skips a slot, so its last one tells which must exist.
-    async fn check_lane(&self, store: &SlotStore, lane: usize, known: Range<u64>, depth: Depth) -> DamagedSlots {
+    async fn check_lane(
+        &self,
+        store: &SlotStore,
+        lane: usize,
+        known: Range<u64>,
+        group: Option<&LaneGroup>,
+        depth: Depth,
+    ) -> DamagedSlots {
         let floor = known.start;
         let listed = store.list_lane_for_seal(REQUESTER.class, self.log_id, lane, floor).await;
         let end = listed.last().map_or(floor, |(last, _)| last + 1).max(known.end);
@@ -208,7 +224,27 @@ impl LogChecker<'_> {
             .into_iter()
             .map(|slot| SlotId { lane, slot })
             .map(|id| async move { Some((id, self.check_slot(store, id, depth).await.err()?)) });
-        stream::iter(checks).buffered(SLOT_READS_PER_LANE).filter_map(std::future::ready).collect().await
+        let mut damaged: DamagedSlots =
+            stream::iter(checks).buffered(SLOT_READS_PER_LANE).filter_map(std::future::ready).collect().await;
+        let is_unproven = |id: &SlotId| id.slot >= known.end && !listed.contains(&id.slot);
+        if let Some(group) = group.filter(|_| damaged.iter().any(|(id, _)| is_unproven(id))) {
+            let end = self.find_proven_end(store, group, lane, listed.range(known.end..).copied().collect()).await;
+            damaged.retain(|(id, _)| !is_unproven(id) || id.slot < end);
+        }
+        damaged
+    }
+
+    /// Returns the end that a takeover would derive from `slots`, which are in order.
+    async fn find_proven_end(&self, store: &SlotStore, group: &LaneGroup, lane: usize, slots: Vec<u64>) -> u64 {
+        let (mut last_commit, mut first_seal) = (None, None);
+        for slot in slots {
+            match store.index_slot(REQUESTER.class, self.log_id, SlotId { lane, slot }).await {
+                Ok(Some(_)) => last_commit = Some(slot),
+                Ok(None) => first_seal = first_seal.or(Some(slot)),
+                Err(_) => {}
+            }
+        }
+        group.compute_proven_end(last_commit, first_seal)
     }
 
     /// Verifies the header, the trailer, and the records of the disks.

@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, OnceLock};
 
-use wakedisk_format::{AttachmentId, DiskName, DiskState, Head, Holder};
+use wakedisk_format::{AttachmentId, DiskName, DiskState, Head};
 use wakedisk_store::Class;
 
 use super::DiskManager;
@@ -155,18 +155,24 @@ impl DiskManager {
         }
     }
 
-    /// Like [`Self::ensure_released`]. An edit that needs no record does not need the log's descriptor either.
+    /// Like [`Self::ensure_released`]. An edit that needs no record still leaves it to the operator to abandon their log.
     async fn release_for_edit(&self, name: &DiskName, options: ReleaseOptions) -> Result<StoredHead> {
-        match self.ensure_released(name, options).await {
-            Err(EngineError::Damaged(_)) if options.damage_policy == DamagePolicy::Ignore => {}
+        let error = match self.ensure_released(name, options).await {
+            Err(error) if options.damage_policy == DamagePolicy::Ignore && error.is_log_unreadable() => error,
             result => return result,
-        }
-        if let Some(Holder { log_id, .. }) = self.heads.read_live_head(Class::Control.into(), name).await?.head.holder
-            && let Err(EngineError::Damaged(_)) = self.descriptors.read_descriptor(Class::Control, log_id).await
+        };
+        // The head itself may be what is damaged, and healing an inconsistent store loses nothing.
+        if error.is_store_inconsistent()
+            || self.heads.read_live_head(Class::Control.into(), name).await?.head.holder.is_none()
         {
-            self.recoverer.abandon_lost_descriptor(log_id).await?;
+            return Err(error);
         }
-        self.ensure_released(name, options).await
+        let message =
+            format!("{error}; if the log is lost, first run `wakedisk accept-checkpoint {name} --discard-flushes`");
+        Err(match error {
+            EngineError::Damaged(_) => EngineError::Damaged(message),
+            _ => EngineError::LogUnavailable(message),
+        })
     }
 
     pub(super) async fn edit_released_head(

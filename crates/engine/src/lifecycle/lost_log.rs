@@ -27,6 +27,8 @@ pub struct FlushLoss {
     pub cause: String,
     /// The flushes that the rest of the log names. Later ones may have left no trace.
     pub known_flush_count: u64,
+    /// After a discard, the other disks that the abandoned log still holds.
+    pub other_disks: Vec<DiskName>,
 }
 
 impl DiskManager {
@@ -67,6 +69,11 @@ impl DiskManager {
             .await
     }
 
+    /// Ends the takeovers of `host_name` that cannot succeed now. Returns the disks that the abandoned logs still hold.
+    pub async fn abandon_logs(&self, host_name: &str) -> Result<Vec<DiskName>> {
+        self.recoverer.abandon_logs(host_name).await
+    }
+
     async fn recover_or_discard(
         &self,
         name: &DiskName,
@@ -81,7 +88,7 @@ impl DiskManager {
             let options = ReleaseOptions { damage_policy: DamagePolicy::FailOnStall, ..ReleaseOptions::default() };
             let cause = match self.ensure_released(name, options).await {
                 Ok(released) => return Ok((self.catalog.describe_disk(&released).await?, None)),
-                Err(EngineError::Damaged(cause)) => cause,
+                Err(error) if error.is_log_unreadable() => error.to_string(),
                 Err(error) => return Err(error),
             };
             if self.heads.read_live_head(requester, name).await?.etag != stored.etag {
@@ -124,7 +131,8 @@ impl DiskManager {
             if is_recovered? || is_retried && self.heads.read_live_head(requester, name).await?.etag != stored.etag {
                 continue;
             }
-            let loss = FlushLoss { cause, known_flush_count: newest_generation - head.generation };
+            let known_flush_count = newest_generation - head.generation;
+            let mut loss = FlushLoss { cause, known_flush_count, other_disks: Vec::new() };
             if !is_loss_accepted {
                 let mut checkpoint = stored;
                 checkpoint.head = head;
@@ -136,8 +144,8 @@ impl DiskManager {
             if recovered.is_listed_as_damaged(&stored.key) {
                 // The failure above may predate this request. If this attempt releases the disk, the swap conflicts.
                 match self.recoverer.run_new_takeover(log_id, Goal::Repair).await {
-                    Ok(()) | Err(EngineError::Damaged(_)) => {}
-                    Err(error) => return Err(error),
+                    Err(error) if !error.is_log_unreadable() => return Err(error),
+                    _ => {}
                 }
             } else if !recovered.is_abandoned && !recovered.is_head_outdated(&stored.head) {
                 continue;
@@ -147,6 +155,7 @@ impl DiskManager {
             if let HeadWrite::Written(written) = self.heads.swap_head(requester, &stored, head).await? {
                 tracing::warn!(disk = %name, log = %log_id, ?loss, "discarded the flushes since the checkpoint");
                 self.recoverer.start_clean_up(log_id);
+                loss.other_disks = self.recoverer.list_held_disks(log_id, &recovered).await;
                 return Ok((DiskInfo::from(&written), Some(loss)));
             }
         }

@@ -7,15 +7,16 @@ use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
 use futures::{StreamExt, stream};
-use wakedisk_format::{DiskKey, LogDescriptor, LogId, LogState, RecoveryOutcome};
+use wakedisk_format::{DiskKey, DiskName, LogDescriptor, LogId, LogState, RecoveryOutcome};
 use wakedisk_store::Class;
 
 use super::progress::{Phase, Takeover};
 use super::replay::{release_disks, wait_for_boot_time};
 use super::{Goal, Recoverer, TakeoverRequest};
-use crate::bucket::SlotId;
+use crate::bucket::{SlotId, StoredDescriptor};
 use crate::error::{EngineError, Result};
 use crate::protocol::head::{is_held_by, recover_disk};
+use crate::util::request_scope::{check_request_scope, run_until_request_end};
 
 const CONCURRENT_HEAD_READS: usize = 256;
 
@@ -48,7 +49,7 @@ pub(super) async fn release_repaired_disks(
     let outcome = tokio::select! {
         biased;
         outcome = release_disks(recoverer, takeover, descriptor, recoverer.list_lanes(log_id, descriptor), Duration::ZERO) => outcome?,
-        cause = takeover.wait_for_stall() => return Err(EngineError::Damaged(cause)),
+        cause = takeover.wait_for_stall() => return Err(cause),
     };
     let still_damaged = BTreeSet::from_iter(outcome.damaged_disks);
     // The replay skips disks without records, whose heads would keep the log from being cleaned up.
@@ -82,6 +83,37 @@ impl Recoverer {
         self.start_takeover(TakeoverRequest::new(log_id, goal)).wait_for_result().await.map(drop)
     }
 
+    /// Tries each unfinished takeover of `host_name` again, and abandons its log if that is unreadable. Returns the disks
+    /// that those logs still hold.
+    pub async fn abandon_logs(self: &Arc<Self>, host_name: &str) -> Result<Vec<DiskName>> {
+        let log_ids = self.descriptors.list_logs(Class::Control).await;
+        let reads = log_ids.into_iter().map(|log_id| self.descriptors.read_listed_descriptor(log_id));
+        let mut logs = Vec::from_iter(try_join_all(reads).await?.into_iter().flatten());
+        logs.retain(|stored| stored.descriptor.host_name == host_name && stored.descriptor.state == LogState::Sealing);
+        if logs.is_empty() {
+            return Err(EngineError::NotFound(format!("no host named {host_name:?} has an unfinished takeover")));
+        }
+        let mut held_disks = Vec::new();
+        for StoredDescriptor { log_id, .. } in logs {
+            match run_until_request_end(self.run_new_takeover(log_id, Goal::Retry)).await? {
+                Err(error) if error.is_log_unreadable() => check_request_scope(&*self.environment)?,
+                Err(error) => return Err(error),
+                Ok(()) => continue,
+            }
+            tracing::warn!(log = %log_id, host = host_name, "abandoning the log on request");
+            let recovered = self.start_takeover(TakeoverRequest::new(log_id, Goal::Abandon)).wait_for_result().await?;
+            held_disks.extend(self.list_held_disks(log_id, &recovered).await);
+        }
+        Ok(held_disks)
+    }
+
+    /// Lists the damaged disks of `descriptor` whose heads still name `log_id`, or are unreadable.
+    pub async fn list_held_disks(&self, log_id: LogId, descriptor: &LogDescriptor) -> Vec<DiskName> {
+        let LogState::Recovered(outcome) = &descriptor.state else { return Vec::new() };
+        let keys = self.select_held_disks(log_id, outcome.damaged_disks.clone()).await;
+        keys.into_iter().map(|key| key.name).collect()
+    }
+
     /// Returns the slot of the lane's seal. Reads no commit header.
     async fn seal_unreadable_lane(&self, log_id: LogId, lane: usize, floor: u64) -> u64 {
         let last_slot = self.slots.list_lane_for_seal(Class::Control, log_id, lane, floor).await.pop();
@@ -100,13 +132,16 @@ impl Recoverer {
 
     /// Reads every head, and returns those that name `log_id` or are unreadable. The log is sealed, so a head that names
     /// it only later has no record in it.
-    pub(super) async fn find_held_disks(&self, log_id: LogId) -> Result<Vec<DiskKey>> {
+    async fn find_held_disks(&self, log_id: LogId) -> Result<Vec<DiskKey>> {
+        Ok(self.select_held_disks(log_id, self.heads.list_confirmed_heads(Class::Control.into()).await?).await)
+    }
+
+    async fn select_held_disks(&self, log_id: LogId, keys: impl IntoIterator<Item = DiskKey>) -> Vec<DiskKey> {
         let select_disk = |key| async move {
             let stored = self.heads.read_existing_head(Class::Control.into(), &key).await;
             stored.map_or(true, |stored| is_held_by(&stored.head, log_id)).then_some(key)
         };
-        let heads = stream::iter(self.heads.list_confirmed_heads(Class::Control.into()).await?);
-        Ok(heads.map(select_disk).buffered(CONCURRENT_HEAD_READS).filter_map(ready).collect().await)
+        stream::iter(keys).map(select_disk).buffered(CONCURRENT_HEAD_READS).filter_map(ready).collect().await
     }
 
     /// Returns false only if no recoverer has sealed all lanes of `log_id`. Does not need the log's descriptor.

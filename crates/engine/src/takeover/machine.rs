@@ -184,7 +184,7 @@ impl Machine<'_> {
                 Ok(outcome) => return Ok(State::Finishing(stored, outcome)),
                 Err(error) => error,
             },
-            cause = self.takeover.wait_for_stall(), if self.goal == Goal::Retry => EngineError::Damaged(cause),
+            cause = self.takeover.wait_for_stall(), if self.goal == Goal::Retry => cause,
             result = self.renew_claim(&mut stored) => return result.map(|()| State::Recovered(stored.descriptor)),
         };
         self.give_up_claim(error).await
@@ -214,7 +214,7 @@ impl Machine<'_> {
             return Ok(State::Recovered(stored.descriptor));
         }
         // A stall justifies discarding the log, which an intact object of a newer format does not.
-        let _stall = matches!(error, EngineError::Damaged(_)).then(|| self.takeover.report_stall(error.to_string()));
+        let _stall = error.is_log_unreadable().then(|| self.takeover.report_stall(error.clone()));
         let claim = Claim { is_stalled: true, status: error.to_string(), ..self.describe_claim() };
         self.swap_claim(&stored, claim).await?;
         Err(error)

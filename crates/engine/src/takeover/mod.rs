@@ -172,6 +172,11 @@ impl Recoverer {
 
     /// Returns why one of this host's takeovers makes no progress.
     pub fn get_stall_cause(&self) -> Option<String> {
-        self.recoveries.running.lock().values().find_map(|takeover| takeover.get_stall_cause())
+        self.recoveries
+            .running
+            .lock()
+            .values()
+            .find_map(|takeover| takeover.get_stall_cause())
+            .map(|cause| cause.to_string())
     }
 }

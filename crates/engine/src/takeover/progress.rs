@@ -12,7 +12,7 @@ use wakedisk_format::{Claim, DiskKey, LogDescriptor, LogId};
 
 use super::Goal;
 use crate::bucket::StoredHead;
-use crate::error::Result;
+use crate::error::{EngineError, Result};
 
 /// A takeover that has neither reached a further phase nor released a disk for this long lets other hosts race it.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(10);
@@ -38,7 +38,7 @@ pub(crate) struct Takeover {
     progress: Mutex<(Phase, Instant)>,
     /// When records were last read, or their packs stored. That is no `progress`, since each attempt repeats it.
     pub(super) copied_at: Arc<Mutex<Instant>>,
-    stall_cause: watch::Sender<Weak<String>>,
+    stall_cause: watch::Sender<Weak<EngineError>>,
     /// Lets a wake proceed before the other disks of the log are released.
     released_disks: Mutex<BTreeMap<DiskKey, Arc<SetOnce<StoredHead>>>>,
     pub(super) result: SetOnce<Result<LogDescriptor>>,
@@ -70,17 +70,17 @@ impl Takeover {
 
     /// The takeover counts as stalled until the result is dropped.
     #[must_use]
-    pub(super) fn report_stall(&self, cause: String) -> Arc<String> {
+    pub(super) fn report_stall(&self, cause: EngineError) -> Arc<EngineError> {
         let cause = Arc::new(cause);
         self.stall_cause.send_replace(Arc::downgrade(&cause));
         cause
     }
 
-    pub(super) fn get_stall_cause(&self) -> Option<String> {
+    pub(super) fn get_stall_cause(&self) -> Option<EngineError> {
         self.stall_cause.borrow().upgrade().map(Arc::unwrap_or_clone)
     }
 
-    pub(super) async fn wait_for_stall(&self) -> String {
+    pub(super) async fn wait_for_stall(&self) -> EngineError {
         let mut changes = self.stall_cause.subscribe();
         loop {
             if let Some(cause) = self.get_stall_cause() {
@@ -104,7 +104,7 @@ impl Takeover {
     }
 
     pub(super) fn describe_claim(&self, host_name: &str) -> Claim {
-        let stall_cause = self.get_stall_cause();
+        let stall_cause = self.get_stall_cause().map(|cause| cause.to_string());
         let phase = match *self.phase.lock() {
             Phase::Sealing => "sealing and reading the log",
             Phase::Copying => "copying the log's records",

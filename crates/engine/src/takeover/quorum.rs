@@ -178,7 +178,10 @@ impl<'a> ZonalRecovery<'a> {
                     Vec::from_iter(silent_stores.chain(read_failures.clone()).chain(gaps.iter().flatten().cloned()));
                 let cause = format!("log {log_id} needs {required_count} complete log stores; {}", causes.join("; "));
                 tracing::warn!(log = %log_id, cause, "the takeover waits for unreachable log stores");
-                (deadline, _stall) = (Instant::now() + STALL_REPORT_INTERVAL, Some(self.takeover.report_stall(cause)));
+                (deadline, _stall) = (
+                    Instant::now() + STALL_REPORT_INTERVAL,
+                    Some(self.takeover.report_stall(EngineError::LogUnavailable(cause))),
+                );
             }
             let Ok(Some((store_index, result))) = timeout_at(deadline, reads.next()).await else { continue };
             // Silence counts only beside an answer: until now this host may have been cut off from every store.
@@ -213,7 +216,7 @@ impl<'a> ZonalRecovery<'a> {
             }
             let cause = format!("two addresses reach one log store, and {cause}");
             tracing::warn!(log = %log_id, cause, "the takeover waits for unreachable log stores");
-            let _stall = self.takeover.report_stall(cause);
+            let _stall = self.takeover.report_stall(EngineError::LogUnavailable(cause));
             sleep(SILENCE_TIMEOUT).await;
             return Ok(Err(None));
         }

@@ -16,8 +16,6 @@ use crate::packs::manifest::Manifest;
 use crate::protocol::head::is_held_by;
 use crate::util::request_scope::wait_for_request_end;
 
-/// How long a restore or purge waits for a stalled takeover, whose end would spare the log's other disks a repair.
-const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 pub(super) const POLL_DELAY: Duration = Duration::from_millis(100);
 
 /// What to do about a disk whose records cannot be read.
@@ -28,7 +26,7 @@ pub(crate) enum DamagePolicy {
     Fail,
     /// Also fails instead of waiting.
     FailOnStall,
-    /// Succeeds, because the caller discards the disk's content.
+    /// Like `FailOnStall`, but accepts a disk that a `Recovered` log still holds, because the caller discards its content.
     Ignore,
 }
 
@@ -66,32 +64,17 @@ impl Recoverer {
                 // A wake that was in flight on the log's host can make a released head name the log again.
                 if released.head.swap_count > stored.head.swap_count { released } else { pending().await }
             };
-            let wait_for_stall_timeout = async {
-                loop {
-                    takeover.wait_for_stall().await;
-                    sleep(STALL_TIMEOUT).await;
-                    if let Some(cause) = takeover.get_stall_cause() {
-                        return cause;
-                    }
-                }
-            };
             let result = tokio::select! {
                 biased;
                 released = wait_for_release => return Ok(Release::HeadChanged(released.into())),
                 result = takeover.wait_for_result() => result,
-                cause = takeover.wait_for_stall(), if policy == DamagePolicy::FailOnStall => {
-                    Err(EngineError::Damaged(cause))
-                }
+                cause = takeover.wait_for_stall(), if policy != DamagePolicy::Fail => Err(cause),
                 // The caller holds the disk's locks. The takeover has its own task, and continues.
                 () = wait_for_request_end() => return Err(EngineError::Expired),
-                cause = wait_for_stall_timeout, if policy == DamagePolicy::Ignore && goal == Goal::Recover => {
-                    Err(EngineError::Damaged(cause))
-                }
                 current = self.poll_head(stored, log_id) => return Ok(Release::HeadChanged(current.into())),
             };
             let goal = match (goal, policy, result) {
                 (Goal::Repair, _, result) => return self.check_repair(stored, log_id, result).await,
-                (Goal::Recover, DamagePolicy::Ignore, Err(EngineError::Damaged(_))) => Goal::Abandon,
                 (_, _, Err(error)) => return Err(error),
                 (_, _, Ok(descriptor))
                     if policy != DamagePolicy::Ignore && descriptor.is_listed_as_damaged(&stored.key) =>

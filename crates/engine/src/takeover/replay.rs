@@ -169,7 +169,8 @@ async fn run_pass(
         _stall = repeated_store.or(stalled_stores.first().filter(|_| is_retry_exhausted)).map(|store_index| {
             read_timeout = (read_timeout * 2).min(MAX_READ_TIMEOUT);
             let address = &descriptor.log_stores[*store_index];
-            takeover.report_stall(format!("log {log_id} needs records from {address}, which does not return them"))
+            let cause = format!("log {log_id} needs records from {address}, which does not return them");
+            takeover.report_stall(EngineError::LogUnavailable(cause))
         });
         zonal.failed_stores.lock().extend(&stalled_stores);
         *zonal.stalled_stores.lock() = stalled_stores;

@@ -1,20 +1,21 @@
-//! `/v1/disks/{name}/accept-checkpoint`.
+//! `/v1/disks/{name}/accept-checkpoint` and `/v1/hosts/{host}/abandon-log`.
 
 use std::sync::Arc;
 
-use axum::Json;
 use axum::extract::State;
+use axum::{Extension, Json};
 use utoipa_axum::routes;
-use wakedisk_api::{AcceptCheckpointRequest, ApiError, CheckpointReport, FlushLoss};
+use wakedisk_api::{AbandonmentReport, AcceptCheckpointRequest, ApiError, CheckpointReport, FlushLoss};
 
 use super::Routes;
 use super::disks::describe_disk;
-use super::extract::{JsonBody, NamePath};
+use super::extract::{JsonBody, NamePath, PathSegments};
 use crate::daemon::Daemon;
 use crate::error::HostResult;
+use crate::tokens::Principal;
 
 pub fn build_routes() -> Routes {
-    Routes::new().routes(routes!(accept_checkpoint))
+    Routes::new().routes(routes!(accept_checkpoint)).routes(routes!(abandon_log))
 }
 
 /// Report or discard the flushes of a disk whose log is lost
@@ -27,13 +28,32 @@ pub fn build_routes() -> Routes {
 async fn accept_checkpoint(
     State(daemon): State<Arc<Daemon>>,
     NamePath(name): NamePath,
+    Extension(principal): Extension<Principal>,
     JsonBody(AcceptCheckpointRequest { discard_flushes }): JsonBody<AcceptCheckpointRequest>,
 ) -> HostResult<Json<CheckpointReport>> {
     let (info, loss) = daemon.run_with_timeout(daemon.engine.accept_checkpoint(&name, discard_flushes)).await?;
-    let describe_loss = |wakedisk_engine::FlushLoss { cause, known_flush_count }| FlushLoss {
+    let describe_loss = |wakedisk_engine::FlushLoss { cause, known_flush_count, other_disks }| FlushLoss {
         cause,
         known_flush_count,
         is_discarded: discard_flushes,
+        other_disks: other_disks
+            .iter()
+            .filter(|name| principal.check_disk_name(name).is_ok())
+            .map(ToString::to_string)
+            .collect(),
     };
     Ok(Json(CheckpointReport { disk: describe_disk(info), loss: loss.map(describe_loss) }))
+}
+
+/// End the takeover of a host whose log is lost
+///
+/// First tries the takeover again. A disk that the log holds keeps its claim on it, unless its head is missing.
+#[utoipa::path(post, path = "/v1/hosts/{host}/abandon-log", tag = "hosts", params(("host" = String, Path)),
+    responses((status = OK, body = AbandonmentReport), (status = "default", body = ApiError)))]
+async fn abandon_log(
+    State(daemon): State<Arc<Daemon>>,
+    PathSegments(host_name): PathSegments<String>,
+) -> HostResult<Json<AbandonmentReport>> {
+    let names = daemon.run_with_timeout(daemon.engine.abandon_logs(&host_name)).await?;
+    Ok(Json(AbandonmentReport { held_disks: names.iter().map(ToString::to_string).collect() }))
 }

@@ -1,6 +1,6 @@
-//! `accept-checkpoint`.
+//! `accept-checkpoint` and `abandon-log`.
 
-use wakedisk_api::{AcceptCheckpointRequest, CheckpointReport, Client, FlushLoss};
+use wakedisk_api::{AbandonmentReport, AcceptCheckpointRequest, CheckpointReport, Client, FlushLoss};
 
 use super::Action;
 
@@ -23,11 +23,11 @@ impl Action for AcceptCheckpointArgs {
 
     fn format_output(&self, CheckpointReport { disk, loss }: &CheckpointReport) -> String {
         let (name, generation) = (&disk.name, disk.generation);
-        let Some(FlushLoss { cause, known_flush_count, is_discarded }) = loss else {
+        let Some(FlushLoss { cause, known_flush_count, is_discarded, other_disks }) = loss else {
             return format!("{name} needs nothing from a lost log");
         };
         let result = match is_discarded {
-            true => format!("discarded them: {name} can be woken"),
+            true => format!("discarded them: {name} can be woken\n{}", describe_held_disks(other_disks)),
             false => "nothing was changed: repair the log, or repeat with --discard-flushes".to_owned(),
         };
         format!(
@@ -35,5 +35,30 @@ impl Action for AcceptCheckpointArgs {
              its checkpoint at generation {generation} lacks {known_flush_count} known flushes, and any later ones that \
              left no trace\n{result}"
         )
+    }
+}
+
+#[derive(clap::Args)]
+pub struct AbandonLogArgs {
+    /// Name of the host whose takeover does not end
+    host: String,
+}
+
+impl Action for AbandonLogArgs {
+    type Output = AbandonmentReport;
+
+    async fn execute(&self, client: &Client) -> anyhow::Result<AbandonmentReport> {
+        Ok(client.abandon_log(&self.host).await?)
+    }
+
+    fn format_output(&self, report: &AbandonmentReport) -> String {
+        format!("the takeover of {} has ended\n{}", self.host, describe_held_disks(&report.held_disks))
+    }
+}
+
+fn describe_held_disks(names: &[String]) -> String {
+    match names {
+        [] => "no disk waits for the log".to_owned(),
+        _ => format!("these disks wait for the log to return, or for `accept-checkpoint`: {}", names.join(", ")),
     }
 }

@@ -208,7 +208,12 @@ impl Checkpointer {
                 Reattachment::Fenced => return Ok(None),
             }
             if let Some(holder) = current.head.holder.as_ref().filter(|holder| Some(holder.log_id) != recovered_log) {
-                current = match services.recoverer.release_disk(&current, None, None, DamagePolicy::Fail).await? {
+                let release = match services.recoverer.release_disk(&current, None, None, DamagePolicy::Fail).await {
+                    // Each attempt has waited for the log stores.
+                    Err(EngineError::LogUnavailable(_)) => continue,
+                    result => result?,
+                };
+                current = match release {
                     Release::HeadChanged(changed) => *changed,
                     Release::LogRecovered(log) if log.is_evicted(self.disk.attachment_id) => {
                         return Ok(None);

@@ -116,16 +116,13 @@ impl StoreView {
         Ok(view)
     }
 
-    /// A lane never skips a slot, so it got records up to its last one, and below its first seal in its own store.
-    /// The last of them may not have reached the other members of a mirrored group.
+    /// Only a seal in the lane's own store shows that the lane got commits below it.
     fn find_end(&self, group_lane: GroupLane) -> u64 {
         let lane = group_lane.number;
         let slots = self.slots.range(SlotId { lane, slot: 0 }..=SlotId { lane, slot: u64::MAX });
-        let record_end =
-            slots.clone().rfind(|(_, content)| **content == SlotContent::Records).map(|(id, _)| id.slot + 1);
+        let last_commit = slots.clone().rfind(|(_, content)| **content == SlotContent::Records).map(|(id, _)| id.slot);
         let first_seal = slots.clone().find(|(_, content)| **content == SlotContent::Seal).map(|(id, _)| id.slot);
-        let end = record_end.max(first_seal.filter(|_| self.has_lane(&group_lane))).unwrap_or(0);
-        end.saturating_sub(self.group.is_mirrored.into())
+        self.group.compute_proven_end(last_commit, first_seal.filter(|_| self.has_lane(&group_lane)))
     }
 
     /// Iterates over the damaged slots below the first seal of each of this member's lanes.
