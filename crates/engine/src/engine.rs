@@ -176,6 +176,7 @@ impl Engine {
             packs: packs.clone(),
             logs: logs.clone(),
             cleaner,
+            gate: gate.clone(),
             supervisor: supervisor.clone(),
             peers,
             log_stores: log_stores.clone(),

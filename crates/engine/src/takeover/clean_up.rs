@@ -63,10 +63,12 @@ impl Recoverer {
 
     /// `log_id` is `Recovered`, and holds no disk. A repetition has no effect.
     pub(super) async fn begin_retention(self: &Arc<Self>, log_id: LogId) {
-        match self.config.gc.log_retention.is_zero() {
-            true => self.start_zonal_clean_up(log_id),
-            false => self.slots.create_retention_marker(log_id, Duration::ZERO).await,
+        let retention = self.config.gc.log_retention;
+        if retention.is_zero() {
+            return self.start_zonal_clean_up(log_id);
         }
+        self.slots.create_retention_marker(log_id, Duration::ZERO).await;
+        tracing::info!(log = %log_id, ?retention, "retaining the log's records in its log stores");
     }
 
     /// Deletes the records of `log_id`, whose retention has passed, from the log stores in the background.

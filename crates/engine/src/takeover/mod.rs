@@ -42,7 +42,7 @@ pub use self::peers::{BindingError, Peer, PeerBinding, Peers, SleepOutcome, TAKE
 use self::progress::Takeover;
 pub(crate) use self::release::{DamagePolicy, Release};
 pub(crate) use self::watcher::run_watcher;
-use crate::bucket::{DescriptorStore, HeadStore, LogStores, SlotStore, StoredDescriptor};
+use crate::bucket::{DescriptorStore, FormatGate, HeadStore, LogStores, SlotStore, StoredDescriptor};
 use crate::config::EngineConfig;
 use crate::log::{LogCleaner, OwnLogs};
 use crate::metrics::Counters;
@@ -115,6 +115,7 @@ pub(crate) struct Recoverer {
     pub supervisor: Arc<Supervisor>,
     pub counters: Arc<Counters>,
     pub memory: Arc<MemoryBudget>,
+    pub gate: Arc<FormatGate>,
     pub heads: Arc<HeadStore>,
     pub descriptors: Arc<DescriptorStore>,
     pub slots: Arc<SlotStore>,

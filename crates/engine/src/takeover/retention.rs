@@ -19,6 +19,10 @@ const MIN_STEP: Duration = Duration::from_secs(1);
 
 pub(super) async fn run_retention(recoverer: Arc<Recoverer>) {
     let retention = recoverer.config.gc.log_retention;
+    if retention.is_zero() {
+        // The clean-ups and sweeps of this host delete the records at once.
+        return std::future::pending().await;
+    }
     // The highest marker of each log, and a boot time at which it existed.
     let mut observations: BTreeMap<LogId, (Duration, Duration)> = BTreeMap::new();
     loop {

@@ -40,7 +40,7 @@ pub(super) struct KnownHosts {
 
 #[derive(Default)]
 struct WatchedLog {
-    /// The log is not `Active`, so its host watches nobody.
+    /// The log is not `Active`, or its host cannot read this bucket's descriptors, so that host watches nobody.
     is_passive: AtomicBool,
     /// Since the last listing, its heartbeat was overdue and its host answered no probe.
     is_suspected: AtomicBool,
@@ -142,7 +142,10 @@ async fn watch_log(recoverer: Arc<Recoverer>, log_id: LogId, log: Arc<WatchedLog
             Some(previous) => recoverer.descriptors.refresh_descriptor(Class::Heartbeat, previous).await,
             None => recoverer.descriptors.read_descriptor(Class::Heartbeat, log_id).await,
         };
-        log.is_passive.store(!result.as_ref().is_ok_and(|stored| stored.descriptor.state == LogState::Active), Relaxed);
+        let is_watching = |stored: &StoredDescriptor| {
+            stored.descriptor.state == LogState::Active && !recoverer.gate.is_excluded(stored.descriptor.features)
+        };
+        log.is_passive.store(!result.as_ref().is_ok_and(is_watching), Relaxed);
         match result {
             Ok(stored) => check_log(&recoverer, &log, observed.insert(stored), started_at),
             Err(error) => {

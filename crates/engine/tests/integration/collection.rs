@@ -138,6 +138,7 @@ async fn holder_reattaches_after_hours_but_not_after_the_reattach_timeout() {
         unflushed.write_blocks(&disk, 5..1000).await;
         sleep_seconds(1).await;
         host.connection.set_interceptor(|_| Some(Fault::LoseRequest));
+        host.pause_for_takeover().await;
         sleep_seconds(outage_hours * 3600).await;
         host.connection.clear_interceptor();
         assert_eq!(disk.flush().await.is_ok(), is_reattached);

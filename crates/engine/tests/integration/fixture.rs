@@ -188,6 +188,13 @@ impl Host {
         self.connection.set_interceptor(|_| Some(Fault::Refuse(StoreError::Unavailable("outage".to_owned()))));
     }
 
+    /// Pauses the host for long enough that a peer takes it over. It keeps the faults of its store.
+    pub async fn pause_for_takeover(&self) {
+        self.process.pause();
+        sleep_seconds(30).await;
+        self.process.resume();
+    }
+
     pub async fn wake_disk(&self, name: &str) -> Arc<Disk> {
         self.engine.wake_disk(&parse_name(name), WakeMode::Normal).await.unwrap()
     }
@@ -198,6 +205,11 @@ impl Host {
 
     pub async fn delete_disk(&self, name: &str) {
         self.engine.delete_disk(&parse_name(name)).await.unwrap();
+    }
+
+    /// Discards the flushes of a disk whose log is lost, which abandons that log.
+    pub async fn discard_flushes(&self, name: &str) {
+        self.engine.accept_checkpoint(&parse_name(name), true).await.unwrap().1.expect("the log was recovered");
     }
 
     pub async fn create_awake_disk(&self, name: &str) -> Arc<Disk> {

@@ -66,7 +66,8 @@ async fn label_change_is_not_repeated_after_its_reversal() {
             slow.wake_disk("disk").await;
         }
         let revert = async {
-            sleep_seconds(60).await;
+            sleep_seconds(30).await;
+            slow.pause_for_takeover().await;
             assert_eq!(peer.engine.get_disk_info(&name).await.unwrap().details.labels.len(), 1);
             peer.engine.update_labels(&name, build_label_change(None)).await.unwrap();
         };

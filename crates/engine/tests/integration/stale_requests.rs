@@ -22,7 +22,8 @@ impl StaleHolder {
         let disk = holder.create_awake_disk("disk").await;
         holder.create_snapshot("disk", "base").await;
         holder.cut_off_store();
-        sleep_seconds(60).await;
+        holder.pause_for_takeover().await;
+        sleep_seconds(30).await;
         assert_eq!(peer.get_metric("recoveries"), 1.0);
         Self { holder, peer, disk }
     }

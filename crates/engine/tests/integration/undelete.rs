@@ -291,7 +291,8 @@ async fn holder_that_was_taken_over_wakes_its_disk_under_a_new_name() {
     image.write_blocks(&disk, 0..10).await;
     disk.flush().await.unwrap();
     let gate = holder.hold_requests(Method::Put, "logs/");
-    sleep_seconds(90).await;
+    holder.pause_for_takeover().await;
+    sleep_seconds(60).await;
     soft_delete_disk(&other, "disk").await;
     undelete_disk(&other, "disk", "new").await.unwrap();
     let wake = async {

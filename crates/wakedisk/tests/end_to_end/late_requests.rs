@@ -154,7 +154,9 @@ async fn requests_that_stalled_on_the_holder_do_not_affect_later_changes_to_snap
     assert_outcome_unknown(results.1);
 
     let is_recovered = async || healthy.list_all_disks().await.unwrap().iter().all(|disk| disk.host.is_none());
+    holder.pause().unwrap();
     wait_until("the recovery", is_recovered).await;
+    holder.resume().unwrap();
     healthy.delete_snapshot("disk-0", "daily").await.unwrap();
     healthy.sleep_or_discard_unflushed("disk-0").await.unwrap();
     healthy.create_snapshot("disk-0", "daily").await.unwrap();

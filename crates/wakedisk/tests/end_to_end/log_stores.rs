@@ -1,5 +1,6 @@
 //! Hosts with `--log-store`.
 
+use wakedisk_api::WakeRequest;
 use wakedisk_api::{AcceptCheckpointRequest, WakeRequest};
 use wakedisk_bench::Guest;
 use wakedisk_dev_cluster::{Cluster, ClusterConfig, LOG_STORE_BUCKETS, StoreAccess, StoreConfig};
@@ -82,7 +83,13 @@ async fn takeover_in_a_copy_keeps_the_records_of_a_host_that_is_cut_off_from_its
     control.add_fault(&outage.with_bucket(DEFAULT_BUCKET)).await.unwrap();
     control.copy_bucket_for_client(DEFAULT_BUCKET, "host-1").await.unwrap();
     let copy_host = fixture.cluster.add_host(&[]).await.unwrap();
-    let has_left_records = async || copy_host.get_process().read_log_tail().contains("leaving the log's records");
+    // The original's host answers probes until it can verify their sender.
+    copy_host
+        .client()
+        .wake_disk(&guests[0].disk.name, &WakeRequest { force: true, ..Default::default() })
+        .await
+        .unwrap();
+    let has_left_records = async || copy_host.get_process().read_log_tail().contains("retaining the log's records");
     wait_until("the clean-up in the copy", has_left_records).await;
 
     copy_host.kill();

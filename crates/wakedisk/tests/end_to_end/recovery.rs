@@ -157,7 +157,9 @@ async fn sleep_on_a_stale_holder_resolves_the_name_again() {
     let attachment = holder.client().wake_disk("recreated", &WakeRequest::default()).await.unwrap();
     fixture.create_guest("moved", 0).await;
     control.add_fault(&Fault::new(FaultKind::InternalError).with_client(holder.access_key_id())).await.unwrap();
+    holder.pause().unwrap();
     wait_for_recovery(&fixture, 1).await;
+    holder.resume().unwrap();
     peer.client().delete_disk("recreated").await.unwrap();
     let later_guest = fixture.create_guest("recreated", 1).await;
     let later_attachment = peer.client().wake_disk("moved", &WakeRequest::default()).await.unwrap();

@@ -83,6 +83,7 @@ async fn forks_restores_and_deletes_disks_behind_a_damaged_header_and_then_frees
         let host = cluster.start_host().await;
         assert_damaged(&host, "restored").await;
         host.create_fork("fork", "restored", "snapshot").await;
+        host.engine.abandon_logs("host-0").await.unwrap();
         host.engine.restore_snapshot(&parse_name("restored"), &parse_name("snapshot")).await.unwrap();
         sleep_seconds(120).await;
         // No readable header names these disks, but either could have a flush in the log.
@@ -117,6 +118,7 @@ async fn deletion_behind_a_damaged_header_fences_a_paused_holder() {
     holder.hold_requests(Method::Put, &descriptor_keys[0]);
     let peer = cluster.start_host().await;
     assert_damaged(&peer, "disk").await;
+    peer.engine.abandon_logs("host-0").await.unwrap();
     peer.delete_disk("disk").await;
     image.write_blocks(&disk, [1]).await;
     holder.process.resume();

@@ -116,7 +116,7 @@ async fn refuses_a_log_without_the_commits_that_a_heartbeat_published() {
     assert!(!scenario.peer.check_disks().await.problems.is_empty());
     assert_wake_is_damaged(&scenario).await;
     // This abandons the log, whose seals must not take the place of the missing commits.
-    scenario.peer.delete_disk("other").await;
+    scenario.peer.discard_flushes("other").await;
     assert_wake_is_damaged(&scenario).await;
     objects.into_iter().for_each(|(key, bytes)| scenario.cluster.store.set_object(&key, Some(bytes)));
     scenario.image.assert_equal(&*start_forced_wake(&scenario.peer, "disk").await).await;

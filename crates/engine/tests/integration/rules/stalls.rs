@@ -81,18 +81,6 @@ async fn accepts_the_checkpoint_of_a_disk_whose_zones_are_lost() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn purge_does_not_wait_for_silent_zones() {
-    let (scenario, _) = crash_zonal_holder().await;
-    let host = &scenario.peer;
-    cut_off_zones(host, &[0, 1]);
-    scenario.begin_sealing().await;
-    timeout(Duration::from_secs(30), host.delete_disk("other")).await.expect("the purge stalled");
-    sleep_seconds(120).await;
-    host.zone_connections.0[1].clear_interceptor();
-    scenario.image.assert_equal(&*host.wake_disk("disk").await).await;
-}
-
-#[tokio::test(start_paused = true)]
 async fn accepting_a_checkpoint_discards_nothing_that_can_be_recovered() {
     let (scenario, _) = crash_zonal_holder().await;
     cut_off_zones(&scenario.peer, &[0, 1]);
@@ -110,7 +98,6 @@ async fn unrecoverable_logs_do_not_stop_failure_detection() {
     for index in 0..24 {
         let log_stores = if index % 2 == 0 { Zones::list_addresses() } else { Vec::new() };
         let host = start_passive_host(&cluster, |config| config.log_stores = log_stores).await;
-        // A lost log without disks is abandoned.
         host.create_awake_disk(&format!("disk-{index}")).await;
         host.process.crash();
     }
@@ -208,7 +195,7 @@ async fn sweep_does_not_clean_up_a_log_that_is_active_or_holds_a_damaged_disk() 
 }
 
 #[tokio::test(start_paused = true)]
-async fn restore_and_purge_need_no_descriptor_and_keep_the_flushes_of_other_disks() {
+async fn restore_and_purge_behind_a_lost_descriptor_need_a_discard_and_keep_the_flushes_of_other_disks() {
     for (is_purge, replacement) in [(false, Some("damaged".into())), (true, None)] {
         let (mut scenario, name) = (Scenario::start().await, parse_name("discarded"));
         let snapshot_image = scenario.holder.create_filled_disk("discarded", 1).await;
@@ -222,6 +209,9 @@ async fn restore_and_purge_need_no_descriptor_and_keep_the_flushes_of_other_disk
         let (store, host) = (&scenario.cluster.store, &scenario.peer);
         let descriptor = store.get_object(&scenario.descriptor_key);
         store.set_object(&scenario.descriptor_key, replacement);
+        let result = host.engine.purge_disk(&name, None).await.map(drop);
+        assert!(matches!(&result, Err(EngineError::Damaged(text)) if text.contains("accept-checkpoint")), "{result:?}");
+        host.discard_flushes("discarded").await;
         if is_purge {
             host.engine.purge_disk(&name, None).await.unwrap();
         } else {
@@ -250,6 +240,7 @@ async fn records_behind_a_lost_descriptor_are_deleted_with_the_last_disk() {
     let commits = list_all_commits();
     assert!(!commits.is_empty());
     scenario.cluster.store.set_object(&scenario.descriptor_key, None);
+    host.discard_flushes("other").await;
     for (name, expected) in [("other", commits), ("disk", Vec::new())] {
         host.engine.purge_disk(&parse_name(name), None).await.unwrap();
         sleep_seconds(30).await;

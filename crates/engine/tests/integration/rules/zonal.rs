@@ -287,6 +287,7 @@ async fn takeover_and_fsck_report_two_emptied_zones() {
         );
         assert_eq!(scenario.peer.check_disks().await.problems.len(), 2);
         assert_eq!(scenario.cluster.zones.0[0].list_keys(""), [""; 0]);
+        scenario.peer.discard_flushes("disk").await;
         scenario.peer.delete_disk("disk").await;
     }
 }

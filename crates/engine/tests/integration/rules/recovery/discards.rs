@@ -33,7 +33,7 @@ async fn takeover_in_a_backup_refuses_records_that_need_later_objects() {
         scenario.holder.process.crash();
 
         let backup = Cluster { store, zones, host_count: 100.into(), ..Cluster::default() };
-        let host = backup.start_host().await;
+        let host = backup.start_configured_host(|config| config.gc = Default::default()).await;
         let error = host.engine.wake_disk(&name, WakeMode::Force).await.err();
         assert!(matches!(error, Some(EngineError::Damaged(_))), "is_resized={is_resized} error={error:?}");
         host.engine.accept_checkpoint(&name, true).await.unwrap();
