@@ -1,6 +1,5 @@
 //! Hosts with `--log-store`.
 
-use wakedisk_api::WakeRequest;
 use wakedisk_api::{AcceptCheckpointRequest, WakeRequest};
 use wakedisk_bench::Guest;
 use wakedisk_dev_cluster::{Cluster, ClusterConfig, LOG_STORE_BUCKETS, StoreAccess, StoreConfig};
