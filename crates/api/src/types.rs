@@ -74,6 +74,10 @@ pub struct Disk {
     pub parent: Option<Parent>,
     /// The last host to have released the disk. Null if there is none, or if it ran a release before 0.3.0.
     pub last_holder: Option<LastHolder>,
+    /// The disk's holder was taken over, and may have had unflushed writes. Requests that need them fail with
+    /// `unflushed_writes` until it re-attaches the disk, or a wake or a discarding sleep accepts the last flush.
+    #[serde(default)]
+    pub may_lack_writes: bool,
 }
 
 /// The result of a request that creates a disk unless it exists.

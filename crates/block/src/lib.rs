@@ -82,6 +82,9 @@ pub trait BlockDevice: Send + Sync + 'static {
     /// Reports that later requests come from another client, which need not flush like the previous one.
     fn record_new_client(&self) {}
 
+    /// Reports that a client has left, and that its requests have ended. Any request may still follow.
+    fn record_disconnection(&self) {}
+
     /// Reports that the guest's protocol state is lost, so that no later server may let it continue.
     async fn abandon_guest(&self) {}
 }

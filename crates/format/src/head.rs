@@ -224,6 +224,9 @@ pub struct Head {
     pub inherited_content: Option<InheritedContent>,
     /// No version of this head was a disk: it is being created, or was cancelled, or is a tombstone that was created as such.
     pub was_never_live: bool,
+    /// The head has every write that its attachment has completed, and the holder completes no other until a swap has
+    /// cleared this.
+    pub is_quiesced: bool,
     pub reservation: Option<Reservation>,
 }
 
@@ -258,6 +261,7 @@ impl Head {
             destination: None,
             labels: Labels::new(),
             last_holder: None,
+            is_quiesced: false,
             parent_snapshot_name: None,
             inherited_content: None,
             was_never_live: false,

@@ -94,6 +94,7 @@ fn heads_and_pins_round_trip_and_refuse_newer_versions() {
         successor: None,
         restore_nonce: 12,
         labels: [("key".to_owned(), "clé".to_owned()), ("empty".to_owned(), String::new())].into(),
+        is_quiesced: true,
         last_holder: holder.clone().map(|holder| wakedisk_format::LastHolder {
             holder,
             attachment_id: 18.into(),

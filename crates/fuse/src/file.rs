@@ -70,6 +70,9 @@ impl DeviceFile {
             Operation::Open => self.add_open(),
             Operation::Release => {
                 self.opens.send_modify(|opens| opens.count = opens.count.saturating_sub(1));
+                if self.opens.borrow().count == 0 {
+                    self.device.record_disconnection();
+                }
                 Ok(Vec::new())
             }
             Operation::Ignored => return None,

@@ -212,6 +212,11 @@ impl BlockDevice for MeteredDevice {
 
     fn record_new_client(&self) {
         self.activity.lock().record_new_client();
+        self.disk.record_new_client();
+    }
+
+    fn record_disconnection(&self) {
+        self.disk.record_disconnection();
     }
 
     async fn abandon_guest(&self) {

@@ -195,6 +195,9 @@ async fn serve_connection(
         let device = Controller::export_config(&controller).await?;
         return Ok(Some(Session { socket: Descriptor::new(stream.try_clone()?), backend_channel, device }));
     }
+    if !shutdown.token.is_cancelled() {
+        export.disk.device.record_disconnection();
+    }
     stream.shutdown(std::net::Shutdown::Both)?;
     result.map(|()| None)
 }

@@ -36,6 +36,8 @@ pub struct DiskDetails {
     pub last_holder: Option<LastHolder>,
     /// The `last_holder` of a sleeping disk, if it was taken over and nothing has ended its attachment since.
     pub interrupted_holder: Option<LastHolder>,
+    /// `interrupted_holder`, if there is one, has completed no write that the disk lacks.
+    pub is_quiesced: bool,
     /// The attachment whose completed writes are exactly the content of a sleeping disk, unless it has been ended since.
     pub slept_attachment_id: Option<AttachmentId>,
     pub parent: Option<ParentInfo>,
@@ -77,6 +79,7 @@ impl From<&Head> for DiskDetails {
             labels: head.labels.clone(),
             last_holder: head.last_holder.clone(),
             interrupted_holder,
+            is_quiesced: head.is_quiesced,
             slept_attachment_id,
             parent,
             snapshots_version: hash_snapshots(head),

@@ -11,6 +11,7 @@ mod history;
 mod info;
 mod layers;
 mod prefetch;
+mod quiescence;
 mod read;
 mod registry;
 mod requests;
@@ -135,6 +136,8 @@ impl Disk {
             state: Mutex::new(State {
                 phase: Phase::Open,
                 access: Access::ReadWrite,
+                is_quiesced: false,
+                client_change_count: 0,
                 layers: Layers::new(head.generation),
                 manifest,
                 log,
@@ -371,6 +374,14 @@ impl Disk {
 impl BlockDevice for Disk {
     fn size(&self) -> u64 {
         self.size.load(Relaxed)
+    }
+
+    fn record_new_client(&self) {
+        self.start_unquiescing();
+    }
+
+    fn record_disconnection(&self) {
+        self.start_quiescing();
     }
 
     fn try_read(&self, offset: u64, buffer: &mut [u8]) -> bool {

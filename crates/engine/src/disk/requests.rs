@@ -25,7 +25,7 @@ use crate::util::request_scope::RequestScope;
 const MAX_UNPREPARED_BYTES: u64 = 1 << 20;
 
 impl Disk {
-    async fn call_checkpointer<T>(&self, create_request: impl FnOnce(Reply<T>) -> Request) -> Result<T> {
+    pub(super) async fn call_checkpointer<T>(&self, create_request: impl FnOnce(Reply<T>) -> Request) -> Result<T> {
         let (reply, response) = oneshot::channel();
         drop(self.requests.send(create_request(reply)));
         response.await.unwrap_or_else(|_| Err(self.get_close_error()))

@@ -59,6 +59,10 @@ impl Phase {
 pub(super) struct State {
     pub phase: Phase,
     pub access: Access,
+    /// The head may have `is_quiesced`, so no write completes. Only the checkpointer changes this.
+    pub is_quiesced: bool,
+    /// Counts the reports of clients that arrive or leave.
+    pub client_change_count: u64,
     pub layers: Layers,
     /// The runs of the head's manifest, followed by the spilled runs.
     pub manifest: Arc<Manifest>,

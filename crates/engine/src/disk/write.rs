@@ -130,7 +130,7 @@ impl Disk {
         let blocks = get_block_range(&(offset..offset + data.len() as u64));
         let mut changes = Changes::new();
         self.append_blocks(&mut changes, blocks.start, data);
-        let state = self.lock_open_state().ok().filter(|state| state.access == Access::ReadWrite);
+        let state = self.lock_open_state().ok().filter(|state| state.access == Access::ReadWrite && !state.is_quiesced);
         state.map(|mut state| self.apply_changes(&mut state, blocks, changes)).is_some()
     }
 
@@ -200,6 +200,7 @@ impl Disk {
                 let is_current =
                     is_end_whole == zeroes_disk_end() && watch.as_ref().is_none_or(|watch| !watch.has_conflict(&state));
                 match state.access {
+                    Access::ReadWrite if state.is_quiesced => None,
                     Access::ReadWrite if is_current => {
                         self.apply_changes(&mut state, blocks, changes);
                         return Ok(());
@@ -208,11 +209,14 @@ impl Disk {
                     Access::ReadOnly => {
                         return Err(EngineError::Fenced(format!("disk {} is going to sleep", self.name())).into());
                     }
-                    Access::Paused => state.epoch(),
+                    Access::Paused => Some(state.epoch()),
                 }
             };
             drop((changes, admission));
-            self.run_until_closed(self.progress.wait_for_epoch_after(paused_epoch)).await?;
+            match paused_epoch {
+                Some(epoch) => self.run_until_closed(self.progress.wait_for_epoch_after(epoch)).await?,
+                None => self.unquiesce().await?,
+            }
         }
     }
 

@@ -16,7 +16,7 @@ pub(crate) enum InterruptionPolicy {
     Ignore,
     /// The disk counts as awake if its holder can re-attach it. Otherwise the unflushed writes are discarded.
     DiscardWrites,
-    /// Like `DiscardWrites`, but fails instead of discarding them.
+    /// Like `DiscardWrites`, but fails instead of discarding them, unless the head shows that there are none.
     RequireWrites,
 }
 
@@ -38,7 +38,7 @@ impl DiskManager {
         let name = stored.key.name.clone();
         if self.recoverer.can_reattach(&last).await {
             Err(EngineError::HeldElsewhere { name, holder: last.holder.into() })
-        } else if policy == InterruptionPolicy::RequireWrites {
+        } else if policy == InterruptionPolicy::RequireWrites && !stored.head.is_quiesced {
             Err(EngineError::UnflushedWrites { name, host_name: last.holder.host_name })
         } else {
             check_request_scope(&*self.environment)

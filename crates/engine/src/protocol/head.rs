@@ -80,7 +80,7 @@ pub(crate) fn is_held_by(head: &Head, log_id: LogId) -> bool {
 
 pub(super) fn replace_attachment(head: &mut Head, attachment: Attachment) {
     (head.attachment_id, head.wake_nonce) = (attachment.id, attachment.wake_nonce);
-    (head.is_resumable, head.suspended_by) = (false, None);
+    (head.is_resumable, head.suspended_by, head.is_quiesced) = (false, None, false);
 }
 
 /// No further pack of the head's epoch will be published.
@@ -195,6 +195,11 @@ pub(crate) fn publish_checkpoint(
 ) {
     (head.generation, head.manifest) = (generation, manifest);
     head.watermark = head.watermark.max(lowest_unpublished);
+}
+
+/// To set the flag, the checkpoint has every completed write, and the holder delays further ones until it has cleared it.
+pub(crate) fn set_quiesced(head: &mut Head, is_quiesced: bool) {
+    head.is_quiesced = is_quiesced;
 }
 
 /// The checkpoint has every completed write. Rule `ResumeOnlyAfterSleep`: nothing else sets `is_resumable`.

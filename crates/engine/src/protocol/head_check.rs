@@ -76,6 +76,10 @@ fn check_content(old: &Head, new: &Head) -> Result<(), Violation> {
     let is_attachment_replaced = new.attachment_id != old.attachment_id && new.wake_nonce != old.wake_nonce;
     check_rule(new.generation >= old.generation, "generation never falls")?;
     check_rule(
+        !(old.is_quiesced && new.is_quiesced) || new.generation == old.generation,
+        "a quiesced disk has no writes",
+    )?;
+    check_rule(
         old.suspended_by.is_none() || !is_restore && (new.state, new.size) == (old.state, old.size),
         "a suspended disk is not deleted, restored or resized",
     )?;

@@ -39,6 +39,7 @@ define_message!(Head => HeadMessage {
     #[prost(message, optional, tag = "53")] inherited_content: Option<InheritedContentMessage>,
     #[prost(bool, tag = "54")] was_never_live: bool,
     // Release 0.4.0 writes tag 55.
+    #[prost(bool, tag = "56")] is_quiesced: bool,
     #[prost(message, optional, tag = "25")] shortcut: Option<ParentMessage>,
 });
 

@@ -77,6 +77,7 @@ pub fn describe_disk(info: DiskInfo) -> Disk {
         labels: info.details.labels,
         parent: info.details.parent.map(describe_parent),
         last_holder: info.details.last_holder.map(describe_last_holder),
+        may_lack_writes: info.details.interrupted_holder.is_some() && !info.details.is_quiesced,
     }
 }
 

@@ -119,10 +119,11 @@ async fn serve_connection(
         }
     };
     let Some((transmission, guard)) = negotiation else { return Ok(None) };
-    let Some(transmission) = transmission::serve_requests(&socket, &export.device, transmission, &shutdown).await?
-    else {
-        return Ok(None);
-    };
+    let result = transmission::serve_requests(&socket, &export.device, transmission, &shutdown).await;
+    if !shutdown.token.is_cancelled() {
+        export.device.record_disconnection();
+    }
+    let Some(transmission) = result? else { return Ok(None) };
     // The session keeps the export, so a client that waits for it must not start.
     std::mem::forget(guard);
     detach(transmission, None)

@@ -325,3 +325,52 @@ async fn former_holder_that_refuses_probes_has_time_to_reattach() {
         disk.flush().await.unwrap();
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn crash_after_a_flush_and_a_disconnection_loses_no_write() {
+    for (is_flushed, is_written_again) in [(true, false), (false, false), (true, true)] {
+        let [holder, peer] = Cluster::default().start_hosts().await;
+        let disk = create_written_disk(&holder).await;
+        if is_flushed {
+            disk.flush().await.unwrap();
+        }
+        disk.record_disconnection();
+        sleep(Duration::from_secs(5)).await;
+        if is_written_again {
+            assert!(!disk.try_write(0, UNFLUSHED_DATA));
+            disk.write(0, UNFLUSHED_DATA.into()).await.unwrap();
+        }
+        holder.process.crash();
+        wait_for_takeover(&peer).await;
+        let may_lack_writes = !is_flushed || is_written_again;
+        assert_eq!(peer.client.list_all_disks().await.unwrap()[0].may_lack_writes, may_lack_writes);
+        let expected_kind = may_lack_writes.then_some(ErrorKind::UnflushedWrites);
+        assert_eq!(get_error_kind(peer.client.create_snapshot("disk", "new").await), expected_kind);
+        assert_eq!(get_error_kind(peer.client.sleep_disk("disk").await), expected_kind);
+        if !may_lack_writes {
+            assert_snapshot_has_write(&peer, "new").await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn quiesced_disk_completes_a_write_only_after_its_head_has_changed() {
+    for is_slept in [false, true] {
+        let [holder, peer] = Cluster::default().start_hosts().await;
+        let disk = create_written_disk(&holder).await;
+        disk.flush().await.unwrap();
+        disk.record_disconnection();
+        sleep(Duration::from_secs(5)).await;
+        disconnect_until_takeover(&holder, &peer).await;
+        let use_head = async {
+            peer.client.create_snapshot("disk", "new").await.unwrap();
+            if is_slept {
+                peer.client.sleep_disk("disk").await.unwrap();
+            }
+            holder.connection.clear_interceptor();
+        };
+        let (result, ()) = tokio::join!(disk.write(0, vec![8; BLOCK_SIZE].into()), use_head);
+        assert_eq!(result.is_err(), is_slept, "{result:?}");
+        assert_snapshot_has_write(&peer, "new").await;
+    }
+}

@@ -220,7 +220,7 @@ impl Action for ListArgs {
             [
                 disk.name.clone(),
                 format_size(disk.size),
-                disk.state.to_string(),
+                format!("{}{}", disk.state, if disk.may_lack_writes { " (interrupted)" } else { "" }),
                 disk.host.clone().unwrap_or("-".into()),
                 disk.epoch.to_string(),
                 format_timestamp(disk.created_at),

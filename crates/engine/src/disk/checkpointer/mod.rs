@@ -7,6 +7,7 @@ mod checkpoint;
 mod interim;
 mod merge;
 mod provisional_release;
+mod quiescence;
 mod reattach;
 mod spill;
 mod unflushed;
@@ -73,6 +74,13 @@ pub(super) enum Request {
     SaveHistory(Reply<()>),
     /// Holds back the checkpoints that nobody waits for, so that a `Release` which follows soon does not wait for one.
     PostponeBackgroundWork,
+    /// Sets the head's `is_quiesced`, unless the disk has changed since it had these values.
+    Quiesce {
+        generation: u64,
+        client_change_count: u64,
+    },
+    /// Replies once writes may complete.
+    Unquiesce(Reply<()>),
     GetHead(Reply<StoredHead>),
     EditHead(Class, SnapshotQuery, Box<dyn HeadEdit>, Reply<StoredHead>),
     /// Re-attaches the disk if its head has changed. Replies whether the disk's manifest differs from the given one.
@@ -169,6 +177,10 @@ impl Checkpointer {
             Request::InstallMerge(merge) => drop(self.install_merge(merge).await),
             Request::SaveHistory(reply) => drop(reply.send(self.save_history().await)),
             Request::PostponeBackgroundWork => self.postponed_until = Some(Instant::now() + POSTPONEMENT),
+            Request::Quiesce { generation, client_change_count } => {
+                drop(self.quiesce_disk(generation, client_change_count).await)
+            }
+            Request::Unquiesce(reply) => drop(reply.send(self.unquiesce_disk().await)),
             Request::GetHead(reply) => drop(reply.send(Ok(self.stored.clone()))),
             Request::EditHead(class, query, edit, reply) => {
                 let result = self.edit_head(class, &query, &edit).await;
