@@ -46,8 +46,7 @@ async fn drain_skips_a_disk_that_the_host_loses_meanwhile() {
     write_blocks(&guest, 0, 4).await;
     let drain = async {
         let other_client = fixture.get_host(1).client().clone();
-        wait_until("the takeover", async || other_client.wake_disk("disk", &WakeRequest::default()).await.is_ok())
-            .await;
+        other_client.wake_disk("disk", &WakeRequest { force: true, ..WakeRequest::default() }).await.unwrap();
         let end_outage = async {
             wait_until("the drain", async || read_metric(host.client(), "draining").await == 1.0).await;
             control.clear_faults().await.unwrap();
