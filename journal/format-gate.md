@@ -33,6 +33,11 @@ meets an older object after the finalization must keep it. `previous_release_can
 binary. Release 0.5.0 reads `cluster/format` before it writes anything, so the next release can refuse it outright. That
 costs one GET per start.
 
+The hand-over was overlooked at first. It passes each head to the successor in memory, in its lowest version, so
+`wakedisk upgrade` with 0.4.0 adopted the awake disks of a finalized bucket and rewrote their heads with version 3. Passing
+version 5 would have disconnected their guests instead. The predecessor now refuses a successor with hand-over protocol 1 in
+its first reply, if the bucket has format 5 or a file is served.
+
 ## Three stages instead of two
 
 With one flag, a host that has not seen it yet could rewrite a migrated head with version 3, or start an operation by the

@@ -6,6 +6,7 @@ use futures::future::join_all;
 use wakedisk_format::{LogDescriptor, LogState};
 use wakedisk_store::Class;
 
+use super::Engine;
 use crate::bucket::{DescriptorStore, FormatGate, FormatStage, StoredDescriptor};
 use crate::config::EngineConfig;
 use crate::error::{EngineError, Result};
@@ -14,6 +15,13 @@ use crate::error::{EngineError, Result};
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(3);
 /// The releases whose data this one reads, but whose hosts it cannot run beside.
 const UNSUPPORTED_VERSIONS: [&str; 3] = ["0.1.0", "0.2.0", "0.3.0"];
+
+impl Engine {
+    /// Returns whether this host writes format 5, as every host does before a finalization changes any head.
+    pub fn is_format_5_written(&self) -> bool {
+        self.gate.get_known_stage() > FormatStage::Compatible
+    }
+}
 
 /// Loads the bucket's stage into `gate`, and finalizes a new bucket. Fails if the bucket has a later format, or a
 /// running host of an unsupported release.

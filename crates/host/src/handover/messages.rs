@@ -10,8 +10,9 @@ use wakedisk_store::AccessKey;
 
 use crate::sockets::{DetachedSocket, SocketOptions};
 
-/// Increment this when an earlier release could not decode what this one sends.
-pub const PROTOCOL_VERSION: u32 = 1;
+/// Increment this when an earlier release could not decode what this one sends, or must not use its bucket. Version 2
+/// added files and format 5.
+pub const PROTOCOL_VERSION: u32 = 2;
 
 pub fn get_control_path(socket_directory: &Path) -> PathBuf {
     socket_directory.join("wakedisk.control")

@@ -21,7 +21,7 @@ use tokio::io::{AsyncReadExt, Interest};
 use tokio::net::UnixStream;
 use tokio::sync::{Mutex, Semaphore};
 use tokio::time::{Instant, timeout};
-use wakedisk_api::ErrorKind;
+use wakedisk_api::{ErrorKind, Protocol};
 use wakedisk_cache::{Cache, FileStorage, StoreVersion};
 use wakedisk_engine::{Disk, HandoverTarget, LogId};
 use wakedisk_export::{Descriptor, SocketFile, is_peer_closed, receive_message, send_message, wait_for_hang_up};
@@ -217,9 +217,28 @@ impl ControlSocket {
         }
         let expected = &self.exports.config.store_name;
         ensure!(store_name == *expected, "the running host uses {expected}, not {store_name}");
+        if max_protocol_version < PROTOCOL_VERSION {
+            self.check_rollback(max_protocol_version)?;
+        }
+        Ok(())
+    }
+
+    /// Fails unless this host uses only what a successor with the earlier protocol `version` supports.
+    fn check_rollback(&self, version: u32) -> anyhow::Result<()> {
         ensure!(
-            max_protocol_version >= PROTOCOL_VERSION,
-            "the running host has hand-over protocol {PROTOCOL_VERSION}, and the new one only {max_protocol_version}"
+            version == PROTOCOL_VERSION - 1,
+            "the running host has hand-over protocol {PROTOCOL_VERSION}, and the new one only {version}"
+        );
+        ensure!(
+            !self.exports.engine.is_format_5_written(),
+            "the new process is of an earlier release, which cannot use this bucket: it is finalized to format 5"
+        );
+        let files = self.exports.list_exports().into_iter().filter(|export| export.options.protocol == Protocol::File);
+        let names = Vec::from_iter(files.map(|export| export.disk().name().to_string()));
+        ensure!(
+            names.is_empty(),
+            "the new process is of an earlier release, which cannot serve files: first sleep {}",
+            names.join(", ")
         );
         Ok(())
     }

@@ -46,7 +46,8 @@ define_tests!(
     forced_wake_keeps_the_other_guests_of_the_previous_release,
     paused_host_of_the_previous_release_cannot_flush_after_its_recovery,
     previous_release_recovers_a_host_of_this_one,
-    previous_release_cannot_use_a_finalized_bucket
+    previous_release_cannot_use_a_finalized_bucket,
+    rollback_in_place_works_only_before_the_finalization
 );
 
 #[derive(Clone, Copy)]
@@ -98,6 +99,19 @@ impl MixedCluster {
     async fn add_hosts(&self, release: Release, host_count: usize) {
         self.install_release(release);
         self.fixture.cluster.add_hosts(host_count).await.unwrap();
+    }
+
+    /// Replaces the process of a host by one of `release`.
+    async fn replace_host(&self, host_index: usize, release: Release) {
+        self.install_release(release);
+        self.fixture.get_host(host_index).upgrade().await.unwrap();
+    }
+
+    /// Asserts that the host refuses a successor of the previous release, with an error that contains `expected`.
+    async fn assert_rollback_is_refused(&self, host_index: usize, expected: &str) {
+        let directory = self.fixture.get_host(host_index).get_socket_directory();
+        let error = wakedisk_host::request_upgrade(&directory, self.previous_binary.clone()).await.unwrap_err();
+        assert!(format!("{error:#}").contains(expected), "{error:#}");
     }
 
     fn get_client(&self, host_index: usize) -> Client {
@@ -327,4 +341,40 @@ async fn previous_release_cannot_use_a_finalized_bucket(cluster: MixedCluster) {
     let fork = fixture.connect_guest("fork", 0, false).await;
     assert_eq!(fork.session.device().read(0, expected_data.len()).await.unwrap(), expected_data);
     cluster.assert_bucket_is_intact(0).await;
+}
+
+async fn rollback_in_place_works_only_before_the_finalization(cluster: MixedCluster) {
+    cluster.add_hosts(Release::Previous, 1).await;
+    let (guests, load) = cluster.start_guests(0).await;
+    for release in [Release::Current, Release::Previous, Release::Current] {
+        cluster.replace_host(0, release).await;
+    }
+    cluster.get_client(0).finalize_bucket(drop).await.unwrap();
+    cluster.assert_rollback_is_refused(0, "finalized to format 5").await;
+    finish_load(&guests, load).await;
+    cluster.fixture.verify_disks(&guests).await;
+}
+
+mod privileged {
+    use std::os::unix::fs::FileExt;
+
+    use wakedisk_api::Protocol;
+
+    use super::*;
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn rollback_in_place_is_refused_while_a_file_is_served() {
+        let Some(cluster) = MixedCluster::start(0).await else { return };
+        cluster.add_hosts(Release::Previous, 1).await;
+        cluster.replace_host(0, Release::Current).await;
+        let (client, request) = (cluster.get_client(0), WakeRequest { protocol: Protocol::File, ..Default::default() });
+        client.create_disk("disk", DISK_SIZE).await.unwrap();
+        let path = client.wake_disk("disk", &request).await.unwrap().file_path.unwrap();
+        let file = fs::File::options().write(true).open(path).unwrap();
+        cluster.assert_rollback_is_refused(0, "first sleep disk").await;
+        file.write_all_at(&[7; 4096], 0).unwrap();
+        drop(file);
+        client.sleep_disk("disk").await.unwrap();
+        cluster.replace_host(0, Release::Previous).await;
+    }
 }

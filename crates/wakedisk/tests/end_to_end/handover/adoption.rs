@@ -234,7 +234,7 @@ async fn disk_that_the_adoption_report_omits_is_reported_as_lost() {
         let stream = &mut UnixStream::connect(directory.join("wakedisk.control")).await.unwrap();
         let store = fixture.cluster.store_access();
         let store_name = format!("{} at {}", store.url, store.endpoint);
-        send_message(stream, &json!({"Replace": {"max_protocol_version": 1, "store_name": store_name}})).await.unwrap();
+        send_message(stream, &json!({"Replace": {"max_protocol_version": 2, "store_name": store_name}})).await.unwrap();
         let resources = receive_message::<Result<Resources, String>>(stream).await.unwrap().unwrap();
         // Any log of the store will do.
         let ready = Ready {
