@@ -114,8 +114,9 @@ impl PeerClients {
         if result.as_ref().is_err_and(|error| error.reason.is_none() && error.kind != ErrorKind::NotFound)
             && start.elapsed() < timeout.min(SCHEME_CHECK_TIMEOUT)
             && let Some(api_url) = self.find_url_after_tls_change(&peer.api_url).await
+            && let Ok(client) = self.get_client(&Peer { api_url, ..*peer })
         {
-            let other_result = async { send_probe(self.get_client(&Peer { api_url, ..*peer })?).await }.await;
+            let other_result = send_probe(client).await;
             if !other_result.as_ref().is_err_and(|error| error.kind == ErrorKind::HostUnreachable) {
                 return other_result;
             }
@@ -282,4 +283,18 @@ async fn probe_sends_no_token_in_clear_text_to_a_host_that_refuses_http() {
     assert_eq!(other_url, None);
     assert!(request.starts_with("GET /healthz") && !request.contains("secret"), "{request}");
     assert_eq!(swap_scheme("https://[::1]/path").unwrap(), "http://[::1]:443/path");
+}
+
+#[tokio::test]
+async fn dead_host_is_unreachable_although_the_other_scheme_is_not_allowed() {
+    // The socket reserves a port that refuses connections.
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+    let binding = wakedisk_engine::PeerBinding { sender_log_id: 1.into(), receiver_log_id: 2.into() };
+    let peer = Peer { api_url: format!("http://{}", socket.local_addr().unwrap()), binding };
+    let state = State { token: "secret".to_owned(), options: ClientOptions::default(), clients: HashMap::new() };
+    let peers = PeerClients { own_url: String::new(), is_cleartext_allowed: true, state: Mutex::new(state) };
+    let send_probe = |client: Client| async move { client.get_host().await };
+    let error = peers.probe_either_scheme(&peer, PROBE_TIMEOUT, send_probe).await.unwrap_err();
+    assert_eq!(error.kind, ErrorKind::HostUnreachable);
 }
