@@ -65,6 +65,18 @@ each pass. It now has `snapshots_version`. The deletion of the previous base cha
 
 Forks without a restore point wait for their parent's job. Otherwise the first pass would copy a template once for each fork.
 
+## Snapshots of a restored disk
+
+A fork starts from one snapshot, but a template is useless after a disaster without its named ones.
+
+| Option | Result |
+|---|---|
+| Fork the oldest snapshot, and apply the differences to the later ones | Copies data, so the time of a restore depends on the disk |
+| Give the replica the disk's name | Ends its backup, so no drill |
+| **The fork pins several snapshots of its parent, and starts with copies of their manifests** | One PUT for each. GC already keeps any pin whose owner lives, and each pin is created and confirmed like the first, so the model has no new rule |
+
+The price: a purged replica transfers its packs only to a sole pin, so it keeps those snapshots until the restored disk is purged.
+
 ## Retention
 
 Ages count from when a point was *superseded*. Counted from its creation, the only good point of a disk that had slept for two months would
@@ -79,3 +91,21 @@ is a function of the point alone, and thinning never shifts. A count of points w
 - The simulator's processes have wall clocks that are days apart, which showed that a coordinator whose clock was ahead would delay its
   replacement by that much. A host also counts how long the schedule has stayed unchanged.
 - Some stores omit a key from a listing while it is overwritten, so `restore --all` could have missed a disk. Each record has an immutable marker.
+- fio ignores `--randseed` for its offsets unless `--randrepeat=0` is given. The first measurement overwrote the same blocks in each round,
+  and showed no compaction and a space of 1.04 that no real workload gets.
+
+## Results
+
+[Benchmarks](../docs/benchmarks.md#backup) has the methods.
+
+| Target | Measured |
+|---|---|
+| At most 1.1 bytes per changed byte, across compaction | 1.016 |
+| No data or index read for an unchanged sleeping disk | No GET for 1,003 disks |
+| The source's space within 10% beyond the changes | The same peak as without a backup |
+| A lag under 10 minutes for 3,000 busy disks | 424 s |
+| The source's flush p99 within 10% | **Missed**: 18% to 154% higher during a pass, which is 38% of the time |
+
+The cause of the miss is not established, since both clusters shared a busy machine. A pass runs at 25 to 30 disks per second, and each snapshot
+and each deletion of one is a checkpoint with a head swap, within the PUT budget that commits use. The next things to try are spreading a scheduled
+pass over its interval, and deleting the previous snapshot in the swap that creates the next but one.

@@ -112,7 +112,10 @@ impl Copier<'_> {
 
     /// Skips the blocks that the replica has, so that its snapshots go on sharing them.
     async fn write_differences(&self, offset: u64, mut data: Bytes) -> Result<()> {
-        let current = self.replica.read(offset, data.len()).await?;
+        // What cannot be read is overwritten.
+        let Ok(current) = self.replica.read(offset, data.len()).await else {
+            return Ok(self.replica.write(offset, data).await?);
+        };
         let are_equal: Vec<_> =
             data.chunks(BLOCK_SIZE).zip(current.chunks(BLOCK_SIZE)).map(|(new, old)| new == old).collect();
         let end = offset + data.len() as u64;

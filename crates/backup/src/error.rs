@@ -16,11 +16,7 @@ pub(crate) type Result<T, E = BackupError> = std::result::Result<T, E>;
 
 impl From<BlockError> for BackupError {
     fn from(error: BlockError) -> Self {
-        Self::Target(match error {
-            // A replica has no guest, so only a missing or corrupted object fails its requests while it is open.
-            BlockError::Io(message) => EngineError::Damaged(message),
-            error => EngineError::Fenced(error.to_string()),
-        })
+        Self::Target(EngineError::Conflict(format!("cannot write the replica: {error}")))
     }
 }
 

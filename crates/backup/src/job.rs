@@ -85,7 +85,7 @@ impl<'a> Job<'a> {
                 if matches!(&result, Err(BackupError::Source(error)) if error.kind == ErrorKind::Damaged) {
                     (self.record.value.pending_snapshot_id, self.record.value.partial) = (None, None);
                 }
-                let saved = self.save_and_prune().await;
+                let saved = Box::pin(self.save_and_prune()).await;
                 return result.and_then(|is_complete| saved.map(|()| is_complete));
             }
         }
@@ -93,7 +93,7 @@ impl<'a> Job<'a> {
         (record.pending_snapshot_id, record.partial) = (None, None);
         record.remove_expired(&self.worker.retention, self.worker.catalog.get_unix_seconds());
         self.record.value.fingerprint = compute_fingerprint(&state.disk).filter(|_| self.is_current(&state));
-        self.save_and_prune().await?;
+        Box::pin(self.save_and_prune()).await?;
         self.delete_source_snapshots(&prefix, &mut state).await.map(|()| true)
     }
 
@@ -167,7 +167,7 @@ impl<'a> Job<'a> {
             indices.iter().find(|other| self.find_content(get_content_key(&snapshots[**other])).is_none())
         {
             let is_due = has_progressed && Instant::now() >= self.deadline;
-            if is_due || !self.transfer_snapshot(state, *other).await? {
+            if is_due || !Box::pin(self.transfer_snapshot(state, *other)).await? {
                 self.record.value.pending_snapshot_id = Some(snapshots[index].version.clone());
                 return Ok(false);
             }

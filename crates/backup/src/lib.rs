@@ -25,6 +25,8 @@ mod worker;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use wakedisk_api::{BackupReport, BackupVerifyReport};
 use wakedisk_engine::{DiskName, Engine, Metric};
@@ -50,6 +52,8 @@ pub struct BackupConfig {
 }
 
 /// One host's part in the backup of a source.
+///
+/// A job's future nests most of the engine's. It is boxed at several levels so that it fits on a thread's stack.
 pub struct Backup {
     worker: Arc<Worker>,
     scheduler: Scheduler,
@@ -61,28 +65,28 @@ impl Backup {
         Self { scheduler: Scheduler::new(worker.clone(), config.interval), worker }
     }
 
-    /// Runs a pass at each interval while this host is the coordinator. Never returns.
-    pub async fn run_schedule(&self, peers: &dyn Peers) {
-        self.scheduler.run_schedule(peers).await;
+    /// Runs a pass at each interval while this host is the coordinator. Never completes.
+    pub fn run_schedule<'a>(&'a self, peers: &'a dyn Peers) -> BoxFuture<'a, ()> {
+        self.scheduler.run_schedule(peers).boxed()
     }
 
-    /// Returns once every disk is current or has failed, and keeps `report` up to date.
-    pub async fn run_pass(&self, peers: &dyn Peers, report: &Mutex<BackupReport>) -> Result<()> {
-        self.scheduler.run_pass(peers, None, report).await
+    /// Completes once every disk is current or has failed, and keeps `report` up to date.
+    pub fn run_pass<'a>(&'a self, peers: &'a dyn Peers, report: &'a Mutex<BackupReport>) -> BoxFuture<'a, Result<()>> {
+        self.scheduler.run_pass(peers, None, report).boxed()
     }
 
     /// Reads the restore points of `name` or of all disks, and compares those that the source still has with it.
-    pub async fn verify(
-        &self,
-        peers: &dyn Peers,
-        name: Option<&DiskName>,
-        report: &Mutex<BackupVerifyReport>,
-    ) -> Result<()> {
-        verify::verify_backups(&self.worker, peers, name, report).await
+    pub fn verify<'a>(
+        &'a self,
+        peers: &'a dyn Peers,
+        name: Option<&'a DiskName>,
+        report: &'a Mutex<BackupVerifyReport>,
+    ) -> BoxFuture<'a, Result<()>> {
+        verify::verify_backups(&self.worker, peers, name, report).boxed()
     }
 
-    pub async fn run_job(&self, request: JobRequest) -> Result<JobResult> {
-        self.worker.run_job(request).await
+    pub fn run_job(&self, request: JobRequest) -> BoxFuture<'_, Result<JobResult>> {
+        self.worker.run_job(request).boxed()
     }
 
     pub fn get_metrics(&self) -> Vec<Metric> {

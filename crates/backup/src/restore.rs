@@ -2,12 +2,12 @@
 
 use futures::{StreamExt, TryStreamExt};
 use wakedisk_api::{BackupNamePage, BackupRestoreRequest, DiskBackup, RestorePoint};
-use wakedisk_engine::{Creation, DiskName, Engine, EngineError};
+use wakedisk_engine::{Creation, DiskName, Engine, EngineError, ForkSpecification, InheritedSnapshot};
 use wakedisk_format::BackupKey;
 
 use crate::catalog::Catalog;
 use crate::error::{BackupError, Result};
-use crate::record::{BackupRecord, Location, Point};
+use crate::record::{BackupRecord, Point, UserSnapshot};
 use crate::retention::Retention;
 
 const RECORDS_PER_PAGE: usize = 490;
@@ -20,6 +20,25 @@ fn format_time(unix_seconds: u64) -> String {
     const LAST_SECOND_OF_9999: u64 = 253_402_300_799;
     let time = std::time::UNIX_EPOCH + std::time::Duration::from_secs(unix_seconds.min(LAST_SECOND_OF_9999));
     humantime::format_rfc3339_seconds(time).to_string()
+}
+
+fn build_fork(record: &BackupRecord, point: &Point, name: &DiskName) -> Result<ForkSpecification, EngineError> {
+    let describe_loss =
+        || EngineError::Damaged(format!("no replica has the restore point {}", format_time(point.time)));
+    let replica = record.find_replica(point).ok_or_else(describe_loss)?;
+    let inherit_snapshot = |snapshot: &UserSnapshot| InheritedSnapshot {
+        name: snapshot.name.clone(),
+        source_name: replica.contents[&snapshot.content_key].snapshot.clone(),
+        created_at: snapshot.created_at,
+        expires_at: snapshot.expires_at,
+    };
+    Ok(ForkSpecification {
+        name: name.clone(),
+        parent_name: replica.name.clone(),
+        snapshot_name: Some(replica.contents[&point.content_key].snapshot.clone()),
+        labels: point.labels.clone(),
+        inherited_snapshots: record.iter_snapshots(point).map(inherit_snapshot).collect(),
+    })
 }
 
 pub struct Restorer<'a> {
@@ -100,11 +119,7 @@ impl Restorer<'_> {
                 "disk {name}{id} has no restore point{limit}; `backup status {name}` lists them"
             ))
         })?;
-        let replica = record.find_replica(point);
-        let replica =
-            replica.ok_or_else(|| EngineError::Damaged(format!("no replica has the restore point of disk {name}")))?;
-        let Location { replica, snapshot, .. } = &replica.contents[&point.content_key];
-        match self.engine.create_labelled_fork(new_name, replica, snapshot, point.labels.clone()).await {
+        match Box::pin(self.engine.fork_disk(build_fork(record, point, new_name)?)).await {
             Err(EngineError::NotFound(cause)) => {
                 let message = format!("the restore point {} of disk {name} is gone: {cause}", format_time(point.time));
                 Err(EngineError::Damaged(message).into())

@@ -72,7 +72,7 @@ async fn check_replicas(worker: &Worker, key: &BackupKey) -> Result<()> {
             true => {
                 Err(EngineError::Damaged(format!("replica {replica} is damaged, and still has restore points")).into())
             }
-            false => check_replica(worker, key, replica).await,
+            false => Box::pin(check_replica(worker, key, replica)).await,
         };
         if let Err(BackupError::Target(EngineError::Damaged(_))) = result {
             worker.catalog.mark_damaged(key, replica).await?;

@@ -153,7 +153,7 @@ impl Worker {
         let worker = self.clone();
         let job = self.environment.run_detached(async move {
             let _guards = guards;
-            worker.run_task(BackupKey { name, id }, task).await
+            Box::pin(worker.run_task(BackupKey { name, id }, task)).await
         });
         Ok(timeout_at(response_deadline, job).await.unwrap_or_else(|_| repetition.into()))
     }
@@ -164,10 +164,10 @@ impl Worker {
             let mut job = Job::open(self, &key, &counts, JOB_DURATION).await?;
             let result = match task {
                 Task::BackUp { target_id, pass_id } => {
-                    job.back_up(target_id, pass_id).await.map(|is_complete| (!is_complete).then_some(task))
+                    Box::pin(job.back_up(target_id, pass_id)).await.map(|is_complete| (!is_complete).then_some(task))
                 }
                 Task::Verify(cursor) => {
-                    job.compare(cursor, &mut compared_count).await.map(|next| next.map(Task::Verify))
+                    Box::pin(job.compare(cursor, &mut compared_count)).await.map(|next| next.map(Task::Verify))
                 }
             };
             result.map(|next_task| next_task.map_or(Outcome::Complete, Outcome::Incomplete))

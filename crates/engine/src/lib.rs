@@ -29,8 +29,8 @@ pub use fsck::{FsckOptions, FsckReport};
 pub use gc::{GcOptions, GcReport};
 pub use lifecycle::{
     Catalog, ContentUsage, Creation, DeletedDiskInfo, DeletedDiskPage, DiskFilter, DiskManager, DiskPage, DiskUsage,
-    FinalizeReport, FlushLoss, ForkSpecification, HandoverTarget, HostInfo, ImageExport, Import, MAX_TRANSFER_SIZE,
-    MovedHead, ReceivingLog, SnapshotInfo, TakeoverInfo, TakeoverState, WakeMode, check_labels,
+    FinalizeReport, FlushLoss, ForkSpecification, HandoverTarget, HostInfo, ImageExport, Import, InheritedSnapshot,
+    MAX_TRANSFER_SIZE, MovedHead, ReceivingLog, SnapshotInfo, TakeoverInfo, TakeoverState, WakeMode, check_labels,
 };
 pub use metrics::{Metric, MetricKind};
 pub use takeover::{BindingError, Peer, PeerBinding, Peers, SleepOutcome, TAKEOVER_PROBE_TIMEOUT};

@@ -41,7 +41,7 @@ pub enum Reservation {
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Snapshot {
     pub id: SnapshotId,
-    /// Orders the snapshots of a disk, oldest first.
+    /// Orders the snapshots of a disk, oldest first. Those that a fork has from its creation share 0.
     pub sequence: u64,
     /// `None` marks the snapshot as deleted, irreversibly. It stays a GC root until no pin claims it.
     pub name: Option<SnapshotName>,

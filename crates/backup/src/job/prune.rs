@@ -56,7 +56,7 @@ impl Job<'_> {
         (record.pending_snapshot_id, record.partial, record.fingerprint) = (None, None, None);
         record.remove_expired(&self.worker.retention, now);
         if self.record.etag.is_some() {
-            self.save_and_prune().await?;
+            Box::pin(self.save_and_prune()).await?;
         }
         if self.record.value.points.is_empty() {
             self.worker.catalog.delete_record(self.key).await?;

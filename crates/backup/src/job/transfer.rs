@@ -36,7 +36,7 @@ impl Job<'_> {
     /// Copies the snapshot at `index`. Returns false if the record has only a part of it now.
     pub(super) async fn transfer_snapshot(&mut self, state: &SourceState, index: usize) -> Result<bool> {
         let snapshot = &state.snapshots[index];
-        let mut start = self.choose_start(state, index).await?;
+        let mut start = Box::pin(self.choose_start(state, index)).await?;
         let base = match &start.base {
             Base::Snapshot { disk, name, id } => Some(self.begin_export(disk, name, id)),
             Base::Zeros | Base::Unknown => None,
@@ -50,7 +50,7 @@ impl Job<'_> {
         }
         let exports = [export, base.unwrap_or(Ok(None))];
         let result = match &exports {
-            [Ok(Some(export)), Ok(base)] => self.write_replica(snapshot, &start, export, base.as_ref()).await,
+            [Ok(Some(export)), Ok(base)] => Box::pin(self.write_replica(snapshot, &start, export, base.as_ref())).await,
             [Err(error), _] | [_, Err(error)] => Err(error.clone()),
             [Ok(None), _] => Err(describe_change(&format!("snapshot {}", snapshot.name))),
         };
@@ -136,7 +136,7 @@ impl Job<'_> {
         };
         let labels = Labels::from([("backup/name".to_owned(), self.key.name.to_string())]);
         if let Some(Location { replica, snapshot, .. }) = parent {
-            match engine.create_labelled_fork(&name, replica, snapshot, labels.clone()).await {
+            match Box::pin(engine.create_labelled_fork(&name, replica, snapshot, labels.clone())).await {
                 Err(EngineError::NotFound(_) | EngineError::Damaged(_)) => {}
                 result => return Ok(result?.disk),
             }
@@ -169,7 +169,7 @@ impl Job<'_> {
         export: &ImageExport,
         base: Option<&ImageExport>,
     ) -> Result<bool> {
-        let (engine, disk) = (&self.worker.engine, self.wake_replica(start).await?);
+        let (engine, disk) = (&self.worker.engine, Box::pin(self.wake_replica(start)).await?);
         let (worker, source, counts, mut offset) = (self.worker, &self.source, self.counts, start.offset);
         let write = async {
             if disk.size() != snapshot.size {
@@ -187,7 +187,7 @@ impl Job<'_> {
             let prefix = if offset < snapshot.size { "partial".to_owned() } else { snapshot.created_at.to_string() };
             self.create_replica_snapshot(&disk, &prefix).await
         };
-        let result = write.await;
+        let result = Box::pin(write).await;
         let sleep_result = engine.sleep_disk(disk.name()).await;
         let (location, content_key) = (result?, get_content_key(snapshot).clone());
         sleep_result?;

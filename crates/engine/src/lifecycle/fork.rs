@@ -4,6 +4,8 @@
 //! snapshot is not marked, and commits its head. GC sees the mark and then lists the pins, so one of the two sees the
 //! other. The head precedes the pin, so GC never has to conclude anything from an absent head.
 
+mod inherited_snapshots;
+
 use std::sync::Arc;
 
 use futures::FutureExt;
@@ -11,6 +13,8 @@ use wakedisk_block::SECTOR_SIZE;
 use wakedisk_format::{DiskKey, DiskName, DiskState, Head, Labels, Parent, Pin, PinId, Snapshot, SnapshotName};
 use wakedisk_store::Class;
 
+pub use self::inherited_snapshots::InheritedSnapshot;
+use self::inherited_snapshots::pin_inherited_snapshots;
 use super::create::{Creation, restore_first_version};
 use super::interruption::InterruptionPolicy::RequireWrites;
 use super::snapshots::{MAX_SNAPSHOT_COUNT, get_snapshot, refuse_missing_snapshot, refuse_snapshot_over_limit};
@@ -29,6 +33,8 @@ pub struct ForkSpecification {
     pub snapshot_name: Option<SnapshotName>,
     /// An existing disk keeps its labels.
     pub labels: Labels,
+    /// Oldest first. An existing disk keeps its own.
+    pub inherited_snapshots: Vec<InheritedSnapshot>,
 }
 
 /// A fork of format 1 or 2 has no `parent_snapshot_name` either, but only a restore gives it `inherited_content`.
@@ -56,7 +62,8 @@ impl DiskManager {
         labels: Labels,
     ) -> Result<Creation> {
         let (name, parent_name, snapshot_name) = (name.clone(), parent_name.clone(), Some(snapshot_name.clone()));
-        self.fork_disk(ForkSpecification { name, parent_name, snapshot_name, labels }).await
+        self.fork_disk(ForkSpecification { name, parent_name, snapshot_name, labels, inherited_snapshots: Vec::new() })
+            .await
     }
 
     /// Creates the disk `name` from the current content of a disk, or returns it if it is already such a fork.
@@ -67,7 +74,14 @@ impl DiskManager {
         labels: Labels,
     ) -> Result<Creation> {
         let (name, parent_name) = (name.clone(), parent_name.clone());
-        self.fork_disk(ForkSpecification { name, parent_name, snapshot_name: None, labels }).await
+        self.fork_disk(ForkSpecification {
+            name,
+            parent_name,
+            snapshot_name: None,
+            labels,
+            inherited_snapshots: Vec::new(),
+        })
+        .await
     }
 
     /// Creates a fork, or returns the disk unchanged if the same request has created it.
@@ -220,10 +234,13 @@ impl ForkCreation {
             Some(snapshot_name) => Some(manager.confirm_snapshot(&parent.key, snapshot_name, pin).await?),
             None => self.add_marked_snapshot(&mut parent).await?,
         };
+        let inherited = &self.specification.inherited_snapshots;
+        let snapshots = Box::pin(pin_inherited_snapshots(manager, reservation, &parent, inherited)).await?;
         check_request_scope(&*manager.environment)?;
         Ok(snapshot.map(|snapshot| {
             let mut head = reservation.head.clone();
             protocol::head::commit_fork(&mut head, parent, &snapshot);
+            protocol::head::inherit_snapshots(&mut head, snapshots);
             protocol::head::set_labels(&mut head, self.specification.labels.clone());
             head
         }))

@@ -33,7 +33,7 @@ pub(crate) use self::create::HeadCreator;
 pub use self::export::ImageExport;
 pub use self::finalize::FinalizeReport;
 pub(crate) use self::finalize::Finalizer;
-pub use self::fork::ForkSpecification;
+pub use self::fork::{ForkSpecification, InheritedSnapshot};
 pub use self::handover::{HandoverTarget, MovedHead, ReceivingLog};
 pub use self::hosts::{HostInfo, TakeoverInfo};
 pub use self::import::Import;

@@ -118,6 +118,11 @@ pub(crate) fn commit_fork(head: &mut Head, parent: Parent, snapshot: &Snapshot) 
     head.inherited_content = snapshot.content_id.map(|id| InheritedContent { generation: head.generation, id });
 }
 
+/// Is combined with [`commit_fork`]. The caller has pinned and confirmed the parent's snapshot with each manifest.
+pub(crate) fn inherit_snapshots(head: &mut Head, snapshots: Vec<Snapshot>) {
+    head.snapshots = snapshots;
+}
+
 pub(crate) fn begin_import(empty: Head) -> Head {
     Head { state: DiskState::Creating, ..empty }
 }

@@ -123,7 +123,9 @@ fn check_snapshots(old: &Head, new: &Head) -> Result<(), Violation> {
     for snapshot in &new.snapshots {
         let content = (snapshot.size, snapshot.generation, &snapshot.manifest);
         let Some(previous) = remaining.remove(&snapshot.id) else {
-            check_rule(content == (new.size, new.generation, &new.manifest), "a new snapshot has the head's content")?;
+            let is_inherited = old.reservation == Some(Reservation::Fork);
+            let has_own_content = content == (new.size, new.generation, &new.manifest);
+            check_rule(has_own_content || is_inherited, "a new snapshot has the head's content")?;
             continue;
         };
         check_rule((content.0, content.1) == (previous.size, previous.generation), "a snapshot is immutable")?;

@@ -22,7 +22,7 @@ pub(crate) fn inline_pages(head: &mut Head, pages: &[IdentifiedPage]) {
     paged.named_count -= named_count;
     paged.inlined_pages.extend(pages.iter().map(|(id, _)| id));
     head.snapshots.extend(pages.iter().flat_map(|(_, page)| &page.snapshots).cloned());
-    head.snapshots.sort_by_key(|snapshot| snapshot.sequence);
+    head.snapshots.sort_by_key(|snapshot| (snapshot.sequence, snapshot.created_at));
 }
 
 /// Reverses [`inline_pages`] for those of `pages` whose snapshots are all unchanged in `head`.

@@ -73,7 +73,13 @@ fn parse_request(
             return Err(HostError::invalid_argument("the `wake` of a fork cannot have `force`"));
         }
     }
-    Ok(ForkSpecification { name, parent_name, snapshot_name, labels: request.labels.clone() })
+    Ok(ForkSpecification {
+        name,
+        parent_name,
+        snapshot_name,
+        labels: request.labels.clone(),
+        inherited_snapshots: Vec::new(),
+    })
 }
 
 /// Creates `fork`. Its last swap also wakes it, if `wake` selects this host and has no condition.

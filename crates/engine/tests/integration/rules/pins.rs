@@ -122,6 +122,7 @@ fn build_specification(has_snapshot: bool) -> ForkSpecification {
         parent_name,
         snapshot_name: has_snapshot.then_some(snapshot_name),
         labels: Default::default(),
+        inherited_snapshots: Vec::new(),
     }
 }
 

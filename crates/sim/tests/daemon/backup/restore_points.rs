@@ -98,11 +98,9 @@ async fn forks_share_their_base_in_the_target() {
     let source = &pair.source().client;
     pair.create_disk("template", 1000).await;
     source.create_snapshot("template", "v1").await.unwrap();
-    // A fork of the current content starts from the snapshot that is closest in time.
-    tokio::time::sleep(Duration::from_secs(60)).await;
     pair.update_disk("template", 0..10).await;
     // A fork of the current content starts from the snapshot that is closest in time.
-    tokio::time::sleep(std::time::Duration::from_secs(60)).await;
+    tokio::time::sleep(Duration::from_secs(60)).await;
     // The forks are listed before their parents.
     source.create_fork("of-snapshot", "template", "v1").await.unwrap();
     for (name, parent) in [("of-content", "template"), ("grandchild", "of-snapshot")] {

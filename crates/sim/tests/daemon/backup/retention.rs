@@ -90,3 +90,30 @@ async fn an_undelete_ends_the_expiry_and_a_reused_name_has_its_own_backup() {
     pair.assert_points("undeleted", &[&undeleted]).await;
     pair.assert_points("reused", &[&new]).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_restored_disk_keeps_its_snapshots_after_its_backup_has_expired() {
+    let pair = Pair::start(build_options()).await;
+    let (source, target) = (&pair.source().client, &pair.target().client);
+    let first = pair.create_disk("disk", 300).await;
+    source.create_snapshot("disk", "first").await.unwrap();
+    pair.update_disk("disk", 0..300).await;
+    source.create_snapshot("disk", "deleted").await.unwrap();
+    pair.run_backup().await;
+    source.delete_snapshot("disk", "deleted").await.unwrap();
+    let last = pair.update_disk("disk", 0..300).await;
+    source.create_snapshot("disk", "last").await.unwrap();
+    pair.run_backup().await;
+    let restoration = target.restore_backup("disk", &Default::default()).await.unwrap();
+    assert_eq!(restoration.restore_point.snapshots, ["first", "last"]);
+
+    source.purge_disk("disk", None).await.unwrap();
+    sleep(15 * MINUTE).await;
+    collect_garbage(pair.target()).await;
+    assert_eq!(pair.list_replicas().await, [""; 0]);
+    for (snapshot, expected) in [("first", &first), ("last", &last)] {
+        target.create_fork(snapshot, "disk", snapshot).await.unwrap();
+        assert!(read_disk(pair.target(), snapshot).await == *expected, "snapshot={snapshot}");
+    }
+    assert!(get_pack_bytes(&pair.target_cluster) < 700 * BLOCK_BYTES);
+}
