@@ -128,19 +128,17 @@ async fn compaction_at_the_source_adds_nothing() {
     let pair = Pair::start(Options::default()).await;
     let mut contents = vec![pair.create_disk("disk", 2048).await];
     pair.run_backup().await;
-    let mut moved_bytes = 0;
     for round in 0..6 {
         let blocks = (0..2048).filter(|block| block % 8 == round);
         contents.push(pair.update_disk("disk", blocks).await);
-        moved_bytes += super::get_streaming_client(pair.source())
-            .collect_garbage(Default::default(), drop)
-            .await
-            .unwrap()
-            .moved_bytes;
+        collect_garbage(pair.source()).await;
         assert_eq!(pair.run_backup().await, 256, "round={round}");
         collect_garbage(pair.target()).await;
     }
-    assert!(moved_bytes > 1000 * BLOCK_BYTES, "moved_bytes={moved_bytes}");
+    // The metric also counts what background passes have moved.
+    let metrics = pair.source().daemon.engine.get_metrics();
+    let moved_bytes = metrics.iter().find(|metric| metric.name == "gc_moved_bytes").unwrap().value;
+    assert!(moved_bytes > (1000 * BLOCK_BYTES) as f64, "moved_bytes={moved_bytes}");
     pair.assert_points("disk", &Vec::from_iter(&contents)).await;
 }
 
