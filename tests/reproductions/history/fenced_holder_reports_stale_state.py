@@ -5,6 +5,7 @@
 """
 
 import json
+import signal
 import time
 
 from cluster_support import IS_CONTROL, Cluster, run_script, start_guest, wait_until
@@ -18,12 +19,14 @@ def check_former_holder():
         guest.flush()
         if not IS_CONTROL:
             cluster.add_fault(1, kind="disconnect", client=old_host.name)
+            old_host.send_signal(signal.SIGSTOP)
             wait_until(
                 lambda: new_host.call_api("GET", "/v1/disks")["disks"][0]["state"] == "asleep",
                 90,
                 "the holder is taken over",
                 0.5,
             )
+            old_host.send_signal(signal.SIGCONT)
         new_host.call_api("POST", "/v1/disks/disk/wake", {"force": True})
         time.sleep(20)
         problems = []

@@ -10,8 +10,10 @@ def run_test():
     with Cluster() as cluster:
         store = cluster.start_store()
         holder = cluster.start_host("holder", store)
-        for name in ["disk", "other"]:
-            flush_blocks(NbdClient(wake_disk(holder, name, MIB)), range(3))
+        # A disconnection would be followed by a checkpoint.
+        clients = [NbdClient(wake_disk(holder, name, MIB)) for name in ["disk", "other"]]
+        for client in clients:
+            flush_blocks(client, range(3))
         time.sleep(2.5)
         kill_process(holder)
         head_paths = [f"/wakedisk/{key}" for key in list_objects(store, "wakedisk", "test/heads/disk/")]
