@@ -10,6 +10,7 @@ use rustc_hash::FxBuildHasher;
 use wakedisk_block::BlockDevice;
 use wakedisk_workload::{CheckReport, Recorder, Session, check_history};
 
+use crate::file_client::FileClient;
 use crate::reconnect::{self, ReconnectingClient};
 use crate::relay;
 use crate::report::Report;
@@ -30,9 +31,10 @@ pub(crate) fn compute_disk_id(name: &str) -> u64 {
 pub struct Guest {
     pub disk: AwakeDisk,
     pub session: Session,
-    /// Bypasses the recorder. `None` for vhost-user-blk and reconnecting guests, which disconnect when
+    /// Bypasses the recorder. `None` for files, and for vhost-user-blk and reconnecting guests, which disconnect when
     /// the last clone of `session` is dropped.
     pub nbd_client: Option<wakedisk_nbd::Client>,
+    file_client: Option<Arc<FileClient>>,
 }
 
 impl Guest {
@@ -46,7 +48,13 @@ impl Guest {
     }
 
     async fn open_session(recorder: &Recorder, disk: &AwakeDisk, disk_id: u64, epoch: u64) -> Result<Self> {
-        let (device, nbd_client): (Arc<dyn BlockDevice>, _) = if disk.uri.starts_with("vhost-user-blk") {
+        let file_client = match disk.uri.starts_with('/') {
+            true => Some(Arc::new(FileClient::open(disk.uri.as_ref()).await?)),
+            false => None,
+        };
+        let (device, nbd_client): (Arc<dyn BlockDevice>, _) = if let Some(client) = &file_client {
+            (client.clone(), None)
+        } else if disk.uri.starts_with("vhost-user-blk") {
             (Arc::new(wakedisk_vhost::Client::connect(&disk.uri).await?), None)
         } else if let Some(uri) = disk.uri.strip_prefix(reconnect::URI_PREFIX) {
             (Arc::new(ReconnectingClient::connect(uri).await?), None)
@@ -58,7 +66,7 @@ impl Guest {
             (Arc::new(client.clone()), Some(client))
         };
         let session = recorder.open_session(disk_id, epoch, device);
-        Ok(Self { disk: disk.clone(), session, nbd_client })
+        Ok(Self { disk: disk.clone(), session, nbd_client, file_client })
     }
 
     pub async fn connect_all(recorder: &Recorder, disks: &[AwakeDisk]) -> Result<Vec<Self>> {
@@ -66,6 +74,7 @@ impl Guest {
     }
 
     pub async fn disconnect_all(guests: &[Self]) {
+        guests.iter().flat_map(|guest| &guest.file_client).for_each(|client| client.close());
         join_all(guests.iter().flat_map(|guest| &guest.nbd_client).map(|client| client.disconnect())).await;
     }
 }

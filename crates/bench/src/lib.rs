@@ -3,6 +3,7 @@
 mod aged;
 mod compaction;
 mod faults;
+mod file_client;
 pub mod flush;
 mod fork;
 mod gc;

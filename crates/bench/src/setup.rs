@@ -26,6 +26,9 @@ pub struct SetupArgs {
     /// Protocol by which the benchmark reaches the disks that it creates
     #[arg(long, value_enum, default_value_t, conflicts_with = "uris")]
     pub protocol: Protocol,
+    /// With --protocol file, a write is durable only after the next flush
+    #[arg(long, requires = "protocol")]
+    pub write_cache: bool,
     /// Endpoint of a running dev-store. New hosts use it; with --api or --uri, its requests are counted
     #[arg(long, value_name = "URL", conflicts_with = "Settings")]
     pub store_endpoint: Option<String>,
@@ -83,7 +86,7 @@ pub struct RunningSystemArgs {
     /// Port of `bench relay` on the other machines, through which their hosts' disks are reached
     #[arg(long, value_name = "PORT", requires = "api_urls", conflicts_with = "protocol")]
     pub relay_port: Option<u16>,
-    /// NBD or vhost-user-blk URI of a disk of any product, whose content is OVERWRITTEN; repeat it for each disk
+    /// NBD or vhost-user-blk URI, or absolute file path, of a disk of any product, whose content is OVERWRITTEN; repeat it for each disk
     #[arg(long = "uri", value_name = "URI", conflicts_with = "api_urls")]
     pub uris: Vec<String>,
     /// Process whose CPU time and memory count as a host's; repeatable
@@ -206,7 +209,8 @@ impl Setup {
 
     /// Describes the system, for a report's title.
     pub fn describe(&self) -> String {
-        let protocol = self.args.protocol;
+        let protocol =
+            format!("{}{}", self.args.protocol, if self.args.write_cache { " with a write cache" } else { "" });
         let mut text = match &self.cluster {
             Some(_) => format!("{protocol}, {}", self.args.describe_cluster()),
             None if self.api_clients.is_empty() => "given URIs".to_owned(),
@@ -315,7 +319,8 @@ impl Setup {
         let running = &self.args.running;
         let is_standby = host_index >= self.get_host_count() && Some(host_index) != self.get_reader_host();
         let on = running.standby_on.clone().filter(|_| is_standby);
-        let request = WakeRequest { force, on, protocol: self.args.protocol, ..Default::default() };
+        let SetupArgs { protocol, write_cache, .. } = self.args;
+        let request = WakeRequest { force, on, protocol, write_cache, ..Default::default() };
         let attachment = self.get_client(host_index)?.wake_disk(name, &request).await;
         let attachment = attachment.with_context(|| format!("cannot wake {name} on host {host_index}"))?;
         tracing::debug!(disk = name, host = attachment.host, "woke a disk");

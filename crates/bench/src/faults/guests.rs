@@ -46,7 +46,7 @@ pub struct GuestArgs {
     /// Chance that a guest of every eighth disk only flushes 1.2 to 12 MiB at a time
     #[arg(long, value_name = "PERCENT", default_value_t = 0, value_parser = clap::value_parser!(u32).range(0..=100))]
     pub bulk_percent: u32,
-    /// The guests' protocols: nbd, vhost-user-blk or block-device
+    /// The guests' protocols: nbd, vhost-user-blk or file, which gets a write cache
     #[arg(long, value_name = "PROTOCOL", value_delimiter = ',', default_value = "nbd")]
     pub protocols: Vec<Protocol>,
     /// Passed to the hosts. A guest's request may fail once it has waited this long
@@ -107,7 +107,8 @@ impl Guests {
         }
         // A repeated wake cannot change the protocol.
         let protocol = self.args.protocols[disk as usize % self.args.protocols.len()];
-        let request = WakeRequest { force, protocol, ..WakeRequest::default() };
+        let request =
+            WakeRequest { force, protocol, write_cache: protocol == Protocol::File, ..WakeRequest::default() };
         let result = self.host.get_client().wake_disk(&format_disk_name(disk), &request).await;
         let outcome = match &result {
             Ok(_) => CallOutcome::Succeeded { is_host_unchanged: true },
@@ -225,7 +226,7 @@ impl Guests {
         connection.write_without_flush().await
     }
 
-    /// A block device waits through graceful restarts without an error. Records the generation that each may have
+    /// A file waits through graceful restarts without an error. Records the generation that each may have
     /// published, and advances `incarnation`. Never returns.
     async fn record_restarts(&self, disk: u32, epoch: u64, incarnation: &mut u64) -> Result<(), BlockError> {
         loop {
@@ -239,7 +240,7 @@ impl Guests {
             *incarnation = self.host.wait_until_running().await;
             let end_time = self.stream.get_time();
             self.append(disk, DiskEntry::RequestEnd { id, start_time: id, end_time, is_success: false });
-            self.stream.add_count("block_device_restart");
+            self.stream.add_count("file_restart");
         }
     }
 
@@ -261,19 +262,19 @@ impl Guests {
             Err(error) => return report_error(format!("{error:#}"), incarnation),
         };
         let protocol = session.attachment.protocol;
-        let is_block_device = protocol == Protocol::BlockDevice;
+        let is_file = protocol == Protocol::File;
         self.stream.add_count(format!("{protocol}_session").replace('-', "_"));
         if self.host.runs_previous_release(incarnation) {
             self.stream.add_count("previous_release_session");
         }
         let end = Instant::now() + duration;
         loop {
-            if !is_block_device {
+            if !is_file {
                 incarnation = self.host.get_incarnation();
             }
             let result = tokio::select! {
                 biased;
-                result = self.record_restarts(disk, session.epoch, &mut incarnation), if is_block_device => result,
+                result = self.record_restarts(disk, session.epoch, &mut incarnation), if is_file => result,
                 result = self.use_connection(&connection, end, stop) => result,
             };
             let Err(error) = result else { break };
@@ -291,11 +292,8 @@ impl Guests {
                 self.stream.report_problem(format!("disk {disk}: a flush succeeded after its host was killed"));
             }
             connection.client.disconnect().await;
-            let new_connection = if has_host_stopped && !is_block_device {
-                self.reconnect(disk, &session, incarnation).await
-            } else {
-                None
-            };
+            let new_connection =
+                if has_host_stopped && !is_file { self.reconnect(disk, &session, incarnation).await } else { None };
             let end_time = self.stream.get_time();
             self.append(disk, DiskEntry::Reconnect { epoch: session.epoch, start_time, end_time });
             let Some(new_connection) = new_connection else { return };

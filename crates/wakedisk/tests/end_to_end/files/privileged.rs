@@ -10,6 +10,7 @@ use wakedisk_api::{Attachment, DiskState, ErrorKind, WakeRequest};
 use super::build_request;
 use crate::fixture::*;
 
+mod benchmarks;
 mod life_cycle;
 mod processes;
 
