@@ -7,9 +7,11 @@ VMM_USER_ID=1000
 # `wake --write-cache` requires Writeback. With WRITE_CACHE=false, Firecracker has its default cache type, which offers
 # the guest no flush, and the file makes each write durable.
 if "${WRITE_CACHE:-true}"; then
-  WAKE_FLAGS="--write-cache --user $VMM_USER_ID" CACHE_OPTION='"cache_type": "Writeback",' DEVICE_CACHE=back
+  WAKE_FLAGS="--write-cache --user $VMM_USER_ID" CACHE_OPTION='"cache_type": "Writeback",' GUEST_OPTIONS=''
 else
-  WAKE_FLAGS="--user $VMM_USER_ID" CACHE_OPTION='' DEVICE_CACHE=through
+  WAKE_FLAGS="--user $VMM_USER_ID" CACHE_OPTION=''
+  # Firecracker sends one write at a time, and each waits for the store, so zeroing the journal would take minutes.
+  GUEST_OPTIONS='DEVICE_CACHE=through LAZY_JOURNAL_INIT=1 MOUNT_OPTIONS=noinit_itable' STORE_OPTION=--latency=2ms
 fi
 # shellcheck source=examples/microvms/scenarios.sh
 . "$(dirname "$0")/scenarios.sh"
@@ -44,7 +46,7 @@ boot_guest() {
   start_vmm
   call_api PUT /machine-config '{"vcpu_count": 1, "mem_size_mib": 384}'
   call_api PUT /boot-source "{\"kernel_image_path\": \"/kernel\", \"initrd_path\": \"/initrd\",
-    \"boot_args\": \"$KERNEL_ARGUMENTS DEVICE_CACHE=$DEVICE_CACHE $1\"}"
+    \"boot_args\": \"$KERNEL_ARGUMENTS $GUEST_OPTIONS $1\"}"
   # `discard` needs Firecracker 1.17.
   call_api PUT /drives/data '{"drive_id": "data", "path_on_host": "/drive", "is_root_device": false,
     '"$CACHE_OPTION"' "discard": true}'

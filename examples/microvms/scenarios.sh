@@ -157,7 +157,7 @@ run_scenario() {
   *) echo "usage: $0 move|crash|upgrade|resize" >&2 && rmdir "$directory" && exit 2 ;;
   esac
   trap clean_up EXIT
-  wakedisk dev-store --listen 127.0.0.1:0 --profile standard >"$directory/store.log" 2>&1 &
+  wakedisk dev-store --listen 127.0.0.1:0 "${STORE_OPTION:---profile=standard}" >"$directory/store.log" 2>&1 &
   store_pid=$!
   AWS_ENDPOINT_URL=$(wait_for_url "$directory/store.log")
   start_host host-1

@@ -4,7 +4,7 @@
 # Linux sends no flushes to a write-through device.
 test "$(cat "/sys/block/$DEVICE/queue/write_cache")" = "write ${DEVICE_CACHE:-back}"
 case $FILESYSTEM in
-ext4) /bin/mke2fs -q -F -t ext4 "$DEVICE_PATH" ;;
+ext4) /bin/mke2fs -q -F -t ext4 -E "lazy_journal_init=${LAZY_JOURNAL_INIT:-0}" "$DEVICE_PATH" ;;
 xfs) /bin/mkfs.xfs -q -f "$DEVICE_PATH" ;;
 esac
 mount -t "$FILESYSTEM" -o "${MOUNT_OPTIONS:-rw}" "$DEVICE_PATH" /mnt
