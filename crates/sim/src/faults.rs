@@ -99,8 +99,20 @@ impl Network {
     async fn apply_rule(&self, world: &World, filter: Filter, action: Action, until: impl Future<Output = ()>) {
         let id = world.allocate_id();
         self.0.lock().insert(id, (filter, action));
+        let _guard = RuleGuard { network: self, id };
         until.await;
-        self.0.lock().remove(&id);
+    }
+}
+
+/// Removes a rule, also if the end of the faults cancels the task that applies it.
+struct RuleGuard<'a> {
+    network: &'a Network,
+    id: u64,
+}
+
+impl Drop for RuleGuard<'_> {
+    fn drop(&mut self) {
+        self.network.0.lock().remove(&self.id);
     }
 }
 

@@ -57,7 +57,8 @@ async fn idle_host_truncates_its_log_and_then_writes_only_heartbeats() {
     assert_eq!(list_slots(&cluster), [""; 0]);
     let requests = host.record_requests();
     let disk = host.wake_disk("disk").await;
-    // A repeated wake reads the head once, to detect a purge.
+    // A repeated wake reads the head once, to detect a purge. A heartbeat can coincide with it.
+    requests.lock().retain(|(method, key)| *method != Method::Put || !key.ends_with("descriptor"));
     assert_eq!(std::mem::take(&mut *requests.lock()), [(Method::Get, "heads/disk/00000000".to_owned())]);
     disk.read(1 << 29, 512).await.unwrap();
     sleep_seconds(120).await;

@@ -142,12 +142,15 @@ async fn conditional_sleep_on_a_former_holder_leaves_the_suspension_of_another_h
     let [holder, peer] = start_fast_hosts(&Cluster::default()).await;
     let (_, query) = create_limited_disk(&holder, Protocol::Nbd).await;
     holder.connection.set_interceptor(|_| Some(Fault::Refuse(StoreError::Unavailable("outage".to_owned()))));
-    // Before the takeover, the wake would send a sleep that closes the stale export.
+    // A host that answers is not taken over, and the wake would send it a sleep that closes the stale export.
+    holder.process.pause();
     while peer.client.list_all_disks().await.unwrap()[0].state != DiskState::Asleep {
         sleep(STEP_DELAY).await;
     }
     peer.client.wake_disk("disk", &WakeRequest { force: true, ..WakeRequest::default() }).await.unwrap();
     peer.daemon.engine.suspend_disk(&"disk".parse().unwrap()).await.unwrap();
+    holder.process.resume();
+    assert_eq!(holder.daemon.exports.list_attachments().len(), 1);
     let end_outage = async { holder.connection.clear_interceptor() };
     let (result, ()) = tokio::join!(holder.client.sleep_attachment("disk", &query), run_at_step(1, end_outage));
     assert_eq!(get_error_kind(result), Some(ErrorKind::Conflict));

@@ -76,7 +76,7 @@ async fn drain_skips_a_lost_disk_that_has_unflushed_writes() {
     write_blocks(&fixture.create_guest("disk", 0).await, 0, 4).await;
     let socket_path = host.client().wake_disk("disk", &WakeRequest::default()).await.unwrap().socket_path;
     control.add_fault(&Fault::new(FaultKind::InternalError).with_client(host.access_key_id())).await.unwrap();
-    wait_until("the takeover", async || peer.client().wake_disk("disk", &WakeRequest::default()).await.is_ok()).await;
+    peer.client().wake_disk("disk", &WakeRequest { force: true, ..WakeRequest::default() }).await.unwrap();
     let end_outage = async {
         wait_until("the end of the export", async || !socket_path.exists()).await;
         control.clear_faults().await.unwrap();
