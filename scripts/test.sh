@@ -13,8 +13,8 @@ while (($# > 0)); do
   case $1 in
     # The other ignored tests write into the source tree, or need an external server.
     --guests) run_ignored=all filter='not test(compatibility::generator::) and not test(=external_server)' ;;
-    # Unlike a profile of its own, this shares the optimized dependencies in target/debug.
-    --unoptimized) export CARGO_PROFILE_DEV_OPT_LEVEL=0 ;;
+    # Unlike a profile of its own, this shares the optimized dependencies in target/debug. Unoptimized futures are large.
+    --unoptimized) export CARGO_PROFILE_DEV_OPT_LEVEL=0 RUST_MIN_STACK=$((256 << 20)) ;;
     *) break ;;
   esac
   shift
