@@ -1,13 +1,15 @@
 //! The end of a seed: GC must keep everything that is referenced, and free everything else.
 
+use std::collections::{BTreeMap, BTreeSet};
+use std::iter::successors;
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use wakedisk_engine::{Engine, EngineError, WakeMode};
-use wakedisk_format::{Head, keys};
+use wakedisk_format::{DiskId, Head, keys};
 
 use crate::fixed_point::collect_to_fixed_point;
-use crate::lifecycle::{check_disks, collect_garbage, read_snapshot};
+use crate::lifecycle::{check_disks, read_snapshot};
 use crate::oracle::Operation;
 use crate::world::World;
 use crate::{MemoryStore, audit};
@@ -64,32 +66,8 @@ async fn check_collection(world: &World, engine: &Engine, store: &MemoryStore) -
     Ok(())
 }
 
-/// Each pack counts for exactly one live or retained disk. Only a late upload to a purged disk counts for none, and GC
-/// deletes that.
+/// Each pack counts for exactly one live or retained disk, except a late upload to a disk that had no packs left.
 pub async fn check_stored_bytes(engine: &Engine, store: &MemoryStore) -> anyhow::Result<()> {
-    let (mut stored_bytes, mut pack_bytes) = sum_stored_bytes(engine, store).await?;
-    if stored_bytes < pack_bytes {
-        let purged_bytes = sum_packs_of_purged_disks(store);
-        ensure!(pack_bytes - stored_bytes <= purged_bytes, "stored_bytes={stored_bytes} lacks packs of a live disk");
-        collect_garbage(engine).await?;
-        (stored_bytes, pack_bytes) = sum_stored_bytes(engine, store).await?;
-    }
-    ensure!(stored_bytes == pack_bytes, "the disks have stored_bytes={stored_bytes}, but pack_bytes={pack_bytes}");
-    Ok(())
-}
-
-/// Counts only final tombstones and disks with a successor, which are those that a shortcut can skip.
-fn sum_packs_of_purged_disks(store: &MemoryStore) -> u64 {
-    let read_head = |key: &String| Head::decode(key, &store.get_object(key)?).ok();
-    let heads = Vec::from_iter(store.list_keys(keys::HEADS_PREFIX).iter().filter_map(read_head));
-    let is_finished = |head: &&Head| head.is_final_tombstone() || head.successor.is_some();
-    let pack_keys =
-        heads.iter().filter(is_finished).flat_map(|head| store.list_keys(&keys::format_packs_prefix(head.id)));
-    pack_keys.filter_map(|key| store.get_object(&key)).map(|pack| pack.len() as u64).sum()
-}
-
-/// Returns the sum of `stored_bytes` over all disks, and the size of all packs.
-async fn sum_stored_bytes(engine: &Engine, store: &MemoryStore) -> anyhow::Result<(u64, u64)> {
     let mut stored_bytes = 0;
     for disk in engine.catalog.list_disks(None, 1000).await?.disks {
         stored_bytes += engine.get_disk_usage(&disk.name).await?.stored_bytes;
@@ -97,8 +75,27 @@ async fn sum_stored_bytes(engine: &Engine, store: &MemoryStore) -> anyhow::Resul
     for disk in engine.catalog.list_deleted_disks(None).await?.disks {
         stored_bytes += engine.get_deleted_disk_usage(&disk.name, Some(disk.id)).await?.stored_bytes;
     }
-    let packs = store.list_keys("packs/").into_iter().filter_map(|key| store.get_object(&key));
-    Ok((stored_bytes, packs.map(|pack| pack.len() as u64).sum()))
+    let sum_packs = |prefix: &str| -> u64 {
+        store.list_keys(prefix).iter().filter_map(|key| store.get_object(key)).map(|pack| pack.len() as u64).sum()
+    };
+    let late_bytes: u64 =
+        list_emptied_disks(store).into_iter().map(|id| sum_packs(&keys::format_packs_prefix(id))).sum();
+    let pack_bytes = sum_packs("packs/") - late_bytes;
+    ensure!(stored_bytes == pack_bytes, "the disks have stored_bytes={stored_bytes}, but pack_bytes={pack_bytes}");
+    Ok(())
+}
+
+/// Returns the final tombstones, and the ancestors that a shortcut skips.
+fn list_emptied_disks(store: &MemoryStore) -> BTreeSet<DiskId> {
+    let read_head = |key: &String| Head::decode(key, &store.get_object(key)?).ok().map(|head| (head.id, head));
+    let heads = BTreeMap::from_iter(store.list_keys(keys::HEADS_PREFIX).iter().filter_map(read_head));
+    let mut disk_ids = BTreeSet::from_iter(heads.values().filter(|head| head.is_final_tombstone()).map(|head| head.id));
+    let get_parent_id = |id: &DiskId| Some(heads.get(id)?.parent.as_ref()?.disk_id);
+    for head in heads.values() {
+        let Some(shortcut) = &head.shortcut else { continue };
+        disk_ids.extend(successors(get_parent_id(&head.id), get_parent_id).take_while(|id| *id != shortcut.disk_id));
+    }
+    disk_ids
 }
 
 /// Undeletes every retained disk under a new name, and checks that it has its last flush.
