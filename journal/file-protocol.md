@@ -95,3 +95,13 @@ reports no blocks.
 Their completed writes may be only in the page cache, and the code that could flush it is gone. So a new process refuses to start while the
 socket directory marks one, and checks again just before it takes the disks. A device whose wake is still running then is ended as by a
 crash, and `upgrade` reports it. A later refusal would lose the guests that had already moved.
+
+## On real Firecracker
+
+Firecracker 1.17.0 in its jailer, under emulation, passed the example's four scenarios on a `--write-cache` file. With its
+default cache type on a write-through file, it kept both commits through the loss of its host.
+
+That last run first failed twice. The guest asserted a write-back device, which is exactly what this cache type does not
+offer. Then it made no commit in 450 s on a busy machine, probably because `mkfs` zeroes the journal and each write waits for
+the store. The scenario now skips that zeroing, and uses a store with 2 ms of latency. Write-through is safe, but no way to
+run bulk writes with the `Sync` engine.
