@@ -71,6 +71,31 @@ next start 3.3 s and an upgrade 3.9 s, and every descriptor stayed usable. The d
 of a SIGKILL, no mount and no mount service was left. That run also showed each file as a full filesystem in `df`, so `statfs` now
 reports no blocks.
 
+## Speed
+
+The target is 0.9 times the NBD socket's rate at depths 1 and 32, and an `fsync` that is no slower. It is **not shown at depth 32**.
+fio 3.33 alternated between a socket and a `--write-cache` file of one host, for 1 s per test on 128 MiB, with the `standard` store.
+These three runs used a development build on Linux 7.3, at a load average above 50 on 32 cores, so they are only an indication.
+
+| Random 4 KiB, 1,000 IOPS | NBD | `pread`/`pwrite`, a thread per request | `io_uring`, `O_DIRECT` | `io_uring` | `libaio`, `O_DIRECT` |
+|---|---|---|---|---|---|
+| Read, depth 1 | 35–47 | 62–86 | 18–54 | 18–32 | 23–32 |
+| Write, depth 1 | 22–37 | 46–56 | 15–33 | 7–10 | 11–19 |
+| Read, depth 32 | 68–100 | 43–56 | 45–66 | 56–71 | 51–77 |
+| Write, depth 32 | 53–76 | 36–45 | 40–62 | 16–20 | 45–63 |
+
+A write and its flush ran 15.1–16.9 times per second over NBD, and 17.2–18.9 times on the file. Write-through gave 19–22 IOPS at
+depth 1, and 556–698 at depth 32.
+
+- **Synchronous calls at depth 1,** as Firecracker's `Sync` engine makes them, reached 1.3 to 2.6 times NBD's rate.
+- **At depth 32,** `io_uring` with `O_DIRECT` reached 0.66–0.75 times for reads, and 0.75–1.05 times for writes. The server makes two system
+  calls per request, and `/dev/fuse` cannot batch them. That is a guess at the cause: nothing was profiled or tuned.
+- **`io_uring` without `O_DIRECT`** wrote at 0.26–0.32 times NBD's rate. We guessed that the kernel serializes such writes, which would
+  limit write-through to 19 IOPS. It does not: that gave 627–629 at depth 32.
+
+The first client of `bench --protocol file` used Tokio's shared blocking pool. Under an open-loop load, the requests to a paused host's
+files occupied all its 512 threads, so the benchmark could not open the new host's file and hung. Each file now has its own pool.
+
 ## Traps and wrong guesses
 
 - **`O_DSYNC` is the server's job.** With direct I/O the kernel sends no `FSYNC` for it, only the flag in each write. The prototype

@@ -11,12 +11,17 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rustix::fs::{FallocateFlags, fallocate};
+use tokio::runtime::{Builder, Runtime};
 use wakedisk_block::{BlockDevice, BlockError, Extent, check_range};
+
+/// Further requests to one file wait for a thread.
+const MAX_THREAD_COUNT: usize = 64;
 
 pub struct FileClient {
     size: u64,
-    /// `None` after [`Self::close`].
-    file: Mutex<Option<Arc<File>>>,
+    /// `None` after [`Self::close`]. The runtime is only a thread pool. With a shared one, the requests to a stalled file
+    /// would occupy every thread.
+    file: Mutex<Option<(Arc<File>, Runtime)>>,
 }
 
 impl FileClient {
@@ -26,14 +31,15 @@ impl FileClient {
             io::Result::Ok((file.metadata().await?.len(), file.into_std().await))
         };
         let (size, file) = open_file.await.with_context(|| format!("cannot open {}", path.display()))?;
-        Ok(Self { size, file: Mutex::new(Some(Arc::new(file))) })
+        let pool = Builder::new_current_thread().max_blocking_threads(MAX_THREAD_COUNT).build()?;
+        Ok(Self { size, file: Mutex::new(Some((Arc::new(file), pool))) })
     }
 
     /// Closes the file once the requests in flight have ended, so that the disk can sleep. Later requests fail.
     pub fn close(&self) {
         // A `close` can block until the file's host starts again, so it must not use a thread of the runtime.
-        if let Some(file) = self.file.lock().take() {
-            std::thread::spawn(move || drop(file));
+        if let Some(file_and_pool) = self.file.lock().take() {
+            std::thread::spawn(move || drop(file_and_pool));
         }
     }
 
@@ -49,9 +55,12 @@ impl FileClient {
         &self,
         call: impl FnOnce(&File) -> io::Result<T> + Send + 'static,
     ) -> Result<T, BlockError> {
-        let file = self.file.lock().clone().ok_or_else(|| BlockError::Closed("the file is closed".to_owned()))?;
-        let result = tokio::task::spawn_blocking(move || call(&file)).await.map_err(io::Error::from).flatten();
-        result.map_err(|error| BlockError::Io(error.to_string()))
+        let task = self.file.lock().as_ref().map(|(file, pool)| {
+            let file = file.clone();
+            pool.spawn_blocking(move || call(&file))
+        });
+        let task = task.ok_or_else(|| BlockError::Closed("the file is closed".to_owned()))?;
+        task.await.map_err(io::Error::from).flatten().map_err(|error| BlockError::Io(error.to_string()))
     }
 }
 
@@ -90,5 +99,29 @@ impl BlockDevice for FileClient {
     /// The file does not report holes.
     async fn get_extents(&self, offset: u64, length: u64) -> Result<Vec<Extent>, BlockError> {
         check_range(offset, length, self.size).map(|()| vec![Extent { length, is_allocated: true }])
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn stalled_file_does_not_block_another_file() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let client = FileClient::open(file.path()).await.unwrap();
+        // Each call blocks until its sender is dropped. Tokio's shared pool has 512 threads.
+        let start_stalled_call = |_| {
+            let (sender, receiver) = std::sync::mpsc::channel::<()>();
+            assert!(client.run_system_call(move |_| Ok(receiver.recv())).now_or_never().is_none());
+            sender
+        };
+        let _senders = Vec::from_iter((0..512).map(start_stalled_call));
+        let flush_other_file = async { FileClient::open(file.path()).await.unwrap().flush().await };
+        tokio::time::timeout(Duration::from_secs(20), flush_other_file).await.unwrap().unwrap();
     }
 }
