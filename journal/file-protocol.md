@@ -92,6 +92,9 @@ depth 1, and 556–698 at depth 32.
   calls per request, and `/dev/fuse` cannot batch them. That is a guess at the cause: nothing was profiled or tuned.
 - **`io_uring` without `O_DIRECT`** wrote at 0.26–0.32 times NBD's rate. We guessed that the kernel serializes such writes, which would
   limit write-through to 19 IOPS. It does not: that gave 627–629 at depth 32.
+- **Overlapping flushes miss the target.** The kernel passes a file's `fsync` calls to the server one at a time. In one run of
+  `bench flush --disks 1 --rate 40 --duration 4s`, a flush took 57 ms at the median over NBD, and 3.3 s on the file, whose backlog grew throughout.
+  `bench takeover` defaults to 50 per second, so on files it did not end within 110 s. It does with `--rate 5`.
 
 The first client of `bench --protocol file` used Tokio's shared blocking pool. Under an open-loop load, the requests to a paused host's
 files occupied all its 512 threads, so the benchmark could not open the new host's file and hung. Each file now has its own pool.
