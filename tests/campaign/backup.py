@@ -31,7 +31,7 @@ class BackupClient:
         self.source, self.history, self.seed, self.generator = source, history, seed, random.Random(f"{seed}-backup")
         self.target = Cluster("dev-store", source.output_directory / "target")
         self.target_history = History(self.target.output_directory / "history.jsonl")
-        self.exported_snapshots, self.concurrency = set(), asyncio.Semaphore(4)
+        self.exported_snapshots, self.restored_snapshots, self.concurrency = set(), set(), asyncio.Semaphore(4)
 
     async def start_target(self, flags):
         token_path = self.target.temporary_directory / "backup-token"
@@ -99,6 +99,20 @@ class BackupClient:
             await asyncio.gather(*map(self.record_source_snapshots, page["disks"] if page else []))
             await asyncio.sleep(1)
 
+    async def record_restored_snapshots(self, disk_name, point):
+        """Records the snapshot names of a restored disk, and the image of each of the workload's snapshots once."""
+        if page := await self.call_api(self.target, "GET", f"/v1/disks/{disk_name}/snapshots"):
+            names = [snapshot["name"] for snapshot in page["snapshots"]]
+            self.history.record("restored_snapshot_list", expected=point["snapshots"], actual=names)
+            for name in names:
+                if (
+                    name.startswith("s")
+                    and name not in self.restored_snapshots
+                    and (image := await self.export_image(self.target, f"{disk_name}@{name}"))
+                ):
+                    self.restored_snapshots.add(name)
+                    self.history.record("restored_snapshot", snapshot=int(name[1:]), runs=image["runs"])
+
     async def restore_point(self, backup, time, **fields):
         """Restores the newest restore point up to time, and records its image."""
         async with self.concurrency:
@@ -120,6 +134,7 @@ class BackupClient:
                     **image,
                     **fields,
                 )
+                await self.record_restored_snapshots(name, body["restore_point"])
             await self.choose_host(self.target).call_api("DELETE", f"/v1/disks/{name}?purge=true")
 
     async def run_pass(self):

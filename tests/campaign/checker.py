@@ -1065,6 +1065,14 @@ class Checker:
                 self.add_violation("restore_point_differs", label)
             self.check_backup_content(event, label)
         self.counts["restore_points_compared"] = len(compared_points)
+        for event in self.by_type["restored_snapshot_list"]:
+            if sorted(event["actual"]) != sorted(event["expected"]):
+                self.add_violation("wrong_restored_snapshots", json.dumps(event))
+        source_runs = {event["snapshot"]: event["runs"] for event in self.by_type["snapshot_image"]}
+        for event in (event for event in self.by_type["restored_snapshot"] if event["snapshot"] in source_runs):
+            self.counts["restored_snapshots_compared"] += 1
+            if event["runs"] != source_runs[event["snapshot"]]:
+                self.add_violation("restored_snapshot_differs", f"snapshot={event['snapshot']} time={event['end']}")
         for event in self.by_type["backup_run"]:
             self.counts[f"backup run: {event['outcome']}"] += 1
         for event in self.by_type["backup_command"] + self.by_type["backup_error"]:
