@@ -504,8 +504,11 @@ class Checker:
                 and fault["end"] > call["start"]
             ]
             # Scattered disks block the recorder's event loop, and a wake with `on` is recorded under its target host.
-            is_timed = not self.configuration.get("scattered_disk_count") and "on" not in (call["body"] or {}).get(
-                "request", {}
+            # The probes of preconditions have no deadline.
+            is_timed = (
+                call["operation"] not in ("unguarded_request", "stale_version")
+                and not self.configuration.get("scattered_disk_count")
+                and "on" not in (call["body"] or {}).get("request", {})
             )
             if (
                 is_timed
@@ -1104,6 +1107,9 @@ class Checker:
             for call in self.calls[session.disk]
         ):
             return
+        # A pass owes nothing to a disk that is deleted before its job runs.
+        if any(call["operation"] == "delete" and call["start"] < event["end"] for call in self.calls[session.disk]):
+            start = min(start, created_at - BACKUP_SNAPSHOT_TIMEOUT)
         flushed_count = session.count_flushed_writes(start)
         minimum = flushed_count if self.get_takeovers(session, end) else session.count_completed_writes(start)
         version = Version(

@@ -288,12 +288,13 @@ async def run_workload(cluster, history, backup, arguments):
         outcome, report = await cluster.run_cli(cluster.hosts[0], "gc", timeout=60)
         history.record("gc", outcome=outcome, report=report)
         await asyncio.gather(*(client.verify_disks() for client in clients))
-        if backup:
-            await backup.verify_target()
-            backup.target.stop()
         outcome, report = await cluster.run_cli(cluster.hosts[0], "fsck", "--verify-data", timeout=60)
         history.record("fsck", outcome=outcome, report=report)
         await asyncio.gather(*(task for client in clients for task in client.zombie_tasks))
+    if backup:
+        async with asyncio.timeout(COMPLETION_TIMEOUT):
+            await backup.verify_target()
+        backup.target.stop()
     history.record("metrics", totals={"replaced_caches": injector.replaced_cache_count})
     await record_remainder(
         history, "unusable_log_stores", lambda: list_unusable_log_stores(cluster), checker.LIVENESS_TIMEOUT
