@@ -109,3 +109,10 @@ is a function of the point alone, and thinning never shifts. A count of points w
 The cause of the miss is not established, since both clusters shared a busy machine. A pass runs at 25 to 30 disks per second, and each snapshot
 and each deletion of one is a checkpoint with a head swap, within the PUT budget that commits use. The next things to try are spreading a scheduled
 pass over its interval, and deleting the previous snapshot in the swap that creates the next but one.
+
+## A stale snapshot as the newest point
+
+The fault campaign found a restore point with the time of its predecessor and older content. A job named its snapshot after
+its pass, so that a repetition would reuse it. When the first attempt failed, another pass added a later point, and the
+repetition then appended the older snapshot. Each attempt now creates a snapshot under a new name. Only the pending snapshot
+in the record, which orders it, is ever continued.

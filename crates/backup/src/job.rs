@@ -79,7 +79,7 @@ impl<'a> Job<'a> {
         if !self.is_current(&state) {
             self.record.value.fingerprint = None;
             self.delete_source_snapshots(&prefix, &mut state).await?;
-            let result = self.add_points(&format!("{prefix}{pass_id:016x}"), &mut state).await;
+            let result = self.add_points(&format!("{prefix}{:08x}", pass_id >> 32), &mut state).await;
             if !matches!(result, Ok(true)) {
                 // Another snapshot may lack the damage, but a pending one would be tried for ever.
                 if matches!(&result, Err(BackupError::Source(error)) if error.kind == ErrorKind::Damaged) {
@@ -130,16 +130,19 @@ impl<'a> Job<'a> {
         })
     }
 
-    /// Finishes the pending point, and then adds one for the snapshot `name`. Returns false at the deadline.
-    async fn add_points(&mut self, name: &str, state: &mut SourceState) -> Result<bool> {
+    /// Finishes the pending point, and then adds one for a new snapshot, unless the pending one belongs to the pass with
+    /// `pass_prefix`. Returns false at the deadline.
+    async fn add_points(&mut self, pass_prefix: &str, state: &mut SourceState) -> Result<bool> {
         let pending_id = self.record.value.pending_snapshot_id.as_ref();
         if let Some(index) = state.snapshots.iter().position(|snapshot| Some(&snapshot.version) == pending_id) {
             let is_complete = self.add_point(state, index).await?;
-            if !is_complete || state.snapshots[index].name == name {
+            if !is_complete || state.snapshots[index].name.starts_with(pass_prefix) {
                 return Ok(is_complete);
             }
         }
         self.record.value.partial = None;
+        // The snapshot of an earlier attempt may be older than a point that another pass has added since.
+        let name = &*format!("{pass_prefix}{:08x}", self.worker.environment.generate_random() >> 32);
         let request = SnapshotRequest { name: name.to_owned(), expires_in_seconds: None, accept_last_flush: true };
         match self
             .source

@@ -38,7 +38,7 @@ pub(crate) struct VerifyCursor {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub(crate) enum Task {
-    /// Makes the backup at least as new as the source snapshot `backup-{target_id}-{pass_id}`, which it creates.
+    /// Makes the backup at least as new as a source snapshot that the pass `pass_id` creates.
     BackUp {
         target_id: u32,
         pass_id: u64,

@@ -224,3 +224,19 @@ async fn another_host_continues_the_schedule_of_a_crashed_or_drained_one() {
         pair.assert_points("disk", &[&first, &read_disk(pair.source(), "disk").await]).await;
     }
 }
+
+/// The snapshot of the first attempt may be older than a point that another pass has added since.
+#[tokio::test(start_paused = true)]
+async fn a_repeated_job_does_not_reuse_the_snapshot_of_its_first_attempt() {
+    let pair = Pair::start(Options::default()).await;
+    let first = pair.create_disk("disk", 100).await;
+    let id = pair.source().client.get_disk_status("disk").await.unwrap().disk.id;
+    let id: wakedisk_format::DiskId = id.parse().unwrap();
+    let job = serde_json::json!({"name": "disk", "id": id, "task": {"back_up": {"target_id": 1, "pass_id": 2}}});
+    let run_job = async || pair.target().client.run_backup_job::<serde_json::Value>(&job).await.unwrap();
+    run_job().await;
+    let second = pair.update_disk("disk", 0..50).await;
+    run_job().await;
+    pair.assert_points("disk", &[&first, &second]).await;
+    assert_eq!(pair.list_source_snapshots("disk").await.len(), 1);
+}
