@@ -25,7 +25,7 @@ Only the last was built; the others' figures follow from their steps.
 The plan was the second row. Its enumeration showed the shortcut: it assumes that no restore falls between the last heartbeat
 and the DELETE, and the same assumption about a read makes the heartbeats unnecessary. Giving the lease to the read needs the
 same GETs, no wait, and no state. It does not depend on a log, so a host that retires its log still cleans up, and `--no-lease`
-changes nothing. It also covers repeated restores, and a single head that an operator puts back. Where the assumption fails,
+changes nothing. It also covers repeated restores. Where the assumption fails,
 the exposed window is a round trip instead of a heartbeat interval. `wakedisk gc` still deletes before it returns, and reports
 only what is gone.
 
@@ -63,13 +63,34 @@ Two cases lose data, and neither was a listed bug:
 | **Send it only while heartbeats have had no gap of 4 s since that read** | Chosen. It covers every input of every decision, with no request |
 
 An older backup fails the next heartbeat, and a restore of any backup leaves a gap. The swap is also suspended while the last heartbeat
-is over 2.5 s old, so that it does not overtake the heartbeat that would fail. After a gap the disk is collected again, which repeats
-a compaction's copies. This needs an outage of up to 8 s, since the heartbeat before the gap can be answered late. DELETEs keep their
+is over 2.5 s old, so that it does not overtake the heartbeat that would fail. After a gap the disk is collected again.
+This needs an outage of up to 8 s, since the heartbeat before the gap can be answered late. DELETEs keep their
 own reads, because they are exposed for a round trip only, and the queue of awake disks then survives an outage.
+
+## Gaps that recur
+
+The first version discarded a compaction's copies after a gap, and did not count that attempt, on the wrong guess that gaps are rare. With a gap
+of 5 s every 20 s and `--gc-rate 4`, no relocation of a 64 MiB disk fitted between two. Its packs grew from 96 to 216 MiB in 180 s,
+`gc_errors_total` stayed at 0, and `wakedisk gc` did not return. 0.4.0 shrank them to 72 MiB in 42 s.
+
+| Option | Result |
+|---|---|
+| Bound the attempts, and report them | Kept, at 8. Alone, it never compacts that disk |
+| Raise the watermark before each copy if there are orphans | The copies of a running collector look the same, so two collectors would preempt each other. Kept only for orphans of over twice the bytes to copy, which bounds the growth over many passes |
+| **After a gap, read the inputs of the swap again, and keep the copies** | Chosen. Only a GET, a listing and the PUT must fit between two gaps |
+
+The rule is unchanged, and so is the model: the repeated swap relies on no read from before the gap. Maintenance keeps the content, so it has
+three inputs: the version of the head, that no log holds it, and that each of the disk's packs in the new version exists. Those packs come from the
+new version's usage pages, so no upload is recorded. Pins are no input, because a substitution keeps each snapshot's previous manifest. A swap
+that releases something is cheap to decide again, and still starts a new collection.
+
+The commit or cancellation of a reservation had escaped the rule. If a restore undid the link after GC had read it, the commit gave one disk two
+heads. These steps read their own inputs, so they are repeated whole after a gap.
 
 ## Limits
 
-- A request that is in transit during the whole restore still runs.
+- A request that is in transit during the whole restore, as in a proxy's queue, still runs.
+- A single head that an operator puts back leaves no gap. It stops a pending DELETE only until its `swap_count` passes the collected one.
 - If every GET takes over 2.5 s, only logs are truncated, and only while heartbeats are faster. The host reports that.
 - An unreadable head keeps its own garbage. 0.4.0 deleted it, which was one of the ways to lose data.
 - A disk that is awake during the restore can still be damaged by its holder's next swap or heartbeat.

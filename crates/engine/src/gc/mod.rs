@@ -7,6 +7,7 @@
 mod awake;
 mod compaction;
 mod deletions;
+mod gaps;
 mod inheritance;
 mod pass;
 mod pins;

@@ -29,11 +29,14 @@ impl GcContext<'_> {
         if stored.head.state != DiskState::Creating || self.is_dry_run {
             return Ok(());
         }
+        let creation = &*stored;
         *stored = if self.observe_version(&stored.key, &stored.etag) >= collector.config.gc.grace_period {
             self.charge_writes(PUT_COST).await;
-            Box::pin(collector.heads.end_creation(requester, stored)).await?
+            self.retry_after_gaps(|| collector.heads.end_creation(requester, creation)).await?
+        } else if creation.head.get_undelete_source().is_some() {
+            self.retry_after_gaps(|| collector.heads.commit_if_linked(requester, creation.clone())).await?
         } else {
-            collector.heads.commit_if_linked(requester, stored.clone()).await?
+            return Ok(());
         };
         Ok(())
     }

@@ -7,6 +7,7 @@ use wakedisk_format::{DiskKey, DiskState, Head, LogState, PackId, Snapshot, Snap
 use wakedisk_store::Class;
 
 use super::compaction::{Victim, is_relocation_needed};
+use super::gaps::MAX_GAP_COUNT;
 use super::inheritance::{find_erasure_pack, find_unmerged_pack, has_packs};
 use super::roots::{Roots, get_own_runs};
 use super::snapshot_merges::{MergeCriterion, Prefixes};
@@ -28,16 +29,27 @@ const MAX_ROUND_COUNT: usize = 8;
 /// A disk whose head changes during so many collections in a row is left to the next pass.
 const MAX_CONFLICT_COUNT: usize = 4;
 
+/// Returns whether the watermark must rise before `victims` are copied, so that failed attempts do not accumulate. Fewer
+/// orphans may be the copies of a running collector, which that swap would preempt.
+fn has_abandoned_copies(inventory: &Inventory, roots: &Roots, victims: &[Victim]) -> bool {
+    let orphan_bytes: u64 = inventory.iter().filter(|(pack, _)| !roots.contains(**pack)).map(|(_, size)| size).sum();
+    orphan_bytes > 2 * victims.iter().map(|victim| victim.live_bytes).sum::<u64>()
+}
+
 impl<'a> GcContext<'a> {
     /// Collects the disk at `key`. A disk that is awake is left to its holder, unless `is_awake_swept`.
     pub(super) async fn collect_disk(self, key: &DiskKey, is_awake_swept: bool) -> DiskOutcome {
         let mut outcome = DiskOutcome::default();
-        let mut conflict_count = 0;
+        let (mut conflict_count, mut gap_count) = (0, 0);
         let result = loop {
             let attempt = self.restart();
             let result = attempt.read_and_collect_head(key, is_awake_swept, &mut outcome).await;
-            conflict_count += usize::from(self.collector.logs.is_continuous_since(attempt.start_time));
-            if !matches!(result, Err(EngineError::Conflict(_))) || conflict_count == MAX_CONFLICT_COUNT {
+            match self.collector.logs.is_continuous_since(attempt.start_time) {
+                true => conflict_count += 1,
+                false => gap_count += 1,
+            }
+            let is_last_attempt = conflict_count == MAX_CONFLICT_COUNT || gap_count == MAX_GAP_COUNT;
+            if !matches!(result, Err(EngineError::Conflict(_))) || is_last_attempt {
                 break result;
             }
         };
@@ -141,7 +153,7 @@ impl<'a> GcContext<'a> {
                 None => self.find_snapshot_merges(head, &roots, MergeCriterion::BlocksOrBytes, &mut pinned_ids).await?,
             };
             let is_merge_due = is_merge_due || !prefixes.is_empty();
-            let victims = match is_merge_due {
+            let mut victims = match is_merge_due {
                 true => Vec::new(),
                 false => self.select_victims(head, &mut roots, &inventory, &mut pinned_ids).await?,
             };
@@ -163,6 +175,9 @@ impl<'a> GcContext<'a> {
             } else if self.is_maintenance_deferred {
                 self.collector.request_maintenance(&stored.key);
                 break;
+            }
+            if has_abandoned_copies(&inventory, &roots, &victims) {
+                victims.clear();
             }
             // Erasing inherited packs may copy the whole disk, which one swap per second would draw out.
             let is_relocated =
@@ -210,7 +225,7 @@ impl<'a> GcContext<'a> {
         Ok((roots, inventory))
     }
 
-    async fn is_held(self, stored: &StoredHead) -> Result<bool> {
+    pub(super) async fn is_held(self, stored: &StoredHead) -> Result<bool> {
         let Some(holder) = &stored.head.holder else { return Ok(false) };
         self.charge_operations(1).await;
         let descriptor = self.collector.descriptors.read_descriptor(Class::Gc, holder.log_id).await?.descriptor;
@@ -223,24 +238,31 @@ impl<'a> GcContext<'a> {
     }
 
     /// Replaces the head of a disk that nobody holds. Returns false if another swap preempted this one.
-    pub(super) async fn swap_head(self, stored: &mut StoredHead, mut head: Head) -> Result<bool> {
+    pub(super) async fn swap_head(self, stored: &mut StoredHead, head: Head) -> Result<bool> {
+        let describe_gap = || EngineError::Conflict("the host's heartbeats failed during the collection".to_owned());
+        self.try_swap_head(stored, head).await?.ok_or_else(describe_gap)
+    }
+
+    /// Like [`Self::swap_head`]. Returns `None` after a gap in the heartbeats, and the swap may then have taken effect.
+    pub(super) async fn try_swap_head(self, stored: &mut StoredHead, mut head: Head) -> Result<Option<bool>> {
         protocol::head::clear_recovered_holder(&mut head);
         if self.is_dry_run {
             stored.head = head;
-            return Ok(true);
+            return Ok(Some(true));
         }
         self.charge_writes(PUT_COST).await;
         // A restored bucket can have this version of the head, with other pins and without the uploaded packs.
         let swap = self.collector.heads.swap_head(self.get_requester(), stored, head);
-        let write = self.collector.logs.run_while_continuous(self.start_time, swap).await?;
-        let describe_gap = || EngineError::Conflict("the host's heartbeats failed during the collection".to_owned());
-        let HeadWrite::Written(written) = write.ok_or_else(describe_gap)?? else { return Ok(false) };
+        let Some(write) = self.collector.logs.run_while_continuous(self.start_time, swap).await? else {
+            return Ok(None);
+        };
+        let HeadWrite::Written(written) = write? else { return Ok(Some(false)) };
         *stored = written;
         // A page of a tombstone may be damaged, and need never be read.
         if stored.head.state != DiskState::Deleted {
             *stored = self.load_all_snapshots(stored.clone()).await?;
         }
-        Ok(true)
+        Ok(Some(true))
     }
 
     /// Empties `victims`, which snapshots may reference, with one swap. Returns false if it was preempted.
@@ -280,7 +302,7 @@ impl<'a> GcContext<'a> {
         let (mut head, wake_nonce) = (stored.head.clone(), self.collector.environment.generate_random());
         protocol::head::publish_maintenance(&mut head, stored.head.manifest.clone(), wake_nonce);
         protocol::head::substitute_runs(&mut head, substitution);
-        self.swap_head(stored, head).await
+        Box::pin(self.swap_rewritten_head(stored, head)).await
     }
 
     fn get_maintenance_writer(self) -> PackWriter<'a> {
@@ -301,7 +323,7 @@ impl<'a> GcContext<'a> {
     }
 
     /// Empties `victims`, which only the current content references. Returns false if it was preempted.
-    async fn maintain_disk(self, stored: &mut StoredHead, roots: &Roots, victims: Vec<Victim>) -> Result<bool> {
+    async fn maintain_disk(mut self, stored: &mut StoredHead, roots: &Roots, victims: Vec<Victim>) -> Result<bool> {
         let _permit = self.collector.state.sleeping_steps.acquire().await;
         let mut plan = self.plan_compaction(get_own_runs(&roots.disk_ids, &stored.head.manifest), &[], victims).await?;
         let (mut delay, mut evacuated_packs) = (Duration::ZERO, BTreeSet::new());
@@ -318,6 +340,8 @@ impl<'a> GcContext<'a> {
                 return Ok(false);
             }
             self.update_reports(|report| report.moved_bytes += live_bytes);
+            // The next step relies only on its own packs, and on a version of the head that has no holder.
+            self = self.restart();
         }
         Ok(true)
     }
@@ -341,6 +365,6 @@ impl<'a> GcContext<'a> {
         }
         sink.finish().await;
         protocol::head::publish_maintenance(&mut head, manifest, collector.environment.generate_random());
-        self.swap_head(stored, head).await
+        Box::pin(self.swap_rewritten_head(stored, head)).await
     }
 }

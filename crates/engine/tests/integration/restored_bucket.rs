@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
+use tokio::time::{Instant, timeout};
 use wakedisk_block::BlockDevice;
 use wakedisk_engine::{EngineConfig, GcOptions};
 use wakedisk_store::{Method, StoreError};
@@ -266,6 +267,100 @@ async fn compaction_does_not_publish_packs_that_a_restore_has_removed() {
         assert!(collection.await.moved_bytes > 0);
         cluster.assert_content("disk", &image).await;
     }
+}
+
+const GAP_DURATION: Duration = Duration::from_secs(6);
+
+/// Applies `fault` to each PUT of `host` under `prefix`, and refuses its heartbeats for `GAP_DURATION` from then on.
+fn interrupt_heartbeats_on_puts(host: &Host, prefix: &'static str, fault: Fault) {
+    let mut gap_end = Instant::now();
+    host.connection.set_interceptor(move |request| {
+        if request.method == Method::Put && request.key.starts_with(prefix) {
+            gap_end = Instant::now() + GAP_DURATION;
+            return Some(fault.clone());
+        }
+        (request.key.starts_with("logs/") && Instant::now() < gap_end)
+            .then(|| Fault::Refuse(StoreError::Unavailable("stopped".to_owned())))
+    });
+}
+
+/// Creates `disk`, whose compaction is due, and returns its content.
+async fn create_sparse_disk(host: &Host, has_snapshot: bool) -> Image {
+    let image = host.create_filled_disk("disk", 64).await;
+    let image = host.update_disk("disk", &image, (0..64).step_by(2)).await;
+    if has_snapshot {
+        host.create_snapshot("disk", "base").await;
+    }
+    image
+}
+
+#[tokio::test(start_paused = true)]
+async fn compaction_finishes_although_heartbeats_fail_during_each_upload() {
+    for has_snapshot in [true, false] {
+        let cluster = Cluster::default();
+        let host = start_isolated_host(&cluster).await;
+        let image = create_sparse_disk(&host, has_snapshot).await;
+        let old_keys = cluster.store.list_keys("packs/");
+        interrupt_heartbeats_on_puts(&host, "packs/", Fault::DelayResponse(Duration::from_secs(1)));
+        let report = timeout(Duration::from_secs(600), host.collect_garbage()).await.expect("GC did not return");
+        assert!(report.moved_bytes > 0, "has_snapshot={has_snapshot}");
+        assert!(old_keys.iter().any(|key| cluster.store.get_object(key).is_none()), "has_snapshot={has_snapshot}");
+        host.connection.clear_interceptor();
+        assert_eq!(host.check_disks().await.problems, [""; 0]);
+        cluster.assert_content("disk", &image).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn reports_swaps_that_gaps_keep_ending_and_bounds_their_copies() {
+    let cluster = Cluster::default();
+    let host = start_isolated_host(&cluster).await;
+    let image = create_sparse_disk(&host, true).await;
+    interrupt_heartbeats_on_puts(&host, "heads/", Fault::Refuse(StoreError::Unavailable("stopped".to_owned())));
+    let mut pack_counts = Vec::new();
+    for _ in 0..6 {
+        let collection = timeout(Duration::from_secs(600), host.run_collection(GcOptions::default()));
+        let errors = collection.await.expect("GC did not return").errors;
+        assert!(errors.len() == 1 && errors[0].contains("heartbeats"), "errors={errors:?}");
+        pack_counts.push(cluster.count_objects("packs/"));
+    }
+    assert_eq!(host.get_metric("gc_errors"), 6.0);
+    assert_eq!(pack_counts[3], pack_counts[5], "pack_counts={pack_counts:?}");
+    host.connection.clear_interceptor();
+    sleep_seconds(10).await;
+    assert!(host.collect_garbage().await.moved_bytes > 0);
+    assert!(cluster.count_objects("packs/") < pack_counts[5]);
+    cluster.assert_content("disk", &image).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn compaction_does_not_publish_pages_whose_data_a_restore_has_removed() {
+    let cluster = Cluster::default();
+    let host = start_isolated_host(&cluster).await;
+    let image = create_sparse_disk(&host, true).await;
+    let (old_keys, upload) = (cluster.store.list_keys("packs/"), Arc::new(parking_lot::Mutex::new(None)));
+    let (swap, first_upload) = (Gate::default(), upload.clone());
+    let gate = swap.clone();
+    host.connection.set_interceptor(move |request| {
+        if request.method == Method::Put && request.key.starts_with("packs/") {
+            first_upload.lock().get_or_insert(request.key.to_owned());
+        }
+        (request.method == Method::Put && request.key.starts_with("heads/")).then(|| {
+            gate.mark_reached();
+            Fault::Refuse(StoreError::Unavailable("stopped".to_owned()))
+        })
+    });
+    let collection = host.run_collection(GcOptions::default());
+    swap.wait_until_reached().await;
+    assert!(cluster.count_objects("packs/") > old_keys.len() + 1);
+    host.cut_off_store();
+    tokio::time::sleep(GAP_DURATION).await;
+    // A restore during the uploads removes only the earlier ones.
+    let data_key = upload.lock().clone().unwrap();
+    cluster.store.set_object(&data_key, None);
+    host.connection.clear_interceptor();
+    assert!(collection.await.moved_bytes > 0);
+    cluster.assert_content("disk", &image).await;
 }
 
 #[tokio::test(start_paused = true)]

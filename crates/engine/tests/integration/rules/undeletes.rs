@@ -1,11 +1,12 @@
 //! Undeletes that crash or stall between their reservation, link and commit.
 
-use wakedisk_engine::{Creation, EngineError};
+use wakedisk_engine::{Creation, EngineError, GcOptions};
 use wakedisk_format::{DiskKey, Head};
-use wakedisk_test_support::Method;
+use wakedisk_store::StoreError;
+use wakedisk_test_support::{Fault, Method};
 
 use super::script::*;
-use crate::fixture::{Cluster, DISK_SIZE, Gate, Host, Image, parse_name};
+use crate::fixture::{Cluster, DISK_SIZE, Gate, Host, Image, parse_name, sleep_seconds};
 
 const SOURCE_KEY: &str = "heads/disk/00000000";
 /// The number of PUTs after which an undelete has taken each step.
@@ -84,6 +85,31 @@ async fn retained_disk_can_be_undeleted_whatever_happens_to_the_destination_of_a
             }
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn collector_does_not_commit_a_reservation_whose_link_a_restore_has_undone() {
+    let (cluster, host, image) = create_deleted_disk().await;
+    let unlinked_source = cluster.store.get_object(SOURCE_KEY);
+    crash_undelete(&cluster, LINKED).await;
+    let commit = Gate::default();
+    let gate = commit.clone();
+    host.connection.set_interceptor(move |request| {
+        (request.method == Method::Put && request.key.starts_with("heads/new/")).then(|| {
+            gate.mark_reached();
+            Fault::Refuse(StoreError::Unavailable("stopped".to_owned()))
+        })
+    });
+    let collection = host.run_collection(GcOptions::default());
+    commit.wait_until_reached().await;
+    host.cut_off_store();
+    sleep_seconds(10).await;
+    cluster.store.set_object(SOURCE_KEY, unlinked_source);
+    host.connection.clear_interceptor();
+    collection.await;
+    assert!(host.engine.get_disk_info(&parse_name("new")).await.is_err(), "the disk has two heads");
+    undelete_disk(&host, "other").await.unwrap();
+    cluster.assert_content("other", &image).await;
 }
 
 #[tokio::test(start_paused = true)]
