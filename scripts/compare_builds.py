@@ -38,7 +38,11 @@ IO_FIGURES = (
 TAKEOVER_FIGURES = ("time_to_first_read_ms.p50",)
 JOBS = [
     Job("serial", "flush --disks=1 --duration=10s", FLUSH_FIGURES[:1]),
-    Job("empty", "flush --disks=1 --duration=5s --empty-fraction=1", FLUSH_FIGURES[:1]),
+    Job(
+        "empty",
+        "flush --disks=1 --duration=5s --empty-fraction=1",
+        ("empty_flush_latency_ms.p50",),
+    ),
     Job("peak", "flush --rate=50 --duration=15s", FLUSH_FIGURES, is_cpu_bound=True),
     Job("sqlite", "jobs --disks=1 --trace=sqlite-wal", ("sqlite_wal_wait_ms.mean",)),
     Job("git", "jobs --disks=1 --trace=git-fsync", ("git_fsync_wait_ms.mean",)),
