@@ -133,6 +133,15 @@ define_random_id! {
     SnapshotId
 }
 
+define_random_id! {
+    /// A hash of the address at which a host reaches the main bucket, which tells that bucket from its copies.
+    BucketId
+}
+define_random_id! {
+    /// Identifies one opening of a stream on one log server.
+    StreamIncarnation
+}
+
 /// Names a pin.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct PinId {

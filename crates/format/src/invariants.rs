@@ -6,9 +6,9 @@ use wakedisk_block::SECTOR_SIZE;
 
 use crate::{
     AccessHistory, BLOCK_SIZE, BucketFormat, CHUNK_SIZE, ChangeSet, CommitHeader, CordonState, Directory, DiskState,
-    FormatError, FragmentTable, GroupMarker, Head, LANES_PER_RANGE, LOG_STORE_COUNT, LaneGroup, LogDescriptor,
-    LogState, MAX_DISK_SIZE, ManifestRef, Marker, PackPosition, Pin, Record, RunUsage, Snapshot, SnapshotDirectory,
-    SnapshotPage, WRITE_QUORUM,
+    Features, FormatError, FragmentTable, GroupMarker, Head, LANES_PER_RANGE, LOG_STORE_COUNT, LaneGroup,
+    LogDescriptor, LogState, MAX_DISK_SIZE, ManifestRef, Marker, PackPosition, Pin, Record, RunUsage,
+    SERVER_GROUP_SIZES, ServerGroup, Snapshot, SnapshotDirectory, SnapshotPage, WRITE_QUORUM,
 };
 
 const MAX_BLOCK_COUNT: u64 = MAX_DISK_SIZE / BLOCK_SIZE as u64;
@@ -136,6 +136,7 @@ impl Invariants for LogDescriptor {
                 floors.len()
             );
         }
+        check_server_groups(self)?;
         ensure!(
             self.state != LogState::Active || self.evicted_attachment.is_none(),
             "an active log has evicted_attachment set"
@@ -149,6 +150,26 @@ impl Invariants for LogDescriptor {
         }
         Ok(())
     }
+}
+
+fn check_server_groups(descriptor: &LogDescriptor) -> Result<(), FormatError> {
+    let LogDescriptor { server_groups: groups, next_server_group_number: next_number, features, .. } = descriptor;
+    ensure!(groups.is_sorted_by(|left, right| left.number < right.number), "server groups are not in order of number");
+    for ServerGroup { number, members, .. } in groups {
+        ensure!(
+            features.contains(Features::WRITES_FORMAT_5) && descriptor.bucket_id.is_some(),
+            "server group {number} is in a descriptor without format 5 or without bucket_id"
+        );
+        ensure!(number < next_number, "server group {number} is not below next_server_group_number={next_number}");
+        let zone_count = BTreeSet::from_iter(members.iter().map(|member| &member.zone)).len();
+        let incarnation_count = BTreeSet::from_iter(members.iter().map(|member| member.incarnation)).len();
+        ensure!(
+            SERVER_GROUP_SIZES.contains(&members.len()) && [zone_count, incarnation_count] == [members.len(); 2],
+            "server group {number} has {} members with {zone_count} zones and {incarnation_count} incarnations",
+            members.len()
+        );
+    }
+    Ok(())
 }
 
 impl Invariants for Directory {

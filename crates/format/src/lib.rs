@@ -14,6 +14,7 @@ mod ids;
 mod invariants;
 pub mod keys;
 mod log;
+mod log_servers;
 mod log_stores;
 mod manifest;
 mod object;
@@ -37,10 +38,14 @@ pub use head::{
 pub use head_generations::{DiskEpoch, HeadGenerations};
 pub use history::{AccessHistory, HistoryEntry};
 pub use ids::{
-    AttachmentId, DiskId, DiskKey, DiskName, LogId, NameError, PackId, PackPosition, PinId, SnapshotId, SnapshotName,
+    AttachmentId, BucketId, DiskId, DiskKey, DiskName, LogId, NameError, PackId, PackPosition, PinId, SnapshotId,
+    SnapshotName, StreamIncarnation,
 };
 pub use invariants::Invariants;
 pub use log::{Claim, CommitEntry, CommitHeader, LogDescriptor, LogState, RecordId, RecoveryOutcome};
+pub use log_servers::{
+    BatchId, SERVER_GROUP_SIZES, SERVER_WRITE_QUORUM, ServerGroup, ServerMember, decode_batch_index, encode_batch_index,
+};
 pub use log_stores::{
     GroupEnds, GroupLane, GroupMarker, LANES_PER_RANGE, LOG_STORE_COUNT, LaneGroup, LogStoreAddress, WRITE_QUORUM,
     get_first_lane,

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::object::decode_leading_object;
 use crate::{
-    AttachmentId, DiskEpoch, DiskId, DiskKey, Features, FormatError, GroupEnds, Head, HeadGenerations, LaneGroup,
-    LogStoreAddress, Record,
+    AttachmentId, BucketId, DiskEpoch, DiskId, DiskKey, Features, FormatError, GroupEnds, Head, HeadGenerations,
+    LaneGroup, LogStoreAddress, Record, ServerGroup,
 };
 
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -78,6 +78,12 @@ pub struct LogDescriptor {
     pub log_stores: Vec<LogStoreAddress>,
     /// The lanes in `log_stores` that recovery must read, in order of number.
     pub lane_groups: Vec<LaneGroup>,
+    /// The groups of log servers that recovery must read, in order of number.
+    pub server_groups: Vec<ServerGroup>,
+    /// Exceeds the number of every server group that any version has listed.
+    pub next_server_group_number: u32,
+    /// The [`BucketId`] of the log's host, which is part of the names of its streams. Absent before release 0.5.0.
+    pub bucket_id: Option<BucketId>,
     pub claim: Option<Claim>,
     /// The log became `Recovered` without a replay, so it has released no disk. Releases before 0.4.0 ignore it.
     pub is_abandoned: bool,

@@ -262,3 +262,43 @@ fn writes_only_the_commits_of_mirrored_groups_in_version_4() {
         assert_eq!((encoded[0], decode_object(KEY, &encoded)), (version, Ok(header)));
     }
 }
+
+#[test]
+fn decodes_a_batch_index_only_under_its_own_id() {
+    let record_id = RecordId { disk_id: 1.into(), epoch: 2, generation: 4 };
+    let entry =
+        CommitEntry { disk_key: create_disk_key(), id: record_id, length: 5, dependency_count: 3, is_copy: false };
+    let (id, entries) = (BatchId { log_id: 1.into(), group_number: 2, number: 3 }, vec![entry]);
+    let encoded = encode_batch_index(id, &entries);
+    assert_eq!(decode_batch_index(id, &encoded), Ok(entries));
+    for other in [BatchId { log_id: 2.into(), ..id }, BatchId { group_number: 3, ..id }, BatchId { number: 4, ..id }] {
+        assert_eq!(decode_batch_index(other, &encoded), Err(FormatError::ChecksumMismatch));
+    }
+}
+
+#[test]
+fn accepts_only_server_groups_with_distinct_zones_and_incarnations() {
+    let create_descriptor = |members: &[(&str, u128)]| {
+        let create_member = |&(zone, incarnation): &(&str, u128)| ServerMember {
+            url: format!("tcp://{zone}"),
+            zone: zone.to_owned(),
+            incarnation: incarnation.into(),
+        };
+        let members = members.iter().map(create_member).collect();
+        LogDescriptor {
+            floors: vec![0],
+            features: Features::WRITES_FORMAT_5,
+            server_groups: vec![ServerGroup { number: 1, members, floor: 3, end: 7 }],
+            next_server_group_number: 2,
+            bucket_id: Some(5.into()),
+            ..LogDescriptor::default()
+        }
+    };
+    let descriptor = create_descriptor(&[("a", 1), ("b", 2)]);
+    assert_eq!(decode_object(KEY, &encode_object(KEY, &descriptor)).as_ref(), Ok(&descriptor));
+    assert_eq!([0, 1, 2].map(|number| descriptor.has_dropped_server_group(number)), [true, false, false]);
+    for members in [&[("a", 1)][..], &[("a", 1), ("a", 2)], &[("a", 1), ("b", 1)]] {
+        assert!(create_descriptor(members).check_invariants().is_err(), "members={members:?}");
+    }
+    assert!(LogDescriptor { features: Features::empty(), ..descriptor }.check_invariants().is_err());
+}

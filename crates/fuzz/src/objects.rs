@@ -12,6 +12,7 @@ const KEY: &str = "key";
 /// The checksum contexts of a record id and a pack location whose fields are all zero, except for generation 1.
 const RECORD_CONTEXT: [u8; 18] = [0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1];
 const LOCATION_CONTEXT: [u8; 36] = [0; 36];
+const BATCH_CONTEXT: [u8; 28] = [0; 28];
 
 struct Checker<'a> {
     version: u8,
@@ -39,6 +40,7 @@ pub fn check_section(input: &[u8]) -> AcceptedKinds {
     checker.check_object::<CheckpointTable>("checkpoint table");
     checker.check_object::<SnapshotPage>("snapshot page");
     checker.check_object::<SnapshotDirectory>("snapshot directory");
+    checker.check_batch_index();
     checker.check_record();
     checker.check_pack_entry();
     checker.accepted_kinds
@@ -57,6 +59,13 @@ impl Checker<'_> {
         let Ok(value) = decode_object::<T>(KEY, &self.encode_section(KEY.as_bytes())) else { return };
         assert_eq!(decode_object(KEY, &encode_object(KEY, &value)), Ok(value));
         self.accepted_kinds.insert(format!("{kind} {}", self.version));
+    }
+
+    fn check_batch_index(&mut self) {
+        let id = BatchId { log_id: 0.into(), group_number: 0, number: 0 };
+        let Ok(entries) = decode_batch_index(id, &self.encode_section(&BATCH_CONTEXT)) else { return };
+        assert_eq!(decode_batch_index(id, &encode_batch_index(id, &entries)), Ok(entries));
+        self.accepted_kinds.insert("batch index".to_owned());
     }
 
     fn check_record(&mut self) {

@@ -89,7 +89,8 @@ fn replays_stored_objects_of_every_version() {
         (oldest_version..=newest_version).map(move |version| format!("{kind} {version}"))
     });
     let codecs = (0..3).map(|codec| format!("codec {codec}"));
-    let expected_kinds: AcceptedKinds = versioned_kinds.chain(codecs).chain(["dependent record".to_owned()]).collect();
+    let expected_kinds: AcceptedKinds =
+        versioned_kinds.chain(codecs).chain(["dependent record", "batch index"].map(str::to_owned)).collect();
     // The corpus also has each kind with the next version, which must be refused.
     assert_eq!(replay_corpus("objects", expected_kinds.clone()), expected_kinds);
 }

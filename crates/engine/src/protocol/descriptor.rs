@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use wakedisk_format::{
-    AttachmentId, Claim, FORMAT_VERSION, Features, HeadGenerations, LaneGroup, LogDescriptor, LogState, RecoveryOutcome,
+    AttachmentId, Claim, FORMAT_VERSION, Features, HeadGenerations, LaneGroup, LogDescriptor, LogState,
+    RecoveryOutcome, ServerGroup,
 };
 
 use super::{Violation, check_rule};
@@ -45,6 +46,7 @@ pub(crate) fn open_log(config: &EngineConfig, nonce: u64, status: HostStatus) ->
         floors: vec![0; config.lane_count],
         lease_milliseconds: round_up(config.lease_duration),
         commit_lease_milliseconds: Some(round_up(config.get_commit_lease_duration())),
+        bucket_id: Some(config.bucket_id),
         host_name: config.host_name.clone(),
         api_url: config.api_url.clone(),
         awake_disk_count: status.awake_disk_count,
@@ -69,6 +71,15 @@ pub(crate) fn renew_lease(current: &LogDescriptor, floors: Vec<u64>, status: Hos
 pub(crate) fn publish_lane_groups(current: LogDescriptor, lane_groups: Vec<LaneGroup>) -> LogDescriptor {
     assert_eq!(current.state, LogState::Active, "only an active log changes its lane groups");
     LogDescriptor { lane_groups, ..current }
+}
+
+/// Part of a heartbeat. Rules `CountOnlyPublishedIncarnations` and `DropOnlyCheckpointedGroups`.
+#[allow(dead_code)]
+pub(crate) fn publish_server_groups(current: LogDescriptor, server_groups: Vec<ServerGroup>) -> LogDescriptor {
+    assert_eq!(current.state, LogState::Active, "only an active log changes its server groups");
+    let next_numbers = server_groups.iter().map(|group| group.number + 1);
+    let next_server_group_number = next_numbers.fold(current.next_server_group_number, u32::max);
+    LogDescriptor { server_groups, next_server_group_number, ..current }
 }
 
 /// Part of a heartbeat. Rule `CheckMainEnds`.
@@ -155,6 +166,9 @@ pub(crate) fn check_transition(old: &LogDescriptor, new: &LogDescriptor) -> Resu
                 check_rule(old.floors.iter().zip(&group.floors).all(|(old, new)| old <= new), "floors never fall")?;
             }
             allowed.lane_groups.clone_from(&new.lane_groups);
+            check_server_groups(old, new)?;
+            allowed.server_groups.clone_from(&new.server_groups);
+            allowed.next_server_group_number = new.next_server_group_number;
             (allowed.awake_disk_count, allowed.is_draining) = (new.awake_disk_count, new.is_draining);
         }
         (LogState::Active, LogState::Sealing) => {
@@ -179,6 +193,18 @@ pub(crate) fn check_transition(old: &LogDescriptor, new: &LogDescriptor) -> Resu
     check_rule(new.floors == allowed.floors, "TruncateOnlyActive")?;
     check_rule(new.lane_groups == allowed.lane_groups, "RaiseZonalFloorsOnlyWhileActive")?;
     check_rule(*new == allowed, "the other fields are constant")
+}
+
+fn check_server_groups(old: &LogDescriptor, new: &LogDescriptor) -> Result<(), Violation> {
+    check_rule(old.next_server_group_number <= new.next_server_group_number, "next_server_group_number never falls")?;
+    for group in &new.server_groups {
+        check_rule(!old.has_dropped_server_group(group.number), "a dropped server group never returns")?;
+        let Some(old) = old.server_groups.iter().find(|old| old.number == group.number) else { continue };
+        check_rule(old.members == group.members, "the members of a server group are constant")?;
+        check_rule(old.floor <= group.floor, "floors never fall")?;
+        check_rule(old.end <= group.end, "ends never fall")?;
+    }
+    Ok(())
 }
 
 #[cfg(test)]

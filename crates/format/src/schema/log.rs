@@ -3,7 +3,7 @@
 use super::{ChangeSetMessage, DiskKeyMessage, EmptyMessage, Wire, convert_field, require_field};
 use crate::{
     Claim, CommitEntry, CommitHeader, DiskEpoch, DiskKey, FormatError, GroupEnds, GroupMarker, HeadGenerations,
-    LaneGroup, LogDescriptor, LogState, LogStoreAddress, RecordId, RecoveryOutcome,
+    LaneGroup, LogDescriptor, LogState, LogStoreAddress, RecordId, RecoveryOutcome, ServerGroup, ServerMember,
 };
 
 define_message!(LogDescriptor => DescriptorMessage {
@@ -30,6 +30,22 @@ define_message!(LogDescriptor => DescriptorMessage {
     #[prost(uint64, repeated, tag = "34")] head_generations: Vec<u64>,
     #[prost(bool, tag = "35")] is_abandoned: bool,
     #[prost(uint64, tag = "41")] features: u64,
+    #[prost(message, repeated, tag = "45")] server_groups: Vec<ServerGroupMessage>,
+    #[prost(uint32, tag = "46")] next_server_group_number: u32,
+    #[prost(bytes = "vec", optional, tag = "47")] bucket_id: Option<IdBytes>,
+});
+
+define_message!(ServerGroup => ServerGroupMessage {
+    #[prost(uint32, tag = "1")] number: u32,
+    #[prost(message, repeated, tag = "2")] members: Vec<ServerMemberMessage>,
+    #[prost(uint64, tag = "3")] floor: u64,
+    #[prost(uint64, tag = "4")] end: u64,
+});
+
+define_message!(ServerMember => ServerMemberMessage {
+    #[prost(string, tag = "1")] url: String,
+    #[prost(string, tag = "2")] zone: String,
+    #[prost(bytes = "vec", tag = "3")] incarnation: Vec<u8>,
 });
 
 /// Pairs of the distance from the previous first number, and the generation plus 1, so that `RELEASED` takes one byte.
@@ -168,9 +184,25 @@ impl Wire<CommitHeaderMessage> for CommitHeader {
     }
 }
 
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct BatchIndexMessage {
+    #[prost(message, repeated, tag = "1")]
+    pub entries: Vec<CommitEntryMessage>,
+}
+
+impl Wire<BatchIndexMessage> for Vec<CommitEntry> {
+    fn to_wire(&self) -> BatchIndexMessage {
+        BatchIndexMessage { entries: self.to_wire() }
+    }
+
+    fn from_wire(message: BatchIndexMessage) -> Result<Self, FormatError> {
+        convert_field("entries", message.entries)
+    }
+}
+
 /// Flat, because every copy of every record has one.
 #[derive(Clone, PartialEq, prost::Message)]
-struct CommitEntryMessage {
+pub struct CommitEntryMessage {
     #[prost(string, tag = "1")]
     disk_name: String,
     #[prost(uint32, tag = "2")]

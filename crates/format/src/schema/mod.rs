@@ -7,8 +7,8 @@
 use prost::Message;
 
 use crate::{
-    AttachmentId, BucketFormat, CordonState, DiskId, DiskKey, DiskName, Features, FormatError, Location, LogId, Marker,
-    PackId, PackPosition, SnapshotId,
+    AttachmentId, BucketFormat, BucketId, CordonState, DiskId, DiskKey, DiskName, Features, FormatError, Location,
+    LogId, Marker, PackId, PackPosition, SnapshotId, StreamIncarnation,
 };
 
 /// Defines `$message` with the fields of `$name`, and converts each through [`Wire`].
@@ -49,7 +49,9 @@ mod pages;
 
 pub use checkpoint_table::CheckpointTableMessage;
 pub use head::{HeadMessage, PinMessage, SnapshotDirectoryMessage, SnapshotPageMessage};
-pub use log::{CommitHeaderMessage, DescriptorMessage, GroupMarkerMessage, RecordMessage, ReferencesMessage};
+pub use log::{
+    BatchIndexMessage, CommitHeaderMessage, DescriptorMessage, GroupMarkerMessage, RecordMessage, ReferencesMessage,
+};
 pub use pages::{ChangeSetMessage, HistoryMessage, TableMessage, UsageMessage};
 
 /// Converts a type to and from `W`, its protobuf representation.
@@ -124,7 +126,7 @@ macro_rules! define_ids {
     )*};
 }
 
-define_ids!(AttachmentId, DiskId, LogId, SnapshotId);
+define_ids!(AttachmentId, BucketId, DiskId, LogId, SnapshotId, StreamIncarnation);
 
 #[derive(Clone, PartialEq, Message)]
 pub struct EmptyMessage {}
