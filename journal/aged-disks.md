@@ -89,7 +89,7 @@ One run each of a development build on a busy machine:
 
 ## With defragmentation
 
-Hosts of f96b031 and 784775a, by the same method with runs of 15 to 45 s. [Benchmarks](../docs/benchmarks.md#aged-disks) has the
+Hosts of f96b031 and 784775a, by the same method with runs of 15 to 45 s. [Benchmarks](benchmarks-before-0.5.0.md#aged-disks) has the
 other figures of 784775a.
 
 | Figure | f96b031 | 784775a |

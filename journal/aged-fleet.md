@@ -8,7 +8,7 @@ degraded to a p99 of 6.5 s on all hosts, for no known cause.
 ## Method
 
 [The scenarios](../docs/internals/bench.md#a-whole-fleet) were rehearsed on one machine, then on three hosts and two shards, and
-then run on 30 and 30. [The figures](../docs/benchmarks.md#fleet) say what the machines were. Building 5,010 aged disks on
+then run on 30 and 30. [The figures](benchmarks-before-0.5.0.md#fleet) say what the machines were. Building 5,010 aged disks on
 one machine would take about 50 minutes, so each shard's machine built 167 and copied them to the store, in 3.5 minutes
 with the other disks. Shards keep that state in a directory and every scenario's changes in memory, so each starts in 6 s.
 

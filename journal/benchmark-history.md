@@ -6,7 +6,7 @@ the earlier and repeated runs, and what went wrong in them. Latencies are in ms,
 ## Aged disks: 0.1.0 against 0.2.0
 
 Hosts of `f96b031` (0.1.0) and `550a39a` alternated three times on a dedicated 32-core machine, under the load generator
-and store of `550a39a`, by the [documented method](../docs/benchmarks.md#aged-disks). Each build had its own image, with
+and store of `550a39a`, by the [documented method](benchmarks-before-0.5.0.md#aged-disks). Each build had its own image, with
 51.7 and 31.5 MiB per fork. A run's twelve concurrent benchmarks used 15 to 20 cores on average. The flush loads of
 `550a39a` were read back; those of `f96b031` ran with `--no-verify` to save time. Disks are aged unless named empty.
 
@@ -176,7 +176,7 @@ Checkpoints of 1,000 busy disks alone exceed the default budget, and commits alw
 
 ## Scenarios: 0.2.0 against 0.3.0
 
-One run each of 0.2.0, by the [documented method](../docs/benchmarks.md#a-full-link). Pairs are the standard and the zonal log.
+One run each of 0.2.0, by the [documented method](benchmarks-before-0.5.0.md#a-full-link). Pairs are the standard and the zonal log.
 
 | Kernel-shaped 1 Gbit/s | 0.2.0 | 0.3.0 |
 |---|---|---|

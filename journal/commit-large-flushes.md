@@ -95,7 +95,7 @@ on three idle 8-core machines, one run each of 781bcb7 and 1f3651b:
 | Zonal log | 230-269 | **69-82** | 53-65 | 135-345 |
 
 The zonal maxima have the duration of a pack and a record, so the log seems to refuse a few large records even on an idle
-host; that was not traced. The standard log has no step left: see [the sizes](../docs/benchmarks.md#large-flushes). The
+host; that was not traced. The standard log has no step left: see [the sizes](benchmarks-before-0.5.0.md#large-flushes). The
 zonal log still has one at the limit, because packs go to the main bucket.
 
 ## Where the rest goes

@@ -1,8 +1,8 @@
 # Comparing with other products
 
 **Problem.** A ratio to a peer means nothing if the peer is misconfigured, or is not durable. The results are in
-[docs/comparison.md](../docs/comparison.md). Every run mentioned here and not there is in
-[other-runs.jsonl](../docs/comparison/other-runs.jsonl). Tuning figures are single runs, up to ten at once on 8 cores.
+[docs/comparison.md](peers-of-0.3.0.md). Every run mentioned here and not there is in
+[other-runs.jsonl](peers-of-0.3.0/other-runs.jsonl). Tuning figures are single runs, up to ten at once on 8 cores.
 
 ## One path for every system
 

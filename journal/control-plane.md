@@ -30,7 +30,7 @@ Its cost for cached reads was not measured.
 The target was a page within 1 s at 40,000 disks. An index in the bucket would add a PUT to every wake and could disagree
 with the heads, so filters scan, with the existing cache of heads by ETag. The old bound of four LISTs a page would allow
 4,000 uncached reads; a page now also starts no LIST after 300 ms. Figures are in
-[the manual](../docs/benchmarks.md#listing): the slowest of about 460 pages took 788 ms, on a build of the test
+[the manual](benchmarks-before-0.5.0.md#listing): the slowest of about 460 pages took 788 ms, on a build of the test
 profile and a machine with a load average of 80 on 32 cores. A page whose first LIST is fast and cached and whose second is
 not could take about 1.1 s; that was not observed.
 

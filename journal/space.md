@@ -77,7 +77,7 @@ still peak at **2.9** while 6% is overwritten every 1.3 s: the excess is about 3
 
 ## Larger disks
 
-Stored per needed byte, by the [documented method](../docs/benchmarks.md#space), one run each.
+Stored per needed byte, by the [documented method](benchmarks-before-0.5.0.md#space), one run each.
 
 | Load | Data | Target | 0.1.0 | 0.2.0 |
 |---|---|---|---|---|

@@ -41,7 +41,7 @@ A 90 s fault campaign with 11 zone faults among 67 checked 55,748 flushes, and f
 
 ## Results
 
-The [figures](../docs/benchmarks.md#log-stores) are of commit 4f0d0de. Latency fell 6.2 times for one disk and at 5,000
+The [figures](benchmarks-before-0.5.0.md#log-stores) are of commit 4f0d0de. Latency fell 6.2 times for one disk and at 5,000
 flushes/s, but only 3.8 times for 100 serial disks.
 
 - One disk waits for the slower of a 6 ms and a 7.5 ms PUT, about 7.8 ms. The measured 9.3 leaves 1.5 ms for the guest

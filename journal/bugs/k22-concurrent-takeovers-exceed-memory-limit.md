@@ -34,7 +34,7 @@ shares. A disk now needs an index of 256 KiB for that. A review also found that 
 only a log store that had stalled had its first record.
 
 **Uncharged headers.** The passes bounded the reservations, but not the RSS, which still grew with the log. With a limit of 64 MiB and a page
-cache of 8 MiB, [Sizing](../../docs/operation.md#sizing) allows 137 MiB. The sampled reservations were at most 12 MiB.
+cache of 8 MiB, [Sizing](../../docs/performance.md#sizing) allows 137 MiB. The sampled reservations were at most 12 MiB.
 
 | Log, MiB | 10 | 100 | 200 | 400 |
 |---|---|---|---|---|

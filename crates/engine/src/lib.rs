@@ -1,4 +1,4 @@
-//! Disks on object storage. `docs/architecture.md` describes the protocol.
+//! Disks on object storage. `docs/internals/architecture.md` describes the protocol.
 //!
 //! The engine takes its store, clock, randomness and task execution from [`Dependencies`], and iterates only over
 //! deterministically ordered collections, so that the simulator can run this code reproducibly.

@@ -1,4 +1,4 @@
-"""C1, G4: a damaged history page must affect only speed ("a damaged one is ignored", docs/reads.md). Instead, every
+"""C1, G4: a damaged history page must affect only speed ("a damaged one is ignored", docs/internals/reads.md). Instead, every
 compaction of that disk fails while the page's pack is a victim.
 
 --gc-rate 0 only makes the order of the passes deterministic. With --control, the page is intact.

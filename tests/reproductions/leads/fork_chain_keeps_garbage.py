@@ -9,7 +9,7 @@ import random
 from store_support import *
 
 DISK_SIZE, ROUND_COUNT, ROUND_SECONDS = 16 * MIB, 40, 2
-# docs/benchmarks.md gives a peak of 2.5 for forks that live 17 s.
+# journal/benchmarks-before-0.5.0.md gives a peak of 2.5 for forks that live 17 s.
 MAX_SPACE_RATIO = 4
 
 

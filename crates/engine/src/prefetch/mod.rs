@@ -1,4 +1,4 @@
-//! Fetches frames into the local cache before a guest reads them. `docs/reads.md` describes the policy.
+//! Fetches frames into the local cache before a guest reads them. `docs/internals/reads.md` describes the policy.
 
 mod fragments;
 mod history;

@@ -3,7 +3,7 @@
 Wakedisk and three products that keep a block device in S3, on the same simulated store and with the same load generator.
 In each row, wakedisk stands against whichever peer is fastest there.
 
-Wakedisk is a development build of release 0.3.0, without [log stores](log-stores.md).
+Wakedisk is a development build of release 0.3.0, without [log stores](../docs/log-stores.md).
 
 | Median of three runs | wakedisk | Fastest peer | Wakedisk is |
 |---|---|---|---|
@@ -24,14 +24,14 @@ its log; s3backer and nbdkit do none of these. Wakedisk also spends requests and
 ## Results
 
 Each cell is the median of three to five runs, with the worst run in parentheses. Lower is better. "over" is a timeout.
-[results.jsonl](comparison/results.jsonl) has every run, with its options, CPU time and memory.
+[results.jsonl](peers-of-0.3.0/results.jsonl) has every run, with its options, CPU time and memory.
 
 ### Flushes
 
 Each operation writes 16 KiB and flushes. The first two loads have one operation in flight per disk. The open loop offers
 50 operations/s to each of 100 disks.
 
-![Flush latency and PUTs per flush](comparison/flush.svg)
+![Flush latency and PUTs per flush](peers-of-0.3.0/flush.svg)
 
 |  | wakedisk | s3backer | nbdkit-s3 | zerofs-1-wal | zerofs-2 |
 | --- | --- | --- | --- | --- | --- |
@@ -52,9 +52,9 @@ with several.
 
 ### Jobs
 
-Six disks each replay one [recorded job](internals/traces.md), with its pauses. The last three rows run `sqlite-wal` on 100 disks.
+Six disks each replay one [recorded job](../docs/internals/traces.md), with its pauses. The last three rows run `sqlite-wal` on 100 disks.
 
-![Job times](comparison/jobs.svg)
+![Job times](peers-of-0.3.0/jobs.svg)
 
 |  | wakedisk | s3backer | nbdkit-s3 | zerofs-1-wal | zerofs-2 |
 | --- | --- | --- | --- | --- | --- |
@@ -79,7 +79,7 @@ Each time runs from the launch of the server process on an empty cache, so waked
 - **Cold start**: `python-plot` (1,444 dependent reads, 58 MiB) on a disk with 3.1 GiB of data, without pauses. The first
   start follows only the writing of the image, and the second follows the first.
 
-![Wake times](comparison/wake.svg)
+![Wake times](peers-of-0.3.0/wake.svg)
 
 |  | wakedisk | s3backer | nbdkit-s3 | zerofs-1-wal | zerofs-2 |
 | --- | --- | --- | --- | --- | --- |
@@ -108,19 +108,19 @@ that passed verification **for each scenario**, although a real disk has only on
 
 ## Method
 
-Every run gets a new [standard store](internals/dev-store.md#the-standard-store): 20 to 200 ms per request, uniformly, plus its
+Every run gets a new [standard store](../docs/internals/dev-store.md#the-standard-store): 20 to 200 ms per request, uniformly, plus its
 bytes at 100 MB/s. That wide range rewards sending a request several times, as wakedisk does; on a store with steadier
 latency its lead is smaller. The store does not limit a client's total bandwidth, which favors large readahead.
 
-The same [`wakedisk bench`](internals/bench.md) and `wakedisk trace replay` drive every system over NBD on a Unix socket, and verify
+The same [`wakedisk bench`](../docs/internals/bench.md) and `wakedisk trace replay` drive every system over NBD on a Unix socket, and verify
 every read. The store, the system and the generator share one virtual machine: 8 AMD EPYC cores, 32 GiB, Debian 12. The
 systems took turns on the same machine, wakedisk last, except that those of the six jobs, which mostly wait for the store, ran at once.
-ZeroFS 2 was measured earlier, on another machine of that type. [The journal](../journal/comparison.md) has the exact builds.
+ZeroFS 2 was measured earlier, on another machine of that type. [The journal](comparison.md) has the exact builds.
 
 A *filled* disk holds a file system of 3.1 GiB, and the system restarts with an empty cache after writing it. The cold
 starts use one, and so do the flushes and the crash of one disk, except on nbdkit, which does not fill it in 8 minutes,
 and ZeroFS 2. Other disks are empty: ZeroFS 1 does not fill six in that time, and 100 do not fit the store's memory.
-[Benchmarks](benchmarks.md#aged-disks) has wakedisk's figures for 100 full disks.
+[Benchmarks](benchmarks-before-0.5.0.md#aged-disks) has wakedisk's figures for 100 full disks.
 
 ## Running it
 
