@@ -58,6 +58,7 @@ fn maps_each_rule_of_takeover_to_an_engine_test() {
         UseUniqueSwapBodies: "rules::leases::heartbeats_invalidate_a_delayed_swap_to_sealing",
         RenewLeaseOnlyActive: "rules::leases::heartbeat_does_not_renew_the_lease_of_a_sealed_log",
         WaitForNewSlot: "rules::flushes::empty_flush_ignores_a_slot_that_was_issued_before_it",
+        WaitForNewRead: "rules::flushes::empty_flush_ignores_a_read_that_began_before_it",
         WaitForEarlierGenerations: "rules::flushes::empty_flush_waits_for_earlier_generations",
         FlushThroughOwnLog: "rules::abandonment::empty_flush_waits_for_the_log_switch",
         ReplaceForcedAttachment: "rules::eviction::holder_does_not_reattach_an_evicted_disk_that_recovery_released",

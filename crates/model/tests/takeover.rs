@@ -327,6 +327,7 @@ define_rule_tests! {
     requires_use_unique_swap_bodies: UseUniqueSwapBodies, LEASE, OLD_HOLDER_IS_FENCED;
     requires_renew_lease_only_active: RenewLeaseOnlyActive, LEASE, OLD_HOLDER_IS_FENCED;
     requires_wait_for_new_slot: WaitForNewSlot, LEASE, OLD_HOLDER_IS_FENCED;
+    requires_wait_for_new_read: WaitForNewRead, LEASE, OLD_HOLDER_IS_FENCED;
     requires_wait_for_earlier_generations: WaitForEarlierGenerations, LEASE, NO_FALSE_SUCCESS;
     requires_flush_through_own_log: FlushThroughOwnLog, REATTACHMENT_RACES_WAKE, OLD_HOLDER_IS_FENCED;
     requires_replace_forced_attachment: ReplaceForcedAttachment, REATTACHMENT, FORCED_DISK_IS_RELEASED;

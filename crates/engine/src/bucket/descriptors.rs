@@ -77,25 +77,36 @@ impl DescriptorStore {
         Ok(self.observe_descriptor(log_id, descriptor, object.etag))
     }
 
-    async fn get_object(&self, class: Class, key: &str) -> Option<Object> {
-        let start_read = || self.store.get_hedged(class.into(), key, None, self.hedges.choose_copy_count(class, 0));
+    async fn get_object(&self, class: Class, key: &str, copy_count: usize) -> Option<Object> {
+        let start_read = |copy_count| self.store.get_hedged(class.into(), key, None, copy_count);
         if class != Class::Commit {
-            return start_read().await;
+            return start_read(copy_count).await;
         }
-        let mut reads = FuturesUnordered::from_iter([start_read()]);
+        let mut reads = FuturesUnordered::from_iter([start_read(copy_count)]);
         for delay in COMMIT_HEDGE_DELAYS {
             match timeout(delay, reads.select_next_some()).await {
                 Ok(object) => return object,
-                Err(_) => reads.push(start_read()),
+                Err(_) => reads.push(start_read(1)),
             }
         }
         reads.select_next_some().await
     }
 
-    /// Repeats a read whose response cannot be decoded, since that may have been corrupted in transit.
     pub async fn read_descriptor(&self, class: Class, log_id: LogId) -> Result<StoredDescriptor> {
+        self.read_hedged_descriptor(class, log_id, self.hedges.choose_copy_count(class, 0)).await
+    }
+
+    /// Sends `copy_count` identical requests. Repeats a read whose response cannot be decoded, since that may have been
+    /// corrupted in transit.
+    pub async fn read_hedged_descriptor(
+        &self,
+        class: Class,
+        log_id: LogId,
+        copy_count: usize,
+    ) -> Result<StoredDescriptor> {
         let key = &keys::format_descriptor_key(log_id);
-        let read = || async move { self.get_object(class, key).await.map(|object| (object.etag, object.bytes)) };
+        let read =
+            || async move { self.get_object(class, key, copy_count).await.map(|object| (object.etag, object.bytes)) };
         let is_intact = |object: &Option<(ETag, Bytes)>| {
             object.as_ref().is_none_or(|(_, bytes)| decode_object::<LogDescriptor>(key, bytes).is_ok())
         };

@@ -140,7 +140,7 @@ impl Disk {
         if is_empty {
             // This flush writes nothing, so no seal would stop it. A lease does not end while the host's clock is stopped.
             self.services.counters.empty_flush_count.fetch_add(1, Relaxed);
-            self.confirm_with_log(|log| async move { log.commit_barrier().await }).await?;
+            self.confirm_with_log(|log| async move { log.confirm_ownership_by_request().await }).await?;
         }
         self.run_until_closed(self.progress.wait_until_durable(generation)).await
     }

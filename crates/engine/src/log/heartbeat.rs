@@ -34,7 +34,7 @@ async fn send_heartbeats(writer: &LogWriter, log: &Log, mut stored: StoredDescri
             Ok(DescriptorWrite::Conflict(_)) => return,
             Err(error) => return tracing::error!(%error, "heartbeat failed"),
         }
-        log.record_heartbeat(first_sent_at, &writer.config);
+        log.record_heartbeat(first_sent_at);
         publish_lanes(log, &stored.descriptor);
         if log.controller.lock().is_budget_exceeded() && started_at >= next_warning_at {
             next_warning_at = started_at + BUDGET_WARNING_INTERVAL;

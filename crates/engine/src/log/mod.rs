@@ -2,31 +2,32 @@
 
 mod checkpoint_tables;
 mod committer;
+mod confirmations;
 mod continuity;
 mod heartbeat;
 mod holders;
 mod lanes;
+mod ownership;
 mod progress;
 mod queue;
 mod truncation;
 mod zonal;
 
 use std::collections::BTreeSet;
-use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::time::Duration;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tokio::sync::{Notify, OnceCell, Semaphore, oneshot, watch};
-use tokio::time::{Instant, timeout};
+use tokio::sync::{Notify, OnceCell, watch};
+use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
-use wakedisk_format::{AttachmentId, DiskId, DiskKey, Head, Holder, LogDescriptor, LogId, LogState, RecordId};
+use wakedisk_format::{AttachmentId, DiskId, DiskKey, Head, Holder, LogDescriptor, LogId, RecordId};
 use wakedisk_store::{Class, Environment, Store, UploadScheduler};
 
 use self::lanes::Lanes;
+use self::ownership::Ownership;
 pub(crate) use self::progress::Progress;
 use self::queue::{Destination, LogQueue, Route};
 pub(crate) use self::truncation::LogCleaner;
@@ -37,7 +38,6 @@ use crate::error::Result;
 use crate::metrics::Counters;
 use crate::pacing::commit::{CommitController, LARGE_RECORD_BYTES};
 use crate::pacing::window::Window;
-use crate::protocol::Lease;
 use crate::protocol::descriptor::{HostStatus, open_log};
 use crate::util::supervisor::Supervisor;
 use crate::util::token_bucket::TokenBucket;
@@ -46,21 +46,6 @@ use crate::util::token_bucket::TokenBucket;
 const MAX_LOG_SIZE_FACTOR: u64 = 4;
 /// The most bytes that can be saved for records that could go to a pack instead.
 const MAX_SPARE_BYTES: f64 = (96 << 20) as f64;
-/// Heartbeats that are further apart than this many intervals do not count as an unbroken run.
-const MAX_HEARTBEAT_GAP: u32 = 4;
-/// A read of the descriptor that confirms ownership delays the next one for at most this long.
-const SHARED_READ_INTERVAL: Duration = Duration::from_millis(250);
-/// Bounds those reads during an outage.
-const MAX_SHARED_READ_COUNT: usize = 6;
-
-/// Times on the boot clock.
-#[derive(Default)]
-struct Heartbeats {
-    lease: Lease,
-    /// When the current unbroken run of heartbeats began, and when it ends unless there is another.
-    run_start: Duration,
-    run_end: Duration,
-}
 
 pub(crate) struct Log {
     pub id: LogId,
@@ -83,17 +68,7 @@ pub(crate) struct Log {
     tables: checkpoint_tables::CheckpointTables,
     /// Learns of each swap of a head before `tables` and `queue` do.
     holders: Mutex<holders::Holders>,
-    heartbeats: Mutex<Heartbeats>,
-    heartbeat_recorded: Notify,
-    /// The boot time at which the latest successful heartbeat was first sent.
-    heartbeat_sent_at: watch::Sender<Duration>,
-    /// The reads that [`Self::confirm_ownership`] has begun.
-    descriptor_read_count: AtomicU64,
-    /// `descriptor_read_count` as of the last of those reads that found the descriptor `Active`.
-    confirmed_read_count: watch::Sender<u64>,
-    /// Locked during the first `SHARED_READ_INTERVAL` of each of those reads.
-    read_start: tokio::sync::Mutex<()>,
-    read_permits: Semaphore,
+    ownership: Ownership,
     sealed: CancellationToken,
     sealed_descriptor: OnceCell<Result<StoredDescriptor>>,
 }
@@ -233,112 +208,6 @@ impl Log {
         }
     }
 
-    fn has_valid_lease(&self) -> bool {
-        self.heartbeats.lock().lease.is_valid(self.environment.get_boot_time())
-    }
-
-    /// Rule `ReadDescriptorWithoutLease`. Returns true if no takeover had begun before this call.
-    async fn confirm_active_descriptor(&self) -> bool {
-        let stored = self.sealed.run_until_cancelled(self.descriptors.read_descriptor(Class::Commit, self.id)).await;
-        let is_active = matches!(stored, Some(Ok(stored)) if stored.descriptor.state == LogState::Active);
-        if !is_active {
-            self.mark_sealed();
-        }
-        is_active
-    }
-
-    /// Returns true if, at some moment since this call, no recoverer could have released any of the log's disks.
-    /// Returns false if the log is sealed.
-    pub async fn confirm_ownership(&self) -> bool {
-        if self.is_sealed() {
-            return false;
-        }
-        let renewal = async {
-            loop {
-                let heartbeat = self.heartbeat_recorded.notified();
-                if self.has_valid_leases() {
-                    return;
-                }
-                heartbeat.await;
-            }
-        };
-        // On a slow store, the heartbeat in flight is answered before a read that starts now.
-        tokio::select! {
-            biased;
-            () = renewal => !self.is_sealed(),
-            is_active = self.confirm_by_shared_read() => is_active,
-        }
-    }
-
-    /// Concurrent callers share one read of the descriptor, which must begin after each of them was called.
-    async fn confirm_by_shared_read(&self) -> bool {
-        let min_read_count = self.descriptor_read_count.load(SeqCst) + 1;
-        let read_descriptor = async {
-            let (_permit, start_guard) = (self.read_permits.acquire().await, self.read_start.lock().await);
-            let read_count = self.descriptor_read_count.fetch_add(1, SeqCst) + 1;
-            let mut read = pin!(async {
-                // A read that fails marks the log as sealed.
-                if self.confirm_active_descriptor().await {
-                    self.confirmed_read_count.send_modify(|count| *count = read_count.max(*count));
-                }
-            });
-            if timeout(SHARED_READ_INTERVAL, &mut read).await.is_err() {
-                drop(start_guard);
-                read.await;
-            }
-        };
-        let mut confirmed_read_count = self.confirmed_read_count.subscribe();
-        tokio::select! {
-            biased;
-            _ = confirmed_read_count.wait_for(|count| *count >= min_read_count) => {}
-            () = read_descriptor => {}
-        }
-        !self.is_sealed()
-    }
-
-    /// Returns true if no recoverer can have released any of the log's disks yet.
-    pub fn has_valid_leases(&self) -> bool {
-        let now = self.environment.get_boot_time();
-        !self.heartbeats.lock().lease.get_remaining_time(now).is_zero()
-    }
-
-    /// Renews the commit lease with a durable commit, of which no request was sent before the boot time `first_sent_at`.
-    fn record_commit(&self, first_sent_at: Duration) {
-        self.heartbeats.lock().lease.record_commit(first_sent_at, &self.config);
-    }
-
-    /// Waits for a commit that is first sent after this call. Returns false if the log is sealed.
-    pub async fn commit_barrier(&self) -> bool {
-        if self.is_sealed() {
-            return false;
-        }
-        let (sender, receiver) = oneshot::channel();
-        // A write to a log store counts only while the heartbeat lease is valid.
-        let is_zonal = self.has_valid_lease() && self.zonal.state.lock().get_writable_group().is_some();
-        let destination = if is_zonal { Destination::LogStores } else { Destination::MainBucket };
-        self.queue.lock().push_barrier(destination, sender);
-        self.has_work[destination as usize].notify_one();
-        matches!(self.sealed.run_until_cancelled(receiver).await, Some(Ok(())))
-    }
-
-    fn record_heartbeat(&self, first_sent_at: Duration, config: &EngineConfig) {
-        let now = self.environment.get_boot_time();
-        let mut heartbeats = self.heartbeats.lock();
-        if now > heartbeats.run_end {
-            heartbeats.run_start = now;
-        }
-        heartbeats.run_end = now + config.heartbeat_interval * MAX_HEARTBEAT_GAP;
-        heartbeats.lease.record_heartbeat(first_sent_at, config);
-        self.heartbeat_recorded.notify_waiters();
-        self.heartbeat_sent_at.send_replace(first_sent_at);
-    }
-
-    /// Returns the boot time since which this host's heartbeats have succeeded without a gap.
-    pub fn get_healthy_since(&self) -> Option<Duration> {
-        let heartbeats = self.heartbeats.lock();
-        (self.environment.get_boot_time() <= heartbeats.run_end).then_some(heartbeats.run_start)
-    }
-
     pub fn is_sealed(&self) -> bool {
         self.sealed.is_cancelled()
     }
@@ -356,7 +225,7 @@ impl Log {
 
     /// Stops using the log and its lease permanently.
     pub fn mark_sealed(&self) {
-        self.heartbeats.lock().lease = Lease::Revoked;
+        self.ownership.revoke_lease();
         self.sealed.cancel();
         self.queue.lock().abandon_waiters();
     }
@@ -448,6 +317,10 @@ async fn serve_log(writer: &Arc<LogWriter>, log: &Arc<Log>, stored: StoredDescri
             log.sealed.run_until_cancelled(committer::run_committer(&task_writer, &log, destination)).await;
         });
     }
+    let (task_writer, task_log) = (writer.clone(), log.clone());
+    writer.supervisor.spawn_task("descriptor reads", async move {
+        task_log.sealed.run_until_cancelled(ownership::run_descriptor_reads(&task_writer, &task_log)).await;
+    });
     let zonal_slots = writer.log_stores.iter().enumerate().map(|(index, log_store)| (&log_store.slots, Some(index)));
     let truncations = [(&writer.slots, None)]
         .into_iter()
@@ -486,17 +359,11 @@ pub(crate) async fn run_logs(writer: Arc<LogWriter>) {
             zonal: ZonalLog::new(config.log_store_put_budget),
             tables: Default::default(),
             holders: Mutex::default(),
-            heartbeats: Mutex::default(),
-            descriptor_read_count: AtomicU64::new(0),
-            confirmed_read_count: Default::default(),
-            read_start: Default::default(),
-            read_permits: Semaphore::new(MAX_SHARED_READ_COUNT),
-            heartbeat_recorded: Notify::new(),
-            heartbeat_sent_at: Default::default(),
+            ownership: Ownership::new(),
             sealed: CancellationToken::new(),
             sealed_descriptor: OnceCell::new(),
         });
-        log.record_heartbeat(first_sent_at, config);
+        log.record_heartbeat(first_sent_at);
         writer.logs.ids.lock().insert(log.id);
         writer.logs.newest.send_replace(Some(log.clone()));
         serve_log(&writer, &log, stored).await;

@@ -6,11 +6,11 @@ use std::sync::Arc;
 use az::SaturatingAs;
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
-use tokio::sync::oneshot;
 use tokio::time::Instant;
 use wakedisk_format::{CommitEntry, DiskId, DiskKey, RecordId};
 use wakedisk_store::{FairQueue, Priority};
 
+use super::confirmations::RequestNumber;
 use super::progress::Progress;
 use crate::pacing::commit::{Candidate, MAX_NEW_BYTES, Sends};
 use crate::pacing::zonal::RecentBytes;
@@ -24,9 +24,6 @@ const MIN_NEARLY_FULL_BATCH_BYTES: usize = 64 << 10;
 
 /// Numbers the records of a log in order of submission.
 pub(super) type Sequence = u64;
-
-/// Identifies a [`Candidate`] that stands for [`SentBarriers`] instead of a record.
-const BARRIER_SEQUENCE: Sequence = Sequence::MAX;
 
 /// Where a batch becomes durable.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -77,17 +74,7 @@ pub(super) struct Batch {
     /// One more than the highest of `sequences`.
     pub sequence_end: Sequence,
     sequences: Vec<Sequence>,
-    /// Counts the batches of a log.
-    number: u64,
-    /// Empty for the main bucket, whose barriers stay in the queue.
-    barriers: Vec<oneshot::Sender<()>>,
-}
-
-/// The barriers that preceded the main-bucket batch `first_batch_number`. That batch or any later one completes them.
-struct SentBarriers {
-    first_batch_number: u64,
-    sends: Sends,
-    senders: Vec<oneshot::Sender<()>>,
+    pub number: RequestNumber,
 }
 
 impl Batch {
@@ -96,24 +83,16 @@ impl Batch {
     }
 }
 
-/// What waits for a batch to one destination.
-#[derive(Default)]
-struct Waiters {
-    /// The small and the large records. They include some that are no longer pending.
-    records: [FairQueue<Candidate>; 2],
-    /// Callers that wait for a batch that is first sent after they arrived.
-    barriers: Vec<oneshot::Sender<()>>,
-}
-
 #[derive(Default)]
 pub(super) struct LogQueue {
     next_sequence: Sequence,
     pending: FxHashMap<Sequence, PendingRecord>,
-    waiters: [Waiters; 2],
+    /// By [`Destination`], the small and the large records. They include some that are no longer pending.
+    waiters: [[FairQueue<Candidate>; 2]; 2],
     /// The pending records that were sent to the main bucket.
     copyable: BTreeMap<Sequence, Candidate>,
-    batch_count: u64,
-    sent_barriers: Vec<SentBarriers>,
+    /// An empty flush waits for the next batch to the log stores, which may have no records.
+    is_zonal_batch_requested: bool,
     /// Records that no checkpoint covers yet, durable or not. They hold the floors of all buckets down.
     uncheckpointed: BTreeSet<Sequence>,
     members: FxHashMap<(DiskId, u64), Member>,
@@ -147,11 +126,11 @@ impl LogQueue {
     }
 
     pub fn count_waiting_records(&self, destination: Destination, is_large: bool) -> usize {
-        self.waiters[destination as usize].records[usize::from(is_large)].len()
+        self.waiters[destination as usize][usize::from(is_large)].len()
     }
 
-    pub fn count_barriers(&self, destination: Destination) -> usize {
-        self.waiters[destination as usize].barriers.len()
+    pub fn is_zonal_batch_requested(&self) -> bool {
+        self.is_zonal_batch_requested
     }
 
     /// `id` names the generation that the disk's head has.
@@ -225,31 +204,26 @@ impl LogQueue {
         let Some(record) = self.pending.get(&sequence) else { return false };
         let (byte_count, disk_bytes) = (record.bytes.len(), record.disk_bytes);
         let candidate = Candidate { sequence, byte_count, is_large, disk_bytes, sends: Sends::new(now) };
-        let queue = &mut self.waiters[destination as usize].records[usize::from(is_large)];
+        let queue = &mut self.waiters[destination as usize][usize::from(is_large)];
         queue.push(record.entry.id.disk_id.into(), candidate.byte_count as u64, candidate);
         true
     }
 
-    pub fn push_barrier(&mut self, destination: Destination, barrier: oneshot::Sender<()>) {
-        let barriers = &mut self.waiters[destination as usize].barriers;
-        if barriers.len() == barriers.capacity() {
-            barriers.retain(|barrier| !barrier.is_closed());
-        }
-        barriers.push(barrier);
+    pub fn request_zonal_batch(&mut self) {
+        self.is_zonal_batch_requested = true;
     }
 
     /// Queues the content of a batch for the log stores for the main bucket too. Returns the number of records.
-    pub fn redirect_batch(&mut self, batch: &mut Batch, now: Instant) -> usize {
+    pub fn redirect_batch(&mut self, batch: &Batch, now: Instant) -> usize {
         let route = Route { destination: Destination::MainBucket, ..batch.route };
-        self.waiters[route.destination as usize].barriers.append(&mut batch.barriers);
         batch.sequences.iter().filter(|sequence| self.enqueue_record(**sequence, route, now)).count()
     }
 
     /// Queues all that waits for the log stores for the main bucket instead. Returns the number of records.
     pub fn redirect_waiters(&mut self, now: Instant) -> usize {
         let destination = Destination::MainBucket;
-        let Waiters { records, mut barriers } = std::mem::take(&mut self.waiters[Destination::LogStores as usize]);
-        self.waiters[destination as usize].barriers.append(&mut barriers);
+        let records = std::mem::take(&mut self.waiters[Destination::LogStores as usize]);
+        self.is_zonal_batch_requested = false;
         let redirect = |record: &&Candidate| {
             self.enqueue_record(record.sequence, Route { destination, is_large: record.is_large }, now)
         };
@@ -258,7 +232,7 @@ impl LogQueue {
 
     /// Drops everything that waits for a slot. With no members left, no floor rises any more.
     pub fn abandon_waiters(&mut self) {
-        (self.members, self.pending, self.waiters, self.copyable, self.sent_barriers) = Default::default();
+        (self.members, self.pending, self.waiters, self.copyable) = Default::default();
     }
 
     /// Lists the next records of `route` in a fair order, until they have `max_bytes`. The last may exceed that.
@@ -271,7 +245,7 @@ impl LogQueue {
             MAX_NEW_BYTES
         };
         let mut free_bytes = if self.is_full() || is_nearly_full && route.is_large { 0 } else { max_bytes.min(limit) };
-        let queue = &mut self.waiters[route.destination as usize].records[usize::from(route.is_large)];
+        let queue = &mut self.waiters[route.destination as usize][usize::from(route.is_large)];
         let is_pending = |record: &Candidate| self.pending.contains_key(&record.sequence);
         while queue.iter().next().is_some_and(|record| !is_pending(record)) {
             queue.pop();
@@ -284,30 +258,21 @@ impl LogQueue {
         queue.iter().copied().filter(is_pending).take_while(fits).collect()
     }
 
-    /// Iterates over the pending records that were sent to the main bucket, in order of arrival, and then over the
-    /// sent barriers, which are hedged and resent like records of one byte.
+    /// Iterates over the pending records that were sent to the main bucket, in order of arrival.
     pub fn iter_sent_records(&self) -> impl Iterator<Item = Candidate> {
-        let barrier_candidates = self.sent_barriers.iter().map(|barriers| Candidate {
-            sequence: BARRIER_SEQUENCE,
-            byte_count: 1,
-            is_large: false,
-            disk_bytes: 0.0,
-            sends: barriers.sends,
-        });
-        self.copyable.values().copied().chain(barrier_candidates)
+        self.copyable.values().copied()
     }
 
     /// `sequences` are the first new records of `route`, in the order of [`Self::list_new_records`], and then sent
     /// records. The queue must not have changed since they were listed.
-    pub fn take_batch(&mut self, route: Route, mut sequences: Vec<Sequence>, now: Instant) -> Batch {
-        sequences.retain(|sequence| *sequence != BARRIER_SEQUENCE);
+    pub fn take_batch(&mut self, route: Route, sequences: Vec<Sequence>, number: RequestNumber, now: Instant) -> Batch {
         let waiters = &mut self.waiters[route.destination as usize];
         let (mut contents, mut new_bytes) = (Vec::with_capacity(sequences.len()), 0);
         for sequence in &sequences {
             let record = &self.pending[sequence];
             let sent = self.copyable.get_mut(sequence).map(|sent| sent.sends.record_send(now));
             if sent.is_none() {
-                let queue = &mut waiters.records[usize::from(route.is_large)];
+                let queue = &mut waiters[usize::from(route.is_large)];
                 let candidate = std::iter::from_fn(|| queue.pop()).find(|record| record.sequence == *sequence);
                 let mut candidate = candidate.expect("a new record waits in its route");
                 new_bytes += (candidate.byte_count as u64).max(MIN_RETAINED_SIZE);
@@ -327,23 +292,15 @@ impl LogQueue {
         let sequence_end = sequences.iter().max().map_or(0, |sequence| sequence + 1);
         *self.retained_batches.entry(sequence_end).or_default() += new_bytes;
         self.retained_bytes += new_bytes;
-        let (byte_count, mut barriers) = (records.iter().map(Bytes::len).sum(), std::mem::take(&mut waiters.barriers));
-        self.batch_count += 1;
-        let number = self.batch_count;
-        if route.destination == Destination::MainBucket {
-            let senders = std::mem::take(&mut barriers);
-            self.sent_barriers.push(SentBarriers { first_batch_number: number, sends: Sends::new(now), senders });
-            self.sent_barriers.retain(|sent| !sent.senders.iter().all(oneshot::Sender::is_closed));
-            self.sent_barriers.iter_mut().for_each(|sent| sent.sends.record_send(now));
+        if route.destination == Destination::LogStores && !route.is_large {
+            self.is_zonal_batch_requested = false;
         }
-        Batch { route, entries, records, byte_count, sequence_end, sequences, number, barriers }
+        let byte_count = records.iter().map(Bytes::len).sum();
+        Batch { route, entries, records, byte_count, sequence_end, sequences, number }
     }
 
     /// Notes that the batch is durable. Returns the records that are durable for the first time.
     pub fn complete_batch(&mut self, batch: Batch) -> Vec<(Arc<Progress>, RecordId)> {
-        let is_main = batch.route.destination == Destination::MainBucket;
-        let completed = self.sent_barriers.extract_if(.., |sent| is_main && sent.first_batch_number <= batch.number);
-        completed.flat_map(|sent| sent.senders).chain(batch.barriers).for_each(|barrier| _ = barrier.send(()));
         let complete_record = |sequence: &Sequence| {
             let record = self.pending.remove(sequence)?;
             self.copyable.remove(sequence);
@@ -357,7 +314,7 @@ impl LogQueue {
         let oldest_needed = self.uncheckpointed.first().copied().unwrap_or(self.next_sequence);
         let released = self.retained_batches.extract_if(..=oldest_needed, |_, _| true);
         self.retained_bytes -= released.map(|(_, byte_count)| byte_count).sum::<u64>();
-        for queue in self.waiters.iter_mut().flat_map(|waiters| &mut waiters.records) {
+        for queue in self.waiters.iter_mut().flatten() {
             queue.retain(|record| self.pending.contains_key(&record.sequence));
         }
         oldest_needed
@@ -389,7 +346,7 @@ mod tests {
         // The second object also carries a copy of the first record.
         let [first, second] = [(1, 3000), (2, 100)].map(|(generation, length)| {
             queue.append_record(get_record_id(0, generation), vec![0; length].into(), now, |_| MAIN);
-            queue.take_batch(MAIN, (0..generation).rev().collect(), now)
+            queue.take_batch(MAIN, (0..generation).rev().collect(), generation, now)
         });
         assert_eq!(queue.get_retained_bytes(), 3000 + MIN_RETAINED_SIZE);
         assert_eq!(queue.complete_batch(second).len(), 2);
@@ -402,18 +359,6 @@ mod tests {
     }
 
     #[test]
-    fn completes_a_barrier_with_any_later_batch_and_no_earlier_one() {
-        let (mut queue, now) = (create_queue(), Instant::now());
-        let (earlier, (sender, mut receiver)) = (queue.take_batch(MAIN, Vec::new(), now), oneshot::channel());
-        queue.push_barrier(Destination::MainBucket, sender);
-        let [_first, second] = [(); 2].map(|()| queue.take_batch(MAIN, Vec::new(), now));
-        queue.complete_batch(earlier);
-        assert!(receiver.try_recv().is_err());
-        queue.complete_batch(second);
-        assert_eq!((receiver.try_recv(), queue.iter_sent_records().count()), (Ok(()), 0));
-    }
-
-    #[test]
     fn orders_the_records_of_an_object_by_the_checkpoints_that_will_cover_them() {
         let (mut queue, now) = (create_queue(), Instant::now());
         for (disk, generation) in [(0, 1), (1, 1), (0, 2), (0, 3), (1, 2)] {
@@ -423,7 +368,7 @@ mod tests {
             queue.append_record(get_record_id(disk, generation), vec![0; 100].into(), now, |_| MAIN);
         }
         let sequences = queue.list_new_records(MAIN, 1000).iter().map(|record| record.sequence).collect();
-        let ids = Vec::from_iter(queue.take_batch(MAIN, sequences, now).entries.iter().map(|entry| entry.id));
+        let ids = Vec::from_iter(queue.take_batch(MAIN, sequences, 1, now).entries.iter().map(|entry| entry.id));
         assert_eq!(
             ids,
             [(0, 1), (0, 2), (1, 1), (1, 2), (0, 3)].map(|(disk, generation)| get_record_id(disk, generation))

@@ -12,6 +12,8 @@ use super::{Feature, Rule, TakeoverModel};
 pub enum ExportStep {
     WriteAndFlush,
     FlushEmpty,
+    /// The store answers a read of the descriptor that finds it `Active`. The delay of the response changes nothing.
+    ReadDescriptor,
     SendCheckpoint,
     SendSleep,
     /// The checkpoint that leaves an abandoned log.
@@ -57,6 +59,12 @@ impl TakeoverModel {
                     ExportStep::SendLogSwitch,
                 );
             }
+        }
+        if let Some(log) = export.empty_flush.and_then(|flush| flush.barrier_log).map(|log| state.get_log(log)) {
+            // Every log was `Active` at some time before the flush arrived.
+            let is_active = log.status == LogStatus::Active || !self.has_rule(Rule::WaitForNewRead);
+            let is_ignored = log.is_abandoned && self.has_rule(Rule::IgnoreAbandonedSlots);
+            add_if(is_active && !is_ignored, ExportStep::ReadDescriptor);
         }
         if let Some(checkpoint) = export.checkpoint {
             let is_holder = head.holder_log == Some(export.log) && head.epoch == export.epoch;
@@ -131,6 +139,7 @@ impl TakeoverModel {
                     is_stale,
                 });
             }
+            ExportStep::ReadDescriptor => export.empty_flush.as_mut()?.barrier_log = None,
             ExportStep::SendCheckpoint | ExportStep::SendSleep => {
                 let kind = if step == ExportStep::SendSleep { CheckpointKind::Sleep } else { CheckpointKind::Ordinary };
                 export.checkpoint = Some(Checkpoint { content: export.content, kind, is_applied: false });

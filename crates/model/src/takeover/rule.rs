@@ -55,8 +55,10 @@ pub enum Rule {
     UseUniqueSwapBodies,
     /// A heartbeat succeeds only on an `Active` descriptor.
     RenewLeaseOnlyActive,
-    /// Without a lease, an empty flush waits for a slot first issued after it arrived.
+    /// A slot confirms an empty flush only if it was first issued after the flush arrived.
     WaitForNewSlot,
+    /// A read of the `Active` descriptor confirms an empty flush only if it began after the flush arrived.
+    WaitForNewRead,
     /// An empty flush waits until all earlier generations are durable.
     WaitForEarlierGenerations,
     /// An empty flush uses the lease and slots of the log that its head names, not of the host's newest log.
@@ -79,7 +81,7 @@ pub enum Rule {
     BeginEpochBeforeAcknowledging,
     /// A record that lands in an abandoned log acknowledges no flush.
     IgnoreAbandonedRecords,
-    /// A slot of an abandoned log acknowledges no empty flush.
+    /// A slot or the descriptor of an abandoned log acknowledges no empty flush.
     IgnoreAbandonedSlots,
     /// Abandoning a log ends its lease.
     RevokeAbandonedLease,

@@ -146,7 +146,7 @@ pub(super) struct Checkpoint {
 #[derive(Clone, Copy, Debug, Hash, PartialEq)]
 pub(super) struct EmptyFlush {
     pub content: WriteSet,
-    /// The log in which the flush still needs a slot.
+    /// The log of which the flush still needs a slot or a read of the descriptor.
     pub barrier_log: Option<u8>,
     /// Bit mask of the lanes whose PUT in flight was first issued after the flush arrived.
     pub eligible_lanes: u8,

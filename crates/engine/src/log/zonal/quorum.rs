@@ -66,7 +66,7 @@ impl QuorumWrite {
 
     /// Returns whether the batch is durable in the log stores. If that takes long, it is queued for the main bucket too.
     /// Rule `WriteEveryStore`: a takeover may do without any one store, and one of the others may have lost the slot.
-    pub async fn wait_for_quorum(mut self, batch: &mut Batch) -> bool {
+    pub async fn wait_for_quorum(mut self, batch: &Batch) -> bool {
         let (mut confirmed_count, mut is_redirected) = (0, false);
         while confirmed_count < LOG_STORE_COUNT {
             let outcome = if is_redirected {
@@ -92,7 +92,7 @@ impl QuorumWrite {
         // Rule `ValidateZonalWrite`: a bucket may have lost its seals, so the PUTs alone prove no ownership.
         if self.log.config.lease_duration.is_zero() {
             self.log.has_work[Destination::LogStores as usize].notify_one();
-            return self.log.confirm_active_descriptor().await;
+            return self.log.confirm_active_descriptor(1).await;
         }
         let is_valid = self.log.has_valid_lease();
         if !is_valid {
@@ -133,7 +133,7 @@ impl QuorumWrite {
         }
     }
 
-    fn redirect_batch(&mut self, batch: &mut Batch) {
+    fn redirect_batch(&mut self, batch: &Batch) {
         // Writes that hang must not keep the main bucket's commits out of the window.
         self.permits.clear();
         let record_count = self.log.queue.lock().redirect_batch(batch, Instant::now());

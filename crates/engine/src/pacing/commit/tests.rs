@@ -210,7 +210,7 @@ impl Model {
             free_bytes = free_bytes.saturating_sub(if record.sends.count == 0 { record.byte_count } else { 0 });
             has_room || record.sends.count > 0
         };
-        self.controller.plan_commit(&self.pending.iter().copied().filter(is_listed).collect::<Vec<_>>(), 0)
+        self.controller.plan_commit(&self.pending.iter().copied().filter(is_listed).collect::<Vec<_>>())
     }
 
     fn send_commits(&mut self, lane_count: usize) {
@@ -331,7 +331,7 @@ fn list_objects(sizes: &[usize], flush_hedge_count: usize, delay: Duration) -> V
     conditions.allowance.copy_bytes = 20_000;
     for now in [start, start + delay] {
         controller.advance_time(now, &[], conditions);
-        while let Plan::Send(Selection { sequences, .. }) = controller.plan_commit(&records, 0) {
+        while let Plan::Send(Selection { sequences, .. }) = controller.plan_commit(&records) {
             let selected = records.iter_mut().filter(|record| sequences.contains(&record.sequence));
             selected.for_each(|record| record.sends.record_send(now));
             objects.push(sequences);
@@ -392,7 +392,7 @@ fn copies_the_records_of_the_lightest_disks_while_the_store_throttles() {
             let sends = Sends { count: 1, ..Sends::new(now) };
             records.push(Candidate { disk_bytes, sends, ..create_record(sequence, 100, now) });
         }
-        controller.select_records(&records, 0).0.sequences
+        controller.select_records(&records).0.sequences
     });
     assert_eq!(selections, [vec![3], vec![3, 1]]);
 }
@@ -404,5 +404,5 @@ fn resends_one_object_at_a_time_into_a_full_window() {
     let conditions = Conditions { allowance: Allowance::default(), throttle_factor: 1.0, is_secondary: false };
     controller.advance_time(now, &[], conditions);
     let records = [Candidate { sends: Sends { count: 1, ..Sends::new(start) }, ..create_record(0, 100, start) }];
-    assert_eq!([(); 2].map(|()| matches!(controller.plan_commit(&records, 0), Plan::Send(_))), [true, false]);
+    assert_eq!([(); 2].map(|()| matches!(controller.plan_commit(&records), Plan::Send(_))), [true, false]);
 }

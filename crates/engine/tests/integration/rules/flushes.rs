@@ -1,5 +1,7 @@
 //! When a flush is acknowledged, and when its slots may be deleted.
 
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use wakedisk_test_support::Fault;
@@ -131,15 +133,50 @@ async fn empty_flush_waits_for_earlier_generations() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn empty_flush_is_hedged_and_resent_in_other_lanes() {
-    for (flush_hedge_count, max_milliseconds) in [(4, 300), (1, 1000)] {
-        let scenario = Scenario::start_configured(|config| config.flush_hedge_count = flush_hedge_count).await;
-        let slot = Gate::default();
-        set_script(&scenario.holder, [hold_first_key(SLOT_PUT, &slot)]);
+async fn empty_flush_needs_no_write_and_is_hedged_and_resent() {
+    for (read_hedge_count, max_milliseconds) in [(12, 200), (1, 1000)] {
+        let scenario = Scenario::start_configured(|config| config.read_hedge_count = read_hedge_count).await;
+        let read = Gate::default();
+        set_script(&scenario.holder, [inject_once(DESCRIPTOR_GET, Fault::LoseRequest, &read), lose_requests(LOG_PUT)]);
         let flush = tokio::time::timeout(Duration::from_millis(max_milliseconds), try_flush(&scenario.disk));
-        assert_eq!(flush.await, Ok(true), "flush_hedge_count={flush_hedge_count}");
-        slot.wait_until_reached().await;
+        assert_eq!(flush.await, Ok(true), "read_hedge_count={read_hedge_count}");
+        read.wait_until_reached().await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn empty_flush_ignores_a_read_that_began_before_it() {
+    let scenario = Scenario::start_configured(|config| config.lease_duration = Duration::ZERO).await;
+    let read = Gate::default();
+    let delay_response = inject_once(DESCRIPTOR_GET, Fault::DelayResponse(RESPONSE_DELAY), &read);
+    set_script(&scenario.holder, [delay_response, lose_requests(ANY_REQUEST)]);
+    let started_at = tokio::time::Instant::now();
+    let flush_after_takeover = async {
+        read.wait_until_reached().await;
+        start_forced_wake(&scenario.peer, "other").await;
+        assert!(started_at.elapsed() < RESPONSE_DELAY, "the read's response arrived too early");
+        try_flush(&scenario.other_disk).await
+    };
+    assert_eq!(tokio::join!(try_flush(&scenario.disk), flush_after_takeover), (true, false));
+}
+
+#[tokio::test(start_paused = true)]
+async fn empty_flushes_share_a_bounded_rate_of_reads() {
+    const SECONDS: u64 = 30;
+    let scenario = Scenario::start().await;
+    let read_count = std::sync::Arc::new(AtomicU64::new(0));
+    let counter = read_count.clone();
+    scenario.holder.connection.set_interceptor(move |request| {
+        counter.fetch_add(DESCRIPTOR_GET(request).into(), Relaxed);
+        None
+    });
+    let flush_after_delay = async |index| {
+        tokio::time::sleep(Duration::from_millis(index * 2)).await;
+        assert!(try_flush(&scenario.disk).await);
+    };
+    futures::future::join_all((0..SECONDS * 500).map(flush_after_delay)).await;
+    let reads_per_second = read_count.load(Relaxed) / SECONDS;
+    assert!((100..200).contains(&reads_per_second), "reads_per_second={reads_per_second}");
 }
 
 #[tokio::test(start_paused = true)]
@@ -148,9 +185,7 @@ async fn empty_flush_ignores_a_slot_that_was_issued_before_it() {
         Scenario::start_configured(|config| (config.lease_duration, config.lane_count) = (Duration::ZERO, 1)).await;
     let slot = Gate::default();
     // Without a lease, the last request of a commit is its read of the descriptor.
-    let descriptor_get: Matcher =
-        |request| request.method == wakedisk_test_support::Method::Get && request.key.ends_with("descriptor");
-    let delay_response = inject_once(descriptor_get, Fault::DelayResponse(RESPONSE_DELAY), &slot);
+    let delay_response = inject_once(DESCRIPTOR_GET, Fault::DelayResponse(RESPONSE_DELAY), &slot);
     set_script(&scenario.holder, [delay_response, lose_requests(|request| !SLOT_PUT(request))]);
     scenario.write_blocks([0]).await;
     let flush_after_takeover = async {

@@ -25,6 +25,7 @@ pub const HEAD_PUT: Matcher = |request| request.method == Method::Put && request
 pub const PACK_PUT: Matcher = |request| request.method == Method::Put && request.key.starts_with("packs/");
 pub const LOG_PUT: Matcher = |request| request.method == Method::Put && request.key.starts_with("logs/");
 pub const DESCRIPTOR_PUT: Matcher = |request| LOG_PUT(request) && request.key.ends_with("descriptor");
+pub const DESCRIPTOR_GET: Matcher = |request| request.method == Method::Get && request.key.ends_with("descriptor");
 pub const SLOT_PUT: Matcher = |request| LOG_PUT(request) && !DESCRIPTOR_PUT(request);
 
 type Step = Box<dyn FnMut(&Request<'_>) -> Option<Fault> + Send>;
