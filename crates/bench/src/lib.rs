@@ -21,6 +21,7 @@ mod relay;
 pub mod report;
 mod run;
 pub mod setup;
+mod start;
 mod takeover;
 mod upgrade;
 pub mod usage;
@@ -66,6 +67,8 @@ enum Benchmark {
     Compaction(Box<compaction::CompactionArgs>),
     /// Latency of snapshots, concurrent forks and restores
     Fork(Box<fork::ForkArgs>),
+    /// Time from a fork or wake to the first read, in an open loop of sandboxes
+    Start(Box<start::StartArgs>),
     /// Check the promises against a record of guests' requests while hosts and the store fail
     Faults(Box<faults::FaultsArgs>),
     /// Fill a running dev-store with sleeping disks and their dead objects
@@ -101,6 +104,7 @@ pub async fn run(args: BenchArgs) -> Result<()> {
         Benchmark::Gc(args) => gc::run(*args).await?,
         Benchmark::Compaction(args) => compaction::run(*args).await?,
         Benchmark::Fork(args) => fork::run(*args).await?,
+        Benchmark::Start(args) => start::run(*args).await?,
         Benchmark::Faults(args) => faults::run(*args).await?,
         Benchmark::Populate(args) => populate::run(*args).await?,
         Benchmark::Age(args) => aged::build::run(args).await?,

@@ -315,12 +315,15 @@ impl Setup {
         .await
     }
 
+    pub fn build_wake_request(&self) -> WakeRequest {
+        WakeRequest { protocol: self.args.protocol, write_cache: self.args.write_cache, ..Default::default() }
+    }
+
     pub async fn wake_disk(&self, name: &str, host_index: usize, force: bool) -> Result<AwakeDisk> {
         let running = &self.args.running;
         let is_standby = host_index >= self.get_host_count() && Some(host_index) != self.get_reader_host();
         let on = running.standby_on.clone().filter(|_| is_standby);
-        let SetupArgs { protocol, write_cache, .. } = self.args;
-        let request = WakeRequest { force, on, protocol, write_cache, ..Default::default() };
+        let request = WakeRequest { force, on, ..self.build_wake_request() };
         let attachment = self.get_client(host_index)?.wake_disk(name, &request).await;
         let attachment = attachment.with_context(|| format!("cannot wake {name} on host {host_index}"))?;
         tracing::debug!(disk = name, host = attachment.host, "woke a disk");
