@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 const SOURCE_PATHS: &[&str] = &[
-    "../engine/src/log/progress.rs",
+    "../engine/src/log/durability.rs",
     "../engine/src/packs/in_flight.rs",
     "../engine/src/util/memory.rs",
     "../engine/src/util/name_locks.rs",

@@ -4,10 +4,10 @@
 #![allow(dead_code, reason = "the tests use only a part of each included module")]
 
 mod budget;
+mod durability;
 mod in_flight;
 mod memory;
 mod name_locks;
-mod progress;
 mod scheduler;
 mod transmission_lock;
 

@@ -142,7 +142,7 @@ impl Disk {
             self.services.counters.empty_flush_count.fetch_add(1, Relaxed);
             self.confirm_with_log(|log| async move { log.confirm_ownership_by_request().await }).await?;
         }
-        self.run_until_closed(self.progress.wait_until_durable(generation)).await
+        self.run_until_closed(self.durability.wait_until_durable(generation)).await
     }
 
     /// Succeeds only if no other host had opened the disk when this was called.
@@ -159,7 +159,7 @@ impl Disk {
             if access != Access::Paused && confirm(log).await {
                 return Ok(());
             }
-            self.run_until_closed(self.progress.wait_for_epoch_after(epoch)).await?;
+            self.run_until_closed(self.durability.wait_for_epoch_after(epoch)).await?;
         }
     }
 }

@@ -45,7 +45,7 @@ pub(crate) use self::writeback::{WritebackServices, run_writeback};
 use crate::bucket::{ContentVersion, HeadStore, StoredHead, check_content_version};
 use crate::config::EngineConfig;
 use crate::error::{EngineError, Result};
-use crate::log::{Log, Progress};
+use crate::log::{DurabilityTracker, Log};
 use crate::metrics::Counters;
 use crate::packs::PackStore;
 use crate::packs::manifest::Manifest;
@@ -99,7 +99,7 @@ pub struct Disk {
     size: AtomicU64,
     state: Mutex<State>,
     memory: Arc<MemoryAccount>,
-    progress: Arc<Progress>,
+    durability: Arc<DurabilityTracker>,
     /// The queue of the disk's checkpointer.
     requests: mpsc::UnboundedSender<checkpointer::Request>,
     generation_committed: Notify,
@@ -118,8 +118,8 @@ impl Disk {
         log: Arc<Log>,
     ) -> Arc<Self> {
         let head = &stored.head;
-        let progress = Arc::new(Progress::new(head.epoch, head.generation));
-        log.add_disk(stored.key.clone(), head, progress.clone());
+        let durability = Arc::new(DurabilityTracker::new(head.epoch, head.generation));
+        log.add_disk(stored.key.clone(), head, durability.clone());
         let (requests, request_receiver) = mpsc::unbounded_channel();
         let disk = Arc::new_cyclic(|this| Self {
             this: this.clone(),
@@ -152,7 +152,7 @@ impl Disk {
                 tracker: ReadTracker::new(services.prefetcher.limits),
             }),
             memory: MemoryAccount::new(services.memory.clone()),
-            progress,
+            durability,
             requests,
             generation_committed: Notify::new(),
             history_saved: Notify::new(),
@@ -244,7 +244,7 @@ impl Disk {
 
     pub fn get_status(&self) -> DiskStatus {
         let state = self.state.lock();
-        let durable_generation = self.progress.get_durable_generation();
+        let durable_generation = self.durability.get_durable_generation();
         let (health, reader) = (self.services.store.health(), self.get_requester(Class::DemandRead));
         let stall_reason = match health.get_stall_cause() {
             _ if state.phase != Phase::Open => None,

@@ -197,7 +197,7 @@ impl Disk {
         let generation = self.commit_completed_writes().await?;
         match self.call_checkpointer(|reply| Request::Release(Box::new(release), reply)).await {
             // Another host has the disk already, with every write in it.
-            Err(_) if self.progress.get_durable_generation() >= generation => {
+            Err(_) if self.durability.get_durable_generation() >= generation => {
                 self.services.heads.read_existing_head(self.get_requester(Class::Control), &self.key).await
             }
             // Only this release can have made the attachment resumable. Compaction has replaced the wake nonce since.

@@ -214,7 +214,7 @@ impl Disk {
             };
             drop((changes, admission));
             match paused_epoch {
-                Some(epoch) => self.run_until_closed(self.progress.wait_for_epoch_after(epoch)).await?,
+                Some(epoch) => self.run_until_closed(self.durability.wait_for_epoch_after(epoch)).await?,
                 None => self.unquiesce().await?,
             }
         }

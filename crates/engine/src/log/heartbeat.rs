@@ -25,9 +25,9 @@ async fn send_heartbeats(writer: &LogWriter, log: &Log, mut stored: StoredDescri
     let interval = writer.config.heartbeat_interval;
     let (mut delay, mut next_warning_at) = (interval / 2, Instant::now());
     loop {
-        _ = tokio::time::timeout(delay, log.zonal.needs_heartbeat.notified()).await;
+        _ = tokio::time::timeout(delay, log.needs_heartbeat.notified()).await;
         let descriptor = prepare_descriptor(writer, log, &stored.descriptor);
-        log.notify_committers();
+        log.dispatch_records();
         let (started_at, first_sent_at) = (Instant::now(), writer.environment.get_boot_time());
         match writer.descriptors.swap_descriptor(Class::Heartbeat, &stored, descriptor).await {
             Ok(DescriptorWrite::Written(written)) => stored = written,
@@ -36,7 +36,7 @@ async fn send_heartbeats(writer: &LogWriter, log: &Log, mut stored: StoredDescri
         }
         log.record_heartbeat(first_sent_at);
         publish_lanes(log, &stored.descriptor);
-        if log.controller.lock().is_budget_exceeded() && started_at >= next_warning_at {
+        if log.main.controller.lock().is_budget_exceeded() && started_at >= next_warning_at {
             next_warning_at = started_at + BUDGET_WARNING_INTERVAL;
             tracing::warn!(
                 put_budget = writer.config.put_budget,
@@ -51,15 +51,15 @@ async fn send_heartbeats(writer: &LogWriter, log: &Log, mut stored: StoredDescri
 /// Returns the next version of `current`. No batch is planned meanwhile, so none goes to a group that it drops.
 fn prepare_descriptor(writer: &LogWriter, log: &Log, current: &LogDescriptor) -> LogDescriptor {
     let status = writer.get_host_status();
-    let (mut queue, mut lanes) = (log.queue.lock(), log.main_lanes.lock());
+    let mut queue = log.queue.lock();
     let oldest_needed = queue.release_checkpointed();
-    lanes.replace_stuck_lanes();
-    let descriptor = protocol::descriptor::renew_lease(current, lanes.raise_floors(oldest_needed), status);
-    let descriptor = protocol::descriptor::publish_main_ends(descriptor, lanes.iter_ends().collect());
+    let descriptor = protocol::descriptor::renew_lease(current, current.floors.clone(), status);
+    let descriptor = log
+        .iter_destinations()
+        .fold(descriptor, |descriptor, destination| destination.prepare_heartbeat(descriptor, oldest_needed));
     let descriptor = protocol::descriptor::publish_checkpoint_table(descriptor, *log.tables.written.lock());
     // These are read after the floors and the table, so they have every swap on which those rely.
-    let descriptor = protocol::descriptor::publish_head_generations(descriptor, log.holders.lock().get_generations());
-    protocol::descriptor::publish_lane_groups(descriptor, log.zonal.state.lock().prepare_heartbeat(oldest_needed))
+    protocol::descriptor::publish_head_generations(descriptor, log.holders.lock().get_generations())
 }
 
 /// Rule `UseOnlyPublishedGroups`, for the main bucket's lanes too. Truncation learns of a lane before it gets a slot.
@@ -73,7 +73,6 @@ fn publish_lanes(log: &Log, descriptor: &LogDescriptor) {
             "adding lanes, because the store leaves the commits of some unanswered"
         );
     }
-    log.main_lanes.lock().record_heartbeat(lane_count);
-    log.zonal.state.lock().activate_proposal(&descriptor.lane_groups);
-    log.notify_committers();
+    log.iter_destinations().for_each(|destination| destination.record_heartbeat(descriptor));
+    log.dispatch_records();
 }

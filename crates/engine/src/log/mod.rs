@@ -4,11 +4,13 @@ mod checkpoint_tables;
 mod committer;
 mod confirmations;
 mod continuity;
+mod destination;
+mod durability;
 mod heartbeat;
 mod holders;
 mod lanes;
+mod main_bucket;
 mod ownership;
-mod progress;
 mod queue;
 mod truncation;
 mod zonal;
@@ -26,9 +28,10 @@ use tokio_util::sync::CancellationToken;
 use wakedisk_format::{AttachmentId, DiskId, DiskKey, Head, Holder, LogDescriptor, LogId, RecordId};
 use wakedisk_store::{Class, Environment, Store, UploadScheduler};
 
-use self::lanes::Lanes;
+use self::destination::{Admission, FastTier, LogDestination};
+pub(crate) use self::durability::DurabilityTracker;
+use self::main_bucket::MainBucket;
 use self::ownership::Ownership;
-pub(crate) use self::progress::Progress;
 use self::queue::{Destination, LogQueue, Route};
 pub(crate) use self::truncation::LogCleaner;
 use self::zonal::state::ZonalLog;
@@ -36,7 +39,7 @@ use crate::bucket::{DescriptorStore, FormatGate, LogStore, SlotStore, StoredDesc
 use crate::config::EngineConfig;
 use crate::error::Result;
 use crate::metrics::Counters;
-use crate::pacing::commit::{CommitController, LARGE_RECORD_BYTES};
+use crate::pacing::commit::LARGE_RECORD_BYTES;
 use crate::pacing::window::Window;
 use crate::protocol::descriptor::{HostStatus, open_log};
 use crate::util::supervisor::Supervisor;
@@ -45,7 +48,7 @@ use crate::util::token_bucket::TokenBucket;
 /// New records wait while the log holds this many times its size target.
 const MAX_LOG_SIZE_FACTOR: u64 = 4;
 /// The most bytes that can be saved for records that could go to a pack instead.
-const MAX_SPARE_BYTES: f64 = (96 << 20) as f64;
+const MAX_LARGE_RECORD_BURST: f64 = (96 << 20) as f64;
 
 pub(crate) struct Log {
     pub id: LogId,
@@ -56,15 +59,14 @@ pub(crate) struct Log {
     uploads: Arc<UploadScheduler>,
     /// Locked before any other field.
     queue: Mutex<LogQueue>,
-    main_lanes: Mutex<Lanes>,
-    controller: Mutex<CommitController>,
+    main: Arc<MainBucket>,
+    fast_tier: Option<Arc<dyn FastTier>>,
     /// Fills at the rate of commit objects that have their target size.
-    spare_bytes: Mutex<TokenBucket>,
-    /// By [`Destination`].
-    has_work: [Notify; 2],
+    large_record_budget: Mutex<TokenBucket>,
+    /// Asks for a heartbeat before its interval ends.
+    needs_heartbeat: Notify,
     /// The newest version of the descriptor that this host is known to have written.
     published: watch::Sender<LogDescriptor>,
-    zonal: ZonalLog,
     tables: checkpoint_tables::CheckpointTables,
     /// Learns of each swap of a head before `tables` and `queue` do.
     holders: Mutex<holders::Holders>,
@@ -92,10 +94,10 @@ impl Log {
     }
 
     /// Accepts the records that follow the generation of `head`, which names this log.
-    pub fn add_disk(&self, disk_key: DiskKey, head: &Head, progress: Arc<Progress>) {
+    pub fn add_disk(&self, disk_key: DiskKey, head: &Head, durability: Arc<DurabilityTracker>) {
         let id = RecordId { disk_id: head.id, epoch: head.epoch, generation: head.generation };
         self.holders.lock().add_disk(head);
-        self.queue.lock().add_member(disk_key, id, progress);
+        self.queue.lock().add_disk(disk_key, id, durability);
     }
 
     pub fn remove_disk(&self, disk_id: DiskId, epoch: u64) {
@@ -104,7 +106,7 @@ impl Log {
             self.holders.lock().record_release(disk_id, epoch);
         }
         self.tables.remove_entry(disk_id, epoch);
-        self.queue.lock().remove_member(disk_id, epoch);
+        self.queue.lock().remove_disk(disk_id, epoch);
     }
 
     pub fn begin_checkpoint(&self, disk_id: DiskId, epoch: u64) {
@@ -117,51 +119,56 @@ impl Log {
         self.queue.lock().record_checkpoint(id);
     }
 
-    /// Queues a record. The disk's [`Progress`] learns when it has landed; on a sealed log it never does.
+    /// Queues a record. The disk's [`DurabilityTracker`] learns when it is durable; on a sealed log it never does.
     pub fn append_record(&self, id: RecordId, bytes: Bytes) {
         self.counters.record_count.fetch_add(1, Relaxed);
         self.counters.record_bytes.fetch_add(bytes.len() as u64, Relaxed);
         let (byte_count, now) = (bytes.len(), Instant::now());
         let choose_route = |disk_bytes| self.choose_route(byte_count, disk_bytes);
         let route = self.queue.lock().append_record(id, bytes, now, choose_route);
-        route.inspect(|route| self.has_work[route.destination as usize].notify_one());
+        match (route.map(|route| route.destination), &self.fast_tier) {
+            (Some(Destination::FastTier), Some(fast_tier)) => fast_tier.dispatch_records(),
+            (Some(_), _) => self.main.dispatch_records(),
+            (None, _) => {}
+        }
     }
 
     /// `disk_bytes` are the recent bytes of the record's disk.
     fn choose_route(&self, byte_count: usize, disk_bytes: f64) -> Route {
         let route = Route { destination: Destination::MainBucket, is_large: byte_count > LARGE_RECORD_BYTES };
-        if self.config.log_stores.is_empty() {
-            return route;
+        match self.fast_tier.as_ref().map(|tier| tier.admit_record(self, byte_count, route.is_large, disk_bytes)) {
+            None => route,
+            Some(Admission::Admitted) => Route { destination: Destination::FastTier, ..route },
+            Some(Admission::Spilled) => {
+                self.counters.spilled_record_count.fetch_add(1, Relaxed);
+                Route { is_large: true, ..route }
+            }
+            Some(Admission::Unavailable) => {
+                self.record_fallback(1);
+                route
+            }
         }
-        if self.zonal.state.lock().get_writable_group().is_none() {
-            self.record_fallback(1);
-            return route;
-        }
-        // A record crosses the link three times on its way to the log stores.
-        if !(route.is_large && self.uploads.is_link_full())
-            && self.zonal.pacer.lock().try_admit_record(byte_count, route.is_large, disk_bytes, Instant::now())
-        {
-            return Route { destination: Destination::LogStores, ..route };
-        }
-        self.counters.spilled_record_count.fetch_add(1, Relaxed);
-        Route { is_large: true, ..route }
     }
 
     fn record_fallback(&self, record_count: usize) {
         self.counters.fallback_record_count.fetch_add(record_count as u64, Relaxed);
-        self.has_work[Destination::MainBucket as usize].notify_one();
+        self.main.dispatch_records();
     }
 
-    fn notify_committers(&self) {
-        self.has_work.iter().for_each(Notify::notify_one);
+    fn iter_destinations(&self) -> impl Iterator<Item = Arc<dyn LogDestination>> {
+        [self.main.clone() as _].into_iter().chain(self.fast_tier.clone().map(|tier| tier as _))
+    }
+
+    fn dispatch_records(&self) {
+        self.iter_destinations().for_each(|destination| destination.dispatch_records());
     }
 
     /// Returns whether `byte_count` bytes may go into a record, although a checkpoint uploads them again.
     pub fn try_admit_large_record(&self, byte_count: u64) -> bool {
-        let mut spare_bytes = self.spare_bytes.lock();
+        let mut large_record_budget = self.large_record_budget.lock();
         !self.uploads.is_link_full()
-            && spare_bytes.get_token_count() >= MAX_SPARE_BYTES / 2.0
-            && spare_bytes.try_take(byte_count as f64).is_ok()
+            && large_record_budget.get_token_count() >= MAX_LARGE_RECORD_BURST / 2.0
+            && large_record_budget.try_take(byte_count as f64).is_ok()
     }
 
     pub fn get_retained_bytes(&self) -> u64 {
@@ -175,17 +182,17 @@ impl Log {
     /// Returns the records that are not durable yet, and the requests that the PUT budget has saved.
     pub fn get_backlog(&self) -> (usize, f64) {
         let pending_count = self.queue.lock().get_pending_count();
-        (pending_count, self.controller.lock().get_saved_requests())
+        (pending_count, self.main.controller.lock().get_saved_requests())
     }
 
     /// Returns the indices of the log stores that work. New records go to them only if all do.
     pub fn list_usable_log_stores(&self) -> Vec<usize> {
-        self.zonal.state.lock().list_usable_stores()
+        self.fast_tier.as_ref().map(|tier| tier.list_usable_log_stores()).unwrap_or_default()
     }
 
     /// If a takeover would need lanes that the host stopped using because log stores failed, returns when it stopped.
     pub fn get_retirement_time(&self) -> Option<Instant> {
-        self.zonal.state.lock().get_retirement_time()
+        self.fast_tier.as_ref()?.get_retirement_time()
     }
 
     pub fn is_link_full(&self) -> bool {
@@ -201,9 +208,9 @@ impl Log {
 
     /// Stops using the log stores. Returns once the log can be recovered without them.
     pub async fn close_lane_groups(&self) {
-        if !self.config.log_stores.is_empty() {
-            self.zonal.state.lock().close();
-            self.zonal.needs_heartbeat.notify_one();
+        if let Some(fast_tier) = &self.fast_tier {
+            fast_tier.close();
+            self.needs_heartbeat.notify_one();
             self.wait_for_lane_groups(false).await;
         }
     }
@@ -300,6 +307,10 @@ pub(crate) struct LogWriter {
 }
 
 impl LogWriter {
+    fn create_fast_tier(&self) -> Option<Arc<dyn FastTier>> {
+        (!self.log_stores.is_empty()).then(|| Arc::new(ZonalLog::new(self.config.log_store_put_budget)) as _)
+    }
+
     fn get_host_status(&self) -> HostStatus {
         HostStatus {
             awake_disk_count: (self.count_awake_disks)(),
@@ -311,34 +322,22 @@ impl LogWriter {
 
 /// Runs until the log is sealed. Parsing a listing must not delay commits, so each committer has a task of its own.
 async fn serve_log(writer: &Arc<LogWriter>, log: &Arc<Log>, stored: StoredDescriptor) {
-    for destination in [Destination::MainBucket, Destination::LogStores] {
-        let (task_writer, log) = (writer.clone(), log.clone());
-        writer.supervisor.spawn_task("committer", async move {
-            log.sealed.run_until_cancelled(committer::run_committer(&task_writer, &log, destination)).await;
-        });
-    }
+    log.iter_destinations().for_each(|destination| destination.start_tasks(writer, log));
     let (task_writer, task_log) = (writer.clone(), log.clone());
-    writer.supervisor.spawn_task("descriptor reads", async move {
-        task_log.sealed.run_until_cancelled(ownership::run_descriptor_reads(&task_writer, &task_log)).await;
+    writer.spawn_log_task("descriptor reads", log, async move {
+        ownership::run_descriptor_reads(&task_writer, &task_log).await;
     });
-    let zonal_slots = writer.log_stores.iter().enumerate().map(|(index, log_store)| (&log_store.slots, Some(index)));
-    let truncations = [(&writer.slots, None)]
-        .into_iter()
-        .chain(zonal_slots)
-        .map(|(slots, store_index)| writer.cleaner.delete_truncated_slots(log, slots, store_index));
     tokio::select! {
         biased;
         () = log.wait_until_sealed() => {}
         () = heartbeat::run_heartbeats(writer, log, stored) => {}
-        () = zonal::membership::maintain_groups(writer, log), if !writer.log_stores.is_empty() => {}
-        _ = futures::future::join_all(truncations) => {}
     }
 }
 
 /// Keeps this host supplied with an active log: whenever one is sealed, opens another.
 pub(crate) async fn run_logs(writer: Arc<LogWriter>) {
     let config = &writer.config;
-    let spare_bytes_per_second = config.put_budget as f64 * config.commit_size_target as f64;
+    let large_record_rate = config.put_budget as f64 * config.commit_size_target as f64;
     while !writer.logs.is_retiring.load(Relaxed) {
         let descriptor = open_log(config, writer.environment.generate_random(), writer.get_host_status());
         let first_sent_at = writer.environment.get_boot_time();
@@ -350,13 +349,12 @@ pub(crate) async fn run_logs(writer: Arc<LogWriter>) {
             counters: writer.counters.clone(),
             descriptors: writer.descriptors.clone(),
             uploads: writer.store.uploads().clone(),
-            main_lanes: Mutex::new(Lanes::new(0, config.lane_count)),
-            spare_bytes: Mutex::new(TokenBucket::new(spare_bytes_per_second, MAX_SPARE_BYTES)),
+            main: Arc::new(MainBucket::new(config)),
+            fast_tier: writer.create_fast_tier(),
+            large_record_budget: Mutex::new(TokenBucket::new(large_record_rate, MAX_LARGE_RECORD_BURST)),
             published: watch::Sender::new(stored.descriptor.clone()),
             queue: Mutex::new(LogQueue::new(config.log_size_target * MAX_LOG_SIZE_FACTOR)),
-            controller: Mutex::new(CommitController::new(config, Instant::now())),
-            has_work: Default::default(),
-            zonal: ZonalLog::new(config.log_store_put_budget),
+            needs_heartbeat: Notify::new(),
             tables: Default::default(),
             holders: Mutex::default(),
             ownership: Ownership::new(),

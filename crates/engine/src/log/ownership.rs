@@ -12,8 +12,7 @@ use wakedisk_format::LogState;
 use wakedisk_store::{Class, Direction};
 
 use super::confirmations::{Confirmations, RequestNumber};
-use super::queue::Destination;
-use super::zonal::quorum::FALLBACK_DELAY;
+use super::destination::{FALLBACK_DELAY, FastTier};
 use super::{Log, LogWriter};
 use crate::protocol::Lease;
 use crate::util::token_bucket::TokenBucket;
@@ -150,24 +149,24 @@ impl Log {
         tokio::select! {
             biased;
             () = renewal => !self.is_sealed(),
-            is_confirmed = self.wait_for_confirmation(false) => is_confirmed,
+            is_confirmed = self.wait_for_confirmation(None) => is_confirmed,
         }
     }
 
     /// Like [`Self::confirm_ownership`], but relies on no lease alone, which does not end while the clock is stopped.
     pub async fn confirm_ownership_by_request(&self) -> bool {
         // A write to a log store counts only while the heartbeat lease is valid.
-        let is_zonal = self.has_valid_lease() && self.zonal.state.lock().get_writable_group().is_some();
-        self.wait_for_confirmation(is_zonal).await
+        let fast_tier = self.fast_tier.as_deref().filter(|tier| self.has_valid_lease() && tier.is_writable());
+        self.wait_for_confirmation(fast_tier).await
     }
 
     /// Waits for a commit or a read of the descriptor that begins after this call. Returns false if the log is sealed.
-    async fn wait_for_confirmation(&self, is_zonal: bool) -> bool {
+    async fn wait_for_confirmation(&self, fast_tier: Option<&dyn FastTier>) -> bool {
         let (min_number, mut confirmation) = self.ownership.confirmations.add_waiter();
         let confirm = async {
-            if is_zonal {
-                self.queue.lock().request_zonal_batch();
-                self.has_work[Destination::LogStores as usize].notify_one();
+            if let Some(fast_tier) = fast_tier {
+                self.queue.lock().request_empty_batch();
+                fast_tier.dispatch_records();
                 if timeout(FALLBACK_DELAY, &mut confirmation).await.is_ok() {
                     return;
                 }

@@ -11,8 +11,8 @@ use wakedisk_format::{CommitEntry, DiskId, DiskKey, RecordId};
 use wakedisk_store::{FairQueue, Priority};
 
 use super::confirmations::RequestNumber;
-use super::progress::Progress;
-use crate::pacing::commit::{Candidate, MAX_NEW_BYTES, Sends};
+use super::durability::DurabilityTracker;
+use crate::pacing::commit::{Candidate, MAX_NEW_BYTES, SendHistory};
 use crate::pacing::zonal::RecentBytes;
 
 /// A record counts as at least this many retained bytes, which bounds the index that a recoverer builds in memory.
@@ -30,8 +30,8 @@ pub(super) type Sequence = u64;
 pub(super) enum Destination {
     /// In one slot. Copies in further slots shorten the wait.
     MainBucket,
-    /// In one slot of every log store.
-    LogStores,
+    /// In the log stores or the log servers.
+    FastTier,
 }
 
 /// Large records share no object with small ones, and yield the link to them.
@@ -45,16 +45,16 @@ pub(super) struct Route {
 struct PendingRecord {
     entry: CommitEntry,
     bytes: Bytes,
-    progress: Arc<Progress>,
+    durability: Arc<DurabilityTracker>,
     /// The recent bytes of its disk when it arrived.
     disk_bytes: f64,
     checkpoint_rank: Sequence,
 }
 
 /// A disk in one epoch.
-struct Member {
+struct QueuedDisk {
     disk_key: DiskKey,
-    progress: Arc<Progress>,
+    durability: Arc<DurabilityTracker>,
     checkpoint_generation: u64,
     /// The records above `checkpoint_generation`.
     sequence_by_generation: BTreeMap<u64, Sequence>,
@@ -91,11 +91,11 @@ pub(super) struct LogQueue {
     waiters: [[FairQueue<Candidate>; 2]; 2],
     /// The pending records that were sent to the main bucket.
     copyable: BTreeMap<Sequence, Candidate>,
-    /// An empty flush waits for the next batch to the log stores, which may have no records.
-    is_zonal_batch_requested: bool,
+    /// An empty flush waits for the next batch to the fast tier, which may have no records.
+    is_empty_batch_requested: bool,
     /// Records that no checkpoint covers yet, durable or not. They hold the floors of all buckets down.
     uncheckpointed: BTreeSet<Sequence>,
-    members: FxHashMap<(DiskId, u64), Member>,
+    disks: FxHashMap<(DiskId, u64), QueuedDisk>,
     /// The bytes of new records in the batches at or above the floors, by `sequence_end`.
     retained_batches: BTreeMap<Sequence, u64>,
     /// Their sum: the most that a recovery would read.
@@ -129,41 +129,46 @@ impl LogQueue {
         self.waiters[destination as usize][usize::from(is_large)].len()
     }
 
-    pub fn is_zonal_batch_requested(&self) -> bool {
-        self.is_zonal_batch_requested
+    pub fn has_waiters(&self, destination: Destination) -> bool {
+        destination == Destination::FastTier && self.is_empty_batch_requested
+            || self.waiters[destination as usize].iter().any(|records| !records.is_empty())
+    }
+
+    pub fn is_empty_batch_requested(&self) -> bool {
+        self.is_empty_batch_requested
     }
 
     /// `id` names the generation that the disk's head has.
-    pub fn add_member(&mut self, disk_key: DiskKey, id: RecordId, progress: Arc<Progress>) {
+    pub fn add_disk(&mut self, disk_key: DiskKey, id: RecordId, durability: Arc<DurabilityTracker>) {
         let (sequence_by_generation, recent_bytes, checkpoint_rank) = Default::default();
-        let member = Member {
+        let disk = QueuedDisk {
             disk_key,
-            progress,
+            durability,
             checkpoint_generation: id.generation,
             sequence_by_generation,
             recent_bytes,
             sustained_bytes: RecentBytes::default(),
             checkpoint_rank,
         };
-        self.members.insert((id.disk_id, id.epoch), member);
+        self.disks.insert((id.disk_id, id.epoch), disk);
     }
 
     /// Forgets a disk whose head no longer names this log in `epoch`.
-    pub fn remove_member(&mut self, disk_id: DiskId, epoch: u64) {
+    pub fn remove_disk(&mut self, disk_id: DiskId, epoch: u64) {
         self.record_checkpoint(RecordId { disk_id, epoch, generation: u64::MAX });
-        self.members.remove(&(disk_id, epoch));
+        self.disks.remove(&(disk_id, epoch));
     }
 
     /// Notes that the disk's later records belong to a later checkpoint.
     pub fn begin_checkpoint(&mut self, disk_id: DiskId, epoch: u64) {
-        self.members.entry((disk_id, epoch)).and_modify(|member| member.checkpoint_rank = None);
+        self.disks.entry((disk_id, epoch)).and_modify(|disk| disk.checkpoint_rank = None);
     }
 
     /// Drops the records up to `id`, which the disk's head now covers.
     pub fn record_checkpoint(&mut self, id: RecordId) {
-        let Some(member) = self.members.get_mut(&(id.disk_id, id.epoch)) else { return };
-        member.checkpoint_generation = id.generation;
-        for (_, sequence) in member.sequence_by_generation.extract_if(..=id.generation, |_, _| true) {
+        let Some(disk) = self.disks.get_mut(&(id.disk_id, id.epoch)) else { return };
+        disk.checkpoint_generation = id.generation;
+        for (_, sequence) in disk.sequence_by_generation.extract_if(..=id.generation, |_, _| true) {
             self.uncheckpointed.remove(&sequence);
             if self.pending.remove(&sequence).is_some() {
                 self.copyable.remove(&sequence);
@@ -180,20 +185,20 @@ impl LogQueue {
         now: Instant,
         choose_route: impl FnOnce(f64) -> Route,
     ) -> Option<Route> {
-        let member = self.members.get_mut(&(id.disk_id, id.epoch));
-        let member = member.filter(|member| id.generation > member.checkpoint_generation)?;
+        let disk = self.disks.get_mut(&(id.disk_id, id.epoch));
+        let disk = disk.filter(|disk| id.generation > disk.checkpoint_generation)?;
         let (sequence, byte_count) = (self.next_sequence, bytes.len());
         self.next_sequence += 1;
-        member.sequence_by_generation.insert(id.generation, sequence);
+        disk.sequence_by_generation.insert(id.generation, sequence);
         self.uncheckpointed.insert(sequence);
-        let (route, disk_bytes) = (choose_route(member.recent_bytes.get_sum(now)), member.sustained_bytes.get_sum(now));
-        member.sustained_bytes.add_bytes(byte_count as f64, now);
-        member.recent_bytes.add_bytes(byte_count as f64, now);
-        let entry = CommitEntry::new(member.disk_key.clone(), id, &bytes, false);
-        let checkpoint_rank = *member.checkpoint_rank.get_or_insert(sequence);
+        let (route, disk_bytes) = (choose_route(disk.recent_bytes.get_sum(now)), disk.sustained_bytes.get_sum(now));
+        disk.sustained_bytes.add_bytes(byte_count as f64, now);
+        disk.recent_bytes.add_bytes(byte_count as f64, now);
+        let entry = CommitEntry::new(disk.disk_key.clone(), id, &bytes, false);
+        let checkpoint_rank = *disk.checkpoint_rank.get_or_insert(sequence);
         self.pending.insert(
             sequence,
-            PendingRecord { entry, bytes, progress: member.progress.clone(), disk_bytes, checkpoint_rank },
+            PendingRecord { entry, bytes, durability: disk.durability.clone(), disk_bytes, checkpoint_rank },
         );
         self.enqueue_record(sequence, route, now);
         Some(route)
@@ -203,36 +208,36 @@ impl LogQueue {
     fn enqueue_record(&mut self, sequence: Sequence, Route { destination, is_large }: Route, now: Instant) -> bool {
         let Some(record) = self.pending.get(&sequence) else { return false };
         let (byte_count, disk_bytes) = (record.bytes.len(), record.disk_bytes);
-        let candidate = Candidate { sequence, byte_count, is_large, disk_bytes, sends: Sends::new(now) };
+        let candidate = Candidate { sequence, byte_count, is_large, disk_bytes, sends: SendHistory::new(now) };
         let queue = &mut self.waiters[destination as usize][usize::from(is_large)];
         queue.push(record.entry.id.disk_id.into(), candidate.byte_count as u64, candidate);
         true
     }
 
-    pub fn request_zonal_batch(&mut self) {
-        self.is_zonal_batch_requested = true;
+    pub fn request_empty_batch(&mut self) {
+        self.is_empty_batch_requested = true;
     }
 
-    /// Queues the content of a batch for the log stores for the main bucket too. Returns the number of records.
+    /// Queues the content of a batch for the fast tier for the main bucket too. Returns the number of records.
     pub fn redirect_batch(&mut self, batch: &Batch, now: Instant) -> usize {
         let route = Route { destination: Destination::MainBucket, ..batch.route };
         batch.sequences.iter().filter(|sequence| self.enqueue_record(**sequence, route, now)).count()
     }
 
-    /// Queues all that waits for the log stores for the main bucket instead. Returns the number of records.
+    /// Queues all that waits for the fast tier for the main bucket instead. Returns the number of records.
     pub fn redirect_waiters(&mut self, now: Instant) -> usize {
         let destination = Destination::MainBucket;
-        let records = std::mem::take(&mut self.waiters[Destination::LogStores as usize]);
-        self.is_zonal_batch_requested = false;
+        let records = std::mem::take(&mut self.waiters[Destination::FastTier as usize]);
+        self.is_empty_batch_requested = false;
         let redirect = |record: &&Candidate| {
             self.enqueue_record(record.sequence, Route { destination, is_large: record.is_large }, now)
         };
         records.iter().flat_map(FairQueue::iter).filter(redirect).count()
     }
 
-    /// Drops everything that waits for a slot. With no members left, no floor rises any more.
+    /// Drops everything that waits for a slot. With no disks left, no floor rises any more.
     pub fn abandon_waiters(&mut self) {
-        (self.members, self.pending, self.waiters, self.copyable) = Default::default();
+        (self.disks, self.pending, self.waiters, self.copyable) = Default::default();
     }
 
     /// Lists the next records of `route` in a fair order, until they have `max_bytes`. The last may exceed that.
@@ -292,19 +297,19 @@ impl LogQueue {
         let sequence_end = sequences.iter().max().map_or(0, |sequence| sequence + 1);
         *self.retained_batches.entry(sequence_end).or_default() += new_bytes;
         self.retained_bytes += new_bytes;
-        if route.destination == Destination::LogStores && !route.is_large {
-            self.is_zonal_batch_requested = false;
+        if route.destination == Destination::FastTier && !route.is_large {
+            self.is_empty_batch_requested = false;
         }
         let byte_count = records.iter().map(Bytes::len).sum();
         Batch { route, entries, records, byte_count, sequence_end, sequences, number }
     }
 
     /// Notes that the batch is durable. Returns the records that are durable for the first time.
-    pub fn complete_batch(&mut self, batch: Batch) -> Vec<(Arc<Progress>, RecordId)> {
+    pub fn complete_batch(&mut self, batch: Batch) -> Vec<(Arc<DurabilityTracker>, RecordId)> {
         let complete_record = |sequence: &Sequence| {
             let record = self.pending.remove(sequence)?;
             self.copyable.remove(sequence);
-            Some((record.progress, record.entry.id))
+            Some((record.durability, record.entry.id))
         };
         batch.sequences.iter().filter_map(complete_record).collect()
     }
@@ -335,7 +340,7 @@ mod tests {
         let mut queue = LogQueue::new(10 * MIN_RETAINED_SIZE);
         for disk in 0..2 {
             let disk_key = DiskKey { name: "disk".parse().unwrap(), incarnation: 0 };
-            queue.add_member(disk_key, get_record_id(disk, 0), Arc::new(Progress::new(1, 0)));
+            queue.add_disk(disk_key, get_record_id(disk, 0), Arc::new(DurabilityTracker::new(1, 0)));
         }
         queue
     }

@@ -139,7 +139,7 @@ impl Checkpointer {
             assert_eq!(runs, state.manifest.reference.runs, "disk {name} does not read from its head's manifest");
         }
         assert!(
-            head.generation.max(self.disk.progress.get_durable_generation()) <= committed_generation,
+            head.generation.max(self.disk.durability.get_durable_generation()) <= committed_generation,
             "disk {name} has published a generation after committed_generation {committed_generation}"
         );
     }
@@ -196,9 +196,9 @@ impl Checkpointer {
         // A swap that changes the epoch must not complete the chain of a later record in the old log.
         let is_same_epoch = epoch == self.disk.state.lock().epoch();
         if is_same_epoch {
-            self.disk.progress.record_checkpoint(generation);
+            self.disk.durability.record_checkpoint(generation);
         } else {
-            self.disk.progress.begin_epoch(epoch, generation);
+            self.disk.durability.begin_epoch(epoch, generation);
         }
         self.services.counters.checkpoint_count.fetch_add(1, Relaxed);
         let update_state = |state: &mut State| {

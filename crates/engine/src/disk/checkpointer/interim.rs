@@ -47,7 +47,7 @@ impl Checkpointer {
             && tokio::select! {
                 biased;
                 () = log.wait_until_sealed() => false,
-                result = timeout(RECORD_TIMEOUT, disk.progress.wait_until_durable(generation)) => result.is_ok(),
+                result = timeout(RECORD_TIMEOUT, disk.durability.wait_until_durable(generation)) => result.is_ok(),
             };
         if !is_durable {
             return false;

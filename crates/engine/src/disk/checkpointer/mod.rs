@@ -295,7 +295,7 @@ impl Checkpointer {
             let outcome = protocol::head::find_sleep_outcome(&proposed, &conflicting.head);
             if outcome == SleepOutcome::Applied {
                 // The result only describes the disk as of the sleep: its `etag` is that of the previous version.
-                self.disk.progress.record_checkpoint(proposed.generation);
+                self.disk.durability.record_checkpoint(proposed.generation);
                 self.stored.head = proposed;
                 break;
             }

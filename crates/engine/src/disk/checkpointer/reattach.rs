@@ -174,7 +174,7 @@ impl Checkpointer {
             let mut state = self.disk.state.lock();
             assert!(head.epoch > state.epoch(), "epoch {} does not follow epoch {}", head.epoch, state.epoch());
             state.log.remove_disk(self.disk.id, state.epoch());
-            log.add_disk(self.disk.key.clone(), head, self.disk.progress.clone());
+            log.add_disk(self.disk.key.clone(), head, self.disk.durability.clone());
             state.log = log;
             if state.access == Access::Paused {
                 state.access = Access::ReadWrite;
@@ -183,7 +183,7 @@ impl Checkpointer {
             state.replace_manifest(&head.manifest);
             (state.checkpoint_generation, state.layers.interim) = (head.generation, None);
             state.layers.unlogged_generation = state.layers.committed_generation;
-            self.disk.progress.begin_epoch(head.epoch, head.generation);
+            self.disk.durability.begin_epoch(head.epoch, head.generation);
         }
         self.disk.size.store(head.size, Relaxed);
         *self.disk.details.lock() = head.into();
@@ -202,7 +202,7 @@ impl Checkpointer {
             match protocol::head::check_reattachment(&current.head, attachment) {
                 Reattachment::Allowed => {}
                 Reattachment::AlreadySlept => {
-                    self.disk.progress.record_checkpoint(current.head.generation);
+                    self.disk.durability.record_checkpoint(current.head.generation);
                     return Ok(None);
                 }
                 Reattachment::Fenced => return Ok(None),

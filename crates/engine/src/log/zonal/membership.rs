@@ -14,7 +14,7 @@ use wakedisk_format::{CommitHeader, LANES_PER_RANGE, LOG_STORE_COUNT, encode_obj
 use wakedisk_store::{Class, Method};
 
 use super::group::Group;
-use super::state::SharedGroup;
+use super::state::{SharedGroup, ZonalLog};
 use crate::bucket::SlotId;
 use crate::log::{Log, LogWriter};
 
@@ -51,19 +51,19 @@ impl Quarantine {
     }
 }
 
-pub(in crate::log) async fn maintain_groups(writer: &LogWriter, log: &Log) {
+pub(in crate::log) async fn maintain_groups(writer: &LogWriter, log: &Log, zonal: &ZonalLog) {
     // Rule `WriteMarkerOnce`: only a group that has not been proposed gets markers.
     let mut next_number = 0;
     let mut quarantines =
         [Quarantine { end: Instant::now(), next_duration: Duration::ZERO, needs_write_test: false }; LOG_STORE_COUNT];
     loop {
-        let current_group = log.zonal.state.lock().get_current_group();
-        for index in std::mem::take(&mut log.zonal.state.lock().failed_stores) {
+        let current_group = zonal.state.lock().get_current_group();
+        for index in std::mem::take(&mut zonal.state.lock().failed_stores) {
             quarantines[index].record_failure(Instant::now());
         }
         if let Some(group) = current_group {
-            join_all((0..LOG_STORE_COUNT).map(|index| check_member(writer, log, &group, index))).await;
-        } else if try_propose_group(writer, log, next_number, &mut quarantines).await {
+            join_all((0..LOG_STORE_COUNT).map(|index| check_member(writer, log, zonal, &group, index))).await;
+        } else if try_propose_group(writer, log, zonal, next_number, &mut quarantines).await {
             next_number += 1;
         }
         sleep(CHECK_INTERVAL).await;
@@ -72,18 +72,24 @@ pub(in crate::log) async fn maintain_groups(writer: &LogWriter, log: &Log) {
 
 /// Writes the markers of group `number` to the stores whose quarantine has ended, and proposes the group if all stores
 /// have theirs. Returns whether `number` can no longer be used.
-async fn try_propose_group(writer: &LogWriter, log: &Log, number: u32, quarantines: &mut [Quarantine]) -> bool {
+async fn try_propose_group(
+    writer: &LogWriter,
+    log: &Log,
+    zonal: &ZonalLog,
+    number: u32,
+    quarantines: &mut [Quarantine],
+) -> bool {
     let stores = quarantines.iter_mut().enumerate();
     let results = join_all(stores.map(|(index, quarantine)| mark_store(writer, log, number, index, quarantine))).await;
     let marked_stores = BTreeSet::from_iter((0..LOG_STORE_COUNT).filter(|index| results[*index] == Some(true)));
     {
-        let mut state = log.zonal.state.lock();
+        let mut state = zonal.state.lock();
         if marked_stores.len() < LOG_STORE_COUNT {
             state.working_stores = marked_stores;
         } else if state.list_groups().len() < MAX_GROUP_COUNT {
             tracing::info!(log = %log.id, group = number, "opening lanes in the log stores");
             state.propose_group(Group::new(number, &log.sealed));
-            log.zonal.needs_heartbeat.notify_one();
+            log.needs_heartbeat.notify_one();
             return true;
         }
     }
@@ -155,7 +161,7 @@ async fn test_writes(writer: &LogWriter, log: &Log, store_index: usize) -> Resul
 }
 
 /// Excludes the member `store_index` unless it returns its marker.
-async fn check_member(writer: &LogWriter, log: &Log, group: &SharedGroup, store_index: usize) {
+async fn check_member(writer: &LogWriter, log: &Log, zonal: &ZonalLog, group: &SharedGroup, store_index: usize) {
     let (log_store, number) = (&writer.log_stores[store_index], group.lock().number);
     // Further attempts keep a store that drops only some requests from counting as lost.
     let attempts = (0..CHECK_ATTEMPT_COUNT).map(|attempt| {
@@ -166,18 +172,25 @@ async fn check_member(writer: &LogWriter, log: &Log, group: &SharedGroup, store_
     });
     match timeout(FAILURE_TIMEOUT, select_all(attempts)).await {
         Ok((Ok(()), ..)) => {}
-        Ok((Err(error), ..)) => exclude_store(writer, log, group, store_index, &error.to_string()),
-        Err(_) => exclude_store(writer, log, group, store_index, &log_store.describe_stall()),
+        Ok((Err(error), ..)) => exclude_store(writer, log, zonal, group, store_index, &error.to_string()),
+        Err(_) => exclude_store(writer, log, zonal, group, store_index, &log_store.describe_stall()),
     }
 }
 
-pub(super) fn exclude_store(writer: &LogWriter, log: &Log, group: &SharedGroup, store_index: usize, cause: &str) {
+pub(super) fn exclude_store(
+    writer: &LogWriter,
+    log: &Log,
+    zonal: &ZonalLog,
+    group: &SharedGroup,
+    store_index: usize,
+    cause: &str,
+) {
     let exclusion = group.lock().exclusions[store_index].clone();
     if !exclusion.is_cancelled() {
         let address = &writer.log_stores[store_index].address;
         tracing::warn!(log_store = %address, cause, "flushes go to the main bucket until this log store works");
         exclusion.cancel();
-        log.zonal.state.lock().record_failure(group, store_index);
-        log.notify_committers();
+        zonal.state.lock().record_failure(group, store_index);
+        log.dispatch_records();
     }
 }

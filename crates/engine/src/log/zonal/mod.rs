@@ -1,6 +1,7 @@
 //! Commits records to three log stores, and to the main bucket if that fails. See `journal/zonal-log.md`.
 
-pub(super) mod group;
-pub(super) mod membership;
-pub(super) mod quorum;
+mod destination;
+mod group;
+mod membership;
+mod quorum;
 pub(super) mod state;

@@ -11,18 +11,18 @@ use wakedisk_format::{CommitEntry, CommitHeader, LOG_STORE_COUNT, encode_object}
 use wakedisk_store::{Class, Progress, SaturatingDuration, UploadPermit, WriteOutcome, run_until_stalled};
 
 use super::membership::{FAILURE_TIMEOUT, exclude_store};
-use super::state::SharedGroup;
+use super::state::{SharedGroup, ZonalLog};
 use crate::bucket::SlotId;
-use crate::log::queue::{Batch, Destination};
+use crate::log::destination::FALLBACK_DELAY;
+use crate::log::queue::Batch;
 use crate::log::{Log, LogWriter};
 
-/// A batch goes to the main bucket once the log stores have made no progress for about the time of a PUT there.
-pub(in crate::log) const FALLBACK_DELAY: Duration = Duration::from_millis(100);
 /// Each delay is extended by the time that the batch takes at this rate.
 const BYTES_PER_SECOND: f64 = 200e6;
 
 pub(in crate::log) struct QuorumWrite {
     log: Arc<Log>,
+    zonal: Arc<ZonalLog>,
     group: SharedGroup,
     range_index: usize,
     slot: SlotId,
@@ -35,13 +35,19 @@ pub(in crate::log) struct QuorumWrite {
 
 impl QuorumWrite {
     /// Takes a free lane of `group`, and starts to create its next slot in every log store.
-    pub fn start(writer: &Arc<LogWriter>, log: &Arc<Log>, group: SharedGroup, batch: &Batch) -> Self {
+    pub fn start(
+        writer: &Arc<LogWriter>,
+        log: &Arc<Log>,
+        zonal: &Arc<ZonalLog>,
+        group: SharedGroup,
+        batch: &Batch,
+    ) -> Self {
         let (range_index, slot) = group.lock().take_slot();
         let (key, mut ends, priority) = (slot.format_key(log.id), group.lock().list_ends(), batch.get_priority());
         // Rule `CheckMainEnds`.
-        ends.extend(log.main_lanes.lock().iter_ends());
+        ends.extend(log.main.lanes.lock().iter_ends());
         let group_number = group.lock().number;
-        let mut group_ends = log.zonal.state.lock().list_group_ends();
+        let mut group_ends = zonal.state.lock().list_group_ends();
         group_ends.retain(|other| other.number != group_number);
         let (progress, (sender, outcomes)) = (Progress::start(), mpsc::unbounded_channel());
         let start_write = |store_index: usize| {
@@ -55,13 +61,14 @@ impl QuorumWrite {
                 group_ends: group_ends.clone(),
             };
             let body = [encode_object(&key, &header)].into_iter().chain(batch.records.iter().cloned()).collect();
-            let write = write_copy(writer.clone(), log.clone(), group.clone(), store_index, key.clone(), body);
+            let write =
+                write_copy(writer.clone(), log.clone(), zonal.clone(), group.clone(), store_index, key.clone(), body);
             let (write, sender) = (progress.scope(priority.scope(write)), sender.clone());
             writer.supervisor.spawn_task("zonal write", async move { _ = sender.send(write.await) });
             log.uploads.start_commit(priority, batch.byte_count as u64)
         };
         let permits = (0..LOG_STORE_COUNT).map(start_write).collect();
-        Self { log: log.clone(), group, range_index, slot, progress, permits, outcomes }
+        Self { log: log.clone(), zonal: zonal.clone(), group, range_index, slot, progress, permits, outcomes }
     }
 
     /// Returns whether the batch is durable in the log stores. If that takes long, it is queued for the main bucket too.
@@ -91,13 +98,13 @@ impl QuorumWrite {
         self.group.lock().complete_slot(self.range_index, self.slot, batch.sequence_end);
         // Rule `ValidateZonalWrite`: a bucket may have lost its seals, so the PUTs alone prove no ownership.
         if self.log.config.lease_duration.is_zero() {
-            self.log.has_work[Destination::LogStores as usize].notify_one();
+            self.zonal.has_work.notify_one();
             return self.log.confirm_active_descriptor(1).await;
         }
         let is_valid = self.log.has_valid_lease();
         if !is_valid {
             // Only a durable batch wakes the committer, which may be waiting for this lane.
-            self.log.has_work[Destination::LogStores as usize].notify_one();
+            self.zonal.has_work.notify_one();
             if !is_redirected {
                 self.redirect_batch(batch);
             }
@@ -116,7 +123,7 @@ impl QuorumWrite {
             }
             let (now, stalled_at) =
                 (Instant::now(), self.progress.get_progress_time() + transfer_time + FALLBACK_DELAY);
-            let acknowledged_at = self.log.zonal.pacer.lock().get_acknowledgement_time();
+            let acknowledged_at = self.zonal.pacer.lock().get_acknowledgement_time();
             if now >= stalled_at
                 && (acknowledged_at.is_none_or(|time| now >= time + FALLBACK_DELAY)
                     || has_confirmation && self.log.uploads.try_admit_hedge(batch.byte_count as u64))
@@ -129,7 +136,7 @@ impl QuorumWrite {
 
     fn record_outcome(&self, batch: &Batch, is_overdue: bool) {
         if !batch.route.is_large {
-            self.log.zonal.state.lock().record_batch_outcome(is_overdue, Instant::now());
+            self.zonal.state.lock().record_batch_outcome(is_overdue, Instant::now());
         }
     }
 
@@ -145,6 +152,7 @@ impl QuorumWrite {
 async fn write_copy(
     writer: Arc<LogWriter>,
     log: Arc<Log>,
+    zonal: Arc<ZonalLog>,
     group: SharedGroup,
     store_index: usize,
     key: String,
@@ -164,6 +172,6 @@ async fn write_copy(
         }
         Some(_) => log_store.describe_stall(),
     };
-    exclude_store(&writer, &log, &group, store_index, &cause);
+    exclude_store(&writer, &log, &zonal, &group, store_index, &cause);
     false
 }

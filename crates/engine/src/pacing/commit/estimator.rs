@@ -9,7 +9,7 @@ use az::SaturatingAs;
 use tokio::time::Instant;
 use wakedisk_store::{CONNECTION_BYTES_PER_SECOND, Class, Priority, PutSample, SMALL_PUT_BYTES};
 
-use super::Sends;
+use super::SendHistory;
 
 /// The upper bound of size class 0. Each further class doubles it.
 const SMALL_PUT_SIZE: f64 = SMALL_PUT_BYTES as f64;
@@ -222,7 +222,7 @@ impl Estimator {
 
     /// Returns the expected time by which a copy that is sent `now` lands before all of `sends`, given that none of
     /// those has landed. They are taken to be evenly spaced.
-    pub fn compute_copy_gain(&self, sends: Sends, now: Instant) -> f64 {
+    pub fn compute_copy_gain(&self, sends: SendHistory, now: Instant) -> f64 {
         let scale = self.get_scale(self.mean_commit_size);
         let step = self.grid_step * scale;
         let min_latency = self.grid_start * scale + self.get_commit_transfer_time();

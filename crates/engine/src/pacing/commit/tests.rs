@@ -90,7 +90,7 @@ fn create_record(sequence: u64, byte_count: usize, now: Instant) -> Candidate {
         byte_count,
         is_large: byte_count > LARGE_RECORD_BYTES,
         disk_bytes: 0.0,
-        sends: Sends::new(now),
+        sends: SendHistory::new(now),
     }
 }
 
@@ -389,7 +389,7 @@ fn copies_the_records_of_the_lightest_disks_while_the_store_throttles() {
         );
         let mut records = vec![create_record(3, 1000, now)];
         for (sequence, disk_bytes) in [(0, 5e6), (1, 5e4), (2, 5e5)] {
-            let sends = Sends { count: 1, ..Sends::new(now) };
+            let sends = SendHistory { count: 1, ..SendHistory::new(now) };
             records.push(Candidate { disk_bytes, sends, ..create_record(sequence, 100, now) });
         }
         controller.select_records(&records).0.sequences
@@ -403,6 +403,7 @@ fn resends_one_object_at_a_time_into_a_full_window() {
     let (mut controller, now) = (CommitController::new(&EngineConfig::default(), start), start + 2 * MIN_RESEND_DELAY);
     let conditions = Conditions { allowance: Allowance::default(), throttle_factor: 1.0, is_secondary: false };
     controller.advance_time(now, &[], conditions);
-    let records = [Candidate { sends: Sends { count: 1, ..Sends::new(start) }, ..create_record(0, 100, start) }];
+    let records =
+        [Candidate { sends: SendHistory { count: 1, ..SendHistory::new(start) }, ..create_record(0, 100, start) }];
     assert_eq!([(); 2].map(|()| matches!(controller.plan_commit(&records), Plan::Send(_))), [true, false]);
 }

@@ -5,22 +5,22 @@ use std::sync::Arc;
 
 use tokio::sync::{SetOnce, watch};
 
-struct ProgressState {
+struct DurabilityState {
     epoch: u64,
     /// This generation and all its ancestors are in the head or in slots that this host owns.
     durable_generation: u64,
-    /// Later generations of `epoch` that have landed ahead of an ancestor.
-    landed_generations: BTreeSet<u64>,
+    /// Later generations of `epoch` that became durable ahead of an ancestor.
+    early_generations: BTreeSet<u64>,
     /// Set once their generation is durable. A busy disk has hundreds of waiting flushes, and a record wakes only its own.
     awaited_generations: BTreeMap<u64, Arc<SetOnce<()>>>,
 }
 
-impl ProgressState {
+impl DurabilityState {
     fn advance_to(&mut self, generation: u64) {
         self.durable_generation = self.durable_generation.max(generation);
-        while let Some(first) = self.landed_generations.first().filter(|first| **first <= self.durable_generation + 1) {
+        while let Some(first) = self.early_generations.first().filter(|first| **first <= self.durable_generation + 1) {
             self.durable_generation = self.durable_generation.max(*first);
-            self.landed_generations.pop_first();
+            self.early_generations.pop_first();
         }
         for (_, is_durable) in self.awaited_generations.extract_if(..=self.durable_generation, |_, _| true) {
             is_durable.set(()).expect("only this sets it, and removes it too");
@@ -28,14 +28,14 @@ impl ProgressState {
     }
 }
 
-pub(crate) struct Progress {
-    state: watch::Sender<ProgressState>,
+pub(crate) struct DurabilityTracker {
+    state: watch::Sender<DurabilityState>,
 }
 
-impl Progress {
+impl DurabilityTracker {
     pub fn new(epoch: u64, durable_generation: u64) -> Self {
-        let (landed_generations, awaited_generations) = Default::default();
-        let state = ProgressState { epoch, durable_generation, landed_generations, awaited_generations };
+        let (early_generations, awaited_generations) = Default::default();
+        let state = DurabilityState { epoch, durable_generation, early_generations, awaited_generations };
         Self { state: watch::Sender::new(state) }
     }
 
@@ -49,13 +49,13 @@ impl Progress {
     }
 
     /// Records that a slot which this host owns has the record of `generation`.
-    pub fn record_landed(&self, epoch: u64, generation: u64) {
+    pub fn record_durable(&self, epoch: u64, generation: u64) {
         self.state.send_if_modified(|state| {
             let is_next = epoch == state.epoch && generation == state.durable_generation + 1;
             if is_next {
                 state.advance_to(generation);
             } else if epoch == state.epoch {
-                state.landed_generations.insert(generation);
+                state.early_generations.insert(generation);
             }
             is_next
         });
@@ -65,7 +65,7 @@ impl Progress {
     pub fn begin_epoch(&self, epoch: u64, generation: u64) {
         self.state.send_modify(|state| {
             state.epoch = epoch;
-            state.landed_generations.clear();
+            state.early_generations.clear();
             state.advance_to(generation);
         });
     }
