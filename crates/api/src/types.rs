@@ -336,6 +336,9 @@ impl fmt::Display for HostState {
 pub struct Host {
     pub name: String,
     pub api_url: String,
+    /// The host's `--zone`.
+    #[serde(default)]
+    pub zone: Option<String>,
     /// The release that the host runs. A host of release 0.1.0 reports none, which reads as empty.
     #[serde(default)]
     pub version: String,

@@ -26,6 +26,7 @@ mod run;
 mod schema;
 mod section;
 mod snapshot_pages;
+mod zone;
 
 pub use backup::{BACKUP_SCHEDULE_KEY, BackupKey, decode_backup_object, encode_backup_object};
 pub use bucket_format::{BucketFormat, FINALIZED_VERSION, Features};

@@ -64,6 +64,8 @@ pub struct LogDescriptor {
     pub other_evicted_attachments: Vec<AttachmentId>,
     pub host_name: String,
     pub api_url: String,
+    /// The host's `--zone`, which [`LogId::with_zone`](crate::LogId::with_zone) has put in the log's id.
+    pub zone: Option<String>,
     pub awake_disk_count: u64,
     pub is_draining: bool,
     /// The host runs no GC passes, so other hosts assign it no disks. Releases before 0.4.0 ignore and drop it.

@@ -107,6 +107,7 @@ impl Daemon {
         Host {
             name: self.name.clone(),
             api_url: self.api_url.clone(),
+            zone: self.config.engine.zone.clone(),
             version: env!("CARGO_PKG_VERSION").to_owned(),
             state: match error {
                 _ if self.engine.is_draining() => HostState::Draining,

@@ -44,13 +44,13 @@ fn is_upgraded(host: &Host) -> bool {
 }
 
 fn describe_takeover(TakeoverInfo { host, began_at, is_complete }: TakeoverInfo) -> Host {
-    let HostInfo { name, api_url, version, awake_disk_count, .. } = host;
+    let HostInfo { name, api_url, zone, version, awake_disk_count, .. } = host;
     let time = humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(began_at));
     let (state, awake_disk_count, error) = match is_complete {
         true => (HostState::Dead, 0, format!("taken over at {time}; `wakedisk list --host {name}` shows its disks")),
         false => (HostState::Unreachable, awake_disk_count, format!("its takeover began at {time}")),
     };
-    Host { name, api_url, version, state, awake_disk_count, error: Some(error), reason: None }
+    Host { name, api_url, zone, version, state, awake_disk_count, error: Some(error), reason: None }
 }
 
 /// Returns the host that probably caches the data of a fork: the one on which its parent is awake, or else the one that
@@ -86,8 +86,8 @@ impl Daemon {
             Err(ApiError { kind: ErrorKind::Store, message, .. }) => (HostState::Stalled, message),
             Err(error) => (HostState::Unreachable, error.message),
         };
-        let HostInfo { name, api_url, version, awake_disk_count, .. } = info.clone();
-        Host { name, api_url, version, state, awake_disk_count, error: Some(error), reason }
+        let HostInfo { name, api_url, zone, version, awake_disk_count, .. } = info.clone();
+        Host { name, api_url, zone, version, state, awake_disk_count, error: Some(error), reason }
     }
 
     /// Probes the `logs` of one host, and returns its state under the log of its running process.

@@ -299,7 +299,7 @@ async fn start_daemon(
     };
 
     let config = DaemonConfig {
-        engine: EngineConfig { log_stores, ..settings.engine.to_config(name, api_url) },
+        engine: EngineConfig { log_stores, zone: settings.zone.clone(), ..settings.engine.to_config(name, api_url) },
         store_name: settings.describe_store(),
         api_timeout: settings.api.api_timeout,
         tls_ca: authorities.clone(),

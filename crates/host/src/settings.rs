@@ -49,6 +49,9 @@ pub struct Settings {
     /// Name of this host in the cluster [default: HOSTNAME-PORT]
     #[arg(long, env = "WAKEDISK_NAME", value_parser = parse_host_name)]
     pub name: Option<String>,
+    /// Zone or rack of this host. Hosts of other zones watch it, so that the loss of a whole zone is detected at once
+    #[arg(long, env = "WAKEDISK_ZONE", value_name = "NAME", value_parser = parse_host_name)]
+    pub zone: Option<String>,
     /// URL at which other hosts reach this one [default: the --listen address, with the hostname for a wildcard]
     #[arg(long, env = "WAKEDISK_ADVERTISE_URL", value_name = "URL", value_parser = parse_api_url)]
     pub advertise_url: Option<String>,

@@ -129,6 +129,8 @@ pub enum Direction {
 
 pub(crate) struct Scheduler {
     queues: [Arc<Mutex<ClassQueue>>; Class::ALL.len()],
+    /// The host's own heartbeats do not queue behind the reads of other hosts' descriptors.
+    heartbeat_writes: Arc<Mutex<ClassQueue>>,
     throttles: [Mutex<Throttle>; 2],
     write_throttled_at: Mutex<Instant>,
 }
@@ -136,7 +138,12 @@ pub(crate) struct Scheduler {
 impl Scheduler {
     pub fn new() -> Self {
         let throttles = std::array::from_fn(|_| Mutex::new(Throttle::new()));
-        Self { queues: Default::default(), throttles, write_throttled_at: Instant::now().into() }
+        Self {
+            queues: Default::default(),
+            heartbeat_writes: Arc::default(),
+            throttles,
+            write_throttled_at: Instant::now().into(),
+        }
     }
 
     pub fn get_throttle_factor(&self, direction: Direction) -> f64 {
@@ -155,7 +162,10 @@ impl Scheduler {
     }
 
     pub async fn acquire_permit(&self, Requester { class, owner }: Requester, direction: Direction) -> Permit {
-        let shared_queue = &self.queues[class as usize];
+        let shared_queue = match (class, direction) {
+            (Class::Heartbeat, Direction::Write) => &self.heartbeat_writes,
+            _ => &self.queues[class as usize],
+        };
         let (sender, receiver) = oneshot::channel();
         {
             let mut queue = shared_queue.lock();
@@ -213,6 +223,15 @@ mod tests {
         assert!((&mut second).now_or_never().is_none());
         running.extend([(&mut first).now_or_never().unwrap(), (&mut other_owner).now_or_never().unwrap()]);
         assert!(second.now_or_never().is_none());
+    }
+
+    #[tokio::test]
+    async fn heartbeat_does_not_wait_for_reads_of_its_class() {
+        let scheduler = Scheduler::new();
+        let acquire = |direction| scheduler.acquire_permit(Class::Heartbeat.into(), direction).now_or_never();
+        let reads = Vec::from_iter(std::iter::from_fn(|| acquire(Direction::Read)));
+        assert_eq!(reads.len(), Class::Heartbeat.get_concurrency_limit());
+        assert!(acquire(Direction::Write).is_some());
     }
 
     #[tokio::test(start_paused = true)]

@@ -135,7 +135,8 @@ impl DescriptorStore {
     /// Creates a descriptor under a new random id, and lists it among the hosts.
     pub async fn create_descriptor(&self, descriptor: LogDescriptor) -> StoredDescriptor {
         loop {
-            let log_id = self.environment.generate_id();
+            let random_id: LogId = self.environment.generate_id();
+            let log_id = descriptor.zone.as_ref().map_or(random_id, |zone| random_id.with_zone(zone));
             let key = keys::format_descriptor_key(log_id);
             let body = vec![encode_object(&key, &descriptor)];
             if let WriteOutcome::Written(etag) = self.store.create(Class::Control.into(), &key, body).await {

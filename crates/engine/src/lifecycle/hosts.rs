@@ -14,6 +14,7 @@ use crate::error::Result;
 pub struct HostInfo {
     pub name: String,
     pub api_url: String,
+    pub zone: Option<String>,
     pub log_id: LogId,
     /// The release that the host runs.
     pub version: String,
@@ -30,8 +31,8 @@ pub struct TakeoverInfo {
 
 impl HostInfo {
     fn new(log_id: LogId, descriptor: LogDescriptor) -> Self {
-        let LogDescriptor { host_name: name, api_url, host_version: version, awake_disk_count, .. } = descriptor;
-        Self { name, api_url, log_id, version, awake_disk_count }
+        let LogDescriptor { host_name: name, api_url, zone, host_version: version, awake_disk_count, .. } = descriptor;
+        Self { name, api_url, zone, log_id, version, awake_disk_count }
     }
 }
 

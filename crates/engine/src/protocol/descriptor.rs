@@ -49,6 +49,7 @@ pub(crate) fn open_log(config: &EngineConfig, nonce: u64, status: HostStatus) ->
         bucket_id: Some(config.bucket_id),
         host_name: config.host_name.clone(),
         api_url: config.api_url.clone(),
+        zone: config.zone.clone(),
         awake_disk_count: status.awake_disk_count,
         is_draining: status.is_draining,
         is_gc_disabled: !config.gc.is_enabled,

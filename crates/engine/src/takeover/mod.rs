@@ -11,6 +11,7 @@ mod index;
 mod loss;
 mod lost_descriptor;
 mod machine;
+mod neighbors;
 mod outline;
 mod passes;
 mod peers;

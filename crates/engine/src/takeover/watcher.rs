@@ -1,30 +1,36 @@
-//! Detects dead hosts. Each host watches the logs whose ids follow its own, and probes their hosts.
+//! Detects dead hosts. Each host probes the hosts of its neighboring logs, and reads the descriptors of those that do not answer.
 //!
 //! A host that answers is never taken over here, whatever its heartbeats do. See `journal/failure-detection.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use futures::future::select;
 use parking_lot::Mutex;
-use tokio::sync::Notify;
-use tokio::time::{Instant, MissedTickBehavior, interval, timeout};
+use tokio::sync::{Notify, oneshot};
+use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
 use wakedisk_format::{LogId, LogState};
 use wakedisk_store::Class;
 
+use super::neighbors::choose_neighbors;
 use super::peers::{BindingError, Peer, PeerBinding};
 use super::retention::run_retention;
 use super::sweep::run_sweeps;
 use super::{Goal, Recoverer, TakeoverRequest};
 use crate::bucket::StoredDescriptor;
+use crate::log::Log;
 
-/// Passive logs, and this process's former ones, are watched on top of these.
-const WATCHED_LOG_COUNT: usize = 3;
 const CHECKS_PER_SILENCE_TIMEOUT: u32 = 4;
 /// The list of logs is read again after this many checks, or as soon as an unknown host sends a request.
 const CHECKS_PER_LISTING: u32 = 8;
+/// While the hosts answer, their descriptors and the list of logs are read only after this many checks.
+const CHECKS_PER_IDLE_READ: u32 = 120;
+/// A check waits for the probe's answer for its interval divided by this, and then reads the descriptor.
+const PROMPT_ANSWER_DIVISOR: u32 = 4;
 /// A recoverer has this many failure timeouts to clean up a log before the log's watchers do.
 const CLEAN_UP_TIMEOUT_COUNT: u32 = 3;
 
@@ -33,17 +39,21 @@ const CLEAN_UP_TIMEOUT_COUNT: u32 = 3;
 pub(super) struct KnownHosts {
     /// A host whose store requests fail must still answer the requests that have these.
     verified_bindings: Mutex<BTreeSet<(LogId, LogId)>>,
+    /// The senders of the bindings that were verified since the watcher last took them.
+    new_sender_ids: Mutex<BTreeSet<LogId>>,
     has_new_sender: Notify,
     /// See [`Recoverer::register_predecessor`].
     predecessor_log_id: Mutex<Weak<LogId>>,
 }
 
+type Watches = BTreeMap<LogId, (Arc<WatchedLog>, DropGuard)>;
+
 #[derive(Default)]
 struct WatchedLog {
     /// The log is not `Active`, or its host cannot read this bucket's descriptors, so that host watches nobody.
     is_passive: AtomicBool,
-    /// Since the last listing, its heartbeat was overdue and its host answered no probe.
-    is_suspected: AtomicBool,
+    /// The log is not passive, and its host has answered the last probe promptly.
+    is_idle: AtomicBool,
     last_answer: Mutex<Option<Answer>>,
 }
 
@@ -70,6 +80,7 @@ impl Recoverer {
         if !hosts.verified_bindings.lock().contains(&key) {
             binding.verify(&self.logs, &self.descriptors).await?;
             hosts.verified_bindings.lock().insert(key);
+            hosts.new_sender_ids.lock().insert(binding.sender_log_id);
             hosts.has_new_sender.notify_one();
         }
         Ok(())
@@ -92,34 +103,51 @@ pub(crate) async fn run_watcher(recoverer: Arc<Recoverer>) {
         recoverer.supervisor.spawn_service("log sweeps", run_sweeps(recoverer.clone()));
         recoverer.supervisor.spawn_service("log retention", run_retention(recoverer.clone()));
     }
-    let listing_interval = recoverer.config.get_silence_timeout() / CHECKS_PER_SILENCE_TIMEOUT * CHECKS_PER_LISTING;
-    let mut watched: BTreeMap<LogId, (Arc<WatchedLog>, DropGuard)> = BTreeMap::new();
-    let mut watch_all_until = Instant::now();
+    let mut watched = Watches::new();
     loop {
-        let own_id = recoverer.logs.wait_for_active().await.id;
+        let own_log = recoverer.logs.wait_for_active().await;
         let mut log_ids = recoverer.descriptors.list_logs(Class::Heartbeat).await;
-        log_ids.retain(|log_id| *log_id != own_id);
-        log_ids.sort_by_key(|log_id| u128::from(*log_id).wrapping_sub(own_id.into()));
+        log_ids.retain(|log_id| *log_id != own_log.id);
         // This process answers the probes for a log that it has abandoned, so no other host takes that over.
         let former_ids = Vec::from_iter(log_ids.extract_if(.., |log_id| recoverer.logs.contains(*log_id)));
-        // The watchers of any other log may have failed together with a suspected host.
-        if watched.values().any(|(log, _)| log.is_suspected.swap(false, Relaxed)) {
-            watch_all_until = Instant::now() + recoverer.config.failure_timeout;
-        }
-        if Instant::now() >= watch_all_until {
-            let passive_count = watched.values().filter(|(log, _)| log.is_passive.load(Relaxed)).count();
-            log_ids.truncate(WATCHED_LOG_COUNT + passive_count);
-        }
-        log_ids.extend(former_ids);
-        for log_id in watched.keys().filter(|log_id| !log_ids.contains(log_id)) {
+        let is_passive = |log_id| watched.get(&log_id).is_some_and(|(log, _)| log.is_passive.load(Relaxed));
+        let mut chosen_ids = choose_neighbors(own_log.id, &log_ids, is_passive);
+        chosen_ids.extend(former_ids);
+        for log_id in watched.keys().filter(|log_id| !chosen_ids.contains(log_id)) {
             // Its recoverer may have kept the slots for a head that it could not read.
             recoverer.start_clean_up(*log_id);
         }
         let continue_watch =
             |log_id| (log_id, watched.remove(&log_id).unwrap_or_else(|| start_watch(&recoverer, log_id)));
-        watched = log_ids.into_iter().map(continue_watch).collect();
-        _ = timeout(listing_interval, recoverer.recoveries.known_hosts.has_new_sender.notified()).await;
+        watched = chosen_ids.into_iter().map(continue_watch).collect();
+        let wait = wait_for_change(&recoverer, &own_log, &watched, &log_ids);
+        _ = timeout(get_check_interval(&recoverer) * CHECKS_PER_IDLE_READ, wait).await;
     }
+}
+
+fn get_check_interval(recoverer: &Recoverer) -> Duration {
+    recoverer.config.get_silence_timeout() / CHECKS_PER_SILENCE_TIMEOUT
+}
+
+/// Returns once the list of logs may differ from `listed_ids`, which is sorted.
+async fn wait_for_change(recoverer: &Recoverer, own_log: &Log, watched: &Watches, listed_ids: &[LogId]) {
+    let hosts = &recoverer.recoveries.known_hosts;
+    let wait_for_unlisted_sender = async {
+        while std::mem::take(&mut *hosts.new_sender_ids.lock()).iter().all(|id| listed_ids.binary_search(id).is_ok()) {
+            hosts.has_new_sender.notified().await;
+        }
+    };
+    let wait_for_silence = async {
+        loop {
+            sleep(get_check_interval(recoverer) * CHECKS_PER_LISTING).await;
+            // Without an answering neighbor, nothing shows that a new host's probe would arrive.
+            let is_idle = !watched.is_empty() && watched.values().all(|(log, _)| log.is_idle.load(Relaxed));
+            if !is_idle || own_log.is_sealed() {
+                break;
+            }
+        }
+    };
+    select(pin!(wait_for_unlisted_sender), pin!(wait_for_silence)).await;
 }
 
 /// Checks the log periodically until the guard is dropped.
@@ -131,26 +159,44 @@ fn start_watch(recoverer: &Arc<Recoverer>, log_id: LogId) -> (Arc<WatchedLog>, D
 }
 
 async fn watch_log(recoverer: Arc<Recoverer>, log_id: LogId, log: Arc<WatchedLog>) {
-    let mut checks = interval(recoverer.config.get_silence_timeout() / CHECKS_PER_SILENCE_TIMEOUT);
+    let check_interval = get_check_interval(&recoverer);
+    let mut checks = interval(check_interval);
     // Probes are counted instead of timed, so a pause of this host does not count against the other.
     checks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    let mut observed = None;
-    loop {
+    let mut observed: Option<StoredDescriptor> = None;
+    for check_number in (0..CHECKS_PER_IDLE_READ).cycle() {
         checks.tick().await;
+        let (sender, answer) = oneshot::channel();
+        let active = observed.as_ref().filter(|stored| stored.descriptor.state == LogState::Active);
+        let liveness = active.map(|stored| start_probe(&recoverer, &log, stored, sender));
+        let is_answered =
+            liveness.is_some() && timeout(check_interval / PROMPT_ANSWER_DIVISOR, answer).await == Ok(Ok(()));
+        let is_idle = is_answered && !log.is_passive.load(Relaxed);
+        log.is_idle.store(is_idle, Relaxed);
+        if is_idle && check_number > 0 {
+            continue;
+        }
         let started_at = recoverer.environment.get_boot_time();
         let result = match observed.take() {
             Some(previous) => recoverer.descriptors.refresh_descriptor(Class::Heartbeat, previous).await,
-            None => recoverer.descriptors.read_descriptor(Class::Heartbeat, log_id).await,
+            None => {
+                // The first probe needs the descriptor's URL, and announces this host.
+                checks.reset_immediately();
+                recoverer.descriptors.read_descriptor(Class::Heartbeat, log_id).await
+            }
         };
         let is_watching = |stored: &StoredDescriptor| {
             stored.descriptor.state == LogState::Active && !recoverer.gate.is_excluded(stored.descriptor.features)
         };
         log.is_passive.store(!result.as_ref().is_ok_and(is_watching), Relaxed);
         match result {
-            Ok(stored) => check_log(&recoverer, &log, observed.insert(stored), started_at),
+            Ok(stored) => {
+                let liveness = if is_answered { Liveness::Answering } else { liveness.unwrap_or(Liveness::Unknown) };
+                check_log(&recoverer, observed.insert(stored), liveness, started_at);
+            }
             Err(error) => {
                 tracing::error!(log = %log_id, %error, "cannot watch log");
-                tokio::time::sleep(recoverer.config.failure_timeout).await;
+                sleep(recoverer.config.failure_timeout).await;
             }
         }
     }
@@ -158,18 +204,14 @@ async fn watch_log(recoverer: Arc<Recoverer>, log_id: LogId, log: Arc<WatchedLog
 
 /// Recovers or cleans up the log if its descriptor was unchanged while this host could reach the store. The read of
 /// `stored` began at `started_at`.
-fn check_log(recoverer: &Arc<Recoverer>, log: &Arc<WatchedLog>, stored: &StoredDescriptor, started_at: Duration) {
+fn check_log(recoverer: &Arc<Recoverer>, stored: &StoredDescriptor, liveness: Liveness, started_at: Duration) {
     let (config, log_id) = (&recoverer.config, stored.log_id);
     let timeout = match stored.descriptor.state {
-        LogState::Active => {
-            let timeout = match start_probe(recoverer, log, stored) {
-                Liveness::Answering => return,
-                Liveness::Silent => config.get_silence_timeout(),
-                Liveness::Unknown => config.failure_timeout,
-            };
-            log.is_suspected.fetch_or(started_at >= stored.observed_at + config.get_silence_timeout(), Relaxed);
-            timeout
-        }
+        LogState::Active => match liveness {
+            Liveness::Answering => return,
+            Liveness::Silent => config.get_silence_timeout(),
+            Liveness::Unknown => config.failure_timeout,
+        },
         LogState::Sealing => config.failure_timeout,
         LogState::Recovered(_) => config.failure_timeout * CLEAN_UP_TIMEOUT_COUNT,
     };
@@ -187,8 +229,14 @@ fn check_log(recoverer: &Arc<Recoverer>, log: &Arc<WatchedLog>, stored: &StoredD
     }
 }
 
-/// Probes the host of `stored` in the background, and returns what the earlier probes have shown.
-fn start_probe(recoverer: &Arc<Recoverer>, log: &Arc<WatchedLog>, stored: &StoredDescriptor) -> Liveness {
+/// Probes the host of `stored` in the background, and returns what the earlier probes have shown. `answered` is
+/// notified of the answer.
+fn start_probe(
+    recoverer: &Arc<Recoverer>,
+    log: &Arc<WatchedLog>,
+    stored: &StoredDescriptor,
+    answered: oneshot::Sender<()>,
+) -> Liveness {
     let peer = Peer::bind(&recoverer.logs, &stored.descriptor.api_url, stored.log_id);
     let Some(peer) = peer.filter(|_| !recoverer.logs.contains(stored.log_id)) else { return Liveness::Unknown };
     let answer = Answer { own_log_id: peer.binding.sender_log_id, later_probe_count: 0 };
@@ -210,6 +258,7 @@ fn start_probe(recoverer: &Arc<Recoverer>, log: &Arc<WatchedLog>, stored: &Store
     recoverer.supervisor.spawn_task("peer probe", async move {
         if peers.probe_host(&peer).await {
             *log.last_answer.lock() = Some(answer);
+            _ = answered.send(());
         }
     });
     liveness

@@ -15,6 +15,7 @@ define_message!(LogDescriptor => DescriptorMessage {
     #[prost(bytes = "vec", optional, tag = "8")] evicted_attachment: Option<IdBytes>,
     #[prost(string, tag = "9")] host_name: String,
     #[prost(string, tag = "10")] api_url: String,
+    #[prost(string, optional, tag = "63")] zone: Option<String>,
     #[prost(uint64, tag = "11")] awake_disk_count: u64,
     #[prost(bool, tag = "12")] is_draining: bool,
     #[prost(string, tag = "13")] host_version: String,

@@ -21,10 +21,17 @@ impl Action for HostsArgs {
 
     fn format_output(&self, list: &HostList) -> String {
         let rows = list.hosts.iter().map(|host| {
-            let state = format_state(host);
-            [host.name.clone(), host.api_url.clone(), host.version.clone(), host.awake_disk_count.to_string(), state]
+            let (state, zone) = (format_state(host), host.zone.clone().unwrap_or_else(|| "-".to_owned()));
+            [
+                host.name.clone(),
+                host.api_url.clone(),
+                zone,
+                host.version.clone(),
+                host.awake_disk_count.to_string(),
+                state,
+            ]
         });
-        format_table(["NAME", "API", "VERSION", "AWAKE", "STATE"], rows)
+        format_table(["NAME", "API", "ZONE", "VERSION", "AWAKE", "STATE"], rows)
     }
 }
 
