@@ -96,7 +96,7 @@ is a function of the point alone, and thinning never shifts. A count of points w
 
 ## Results
 
-[Benchmarks](benchmarks-before-0.5.0.md#backup) has the methods.
+[Benchmarks](../docs/benchmarks.md#backup) has the methods.
 
 | Target | Measured |
 |---|---|

@@ -3,7 +3,7 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-packages=(cpio e2fsprogs fio fuse3 libnbd-bin nbdkit qemu-utils shellcheck sqlite3)
+packages=(cpio e2fsprogs fio fuse3 jq libnbd-bin nbdkit qemu-utils shellcheck sqlite3)
 # These write the files that `import` must refuse or accept.
 packages+=(android-sdk-libsparse-utils btrfs-progs bzip2 dosfstools fdisk libarchive-tools lz4 lzip lzop ncompress
   squashfs-tools wimtools xfsprogs xz-utils zip zstd)

@@ -24,7 +24,7 @@ pub fn read_json(command: &mut Command) -> Value {
 }
 
 /// Returns the process of `wakedisk dev` and the pids of its children.
-async fn start_dev(directory: &Path, log_name: &str) -> (Process, Vec<u32>) {
+pub async fn start_dev(directory: &Path, log_name: &str) -> (Process, Vec<u32>) {
     let command = build_command(directory, "dev --hosts 2 --dir state --latency 0");
     let process = Process::spawn("dev", command, &directory.join(log_name)).unwrap();
     process.wait_until_ready(|| async { process.read_log_tail().contains("is ready") }).await.unwrap();

@@ -18,6 +18,7 @@ mod fault_campaign;
 mod files;
 mod fixture;
 mod guest_memory;
+mod guides;
 mod handover;
 mod host_options;
 mod http_api;
