@@ -9,6 +9,7 @@ pub mod check;
 pub mod forks;
 pub mod inheritance;
 pub mod interim;
+pub mod log_servers;
 pub mod mirror;
 pub mod packs;
 pub mod quorum;
