@@ -13,10 +13,11 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use wakedisk_cache::Cache;
 use wakedisk_format::LogId;
+use wakedisk_log_protocol::LogServerConnector;
 use wakedisk_store::{Backend, Capabilities, Environment, Method, Store, probe_store};
 
 use crate::bucket::{
-    Deleter, DescriptorStore, FormatGate, HeadStore, LogStore, LogStoreConnector, LogStores, SlotStore,
+    Deleter, DescriptorStore, FormatGate, HeadStore, LogServers, LogStore, LogStoreConnector, LogStores, SlotStore,
 };
 use crate::config::EngineConfig;
 use crate::disk::{CheckpointerServices, DiskServices, OpenDisks, WritebackServices, run_writeback};
@@ -47,6 +48,8 @@ pub struct Dependencies {
     pub backend: Arc<dyn Backend>,
     /// Without it, the host can neither use log stores nor recover a log that has records in them.
     pub log_store_connector: Option<LogStoreConnector>,
+    /// Without it, the host can neither use log servers nor recover a log that has records on them.
+    pub log_server_connector: Option<LogServerConnector>,
     pub cache: Arc<Cache>,
     pub environment: Arc<dyn Environment>,
     pub peers: Arc<dyn Peers>,
@@ -99,7 +102,8 @@ impl Engine {
         dependencies: Dependencies,
         capabilities: Capabilities,
     ) -> Result<Self> {
-        let Dependencies { backend, log_store_connector, cache, environment, peers } = dependencies;
+        let Dependencies { backend, log_store_connector, log_server_connector, cache, environment, peers } =
+            dependencies;
         let supervisor = Supervisor::new(environment.clone());
         let counters = Arc::new(Counters::default());
         let memory = Arc::new(MemoryBudget::new(config.memory_limit));
@@ -125,6 +129,7 @@ impl Engine {
             main_slots: slots.clone(),
             connected: Mutex::default(),
         });
+        let log_servers = LogServers::new(log_server_connector);
         let own_log_stores = log_stores.connect_all(&config.log_stores)?;
         futures::try_join!(
             log_stores::probe_log_stores(&own_log_stores),
@@ -180,6 +185,7 @@ impl Engine {
             supervisor: supervisor.clone(),
             peers,
             log_stores: log_stores.clone(),
+            log_servers: log_servers.clone(),
             recoveries: Recoveries::default(),
         });
         let disk_services = Arc::new(DiskServices {

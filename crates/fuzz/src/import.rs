@@ -37,6 +37,7 @@ pub fn check_upload(input: &[u8]) -> AcceptedKinds {
 async fn import_extents(extents: &[DataExtent]) -> (bool, Bytes) {
     let dependencies = Dependencies {
         log_store_connector: None,
+        log_server_connector: None,
         backend: MemoryStore::default().connect(0),
         cache: Arc::new(Cache::with_storage(Arc::new(MemoryStorage::new()), 0)),
         environment: Arc::new(Process::new(0)),

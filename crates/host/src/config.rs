@@ -7,6 +7,7 @@ use wakedisk_api::{Certificate, Limits, Transport};
 use wakedisk_backup::BackupConfig;
 use wakedisk_cache::Cache;
 use wakedisk_engine::{EngineConfig, LogStoreConnector};
+use wakedisk_log_protocol::LogServerConnector;
 use wakedisk_store::{Backend, Environment};
 
 use crate::sockets::Sockets;
@@ -32,6 +33,7 @@ pub struct DaemonConfig {
 pub struct DaemonDependencies {
     pub backend: Arc<dyn Backend>,
     pub log_store_connector: Option<LogStoreConnector>,
+    pub log_server_connector: Option<LogServerConnector>,
     pub cache: Arc<Cache>,
     pub environment: Arc<dyn Environment>,
     pub sockets: Arc<dyn Sockets>,

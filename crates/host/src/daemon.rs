@@ -63,11 +63,20 @@ impl Daemon {
         token: &str,
         dependencies: DaemonDependencies,
     ) -> anyhow::Result<Arc<Self>> {
-        let DaemonDependencies { backend, log_store_connector, cache, environment, sockets, transport } = dependencies;
+        let DaemonDependencies {
+            backend,
+            log_store_connector,
+            log_server_connector,
+            cache,
+            environment,
+            sockets,
+            transport,
+        } = dependencies;
         let peers = Arc::new(PeerClients::new(&config, token, transport)?);
         let dependencies = Dependencies {
             backend,
             log_store_connector,
+            log_server_connector,
             cache,
             environment: environment.clone(),
             peers: peers.clone(),

@@ -309,8 +309,15 @@ async fn start_daemon(
         backup: settings.backup.to_config(settings.api.allow_cleartext_tokens)?,
     };
     let environment = Arc::new(SystemEnvironment::new());
-    let dependencies =
-        DaemonDependencies { backend, log_store_connector, cache, environment, sockets, transport: None };
+    let dependencies = DaemonDependencies {
+        backend,
+        log_store_connector,
+        log_server_connector: None,
+        cache,
+        environment,
+        sockets,
+        transport: None,
+    };
     loop {
         let result = Daemon::start(config.clone(), &tokens.get_host_token(), dependencies.clone()).await;
         // The predecessor uses the same store, so it is configured correctly.

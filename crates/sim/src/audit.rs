@@ -39,6 +39,7 @@ where
     let zone_connections = connect_damaged_copy(world, &store);
     let dependencies = Dependencies {
         log_store_connector: Some(zone_connections.create_connector()),
+        log_server_connector: None,
         backend: connection,
         cache: Arc::new(Cache::with_storage(Arc::new(MemoryStorage::new()), 0)),
         environment: Arc::new(process.clone()),

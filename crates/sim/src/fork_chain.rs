@@ -50,6 +50,7 @@ impl EngineHost {
         connection.set_latency(1..4);
         let dependencies = Dependencies {
             log_store_connector: None,
+            log_server_connector: None,
             backend: connection.clone(),
             cache: Arc::new(Cache::with_storage(Arc::new(MemoryStorage::new()), 0)),
             environment: Arc::new(process.clone()),

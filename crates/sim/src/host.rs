@@ -64,6 +64,7 @@ impl Host {
             tracing::debug!(config = ?config.engine, "host starts");
             let dependencies = DaemonDependencies {
                 log_store_connector: Some(host.zone_connections.create_connector()),
+                log_server_connector: None,
                 backend: host.connection.clone(),
                 cache: Arc::new(Cache::with_storage(host.cache_storage.clone(), generate_cache_capacity(random))),
                 environment: Arc::new(host.process.clone()),

@@ -43,7 +43,7 @@ pub use self::peers::{BindingError, Peer, PeerBinding, Peers, SleepOutcome, TAKE
 use self::progress::Takeover;
 pub(crate) use self::release::{DamagePolicy, Release};
 pub(crate) use self::watcher::run_watcher;
-use crate::bucket::{DescriptorStore, FormatGate, HeadStore, LogStores, SlotStore, StoredDescriptor};
+use crate::bucket::{DescriptorStore, FormatGate, HeadStore, LogServers, LogStores, SlotStore, StoredDescriptor};
 use crate::config::EngineConfig;
 use crate::log::{LogCleaner, OwnLogs};
 use crate::metrics::Counters;
@@ -121,6 +121,8 @@ pub(crate) struct Recoverer {
     pub descriptors: Arc<DescriptorStore>,
     pub slots: Arc<SlotStore>,
     pub log_stores: Arc<LogStores>,
+    #[allow(dead_code)]
+    pub log_servers: Arc<LogServers>,
     pub packs: Arc<PackStore>,
     pub logs: Arc<OwnLogs>,
     pub cleaner: Arc<LogCleaner>,

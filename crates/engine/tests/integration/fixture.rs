@@ -131,6 +131,7 @@ impl Cluster {
         let zone_connections = self.zones.connect(index);
         let dependencies = Dependencies {
             log_store_connector: Some(zone_connections.create_connector()),
+            log_server_connector: None,
             backend: wrap_connection(connection.clone()),
             cache: Arc::new(Cache::with_storage(self.cache_storage.clone().unwrap_or_default(), self.cache_capacity)),
             environment: Arc::new(process.clone()),

@@ -36,6 +36,7 @@ async fn start_engine(cluster: &Cluster, seed: u64, storage: Arc<dyn CacheStorag
     backend.set_latency(0..3);
     let dependencies = Dependencies {
         log_store_connector: None,
+        log_server_connector: None,
         backend,
         cache: Arc::new(Cache::with_storage(storage, capacity)),
         environment: Arc::new(SystemEnvironment::new()),

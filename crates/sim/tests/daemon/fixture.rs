@@ -230,6 +230,7 @@ impl Cluster {
             sockets: Arc::new(MockSockets(socket.clone())),
             transport: Some(self.network.clone()),
             log_store_connector: Some(zone_connections.create_connector()),
+            log_server_connector: None,
         };
         let daemon = Daemon::start(config, "token", dependencies).await.unwrap();
         let router = build_router(daemon.clone(), AcceptedTokens::new(TokenTable::from_scopes(TOKEN_SCOPES).unwrap()));

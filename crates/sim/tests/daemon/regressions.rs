@@ -32,6 +32,7 @@ impl Peers for UnansweredPeers {
 async fn start_engine(seed: u64, backend: Arc<Connection>, peer: Option<Arc<Engine>>) -> Arc<Engine> {
     let dependencies = Dependencies {
         log_store_connector: None,
+        log_server_connector: None,
         backend,
         cache: Arc::new(Cache::with_storage(Arc::new(MemoryStorage::new()), 0)),
         environment: Arc::new(Process::new(seed)),

@@ -23,6 +23,7 @@ async fn try_start_engine(cluster: &Cluster) -> Result<(), EngineError> {
     let dependencies = Dependencies {
         backend: cluster.store.connect(100),
         log_store_connector: None,
+        log_server_connector: None,
         cache: Arc::new(Cache::with_storage(Arc::<MemoryStorage>::default(), 0)),
         environment: Arc::new(Process::with_options(100, cluster.process_options)),
         peers: cluster.registry.clone(),

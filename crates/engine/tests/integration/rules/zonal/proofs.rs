@@ -299,6 +299,7 @@ async fn host_refuses_two_addresses_of_a_zone_that_is_too_slow_for_the_probe() {
     log_stores[1] = LogStoreAddress { endpoint: "http://alias".to_owned(), ..log_stores[0].clone() };
     let dependencies = Dependencies {
         log_store_connector: Some(zone_connections.create_connector()),
+        log_server_connector: None,
         backend: cluster.store.connect(0),
         cache: Arc::new(Cache::with_storage(Arc::<MemoryStorage>::default(), 0)),
         environment: Arc::new(Process::new(0)),
@@ -386,6 +387,7 @@ async fn host_refuses_a_slow_zone_that_ignores_conditions() {
     };
     let dependencies = Dependencies {
         log_store_connector: Some(Arc::new(connect)),
+        log_server_connector: None,
         backend: cluster.store.connect(0),
         cache: Arc::new(Cache::with_storage(Arc::<MemoryStorage>::default(), 0)),
         environment: Arc::new(Process::new(0)),
