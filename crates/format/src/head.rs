@@ -228,6 +228,8 @@ pub struct Head {
     /// cleared this.
     pub is_quiesced: bool,
     pub reservation: Option<Reservation>,
+    /// No version has had a snapshot, so the disk has neither a page of snapshots nor a pin that keeps one.
+    pub has_never_had_snapshot: bool,
 }
 
 impl Head {
@@ -266,6 +268,7 @@ impl Head {
             inherited_content: None,
             was_never_live: false,
             reservation: None,
+            has_never_had_snapshot: false,
         }
     }
 

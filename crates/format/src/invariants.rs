@@ -6,9 +6,9 @@ use wakedisk_block::SECTOR_SIZE;
 
 use crate::{
     AccessHistory, BLOCK_SIZE, BucketFormat, CHUNK_SIZE, ChangeSet, CommitHeader, CordonState, Directory, DiskState,
-    Features, FormatError, FragmentTable, GroupMarker, Head, LANES_PER_RANGE, LOG_STORE_COUNT, LaneGroup,
-    LogDescriptor, LogState, MAX_DISK_SIZE, ManifestRef, Marker, PackPosition, Pin, Record, RunUsage,
-    SERVER_GROUP_SIZES, ServerGroup, Snapshot, SnapshotDirectory, SnapshotPage, WRITE_QUORUM,
+    Features, FormatError, FragmentTable, GcAudit, GcBatch, GcClock, GroupMarker, Head, LANES_PER_RANGE,
+    LOG_STORE_COUNT, LaneGroup, LogDescriptor, LogState, MAX_DISK_SIZE, ManifestRef, Marker, PackPosition, Pin, Record,
+    RunUsage, SERVER_GROUP_SIZES, ServerGroup, Snapshot, SnapshotDirectory, SnapshotPage, WRITE_QUORUM,
 };
 
 const MAX_BLOCK_COUNT: u64 = MAX_DISK_SIZE / BLOCK_SIZE as u64;
@@ -44,6 +44,9 @@ impl Invariants for AccessHistory {}
 impl Invariants for CommitHeader {}
 impl Invariants for CordonState {}
 impl Invariants for BucketFormat {}
+impl Invariants for GcClock {}
+impl Invariants for GcBatch {}
+impl Invariants for GcAudit {}
 impl Invariants for Marker {}
 impl Invariants for GroupMarker {}
 impl Invariants for RunUsage {}

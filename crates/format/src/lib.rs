@@ -7,6 +7,7 @@ mod backup;
 mod bucket_format;
 mod checkpoint_table;
 mod format1;
+mod gc_queue;
 mod head;
 mod head_generations;
 mod history;
@@ -32,6 +33,9 @@ pub use backup::{BACKUP_SCHEDULE_KEY, BackupKey, decode_backup_object, encode_ba
 pub use bucket_format::{BucketFormat, FINALIZED_VERSION, Features};
 pub use checkpoint_table::{CheckpointTable, InterimCheckpoint};
 pub use format1::FORMAT_1_FINAL_TOMBSTONE_SIZE;
+pub use gc_queue::{
+    GC_AUDIT_KEY, GC_CLOCK_KEY, GC_QUEUE_PREFIX, GcAudit, GcBatch, GcBatchKey, GcClock, GcEntry, GcScan, GcTimer,
+};
 pub use head::{
     ContentId, DiskState, Head, Holder, InheritedContent, Labels, LastHolder, Parent, Pin, ReleaseReason, Reservation,
     Snapshot, Successor,

@@ -6,8 +6,8 @@ use prost::Message;
 use crate::schema::{self, Wire, parse_message};
 use crate::section::{append_section, decode_section};
 use crate::{
-    BucketFormat, CheckpointTable, Codec, CommitHeader, FINALIZED_VERSION, Features, FormatError, GroupMarker, Head,
-    Invariants, LogDescriptor, Pin, SnapshotDirectory, SnapshotPage, format1,
+    BucketFormat, CheckpointTable, Codec, CommitHeader, FINALIZED_VERSION, Features, FormatError, GcAudit, GcBatch,
+    GcClock, GroupMarker, Head, Invariants, LogDescriptor, Pin, SnapshotDirectory, SnapshotPage, format1,
 };
 
 const MIRRORED_COMMIT_VERSION: u8 = 4;
@@ -76,6 +76,9 @@ define_object!(
     get_commit_version
 );
 define_object!(BucketFormat, version = 5, schema::BucketFormatMessage, refuse_format_1);
+define_object!(GcClock, version = 5, schema::GcClockMessage, refuse_format_1);
+define_object!(GcBatch, version = 5, schema::GcBatchMessage, refuse_format_1);
+define_object!(GcAudit, version = 5, schema::GcAuditMessage, refuse_format_1);
 define_object!(Marker, version = 2, schema::EmptyMessage, format1::parse_marker);
 define_object!(CordonState, version = 3, schema::CordonStateMessage, refuse_format_1);
 define_object!(GroupMarker, version = 3, schema::GroupMarkerMessage, refuse_format_1);

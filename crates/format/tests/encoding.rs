@@ -95,6 +95,7 @@ fn heads_and_pins_round_trip_and_refuse_newer_versions() {
         restore_nonce: 12,
         labels: [("key".to_owned(), "clé".to_owned()), ("empty".to_owned(), String::new())].into(),
         is_quiesced: true,
+        has_never_had_snapshot: true,
         last_holder: holder.clone().map(|holder| wakedisk_format::LastHolder {
             holder,
             attachment_id: 18.into(),

@@ -1,7 +1,7 @@
 //! The parsers of the keys that a listing returns.
 
-use wakedisk_format::BackupKey;
 use wakedisk_format::keys::*;
+use wakedisk_format::{BackupKey, GcBatchKey};
 
 use crate::AcceptedKinds;
 
@@ -18,6 +18,7 @@ pub fn check_key(input: &[u8]) -> AcceptedKinds {
                 if key.ends_with(".exists") { parsed.format_marker_key() } else { parsed.format_record_key() }
             }),
         ),
+        ("gc batch", GcBatchKey::parse(key).as_ref().map(GcBatchKey::format)),
         ("log marker", parse_log_marker_key(key).map(format_log_marker_key)),
     ];
     let mut kinds = AcceptedKinds::new();

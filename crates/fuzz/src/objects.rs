@@ -35,6 +35,9 @@ pub fn check_section(input: &[u8]) -> AcceptedKinds {
     checker.check_object::<LogDescriptor>("descriptor");
     checker.check_object::<CommitHeader>("commit header");
     checker.check_object::<BucketFormat>("bucket format");
+    checker.check_object::<GcClock>("gc clock");
+    checker.check_object::<GcBatch>("gc batch");
+    checker.check_object::<GcAudit>("gc audit");
     checker.check_object::<Marker>("marker");
     checker.check_object::<GroupMarker>("group marker");
     checker.check_object::<CheckpointTable>("checkpoint table");

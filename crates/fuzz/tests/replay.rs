@@ -60,7 +60,7 @@ fn replays_changes() {
 
 #[test]
 fn replays_keys() {
-    replay_corpus("keys", ["head", "pack", "pin", "log marker", "slot"]);
+    replay_corpus("keys", ["head", "pack", "pin", "gc batch", "log marker", "slot"]);
 }
 
 #[test]
@@ -71,6 +71,9 @@ fn replays_stored_objects_of_every_version() {
         ("descriptor", LogDescriptor::MAX_VERSION),
         ("commit header", CommitHeader::MAX_VERSION),
         ("bucket format", BucketFormat::VERSION),
+        ("gc clock", GcClock::VERSION),
+        ("gc batch", GcBatch::VERSION),
+        ("gc audit", GcAudit::VERSION),
         ("marker", Marker::VERSION),
         ("group marker", GroupMarker::VERSION),
         ("checkpoint table", CheckpointTable::VERSION),
@@ -85,7 +88,7 @@ fn replays_stored_objects_of_every_version() {
     let kinds_after_format_1 =
         ["bucket format", "group marker", "checkpoint table", "snapshot page", "snapshot directory"];
     let versioned_kinds = newest_versions.into_iter().flat_map(|(kind, newest_version)| {
-        let oldest_version = if kinds_after_format_1.contains(&kind) { 2 } else { 1 };
+        let oldest_version = if kinds_after_format_1.contains(&kind) || kind.starts_with("gc ") { 2 } else { 1 };
         (oldest_version..=newest_version).map(move |version| format!("{kind} {version}"))
     });
     let codecs = (0..3).map(|codec| format!("codec {codec}"));

@@ -7,6 +7,7 @@ pub mod abandonment;
 pub mod backup;
 pub mod check;
 pub mod forks;
+pub mod gc_queue;
 pub mod inheritance;
 pub mod interim;
 pub mod log_servers;

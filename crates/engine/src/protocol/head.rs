@@ -35,6 +35,7 @@ pub(crate) fn prepare_swap(old: &Head, new: &mut Head, nonce: u64) {
         new.content_nonce = new.wake_nonce;
     }
     new.was_never_live = (old.was_never_live || old.state == DiskState::Creating) && new.state != DiskState::Live;
+    new.has_never_had_snapshot &= old.has_never_had_snapshot && new.count_snapshots() == 0;
     if let Some(reason) = find_release_reason(old, new) {
         new.last_holder = describe_release(old, reason);
     }
@@ -100,7 +101,7 @@ pub(crate) fn prepare_creation(head: &mut Head) {
 }
 
 pub(crate) fn create_disk(nonce: u64, id: DiskId, attachment_id: AttachmentId, size: u64, created_at: u64) -> Head {
-    Head { nonce, created_at, attachment_id, ..Head::new(id, size) }
+    Head { nonce, created_at, attachment_id, has_never_had_snapshot: true, ..Head::new(id, size) }
 }
 
 /// Rule `ReserveBeforePin`: returns the head that holds a fork's key until [`commit_fork`]. Rule `PinEachAttempt`: `empty`

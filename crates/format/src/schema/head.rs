@@ -40,6 +40,7 @@ define_message!(Head => HeadMessage {
     #[prost(bool, tag = "54")] was_never_live: bool,
     // Release 0.4.0 writes tag 55.
     #[prost(bool, tag = "56")] is_quiesced: bool,
+    #[prost(bool, tag = "65")] has_never_had_snapshot: bool,
     #[prost(message, optional, tag = "25")] shortcut: Option<ParentMessage>,
 });
 

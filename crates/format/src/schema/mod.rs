@@ -43,11 +43,13 @@ macro_rules! define_message {
 }
 
 mod checkpoint_table;
+mod gc_queue;
 mod head;
 mod log;
 mod pages;
 
 pub use checkpoint_table::CheckpointTableMessage;
+pub use gc_queue::{GcAuditMessage, GcBatchMessage, GcClockMessage};
 pub use head::{HeadMessage, PinMessage, SnapshotDirectoryMessage, SnapshotPageMessage};
 pub use log::{
     BatchIndexMessage, CommitHeaderMessage, DescriptorMessage, GroupMarkerMessage, RecordMessage, ReferencesMessage,

@@ -81,7 +81,7 @@ fn redacts_foreign_keys_but_neither_own_heads_nor_labels() {
 /// Treats every placeholder as a disk's name or id, unless its kind of key is known to have neither.
 #[test]
 fn redacts_every_documented_key_of_a_disk() {
-    const HOST_KEY_KINDS: [&str; 6] = ["cluster/", "cordons/", "hosts/", "logs/", "probes/", "takeovers/"];
+    const HOST_KEY_KINDS: [&str; 7] = ["cluster/", "cordons/", "gc/", "hosts/", "logs/", "probes/", "takeovers/"];
     let specification = include_str!("../../../../docs/internals/formats.md");
     let section = specification.split("\n## ").find(|section| section.starts_with("Keys\n")).unwrap();
     let patterns: Vec<_> = section.lines().filter_map(|line| line.strip_prefix("| `")?.split('`').next()).collect();

@@ -1,0 +1,93 @@
+//! GC's queue of work, its clock and the progress of its audit. Times are milliseconds on that clock.
+
+use crate::{DiskKey, LogId, PinId};
+
+pub const GC_CLOCK_KEY: &str = "gc/clock";
+pub const GC_AUDIT_KEY: &str = "gc/audit";
+pub const GC_QUEUE_PREFIX: &str = "gc/queue/";
+
+/// A time that all hosts share, and that runs no faster than their monotonic clocks.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct GcClock {
+    /// Random. The times of a clock that has replaced a lost one are unrelated to that one's.
+    pub id: u64,
+    pub time: u64,
+    /// The most by which the `time` of the next version exceeds this one.
+    pub max_step: u64,
+}
+
+/// Shows that one version of an object was current before the clock `clock_id` reached `started_at`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct GcTimer {
+    /// The XXH3 of the object's key and ETag.
+    pub version_hash: u64,
+    pub clock_id: u64,
+    pub started_at: u64,
+}
+
+/// A request to examine `pin`, and once that is gone, the head at `key`.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct GcEntry {
+    pub key: Option<DiskKey>,
+    pub pin: Option<PinId>,
+    /// If set, the entry applies only to a live head in this epoch that has no holder. Any other has its own entry.
+    pub epoch: Option<u64>,
+    pub timers: Vec<GcTimer>,
+    /// The examinations in a row that have failed or were preempted.
+    pub failure_count: u32,
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct GcBatch {
+    pub entries: Vec<GcEntry>,
+    /// Other hosts leave the batch alone until then.
+    pub claimed_until: u64,
+    /// Makes each body and therefore each ETag unique.
+    pub nonce: u64,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct GcBatchKey {
+    pub due_at: u64,
+    pub nonce: u64,
+    /// The log that holds the batch's disks, if the batch is a notice for its host.
+    pub recipient: Option<LogId>,
+}
+
+/// The position of the audit in the keys with one prefix.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct GcScan {
+    pub prefix: String,
+    /// `None` between two cycles.
+    pub last_key: Option<String>,
+    /// When the current or last cycle began.
+    pub started_at: u64,
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct GcAudit {
+    pub scans: Vec<GcScan>,
+    /// Makes each body and therefore each ETag unique.
+    pub nonce: u64,
+}
+
+impl GcEntry {
+    pub fn from_key(key: &DiskKey) -> Self {
+        Self { key: Some(key.clone()), ..Self::default() }
+    }
+}
+
+impl GcBatchKey {
+    pub fn format(&self) -> String {
+        let recipient = self.recipient.map(|log_id| format!("-{log_id}")).unwrap_or_default();
+        format!("{GC_QUEUE_PREFIX}{:016x}-{:016x}{recipient}", self.due_at, self.nonce)
+    }
+
+    pub fn parse(key: &str) -> Option<Self> {
+        let mut fields = key.strip_prefix(GC_QUEUE_PREFIX)?.split('-');
+        let mut parse_number = || u64::from_str_radix(fields.next()?, 16).ok();
+        let (due_at, nonce) = (parse_number()?, parse_number()?);
+        let parsed = Self { due_at, nonce, recipient: fields.next().and_then(|field| field.parse().ok()) };
+        (parsed.format() == key).then_some(parsed)
+    }
+}
