@@ -1,0 +1,4 @@
+//! Tests of the log server.
+
+mod fixture;
+mod journal;
