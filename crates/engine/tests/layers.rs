@@ -46,7 +46,7 @@ const HOST_LAYERS: Layers = &[
     &["api_server", "daemon", "handover", "restart"],
     &["credentials", "placement"],
     &["config_check", "routes"],
-    &["process"],
+    &["log_server_process", "process"],
 ];
 
 /// The items of `wakedisk_format::keys` whose names start with these are reserved to `bucket`.

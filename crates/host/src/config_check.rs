@@ -13,7 +13,7 @@ use crate::tokens::TokenTable;
 /// Returns the credentials, and why the certificate is outside its validity period.
 async fn check_settings(settings: &Settings) -> anyhow::Result<(Credentials, Option<anyhow::Error>)> {
     let address = settings.resolve_listen_address().await?;
-    let result = Credentials::load(&settings.api, &settings.get_advertised_url(address)?).await?;
+    let result = Credentials::load(&settings.api, Some(&settings.get_advertised_url(address)?)).await?;
     settings.check_token_protection(address)?;
     S3Backend::new(&settings.store, &settings.get_store_options())?;
     settings.log_stores.get_addresses()?;

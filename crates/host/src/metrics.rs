@@ -13,6 +13,7 @@ use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::Registry;
 use wakedisk_engine::{Metric, MetricKind};
 
+pub const METRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 const PREFIX: &str = "wakedisk";
 
 /// Exports are spread over this many sets of counters, so that busy disks rarely share a cache line.

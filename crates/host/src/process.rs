@@ -98,7 +98,7 @@ async fn run_daemon(args: &HostArgs) -> anyhow::Result<()> {
         result = start_daemon(&settings, &listener, &credentials, inherited) => result?,
         name = signals.receive() => bail!("interrupted by {name} during start-up"),
     };
-    tokio::spawn(credentials.reload_on_change(daemon.clone(), settings.api.clone(), hangup));
+    tokio::spawn(credentials.reload_on_change(Some(daemon.clone()), settings.api.clone(), hangup));
     let (sockets, control_listener) =
         (shared.sockets.clone(), inherited.map(|resources| resources.control_listener.clone()));
     let cache = shared.cache.clone();
@@ -301,7 +301,7 @@ async fn start_daemon(
     let config = DaemonConfig {
         engine: EngineConfig { log_stores, zone: settings.zone.clone(), ..settings.engine.to_config(name, api_url) },
         store_name: settings.describe_store(),
-        api_timeout: settings.api.api_timeout,
+        api_timeout: settings.api_timeout,
         tls_ca: authorities.clone(),
         is_cleartext_allowed: settings.api.allow_cleartext_tokens,
         max_awake_disks: settings.limits.max_awake_disks,

@@ -63,6 +63,10 @@ pub struct Settings {
 
     #[command(flatten)]
     pub api: ApiSettings,
+    /// Time after which an API request is answered with a timeout error
+    #[arg(long, env = "WAKEDISK_API_TIMEOUT", value_name = "DURATION", value_parser = parsers::parse_duration)]
+    #[arg(default_value = "60s", help_heading = "API")]
+    pub api_timeout: std::time::Duration,
     #[command(flatten)]
     pub limits: LimitSettings,
     #[command(flatten)]
@@ -134,7 +138,7 @@ fn get_hostname() -> String {
     rustix::system::uname().nodename().to_string_lossy().into_owned()
 }
 
-fn parse_host_name(text: &str) -> Result<String, String> {
+pub fn parse_host_name(text: &str) -> Result<String, String> {
     let is_allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"._-".contains(&byte);
     if (1..=128).contains(&text.len()) && text.bytes().all(is_allowed) && text != AUTO_HOST {
         return Ok(text.to_owned());

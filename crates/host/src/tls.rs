@@ -47,6 +47,8 @@ pub struct Tls {
     pub server_config: Option<Arc<ServerConfig>>,
     /// All that this host trusts in other hosts.
     pub authorities: Option<Vec<Certificate>>,
+    /// The same authorities, for connections to log servers.
+    pub roots: Option<Arc<RootCertStore>>,
     /// Why the chain is not valid now. This is the only defect that can arise without a change of the files.
     pub validity_error: Option<anyhow::Error>,
 }
@@ -60,25 +62,27 @@ impl TlsFiles {
         }
     }
 
-    /// Fails unless a host with the same `--tls-ca` would accept the certificate at `api_url`, at some time.
-    pub fn load(&self, api_url: &str) -> anyhow::Result<Tls> {
+    /// Fails unless a host with the same `--tls-ca` would accept the certificate at `api_url`, at some time. A log
+    /// server does not know its URL, so without one the certificate's names are not verified.
+    pub fn load(&self, api_url: Option<&str>) -> anyhow::Result<Tls> {
         let authorities = self.authorities.as_ref().map(|file| file.parse_with("--tls-ca", parse_authorities));
         let (roots, authorities) = authorities.transpose()?.unzip();
+        let roots = roots.map(Arc::new);
         ensure!(
-            roots.is_some() || self.identity.is_none() && !api_url.starts_with("https:"),
+            roots.is_some() || self.identity.is_none() && !api_url.is_some_and(|url| url.starts_with("https:")),
             "--tls-cert and an https --advertise-url need --tls-ca, with the authorities of all hosts' certificates; \
              for a public authority, pass the system's bundle, such as /etc/ssl/certs/ca-certificates.crt"
         );
-        let Some(((certificate_file, key_file), roots)) = self.identity.as_ref().zip(roots) else {
-            return Ok(Tls { server_config: None, authorities, validity_error: None });
+        let Some(((certificate_file, key_file), trusted)) = self.identity.as_ref().zip(roots.clone()) else {
+            return Ok(Tls { server_config: None, authorities, roots, validity_error: None });
         };
         let chain = certificate_file.parse_with("--tls-cert", parse_certificates)?;
         let server_config = key_file.parse_with("--tls-key", |text| create_server_config(chain.clone(), text))?;
-        let context =
-            || format!("other hosts would refuse --tls-cert {} at {api_url}", certificate_file.path.display());
-        let validity_error = verify_chain(&chain, &roots, api_url).with_context(context)?;
+        let location = api_url.map(|url| format!(" at {url}")).unwrap_or_default();
+        let context = || format!("other hosts would refuse --tls-cert {}{location}", certificate_file.path.display());
+        let validity_error = verify_chain(&chain, &trusted, api_url).with_context(context)?;
         let validity_error = validity_error.map(|error| anyhow!(error).context(context()));
-        Ok(Tls { server_config: Some(server_config.into()), authorities, validity_error })
+        Ok(Tls { server_config: Some(server_config.into()), authorities, roots, validity_error })
     }
 }
 
@@ -124,10 +128,12 @@ fn find_valid_time(error: &rustls::Error) -> Option<UnixTime> {
 fn verify_chain(
     chain: &[CertificateDer],
     roots: &RootCertStore,
-    api_url: &str,
+    api_url: Option<&str>,
 ) -> anyhow::Result<Option<rustls::Error>> {
-    let (leaf, uri) = (ParsedCertificate::try_from(&chain[0])?, api_url.parse::<Uri>()?);
-    verify_server_name(&leaf, &ServerName::try_from(uri.host().unwrap_or_default().trim_matches(['[', ']']))?)?;
+    let leaf = ParsedCertificate::try_from(&chain[0])?;
+    if let Some(uri) = api_url.map(str::parse::<Uri>).transpose()? {
+        verify_server_name(&leaf, &ServerName::try_from(uri.host().unwrap_or_default().trim_matches(['[', ']']))?)?;
+    }
     let algorithms = default_provider().signature_verification_algorithms.all;
     let verify_at = |time| verify_server_cert_signed_by_trust_anchor(&leaf, roots, &chain[1..], time, algorithms).err();
     let current_error = verify_at(UnixTime::now());

@@ -54,10 +54,7 @@ async fn get_metrics(State(daemon): State<Arc<Daemon>>) -> impl IntoResponse {
     let mut samples = daemon.engine.get_metrics();
     samples.extend(daemon.backup.iter().flat_map(|backup| backup.get_metrics()));
     samples.extend(gauges.map(|(name, help, value)| Metric::from_gauge(name, help, value)));
-    (
-        [(CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")],
-        daemon.metrics.encode_text(samples),
-    )
+    ([(CONTENT_TYPE, crate::metrics::METRICS_CONTENT_TYPE)], daemon.metrics.encode_text(samples))
 }
 
 /// Describe this host

@@ -35,6 +35,7 @@ use axum::{Extension, Json, Router};
 use utoipa_axum::router::OpenApiRouter;
 use wakedisk_api::{ApiError, ErrorKind};
 
+pub use self::authorization::{check_scope, check_token};
 pub use self::request_gate::RequestGate;
 use crate::daemon::Daemon;
 use crate::error::HostError;

@@ -1,0 +1,73 @@
+//! The client of a log server, over TCP or TLS.
+
+mod connection;
+mod endpoint;
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use wakedisk_log_protocol::{
+    LogServerClient, LogServerConnector, LogServerResult, MAX_SMALL_BATCH_SIZE, Request, ResponseHandler,
+};
+
+use self::connection::Connection;
+use self::endpoint::Endpoint;
+
+/// The reads of one host that a server runs in parallel.
+const READ_CONNECTION_COUNT: usize = 3;
+
+/// Each call returns the current setting, so that files can be reloaded.
+pub trait ClientCredentials: Send + Sync + 'static {
+    fn get_token(&self) -> String;
+
+    /// The authorities of the servers' certificates. Without any, `tls://` URLs are invalid.
+    fn get_authorities(&self) -> Option<Arc<rustls::RootCertStore>>;
+
+    /// Whether `tcp://` may reach addresses other than loopback.
+    fn allows_cleartext_tokens(&self) -> bool;
+}
+
+/// Returns a connector for `tcp://HOST:PORT` and `tls://HOST:PORT`, with one client for each URL. Response handlers
+/// run on `runtime`.
+pub fn create_connector(runtime: tokio::runtime::Handle, credentials: impl ClientCredentials) -> LogServerConnector {
+    let credentials: Arc<dyn ClientCredentials> = Arc::new(credentials);
+    let clients = Mutex::new(HashMap::<String, Arc<Client>>::new());
+    Arc::new(move |url| {
+        let endpoint = Arc::new(Endpoint::parse(url, credentials.clone(), runtime.clone())?);
+        let create_client = || {
+            let create_connection = || Connection::new(endpoint.clone());
+            Arc::new(Client {
+                small_appends: create_connection(),
+                large_appends: create_connection(),
+                control: create_connection(),
+                reads: std::array::from_fn(|_| create_connection()),
+            })
+        };
+        Ok(clients.lock().entry(url.to_owned()).or_insert_with(create_client).clone())
+    })
+}
+
+/// A server runs the requests of a connection in order, so slow kinds have connections of their own.
+struct Client {
+    small_appends: Arc<Connection>,
+    large_appends: Arc<Connection>,
+    control: Arc<Connection>,
+    reads: [Arc<Connection>; READ_CONNECTION_COUNT],
+}
+
+impl LogServerClient for Client {
+    fn send_request(&self, request: Request, handler: ResponseHandler) -> LogServerResult<()> {
+        request.check_limits()?;
+        let connection = match &request {
+            Request::Append { batch, .. } if batch.get_size() > MAX_SMALL_BATCH_SIZE => &self.large_appends,
+            // An `Open` thereby establishes the connection before the first append.
+            Request::Append { .. } | Request::Check { .. } | Request::Open { .. } => &self.small_appends,
+            Request::Read { .. } => {
+                self.reads.iter().min_by_key(|connection| connection.count_unanswered()).expect("there are some")
+            }
+            _ => &self.control,
+        };
+        connection.send_request(request, handler)
+    }
+}

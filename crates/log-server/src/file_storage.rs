@@ -1,0 +1,99 @@
+//! The pool file of a data directory.
+
+use std::fs::{DirBuilder, File, TryLockError};
+use std::io;
+use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
+use std::path::Path;
+
+use anyhow::{Context, bail, ensure};
+use az::StrictAs;
+use rustix::fs::OFlags;
+
+use crate::storage::AlignedBuffer;
+use crate::{DEFAULT_SEGMENT_SIZE, Storage};
+
+const FILE_NAME: &str = "segments";
+const SEGMENT_SIZE: u64 = DEFAULT_SEGMENT_SIZE as u64;
+
+/// Every block is written once before use. An overwrite then changes no metadata that `fdatasync` must commit.
+pub struct FileStorage {
+    file: File,
+    size: u64,
+    _directory_lock: File,
+}
+
+impl FileStorage {
+    pub const MIN_SIZE: u64 = 64 << 20;
+    /// The catalog of a larger pool might not fit in a segment.
+    pub const MAX_SIZE: u64 = 512 << 30;
+    pub const DEFAULT_SIZE: u64 = 4 << 30;
+
+    /// Creates or grows the pool to `size`, and locks `directory`. Without a `size`, an existing pool keeps its own.
+    pub fn open(directory: &Path, size: Option<u64>) -> anyhow::Result<Self> {
+        if let Some(size) = size {
+            ensure!((Self::MIN_SIZE..=Self::MAX_SIZE).contains(&size), "--capacity must be from 64 MiB to 512 GiB");
+        }
+        let is_absent = |path: &&Path| !path.as_os_str().is_empty() && !path.exists();
+        let new_directory_count = directory.ancestors().take_while(is_absent).count();
+        DirBuilder::new().recursive(true).mode(0o700).create(directory)?;
+        let directory_lock = File::open(directory)?;
+        match directory_lock.try_lock() {
+            Err(TryLockError::WouldBlock) => bail!("another log server uses it"),
+            result => result?,
+        }
+        let (path, new_path) = (directory.join(FILE_NAME), directory.join(format!("{FILE_NAME}.new")));
+        let is_new = !path.try_exists()?;
+        let file = File::options()
+            .read(true)
+            .write(true)
+            .create(is_new)
+            .truncate(is_new)
+            .mode(0o600)
+            .custom_flags(OFlags::DIRECT.bits().strict_as())
+            .open(if is_new { &new_path } else { &path })
+            .with_context(|| format!("cannot open {FILE_NAME} with O_DIRECT"))?;
+        let current_size = file.metadata()?.len() / SEGMENT_SIZE * SEGMENT_SIZE;
+        let size = size.unwrap_or(if is_new { Self::DEFAULT_SIZE } else { current_size }) / SEGMENT_SIZE * SEGMENT_SIZE;
+        ensure!(
+            size >= current_size,
+            "--capacity {size} is below the {current_size} bytes of its pool, which cannot shrink"
+        );
+        let space = rustix::fs::fstatvfs(&file)?;
+        let (missing_size, free_size) = (size - current_size, space.f_bavail.saturating_mul(space.f_frsize));
+        ensure!(
+            missing_size <= free_size,
+            "--capacity {size} needs {missing_size} more bytes, and {free_size} are free"
+        );
+        let zeros = AlignedBuffer::new(DEFAULT_SEGMENT_SIZE);
+        for offset in (current_size..size).step_by(DEFAULT_SEGMENT_SIZE) {
+            file.write_all_at(&zeros, offset).context("cannot allocate the pool")?;
+        }
+        file.sync_all()?;
+        if is_new {
+            std::fs::rename(&new_path, &path)?;
+        }
+        directory_lock.sync_all()?;
+        for created in directory.ancestors().take(new_directory_count) {
+            File::open(created.join(".."))?.sync_all()?;
+        }
+        Ok(Self { file, size, _directory_lock: directory_lock })
+    }
+}
+
+impl Storage for FileStorage {
+    fn get_size(&self) -> u64 {
+        self.size
+    }
+
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.file.read_exact_at(buffer, offset)
+    }
+
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.file.write_all_at(bytes, offset)
+    }
+
+    fn sync_writes(&self) -> io::Result<()> {
+        self.file.sync_data()
+    }
+}

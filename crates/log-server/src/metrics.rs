@@ -1,0 +1,64 @@
+//! The Prometheus metrics of a log server.
+
+use std::sync::atomic::AtomicU64;
+
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::Registry;
+
+use crate::Journal;
+
+type CounterByLabel = Family<[(&'static str, &'static str); 1], Counter<u64, AtomicU64>>;
+
+pub struct Metrics {
+    pub requests: CounterByLabel,
+    pub request_errors: CounterByLabel,
+    pub refused_connections: CounterByLabel,
+    pub commit_seconds: Histogram,
+    pub connections: Gauge,
+}
+
+impl Default for Metrics {
+    fn default() -> Self {
+        Self {
+            requests: Family::default(),
+            request_errors: Family::default(),
+            refused_connections: Family::default(),
+            commit_seconds: Histogram::new(exponential_buckets(50e-6, 2.0, 16)),
+            connections: Gauge::default(),
+        }
+    }
+}
+
+impl Metrics {
+    /// Returns the OpenMetrics text.
+    pub fn encode_text(&self, journal: &Journal) -> String {
+        let (mut registry, status) = (Registry::with_prefix("wakedisk_log_server"), journal.get_status());
+        registry.register("requests", "Requests by kind", self.requests.clone());
+        registry.register("request_errors", "Failed requests by error", self.request_errors.clone());
+        registry.register("refused_connections", "Refused connections by cause", self.refused_connections.clone());
+        registry.register("commit_seconds", "Time to write and sync a group of batches", self.commit_seconds.clone());
+        registry.register("connections", "Open connections", self.connections.clone());
+        for (name, help, value) in [
+            ("written_bytes", "Bytes of batches that were written, with padding", journal.get_written_bytes()),
+            ("unreadable_entries", "Entries that a read could not verify", journal.get_unreadable_entry_count()),
+        ] {
+            registry.register(name, help, ConstCounter::new(value));
+        }
+        for (name, help, value) in [
+            ("capacity_bytes", "Space for streams", status.capacity_bytes),
+            ("used_bytes", "Space that streams have", status.used_bytes),
+            ("index_bytes", "Memory of the batches' indexes", journal.get_memory_size() as u64),
+            ("streams", "Stored streams", status.stream_count),
+            ("open_streams", "Streams that accept appends", status.open_stream_count),
+            ("damaged_streams", "Streams that lacked a synced batch at the start", status.damaged_stream_count),
+        ] {
+            registry.register(name, help, ConstGauge::new(value));
+        }
+        let mut text = String::new();
+        prometheus_client::encoding::text::encode(&mut text, &registry).expect("writing to a string cannot fail");
+        text
+    }
+}
