@@ -87,6 +87,11 @@ impl HostArgs {
         self.0.get_one("socket_dir").cloned().or_else(|| read_file_value().map(PathBuf::from))
     }
 
+    /// Returns `None` if the settings are invalid, which [`crate::run`] reports.
+    pub fn find_memory_limit(&self) -> Option<u64> {
+        self.load_settings().ok().map(|settings| settings.engine.memory_limit)
+    }
+
     pub(crate) fn load_settings(&self) -> anyhow::Result<Settings> {
         let Some(path) = self.0.get_one::<PathBuf>("config") else { return self.merge_values(BTreeMap::new()) };
         let settings = read_values(path).and_then(|values| self.merge_values(values));

@@ -1,38 +1,61 @@
-//! Bounds the free memory that mimalloc keeps resident, which no reservation counts.
+//! Bounds the free memory that mimalloc keeps resident, which no reservation counts. See `journal/sequential-write.md`.
+//!
+//! mimalloc returns a free page to the kernel after 1 s, and a takeover frees memory fast enough to exceed the host's
+//! bound within that time. A shorter delay makes every write fault its buffers in again, so it applies only near the bound.
 
-use std::ffi::{c_int, c_long};
+use std::time::Duration;
 
-/// `mi_option_purge_delay` in `mimalloc.h`. The Rust bindings have no constant for it.
-const PURGE_DELAY_OPTION: c_int = 15;
-/// With mimalloc's default of 1,000 ms, a takeover frees memory fast enough to exceed the sum in `docs/operation.md`.
-const PURGE_DELAY_MILLISECONDS: c_long = 10;
+use anyhow::{Context, Result};
+use procfs::process::Process;
+
+const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(10);
+const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// The next check is due when resident memory that grows at this rate would reach the threshold.
+const MAX_BYTES_PER_SECOND: f64 = 8e9;
 
 unsafe extern "C" {
-    fn mi_option_set_default(option: c_int, value: c_long);
+    /// With `force`, returns the free pages of all arenas to the kernel. Any thread may call it.
+    safe fn mi_collect(force: bool);
 }
 
-/// Makes mimalloc return free pages to the kernel after `PURGE_DELAY_MILLISECONDS`, unless `MIMALLOC_PURGE_DELAY` is set.
-///
-/// # Safety
-///
-/// No other thread may be running: mimalloc's options are not synchronized.
-pub unsafe fn set_purge_delay() {
-    // SAFETY: the declaration matches `mimalloc.h`, and the caller excludes other threads.
-    unsafe { mi_option_set_default(PURGE_DELAY_OPTION, PURGE_DELAY_MILLISECONDS) };
+/// Does not count the guest memory that vhost-user maps.
+fn read_private_bytes(process: &Process) -> Result<u64> {
+    let pages = process.statm()?;
+    Ok(pages.resident.saturating_sub(pages.shared) * procfs::page_size())
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    unsafe extern "C" {
-        fn mi_option_get(option: c_int) -> c_long;
+/// Purges free pages if more than `threshold_bytes` are resident. Returns the time until the next check.
+fn purge_above_threshold(process: &Process, threshold_bytes: u64) -> Duration {
+    // Purging is always safe, so a failed read, such as at the limit of open files, counts as an excess.
+    let free_bytes = read_private_bytes(process).map_or(0, |byte_count| threshold_bytes.saturating_sub(byte_count));
+    if free_bytes == 0 {
+        mi_collect(true);
     }
+    Duration::from_secs_f64(free_bytes as f64 / MAX_BYTES_PER_SECOND).clamp(MIN_CHECK_INTERVAL, MAX_CHECK_INTERVAL)
+}
 
-    /// Fails if a release of mimalloc renumbers its options.
-    #[test]
-    fn purge_delay_option_has_the_default_of_1000_milliseconds() {
-        // SAFETY: the declaration matches `mimalloc.h`, and no test changes an option.
-        assert_eq!(unsafe { mi_option_get(PURGE_DELAY_OPTION) }, 1000);
-    }
+/// Starts the thread that purges. A host's bound is twice its `memory_limit` plus its caches.
+pub fn start_purging(memory_limit: u64) -> Result<()> {
+    let process = Process::myself().context("cannot open /proc/self")?;
+    let run_checks = move || {
+        loop {
+            std::thread::sleep(purge_above_threshold(&process, memory_limit.saturating_add(memory_limit / 2)));
+        }
+    };
+    std::thread::Builder::new().name("purge".to_owned()).spawn(run_checks).context("cannot start the purge thread")?;
+    Ok(())
+}
+
+#[test]
+fn purges_free_pages_only_above_the_threshold() {
+    const FREED_BYTES: usize = 256 << 20;
+    let process = Process::myself().unwrap();
+    let measure_freed_bytes = |threshold_bytes| {
+        let buffer = std::hint::black_box(vec![1u8; FREED_BYTES]);
+        let byte_count = read_private_bytes(&process).unwrap();
+        drop(buffer);
+        purge_above_threshold(&process, threshold_bytes);
+        byte_count.saturating_sub(read_private_bytes(&process).unwrap())
+    };
+    assert_eq!([u64::MAX, 0].map(|threshold| measure_freed_bytes(threshold) > FREED_BYTES as u64 / 2), [false, true]);
 }

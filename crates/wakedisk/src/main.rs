@@ -139,7 +139,9 @@ async fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Metrics(command) => command.run().await,
         Command::Host(args) => match args.get_tuning_help() {
             Some(help) => output::print_text(&help),
-            None => wakedisk_host::run(args).await,
+            None => {
+ args.find_memory_limit().map(allocator::start_purging).transpose()?;
+ wakedisk_host::run(args).await }
         },
         Command::MountService(args) => wakedisk_host::run_mount_service(args).await,
         Command::Config(command) => commands::config::run(command).await,
@@ -172,10 +174,6 @@ fn main() -> ExitCode {
     // SAFETY: no other thread has been started.
     unsafe { environment::trim_variables() };
     let cli = Cli::try_parse().unwrap_or_else(|error| environment::add_variable_name(error).exit());
-    if matches!(cli.command, Command::Host(_)) {
-        // SAFETY: no other thread has been started.
-        unsafe { allocator::set_purge_delay() };
-    }
     logging::initialize_logging(&cli.logging);
     logging::abort_on_panic();
     raise_open_file_limit();

@@ -21,7 +21,9 @@ use crate::util::token_bucket::TokenBucket;
 const MAX_HEARTBEAT_GAP: u32 = 4;
 /// Bounds the GETs of one descriptor. A commit confirms ownership too and counts as one, so a busy host sends few.
 const CONFIRMATIONS_PER_SECOND: f64 = 150.0;
-const MAX_CONFIRMATION_BURST: f64 = 1200.0;
+const MAX_CONFIRMATION_BURST: f64 = 2400.0;
+/// A read gets this many GETs, which cost half a PUT, for each PUT by which a flush with writes is hedged.
+const GETS_PER_FLUSH_HEDGE: usize = 6;
 /// Bounds the reads in flight during an outage.
 const MAX_CONCURRENT_READS: usize = 32;
 
@@ -208,7 +210,10 @@ pub(super) async fn run_descriptor_reads(writer: &LogWriter, log: &Arc<Log>) {
         }
         let permit = permits.clone().acquire_owned().await;
         let throttle_factor = writer.store.get_throttle_factor(Direction::Read);
-        let max_extra_count = log.config.read_hedge_count.saturating_sub(1) as f64 / throttle_factor;
+        // Reads that overlap hedge each other.
+        let read_count = (MAX_CONCURRENT_READS - permits.available_permits()) as f64;
+        let hedge_count = log.config.flush_hedge_count.saturating_sub(1) * GETS_PER_FLUSH_HEDGE;
+        let max_extra_count = hedge_count as f64 / (throttle_factor * read_count);
         let (copy_count, log) = (log.ownership.acquire_copies(max_extra_count).await, log.clone());
         number = confirmations.begin_request();
         writer.supervisor.spawn_task("descriptor read", async move {

@@ -17,7 +17,7 @@ pub struct EngineSettings {
     #[arg(long, env = "WAKEDISK_MEMORY_LIMIT", value_name = "SIZE", value_parser = parse_size_in(1 << 20..=1 << 40))]
     #[arg(default_value = format_exact_size(EngineConfig::default().memory_limit))]
     #[arg(help_heading = "Limits")]
-    memory_limit: u64,
+    pub memory_limit: u64,
     // Off by default: see `EngineConfig::request_deadline` and journal/safe-defaults.md.
     /// Fail a guest request that has waited this long. One failed flush makes ext4 read-only [default: wait]
     #[arg(long, env = "WAKEDISK_REQUEST_DEADLINE", value_name = "DURATION", value_parser = parse_duration)]

@@ -134,12 +134,12 @@ async fn empty_flush_waits_for_earlier_generations() {
 
 #[tokio::test(start_paused = true)]
 async fn empty_flush_needs_no_write_and_is_hedged_and_resent() {
-    for (read_hedge_count, max_milliseconds) in [(12, 200), (1, 1000)] {
-        let scenario = Scenario::start_configured(|config| config.read_hedge_count = read_hedge_count).await;
+    for (flush_hedge_count, max_milliseconds) in [(4, 200), (1, 1000)] {
+        let scenario = Scenario::start_configured(|config| config.flush_hedge_count = flush_hedge_count).await;
         let read = Gate::default();
         set_script(&scenario.holder, [inject_once(DESCRIPTOR_GET, Fault::LoseRequest, &read), lose_requests(LOG_PUT)]);
         let flush = tokio::time::timeout(Duration::from_millis(max_milliseconds), try_flush(&scenario.disk));
-        assert_eq!(flush.await, Ok(true), "read_hedge_count={read_hedge_count}");
+        assert_eq!(flush.await, Ok(true), "flush_hedge_count={flush_hedge_count}");
         read.wait_until_reached().await;
     }
 }
@@ -162,7 +162,7 @@ async fn empty_flush_ignores_a_read_that_began_before_it() {
 
 #[tokio::test(start_paused = true)]
 async fn empty_flushes_share_a_bounded_rate_of_reads() {
-    const SECONDS: u64 = 30;
+    const SECONDS: u64 = 60;
     let scenario = Scenario::start().await;
     let read_count = std::sync::Arc::new(AtomicU64::new(0));
     let counter = read_count.clone();
@@ -171,10 +171,10 @@ async fn empty_flushes_share_a_bounded_rate_of_reads() {
         None
     });
     let flush_after_delay = async |index| {
-        tokio::time::sleep(Duration::from_millis(index * 2)).await;
+        tokio::time::sleep(Duration::from_millis(index * 4)).await;
         assert!(try_flush(&scenario.disk).await);
     };
-    futures::future::join_all((0..SECONDS * 500).map(flush_after_delay)).await;
+    futures::future::join_all((0..SECONDS * 250).map(flush_after_delay)).await;
     let reads_per_second = read_count.load(Relaxed) / SECONDS;
     assert!((100..200).contains(&reads_per_second), "reads_per_second={reads_per_second}");
 }
