@@ -11,7 +11,7 @@ use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use wakedisk_api::{Client, TOKEN_VARIABLE};
 
-use crate::{Cluster, LOG_STORE_BUCKETS, Process, ReservedPort, StoreAccess};
+use crate::{Cluster, LOG_STORE_BUCKETS, Process, ReservedPort, StoreAccess, ZONES};
 
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(120);
 
@@ -66,10 +66,15 @@ impl Host {
         args.extend(["--socket-dir".into(), directory.join("sockets").into()]);
         let log_stores = LOG_STORE_BUCKETS.iter().take(cluster.config.log_store_count);
         args.extend(log_stores.map(|bucket| format!("--log-store=s3://{bucket}").into()));
+        args.extend(cluster.list_log_server_urls().iter().map(|url| format!("--log-server={url}").into()));
         args.extend(cluster.config.host_args.iter().map(OsString::from).chain(extra_args.iter().map(OsString::from)));
         let binary = cluster.config.host_binary.clone();
         let mut variables = cluster.config.host_variables.clone();
         variables.push((TOKEN_VARIABLE.to_owned(), cluster.token().to_owned()));
+        if !cluster.log_servers.is_empty() {
+            // Unlike a flag, a variable yields to `host_args`.
+            variables.push(("WAKEDISK_ZONE".to_owned(), ZONES[index % ZONES.len()].to_owned()));
+        }
         let command = HostCommand { name, binary, args, variables, store, directory };
         let client = Client::new(&port.get_url(), cluster.token())?;
         Ok(Self { process: Mutex::new(command.spawn(&[])?), command, client, _port: port })

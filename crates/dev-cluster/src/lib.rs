@@ -1,6 +1,7 @@
-//! A local cluster for development, tests and benchmarks: an object store and hosts, each its own process.
+//! A local cluster for development, tests and benchmarks: an object store, hosts and log servers, each its own process.
 
 mod host;
+mod log_server;
 mod log_stores;
 mod minio;
 mod port;
@@ -20,6 +21,7 @@ use tempfile::TempDir;
 use wakedisk_dev_store::{ControlClient, Settings};
 
 pub use crate::host::Host;
+pub use crate::log_server::{LogServer, LogServerConfig, ZONES, parse_log_server_count};
 pub use crate::log_stores::{LOG_STORE_BUCKETS, parse_log_store_count};
 pub use crate::minio::Minio;
 pub use crate::port::ReservedPort;
@@ -31,7 +33,7 @@ pub use crate::store::{StoreAccess, StoreConfig};
 pub struct ClusterConfig {
     /// The `wakedisk` binary that runs `dev-store`.
     pub store_binary: PathBuf,
-    /// The `wakedisk` binary that runs the hosts.
+    /// The `wakedisk` binary that runs the hosts and the log servers.
     pub host_binary: PathBuf,
     pub host_count: usize,
     /// A host is named `PREFIX-INDEX`.
@@ -47,6 +49,7 @@ pub struct ClusterConfig {
     pub store: StoreConfig,
     /// The hosts use this many of [`LOG_STORE_BUCKETS`]. An external store must have them.
     pub log_store_count: usize,
+    pub log_servers: LogServerConfig,
     /// Holds logs, caches and sockets, and is kept. By default, a temporary directory that is deleted.
     pub directory: Option<PathBuf>,
 }
@@ -66,6 +69,7 @@ impl ClusterConfig {
             host_variables: Vec::new(),
             store: StoreConfig::InMemory(Settings::default()),
             log_store_count: 0,
+            log_servers: LogServerConfig::default(),
             directory: None,
         }
     }
@@ -84,6 +88,7 @@ pub struct Cluster {
     config: ClusterConfig,
     directory: PathBuf,
     hosts: Mutex<Vec<Arc<Host>>>,
+    log_servers: Vec<LogServer>,
     store: Store,
     /// Declared last, so that it is deleted after the processes have exited.
     _temporary_directory: Option<TempDir>,
@@ -102,7 +107,10 @@ impl Cluster {
                 (directory.path().to_owned(), Some(directory))
             }
         };
+        let server_directory = config.log_servers.directory.as_ref().unwrap_or(&directory);
+        let start_server = |index| LogServer::start(&config, index, server_directory.clone());
         let cluster = Self {
+            log_servers: try_join_all((0..config.log_servers.count).map(start_server)).await?,
             store: Store::start(&config.store, config.log_store_count, &config.store_binary, &directory).await?,
             config,
             directory,
@@ -125,7 +133,8 @@ impl Cluster {
         config.host_args.extend(hosts.iter().map(|host| format!("--backup-source={}", host.client().api_url())));
         config.first_host_port = config.first_host_port.map(|_| self.config.get_host_port(hosts.len())).transpose()?;
         let (host_name_prefix, directory) = ("backup".to_owned(), Some(self.directory.join("backup")));
-        Self::start(ClusterConfig { host_name_prefix, directory, ..config }).await
+        Self::start(ClusterConfig { host_name_prefix, directory, log_servers: LogServerConfig::default(), ..config })
+            .await
     }
 
     /// Starts `count` more hosts, with the next indexes.
@@ -155,6 +164,16 @@ impl Cluster {
         self.hosts.lock().clone()
     }
 
+    /// Returns those that the cluster has started, including any that have exited.
+    pub fn log_servers(&self) -> &[LogServer] {
+        &self.log_servers
+    }
+
+    /// Returns the URLs that the hosts get.
+    pub fn list_log_server_urls(&self) -> Vec<String> {
+        self.log_servers.iter().map(LogServer::get_url).chain(self.config.log_servers.external_urls.clone()).collect()
+    }
+
     pub fn directory(&self) -> &Path {
         &self.directory
     }
@@ -179,7 +198,7 @@ impl Cluster {
         self.store.server.as_ref().map(|(process, _)| process)
     }
 
-    /// Sends SIGTERM to every running host and waits for it, then kills the store.
+    /// Sends SIGTERM to every running host and waits for it, then kills the log servers and the store.
     pub async fn shut_down(self) -> Result<()> {
         let hosts = self.get_hosts();
         let running_hosts = hosts.iter().filter(|host| host.get_process().get_exit_status().is_none());

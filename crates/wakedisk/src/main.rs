@@ -140,8 +140,9 @@ async fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Host(args) => match args.get_tuning_help() {
             Some(help) => output::print_text(&help),
             None => {
- args.find_memory_limit().map(allocator::start_purging).transpose()?;
- wakedisk_host::run(args).await }
+                args.find_memory_limit().map(allocator::start_purging).transpose()?;
+                wakedisk_host::run(args).await
+            }
         },
         Command::MountService(args) => wakedisk_host::run_mount_service(args).await,
         Command::Config(command) => commands::config::run(command).await,
