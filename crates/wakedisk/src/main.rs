@@ -88,6 +88,8 @@ enum Command {
     Metrics(ClientCommand<hosts::MetricsArgs>),
     /// Run the daemon that serves this machine's disks
     Host(wakedisk_host::HostArgs),
+    /// Run a server that keeps the hosts' latest commits on a local disk, for flushes in about a millisecond
+    LogServer(wakedisk_host::LogServerArgs),
     /// Mount the files of `wake --protocol file` for an unprivileged daemon. Standard input is the listening socket
     MountService(wakedisk_host::MountServiceArgs),
     /// Check a host's settings and credentials, or convert its token file
@@ -144,6 +146,7 @@ async fn run_command(command: Command) -> anyhow::Result<()> {
                 wakedisk_host::run(args).await
             }
         },
+        Command::LogServer(args) => wakedisk_host::run_log_server(args).await,
         Command::MountService(args) => wakedisk_host::run_mount_service(args).await,
         Command::Config(command) => commands::config::run(command).await,
         Command::Upgrade(args) => commands::upgrade::run(args).await,
@@ -181,7 +184,9 @@ fn main() -> ExitCode {
     wakedisk_dev_store::reserve_descriptor_table();
     let runtime = match cli.command {
         Command::Host(_) => wakedisk_host::build_runtime("engine"),
-        Command::MountService(_) => tokio::runtime::Builder::new_current_thread().enable_all().build(),
+        Command::LogServer(_) | Command::MountService(_) => {
+            tokio::runtime::Builder::new_current_thread().enable_all().build()
+        }
         _ => tokio::runtime::Runtime::new(),
     };
     let result = runtime.map_err(anyhow::Error::from).and_then(|runtime| {

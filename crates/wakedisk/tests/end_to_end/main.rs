@@ -27,6 +27,7 @@ mod late_requests;
 mod lifecycle;
 mod local_cluster;
 mod local_faults;
+mod log_server_process;
 mod log_stores;
 mod memory_cap;
 mod missing_flushes;
