@@ -26,6 +26,7 @@ mod takeover;
 mod upgrade;
 pub mod usage;
 mod wake;
+mod zone_loss;
 
 use std::io::Write;
 
@@ -59,6 +60,8 @@ enum Benchmark {
     Index(Box<index::IndexArgs>),
     /// Recovery from the failure of a host or the store, under load
     Takeover(Box<takeover::TakeoverArgs>),
+    /// Detection and takeover when a third of many hosts stop at once
+    ZoneLoss(Box<zone_loss::ZoneLossArgs>),
     /// The pause of busy guests while their host's process is replaced
     Upgrade(Box<upgrade::UpgradeArgs>),
     /// Collection of a backlog of dead objects, beside flushes, forks, wakes and host kills
@@ -100,6 +103,7 @@ pub async fn run(args: BenchArgs) -> Result<()> {
         Benchmark::Io(args) => io::run(*args).await?,
         Benchmark::Index(args) => index::run(*args).await?,
         Benchmark::Takeover(args) => takeover::run(*args).await?,
+        Benchmark::ZoneLoss(args) => zone_loss::run(*args).await?,
         Benchmark::Upgrade(args) => upgrade::run(*args).await?,
         Benchmark::Gc(args) => gc::run(*args).await?,
         Benchmark::Compaction(args) => compaction::run(*args).await?,
