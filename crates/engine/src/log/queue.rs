@@ -1,6 +1,6 @@
 //! The records of a log, free of I/O: which wait for a slot, and which no checkpoint covers yet.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use az::SaturatingAs;
@@ -56,8 +56,9 @@ struct QueuedDisk {
     disk_key: DiskKey,
     durability: Arc<DurabilityTracker>,
     checkpoint_generation: u64,
-    /// The records above `checkpoint_generation`.
-    sequence_by_generation: BTreeMap<u64, Sequence>,
+    /// The sequence and generation of each record above `checkpoint_generation`, durable or not, in order of sequence.
+    /// They hold the floors of all destinations down.
+    uncheckpointed: Vec<(Sequence, u64)>,
     recent_bytes: RecentBytes,
     /// Within one second, a light disk often writes as much as one with twice its rate.
     sustained_bytes: RecentBytes<8>,
@@ -93,8 +94,8 @@ pub(super) struct LogQueue {
     copyable: BTreeMap<Sequence, Candidate>,
     /// An empty flush waits for the next batch to the fast tier, which may have no records.
     is_empty_batch_requested: bool,
-    /// Records that no checkpoint covers yet, durable or not. They hold the floors of all buckets down.
-    uncheckpointed: BTreeSet<Sequence>,
+    /// Once `disks` is cleared, the sequence from which no floor rises any more.
+    final_floor: Option<Sequence>,
     disks: FxHashMap<(DiskId, u64), QueuedDisk>,
     /// The bytes of new records in the batches at or above the floors, by `sequence_end`.
     retained_batches: BTreeMap<Sequence, u64>,
@@ -118,7 +119,12 @@ impl LogQueue {
     }
 
     pub fn has_uncheckpointed_records(&self) -> bool {
-        !self.uncheckpointed.is_empty()
+        self.find_oldest_needed().is_some()
+    }
+
+    fn find_oldest_needed(&self) -> Option<Sequence> {
+        let first_records = self.disks.values().filter_map(|disk| disk.uncheckpointed.first());
+        first_records.map(|(sequence, _)| *sequence).chain(self.final_floor).min()
     }
 
     pub fn get_pending_count(&self) -> usize {
@@ -140,12 +146,12 @@ impl LogQueue {
 
     /// `id` names the generation that the disk's head has.
     pub fn add_disk(&mut self, disk_key: DiskKey, id: RecordId, durability: Arc<DurabilityTracker>) {
-        let (sequence_by_generation, recent_bytes, checkpoint_rank) = Default::default();
+        let (uncheckpointed, recent_bytes, checkpoint_rank) = Default::default();
         let disk = QueuedDisk {
             disk_key,
             durability,
             checkpoint_generation: id.generation,
-            sequence_by_generation,
+            uncheckpointed,
             recent_bytes,
             sustained_bytes: RecentBytes::default(),
             checkpoint_rank,
@@ -168,11 +174,12 @@ impl LogQueue {
     pub fn record_checkpoint(&mut self, id: RecordId) {
         let Some(disk) = self.disks.get_mut(&(id.disk_id, id.epoch)) else { return };
         disk.checkpoint_generation = id.generation;
-        for (_, sequence) in disk.sequence_by_generation.extract_if(..=id.generation, |_, _| true) {
-            self.uncheckpointed.remove(&sequence);
-            if self.pending.remove(&sequence).is_some() {
-                self.copyable.remove(&sequence);
-            }
+        disk.uncheckpointed.retain(|(_, generation)| *generation > id.generation);
+        disk.uncheckpointed.shrink_to(2 * disk.uncheckpointed.len());
+        // A busy disk has tens of thousands of records, and every flush waits meanwhile. Far fewer are pending.
+        let is_covered = |other: RecordId| (other.disk_id, other.epoch) == (id.disk_id, id.epoch) && other.generation <= id.generation;
+        for (sequence, _) in self.pending.extract_if(|_, record| is_covered(record.entry.id)) {
+            self.copyable.remove(&sequence);
         }
     }
 
@@ -189,8 +196,7 @@ impl LogQueue {
         let disk = disk.filter(|disk| id.generation > disk.checkpoint_generation)?;
         let (sequence, byte_count) = (self.next_sequence, bytes.len());
         self.next_sequence += 1;
-        disk.sequence_by_generation.insert(id.generation, sequence);
-        self.uncheckpointed.insert(sequence);
+        disk.uncheckpointed.push((sequence, id.generation));
         let (route, disk_bytes) = (choose_route(disk.recent_bytes.get_sum(now)), disk.sustained_bytes.get_sum(now));
         disk.sustained_bytes.add_bytes(byte_count as f64, now);
         disk.recent_bytes.add_bytes(byte_count as f64, now);
@@ -237,6 +243,7 @@ impl LogQueue {
 
     /// Drops everything that waits for a slot. With no disks left, no floor rises any more.
     pub fn abandon_waiters(&mut self) {
+        self.final_floor = self.find_oldest_needed();
         (self.disks, self.pending, self.waiters, self.copyable) = Default::default();
     }
 
@@ -316,7 +323,7 @@ impl LogQueue {
 
     /// Forgets what checkpoints cover, and returns the sequence before which they cover all records.
     pub fn release_checkpointed(&mut self) -> Sequence {
-        let oldest_needed = self.uncheckpointed.first().copied().unwrap_or(self.next_sequence);
+        let oldest_needed = self.find_oldest_needed().unwrap_or(self.next_sequence);
         let released = self.retained_batches.extract_if(..=oldest_needed, |_, _| true);
         self.retained_bytes -= released.map(|(_, byte_count)| byte_count).sum::<u64>();
         for queue in self.waiters.iter_mut().flatten() {
