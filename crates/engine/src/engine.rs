@@ -1,6 +1,7 @@
 //! One host's engine: the construction of its components, their supervision, and its shutdown.
 
 mod admission;
+mod log_servers;
 mod log_stores;
 mod metrics;
 mod saved_cache;
@@ -25,7 +26,7 @@ use crate::error::{EngineError, Result};
 use crate::fsck::{Fsck, FsckOptions, FsckReport};
 use crate::gc::{Collector, GcOptions, GcReport, GcState, start_collector};
 use crate::lifecycle::{Catalog, DiskManager, FinalizeReport, Finalizer, HeadCreator};
-use crate::log::{LogCleaner, LogWriter, OwnLogs, run_logs};
+use crate::log::{LogCleaner, LogWriter, OwnLogs, ServerPool, run_logs};
 use crate::metrics::Counters;
 use crate::pacing::backlog::Backlog;
 use crate::pacing::checkpoints::CheckpointBudget;
@@ -63,6 +64,7 @@ pub struct Engine {
     memory: Arc<MemoryBudget>,
     store: Arc<Store>,
     own_log_stores: Vec<Arc<LogStore>>,
+    server_pool: Arc<ServerPool>,
     window: Arc<Window>,
     fetcher: Arc<Fetcher>,
     logs: Arc<OwnLogs>,
@@ -135,6 +137,7 @@ impl Engine {
             log_stores::probe_log_stores(&own_log_stores),
             admission::check_bucket(&config, &gate, &descriptors)
         )?;
+        let server_pool = log_servers::start_server_pool(&config, &log_servers, &gate, &supervisor).await?;
 
         let reader =
             PackReader { store: store.clone(), hedges, memory: memory.clone(), environment: environment.clone() };
@@ -156,6 +159,7 @@ impl Engine {
             gate: gate.clone(),
             slots: slots.clone(),
             log_stores: own_log_stores.clone(),
+            server_pool: server_pool.clone(),
             cleaner: cleaner.clone(),
             logs: logs.clone(),
             count_awake_disks: Box::new(move || counted_disks.get_all().len() as u64),
@@ -274,6 +278,7 @@ impl Engine {
         });
         Ok(Self {
             own_log_stores,
+            server_pool,
             environment,
             supervisor,
             counters,
@@ -293,7 +298,7 @@ impl Engine {
     pub async fn shut_down(&self) -> Result<()> {
         let disks = self.get_open_disks();
         let results = futures::future::join_all(disks.iter().map(|disk| self.sleep_disk(disk.name()))).await;
-        self.close_lane_groups().await;
+        self.close_fast_tier().await;
         let log_id = self.logs.wait_for_active().await.id;
         self.logs.begin_retirement();
         let descriptor =

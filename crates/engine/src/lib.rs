@@ -32,6 +32,7 @@ pub use lifecycle::{
     FinalizeReport, FlushLoss, ForkSpecification, HandoverTarget, HostInfo, ImageExport, Import, InheritedSnapshot,
     MAX_TRANSFER_SIZE, MovedHead, ReceivingLog, SnapshotInfo, TakeoverInfo, TakeoverState, WakeMode, check_labels,
 };
+pub use log::LogServerInfo;
 pub use metrics::{Metric, MetricKind};
 pub use takeover::{BindingError, Peer, PeerBinding, Peers, SleepOutcome, TAKEOVER_PROBE_TIMEOUT};
 pub use util::precondition::{DiskVersion, Precondition};

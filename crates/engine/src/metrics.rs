@@ -54,6 +54,10 @@ define_counters! {
     commit_record_count => "commit_object_records", "Records in commit objects, copies included";
     fallback_record_count => "log_store_fallback_records", "Records that missed their quorum of log stores, and went to the main bucket";
     spilled_record_count => "log_store_spilled_records", "Records that went to the main bucket because the log stores' budget was spent, or a large one found the link full";
+    server_batch_count => "log_server_batches", "Batches sent to log servers, each counted once";
+    server_check_count => "log_server_checks", "Checks of ownership sent to log servers, each counted once";
+    server_fallback_record_count => "log_server_fallback_records", "Records that went to the main bucket because fewer than two log servers answered in time";
+    server_spilled_record_count => "log_server_spilled_records", "Large records that went to the main bucket because of their size, or because the link was full";
     sealed_log_count => "sealed_logs", "Times that another host sealed this host's log";
     recovery_count => "recoveries", "Logs that this host recovered";
     peer_share_count => "repacked_shares", "Shares of sealed logs that this host repacked for other hosts";

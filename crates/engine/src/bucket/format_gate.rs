@@ -57,7 +57,6 @@ impl FormatGate {
     }
 
     /// Fails unless the bucket is finalized. `feature` is the subject of the error, such as "a backup".
-    #[allow(dead_code)]
     pub async fn require_finalized(&self, feature: &str) -> Result<()> {
         if self.is_finalized().await? {
             return Ok(());

@@ -30,7 +30,6 @@ pub(crate) use self::format_gate::{FormatGate, FormatStage};
 pub(crate) use self::header_limits::{HeaderLimits, HeaderPermit, get_max_slot_read_count};
 pub(crate) use self::heads::{HeadCursor, HeadStore, HeadWrite, ListedHead, SnapshotLoad, StoredHead};
 pub(crate) use self::listing::has_confirmed_packs;
-#[allow(unused_imports)]
 pub(crate) use self::log_servers::{LogServers, create_stream_id};
 pub use self::log_stores::LogStoreConnector;
 pub(crate) use self::log_stores::{LogStore, LogStores};

@@ -78,17 +78,21 @@ async fn refuse_aliases(log_stores: &[Arc<LogStore>]) -> Result<()> {
 }
 
 impl Engine {
-    /// Also waits briefly for the log's first lane group, so that the first flushes are fast.
+    /// Also waits briefly for the log's first group, so that the first flushes are fast.
     pub(super) async fn wait_for_log(&self) {
         let log = self.logs.wait_for_active().await;
-        _ = timeout(STEP_TIMEOUT, log.wait_for_lane_groups(!self.own_log_stores.is_empty())).await;
+        _ = timeout(
+            STEP_TIMEOUT,
+            log.wait_for_groups(!self.own_log_stores.is_empty() || !self.config.log_servers.is_empty()),
+        )
+        .await;
     }
 
-    /// Lets the host retire its log even if the log stores are down.
-    pub(super) async fn close_lane_groups(&self) {
+    /// Lets the host retire its log even if the log stores or log servers are down.
+    pub(super) async fn close_fast_tier(&self) {
         let log = self.logs.wait_for_active().await;
         // Without records, this waits only for the main bucket, which the log's retirement needs anyway.
-        while timeout(STEP_TIMEOUT, log.close_lane_groups()).await.is_err() && !log.has_uncheckpointed_records() {}
+        while timeout(STEP_TIMEOUT, log.close_fast_tier()).await.is_err() && !log.has_uncheckpointed_records() {}
     }
 
     pub(super) fn get_log_store_metrics(&self) -> Vec<Metric> {
@@ -98,7 +102,7 @@ impl Engine {
             ("log_store_request_bytes", "Bytes sent to a log store or asked of it", |counters| &counters.byte_count),
             ("log_store_failed_requests", "Failed requests to a log store", |counters| &counters.error_count),
         ];
-        let usable_stores = self.logs.get_newest().map(|log| log.list_usable_log_stores()).unwrap_or_default();
+        let usable_stores = self.logs.get_newest().map(|log| log.list_working_members()).unwrap_or_default();
         let mut metrics = Vec::new();
         for (index, label) in (0..self.own_log_stores.len()).zip(STORE_LABELS) {
             let is_usable = usable_stores.contains(&index);

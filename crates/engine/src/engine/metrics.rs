@@ -40,6 +40,7 @@ impl Engine {
         ]);
         metrics.extend(self.collector.get_metrics());
         metrics.extend(self.get_log_store_metrics());
+        metrics.extend(self.get_log_server_metrics());
         metrics.extend(self.get_upload_metrics());
         for (direction, label) in [(Direction::Read, "read"), (Direction::Write, "write")] {
             let factor = self.store.get_throttle_factor(direction);

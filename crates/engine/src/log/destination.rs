@@ -24,8 +24,8 @@ pub(super) trait LogDestination: Send + Sync {
     /// `oldest_needed`.
     fn prepare_heartbeat(&self, descriptor: LogDescriptor, oldest_needed: Sequence) -> LogDescriptor;
 
-    /// Notes that the stored descriptor is `descriptor`. Only what that names may get records.
-    fn record_heartbeat(&self, descriptor: &LogDescriptor);
+    /// Notes that the stored descriptor has changed from `previous` to `descriptor`. Only what that names may get records.
+    fn record_heartbeat(&self, log: &Log, previous: &LogDescriptor, descriptor: &LogDescriptor);
 }
 
 pub(super) enum Admission {
@@ -54,8 +54,6 @@ pub(super) trait FastTier: LogDestination {
         Vec::new()
     }
 
-    /// Returns the indices of the log stores that work.
-    fn list_usable_log_stores(&self) -> Vec<usize> {
-        Vec::new()
-    }
+    /// Returns the indices of the log stores that work, or of the log servers that get new records.
+    fn list_working_members(&self) -> Vec<usize>;
 }

@@ -64,8 +64,8 @@ fn prepare_descriptor(writer: &LogWriter, log: &Log, current: &LogDescriptor) ->
 
 /// Rule `UseOnlyPublishedGroups`, for the main bucket's lanes too. Truncation learns of a lane before it gets a slot.
 fn publish_lanes(log: &Log, descriptor: &LogDescriptor) {
-    let (previous_count, lane_count) =
-        (log.published.send_replace(descriptor.clone()).floors.len(), descriptor.floors.len());
+    let previous = log.published.send_replace(descriptor.clone());
+    let (previous_count, lane_count) = (previous.floors.len(), descriptor.floors.len());
     if lane_count > previous_count {
         tracing::warn!(
             previous_count,
@@ -73,6 +73,6 @@ fn publish_lanes(log: &Log, descriptor: &LogDescriptor) {
             "adding lanes, because the store leaves the commits of some unanswered"
         );
     }
-    log.iter_destinations().for_each(|destination| destination.record_heartbeat(descriptor));
+    log.iter_destinations().for_each(|destination| destination.record_heartbeat(log, &previous, descriptor));
     log.dispatch_records();
 }

@@ -50,7 +50,7 @@ impl LogDestination for MainBucket {
         protocol::descriptor::publish_main_ends(LogDescriptor { floors, ..descriptor }, lanes.iter_ends().collect())
     }
 
-    fn record_heartbeat(&self, descriptor: &LogDescriptor) {
+    fn record_heartbeat(&self, _: &Log, _: &LogDescriptor, descriptor: &LogDescriptor) {
         self.lanes.lock().record_heartbeat(descriptor.floors.len());
     }
 }

@@ -12,13 +12,14 @@ mod lanes;
 mod main_bucket;
 mod ownership;
 mod queue;
+mod servers;
 mod truncation;
 mod zonal;
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -33,6 +34,9 @@ pub(crate) use self::durability::DurabilityTracker;
 use self::main_bucket::MainBucket;
 use self::ownership::Ownership;
 use self::queue::{Destination, LogQueue, Route};
+pub use self::servers::LogServerInfo;
+use self::servers::ServerLog;
+pub(crate) use self::servers::ServerPool;
 pub(crate) use self::truncation::LogCleaner;
 use self::zonal::state::ZonalLog;
 use crate::bucket::{DescriptorStore, FormatGate, LogStore, SlotStore, StoredDescriptor};
@@ -139,10 +143,7 @@ impl Log {
         match self.fast_tier.as_ref().map(|tier| tier.admit_record(self, byte_count, route.is_large, disk_bytes)) {
             None => route,
             Some(Admission::Admitted) => Route { destination: Destination::FastTier, ..route },
-            Some(Admission::Spilled) => {
-                self.counters.spilled_record_count.fetch_add(1, Relaxed);
-                Route { is_large: true, ..route }
-            }
+            Some(Admission::Spilled) => Route { is_large: true, ..route },
             Some(Admission::Unavailable) => {
                 self.record_fallback(1);
                 route
@@ -151,7 +152,10 @@ impl Log {
     }
 
     fn record_fallback(&self, record_count: usize) {
-        self.counters.fallback_record_count.fetch_add(record_count as u64, Relaxed);
+        let Counters { fallback_record_count, server_fallback_record_count, .. } = &*self.counters;
+        let counter =
+            if self.config.log_servers.is_empty() { fallback_record_count } else { server_fallback_record_count };
+        counter.fetch_add(record_count as u64, Relaxed);
         self.main.dispatch_records();
     }
 
@@ -185,12 +189,16 @@ impl Log {
         (pending_count, self.main.controller.lock().get_saved_requests())
     }
 
-    /// Returns the indices of the log stores that work. New records go to them only if all do.
-    pub fn list_usable_log_stores(&self) -> Vec<usize> {
-        self.fast_tier.as_ref().map(|tier| tier.list_usable_log_stores()).unwrap_or_default()
+    /// Returns the indices of the log stores that work, or of the log servers that get new records.
+    pub fn list_working_members(&self) -> Vec<usize> {
+        self.fast_tier.as_ref().map(|tier| tier.list_working_members()).unwrap_or_default()
     }
 
-    /// If a takeover would need lanes that the host stopped using because log stores failed, returns when it stopped.
+    pub fn count_server_groups(&self) -> usize {
+        self.published.borrow().server_groups.len()
+    }
+
+    /// If a takeover would need a group of the fast tier that the host has stopped using, returns when it stopped.
     pub fn get_retirement_time(&self) -> Option<Instant> {
         self.fast_tier.as_ref()?.get_retirement_time()
     }
@@ -199,19 +207,21 @@ impl Log {
         self.uploads.is_link_full()
     }
 
-    /// Waits until the descriptor has a lane group, if `is_expected`, or else until it has none.
-    pub async fn wait_for_lane_groups(&self, is_expected: bool) {
+    /// Waits until the descriptor has a group of the fast tier, if `is_expected`, or else until it has none.
+    pub async fn wait_for_groups(&self, is_expected: bool) {
         let mut published = self.published.subscribe();
-        let is_reached = |descriptor: &LogDescriptor| descriptor.lane_groups.is_empty() != is_expected;
+        let is_reached = |descriptor: &LogDescriptor| {
+            (descriptor.lane_groups.is_empty() && descriptor.server_groups.is_empty()) != is_expected
+        };
         self.sealed.run_until_cancelled(published.wait_for(is_reached)).await;
     }
 
-    /// Stops using the log stores. Returns once the log can be recovered without them.
-    pub async fn close_lane_groups(&self) {
+    /// Returns once the log can be recovered from the main bucket alone.
+    pub async fn close_fast_tier(&self) {
         if let Some(fast_tier) = &self.fast_tier {
             fast_tier.close();
             self.needs_heartbeat.notify_one();
-            self.wait_for_lane_groups(false).await;
+            self.wait_for_groups(false).await;
         }
     }
 
@@ -300,6 +310,7 @@ pub(crate) struct LogWriter {
     pub slots: Arc<SlotStore>,
     /// Those of `config.log_stores`.
     pub log_stores: Vec<Arc<LogStore>>,
+    pub server_pool: Arc<ServerPool>,
     pub cleaner: Arc<LogCleaner>,
     pub logs: Arc<OwnLogs>,
     /// Supplies the count that heartbeats publish.
@@ -307,7 +318,10 @@ pub(crate) struct LogWriter {
 }
 
 impl LogWriter {
-    fn create_fast_tier(&self) -> Option<Arc<dyn FastTier>> {
+    fn create_fast_tier(&self, log: &Weak<Log>) -> Option<Arc<dyn FastTier>> {
+        if !self.config.log_servers.is_empty() {
+            return Some(ServerLog::new(log.clone(), self.server_pool.clone()));
+        }
         (!self.log_stores.is_empty()).then(|| Arc::new(ZonalLog::new(self.config.log_store_put_budget)) as _)
     }
 
@@ -342,7 +356,7 @@ pub(crate) async fn run_logs(writer: Arc<LogWriter>) {
         let descriptor = open_log(config, writer.environment.generate_random(), writer.get_host_status());
         let first_sent_at = writer.environment.get_boot_time();
         let stored = writer.descriptors.create_descriptor(descriptor).await;
-        let log = Arc::new(Log {
+        let log = Arc::new_cyclic(|this| Log {
             id: stored.log_id,
             config: config.clone(),
             environment: writer.environment.clone(),
@@ -350,7 +364,7 @@ pub(crate) async fn run_logs(writer: Arc<LogWriter>) {
             descriptors: writer.descriptors.clone(),
             uploads: writer.store.uploads().clone(),
             main: Arc::new(MainBucket::new(config)),
-            fast_tier: writer.create_fast_tier(),
+            fast_tier: writer.create_fast_tier(this),
             large_record_budget: Mutex::new(TokenBucket::new(large_record_rate, MAX_LARGE_RECORD_BURST)),
             published: watch::Sender::new(stored.descriptor.clone()),
             queue: Mutex::new(LogQueue::new(config.log_size_target * MAX_LOG_SIZE_FACTOR)),

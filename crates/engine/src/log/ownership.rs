@@ -26,6 +26,7 @@ const MAX_CONFIRMATION_BURST: f64 = 2400.0;
 const GETS_PER_FLUSH_HEDGE: usize = 6;
 /// Bounds the reads in flight during an outage.
 const MAX_CONCURRENT_READS: usize = 32;
+const MIN_RENEWAL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Times on the boot clock.
 #[derive(Default)]
@@ -92,8 +93,12 @@ impl Log {
 
     /// Returns true if no recoverer can have released any of the log's disks yet.
     pub fn has_valid_leases(&self) -> bool {
+        !self.get_remaining_lease_time().is_zero()
+    }
+
+    pub(super) fn get_remaining_lease_time(&self) -> Duration {
         let now = self.environment.get_boot_time();
-        !self.ownership.heartbeats.lock().lease.get_remaining_time(now).is_zero()
+        self.ownership.heartbeats.lock().lease.get_remaining_time(now)
     }
 
     /// Records the durable commit `number`, of which no request was sent before the boot time `first_sent_at`.
@@ -157,7 +162,7 @@ impl Log {
 
     /// Like [`Self::confirm_ownership`], but relies on no lease alone, which does not end while the clock is stopped.
     pub async fn confirm_ownership_by_request(&self) -> bool {
-        // A write to a log store counts only while the heartbeat lease is valid.
+        // A write to the fast tier counts only while the heartbeat lease is valid.
         let fast_tier = self.fast_tier.as_deref().filter(|tier| self.has_valid_lease() && tier.is_writable());
         self.wait_for_confirmation(fast_tier).await
     }
@@ -186,15 +191,27 @@ impl Log {
         let delay = self.config.get_commit_lease_duration() / 6;
         if !delay.is_zero() {
             sleep(delay).await;
-            let (number, first_sent_at) =
-                (self.ownership.confirmations.begin_request(), self.environment.get_boot_time());
-            let remaining_time = self.ownership.heartbeats.lock().lease.get_remaining_time(first_sent_at);
-            if remaining_time < 4 * delay && self.confirm_active_descriptor(1).await {
-                self.record_commit(number, first_sent_at);
-                self.ownership.lease_renewed.notify_waiters();
-            }
+            self.renew_lease_by_read(4 * delay).await;
         }
         std::future::pending().await
+    }
+
+    /// The commit lease of a host with log servers is shorter than its heartbeat interval. While they do not renew it,
+    /// reads of the descriptor do.
+    pub(super) async fn renew_expiring_leases(self: Arc<Self>) {
+        let min_remaining_time = self.config.get_commit_lease_duration() / 2;
+        loop {
+            self.renew_lease_by_read(min_remaining_time).await;
+            sleep(self.get_remaining_lease_time().saturating_sub(min_remaining_time).max(MIN_RENEWAL_INTERVAL)).await;
+        }
+    }
+
+    async fn renew_lease_by_read(&self, min_remaining_time: Duration) {
+        let (number, first_sent_at) = (self.ownership.confirmations.begin_request(), self.environment.get_boot_time());
+        if self.get_remaining_lease_time() < min_remaining_time && self.confirm_active_descriptor(1).await {
+            self.record_commit(number, first_sent_at);
+            self.ownership.lease_renewed.notify_waiters();
+        }
     }
 }
 

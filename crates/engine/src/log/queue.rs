@@ -177,7 +177,9 @@ impl LogQueue {
         disk.uncheckpointed.retain(|(_, generation)| *generation > id.generation);
         disk.uncheckpointed.shrink_to(2 * disk.uncheckpointed.len());
         // A busy disk has tens of thousands of records, and every flush waits meanwhile. Far fewer are pending.
-        let is_covered = |other: RecordId| (other.disk_id, other.epoch) == (id.disk_id, id.epoch) && other.generation <= id.generation;
+        let is_covered = |other: RecordId| {
+            (other.disk_id, other.epoch) == (id.disk_id, id.epoch) && other.generation <= id.generation
+        };
         for (sequence, _) in self.pending.extract_if(|_, record| is_covered(record.entry.id)) {
             self.copyable.remove(&sequence);
         }
@@ -218,6 +220,10 @@ impl LogQueue {
         let queue = &mut self.waiters[destination as usize][usize::from(is_large)];
         queue.push(record.entry.id.disk_id.into(), candidate.byte_count as u64, candidate);
         true
+    }
+
+    pub fn take_empty_batch_request(&mut self) -> bool {
+        std::mem::take(&mut self.is_empty_batch_requested)
     }
 
     pub fn request_empty_batch(&mut self) {

@@ -75,7 +75,6 @@ pub(crate) fn publish_lane_groups(current: LogDescriptor, lane_groups: Vec<LaneG
 }
 
 /// Part of a heartbeat. Rules `CountOnlyPublishedIncarnations` and `DropOnlyCheckpointedGroups`.
-#[allow(dead_code)]
 pub(crate) fn publish_server_groups(current: LogDescriptor, server_groups: Vec<ServerGroup>) -> LogDescriptor {
     assert_eq!(current.state, LogState::Active, "only an active log changes its server groups");
     let next_numbers = server_groups.iter().map(|group| group.number + 1);

@@ -19,7 +19,10 @@ use wakedisk_engine::{
     FsckReport, GcConfig, GcOptions, GcReport, Peer, Peers, SleepOutcome, WakeMode,
 };
 use wakedisk_store::{Backend, StoreError};
-use wakedisk_test_support::{Connection, Fault, MemoryStore, Method, Process, ProcessOptions, ZoneConnections, Zones};
+use wakedisk_test_support::{
+    Connection, Fault, LogServerConnections, LogServers, MemoryStore, Method, Process, ProcessOptions, ZoneConnections,
+    Zones,
+};
 
 pub const DISK_SIZE: u64 = 1 << 30;
 
@@ -73,6 +76,8 @@ impl Peers for HostRegistry {
 pub struct Cluster {
     pub store: MemoryStore,
     pub zones: Zones,
+    /// Every host reaches them, and uses them if its `log_servers` says so.
+    pub log_servers: Option<LogServers>,
     /// Zero by default. Without a cache, every read shows whether its pack exists.
     pub cache_capacity: u64,
     /// For hosts that run one after another on the same cache. By default, each host has a new one.
@@ -107,6 +112,14 @@ impl Cluster {
         wrap_connection: impl FnOnce(Arc<Connection>) -> Arc<dyn Backend>,
         configure: impl FnOnce(&mut EngineConfig),
     ) -> Host {
+        self.try_start_host(wrap_connection, configure).await.unwrap()
+    }
+
+    pub async fn try_start_host(
+        &self,
+        wrap_connection: impl FnOnce(Arc<Connection>) -> Arc<dyn Backend>,
+        configure: impl FnOnce(&mut EngineConfig),
+    ) -> Result<Host, EngineError> {
         let index = self.host_count.fetch_add(1, Relaxed);
         let (connection, process) = (self.store.connect(index), Process::with_options(index, self.process_options));
         let gc = GcConfig {
@@ -129,17 +142,19 @@ impl Cluster {
         };
         configure(&mut config);
         let zone_connections = self.zones.connect(index);
+        let server_connections =
+            self.log_servers.as_ref().map_or(LogServerConnections(Vec::new()), |servers| servers.connect(&process));
         let dependencies = Dependencies {
             log_store_connector: Some(zone_connections.create_connector()),
-            log_server_connector: None,
+            log_server_connector: Some(server_connections.create_connector()),
             backend: wrap_connection(connection.clone()),
             cache: Arc::new(Cache::with_storage(self.cache_storage.clone().unwrap_or_default(), self.cache_capacity)),
             environment: Arc::new(process.clone()),
             peers: self.registry.clone(),
         };
-        let engine = Engine::start(config, dependencies).await.unwrap();
+        let engine = Engine::start(config, dependencies).await?;
         self.registry.hosts.lock().insert(host_name, (Arc::downgrade(&engine), process.clone()));
-        Host { engine, connection, zone_connections, process }
+        Ok(Host { engine, connection, zone_connections, server_connections, process })
     }
 
     /// Gives the released head of `name` the form in which a recoverer of 0.2.0 leaves it. Any host can then snapshot it
@@ -177,6 +192,7 @@ pub struct Host {
     pub engine: Arc<Engine>,
     pub connection: Arc<Connection>,
     pub zone_connections: ZoneConnections,
+    pub server_connections: LogServerConnections,
     pub process: Process,
 }
 

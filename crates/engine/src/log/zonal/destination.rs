@@ -1,6 +1,7 @@
 //! The log stores as a destination of the log.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -31,7 +32,7 @@ impl LogDestination for ZonalLog {
         protocol::descriptor::publish_lane_groups(descriptor, self.state.lock().prepare_heartbeat(oldest_needed))
     }
 
-    fn record_heartbeat(&self, descriptor: &LogDescriptor) {
+    fn record_heartbeat(&self, _: &Log, _: &LogDescriptor, descriptor: &LogDescriptor) {
         self.state.lock().activate_proposal(&descriptor.lane_groups);
     }
 }
@@ -46,6 +47,7 @@ impl FastTier for ZonalLog {
         {
             Admission::Admitted
         } else {
+            log.counters.spilled_record_count.fetch_add(1, Relaxed);
             Admission::Spilled
         }
     }
@@ -66,7 +68,7 @@ impl FastTier for ZonalLog {
         self.state.lock().list_group_ends()
     }
 
-    fn list_usable_log_stores(&self) -> Vec<usize> {
+    fn list_working_members(&self) -> Vec<usize> {
         self.state.lock().list_usable_stores()
     }
 }

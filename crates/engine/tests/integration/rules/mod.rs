@@ -15,6 +15,8 @@ mod pins;
 mod reattachment;
 mod recovery;
 pub mod script;
+mod server_commits;
+mod server_groups;
 mod stalls;
 mod successors;
 mod undeletes;

@@ -6,8 +6,8 @@ use std::time::Duration;
 use tokio::time::timeout;
 use wakedisk_block::BlockDevice;
 use wakedisk_engine::{Disk, EngineConfig, WakeMode};
-use wakedisk_format::keys;
-use wakedisk_test_support::{Fault, Method, Request};
+use wakedisk_format::{LogDescriptor, decode_object, keys};
+use wakedisk_test_support::{Fault, LogServers, Method, Request, TestLogServer};
 
 use crate::fixture::{Cluster, Gate, Host, Image, parse_name, sleep_seconds};
 
@@ -122,7 +122,17 @@ impl Scenario {
     }
 
     pub async fn start_configured(configure_holder: impl FnOnce(&mut EngineConfig)) -> Self {
-        let cluster = Cluster::default();
+        Self::start_in_cluster(Cluster::default(), configure_holder).await
+    }
+
+    /// The holder uses all of `log_servers`.
+    pub async fn start_with_servers(log_servers: LogServers) -> Self {
+        let urls = log_servers.list_urls();
+        let cluster = Cluster { log_servers: Some(log_servers), ..Cluster::default() };
+        Self::start_in_cluster(cluster, |config| config.log_servers = urls).await
+    }
+
+    pub async fn start_in_cluster(cluster: Cluster, configure_holder: impl FnOnce(&mut EngineConfig)) -> Self {
         let holder = start_passive_host(&cluster, configure_holder).await;
         let log_id = keys::parse_log_marker_key(&cluster.store.list_keys(keys::LOG_MARKERS_PREFIX)[0]).unwrap();
         let descriptor_key = keys::format_descriptor_key(log_id);
@@ -137,6 +147,14 @@ impl Scenario {
 
     pub fn get_descriptor_bytes(&self) -> bytes::Bytes {
         self.cluster.store.get_object(&self.descriptor_key).unwrap()
+    }
+
+    pub fn get_descriptor(&self) -> LogDescriptor {
+        decode_object(&self.descriptor_key, &self.get_descriptor_bytes()).unwrap()
+    }
+
+    pub fn get_server(&self, index: usize) -> &TestLogServer {
+        &self.cluster.log_servers.as_ref().unwrap().0[index]
     }
 
     pub async fn write_blocks(&mut self, blocks: impl IntoIterator<Item = u64>) {

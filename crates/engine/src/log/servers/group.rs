@@ -1,0 +1,154 @@
+//! The host's side of one group of log servers, free of I/O.
+
+use std::collections::VecDeque;
+
+use az::StrictAs;
+use wakedisk_format::{SERVER_WRITE_QUORUM, ServerGroup, ServerMember};
+
+use crate::log::queue::Sequence;
+
+/// The batch below this number tests each server before the group is published.
+pub(super) const FIRST_BATCH_NUMBER: u64 = 1;
+/// Each tick at which a member lags adds this to its `lag_score`, and each other tick subtracts 1.
+const LAG_WEIGHT: u32 = 4;
+/// A member that lags at this many ticks in a row has failed.
+pub(super) const MAX_LAGGING_TICK_COUNT: u32 = 20;
+
+/// Counts a member's checks and small batches.
+#[derive(Default, Clone, Copy)]
+struct RequestCounts {
+    sent: u64,
+    answered: u64,
+}
+
+pub(super) struct Member {
+    pub server_index: usize,
+    pub published: ServerMember,
+    /// It gets no further request. That is final, since it may lack batches.
+    pub has_failed: bool,
+    counts: RequestCounts,
+    counts_at_last_tick: RequestCounts,
+    lag_score: u32,
+}
+
+impl Member {
+    pub fn new(server_index: usize, published: ServerMember) -> Self {
+        let (counts, counts_at_last_tick) = Default::default();
+        Self { server_index, published, has_failed: false, counts, counts_at_last_tick, lag_score: 0 }
+    }
+
+    pub fn record_request(&mut self) {
+        self.counts.sent += 1;
+    }
+
+    pub fn record_answer(&mut self) {
+        self.counts.answered += 1;
+    }
+
+    /// Returns whether a request from before the last tick is unanswered.
+    fn is_late(&self) -> bool {
+        self.counts.answered < self.counts_at_last_tick.sent
+    }
+}
+
+struct SentBatch {
+    sequence_end: Sequence,
+    is_durable: bool,
+}
+
+pub(super) struct Group {
+    pub number: u32,
+    pub members: Vec<Member>,
+    floor: u64,
+    /// Every batch from `floor` up to this one is durable.
+    end: u64,
+    /// From `floor` on.
+    batches: VecDeque<SentBatch>,
+}
+
+impl Group {
+    pub fn new(number: u32, members: Vec<Member>) -> Self {
+        Self { number, members, floor: FIRST_BATCH_NUMBER, end: FIRST_BATCH_NUMBER, batches: VecDeque::new() }
+    }
+
+    pub fn iter_working_members(&self) -> impl Iterator<Item = &Member> {
+        self.members.iter().filter(|member| !member.has_failed)
+    }
+
+    pub fn has_quorum(&self) -> bool {
+        self.iter_working_members().count() >= SERVER_WRITE_QUORUM
+    }
+
+    /// Returns the number of a new batch, whose records are all before `sequence_end`.
+    pub fn add_batch(&mut self, sequence_end: Sequence) -> u64 {
+        self.batches.push_back(SentBatch { sequence_end, is_durable: false });
+        self.floor + self.batches.len() as u64 - 1
+    }
+
+    pub fn record_durable(&mut self, batch_number: u64) {
+        let index = batch_number.checked_sub(self.floor);
+        if let Some(batch) = index.and_then(|index| self.batches.get_mut(index.strict_as())) {
+            batch.is_durable = true;
+        }
+        self.advance_end();
+    }
+
+    fn advance_end(&mut self) {
+        self.end = self.end.max(self.floor);
+        let later_batches = self.batches.range((self.end - self.floor).strict_as::<usize>()..);
+        self.end += later_batches.take_while(|batch| batch.is_durable).count() as u64;
+    }
+
+    /// Raises the floor over the batches whose records are all before `oldest_needed`. Rule `DropOnlyCheckpointedBatches`.
+    pub fn raise_floor(&mut self, oldest_needed: Sequence) {
+        while self.batches.pop_front_if(|batch| batch.sequence_end <= oldest_needed).is_some() {
+            self.floor += 1;
+        }
+        self.advance_end();
+    }
+
+    /// Returns whether checkpoints covered all its batches at the last call of [`Self::raise_floor`].
+    pub fn is_empty(&self) -> bool {
+        self.batches.is_empty()
+    }
+
+    pub fn to_published(&self) -> ServerGroup {
+        let members = self.members.iter().map(|member| member.published.clone()).collect();
+        ServerGroup { number: self.number, members, floor: self.floor, end: self.end }
+    }
+
+    /// Returns the indices of the members that have lagged for too long. A member lags if it is late and silent, or
+    /// late while another is not: if all are late, the host or its link is slow. Time is counted in ticks, so a pause
+    /// of the host counts as one.
+    pub fn record_tick(&mut self) -> Vec<usize> {
+        let has_punctual_member = self.iter_working_members().any(|member| !member.is_late());
+        let mut lagging_indices = Vec::new();
+        for (index, member) in self.members.iter_mut().enumerate().filter(|(_, member)| !member.has_failed) {
+            let is_silent = member.counts.answered == member.counts_at_last_tick.answered;
+            member.lag_score = match member.is_late() && (is_silent || has_punctual_member) {
+                true => member.lag_score + LAG_WEIGHT,
+                false => member.lag_score.saturating_sub(1),
+            };
+            member.counts_at_last_tick = member.counts;
+            if member.lag_score >= LAG_WEIGHT * MAX_LAGGING_TICK_COUNT {
+                lagging_indices.push(index);
+            }
+        }
+        lagging_indices
+    }
+}
+
+#[test]
+fn publishes_no_end_beyond_a_batch_that_is_not_durable() {
+    let mut group = Group::new(0, Vec::new());
+    let [first, second, third] = [3, 2, 5].map(|sequence_end| group.add_batch(sequence_end));
+    let get_range = |group: &Group| group.to_published().floor..group.to_published().end;
+    [first, third].into_iter().for_each(|number| group.record_durable(number));
+    group.raise_floor(2);
+    assert_eq!(get_range(&group), first..second);
+    group.raise_floor(3);
+    group.record_durable(second);
+    assert_eq!((get_range(&group), group.is_empty()), (third..third + 1, false));
+    group.raise_floor(5);
+    assert_eq!((get_range(&group), group.is_empty()), (third + 1..third + 1, true));
+}

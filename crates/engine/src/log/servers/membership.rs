@@ -1,0 +1,139 @@
+//! Keeps the log supplied with a group of the best servers that work, and frees what the descriptor no longer needs.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use tokio::time::{Instant, timeout};
+use wakedisk_format::{BatchId, SERVER_WRITE_QUORUM, ServerGroup, ServerMember, encode_batch_index};
+use wakedisk_log_protocol::{Batch, LogServerResult, Request, Response};
+
+use super::group::{FIRST_BATCH_NUMBER, Group, Member};
+use super::sender::ServerLog;
+use super::state::UnusedStream;
+use crate::log::Log;
+
+const REVIEW_INTERVAL: Duration = Duration::from_millis(250);
+/// Hosts move to less loaded servers at random times within this interval, so that each sees the moves of the others.
+const REBALANCING_INTERVAL: Duration = Duration::from_secs(60);
+/// For opening a stream and appending to it.
+const OPEN_TIMEOUT: Duration = Duration::from_secs(1);
+/// Bounds the streams that a takeover fences while retired groups wait for checkpoints.
+const MAX_GROUP_COUNT: usize = 8;
+
+impl ServerLog {
+    pub(super) async fn maintain_groups(self: Arc<Self>, log: Arc<Log>) {
+        let choose_rebalancing_time = || Instant::now() + log.environment.add_jitter(REBALANCING_INTERVAL);
+        let (mut next_number, mut rebalance_at) = (0, choose_rebalancing_time());
+        loop {
+            let has_changed = self.pool.has_changed.notified();
+            let is_rebalancing = Instant::now() >= rebalance_at;
+            if is_rebalancing {
+                rebalance_at = choose_rebalancing_time();
+            }
+            if let Some(server_indices) = self.plan_group(&log, is_rebalancing) {
+                // A delayed request of an earlier attempt must not reach the streams of this one.
+                self.open_group(&log, next_number, &server_indices).await;
+                next_number += 1;
+            }
+            self.delete_unused_streams(&log);
+            _ = timeout(REVIEW_INTERVAL, has_changed).await;
+        }
+    }
+
+    /// Returns the servers of a group that should replace the active one. A group with a failed member is replaced
+    /// even by its other two members, because a takeover then needs only one of them.
+    fn plan_group(&self, log: &Log, is_rebalancing: bool) -> Option<Vec<usize>> {
+        let state = self.state.lock();
+        if !state.may_propose_group() || state.list_groups().len() >= MAX_GROUP_COUNT {
+            return None;
+        }
+        let active = state.get_active_group();
+        let working_members = active.into_iter().flat_map(Group::iter_working_members);
+        let members =
+            Vec::from_iter(working_members.map(|member| (member.published.zone.clone(), member.server_index)));
+        let selected = self.pool.select_servers(&members, is_rebalancing, || log.environment.generate_random());
+        let is_unchanged = active.is_some_and(|group| group.members.len() == members.len())
+            && selected.iter().eq(members.iter().map(|(_, server_index)| server_index));
+        (!is_unchanged && selected.len() >= SERVER_WRITE_QUORUM).then_some(selected)
+    }
+
+    /// Proposes the group if every server has opened its stream.
+    async fn open_group(&self, log: &Log, group_number: u32, server_indices: &[usize]) {
+        let open_stream = async |server_index: &usize| {
+            let result = timeout(OPEN_TIMEOUT, self.open_stream(log, group_number, *server_index)).await;
+            result
+                .map_err(|_| format!("it has not opened a stream within {OPEN_TIMEOUT:?}"))?
+                .map_err(|error| error.to_string())
+        };
+        let mut members = Vec::<Member>::new();
+        for (result, server_index) in
+            join_all(server_indices.iter().map(open_stream)).await.into_iter().zip(server_indices)
+        {
+            match result.and_then(|member| check_distinct(&members, member)) {
+                Ok(member) => members.push(Member::new(*server_index, member)),
+                Err(cause) => self.pool.record_failure(*server_index, cause),
+            }
+        }
+        let urls = Vec::from_iter(members.iter().map(|member| member.published.url.clone()));
+        if members.len() == server_indices.len() && self.state.lock().propose_group(Group::new(group_number, members)) {
+            tracing::info!(log = %log.id, group = group_number, ?urls, "opening a group of log servers");
+            log.needs_heartbeat.notify_one();
+        } else {
+            let streams = server_indices.iter().map(|&server_index| UnusedStream { server_index, group_number });
+            self.unused_streams.lock().extend(streams);
+        }
+    }
+
+    /// Opens a stream, and tests it with an empty batch.
+    async fn open_stream(&self, log: &Log, group_number: u32, server_index: usize) -> LogServerResult<ServerMember> {
+        let (server, stream) = (&self.pool.servers[server_index], log.get_stream_id(group_number));
+        let opened = server.client.open_stream(stream).await?;
+        let (number, incarnation) = (FIRST_BATCH_NUMBER - 1, opened.incarnation);
+        let batch = Batch::new(number, encode_batch_index(BatchId { log_id: log.id, group_number, number }, &[]), []);
+        server.client.run_request(Request::Append { stream, incarnation, batch }).await?;
+        Ok(ServerMember { url: server.url.clone(), zone: opened.identity.zone, incarnation: incarnation.into() })
+    }
+
+    /// Sends the floors of the `published` groups that have risen since `previous`. A request that fails is not
+    /// repeated, since the next floor or the stream's deletion supersedes it. Rule `TruncateOnlyPublishedFloors`.
+    pub(super) fn truncate_streams(&self, log: &Log, previous: &[ServerGroup], published: &[ServerGroup]) {
+        let has_risen =
+            |group: &&ServerGroup| previous.iter().any(|old| old.number == group.number && old.floor < group.floor);
+        for ServerGroup { number, members, floor, .. } in published.iter().filter(has_risen) {
+            for member in members {
+                let server = self.pool.servers.iter().find(|server| server.url == member.url);
+                let (stream, incarnation) = (log.get_stream_id(*number), member.incarnation.into());
+                let request = Request::Truncate { stream, incarnation, floor: *floor };
+                _ = server.expect("members come from the pool").client.send_request(request, Box::new(drop));
+            }
+        }
+    }
+
+    /// Starts to delete the unused streams of the servers that answer. Those that fail return to the list.
+    pub(super) fn delete_unused_streams(&self, log: &Log) {
+        let is_reachable =
+            |unused: &mut UnusedStream| matches!(self.pool.servers[unused.server_index].get_status(), Some(Ok(_)));
+        let streams = Vec::from_iter(self.unused_streams.lock().extract_if(.., is_reachable));
+        for unused in streams {
+            let this = self.to_arc();
+            let retry_on_failure = move |answer: LogServerResult<Response>| {
+                this.unused_streams.lock().extend(answer.err().map(|_| unused))
+            };
+            let request = Request::Delete { stream: log.get_stream_id(unused.group_number) };
+            if self.pool.servers[unused.server_index].client.send_request(request, Box::new(retry_on_failure)).is_err()
+            {
+                self.unused_streams.lock().push(unused);
+            }
+        }
+    }
+}
+
+/// Rule `CountDistinctServers`. A URL may reach another server now than it did for its status.
+fn check_distinct(members: &[Member], new: ServerMember) -> Result<ServerMember, String> {
+    let mut others = members.iter().map(|member| &member.published);
+    match others.find(|other| other.zone == new.zone || other.incarnation == new.incarnation) {
+        Some(other) => Err(format!("it reaches the same server or zone ({}) as {}", new.zone, other.url)),
+        None => Ok(new),
+    }
+}

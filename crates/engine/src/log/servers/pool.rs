@@ -1,0 +1,217 @@
+//! The log servers that this host may use: which of them work, and which ones its next group gets.
+
+use std::collections::BTreeMap;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep, timeout};
+use wakedisk_format::SERVER_GROUP_SIZES;
+use wakedisk_log_protocol::{LogServerClient, LogServerError, LogServerResult, ServerStatus};
+
+const STATUS_INTERVAL: Duration = Duration::from_secs(1);
+/// A rolling restart continues soon after a server has returned, so its return must be noticed quickly.
+const RETRY_INTERVAL: Duration = Duration::from_millis(200);
+const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
+const MIN_QUARANTINE: Duration = Duration::from_secs(1);
+/// A server's failures are forgotten once it has worked for this long after its quarantine.
+const MAX_QUARANTINE: Duration = Duration::from_secs(60);
+/// A server that has used more of its capacity joins no new group.
+const MAX_USED_FRACTION: f64 = 0.9;
+
+/// What a host knows about one of its log servers.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct LogServerInfo {
+    pub url: String,
+    /// `None` until the server has answered.
+    pub zone: Option<String>,
+    /// It gets this host's flushes.
+    pub is_member: bool,
+    /// Why the server cannot join a group.
+    pub error: Option<String>,
+    pub failure_count: u64,
+}
+
+pub(crate) struct Server {
+    pub url: String,
+    pub client: Arc<dyn LogServerClient>,
+    health: Mutex<Health>,
+}
+
+#[derive(Default)]
+struct Health {
+    /// The latest answer. `None` before the first one, and from a failure until the next one.
+    status: Option<LogServerResult<ServerStatus>>,
+    zone: Option<String>,
+    failure_count: u64,
+    quarantine: Option<Quarantine>,
+}
+
+/// Keeps a server that fails repeatedly out of new groups, for a time that doubles with each failure.
+struct Quarantine {
+    end: Instant,
+    duration: Duration,
+    cause: String,
+}
+
+impl Health {
+    /// Returns the status of a server that may join a group, or else why it may not.
+    fn get_usable_status(&self, now: Instant) -> Result<&ServerStatus, String> {
+        match (&self.status, &self.quarantine) {
+            (Some(Err(error)), _) => Err(error.to_string()),
+            (Some(Ok(_)), Some(quarantine)) if now < quarantine.end => Err(quarantine.cause.clone()),
+            (None, Some(quarantine)) => Err(quarantine.cause.clone()),
+            (None, None) => Err("the log server has not answered yet".to_owned()),
+            (Some(Ok(ServerStatus { used_bytes, capacity_bytes, .. })), _)
+                if *used_bytes as f64 > *capacity_bytes as f64 * MAX_USED_FRACTION =>
+            {
+                Err(format!("the log server is full: it uses {used_bytes} of {capacity_bytes} bytes"))
+            }
+            (Some(Ok(status)), _) => Ok(status),
+        }
+    }
+
+    fn get_recent_quarantine(&self, now: Instant) -> Option<&Quarantine> {
+        self.quarantine.as_ref().filter(|quarantine| now < quarantine.end + MAX_QUARANTINE)
+    }
+}
+
+impl Server {
+    /// Returns the latest answer to a request for the status.
+    pub fn get_status(&self) -> Option<LogServerResult<ServerStatus>> {
+        self.health.lock().status.clone()
+    }
+
+    pub fn get_info(&self) -> LogServerInfo {
+        let health = self.health.lock();
+        let error = health.get_usable_status(Instant::now()).err();
+        LogServerInfo {
+            url: self.url.clone(),
+            zone: health.zone.clone(),
+            is_member: false,
+            error,
+            failure_count: health.failure_count,
+        }
+    }
+}
+
+/// A server that may join a group. Of those in one zone, the least is the best.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Rank {
+    has_failed_recently: bool,
+    open_stream_count: u64,
+    random: u64,
+    server_index: usize,
+}
+
+pub(crate) struct ServerPool {
+    pub servers: Vec<Server>,
+    /// Signals that a server has failed or has begun to answer.
+    pub has_changed: Notify,
+}
+
+impl ServerPool {
+    pub fn new(clients: impl IntoIterator<Item = (String, Arc<dyn LogServerClient>)>) -> Arc<Self> {
+        let servers = clients.into_iter().map(|(url, client)| Server { url, client, health: Mutex::default() });
+        Arc::new(Self { servers: servers.collect(), has_changed: Notify::new() })
+    }
+
+    /// Keeps the status of one server up to date.
+    pub async fn monitor_server(self: Arc<Self>, server_index: usize) {
+        let server = &self.servers[server_index];
+        loop {
+            let mut request = pin!(server.client.get_status());
+            let status = match timeout(STATUS_TIMEOUT, &mut request).await {
+                Ok(status) => status,
+                Err(_) => {
+                    let error = LogServerError::Unavailable(format!("it has not answered for {STATUS_TIMEOUT:?}"));
+                    self.record_status(server, Err(error));
+                    request.await
+                }
+            };
+            let is_available = status.is_ok();
+            self.record_status(server, status);
+            sleep(RETRY_INTERVAL).await;
+            if is_available && server.health.lock().status.is_some() {
+                sleep(STATUS_INTERVAL - RETRY_INTERVAL).await;
+            }
+        }
+    }
+
+    /// Waits until the first request to each server has an outcome.
+    pub async fn wait_for_statuses(&self) {
+        loop {
+            let has_changed = self.has_changed.notified();
+            if self.servers.iter().all(|server| server.get_status().is_some()) {
+                return;
+            }
+            has_changed.await;
+        }
+    }
+
+    fn record_status(&self, server: &Server, status: LogServerResult<ServerStatus>) {
+        let mut health = server.health.lock();
+        if let Ok(status) = &status {
+            health.zone = Some(status.identity.zone.clone());
+        }
+        let is_available = status.is_ok();
+        if health.status.replace(status).map(|previous| previous.is_ok()) != Some(is_available) {
+            self.has_changed.notify_waiters();
+        }
+    }
+
+    /// Notes that the server has failed as a member of a group, or to become one.
+    pub fn record_failure(&self, server_index: usize, cause: String) {
+        let (server, now) = (&self.servers[server_index], Instant::now());
+        tracing::warn!(log_server = server.url, cause, "this host stops using a log server");
+        let mut health = server.health.lock();
+        let duration = health
+            .get_recent_quarantine(now)
+            .map_or(Duration::ZERO, |previous| (previous.duration * 2).clamp(MIN_QUARANTINE, MAX_QUARANTINE));
+        (health.status, health.quarantine) = (None, Some(Quarantine { end: now + duration, duration, cause }));
+        health.failure_count += 1;
+        self.has_changed.notify_waiters();
+    }
+
+    /// Returns the indices of the servers for the next group, in ascending order. They have different zones, and may
+    /// be too few. `members` are the zones and indices of the current group's working members, which stay. If
+    /// `is_rebalancing`, a server that has at least two streams fewer replaces one.
+    pub fn select_servers(
+        &self,
+        members: &[(String, usize)],
+        is_rebalancing: bool,
+        generate_random: impl Fn() -> u64,
+    ) -> Vec<usize> {
+        let (mut best_by_zone, now) = (BTreeMap::<String, Rank>::new(), Instant::now());
+        for (server_index, server) in self.servers.iter().enumerate() {
+            let health = server.health.lock();
+            let Ok(ServerStatus { identity, open_stream_count, .. }) = health.get_usable_status(now).cloned() else {
+                continue;
+            };
+            let has_failed_recently = health.get_recent_quarantine(now).is_some();
+            let rank = Rank { has_failed_recently, open_stream_count, random: generate_random(), server_index };
+            best_by_zone.entry(identity.zone).and_modify(|best| *best = rank.min(*best)).or_insert(rank);
+        }
+        let keep_or_replace = |(zone, server_index): &(String, usize)| {
+            let status = self.servers[*server_index].get_status().and_then(Result::ok).filter(|_| is_rebalancing);
+            match (best_by_zone.remove(zone), status) {
+                (Some(best), Some(own))
+                    if !best.has_failed_recently && best.open_stream_count + 2 <= own.open_stream_count =>
+                {
+                    best.server_index
+                }
+                _ => *server_index,
+            }
+        };
+        let mut selected = Vec::from_iter(members.iter().map(keep_or_replace));
+        let mut others = Vec::from_iter(best_by_zone.into_values());
+        others.retain(|rank| !selected.contains(&rank.server_index));
+        others.sort();
+        selected.extend(others.iter().map(|rank| rank.server_index));
+        selected.truncate(*SERVER_GROUP_SIZES.end());
+        selected.sort_unstable();
+        selected
+    }
+}

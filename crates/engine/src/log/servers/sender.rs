@@ -1,0 +1,188 @@
+//! The path of a flush. It has no task: the guest's thread sends a batch, and the thread that reads the deciding answer
+//! acknowledges it and sends the next.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+use wakedisk_format::{BatchId, CommitEntry, encode_batch_index};
+use wakedisk_log_protocol::{self as log_protocol, LogServerError, LogServerResult, Request, Response, StreamId};
+
+use super::group::MAX_LAGGING_TICK_COUNT;
+use super::pool::ServerPool;
+use super::state::{Outcome, RequestKind, ServerState, Target, Targets, UnusedStream};
+use crate::bucket::create_stream_id;
+use crate::log::Log;
+use crate::log::queue::{Destination, LogQueue, Route};
+use crate::pacing::commit::MAX_NEW_BYTES;
+
+/// The unit of all timeouts of requests, which therefore need no timers of their own.
+const TICK: Duration = Duration::from_millis(50);
+/// For small and for large batches each. Records that arrive meanwhile share the next batch.
+const MAX_BATCHES_IN_FLIGHT: usize = 2;
+const MAX_SMALL_BATCH_BYTES: usize = 256 << 10;
+
+/// A request that is registered, and not yet encoded.
+struct Transmission {
+    targets: Targets,
+    /// `None` for a check.
+    batch: Option<(u64, Vec<CommitEntry>, Vec<Bytes>)>,
+}
+
+pub(in crate::log) struct ServerLog {
+    this: Weak<Self>,
+    pub(super) log: Weak<Log>,
+    pub(super) pool: Arc<ServerPool>,
+    /// Locked after the log's queue.
+    pub(super) state: Mutex<ServerState>,
+    /// Those whose deletion has yet to succeed.
+    pub(super) unused_streams: Mutex<Vec<UnusedStream>>,
+}
+
+impl Log {
+    pub(super) fn get_stream_id(&self, group_number: u32) -> StreamId {
+        create_stream_id(self.config.bucket_id, self.id, group_number)
+    }
+}
+
+impl ServerLog {
+    pub fn new(log: Weak<Log>, pool: Arc<ServerPool>) -> Arc<Self> {
+        let (state, unused_streams) = Default::default();
+        Arc::new_cyclic(|this| Self { this: this.clone(), log, pool, state, unused_streams })
+    }
+
+    pub(super) fn to_arc(&self) -> Arc<Self> {
+        self.this.upgrade().expect("a ServerLog is only ever inside its Arc")
+    }
+
+    /// Sends what waits in the queue, as far as the limits on requests in flight allow.
+    pub(super) fn send_requests(&self, log: &Log) {
+        let transmissions = {
+            let (mut queue, mut state) = (log.queue.lock(), self.state.lock());
+            if !queue.has_waiters(Destination::FastTier) {
+                return;
+            }
+            if !state.is_writable(false) {
+                return log.record_fallback(queue.redirect_waiters(Instant::now()));
+            }
+            let [small, large] = [false, true].map(|is_large| take_batch(log, &mut queue, &mut state, is_large));
+            [small.or_else(|| take_check(log, &mut queue, &mut state)), large]
+        };
+        transmissions.into_iter().flatten().for_each(|transmission| self.transmit_request(log, transmission));
+    }
+
+    fn transmit_request(&self, log: &Log, Transmission { targets, batch }: Transmission) {
+        let group_number = targets[0].group_number;
+        let batch = batch.map(|(number, entries, records)| {
+            let index = encode_batch_index(BatchId { log_id: log.id, group_number, number }, &entries);
+            log_protocol::Batch::new(number, index, records)
+        });
+        let counters = &log.counters;
+        if batch.is_some() { &counters.server_batch_count } else { &counters.server_check_count }.fetch_add(1, Relaxed);
+        for target in targets {
+            let (stream, incarnation) = (log.get_stream_id(group_number), target.incarnation.into());
+            let request = match batch.clone() {
+                Some(batch) => Request::Append { stream, incarnation, batch },
+                None => Request::Check { stream, incarnation },
+            };
+            let this = self.to_arc();
+            let handler = Box::new(move |answer| this.handle_answer(target, answer));
+            if let Err(error) = self.pool.servers[target.server_index].client.send_request(request, handler) {
+                self.handle_answer(target, Err(error));
+            }
+        }
+    }
+
+    fn handle_answer(&self, target: Target, answer: LogServerResult<Response>) {
+        let Some(log) = self.log.upgrade() else { return };
+        let failure = match answer {
+            Ok(Response::Done) => None,
+            Ok(_) => Some("its response does not match the request".to_owned()),
+            Err(LogServerError::Fenced) => return log.mark_sealed(),
+            Err(error) => Some(error.to_string()),
+        };
+        let outcome = self.state.lock().record_answer(target, failure.is_none());
+        if failure.is_none() && outcome.is_none() {
+            return;
+        }
+        if let Some(cause) = failure {
+            self.exclude_member(target.group_number, target.member_index, cause);
+        }
+        match outcome {
+            // Rule `CountOnlyWithinHeartbeatLease`: a log whose servers cannot be fenced is abandoned once this lease has ended.
+            Some(Outcome::Durable(request)) if log.has_valid_lease() => match request.batch {
+                Some((_, batch)) => log.acknowledge_batch(batch, request.first_sent_at, |_, _| {}),
+                None => log.record_commit(request.number, request.first_sent_at),
+            },
+            Some(Outcome::Durable(request) | Outcome::Failed(request)) => {
+                if let Some((_, batch)) = request.batch.filter(|_| !request.is_overdue) {
+                    log.record_fallback(log.queue.lock().redirect_batch(&batch, Instant::now()));
+                }
+            }
+            None => {}
+        }
+        self.send_requests(&log);
+    }
+
+    fn exclude_member(&self, group_number: u32, member_index: usize, cause: String) {
+        let server_index = self.state.lock().exclude_member(group_number, member_index);
+        server_index.inspect(|server_index| self.pool.record_failure(*server_index, cause));
+    }
+
+    /// Times the requests, and renews the commit lease of an idle log with checks.
+    pub(super) async fn run_ticks(self: Arc<Self>, log: Arc<Log>) {
+        loop {
+            sleep(TICK).await;
+            let lagging_members = {
+                let (mut queue, now) = (log.queue.lock(), Instant::now());
+                if log.get_remaining_lease_time() < log.config.get_commit_lease_duration() * 4 / 5 {
+                    queue.request_empty_batch();
+                }
+                self.state.lock().record_tick(|batch| log.record_fallback(queue.redirect_batch(batch, now)))
+            };
+            for (group_number, member_index) in lagging_members {
+                let duration = TICK * MAX_LAGGING_TICK_COUNT;
+                let cause = format!("its answers have taken more than {TICK:?} for {duration:?}");
+                self.exclude_member(group_number, member_index, cause);
+            }
+            self.send_requests(&log);
+        }
+    }
+}
+
+fn take_batch(log: &Log, queue: &mut LogQueue, state: &mut ServerState, is_large: bool) -> Option<Transmission> {
+    let route = Route { destination: Destination::FastTier, is_large };
+    let (kind, max_bytes) = if is_large {
+        (RequestKind::LargeBatch, MAX_NEW_BYTES)
+    } else {
+        (RequestKind::SmallBatch, MAX_SMALL_BATCH_BYTES)
+    };
+    if queue.count_waiting_records(route.destination, is_large) == 0
+        || state.count_requests(kind) >= MAX_BATCHES_IN_FLIGHT
+    {
+        return None;
+    }
+    let sequences = Vec::from_iter(queue.list_new_records(route, max_bytes).iter().map(|record| record.sequence));
+    if sequences.is_empty() {
+        return None;
+    }
+    let number = log.ownership.confirmations.begin_request();
+    let mut batch = queue.take_batch(route, sequences, number, Instant::now());
+    let (entries, records) = (std::mem::take(&mut batch.entries), std::mem::take(&mut batch.records));
+    let (batch_number, targets) = state.add_request(number, Some(batch), log.environment.get_boot_time());
+    Some(Transmission { targets, batch: Some((batch_number, entries, records)) })
+}
+
+/// Empty flushes share the next batch if records wait for it, and otherwise one check at a time.
+fn take_check(log: &Log, queue: &mut LogQueue, state: &mut ServerState) -> Option<Transmission> {
+    let is_batch_imminent = queue.count_waiting_records(Destination::FastTier, false) > 0
+        && state.count_requests(RequestKind::SmallBatch) >= MAX_BATCHES_IN_FLIGHT;
+    if is_batch_imminent || state.count_requests(RequestKind::Check) > 0 || !queue.take_empty_batch_request() {
+        return None;
+    }
+    let number = log.ownership.confirmations.begin_request();
+    Some(Transmission { targets: state.add_request(number, None, log.environment.get_boot_time()).1, batch: None })
+}

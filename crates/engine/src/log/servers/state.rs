@@ -1,0 +1,252 @@
+//! A log's groups of servers and its requests to them, free of I/O.
+//!
+//! A group is proposed, published by a heartbeat, active, retired, and finally dropped by a heartbeat.
+
+use std::time::Duration;
+
+use smallvec::SmallVec;
+use tokio::time::Instant;
+use wakedisk_format::{SERVER_WRITE_QUORUM, ServerGroup, StreamIncarnation};
+
+use super::group::Group;
+use crate::log::confirmations::RequestNumber;
+use crate::log::queue::{Batch, Sequence};
+
+/// A request is overdue once it has seen this many ticks, and one more for each `BYTES_PER_TICK`.
+const OVERDUE_TICK_COUNT: usize = 3;
+const BYTES_PER_TICK: usize = 4 << 20;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum RequestKind {
+    Check,
+    SmallBatch,
+    LargeBatch,
+}
+
+/// Identifies a request to one member.
+#[derive(Clone, Copy)]
+pub(super) struct Target {
+    pub number: RequestNumber,
+    pub kind: RequestKind,
+    pub group_number: u32,
+    pub member_index: usize,
+    pub server_index: usize,
+    pub incarnation: StreamIncarnation,
+}
+
+pub(super) type Targets = SmallVec<[Target; 3]>;
+
+/// A request to all working members of a group, whose outcome is open.
+pub(super) struct PendingRequest {
+    pub number: RequestNumber,
+    /// With its number in the group. `None` for a check.
+    pub batch: Option<(u64, Batch)>,
+    pub first_sent_at: Duration,
+    /// Its records are queued for the main bucket too.
+    pub is_overdue: bool,
+    kind: RequestKind,
+    group_number: u32,
+    success_count: usize,
+    unanswered_count: usize,
+    tick_count: usize,
+}
+
+pub(super) enum Outcome {
+    Durable(PendingRequest),
+    Failed(PendingRequest),
+}
+
+/// A stream that no descriptor lists, or ever will.
+#[derive(Clone, Copy)]
+pub(super) struct UnusedStream {
+    pub server_index: usize,
+    pub group_number: u32,
+}
+
+#[derive(Default)]
+pub(super) struct ServerState {
+    /// The groups that the next heartbeat publishes, oldest first.
+    groups: Vec<Group>,
+    proposed_number: Option<u32>,
+    active_number: Option<u32>,
+    /// Those that the heartbeat in flight no longer lists.
+    dropped_groups: Vec<Group>,
+    requests: Vec<PendingRequest>,
+    /// When a group last stopped getting records.
+    retired_at: Option<Instant>,
+    /// No group is proposed any more.
+    is_closed: bool,
+}
+
+impl ServerState {
+    pub fn list_groups(&self) -> &[Group] {
+        &self.groups
+    }
+
+    pub fn get_active_group(&self) -> Option<&Group> {
+        self.groups.iter().find(|group| Some(group.number) == self.active_number)
+    }
+
+    fn find_group(&mut self, number: u32) -> Option<&mut Group> {
+        self.groups.iter_mut().find(|group| group.number == number)
+    }
+
+    fn iter_active_requests(&self) -> impl Iterator<Item = &PendingRequest> {
+        self.requests.iter().filter(|request| Some(request.group_number) == self.active_number)
+    }
+
+    pub fn count_requests(&self, kind: RequestKind) -> usize {
+        self.iter_active_requests().filter(|request| request.kind == kind).count()
+    }
+
+    /// Returns whether there is an active group that answers in time.
+    pub fn is_writable(&self, is_large: bool) -> bool {
+        let is_blocking = |request: &PendingRequest| is_large || request.kind != RequestKind::LargeBatch;
+        self.active_number.is_some()
+            && !self.iter_active_requests().any(|request| request.is_overdue && is_blocking(request))
+    }
+
+    /// Adds a request of the active group, which is a check if `batch` is `None`. Returns the batch's number.
+    pub fn add_request(
+        &mut self,
+        number: RequestNumber,
+        batch: Option<Batch>,
+        first_sent_at: Duration,
+    ) -> (u64, Targets) {
+        let group_number = self.active_number.expect("is_writable found an active group");
+        let group = self.find_group(group_number).expect("the active group is listed");
+        let batch = batch.map(|batch| (group.add_batch(batch.sequence_end), batch));
+        let (batch_number, kind) = match &batch {
+            Some((batch_number, batch)) if batch.route.is_large => (*batch_number, RequestKind::LargeBatch),
+            Some((batch_number, _)) => (*batch_number, RequestKind::SmallBatch),
+            None => (0, RequestKind::Check),
+        };
+        let mut targets = Targets::new();
+        for (member_index, member) in group.members.iter_mut().enumerate().filter(|(_, member)| !member.has_failed) {
+            if kind != RequestKind::LargeBatch {
+                member.record_request();
+            }
+            let (server_index, incarnation) = (member.server_index, member.published.incarnation);
+            targets.push(Target { number, kind, group_number, member_index, server_index, incarnation });
+        }
+        self.requests.push(PendingRequest {
+            number,
+            batch,
+            first_sent_at,
+            is_overdue: false,
+            kind,
+            group_number,
+            success_count: 0,
+            unanswered_count: targets.len(),
+            tick_count: 0,
+        });
+        (batch_number, targets)
+    }
+
+    /// Must be called once for each target. Returns the outcome of the request if this answer decides it. Rules
+    /// `CountDistinctServers` and `CountOnlyPublishedIncarnations`: each target has another published incarnation.
+    pub fn record_answer(&mut self, target: Target, is_success: bool) -> Option<Outcome> {
+        let group = self.groups.iter_mut().find(|group| group.number == target.group_number)?;
+        if target.kind != RequestKind::LargeBatch {
+            group.members[target.member_index].record_answer();
+        }
+        let index = self.requests.iter().position(|request| request.number == target.number)?;
+        let request = &mut self.requests[index];
+        request.unanswered_count -= 1;
+        request.success_count += usize::from(is_success);
+        if request.success_count >= SERVER_WRITE_QUORUM {
+            request.batch.iter().for_each(|(batch_number, _)| group.record_durable(*batch_number));
+            Some(Outcome::Durable(self.requests.swap_remove(index)))
+        } else if request.success_count + request.unanswered_count < SERVER_WRITE_QUORUM {
+            Some(Outcome::Failed(self.requests.swap_remove(index)))
+        } else {
+            None
+        }
+    }
+
+    /// Stops using a member. Returns the index of its server, unless the failure is known or its group is retired.
+    pub fn exclude_member(&mut self, group_number: u32, member_index: usize) -> Option<usize> {
+        let is_active = self.active_number == Some(group_number);
+        let group = self.find_group(group_number).filter(|_| is_active)?;
+        let member = &mut group.members[member_index];
+        let server_index = (!std::mem::replace(&mut member.has_failed, true)).then_some(member.server_index);
+        if !group.has_quorum() {
+            self.replace_active_group(None);
+        }
+        server_index
+    }
+
+    /// Passes the batches that have become overdue to `redirect_batch`. Returns the active group's number with the
+    /// index of each member that has lagged for too long.
+    pub fn record_tick(&mut self, mut redirect_batch: impl FnMut(&Batch)) -> Vec<(u32, usize)> {
+        for request in self.requests.iter_mut().filter(|request| !request.is_overdue) {
+            let batch = request.batch.as_ref().map(|(_, batch)| batch);
+            request.tick_count += 1;
+            if request.tick_count >= OVERDUE_TICK_COUNT + batch.map_or(0, |batch| batch.byte_count / BYTES_PER_TICK) {
+                request.is_overdue = true;
+                batch.map(&mut redirect_batch);
+            }
+        }
+        let Some(group) = self.active_number.and_then(|number| self.find_group(number)) else { return Vec::new() };
+        group.record_tick().into_iter().map(|member_index| (group.number, member_index)).collect()
+    }
+
+    fn replace_active_group(&mut self, number: Option<u32>) {
+        if std::mem::replace(&mut self.active_number, number).is_some() {
+            self.retired_at = Some(Instant::now());
+        }
+    }
+
+    fn is_retired(&self, group: &Group) -> bool {
+        ![self.active_number, self.proposed_number].contains(&Some(group.number))
+    }
+
+    /// If the descriptor still lists a retired group, returns the time after which that got no records.
+    pub fn get_retirement_time(&self) -> Option<Instant> {
+        self.retired_at.filter(|_| self.groups.iter().any(|group| self.is_retired(group)))
+    }
+
+    pub fn may_propose_group(&self) -> bool {
+        !self.is_closed && self.proposed_number.is_none()
+    }
+
+    /// Returns false if the log is closed.
+    pub fn propose_group(&mut self, group: Group) -> bool {
+        if !self.is_closed {
+            self.proposed_number = Some(group.number);
+            self.groups.push(group);
+        }
+        !self.is_closed
+    }
+
+    pub fn close(&mut self) {
+        (self.is_closed, self.active_number, self.proposed_number) = (true, None, None);
+    }
+
+    /// Returns the groups of the next heartbeat. Rules `DropOnlyCheckpointedBatches` and `CountOnlyListedGroups`.
+    pub fn prepare_heartbeat(&mut self, oldest_needed: Sequence) -> Vec<ServerGroup> {
+        for mut group in std::mem::take(&mut self.groups) {
+            group.raise_floor(oldest_needed);
+            if self.is_retired(&group) && group.is_empty() {
+                self.requests.retain(|request| request.group_number != group.number);
+                self.dropped_groups.push(group);
+            } else {
+                self.groups.push(group);
+            }
+        }
+        self.groups.iter().map(Group::to_published).collect()
+    }
+
+    /// Notes that the descriptor lists `published`. Returns the streams of the groups that it has dropped. Rule
+    /// `CountOnlyPublishedIncarnations`.
+    pub fn record_heartbeat(&mut self, published: &[ServerGroup]) -> Vec<UnusedStream> {
+        let is_published = |number: &mut u32| published.iter().any(|group| group.number == *number);
+        if let Some(number) = self.proposed_number.take_if(is_published) {
+            self.replace_active_group(Some(number));
+        }
+        let list_streams = |Group { number: group_number, members, .. }| {
+            members.into_iter().map(move |member| UnusedStream { server_index: member.server_index, group_number })
+        };
+        self.dropped_groups.drain(..).flat_map(list_streams).collect()
+    }
+}

@@ -1,0 +1,187 @@
+//! Which log servers a host uses while they fail and return, and what its guests notice.
+
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+use wakedisk_block::BlockDevice;
+use wakedisk_test_support::{LogFault, LogServerOptions, LogServers, TestLogServer};
+
+use super::script::*;
+use super::server_commits::{list_streams, start_scenario};
+use crate::fixture::{Cluster, Host, sleep_seconds};
+
+/// A flush takes 2 ms with log servers.
+const MAX_SERVER_LATENCY: Duration = Duration::from_millis(5);
+
+/// Flushes every 20 ms for `seconds`, and returns the longest latency.
+async fn run_flushes(scenario: &mut Scenario, seconds: u64) -> Duration {
+    let mut max_latency = Duration::ZERO;
+    for block in 0..seconds * 50 {
+        let started_at = Instant::now();
+        scenario.write_and_flush([block % 16]).await;
+        max_latency = max_latency.max(started_at.elapsed());
+        sleep(Duration::from_millis(20)).await;
+    }
+    max_latency
+}
+
+async fn assert_no_flush_delayed(scenario: &mut Scenario, seconds: u64) {
+    let commit_count = scenario.holder.get_metric("commit_objects");
+    let max_latency = run_flushes(scenario, seconds).await;
+    assert!(max_latency <= MAX_SERVER_LATENCY, "max_latency={max_latency:?}");
+    assert_eq!(scenario.holder.get_metric("commit_objects"), commit_count);
+}
+
+/// Returns the indices of the servers of each group in the descriptor.
+fn list_groups(scenario: &Scenario) -> Vec<Vec<usize>> {
+    let urls = scenario.cluster.log_servers.as_ref().unwrap().list_urls();
+    let get_index = |url: &String| urls.iter().position(|other| other == url).unwrap();
+    let groups = scenario.get_descriptor().server_groups;
+    groups.iter().map(|group| group.members.iter().map(|member| get_index(&member.url)).collect()).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn replaces_a_failed_server_by_another_of_its_zone() {
+    let failures: [fn(&TestLogServer); 3] =
+        [TestLogServer::kill, TestLogServer::pause, |server| server.set_sync_time(Duration::from_millis(120))];
+    for fail_server in failures {
+        let mut scenario = Scenario::start_with_servers(LogServers::new(6)).await;
+        assert_no_flush_delayed(&mut scenario, 1).await;
+        let mut members = list_groups(&scenario).remove(0);
+        fail_server(scenario.get_server(members[0]));
+        assert_no_flush_delayed(&mut scenario, 10).await;
+        members[0] = (members[0] + 3) % 6;
+        members.sort_unstable();
+        assert_eq!(list_groups(&scenario), [members]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn uses_a_group_of_two_while_a_zone_is_down() {
+    let mut scenario = start_scenario().await;
+    scenario.holder.server_connections.0[1].set_partitioned(true);
+    assert_no_flush_delayed(&mut scenario, 10).await;
+    assert_eq!(list_groups(&scenario), [[0, 2]]);
+    let servers = scenario.holder.engine.list_log_servers();
+    assert_eq!(
+        Vec::from_iter(servers.iter().map(|server| (server.is_member, server.error.is_some()))),
+        [(true, false), (false, true), (true, false)]
+    );
+    scenario.holder.server_connections.0[1].set_partitioned(false);
+    assert_no_flush_delayed(&mut scenario, 15).await;
+    assert_eq!(list_groups(&scenario), [[0, 1, 2]]);
+    assert_eq!([0, 1, 2].map(|index| list_streams(&scenario, index).len()), [1; 3]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn restarted_server_joins_only_a_new_group_during_a_rolling_restart() {
+    let mut scenario = start_scenario().await;
+    for index in [0, 1, 2, 0, 1, 2] {
+        let previous = scenario.get_descriptor().server_groups.pop().unwrap();
+        scenario.get_server(index).stop();
+        assert_no_flush_delayed(&mut scenario, 1).await;
+        scenario.get_server(index).start();
+        assert_no_flush_delayed(&mut scenario, 1).await;
+        let current = scenario.get_descriptor().server_groups.pop().unwrap();
+        assert!(current.number > previous.number && current.members.len() == 3, "{current:?}");
+        assert_ne!(current.members[index].incarnation, previous.members[index].incarnation);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn uses_the_main_bucket_while_two_zones_are_down() {
+    for fail_server in [TestLogServer::kill, TestLogServer::pause] {
+        let mut scenario = start_scenario().await;
+        assert_no_flush_delayed(&mut scenario, 1).await;
+        (0..2).for_each(|index| fail_server(scenario.get_server(index)));
+        let max_latency = run_flushes(&mut scenario, 10).await;
+        assert!(max_latency < Duration::from_millis(200), "max_latency={max_latency:?}");
+        assert_eq!(list_groups(&scenario), [[0; 0]; 0]);
+        for _ in 0..30 {
+            sleep(Duration::from_millis(100)).await;
+            assert!(scenario.other_disk.try_read(0, &mut [0; 4096]), "the lease has ended");
+        }
+        assert!(try_flush(&scenario.disk).await);
+        (0..2).for_each(|index| scenario.get_server(index).restart());
+        sleep_seconds(3).await;
+        assert_no_flush_delayed(&mut scenario, 1).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn uses_the_main_bucket_while_the_servers_are_full() {
+    let options = LogServerOptions { max_log_bytes: 1 << 20, ..LogServerOptions::default() };
+    let mut scenario = Scenario::start_with_servers(LogServers::with_options(3, 0, options)).await;
+    let packs = crate::fixture::Gate::default();
+    set_script(&scenario.holder, [hold_after(PACK_PUT, 0, &packs)]);
+    for _ in 0..40 {
+        scenario.write_and_flush(0..20).await;
+    }
+    assert!(scenario.holder.get_metric("commit_objects") > 0.0);
+    release_requests(&packs).await;
+    sleep_seconds(10).await;
+    assert_no_flush_delayed(&mut scenario, 1).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn server_that_fails_repeatedly_causes_few_groups() {
+    let mut scenario = start_scenario().await;
+    // It passes the test of each new group.
+    scenario.holder.server_connections.0[0].set_interceptor(|request| {
+        let has_records = matches!(request, wakedisk_log_protocol::Request::Append { batch, .. } if batch.number > 0);
+        has_records.then_some(LogFault::LoseRequest)
+    });
+    assert_no_flush_delayed(&mut scenario, 60).await;
+    let group_count = scenario.get_descriptor().next_server_group_number;
+    assert!((4..=16).contains(&group_count), "group_count={group_count}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn pause_of_the_host_replaces_no_server() {
+    let mut scenario = start_scenario().await;
+    scenario.write_blocks([0]).await;
+    let pause_host = async {
+        scenario.holder.process.pause();
+        sleep_seconds(2).await;
+        scenario.holder.process.resume();
+    };
+    assert!(tokio::join!(try_flush(&scenario.disk), pause_host).0);
+    sleep_seconds(1).await;
+    assert_eq!(scenario.holder.get_metric("log_server_failures"), 0.0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn hosts_spread_evenly_and_return_to_a_restarted_server() {
+    let servers = LogServers::new(9);
+    let cluster = Cluster { log_servers: Some(servers.clone()), ..Cluster::default() };
+    let start_host = |_| start_passive_host(&cluster, |config| config.log_servers = servers.list_urls());
+    let hosts: Vec<Host> = futures::future::join_all((0..6).map(start_host)).await;
+    servers.0[0].kill();
+    sleep_seconds(5).await;
+    servers.0[0].start();
+    sleep_seconds(150).await;
+    let count_streams = || Vec::from_iter(servers.0.iter().map(|server| server.get_status().unwrap().stream_count));
+    assert_eq!(count_streams(), [2; 9]);
+    for host in hosts {
+        host.engine.shut_down().await.unwrap();
+    }
+    assert_eq!(count_streams(), [0; 9]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn start_refuses_wrong_settings_but_not_servers_that_are_down() {
+    let servers = LogServers::new(4);
+    let start_host = async |cluster: Cluster, indices: [usize; 3]| {
+        let cluster = Cluster { log_servers: Some(servers.clone()), ..cluster };
+        let urls = indices.map(|index| servers.0[index].get_url().to_owned()).to_vec();
+        let result = cluster.try_start_host(|connection| connection, |config| config.log_servers = urls).await;
+        result.err().map(|error| error.to_string()).unwrap_or_default()
+    };
+    let error = start_host(Cluster::default(), [0, 1, 3]).await;
+    assert!(error.contains("servers in 3 zones") && error.contains("log-3:7500 is in zone zone-0"), "{error}");
+    let error = start_host(create_unfinalized_cluster(), [0, 1, 2]).await;
+    assert!(error.contains("run `wakedisk finalize`"), "{error}");
+    servers.0[0].kill();
+    servers.0[1].pause();
+    assert_eq!(start_host(Cluster::default(), [0, 1, 2]).await, "");
+}
