@@ -90,3 +90,28 @@ async fn fails_if_an_inherited_snapshot_is_replaced_before_its_pin() {
     }
     cluster.assert_no_data();
 }
+
+#[tokio::test(start_paused = true)]
+async fn purged_parent_counts_for_one_fork_although_each_has_several_pins() {
+    let cluster = Cluster::default();
+    let host = cluster.start_configured_host(|config| config.gc.is_enabled = false).await;
+    create_parent(&host, 3).await;
+    // The pin that a fork's head names is the first of its three for only one of these.
+    let names = ["0", "1", "2"];
+    for name in names {
+        let (name, snapshot_name) = (parse_name(name), Some(parse_name(name)));
+        host.engine.fork_disk(ForkSpecification { name, snapshot_name, ..build_specification(3) }).await.unwrap();
+    }
+    host.delete_disk("parent").await;
+    host.collect_garbage().await;
+    let keys = cluster.store.list_keys("packs/");
+    let expected_bytes: u64 = keys.iter().map(|key| cluster.store.get_object(key).unwrap().len() as u64).sum();
+    for (index, purged_name) in names.iter().enumerate() {
+        let mut stored_bytes = 0;
+        for name in &names[index..] {
+            stored_bytes += host.engine.get_disk_usage(&parse_name(name)).await.unwrap().stored_bytes;
+        }
+        assert_eq!(stored_bytes, expected_bytes, "forks={:?}", &names[index..]);
+        host.delete_disk(purged_name).await;
+    }
+}

@@ -1,7 +1,8 @@
 //! Attributes the packs of a purged disk that several forks use to exactly one of its descendants.
 //!
 //! Each purged disk counts for the first of its forks, in the order of their pins, that is live or retained or has such
-//! a descendant. A purged disk gets no new pin, so the result changes only when a disk is purged.
+//! a descendant. A fork has one more pin for each snapshot that it has inherited. A purged disk gets no new pin, so the
+//! result changes only when it loses one.
 
 use wakedisk_format::{DiskId, DiskState, Head, PinId};
 use wakedisk_store::Requester;
@@ -27,7 +28,7 @@ impl Attribution<'_> {
         while let Some(link) = &oldest.parent
             && let Some(parent) = self.heads.resolve_ancestor(self.requester, link, None).await?
             && parent.head.state == DiskState::Deleted
-            && !self.has_descendant_before(parent.head.id, oldest.get_parent_pin()).await?
+            && !self.has_descendant_before(parent.head.id, oldest.id).await?
         {
             let disk_ids;
             (disk_ids, oldest) = self.list_owned_disks(parent.head).await?;
@@ -43,12 +44,13 @@ impl Attribution<'_> {
         Ok((disk_ids, inherited.pop().map_or(head, |ancestor| ancestor.head)))
     }
 
-    /// Returns whether a pin of the purged disk `disk_id` that sorts before `end` leads to a live or retained disk.
-    async fn has_descendant_before(&self, disk_id: DiskId, end: Option<PinId>) -> Result<bool> {
+    /// Returns whether a pin of the purged disk `disk_id` that sorts before all those of `fork_id` leads to a live or
+    /// retained disk.
+    async fn has_descendant_before(&self, disk_id: DiskId, fork_id: DiskId) -> Result<bool> {
         let mut cursors = vec![PinCursor::from_disk(disk_id)];
         while let Some(cursor) = cursors.pop() {
             let (pins, next_cursor) = self.pins.list_page(cursor, PINS_PER_PAGE).await?;
-            let end_index = pins.iter().position(|pin| Some(*pin) == end);
+            let end_index = pins.iter().position(|pin| pin.owner_id == fork_id);
             cursors.extend(next_cursor.filter(|_| end_index.is_none()));
             for pin in &pins[..end_index.unwrap_or(pins.len())] {
                 match self.read_fork_state(*pin).await {
