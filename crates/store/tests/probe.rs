@@ -24,12 +24,15 @@ enum Deviation {
     NonAtomicSwap,
     CaseInsensitiveKeys,
     KeyWriteLimit,
+    CachedObjects,
+    CachedAbsence,
 }
 
 struct DeviatingBackend {
     connection: Arc<Connection>,
     deviation: Deviation,
     write_times: Mutex<BTreeMap<String, Instant>>,
+    cached_reads: Mutex<BTreeMap<String, Result<Object, StoreError>>>,
 }
 
 fn connect_with_fixed_latency(store: &MemoryStore) -> Arc<Connection> {
@@ -43,6 +46,7 @@ fn create_backend(store: &MemoryStore, deviation: Deviation) -> Arc<DeviatingBac
         connection: connect_with_fixed_latency(store),
         deviation,
         write_times: Mutex::default(),
+        cached_reads: Mutex::default(),
     })
 }
 
@@ -54,7 +58,15 @@ async fn run_probe(backend: &dyn Backend) -> Result<Capabilities, ProbeError> {
 impl Backend for DeviatingBackend {
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Object, StoreError> {
         let key = if self.deviation == Deviation::CaseInsensitiveKeys { &key.to_lowercase() } else { key };
-        self.connection.get(key, range).await
+        if let Some(result) = self.cached_reads.lock().get(key) {
+            return result.clone();
+        }
+        let result = self.connection.get(key, range.clone()).await;
+        let caching_deviation = if result.is_ok() { Deviation::CachedObjects } else { Deviation::CachedAbsence };
+        if self.deviation == caching_deviation && range.is_none() {
+            self.cached_reads.lock().insert(key.to_owned(), result.clone());
+        }
+        result
     }
 
     async fn put(&self, key: &str, body: Vec<Bytes>, condition: PutCondition) -> Result<ETag, StoreError> {
@@ -114,6 +126,19 @@ async fn refuses_a_store_that_evaluates_a_condition_before_its_write() {
 async fn refuses_a_store_whose_keys_are_case_insensitive() {
     let error = run_probe(&*create_backend(&MemoryStore::new(), Deviation::CaseInsensitiveKeys)).await.unwrap_err();
     assert!(error.to_string().contains("case-sensitive") && !error.is_outage(), "error={error}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn refuses_a_store_that_answers_a_read_from_an_earlier_one() {
+    for deviation in [Deviation::CachedObjects, Deviation::CachedAbsence] {
+        let store = MemoryStore::new();
+        let result = run_probe(&*create_backend(&store, deviation)).await;
+        assert!(
+            matches!(&result, Err(ProbeError::Incompatible { mismatch, .. }) if mismatch.starts_with("GET")),
+            "deviation={deviation:?} result={result:?}"
+        );
+        assert_eq!(store.list_keys(""), [""; 0]);
+    }
 }
 
 #[tokio::test(start_paused = true)]

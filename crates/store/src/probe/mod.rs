@@ -7,6 +7,9 @@ mod retry;
 mod sweep;
 mod writes;
 
+use futures::FutureExt;
+use futures::future::OptionFuture;
+
 use self::retry::send_with_retries;
 use crate::{Backend, Capabilities, Environment, PutCondition, StoreError};
 
@@ -102,14 +105,19 @@ impl Probe<'_> {
         result.map_err(|error| ProbeError::Request { check: "DELETE", error: error.into_transient() })
     }
 
-    /// Takes two round trips.
-    async fn check_deletion(&self) -> Result<(), ProbeError> {
-        let mut attempt = 1;
+    /// Takes two round trips. With `is_read_checked`, also reads a key that has been read before, and may be cached.
+    async fn check_deletion(&self, is_read_checked: bool) -> Result<(), ProbeError> {
+        let (key, mut attempt) = (self.get_full_key(SWAPPED_KEY), 1);
         loop {
             self.delete_keys(&WRITTEN_KEYS).await?;
-            let page = send_with_retries("LIST", || self.backend.list(&self.prefix, None, WRITTEN_KEYS.len())).await?;
-            let keys = page.map(|page| page.objects.into_iter().map(|object| object.key).collect());
-            match compare_response("LIST after DELETE", keys, Ok(Vec::new())) {
+            let (page, object) = futures::join!(
+                send_with_retries("LIST", || self.backend.list(&self.prefix, None, WRITTEN_KEYS.len())),
+                OptionFuture::from(is_read_checked.then(|| send_with_retries("GET", || self.backend.get(&key, None)))),
+            );
+            let keys = page?.map(|page| page.objects.into_iter().map(|object| object.key).collect());
+            let body = object.transpose()?.map_or(Err(StoreError::NotFound), |object| object.map(|object| object.bytes));
+            let listing_result = compare_response("LIST after DELETE", keys, Ok(Vec::new()));
+            match listing_result.and(compare_response("GET after DELETE", body, Err(StoreError::NotFound))) {
                 // A late duplicate of a PUT can create a key again.
                 Err(_) if attempt < DELETE_ATTEMPT_COUNT => attempt += 1,
                 result => return result.map_err(|mismatch| ProbeError::Incompatible { check: "DELETE", mismatch }),
@@ -125,12 +133,14 @@ pub async fn probe_store(
 ) -> Result<Capabilities, ProbeError> {
     let probe = Probe { backend, prefix: format!("{PROBE_PREFIX}{:032x}/", environment.generate_id::<u128>()) };
     // A store that fails deletes would keep the keys of every attempt.
-    probe.delete_keys(&[ABSENT_KEY]).await?;
+    let deleted_keys = [ABSENT_KEY];
+    futures::try_join!(probe.delete_keys(&deleted_keys), probe.prime_cache().map(Ok))?;
     let result = match probe.check_writes_and_reads().await {
         Err(error @ ProbeError::Request { error: StoreError::Unavailable(_), .. }) => return Err(error),
         result => result,
     };
-    let capabilities = match (result, probe.check_deletion().await) {
+    let deletion_result = probe.check_deletion(result.is_ok()).await;
+    let capabilities = match (result, deletion_result) {
         // The store answered before and after, so no outage explains that every attempt of one request lacked its proof.
         (Err(ProbeError::Request { check, error: StoreError::Unproven(mismatch) }), Ok(())) => {
             return Err(ProbeError::Incompatible { check, mismatch });

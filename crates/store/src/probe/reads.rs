@@ -6,8 +6,9 @@
 use std::ops::Range;
 
 use az::StrictAs;
+use tokio::time::timeout;
 
-use super::retry::send_with_retries;
+use super::retry::{TIMEOUT, send_with_retries};
 use super::writes::Version;
 use super::{ABSENT_KEY, LISTED_KEYS, Probe, ProbeError, READ_KEY, SWAPPED_KEY, compare_response};
 use crate::{ETag, StoreError};
@@ -32,6 +33,11 @@ impl Probe<'_> {
             self.check_directory_listing(),
         )
         .map(drop)
+    }
+
+    /// Reads `SWAPPED_KEY` before it exists, so that a store which caches that result fails [`Self::check_reads`].
+    pub(super) async fn prime_cache(&self) {
+        drop(timeout(TIMEOUT, self.backend.get(&self.get_full_key(SWAPPED_KEY), None)).await);
     }
 
     async fn check_read(
