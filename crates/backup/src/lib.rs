@@ -89,6 +89,11 @@ impl Backup {
         self.worker.run_job(request).boxed()
     }
 
+    /// Waits until the running jobs have put their replicas to sleep. A draining host starts no further one.
+    pub async fn wait_for_jobs(&self) {
+        self.worker.wait_for_jobs().await;
+    }
+
     pub fn get_metrics(&self) -> Vec<Metric> {
         [self.scheduler.get_metrics(), self.worker.counters.get_metrics()].concat()
     }

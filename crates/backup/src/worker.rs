@@ -158,6 +158,10 @@ impl Worker {
         Ok(timeout_at(response_deadline, job).await.unwrap_or_else(|_| repetition.into()))
     }
 
+    pub async fn wait_for_jobs(&self) {
+        drop(self.job_permits.acquire_many(az::strict_cast(MAX_JOB_COUNT)).await);
+    }
+
     async fn run_task(&self, key: BackupKey, task: Task) -> JobResult {
         let (counts, mut compared_count) = (ByteCounts::default(), 0);
         let run = async {

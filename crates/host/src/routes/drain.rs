@@ -61,6 +61,9 @@ async fn drain_disks(daemon: Arc<Daemon>, query: DrainQuery) -> HostResult<Json<
         for (name, result) in results.await? {
             slept_disks.extend(result.map_err(|error| describe_failure(&name, error))?.then(|| name.to_string()));
         }
+        if let Some(backup) = &daemon.backup {
+            backup.wait_for_jobs().await;
+        }
         slept_disks.extend(drain_earlier_processes(&daemon, query, &undos).await?.iter().map(DiskName::to_string));
         HostResult::Ok(Json(DrainReport { host: daemon.name.clone(), slept_disks }))
     };

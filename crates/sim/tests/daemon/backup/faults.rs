@@ -240,3 +240,22 @@ async fn a_repeated_job_does_not_reuse_the_snapshot_of_its_first_attempt() {
     pair.assert_points("disk", &[&first, &second]).await;
     assert_eq!(pair.list_source_snapshots("disk").await.len(), 1);
 }
+
+#[tokio::test(start_paused = true)]
+async fn drain_waits_for_a_running_transfer() {
+    let pair = Pair::start(Options::default()).await;
+    let expected = pair.create_disk("disk", 100).await;
+    let [sent, release] = hold_request(pair.target(), Method::Put, "packs/", 0);
+    let drain_host = async {
+        sent.cancelled().await;
+        let release_request = async {
+            sleep(Duration::from_secs(3)).await;
+            release.cancel();
+        };
+        tokio::join!(pair.target().client.drain_host(), release_request).0.unwrap();
+        assert_eq!(pair.target().daemon.engine.get_open_disks().len(), 0);
+    };
+    tokio::join!(pair.run_backup(), drain_host);
+    pair.target().client.cancel_drain().await.unwrap();
+    pair.assert_points("disk", &[&expected]).await;
+}
