@@ -76,6 +76,7 @@ pub struct Successor {
     stream: UnixStream,
     target: HandoverTarget,
     ready: Ready,
+    protocol_version: u32,
     /// The connection of `wakedisk upgrade`, and the process that was started for it. Dropping that kills it.
     upgrade: Option<(UnixStream, ManuallyDrop<Orphan>)>,
 }
@@ -181,9 +182,10 @@ impl ControlSocket {
     }
 
     async fn prepare_successor(&self, mut stream: UnixStream, request: Request) -> anyhow::Result<Successor> {
-        if let Err(error) = self.check_request(&stream, request) {
-            return Err(refuse_request(&mut stream, error).await);
-        }
+        let protocol_version = match self.check_request(&stream, request) {
+            Ok(version) => version,
+            Err(error) => return Err(refuse_request(&mut stream, error).await),
+        };
         tracing::info!("preparing a hand-over");
         // While the cache is still writable, this puts most of the recently written data in it.
         let permits = Semaphore::new(MAX_CONCURRENT_MOVES);
@@ -203,11 +205,13 @@ impl ControlSocket {
             stream,
             target: target.context("cannot find the new process in the store")?,
             ready,
+            protocol_version,
             upgrade: None,
         })
     }
 
-    fn check_request(&self, stream: &UnixStream, request: Request) -> anyhow::Result<()> {
+    /// Returns the version of the protocol that both processes have.
+    fn check_request(&self, stream: &UnixStream, request: Request) -> anyhow::Result<u32> {
         let Request::Replace { max_protocol_version, store_name } = request else {
             bail!("another upgrade is running")
         };
@@ -220,7 +224,7 @@ impl ControlSocket {
         if max_protocol_version < PROTOCOL_VERSION {
             self.check_rollback(max_protocol_version)?;
         }
-        Ok(())
+        Ok(max_protocol_version.min(PROTOCOL_VERSION))
     }
 
     /// Fails unless this host uses only what a successor with the earlier protocol `version` supports.
@@ -281,7 +285,7 @@ impl ControlSocket {
     /// Moves every disk to `successor`. The API must have stopped. Returns false if the successor died, and this
     /// process must continue with the disks that it still has. Calls `start_server` if it dies while disks still move.
     pub async fn hand_over(&mut self, successor: Successor, start_server: &mut (dyn FnMut() + Send)) -> bool {
-        let Successor { stream, target, ready, upgrade } = successor;
+        let Successor { stream, target, ready, protocol_version, upgrade } = successor;
         let is_draining = self.exports.engine.is_draining();
         // Refuses the wakes of API requests that outlast the server.
         self.exports.set_draining(true);
@@ -297,6 +301,11 @@ impl ControlSocket {
                 pending().await
             });
             run_with_monitor(flush_cordon, monitor.as_mut()).await?;
+            if protocol_version < PROTOCOL_VERSION {
+                // This host has admitted wakes since the first check.
+                run_with_monitor(self.exports.run_on_exports(async |_, _| Ok(())), monitor.as_mut()).await;
+                self.check_rollback(protocol_version)?;
+            }
             self.move_exports(stream, target, ready, is_draining, monitor).await
         }
         .await;

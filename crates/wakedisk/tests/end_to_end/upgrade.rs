@@ -359,6 +359,7 @@ mod privileged {
     use std::os::unix::fs::FileExt;
 
     use wakedisk_api::Protocol;
+    use wakedisk_dev_store::{Fault, FaultKind};
 
     use super::*;
 
@@ -376,5 +377,31 @@ mod privileged {
         drop(file);
         client.sleep_disk("disk").await.unwrap();
         cluster.replace_host(0, Release::Previous).await;
+    }
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn rollback_in_place_is_refused_if_a_file_is_woken_while_it_starts() {
+        let Some(cluster) = MixedCluster::start(0).await else { return };
+        cluster.add_hosts(Release::Previous, 1).await;
+        cluster.replace_host(0, Release::Current).await;
+        let (client, request) = (cluster.get_client(0), WakeRequest { protocol: Protocol::File, ..Default::default() });
+        client.create_disk("disk", DISK_SIZE).await.unwrap();
+        let (control, process) = (cluster.fixture.get_store_control(), cluster.fixture.get_host(0).get_process());
+        // The successor checks the store after the running process has accepted it.
+        control.add_fault(&Fault::new(FaultKind::DropRequest).with_key_containing("probes/")).await.unwrap();
+        let open_file = async {
+            let is_preparing = async || {
+                let log = process.read_log_tail();
+                log.rfind("preparing a hand-over") > log.rfind("host is ready")
+            };
+            wait_until("the hand-over is prepared", is_preparing).await;
+            let path = client.wake_disk("disk", &request).await.unwrap().file_path.unwrap();
+            control.clear_faults().await.unwrap();
+            fs::File::options().write(true).open(path).unwrap()
+        };
+        let ((), file) = tokio::join!(cluster.assert_rollback_is_refused(0, "first sleep disk"), open_file);
+        file.write_all_at(&[7; 4096], 0).unwrap();
+        drop(file);
+        client.sleep_disk("disk").await.unwrap();
     }
 }
