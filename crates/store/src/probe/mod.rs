@@ -115,7 +115,8 @@ impl Probe<'_> {
                 OptionFuture::from(is_read_checked.then(|| send_with_retries("GET", || self.backend.get(&key, None)))),
             );
             let keys = page?.map(|page| page.objects.into_iter().map(|object| object.key).collect());
-            let body = object.transpose()?.map_or(Err(StoreError::NotFound), |object| object.map(|object| object.bytes));
+            let body =
+                object.transpose()?.map_or(Err(StoreError::NotFound), |object| object.map(|object| object.bytes));
             let listing_result = compare_response("LIST after DELETE", keys, Ok(Vec::new()));
             match listing_result.and(compare_response("GET after DELETE", body, Err(StoreError::NotFound))) {
                 // A late duplicate of a PUT can create a key again.
